@@ -45,4 +45,8 @@ the same faults but stops at nine batches. The other four plans still read the u
 
 On commit 9cb517d, about 90 schedules ran and two failed: 141, a job that succeeded past its budget (`scheduler.md`), and 145, above.
 A second reviewer, a model, checked that the replacement test is as strict. On commit 1517879, with both changes, schedules 0-199 and
-the planted bugs all passed, 14 at a time beside compilations. The race of schedule 141 has no deterministic test.
+the planted bugs all passed, 14 at a time beside compilations.
+
+`tests/test_round_budget.py` reproduces the race of schedule 141 without timing. A failpoint file that is a FIFO blocks only the thread
+that reads it, so the test holds the supervisor until the plan is inside its ledger write, then releases them in that order. Without the
+second budget check the job succeeds with 3 rounds of 2.
