@@ -21,7 +21,8 @@ def list_free_bytes(cluster):
     return real_sizes + [worker["free_disk_bytes"] for worker in cluster.run_json("storage", "status")["workers"]]
 
 
-def test_work_that_would_fill_the_disks_is_refused(start_cluster, tmp_path):
+@pytest.fixture
+def cluster(start_cluster, tmp_path):
     if subprocess.run([*UNSHARE, "mount", "-t", "tmpfs", "tmpfs", tmp_path], check=False).returncode != 0:
         pytest.skip("cannot mount tmpfs in a user namespace")
     cluster = start_cluster(2)
@@ -29,7 +30,24 @@ def test_work_that_would_fill_the_disks_is_refused(start_cluster, tmp_path):
     cluster.stop_cluster()
     command = [*UNSHARE, "sh", "-c", MOUNT_AND_START, "sh", *cluster.build_command("cluster", "up")]
     subprocess.run(command, env=cluster.environment | {"DIRECTORIES": directories}, check=True)
+    return cluster
 
+
+def list_outcomes(report):
+    return [(job["state"], job["rounds"]["used"], "of disk" in (job["error"] or "")) for job in report["jobs"]]
+
+
+def test_stored_output_that_would_fill_the_disks_is_refused(cluster):
+    ingest_rows(cluster, "t", generate_rows(550_000, seed=1))
+    wait_until(lambda: max(list_free_bytes(cluster)) < 8 << 20, "the workers report the stored segments")
+    filters = {"all": {}, "most": {"where": "value > 1000"}, "few": {"where": f"value < {2**53}"}}
+    jobs = [build_sort_job("t") | {"name": name} | fields for name, fields in filters.items()]
+    report = cluster.run_batch(jobs, expected_status=3)
+    assert list_outcomes(report) == [("refused", 0, True), ("failed", 1, True), ("succeeded", 2, False)]
+    assert list_outcomes(cluster.run_batch(jobs[:1], cluster.create_path())) == [("succeeded", 2, False)]
+
+
+def test_work_that_would_fill_the_disks_is_refused(cluster):
     assert "free" in ingest_rows(cluster, "t", generate_rows(2_000_000, seed=1), expected_status=1)["error"]["message"]
     wait_until(lambda: min(list_free_bytes(cluster)) > 11 << 20, "the failed ingest's files are deleted")
     table = generate_rows(1_000_000, seed=2)
@@ -39,8 +57,7 @@ def test_work_that_would_fill_the_disks_is_refused(start_cluster, tmp_path):
     filters = {"all": {}, "most": {"where": "value > 1000"}, "few": {"where": f"value < {2**53}"}}
     jobs = [build_sort_job("t") | {"name": name} | fields for name, fields in filters.items()]
     report = cluster.run_batch(jobs, cluster.create_path(), expected_status=3)
-    outcomes = [(job["state"], job["rounds"]["used"], "of disk" in (job["error"] or "")) for job in report["jobs"]]
-    assert outcomes == [("refused", 0, True), ("failed", 1, True), ("succeeded", 2, False)]
+    assert list_outcomes(report) == [("refused", 0, True), ("failed", 1, True), ("succeeded", 2, False)]
 
     assert f"batch delete {report['batch_id']}" in cluster.run_command("dataset", "drop", "t").stderr
     cluster.run_command("batch", "delete", report["batch_id"])

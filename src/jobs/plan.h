@@ -28,6 +28,8 @@ struct ClusterProfile {
   uint64_t free_disk_bytes = 0;  // Per worker; workers on one file system divide it.
   double network_bytes_per_second = 0;
   bool is_single_host = false;
+  // Whether parts are stored with replicas rather than streamed. free_disk_bytes then excludes the disks' reserve.
+  bool stores_output = false;
 };
 
 struct DatasetProfile {

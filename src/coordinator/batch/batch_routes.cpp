@@ -60,7 +60,7 @@ Json plan_manifest(const LeaderServices& services, const Json& body) {
   check_input(body.contains("manifest"), "field \"manifest\" is required");
   const Manifest manifest = parse_manifest(body["manifest"]);
   const auto sequence = services.storage.hold_sequence();
-  const ClusterProfile cluster = measure_cluster_profile(services.membership, services.has_tls);
+  const ClusterProfile cluster = measure_cluster_profile(services.membership, services.has_tls, false);
   return describe_plan(manifest,
                        plan_batch(manifest, measure_dataset_profiles(services.storage, manifest, *sequence), cluster),
                        cluster);

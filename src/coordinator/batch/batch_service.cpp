@@ -93,7 +93,7 @@ std::shared_ptr<BatchRun> BatchService::submit_batch(const std::string& id, cons
   auto sequence_hold = services_.storage.hold_sequence(sequence);
   record.sequence = *sequence_hold;
   record.submit_unix_ms = get_unix_milliseconds();
-  record.cluster = measure_cluster_profile(services_.membership, services_.has_tls);
+  record.cluster = measure_cluster_profile(services_.membership, services_.has_tls, !is_streaming);
   record.datasets = measure_dataset_profiles(services_.storage, parsed_manifest, record.sequence);
   auto run = std::make_shared<BatchRun>(services_, std::move(record), std::vector<JobRecord>(), 0);
   start_batch(run, std::move(sequence_hold), false);

@@ -5,8 +5,8 @@
 namespace tercet {
 namespace {
 
-std::string get_index_key(const std::string& id) { return "batches/v1/index/" + id; }
-std::string get_data_prefix(const std::string& id) { return std::format("batches/v1/data/{}/", id); }
+std::string get_index_key(const std::string& id) { return "batches/v2/index/" + id; }
+std::string get_data_prefix(const std::string& id) { return std::format("batches/v2/data/{}/", id); }
 
 }  // namespace
 

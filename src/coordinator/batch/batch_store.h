@@ -1,4 +1,4 @@
-// The durable state of batches. Keys, under batches/v1/:
+// The durable state of batches. Keys, under batches/v2/:
 //   index/BATCH                    BatchSummary
 //   data/BATCH/spec                BatchSubmission
 //   data/BATCH/results/JOB         the JobRecords that ended together, named by the first

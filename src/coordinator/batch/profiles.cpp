@@ -2,10 +2,11 @@
 
 #include "coordinator/storage_service.h"
 #include "exchange/worker_memory.h"
+#include "storage/segment_store.h"
 
 namespace tercet {
 
-ClusterProfile measure_cluster_profile(const Membership& membership, bool has_tls) {
+ClusterProfile measure_cluster_profile(const Membership& membership, bool has_tls, bool stores_output) {
   const std::vector<WorkerInfo> workers = membership.list_workers();
   uint32_t thread_count = UINT32_MAX;
   uint64_t memory_cap_bytes = UINT64_MAX;
@@ -18,11 +19,14 @@ ClusterProfile measure_cluster_profile(const Membership& membership, bool has_tl
     if (host.starts_with("127.")) host = "localhost";
     hosts.insert(host);
     if (worker.load.total_disk_bytes == 0) continue;
-    free_bytes_by_file_system[{host, worker.description.file_system_id}].push_back(worker.load.free_disk_bytes);
+    const uint64_t reserve_bytes = stores_output ? get_disk_reserve_bytes(worker.load.total_disk_bytes) : 0;
+    free_bytes_by_file_system[{host, worker.description.file_system_id}].push_back(
+        worker.load.free_disk_bytes - std::min(worker.load.free_disk_bytes, reserve_bytes));
   }
   if (free_bytes_by_file_system.empty()) throw Error(ErrorCode::kUnavailable, "no worker has joined the leader");
   ClusterProfile profile = build_cluster_profile(workers.size(), thread_count, memory_cap_bytes);
   profile.task_memory_bytes = divide_worker_memory(memory_cap_bytes, thread_count, has_tls).task_bytes;
+  profile.stores_output = stores_output;
   profile.is_single_host = hosts.size() == 1;
   profile.network_bytes_per_second *= static_cast<double>(hosts.size()) / workers.size();
   // The median, because the scheduler moves tasks away from a single full disk.

@@ -17,6 +17,8 @@ constexpr size_t kSplitterReportOverheadBytes = 64;
 constexpr size_t kMaxOpenGroupCount = 2;
 // The rest is for spill files and parts.
 constexpr double kShuffleDiskFraction = 0.4;
+// A job succeeds with two copies of each stored part. The third takes the space that the shuffle frees.
+constexpr double kRequiredOutputCopyCount = 2;
 // Sorts that together select more than this multiple of the records gain less from sharing a scan than they lose by
 // sharing the buffer memory.
 constexpr double kMaxGroupSelectivity = 1.1;
@@ -26,19 +28,47 @@ struct PlannedSort {
   SortSizing sizing;
 };
 
-double get_free_disk_bytes(const ClusterProfile& cluster) {
-  return static_cast<double>(cluster.free_disk_bytes) * cluster.worker_count;
-}
+// The cluster's free disk space, and what the accepted sorts need of it.
+class DiskBudget {
+ public:
+  explicit DiskBudget(const ClusterProfile& cluster)
+      : free_bytes_(static_cast<double>(cluster.free_disk_bytes) * cluster.worker_count),
+        stores_output_(cluster.stores_output) {}
 
-std::string describe_disk_shortage(double needed_bytes, const ClusterProfile& cluster) {
-  return std::format("the shuffle needs {} of disk, but the workers have {} free", format_byte_size(needed_bytes),
-                     format_byte_size(get_free_disk_bytes(cluster)));
-}
+  // Returns what remains for temporary files once every accepted sort has stored its output.
+  double get_scratch_bytes() const { return free_bytes_ - output_bytes_; }
+
+  // Accepts a sort whose parts take `part_bytes`, or returns why it does not fit.
+  std::string try_reserve_bytes(double temporary_bytes, double part_bytes) {
+    const double output_bytes = stores_output_ ? kRequiredOutputCopyCount * part_bytes : 0;
+    const double max_temporary_bytes = std::max(max_temporary_bytes_, temporary_bytes);
+    if (max_temporary_bytes + output_bytes <= get_scratch_bytes()) {
+      max_temporary_bytes_ = max_temporary_bytes;
+      output_bytes_ += output_bytes;
+      return "";
+    }
+    if (!stores_output_) {
+      return std::format("the shuffle needs {} of disk, but the workers have {} free",
+                         format_byte_size(temporary_bytes), format_byte_size(free_bytes_));
+    }
+    return std::format(
+        "the shuffle needs {} of disk, the stored output {} and the batch's other sorts {}, but the workers have {} "
+        "free; `run --output` stores no output",
+        format_byte_size(temporary_bytes), format_byte_size(output_bytes),
+        format_byte_size(output_bytes_ + max_temporary_bytes - temporary_bytes), format_byte_size(free_bytes_));
+  }
+
+ private:
+  double free_bytes_;
+  bool stores_output_;
+  double output_bytes_ = 0;
+  double max_temporary_bytes_ = 0;  // Of one sort. Shuffles overlap only where there is room.
+};
 
 class SortPlanRun {
  public:
-  SortPlanRun(PlanContext& context, const DatasetProfile& dataset, const ClusterProfile& cluster)
-      : context_(context), dataset_(dataset), cluster_(cluster) {}
+  SortPlanRun(PlanContext& context, const DatasetProfile& dataset, const ClusterProfile& cluster, DiskBudget disk)
+      : context_(context), dataset_(dataset), cluster_(cluster), disk_(disk) {}
 
   void run_sorts(std::span<const PlannedSort> sorts) {
     while (!sorts.empty()) {
@@ -65,7 +95,7 @@ class SortPlanRun {
     double shuffle_bytes = 0;
   };
 
-  double get_shuffle_limit_bytes() const { return kShuffleDiskFraction * get_free_disk_bytes(cluster_); }
+  double get_shuffle_limit_bytes() const { return kShuffleDiskFraction * disk_.get_scratch_bytes(); }
 
   static SampleParameters plan_wave_sample(std::span<const PlannedSort> sorts) {
     const bool needs_records = std::ranges::any_of(sorts, &SortSizing::needs_record_sample, &PlannedSort::sizing);
@@ -103,10 +133,12 @@ class SortPlanRun {
       SampledJob job{&sorts[index], decode_message<SplitterReport>(reports[index])};
       // Only the sample shows how many records pass a filter.
       const double shuffle_bytes = job.sort->sizing.estimate_shuffle_bytes(job.report.estimated_row_count);
-      if (shuffle_bytes > get_free_disk_bytes(cluster_)) {
-        context_.fail_job(job.sort->job.spec.job, describe_disk_shortage(shuffle_bytes, cluster_));
-      } else {
+      const std::string shortage =
+          job.sort->job.spec.where.empty() ? "" : disk_.try_reserve_bytes(shuffle_bytes, shuffle_bytes);
+      if (shortage.empty()) {
         jobs.push_back(std::move(job));
+      } else {
+        context_.fail_job(job.sort->job.spec.job, shortage);
       }
     }
     return jobs;
@@ -187,12 +219,13 @@ class SortPlanRun {
   PlanContext& context_;
   const DatasetProfile& dataset_;
   const ClusterProfile& cluster_;
+  DiskBudget disk_;
   std::deque<OpenGroup> open_groups_;
 };
 
 // Appends the job to `sorts` unless it is refused.
 JobEstimate plan_sort_job(const JobSpec& job, const DatasetProfile& dataset, const ClusterProfile& cluster,
-                          std::vector<PlannedSort>& sorts) {
+                          DiskBudget& disk, std::vector<PlannedSort>& sorts) {
   SortJob sort = parse_sort_job(job, dataset);
   if (const size_t min_bytes = SortSizing::get_min_task_bytes(sort.spec, dataset.schema);
       cluster.task_memory_bytes < min_bytes) {
@@ -208,11 +241,11 @@ JobEstimate plan_sort_job(const JobSpec& job, const DatasetProfile& dataset, con
   JobEstimate estimate = sizing.estimate_job();
   if (job.round_budget < estimate.planned_rounds) {
     estimate.refusal_reason = describe_round_refusal(job, estimate.planned_rounds);
-  } else if (job.where.empty() && estimate.disk_bytes > get_free_disk_bytes(cluster)) {
-    estimate.refusal_reason = describe_disk_shortage(estimate.disk_bytes, cluster);
-  } else {
-    sorts.push_back({std::move(sort), std::move(sizing)});
+  } else if (job.where.empty()) {
+    estimate.refusal_reason =
+        disk.try_reserve_bytes(estimate.disk_bytes, sizing.estimate_shuffle_bytes(dataset.record_count));
   }
+  if (estimate.refusal_reason.empty()) sorts.push_back({std::move(sort), std::move(sizing)});
   return estimate;
 }
 
@@ -222,9 +255,10 @@ PlanningResult plan_sort_jobs(std::span<const JobSpec> jobs, const DatasetProfil
                               const ClusterProfile& cluster) {
   PlanningResult result;
   std::vector<PlannedSort> sorts;
+  DiskBudget disk(cluster);
   for (const JobSpec& job : jobs) {
     try {
-      result.estimates[job.index] = plan_sort_job(job, dataset, cluster, sorts);
+      result.estimates[job.index] = plan_sort_job(job, dataset, cluster, disk, sorts);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kInvalidInput) throw;
       result.estimates[job.index].invalid_reason = error.what();
@@ -233,7 +267,7 @@ PlanningResult plan_sort_jobs(std::span<const JobSpec> jobs, const DatasetProfil
   if (sorts.empty()) return result;
   Plan& plan = result.plans.emplace_back();
   for (const PlannedSort& sort : sorts) plan.jobs.push_back(sort.job.spec.job);
-  plan.run = [=](PlanContext& context) { SortPlanRun(context, dataset, cluster).run_sorts(sorts); };
+  plan.run = [=](PlanContext& context) { SortPlanRun(context, dataset, cluster, disk).run_sorts(sorts); };
   return result;
 }
 

@@ -83,6 +83,19 @@ TEST(SortPlannerTest, RefusesAShuffleLargerThanTheFreeDisk) {
   EXPECT_THAT(estimate_job(build_job(dataset), dataset, cluster).refusal_reason, HasSubstr("4.0 GiB free"));
 }
 
+TEST(SortPlannerTest, CountsTheStoredOutputOfEarlierSorts) {
+  const DatasetProfile dataset = build_flows(1'000'000'000);
+  ClusterProfile cluster = build_cluster_profile(4, 1, 256 * kMiB);
+  cluster.free_disk_bytes = dataset.stored_bytes;
+  std::array jobs = {build_job(dataset), build_job(dataset)};
+  jobs[1].index = 1;
+  EXPECT_EQ(plan_sort_jobs(jobs, dataset, cluster).estimates.at(1).refusal_reason, "");
+  cluster.stores_output = true;
+  const PlanningResult result = plan_sort_jobs(jobs, dataset, cluster);
+  EXPECT_EQ(result.estimates.at(0).refusal_reason, "");
+  EXPECT_THAT(result.estimates.at(1).refusal_reason, HasSubstr("stored output"));
+}
+
 TEST(SortPlannerTest, NamesAMemoryCapThatIsAccepted) {
   const DatasetProfile dataset = build_dataset(build_widest_schema(), 1000, 4000);
   const JobSpec job = build_job(dataset);
