@@ -44,7 +44,9 @@ Each of 1 to 5 has a regression test.
 A wrong guess: the first regression test for finding 1 passed on the unfixed build. Its two workers had run for a moment
 after the backup, which is enough to learn of a later change. They now stay down from the backup on.
 
-## Limits that remain
+## Limits that remained
+
+[catalog-rollback](catalog-rollback.md) removed the first two.
 
 - The rollback of finding 1 still goes unnoticed if another coordinator leads, or if the coordinator's directory is old too.
 - `cluster recover` proceeds without one worker. With etcd and the coordinator wiped, one of two workers rolled back and

@@ -23,6 +23,8 @@ machines rather than on each batch's replicas: losing etcd and all five disks at
 A change applies in memory at once and is written with its neighbours. A failed write ends the leader, so there is no
 rollback code; replies and deletions wait for the write.
 
+[catalog-rollback](catalog-rollback.md) has how the five are chosen and replaced.
+
 ## Replica locations are not stored
 
 Each leader learns them from the workers, as GFS does. Repair then writes nothing to etcd, and an empty or old disk is

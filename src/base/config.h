@@ -48,7 +48,7 @@ struct ProcessConfig {
   std::vector<std::string> coordinator_addresses;       // RPC listeners.
   std::vector<std::string> coordinator_http_addresses;  // API listeners.
   std::vector<MetadataMember> metadata_members;         // In index order.
-  std::vector<WorkerEndpoint> workers;                  // Set for the role "metadata" only.
+  std::vector<WorkerEndpoint> workers;                  // Set for the roles "metadata" and "coordinator".
   std::vector<WorkerEndpoint> exporters;                // Set for the role "coordinator" only.
   Credentials credentials;
   Credentials metadata_credentials;  // For etcd, which always requires mutual TLS and takes no token.

@@ -60,12 +60,13 @@ struct ChangeApplier {
 
   void operator()(const StartTerm& change) const {
     catalog.position.term_hash = catalog.position.history_hash;
-    catalog.terms.push_back({catalog.position.index, catalog.position.term_hash});
+    catalog.terms.push_back({catalog.position.index, catalog.position.term_hash, catalog.position.sequence});
     if (catalog.terms.size() > kMaxTermCount) catalog.terms.erase(catalog.terms.begin());
     if (change.recovered_generation == 0) return;
     catalog.position.generation = change.recovered_generation;
     catalog.open_uploads.clear();
     catalog.outputs.clear();
+    catalog.recorders = {};
   }
 
   void operator()(const OpenUpload& change) const {
@@ -160,6 +161,11 @@ struct ChangeApplier {
   }
 
   void operator()(const StorageSettings& settings) const { catalog.settings = settings; }
+
+  void operator()(const SetRecorders& change) const {
+    catalog.recorders = change;
+    catalog.recorder_change_index = catalog.position.index;
+  }
 };
 
 }  // namespace
@@ -213,6 +219,15 @@ bool DatasetCatalog::shares_history(const HistoryPosition& other) const {
   // Two histories that share a term agree on all of it that both contain.
   const auto next_term = std::ranges::upper_bound(terms, other.index, {}, &Term::first_index);
   return next_term == terms.begin() || std::prev(next_term)->hash == other.term_hash;
+}
+
+uint64_t DatasetCatalog::count_forked_changes(const DatasetCatalog& other) const {
+  uint64_t fork_sequence = position.sequence;
+  for (const Term& term : terms | std::views::reverse) {
+    if (std::ranges::contains(other.terms, term.hash, &Term::hash)) break;
+    fork_sequence = term.sequence;
+  }
+  return position.sequence - fork_sequence;
 }
 
 DatasetSnapshot make_snapshot(const Dataset& dataset, uint64_t sequence) {

@@ -86,7 +86,7 @@ struct Dataset {
 // The first change of each leader.
 struct StartTerm {
   uint64_t nonce = 0;
-  uint64_t recovered_generation = 0;  // If not 0, uploads and job output are discarded too.
+  uint64_t recovered_generation = 0;  // If not 0, uploads, job output and the recorders are discarded too.
 };
 struct OpenUpload {
   UploadId upload = 0;
@@ -128,9 +128,15 @@ struct DeleteOutput {
   std::string job_id;
 };
 
+// The workers that keep the commit records.
+struct SetRecorders {
+  std::vector<WorkerId> ids;
+  std::vector<WorkerId> previous_ids;  // Set until the change is witnessed; nothing is acknowledged meanwhile.
+};
+
 // The order of the alternatives is part of the stored format.
 using CatalogChange = std::variant<StartTerm, OpenUpload, CloseUpload, CommitBatch, ReplaceSegments, DropDataset,
-                                   PurgeHistory, CommitOutput, DeleteOutput, StorageSettings>;
+                                   PurgeHistory, CommitOutput, DeleteOutput, StorageSettings, SetRecorders>;
 
 // Receives a segment that the catalog now references; `replica_count` is 0 when it no longer does.
 using SegmentObserver = std::function<void(const SegmentInfo& info, uint32_t replica_count)>;
@@ -138,12 +144,15 @@ using SegmentObserver = std::function<void(const SegmentInfo& info, uint32_t rep
 struct Term {
   uint64_t first_index = 0;
   uint64_t hash = 0;
+  uint64_t sequence = 0;  // At its start.
 };
 
 struct DatasetCatalog {
   HistoryPosition position;
   std::vector<Term> terms;
   StorageSettings settings;
+  SetRecorders recorders;
+  uint64_t recorder_change_index = 0;
   UploadId last_upload = 0;
   std::set<UploadId> open_uploads;
   std::multimap<std::string, Dataset> datasets;  // A dropped dataset stays until it is purged.
@@ -162,6 +171,8 @@ struct DatasetCatalog {
   bool shares_history(const HistoryPosition& other) const;
   // The same, but also true if `other` precedes every dataset or the last recovery.
   bool includes_position(const HistoryPosition& other) const;
+  // Counts the changes to datasets that this catalog's leaders made after its history left that of `other`.
+  uint64_t count_forked_changes(const DatasetCatalog& other) const;
 };
 
 DatasetSnapshot make_snapshot(const Dataset& dataset, uint64_t sequence);

@@ -38,9 +38,10 @@ struct SyncStorageRequest {
   static constexpr std::string_view kMethod = "storage.sync";
   struct Response {
     uint64_t epoch = 0;
-    bool is_accepted = false;   // False if the catalog disagrees with a worker; no other field is then set.
-    HistoryPosition position;   // The last change whose commit record is on two machines.
-    uint64_t inventory_id = 0;  // If not 0, the worker lists all its files under this ID.
+    bool is_accepted = false;         // False if the catalog disagrees with a worker; no other field is then set.
+    HistoryPosition position;         // The last change whose commit record is on two machines.
+    bool is_position_urgent = false;  // The worker stores `position` at once, as a witness of new recorders.
+    uint64_t inventory_id = 0;        // If not 0, the worker lists all its files under this ID.
     std::optional<CommitLogChunk> chunk;
     bool is_commit_log_obsolete = false;
     std::vector<SegmentDeletion> deletions;

@@ -22,6 +22,8 @@ constexpr Duration kPeriodicWorkInterval = 1s;
 constexpr size_t kPeriodsPerLossCheck = 5;
 // How long commit_output waits for a worker that has yet to reconcile with this leader.
 constexpr Duration kReconciliationTimeout = 8s;
+// How long a new leader waits for the workers' reports before its status names the missing ones.
+constexpr Duration kConfirmationTimeout = 20s;
 // Job output is placed without a write to etcd, under random upload IDs with this bit.
 constexpr UploadId kOutputUploadBit = UploadId{1} << 40;
 
@@ -36,7 +38,7 @@ struct StorageService::State {
 
   State(const ProcessConfig& config, MetadataStore& store, Membership& membership, RpcServer& rpc_server,
         HttpServer& http_server)
-      : context(store, membership, config.data_directory),
+      : context(config, store, membership),
         sync(context, rpc_server),
         dispatcher(context, rpc_server),
         planner(context),
@@ -298,8 +300,12 @@ size_t StorageService::count_under_replicated_segments() const {
 }
 
 std::optional<std::string> StorageService::get_refusal() const {
-  const Lock lock(state_->context.mutex);
-  return state_->context.divergence;
+  StorageContext& context = state_->context;
+  const Lock lock(context.mutex);
+  if (context.divergence || context.is_history_confirmed || context.replicas.get_leader_age() < kConfirmationTimeout) {
+    return context.divergence;
+  }
+  return context.describe_missing_confirmation();
 }
 
 }  // namespace tercet

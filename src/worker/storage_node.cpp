@@ -132,7 +132,6 @@ void StorageNode::State::add_handlers(RpcServer& server) {
 bool StorageNode::State::apply_response(const SyncStorageRequest::Response& response) {
   bool is_applied = try_local_operation("write_commit_records", [&] {
     if (response.chunk) commit_log.append_chunk(*response.chunk);
-    if (response.is_commit_log_obsolete) commit_log.delete_records();
   });
   is_applied &= try_local_operation("delete_segments", [&] {
     for (const auto [id, is_orphan] : response.deletions)
@@ -145,11 +144,12 @@ bool StorageNode::State::apply_response(const SyncStorageRequest::Response& resp
     const HistoryPosition known = commit_log.get_known_position();
     const bool is_recovered = response.position.generation > known.generation;
     if (is_recovered) store.restore_quarantined_segments();
-    if (is_recovered ||
+    if (is_recovered || response.is_position_urgent || response.is_commit_log_obsolete ||
         (response.position.sequence > known.sequence && Clock::now() - position_write_time >= kPositionWriteInterval)) {
       position_write_time = Clock::now();
       commit_log.store_known_position(response.position);
     }
+    if (response.is_commit_log_obsolete) commit_log.delete_records();
   });
   const std::scoped_lock lock(mutex);
   scrub_interval = std::chrono::seconds(response.scrub_interval_seconds);

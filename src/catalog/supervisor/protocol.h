@@ -30,6 +30,17 @@ struct ReadMemberStatusRequest {
   using Response = MemberStatus;
 };
 
+// The run ID of an etcd process that created the cluster.
+inline constexpr uint64_t kFirstRunId = 1;
+
+// A run ID is random for each start of etcd, and 0 while etcd is stopped.
+struct ReadRunIdRequest {
+  static constexpr std::string_view kMethod = "metadata.read_run_id";
+  struct Response {
+    uint64_t run_id = 0;
+  };
+};
+
 // Sets the member's state aside and permits a new, empty etcd cluster. Idempotent for one `generation`.
 struct ResetMemberRequest {
   static constexpr std::string_view kMethod = "metadata.reset";

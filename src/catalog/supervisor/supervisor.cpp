@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/failpoint.h"
+#include "base/hash.h"
 #include "base/parallel.h"
 #include "catalog/supervisor/etcd_process.h"
 #include "catalog/supervisor/member_directory.h"
@@ -45,6 +46,9 @@ class Supervisor {
         server_(config.address, config.credentials, {}) {
     server_.add_handler<ReadMemberStatusRequest>(HandlerKind::kBlocking, [this](auto, ByteSpan, Responder responder) {
       responder.send_response(read_status());
+    });
+    server_.add_handler<ReadRunIdRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
+      responder.send_response(ReadRunIdRequest::Response{run_id_});
     });
     server_.add_handler<ResetMemberRequest>(HandlerKind::kInline, [this](auto request, ByteSpan, Responder responder) {
       requested_generation_ = request.generation;
@@ -201,6 +205,7 @@ class Supervisor {
       if (!source_index || configuration[index].id != 0) options.member_indexes.push_back(index);
     }
     is_bootstrapping_ = is_new_cluster;
+    run_id_ = is_new_cluster && options.generation == kFirstGeneration ? kFirstRunId : generate_random_bits();
     process_.emplace(config_, options);
     has_served_ = false;
     probe_count_ = 0;
@@ -210,6 +215,7 @@ class Supervisor {
 
   void stop_etcd() {
     process_.reset();
+    run_id_ = 0;
     previous_voter_ids_.clear();
     is_bootstrapping_ = false;
     exit_time_ = Clock::now();
@@ -321,6 +327,7 @@ class Supervisor {
   std::atomic<bool> is_bootstrapping_ = false;
   std::atomic<bool> is_damaged_ = false;
   std::atomic<uint64_t> requested_generation_ = 0;
+  std::atomic<uint64_t> run_id_ = 0;
   std::mutex mutex_;  // Held to change state_ or the directory, and to read them on another thread than the main one.
   MemberStatus state_{.detail = "starting"};
   RpcServer server_;

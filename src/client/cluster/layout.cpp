@@ -41,8 +41,8 @@ Json make_process_config(const ClusterLayout& layout, const ProcessEntry& proces
   if (process.role == kCoordinatorRole || process.role == kMetadataRole) {
     config["metadata_members"] =
         list_endpoints(layout, kMetadataRole, {"id", "address", "http_address", "peer_address"});
+    config["workers"] = list_endpoints(layout, kWorkerRole, {"machine", "address"});
   }
-  if (process.role == kMetadataRole) config["workers"] = list_endpoints(layout, kWorkerRole, {"machine", "address"});
   if (process.role == kCoordinatorRole) {
     config["exporters"] = list_endpoints(layout, kExporterRole, {"machine", "address"});
   }

@@ -6,6 +6,7 @@
 
 #include "base/failpoint.h"
 #include "base/hash.h"
+#include "coordinator/storage/recorder_set.h"
 
 namespace tercet {
 namespace {
@@ -16,15 +17,40 @@ auto rank_position(const HistoryPosition& position) {
   return std::tuple(position.generation, position.sequence, position.index);
 }
 
+// Throws kConflict if installing `recovered` may lose an acknowledged change.
+void check_complete(StorageContext& context, const DatasetCatalog& recovered, const HistoryPosition& newest_position,
+                    size_t worker_count) {
+  if (recovered.position.generation < newest_position.generation ||
+      recovered.position.sequence < newest_position.sequence) {
+    throw_error(ErrorCode::kConflict,
+                "sequence={} was committed, but the commit records found end at sequence={}; start the missing "
+                "workers, or pass --force to give up the later batches",
+                newest_position.sequence, recovered.position.sequence);
+  }
+  // What destroyed etcd's state can have rolled back a recorder too, so none may be missing.
+  const std::string missing = describe_missing_witnesses(recovered, context.replicas, worker_count, 0);
+  if (!missing.empty()) {
+    throw_error(ErrorCode::kConflict,
+                "{} may hold commit records after sequence={}; start them, or pass --force to give those up", missing,
+                recovered.position.sequence);
+  }
+  if (const uint64_t change_count = context.get_catalog().count_forked_changes(recovered); change_count > 0) {
+    throw_error(ErrorCode::kConflict,
+                "the catalog has change_count={} changes to datasets that the workers' history lacks; pass --force "
+                "to give them up, then ingest the batches after sequence={} again",
+                change_count, context.get_catalog().position.sequence - change_count);
+  }
+}
+
 }  // namespace
 
-void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
+void CatalogRecovery::rebuild_catalog(Lock& lock, size_t worker_count, bool is_forced) {
   // Where the two histories differ, the workers' is the one that was acknowledged.
   const StorageWorker* source = nullptr;
   HistoryPosition newest_position = context_.position_file.get_position();
   if (context_.get_catalog().includes_position(newest_position)) newest_position = {};
   for (const StorageWorker& worker : context_.replicas.get_workers() | std::views::values) {
-    if (worker.incarnation == 0 || worker.is_agreeing) continue;
+    if (!worker.has_reported() || worker.is_agreeing) continue;
     const HistoryPosition& position = worker.commit_log.position;
     newest_position = std::ranges::max({newest_position, position, worker.known_position}, {}, rank_position);
     if (!worker.is_down_for(0s) && position.sequence > 0 &&
@@ -45,13 +71,7 @@ void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
     // A damaged copy can be shorter than the catalog.
     if (!catalog.includes_position(recovered.position)) catalog = std::move(recovered);
   }
-  if (!is_forced && (catalog.position.generation < newest_position.generation ||
-                     catalog.position.sequence < newest_position.sequence)) {
-    throw_error(ErrorCode::kConflict,
-                "sequence={} was committed, but the commit records found end at sequence={}; start the missing "
-                "workers, or pass --force to give up the later batches",
-                newest_position.sequence, catalog.position.sequence);
-  }
+  if (!is_forced) check_complete(context_, catalog, newest_position, worker_count);
   catalog.position.sequence = std::max(catalog.position.sequence, newest_position.sequence);
   const uint64_t generation =
       std::max({catalog.position.generation, newest_position.generation, context_.get_catalog().position.generation,
@@ -67,6 +87,7 @@ void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
   context_.has_lost_segment = true;
   context_.lease_expiry_times.clear();
   context_.is_history_confirmed = false;
+  context_.is_history_accepted = true;
   context_.divergence.reset();
   was_rebuilt_ = true;
   spdlog::info("catalog_recovered sequence={}", context_.get_catalog().position.sequence);
@@ -82,7 +103,7 @@ Json CatalogRecovery::recover_catalog(size_t worker_count, bool is_forced) {
   worker_count = std::max(worker_count, replicas.get_workers().size());
   const auto reported_count = static_cast<size_t>(
       std::ranges::count_if(replicas.get_workers() | std::views::values, [&](const StorageWorker& worker) {
-        return context_.divergence ? worker.incarnation != 0 && !worker.is_down_for(0s) : worker.is_up();
+        return context_.divergence ? worker.has_reported() && !worker.is_down_for(0s) : worker.is_up();
       }));
   if (!start_time_) start_time_ = Clock::now();
   if (reported_count < worker_count && Clock::now() - *start_time_ < kWorkerTimeout) {
@@ -97,11 +118,15 @@ Json CatalogRecovery::recover_catalog(size_t worker_count, bool is_forced) {
                 reported_count, worker_count);
   }
   if (context_.divergence) {
-    rebuild_catalog(lock, is_forced);
+    rebuild_catalog(lock, worker_count, is_forced);
     return unfinished;
   }
+  context_.is_history_accepted |= is_forced;
+  if (const std::string reason = context_.describe_missing_confirmation();
+      !context_.is_history_confirmed && !reason.empty()) {
+    throw Error(ErrorCode::kConflict, reason);
+  }
   const DatasetCatalog& catalog = context_.get_catalog();
-
   return {{"is_finished", true},
           {"was_rebuilt", std::exchange(was_rebuilt_, false)},
           {"sequence", catalog.position.sequence},

@@ -12,11 +12,11 @@ class CatalogRecovery {
       : context_(context), client_(credentials, 0) {}
 
   // Idempotent; repeated until the result has `is_finished`. Unless `is_forced`, it needs all but one of
-  // `worker_count` workers, and every commit record that any of them knows of.
+  // `worker_count` workers, every recorder, and every commit record that any of them knows of.
   Json recover_catalog(size_t worker_count, bool is_forced);
 
  private:
-  void rebuild_catalog(Lock& lock, bool is_forced);
+  void rebuild_catalog(Lock& lock, size_t worker_count, bool is_forced);
 
   StorageContext& context_;
   RpcClient client_;

@@ -68,6 +68,7 @@ struct StorageWorker {
   bool has_new_work = false;
   Clock::time_point failure_time;  // Of its last failed task.
 
+  bool has_reported() const { return incarnation != 0; }
   bool is_up() const {
     return is_member && is_reconciled && info.state == WorkerState::kUp && info.description.incarnation == incarnation;
   }

@@ -2,18 +2,27 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/hash.h"
+#include "coordinator/storage/recorder_set.h"
 
 namespace tercet {
 
-StorageContext::StorageContext(MetadataStore& metadata_store, Membership& cluster_membership,
-                               const Path& data_directory)
+StorageContext::StorageContext(const ProcessConfig& config, MetadataStore& metadata_store,
+                               Membership& cluster_membership)
     : store(metadata_store),
       membership(cluster_membership),
       replicas(membership),
-      position_file(data_directory),
-      log(store, mutex, std::bind_front(&ReplicaMap::set_replica_count, &replicas), [this] {
-        if (send_commit_records) send_commit_records();
+      position_file(config.data_directory),
+      configured_worker_count(config.workers.size()),
+      log(store, mutex, std::bind_front(&ReplicaMap::set_replica_count, &replicas),
+          [this] {
+            if (send_commit_records) send_commit_records();
+          }),
+      continuity(config, store, [this] {
+        const Lock lock(mutex);
+        return is_history_confirmed && !divergence;
       }) {
   const Lock lock(mutex);
   replicas.refresh_workers();
@@ -29,8 +38,23 @@ Lock StorageContext::lock_for_serving() {
   Lock lock(mutex);
   progress_condition.wait_for(lock, 2500ms, [&] { return is_history_confirmed || divergence; });
   check_serving();
-  if (!is_history_confirmed) throw_error(ErrorCode::kUnavailable, "no worker has confirmed the catalog's history yet");
+  if (!is_history_confirmed) throw Error(ErrorCode::kUnavailable, describe_missing_confirmation());
   return lock;
+}
+
+std::string StorageContext::describe_missing_confirmation() {
+  const auto workers = replicas.get_workers() | std::views::values;
+  if (std::ranges::none_of(workers, &StorageWorker::is_agreeing)) {
+    return "no worker has confirmed the catalog's history yet";
+  }
+  if (is_history_accepted || continuity.is_continuous()) return "";
+  // Every acknowledged change is on two recorders, so one may be missing.
+  const std::string missing = describe_missing_witnesses(get_catalog(), replicas, configured_worker_count, 1);
+  if (missing.empty()) return "";
+  return std::format(
+      "etcd has restarted, and {} must confirm that it was not rolled back; start them, or run "
+      "`tercet cluster recover --force` to proceed without the batches that only they may have recorded",
+      missing);
 }
 
 void StorageContext::check_serving() const {
@@ -50,9 +74,11 @@ void StorageContext::report_divergence(std::string_view source, uint64_t sequenc
 bool StorageContext::wait_until_recorded(Lock& lock, uint64_t index) {
   awaited_index = std::max(awaited_index, index);
   if (index <= log.get_durable_position().index && send_commit_records) send_commit_records();
-  recorded_condition.wait_for(lock, kRequestWaitTime, [&] { return recorded_position.index >= index; });
+  const bool is_recorded = recorded_condition.wait_for(lock, kRequestWaitTime, [&] {
+    return recorded_position.index >= index && get_catalog().recorders.previous_ids.empty();
+  });
   check_serving();
-  return recorded_position.index >= index;
+  return is_recorded;
 }
 
 // IDs follow the clock, so that they stay unique even if the catalog loses its newest changes.

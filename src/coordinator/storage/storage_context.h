@@ -1,5 +1,6 @@
 #pragma once
 
+#include "catalog/continuity_monitor.h"
 #include "coordinator/storage/catalog_log.h"
 #include "coordinator/storage/position_file.h"
 #include "coordinator/storage/replica_map.h"
@@ -11,12 +12,14 @@ inline constexpr Duration kRequestWaitTime = 1500ms;
 
 // The state that the parts of StorageService share, guarded by `mutex`.
 struct StorageContext {
-  StorageContext(MetadataStore& metadata_store, Membership& cluster_membership, const Path& data_directory);
+  StorageContext(const ProcessConfig& config, MetadataStore& metadata_store, Membership& cluster_membership);
 
   // Returns the lock once enough workers have confirmed the catalog's history. Throws kConflict if one disagrees.
   Lock lock_for_serving();
   // Throws kConflict if a worker disagrees with the catalog's history.
   void check_serving() const;
+  // Returns why the history is not confirmed yet, or "" if it can be.
+  std::string describe_missing_confirmation();
   // Stops serving, because `source` knows of a change with `sequence` that the catalog lacks.
   void report_divergence(std::string_view source, uint64_t sequence);
   const DatasetCatalog& get_catalog() const { return log.get_catalog(); }
@@ -39,13 +42,16 @@ struct StorageContext {
   HistoryPosition recorded_position;
   uint64_t awaited_index = 0;    // Commit records above it can wait for a worker's next regular call.
   bool has_lost_segment = true;  // While a segment has no known copy, quarantined files are kept.
+  size_t configured_worker_count;
   bool is_history_confirmed = false;
+  bool is_history_accepted = false;       // By `cluster recover`, so no witness is waited for.
   std::optional<std::string> divergence;  // Why the leader refuses to serve.
   std::atomic<bool> are_jobs_running = false;
   std::map<UploadId, Clock::time_point> lease_expiry_times;
   // Recently closed uploads, whose late files are deleted rather than quarantined.
   std::map<UploadId, Clock::time_point> closed_uploads;
   CatalogLog log;
+  ContinuityMonitor continuity;
 };
 
 }  // namespace tercet

@@ -3,12 +3,11 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "coordinator/storage/recorder_set.h"
 
 namespace tercet {
 namespace {
 
-constexpr size_t kRecorderCount = 5;
-constexpr Duration kRecorderTimeout = 2s;
 constexpr Duration kInventoryInterval = 1h;
 constexpr size_t kDeletionsPerResponse = 1024;
 
@@ -16,9 +15,8 @@ constexpr size_t kDeletionsPerResponse = 1024;
 
 WorkerSync::WorkerSync(StorageContext& context, RpcServer& server) : context_(context) {
   const Lock lock(context.mutex);
-  choose_recorders();
   context.send_commit_records = [this] {
-    for (const WorkerId id : recorders_) answer_call(id, false);
+    for (const WorkerId id : get_recorders()) answer_call(id, false);
   };
   server.add_handler<SyncStorageRequest>(
       HandlerKind::kBlocking, [this](const SyncStorageRequest& request, ByteSpan, const Responder& responder) {
@@ -43,8 +41,7 @@ void WorkerSync::handle_request(const SyncStorageRequest& request, const Respond
   check_history(request, worker);
   if (context_.divergence) return;
   apply_file_reports(request, worker);
-  if (std::ranges::contains(recorders_, request.worker)) advance_recorded_position();
-  if (!context_.is_history_confirmed) confirm_history();
+  if (std::ranges::contains(get_recorders(), request.worker)) advance_recorded_position();
   answer_call(request.worker, !request.is_waiting_allowed);
 }
 
@@ -89,21 +86,24 @@ void WorkerSync::apply_file_reports(const SyncStorageRequest& request, StorageWo
   }
 }
 
-void WorkerSync::choose_recorders() {
-  recorders_.clear();
-  std::vector<uint32_t> machines;
-  for (const auto& [id, worker] : context_.replicas.get_workers()) {
-    if (recorders_.size() == kRecorderCount) break;
-    if (worker.is_down_for(kRecorderTimeout) || worker.info.is_draining) continue;
-    if (std::ranges::contains(machines, worker.machine)) continue;
-    recorders_.push_back(id);
-    machines.push_back(worker.machine);
-  }
+void WorkerSync::confirm_history() {
+  if (!context_.describe_missing_confirmation().empty()) return;
+  context_.is_history_confirmed = true;
+  context_.progress_condition.notify_all();
+}
+
+void WorkerSync::update_recorders() {
+  const std::optional<SetRecorders> change = plan_recorder_change(context_.get_catalog(), context_.replicas);
+  if (!change) return;
+  context_.log.append_change(*change);
+  context_.awaited_index = context_.get_catalog().position.index;
+  advance_recorded_position();
+  context_.recorded_condition.notify_all();
 }
 
 void WorkerSync::advance_recorded_position() {
   std::vector<HistoryPosition> positions;
-  for (const WorkerId id : recorders_) {
+  for (const WorkerId id : get_recorders()) {
     const StorageWorker& worker = context_.replicas.get_worker(id);
     const HistoryPosition& position = worker.commit_log.position;
     if (worker.is_agreeing && context_.get_catalog().shares_history(position)) positions.push_back(position);
@@ -116,14 +116,16 @@ void WorkerSync::advance_recorded_position() {
   context_.recorded_condition.notify_all();
 }
 
-// Every acknowledged change is on two recorders, so all but one of them vouch for the whole history. A recorder that
-// is down is replaced after kRecorderTimeout, and its history is checked when it returns.
-void WorkerSync::confirm_history() {
-  const auto agreeing_count = static_cast<size_t>(
-      std::ranges::count_if(recorders_, [&](WorkerId id) { return context_.replicas.get_worker(id).is_agreeing; }));
-  if (agreeing_count == 0 || agreeing_count + 1 < recorders_.size()) return;
-  context_.is_history_confirmed = true;
-  context_.progress_condition.notify_all();
+bool WorkerSync::is_commit_log_obsolete(const StorageWorker& worker) const {
+  const DatasetCatalog& catalog = context_.get_catalog();
+  const HistoryPosition& own = worker.commit_log.position;
+  const auto is_ahead = [&](const HistoryPosition& position) {
+    return catalog.shares_history(position) && (position.generation > own.generation || position.index >= own.index);
+  };
+  return worker.commit_log.checkpoint_hash != 0 && catalog.recorders.previous_ids.empty() &&
+         is_ahead(context_.recorded_position) && std::ranges::all_of(get_recorders(), [&](WorkerId id) {
+           return is_ahead(context_.replicas.get_worker(id).commit_log.position);
+         });
 }
 
 void WorkerSync::answer_call(WorkerId id, bool is_forced) {
@@ -131,22 +133,19 @@ void WorkerSync::answer_call(WorkerId id, bool is_forced) {
   if (!worker.waiting_call) return;
   SyncStorageRequest::Response response{.epoch = context_.store.get_epoch(), .is_accepted = !context_.divergence};
   if (response.is_accepted) {
-    if (std::ranges::contains(recorders_, id)) {
+    const DatasetCatalog& catalog = context_.get_catalog();
+    if (!std::ranges::contains(get_recorders(), id)) {
+      response.is_commit_log_obsolete = is_commit_log_obsolete(worker);
+      response.is_position_urgent = !catalog.recorders.previous_ids.empty() &&
+                                    context_.recorded_position.index >= catalog.recorder_change_index &&
+                                    worker.known_position.index < catalog.recorder_change_index;
+    } else if (context_.is_history_confirmed) {  // Until then, an emptied recorder must stay recognizable.
       response.chunk = context_.log.get_next_chunk(worker.commit_log, worker.partial_commit_log);
-    } else if (worker.commit_log.checkpoint_hash != 0) {
-      const auto is_ahead = [&](WorkerId recorder) {
-        const HistoryPosition& position = context_.replicas.get_worker(recorder).commit_log.position;
-        const HistoryPosition& own = worker.commit_log.position;
-        return context_.get_catalog().shares_history(position) &&
-               (position.generation > own.generation || position.index >= own.index);
-      };
-      response.is_commit_log_obsolete =
-          recorders_.size() >= kAcknowledgedCopyCount && std::ranges::all_of(recorders_, is_ahead);
     }
     for (const auto& [segment, is_orphan] : worker.deletions | std::views::take(kDeletionsPerResponse)) {
       response.deletions.push_back({segment, is_orphan});
     }
-    const StorageSettings& settings = context_.get_catalog().settings;
+    const StorageSettings& settings = catalog.settings;
     response.position = context_.recorded_position;
     response.inventory_id = worker.inventory_id;
     response.has_task = worker.has_task();
@@ -157,28 +156,26 @@ void WorkerSync::answer_call(WorkerId id, bool is_forced) {
       response.chunk &&
       (worker.commit_log.position.index < context_.awaited_index ||
        response.chunk->checkpoint_hash != worker.commit_log.checkpoint_hash || !response.chunk->is_last);
-  const bool has_work =
-      is_chunk_urgent || response.inventory_id != 0 || !response.deletions.empty() || worker.has_new_work;
+  const bool has_work = is_chunk_urgent || response.is_position_urgent || response.inventory_id != 0 ||
+                        !response.deletions.empty() || worker.has_new_work;
   if (!is_forced && !has_work) return;
   worker.has_new_work = false;
   std::exchange(worker.waiting_call, {})->send_response(response);
 }
 
 void WorkerSync::answer_waiting_calls() {
-  const std::vector<WorkerId> old_recorders = recorders_;
-  choose_recorders();
-  const bool have_recorders_changed = recorders_ != old_recorders;
-  if (!context_.divergence) {
-    if (have_recorders_changed) advance_recorded_position();
-    if (!context_.is_history_confirmed) confirm_history();
-  }
+  const bool was_confirmed = context_.is_history_confirmed;
+  if (!context_.divergence && !was_confirmed) confirm_history();
+  if (!context_.divergence && context_.is_history_confirmed) update_recorders();
+  const bool has_history_work =
+      was_confirmed != context_.is_history_confirmed || !context_.get_catalog().recorders.previous_ids.empty();
   const Clock::time_point now = Clock::now();
   // Idle workers cost the leader about 250 calls a second at most.
   const Duration interval =
       std::clamp<Duration>(4ms * context_.replicas.get_workers().size(), 1s, kMaxStorageSyncInterval);
   for (const auto& [id, worker] : context_.replicas.get_workers()) {
     const bool is_due = now - worker.call_time >= interval;
-    if (is_due || worker.has_new_work || have_recorders_changed) answer_call(id, is_due);
+    if (is_due || worker.has_new_work || has_history_work) answer_call(id, is_due);
   }
 }
 

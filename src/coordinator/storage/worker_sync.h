@@ -5,7 +5,7 @@
 namespace tercet {
 
 // Answers SyncStorageRequest: it checks each worker's history, takes its inventory, and sends it commit records and
-// deletions. The *recorders*, one worker on each of the first five available machines, get the commit records.
+// deletions. Only the recorders get the commit records.
 class WorkerSync {
  public:
   WorkerSync(StorageContext& context, RpcServer& server);
@@ -17,13 +17,14 @@ class WorkerSync {
   void handle_request(const SyncStorageRequest& request, const Responder& responder);
   void check_history(const SyncStorageRequest& request, StorageWorker& worker);
   void apply_file_reports(const SyncStorageRequest& request, StorageWorker& worker);
-  void choose_recorders();
-  void advance_recorded_position();
+  const std::vector<WorkerId>& get_recorders() const { return context_.get_catalog().recorders.ids; }
   void confirm_history();
+  void update_recorders();
+  void advance_recorded_position();
+  bool is_commit_log_obsolete(const StorageWorker& worker) const;
   void answer_call(WorkerId id, bool is_forced);
 
   StorageContext& context_;
-  std::vector<WorkerId> recorders_;
 };
 
 }  // namespace tercet

@@ -1,0 +1,88 @@
+#include "coordinator/storage/recorder_set.h"
+
+#include <ranges>
+
+namespace tercet {
+namespace {
+
+constexpr size_t kRecorderCount = 5;
+
+// Takes the first available workers. A recorder without a replacement stays, so that a small cluster keeps its set.
+std::vector<WorkerId> choose_recorders(const std::vector<WorkerId>& current_ids, ReplicaMap& replicas) {
+  std::vector<WorkerId> ids;
+  std::vector<uint32_t> machines;
+  const auto add_candidate = [&](WorkerId id, const StorageWorker& worker) {
+    if (ids.size() == kRecorderCount || !worker.is_member || worker.info.is_draining) return;
+    if (std::ranges::contains(machines, worker.machine)) return;
+    ids.push_back(id);
+    machines.push_back(worker.machine);
+  };
+  for (const auto& [id, worker] : replicas.get_workers()) {
+    if (ids.size() == kRecorderCount) break;
+    if (!worker.is_down_for(kRecorderTimeout)) add_candidate(id, worker);
+  }
+  for (const WorkerId id : current_ids) add_candidate(id, replicas.get_worker(id));
+  std::ranges::sort(ids);
+  return ids;
+}
+
+size_t count_members(ReplicaMap& replicas, auto predicate) {
+  return std::ranges::count_if(replicas.get_workers() | std::views::values,
+                               [&](const StorageWorker& worker) { return worker.is_member && predicate(worker); });
+}
+
+size_t count_members(ReplicaMap& replicas) {
+  return count_members(replicas, [](const StorageWorker&) { return true; });
+}
+
+bool is_change_witnessed(const DatasetCatalog& catalog, ReplicaMap& replicas) {
+  const auto is_at_change = [&](const HistoryPosition& position) {
+    return position.index >= catalog.recorder_change_index && catalog.shares_history(position);
+  };
+  const auto is_witness = [&](const StorageWorker& worker) {
+    return is_at_change(worker.commit_log.position) || is_at_change(worker.known_position);
+  };
+  const auto previous_count = static_cast<size_t>(std::ranges::count_if(
+      catalog.recorders.previous_ids, [&](WorkerId id) { return is_witness(replicas.get_worker(id)); }));
+  return previous_count >= kAcknowledgedCopyCount || 2 * count_members(replicas, is_witness) > count_members(replicas);
+}
+
+// Before the first dataset, and until there are two recorders, any worker can hold the next commit record.
+bool are_recorders_binding(const DatasetCatalog& catalog) {
+  return catalog.position.sequence > 0 && catalog.recorders.ids.size() >= kAcknowledgedCopyCount;
+}
+
+}  // namespace
+
+std::optional<SetRecorders> plan_recorder_change(const DatasetCatalog& catalog, ReplicaMap& replicas) {
+  const auto& [ids, previous_ids] = catalog.recorders;
+  if (!previous_ids.empty() && is_change_witnessed(catalog, replicas)) return SetRecorders{ids};
+  SetRecorders change{choose_recorders(ids, replicas), previous_ids};
+  if (change.ids == ids) return {};
+  if (previous_ids.empty() && are_recorders_binding(catalog)) change.previous_ids = ids;
+  return change;
+}
+
+std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap& replicas, size_t worker_count,
+                                       size_t spare_count) {
+  const size_t reported_count = count_members(replicas, std::mem_fn(&StorageWorker::has_reported));
+  const bool is_binding = are_recorders_binding(catalog);
+  worker_count = std::max(is_binding ? 0 : worker_count, count_members(replicas));
+  if (reported_count < (is_binding ? (worker_count + 1) / 2 : worker_count)) {
+    return std::format("{} of {} workers", worker_count - reported_count, worker_count);
+  }
+  for (const std::vector<WorkerId>& ids : {catalog.recorders.ids, catalog.recorders.previous_ids}) {
+    std::string names;
+    size_t missing_count = 0;
+    for (const WorkerId id : ids) {
+      const StorageWorker& worker = replicas.get_worker(id);
+      if (!worker.has_reported()) names += std::format("{}worker-{}", names.empty() ? "" : ", ", id);
+      // A recorder that has lost its copy proves nothing, but waiting for it would not help.
+      if (!worker.has_reported() || worker.commit_log.checkpoint_hash == 0) ++missing_count;
+    }
+    if (missing_count > spare_count && !names.empty()) return names;
+  }
+  return "";
+}
+
+}  // namespace tercet

@@ -1,0 +1,210 @@
+"""A lost or rolled-back catalog is not served, and `cluster recover` restores it."""
+
+import pytest
+from support.cluster import wait_until
+from support.storage import (
+    DAY_MS,
+    assert_dataset_equals,
+    generate_rows,
+    ingest_rows,
+    list_segment_files,
+    wait_for_copies,
+)
+
+CONTROL_PLANE = ["metadata-0", "coordinator-0"]
+
+
+def list_worker_ids(indexes):
+    return [f"worker-{index}" for index in indexes]
+
+
+def start_processes(cluster, process_ids):
+    for process_id in process_ids:
+        cluster.start_process(process_id)
+
+
+def kill_processes(cluster, process_ids):
+    for process_id in process_ids:
+        cluster.kill_process(process_id)
+
+
+def back_up_processes(cluster, process_ids):
+    """Stop the cluster, and return copies of the processes' directories."""
+    cluster.stop_cluster()
+    return {process_id: cluster.copy_data_directory(process_id) for process_id in process_ids}
+
+
+def roll_back_processes(cluster, backups):
+    cluster.stop_cluster()
+    for process_id, backup_directory in backups.items():
+        cluster.replace_data_directory(process_id, backup_directory)
+
+
+def wait_for_refusal(cluster):
+    return wait_until(lambda: cluster.get_status()["refusal"], "the leader refuses to serve")
+
+
+def test_recover_restores_acknowledged_changes_after_etcd_is_lost(start_cluster):
+    cluster = start_cluster(worker_count=7)
+    tables = [generate_rows(30_000, seed, first_day=seed, day_count=2) for seed in range(4)]
+    for index, table in enumerate(tables[:3]):
+        ingest_rows(cluster, "t", table, "--batch-id", index)
+    ingest_rows(cluster, "dropped", tables[0])
+    # Removed files stay on the disks, so only the commit records keep their rows from returning.
+    cluster.set_failpoint("collection.before_delete", "error")
+    cluster.run_command("dataset", "undo", "t", 1)
+    cluster.run_command("dataset", "expire", "t", "--before", "1970-01-02")
+    cluster.run_command("dataset", "drop", "dropped")
+    receipt = ingest_rows(cluster, "t", tables[3], "--batch-id", 3)
+    for process_id in list(cluster.known_processes):
+        cluster.kill_process(process_id)
+    cluster.stop_cluster()
+    cluster.clear_failpoints()
+    for process_id, process in cluster.known_processes.items():
+        if process["role"] == "metadata" or process_id == "worker-0":
+            cluster.replace_data_directory(process_id)
+    report = cluster.run_json("cluster", "recover")
+    assert (report["sequence"], report["dataset_count"]) == (receipt["sequence"], 1)
+    cluster.wait_until_healthy()
+    unexpired = tables[0].filter(tables[0]["time"].cast("int64").to_numpy() >= DAY_MS)
+    assert_dataset_equals(cluster, "t", [unexpired, tables[2], tables[3]])
+    assert ingest_rows(cluster, "t", tables[3], "--batch-id", 3) == receipt | {"duplicate": True}
+    wait_for_copies(cluster, 3)
+
+
+def test_rolled_back_catalog_refuses_to_serve_and_deletes_nothing(start_cluster):
+    cluster = start_cluster()
+    tables = [generate_rows(20_000, seed) for seed in range(3)]
+    ingest_rows(cluster, "t", tables[0])
+    metadata_ids = cluster.list_process_ids("metadata")
+    cluster.stop_cluster()
+    backups = {process_id: cluster.copy_data_directory(process_id) for process_id in metadata_ids}
+    cluster.run_command("cluster", "up")
+    ingest_rows(cluster, "t", tables[1])
+    wait_for_copies(cluster, 3)
+    cluster.stop_cluster()
+    files = list_segment_files(cluster)
+    for process_id, backup_directory in backups.items():
+        cluster.replace_data_directory(process_id, backup_directory)
+    assert "cluster recover" in cluster.run_command("cluster", "up", expected_status=1).stderr
+    assert "cluster recover" in ingest_rows(cluster, "t", tables[2], expected_status=1)["error"]["message"]
+    assert list_segment_files(cluster) == files
+    cluster.run_command("cluster", "recover")
+    ingest_rows(cluster, "t", tables[2])
+    assert_dataset_equals(cluster, "t", tables)
+
+
+def test_rollback_is_detected_while_the_workers_with_later_batches_are_down(start_cluster):
+    cluster = start_cluster(worker_count=4)
+    tables = [generate_rows(2_000, seed) for seed in range(2)]
+    ingest_rows(cluster, "t", tables[0])
+    cluster.stop_cluster()
+    backup_directory = cluster.copy_data_directory("metadata-0")
+    for process_id in ("metadata-0", "coordinator-0", "worker-0", "worker-1"):
+        cluster.start_process(process_id)
+    cluster.run_command("cluster", "recover", "--force")  # A cold start waits for the other two workers.
+    ingest_rows(cluster, "t", tables[1])
+    cluster.stop_cluster()
+    cluster.replace_data_directory("metadata-0", backup_directory)
+    for process_id in ("metadata-0", "coordinator-0", "worker-2", "worker-3"):
+        cluster.start_process(process_id)
+    assert "cluster recover" in cluster.run_command("distinct", "t", "--key", "value", expected_status=1).stderr
+    for worker_id in ("worker-0", "worker-1"):
+        cluster.start_process(worker_id)
+    cluster.run_command("cluster", "recover")
+    assert_dataset_equals(cluster, "t", tables)
+
+
+def test_client_names_the_remedy_when_etcd_cannot_start(start_cluster):
+    cluster = start_cluster()
+    ingest_rows(cluster, "t", generate_rows(100, 0))
+    cluster.kill_process("metadata-0")
+    cluster.replace_data_directory("metadata-0")
+    cluster.start_process("metadata-0")
+    assert "cluster recover" in cluster.run_command("distinct", "t", "--key", "value", expected_status=1).stderr
+
+
+# With 8 workers, two recorders witness their peers' replacement. With 12, all five fail, so most workers witness it.
+@pytest.mark.parametrize(
+    ("worker_count", "failed_indexes", "restarted_indexes"),
+    [(4, [2, 3], [2, 3]), (8, [0, 1, 2], range(4)), (12, range(5), range(5))],
+)
+def test_rollback_of_etcd_and_the_coordinator_is_not_served(
+    start_cluster, worker_count, failed_indexes, restarted_indexes
+):
+    cluster = start_cluster(worker_count=worker_count)
+    tables = [generate_rows(2_000, seed) for seed in range(3)]
+    ingest_rows(cluster, "t", tables[0])
+    backups = back_up_processes(cluster, CONTROL_PLANE + list_worker_ids(failed_indexes))
+    cluster.run_command("cluster", "up")
+    kill_processes(cluster, list_worker_ids(failed_indexes))
+    ingest_rows(cluster, "t", tables[1])
+    roll_back_processes(cluster, backups)
+    start_processes(cluster, CONTROL_PLANE + list_worker_ids(restarted_indexes))
+    assert "cluster recover" in wait_for_refusal(cluster)
+    assert "--force" in cluster.run_command("cluster", "recover", expected_status=1).stderr
+    start_processes(cluster, list_worker_ids(range(worker_count)))
+    assert cluster.run_json("cluster", "recover")["was_rebuilt"]
+    ingest_rows(cluster, "t", tables[2])
+    assert_dataset_equals(cluster, "t", tables)
+
+
+def test_recover_waits_for_the_recorder_that_was_not_rolled_back(start_cluster):
+    cluster = start_cluster(worker_count=2)
+    tables = [generate_rows(2_000, seed) for seed in range(2)]
+    ingest_rows(cluster, "t", tables[0])
+    backups = back_up_processes(cluster, ["worker-0"])
+    cluster.run_command("cluster", "up")
+    ingest_rows(cluster, "t", tables[1])
+    roll_back_processes(cluster, backups | dict.fromkeys(CONTROL_PLANE))
+    start_processes(cluster, [*CONTROL_PLANE, "worker-0"])
+    assert "worker-1 may hold commit records" in cluster.run_command("cluster", "recover", expected_status=1).stderr
+    cluster.start_process("worker-1")
+    cluster.run_command("cluster", "recover")
+    assert_dataset_equals(cluster, "t", tables)
+
+
+def test_recover_gives_up_forked_batches_only_when_forced(start_cluster):
+    cluster = start_cluster(worker_count=4)
+    tables = [generate_rows(2_000, seed) for seed in range(3)]
+    ingest_rows(cluster, "t", tables[0])
+    backups = back_up_processes(cluster, [*CONTROL_PLANE, "worker-2", "worker-3"])
+    cluster.run_command("cluster", "up")
+    kill_processes(cluster, ["worker-2", "worker-3"])
+    ingest_rows(cluster, "t", tables[1])
+    roll_back_processes(cluster, backups)
+    start_processes(cluster, [*CONTROL_PLANE, "worker-2", "worker-3"])
+    cluster.run_command("cluster", "recover", "--force")
+    ingest_rows(cluster, "t", tables[2])
+    start_processes(cluster, ["worker-0", "worker-1"])
+    assert "not in the catalog" in wait_for_refusal(cluster)
+    assert "change_count=1" in cluster.run_command("cluster", "recover", expected_status=1).stderr
+    cluster.run_command("cluster", "recover", "--force")
+    ingest_rows(cluster, "t", tables[2])
+    assert_dataset_equals(cluster, "t", tables)
+
+
+def test_cold_start_proceeds_without_one_recorder_and_other_workers(start_cluster):
+    cluster = start_cluster(worker_count=8)
+    ingest_rows(cluster, "t", generate_rows(2_000, 0))
+    cluster.stop_cluster()
+    start_processes(cluster, CONTROL_PLANE + list_worker_ids(range(1, 5)))
+    table = generate_rows(2_000, 1)
+    ingest_rows(cluster, "u", table)
+    assert_dataset_equals(cluster, "u", [table])
+
+
+@pytest.mark.parametrize("is_etcd_restarted", [False, True])
+def test_new_leader_needs_no_recorder_that_is_down_while_etcd_kept_running(start_cluster, is_etcd_restarted):
+    cluster = start_cluster(worker_count=4)
+    tables = [generate_rows(2_000, seed) for seed in range(2)]
+    ingest_rows(cluster, "t", tables[0])
+    wait_for_copies(cluster, 3)
+    if is_etcd_restarted:
+        cluster.stop_cluster()
+        cluster.run_command("cluster", "up")
+        assert_dataset_equals(cluster, "t", tables[:1])
+    kill_processes(cluster, ["worker-0", "worker-1", "coordinator-0"])
+    cluster.start_process("coordinator-0")
+    ingest_rows(cluster, "t", tables[1])
+    assert_dataset_equals(cluster, "t", tables)
