@@ -9,17 +9,21 @@ import os
 import re
 import shlex
 import statistics
+import subprocess
 import sys
 import tempfile
+import time
+from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import cast
 
 from bench.cluster import LocalCluster
 from bench.oracle import Oracle
 from bench.oracle.dataset import count_records
-from bench.processes import AVAILABLE_CORES, use_cores
-from bench.runners import REPOSITORY_DIRECTORY, Measurement, PeerRunner, TercetRunner, Workload
-from bench.values import EDGE_SCHEMA, FLOW_SCHEMA, Schema, get_raw_size
+from bench.processes import AVAILABLE_CORES, read_steal_seconds, use_cores
+from bench.runners import REPOSITORY_DIRECTORY, Measurement, PeerRunner, TercetRunner, Workload, check_spark_reads
+from bench.values import EDGE_SCHEMA, FLOW_SCHEMA, Document, Schema, get_raw_size
 
 MIB = 2**20
 MIN_WORKER_MEMORY_MIB = 32
@@ -135,6 +139,7 @@ def start_runners(
             python, workload, directory / "peers", limits + vars(options)[f"{name}_options"]
         )
         stack.callback(peer.close_session)
+        peer.measure_batch(workload.jobs[:1])  # Warms up the allocator and the JIT compiler.
     return runners
 
 
@@ -147,46 +152,91 @@ def start_tercet(options: argparse.Namespace, stack: contextlib.ExitStack) -> Te
 
 def print_summary(title: str, measurements: dict[str, list[Measurement]]) -> None:
     """A ratio divides medians. Its range pairs each engine's fastest run with the other's slowest."""
-    seconds = {name: sorted(run.elapsed_seconds for run in runs) for name, runs in measurements.items()}
+    seconds = {name: [run.elapsed_seconds for run in runs] for name, runs in measurements.items()}
     reference = seconds["tercet"]
     print(f"== {title}")
     for name, runs in measurements.items():
-        median, fastest, slowest = statistics.median(seconds[name]), seconds[name][0], seconds[name][-1]
-        ratio = (
-            f"{median / statistics.median(reference):.2f}x ({fastest / reference[-1]:.2f}-{slowest / reference[0]:.2f})"
-        )
-        print(
-            f"{name:<8} {median:.3f} s ({fastest:.3f}-{slowest:.3f}),",
-            f"{statistics.median(run.cpu_seconds for run in runs):.1f} CPU s,",
+        fields = [
+            " ".join(f"{value:.4g}" for value in seconds[name]) + " s",
+            f"{statistics.median(run.cpu_seconds for run in runs):.1f} CPU s",
             f"{max(run.peak_memory_bytes for run in runs) >> 20} MiB",
-            f"{ratio} tercet's time" if name != "tercet" else "",
-        )
+        ]
+        if runs[0].output_bytes:
+            fields.append(f"{runs[0].output_bytes / 1e9:.2f} GB out")
+            if "disk_peak_mb" in runs[0].details:
+                fields.append(f"{max(run.details['disk_peak_mb'] for run in runs) / 1e3:.1f} GB disk")
+        if name != "tercet":
+            lowest, highest = min(seconds[name]) / max(reference), max(seconds[name]) / min(reference)
+            ratio = statistics.median(seconds[name]) / statistics.median(reference)
+            fields.append(f"{ratio:.2f}x ({lowest:.2f}-{highest:.2f})")
+        print(f"{name:<8}", ", ".join(fields))
+
+
+def measure_run(runner: TercetRunner | PeerRunner, jobs: list[Document]) -> Measurement:
+    os.sync()  # An engine must not wait for the writes and deletions of its predecessor.
+    if isinstance(runner, PeerRunner):
+        return runner.measure_batch(jobs)
+    usage = subprocess.run(["du", "-sB1MB", runner.cluster.cluster_directory], capture_output=True)
+    measurement = runner.measure_batch(jobs)
+    measurement.details["disk_peak_mb"] = int(usage.stdout.split()[0]) + measurement.details["disk_growth_mb"]
+    return measurement
+
+
+def measure_round(
+    options: argparse.Namespace, runners: dict[str, TercetRunner | PeerRunner], jobs: list[Document], round_index: int
+) -> Iterator[tuple[str, str, Measurement]]:
+    """Run `jobs` once on every engine. Yield the workload's title, the engine's name and the measurement."""
+    title = jobs[0]["name"] if len(jobs) == 1 else f"{len(jobs)} jobs from {jobs[0]['name']}"
+    statistics_jobs = [job for job in jobs if job["kind"] != "sort"]
+    for name, runner in runners.items():
+        measurement = measure_run(runner, jobs)
+        yield title, name, measurement
+        if options.statistics:
+            yield "its statistics", name, measurement.phases.get("statistics") or measure_run(runner, statistics_jobs)
+        if name != "tercet" or not isinstance(runner, TercetRunner):
+            continue
+        if options.export:
+            yield title, "export", measure_run(dataclasses.replace(runner, is_export_separate=True), jobs)
+        if options.kill_worker:
+            delay_seconds = 0.8 * measurement.elapsed_seconds * (round_index + 0.5) / options.repeat
+            yield title, "killed", measure_run(dataclasses.replace(runner, kill_delay_seconds=delay_seconds), jobs)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m bench.compare", description=__doc__)
     parser.add_argument("--subsets", nargs="+", default=["."], metavar="REGEX", help="time each as its own batch")
+    parser.add_argument("--statistics", action="store_true", help="also time the batch without its sorts")
     parser.add_argument("--export", action="store_true", help="also time `run` followed by `export`")
+    parser.add_argument("--kill-worker", action="store_true", help="also time the batch with a worker killed")
+    parser.add_argument("--read-with-spark", action="store_true", help="finally check that Spark reads the output")
     options = parse_options(parser)
     workload = load_workload(options)
-    subsets = {regex: [job for job in workload.jobs if re.search(regex, job["name"])] for regex in options.subsets}
-    if not all(subsets.values()):
+    subsets = [[job for job in workload.jobs if re.search(regex, job["name"])] for regex in options.subsets]
+    if not all(subsets):
         parser.error(f"one of --subsets={options.subsets} matches no job")
-    measurements: dict[str, dict[str, list[Measurement]]] = {regex: {} for regex in subsets}
+    measurements: dict[str, dict[str, list[Measurement]]] = {}
     with contextlib.ExitStack() as stack:
         runners = start_runners(options, workload, stack)
-        if options.export:
-            runners["export"] = dataclasses.replace(cast(TercetRunner, runners["tercet"]), is_export_separate=True)
-        for (regex, jobs), _, (name, runner) in itertools.product(
-            subsets.items(), range(options.repeat), runners.items()
-        ):
-            measurements[regex].setdefault(name, []).append(runner.measure_batch(jobs))
-            print_measurement(name, measurements[regex][name][-1])
-    for regex, jobs in subsets.items():
-        print_summary(jobs[0]["name"] if len(jobs) == 1 else f"{len(jobs)} jobs", measurements[regex])
-    print("Tercet's answers were NOT checked." if options.no_check else "Every answer of Tercet matches the oracle.")
-    if options.report:
-        options.report.write_text(json.dumps(measurements, default=dataclasses.asdict, indent=1))
+        start_time, start_steal_seconds = time.monotonic(), read_steal_seconds()
+        try:
+            for jobs, round_index in itertools.product(subsets, range(options.repeat)):
+                for title, name, measurement in measure_round(options, runners, jobs, round_index):
+                    measurements.setdefault(title, {}).setdefault(name, []).append(measurement)
+                    print_measurement(name, measurement)
+        finally:
+            for title, runs in measurements.items():
+                print_summary(title, runs)
+            if options.report:
+                options.report.write_text(json.dumps(measurements, default=dataclasses.asdict, indent=1))
+        steal_fraction = (read_steal_seconds() - start_steal_seconds) / (time.monotonic() - start_time) / options.cores
+        print(f"Steal time {steal_fraction:.1%}.", end=" ")
+        print(
+            "Tercet's answers were NOT checked." if options.no_check else "Every answer of Tercet matches the oracle.",
+            flush=True,
+        )
+        if options.read_with_spark:
+            inspect_output = partial(check_spark_reads, options.spark_python.absolute())
+            dataclasses.replace(cast(TercetRunner, runners["tercet"]), inspect_output=inspect_output).measure_batch()
 
 
 if __name__ == "__main__":

@@ -3,20 +3,22 @@
 import argparse
 import os
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pyarrow.parquet as pq
 
 from bench.workload import count_files
-from bench.workload.flows import build_flow_table
+from bench.workload.flows import DISTRIBUTIONS, build_flow_table
 from bench.workload.links import MINIMUM_LINK_EVENT_COUNT, build_link_table
 
 
-def write_file(dataset: str, seed: int, record_count: int, file_index: int, output_directory: Path) -> None:
-    build_table = build_flow_table if dataset == "flows" else build_link_table
+def write_file(dataset: str, record_count: int, file_index: int, arguments: argparse.Namespace) -> None:
+    build_flows = partial(build_flow_table, distribution=DISTRIBUTIONS[arguments.distribution])
+    build_table = build_flows if dataset == "flows" else build_link_table
     pq.write_table(
-        build_table(seed, record_count, file_index),
-        output_directory / dataset / f"part-{file_index:06d}.parquet",
+        build_table(arguments.seed, record_count, file_index),
+        arguments.output / dataset / f"part-{file_index:06d}.parquet",
         compression="zstd",
         row_group_size=250_000,
         use_dictionary=["dst_port", "protocol", "tcp_flags", "packets", "exporter_id", "sign"],
@@ -28,6 +30,7 @@ def main() -> None:
     parser.add_argument("--records", type=int, required=True, help="flow records, including retractions")
     parser.add_argument("--links", type=int, required=True, help="link events, including retractions")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--distribution", choices=list(DISTRIBUTIONS), default="nightly", help="of the flows")
     parser.add_argument("--output", type=Path, required=True, help="output directory")
     parser.add_argument("--processes", type=int, help="generator processes; default: available cores, at most 16")
     arguments = parser.parse_args()
@@ -42,7 +45,7 @@ def main() -> None:
         (arguments.output / dataset).mkdir(parents=True, exist_ok=True)
     with ProcessPoolExecutor(arguments.processes or min(os.cpu_count() or 1, 16)) as executor:
         futures = [
-            executor.submit(write_file, dataset, arguments.seed, record_count, file_index, arguments.output)
+            executor.submit(write_file, dataset, record_count, file_index, arguments)
             for dataset, record_count in record_counts.items()
             for file_index in range(count_files(record_count))
         ]

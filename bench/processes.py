@@ -1,7 +1,9 @@
 """CPU affinity, and the resource use of running processes from /proc."""
 
+import multiprocessing
 import os
 from collections.abc import Iterable, Iterator
+from concurrent.futures import Executor, ProcessPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -19,6 +21,13 @@ def use_cores(cores: Iterable[int]) -> Iterator[None]:
         os.sched_setaffinity(0, previous_cores)
 
 
+def create_process_pool(process_count: int) -> Executor:
+    """The processes fork from a server that has imported the oracle, so they start in milliseconds."""
+    context = multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload(["bench.oracle"])
+    return ProcessPoolExecutor(process_count, context, os.sched_setaffinity, (0, os.sched_getaffinity(0)))
+
+
 def read_cpu_seconds(process_ids: Iterable[int]) -> float:
     """Processes that have exited count as 0."""
     tick_count = 0
@@ -27,6 +36,13 @@ def read_cpu_seconds(process_ids: Iterable[int]) -> float:
             fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
             tick_count += int(fields[11]) + int(fields[12])
     return tick_count / os.sysconf("SC_CLK_TCK")
+
+
+def read_steal_seconds() -> float:
+    """Return the time that this process's cores have waited for a hypervisor."""
+    names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = map(str.split, Path("/proc/stat").read_text().splitlines())
+    return sum(int(row[8]) for row in rows if row[0] in names) / os.sysconf("SC_CLK_TCK")
 
 
 def read_peak_memory_bytes(pid: int) -> int:

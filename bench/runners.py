@@ -2,12 +2,14 @@
 
 import json
 import os
+import random
 import resource
 import shutil
+import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
@@ -38,6 +40,7 @@ class Measurement:
     peak_memory_bytes: int  # Summed over the engine's processes, each since its start.
     output_bytes: int
     details: Document = field(default_factory=dict)
+    phases: dict[str, "Measurement"] = field(default_factory=dict)  # A peer runs its sorts, then its statistics.
 
 
 def read_child_cpu_seconds() -> float:
@@ -52,13 +55,17 @@ class TercetRunner:
     oracle: Oracle | None
     worker_memory_bytes: int
     is_export_separate: bool = False
+    kill_delay_seconds: float | None = None  # When a random worker is killed during a command.
+    inspect_output: Callable[[Path], object] | None = None  # Called with the output directory after the check.
 
     def time_command(self, *arguments: object) -> tuple[Document, Measurement]:
         """Run a command with --json, and measure it together with the cluster's processes."""
         processes = [process for process in self.cluster.list_processes() if process["pid"]]
         pids = [process["pid"] for process in processes]
-        start_cpu_seconds = read_cpu_seconds(pids) + read_child_cpu_seconds()
         client_memory_bytes = 0
+        victim = random.choice([process for process in processes if process["role"] == "worker"])
+        kill_delay_seconds = self.kill_delay_seconds
+        start_cpu_seconds = read_cpu_seconds(pids) + read_child_cpu_seconds()
         start_disk_bytes = peak_disk_bytes = shutil.disk_usage(self.cluster.directory).used
         with tempfile.TemporaryFile("w+") as stdout, tempfile.TemporaryFile("w+") as stderr:
             start_time = time.perf_counter()
@@ -66,6 +73,10 @@ class TercetRunner:
             while client.poll() is None:
                 client_memory_bytes = max(client_memory_bytes, read_peak_memory_bytes(client.pid))
                 peak_disk_bytes = max(peak_disk_bytes, shutil.disk_usage(self.cluster.directory).used)
+                if kill_delay_seconds is not None and time.perf_counter() - start_time >= kill_delay_seconds:
+                    start_cpu_seconds -= read_cpu_seconds([victim["pid"]])
+                    os.kill(victim["pid"], signal.SIGKILL)
+                    kill_delay_seconds = None
                 time.sleep(0.002)
             elapsed_seconds = time.perf_counter() - start_time
             stdout.seek(0)
@@ -78,6 +89,13 @@ class TercetRunner:
         check_condition(worker_peak <= self.worker_memory_bytes, f"a worker used {worker_peak} bytes, above its cap")
         details = {"client_peak_mib": client_memory_bytes >> 20, "worker_peak_mib": worker_peak >> 20}
         details["disk_growth_mb"] = (peak_disk_bytes - start_disk_bytes) // 10**6
+        if self.kill_delay_seconds is not None:
+            check_condition(
+                kill_delay_seconds is None, f"the command ended before kill_delay_seconds={kill_delay_seconds}"
+            )
+            self.cluster.run_command("cluster", "start", victim["id"])
+            while any(process["state"] != "up" for process in self.cluster.list_processes()):
+                time.sleep(0.2)
         memory_bytes = sum(peaks.values()) + client_memory_bytes
         return json.loads(output), Measurement(elapsed_seconds, cpu_seconds, memory_bytes, 0, details)
 
@@ -123,10 +141,23 @@ class TercetRunner:
                 with use_cores(AVAILABLE_CORES):
                     self.oracle.check_batch(jobs, report, output_directory)
                 measurement.details["check_seconds"] = round(time.perf_counter() - start_time)
+            if self.inspect_output:
+                self.inspect_output(output_directory)
             output_bytes = sum(path.stat().st_size for path in output_directory.glob("*/*.parquet"))
             return replace(measurement, output_bytes=output_bytes)
         finally:
             shutil.rmtree(output_directory, ignore_errors=True)
+
+
+def build_environment(python: Path) -> dict[str, str]:
+    environment = os.environ | {"PATH": f"{python.parent}:{os.environ['PATH']}"}
+    environment.pop("JAVA_HOME", None)  # Spark must use the JDK of its own environment.
+    return environment
+
+
+def check_spark_reads(python: Path, directory: Path) -> None:
+    command: list[str | Path] = [python, "-m", "bench.peers.read_back", directory]
+    subprocess.run(command, cwd=REPOSITORY_DIRECTORY, env=build_environment(python), check=True)
 
 
 class PeerRunner:
@@ -137,12 +168,10 @@ class PeerRunner:
         manifest_path = work_directory / "manifest.json"
         manifest_path.write_text(json.dumps({"jobs": workload.jobs}))
         paths = ["--data", workload.data_directory, "--batch", manifest_path, "--work-directory", work_directory]
-        environment = os.environ | {"PATH": f"{python.parent}:{os.environ['PATH']}"}
-        environment.pop("JAVA_HOME", None)  # Spark must use the JDK of its own environment.
         self.process = subprocess.Popen(
             [python, "-m", "bench.peers", *map(str, [*paths, *options])],
             cwd=REPOSITORY_DIRECTORY,
-            env=environment,
+            env=build_environment(python),
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,
@@ -163,14 +192,18 @@ class PeerRunner:
         check_condition(not errors, f"the peer failed these jobs: {errors}")
         prefix = "extrapolated_" if "extrapolated_elapsed_seconds" in report else ""
         phases = {
-            f"{prefix}{name}_seconds": phase[f"{prefix}elapsed_seconds"] for name, phase in report["phases"].items()
+            name: Measurement(
+                phase[f"{prefix}elapsed_seconds"], phase[f"{prefix}cpu_seconds"], report["peak_memory_bytes"], 0
+            )
+            for name, phase in report["phases"].items()
         }
         return Measurement(
             report[f"{prefix}elapsed_seconds"],
             report[f"{prefix}cpu_seconds"],
             report["peak_memory_bytes"],
             sum(job["result"].get("output_bytes", 0) for job in report["jobs"]),
-            {name: round(seconds, 2) for name, seconds in phases.items()},
+            {f"{prefix}{name}_seconds": round(phase.elapsed_seconds, 2) for name, phase in phases.items()},
+            phases,
         )
 
     def close_session(self) -> None:

@@ -2,6 +2,7 @@
 
 import itertools
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -12,7 +13,10 @@ from numpy.typing import NDArray
 
 from bench.oracle.dataset import Dataset, build_file_scan, choose_thread_count, open_database
 from bench.oracle.mismatch import check_condition, check_equal
+from bench.processes import create_process_pool
 from bench.values import Document, get_arrow_type
+
+PROCESS_POOL_MIN_ROW_COUNT = 5_000_000  # Threads start sooner, but contend for the interpreter lock.
 
 
 def list_parts(directory: Path) -> list[Path]:
@@ -92,6 +96,16 @@ def check_row_order(table: pa.Table, first_row_index: int, key: list[str], tie_b
         check_rows(ranks[1:] != expected_ranks, "has a wrong rank")
 
 
+def check_row_group(
+    key: list[str], tie_breakers: list[str], row_group: tuple[Path, int, int], first_row_index: int
+) -> pa.Table:
+    """`row_group` is a file, an index in it and a row count. Return its first and last row."""
+    table = pq.ParquetFile(row_group[0]).read_row_group(row_group[1], use_threads=False)
+    check_condition(not any(column.null_count for column in table.columns), f"{row_group[0]} has nulls")
+    check_row_order(table, first_row_index, key, tie_breakers)
+    return table.take([0, len(table) - 1])
+
+
 def check_part_order(paths: list[Path], key: list[str], tie_breakers: list[str]) -> None:
     row_groups = [
         (path, index, metadata.row_group(index).num_rows)
@@ -100,15 +114,9 @@ def check_part_order(paths: list[Path], key: list[str], tie_breakers: list[str])
         if metadata.row_group(index).num_rows > 0
     ]
     first_row_indexes = [0, *itertools.accumulate(row_count for _, _, row_count in row_groups)]
-
-    def check_row_group(row_group: tuple[Path, int, int], first_row_index: int) -> pa.Table:
-        table = pq.ParquetFile(row_group[0]).read_row_group(row_group[1], use_threads=False)
-        check_condition(not any(column.null_count for column in table.columns), f"{row_group[0]} has nulls")
-        check_row_order(table, first_row_index, key, tie_breakers)
-        return table.take([0, len(table) - 1])
-
-    with ThreadPoolExecutor(choose_thread_count(first_row_indexes[-1])) as executor:
-        end_rows = list(executor.map(check_row_group, row_groups, first_row_indexes))
+    create_pool = create_process_pool if first_row_indexes[-1] >= PROCESS_POOL_MIN_ROW_COUNT else ThreadPoolExecutor
+    with create_pool(choose_thread_count(first_row_indexes[-1])) as executor:
+        end_rows = list(executor.map(partial(check_row_group, key, tie_breakers), row_groups, first_row_indexes))
     for (previous, following), index in zip(itertools.pairwise(end_rows), first_row_indexes[1:], strict=False):
         check_row_order(pa.concat_tables([previous[1:], following[:1]]), index - 1, key, tie_breakers)
 

@@ -3,6 +3,7 @@
 import argparse
 import os
 from pathlib import Path
+from typing import Any
 
 import pyarrow as pa
 
@@ -70,24 +71,31 @@ class DuckdbEngine:
         self.connection.close()
 
 
+def start_spark_session(settings: dict[str, str]) -> Any:
+    """Start a quiet session that listens only on the loopback interface."""
+    os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
+    from pyspark.sql import SparkSession
+
+    common_settings = {
+        "spark.driver.bindAddress": "127.0.0.1",
+        "spark.driver.host": "127.0.0.1",
+        "spark.ui.enabled": "false",
+        "spark.ui.showConsoleProgress": "false",
+        "spark.log.level": "ERROR",
+    }
+    return SparkSession.builder.config(map=common_settings | settings).getOrCreate()
+
+
 class SparkEngine:
     hash_function, struct_function, list_function = "xxhash64", "struct", "collect_list"
     timestamp_function, error_function = "timestamp_millis", "raise_error"
     repeat_template = "explode(array_repeat(1, cast({} as int)))"
 
     def __init__(self, options: argparse.Namespace, datasets: dict[str, Dataset]) -> None:
-        os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
-        from pyspark.sql import SparkSession
-
         memory_mib = options.memory >> 20
         off_heap_mib = int(memory_mib * options.off_heap_fraction)
         settings = {
             "spark.master": f"local[{options.cores}]",
-            "spark.driver.bindAddress": "127.0.0.1",
-            "spark.driver.host": "127.0.0.1",
-            "spark.ui.enabled": "false",
-            "spark.ui.showConsoleProgress": "false",
-            "spark.log.level": "ERROR",
             "spark.driver.memory": f"{memory_mib - off_heap_mib}m",
             "spark.driver.maxResultSize": "0",
             "spark.driver.extraJavaOptions": "-XX:+UseParallelGC -XX:+UseTransparentHugePages",
@@ -107,7 +115,7 @@ class SparkEngine:
             "spark.hadoop.parquet.enable.dictionary": "false",
             "spark.hadoop.mapreduce.fileoutputcommitter.algorithm.version": "2",
         } | dict(setting.split("=", 1) for setting in options.setting)
-        self.session = SparkSession.builder.config(map=settings).getOrCreate()
+        self.session = start_spark_session(settings)
         self.version, self.sort_partition_count = self.session.version, options.cores * 32
         self.process_ids = [os.getpid(), self.session._jvm.java.lang.ProcessHandle.current().pid()]
         for dataset in datasets.values():

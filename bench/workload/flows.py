@@ -1,4 +1,6 @@
-"""Flow records with Zipf-like hosts, one key at 8% and 5% retractions."""
+"""Flow records with Zipf-like hosts, one hot key and retractions."""
+
+from dataclasses import dataclass
 
 import numpy as np
 import pyarrow as pa
@@ -10,9 +12,6 @@ from bench.workload.counter_random import CounterRandom, Int64Array, mix_bits
 DAY_START_MS = 1_767_571_200_000  # 2026-01-05T00:00:00Z
 DAY_MS = 86_400_000
 EXPORTER_COUNT = 200
-HOT_KEY_FRACTION = 0.08
-IPV6_FRACTION = 0.25 / (1 - HOT_KEY_FRACTION)  # The hot key is IPv4.
-RETRACTION_BLOCK_SIZE = 20  # One retraction per block of records.
 ICMP, TCP, UDP, GRE, ESP, ICMPV6 = 1, 6, 17, 47, 50, 58
 
 # (network, prefix length, percentage of hosts). IPv6 networks are the high 64 bits.
@@ -57,6 +56,18 @@ SERVICES = [
 TCP_FLAGS = [(0x1B, 45), (0x18, 18), (0x1A, 10), (0x10, 9), (0x02, 9), (0x14, 4), (0x1F, 3), (0x04, 2)]
 
 
+@dataclass(frozen=True)
+class FlowDistribution:
+    hot_key_fraction: float = 0.08
+    ipv6_fraction: float = 0.25
+    records_per_retraction: int = 20
+    records_per_host: int = 20
+    zipf_offset: int = 2  # Of destination hosts; a larger one gives a flatter distribution.
+
+
+DISTRIBUTIONS = {"nightly": FlowDistribution(), "holdout": FlowDistribution(0.03, 0.45, 10, 8, 12)}
+
+
 def compute_addresses(
     random: CounterRandom, hosts: Int64Array, is_ipv6: NDArray[np.bool_], host_count: int
 ) -> pa.Array:
@@ -87,31 +98,33 @@ def compute_addresses(
 
 
 def resolve_retractions(
-    random: CounterRandom, indexes: Int64Array, record_count: int
+    random: CounterRandom, indexes: Int64Array, record_count: int, block_size: int
 ) -> tuple[Int64Array, NDArray[np.int8]]:
     """Return the source index and sign of each record; no record is retracted twice.
 
-    A block's retraction has one of 19 lag classes. Class c targets the c-th other record of the
-    block `lags[c]` blocks earlier, so the mapping from retractions to targets is injective.
+    A block's one retraction has one of `block_size - 1` lag classes. Class c targets the c-th other
+    record of the block `lags[c]` blocks earlier, so the mapping from retractions to targets is injective.
     """
-    class_count = RETRACTION_BLOCK_SIZE - 1
+    class_count = block_size - 1
     lag_day_fractions = np.geomspace(1 / 1440, 1 / 12, class_count)  # 1 minute to 2 hours.
-    lags = 1 + (lag_day_fractions * record_count / RETRACTION_BLOCK_SIZE).astype(np.int64)
-    blocks, offsets = np.divmod(indexes, RETRACTION_BLOCK_SIZE)
+    lags = 1 + (lag_day_fractions * record_count / block_size).astype(np.int64)
+    blocks, offsets = np.divmod(indexes, block_size)
     lag_classes = random.draw_integer("lag_class", blocks, class_count)
     target_blocks = blocks - lags[lag_classes]
-    is_retraction = offsets == random.draw_integer("retraction_offset", blocks, RETRACTION_BLOCK_SIZE)
+    is_retraction = offsets == random.draw_integer("retraction_offset", blocks, block_size)
     is_retraction &= target_blocks >= 0
-    reserved_offsets = random.draw_integer("retraction_offset", target_blocks, RETRACTION_BLOCK_SIZE)
-    targets = target_blocks * RETRACTION_BLOCK_SIZE + lag_classes + (lag_classes >= reserved_offsets)
+    reserved_offsets = random.draw_integer("retraction_offset", target_blocks, block_size)
+    targets = target_blocks * block_size + lag_classes + (lag_classes >= reserved_offsets)
     return np.where(is_retraction, targets, indexes), np.where(is_retraction, -1, 1).astype(np.int8)
 
 
-def build_flow_table(seed: int, record_count: int, file_index: int) -> pa.Table:
+def build_flow_table(
+    seed: int, record_count: int, file_index: int, distribution: FlowDistribution = DISTRIBUTIONS["nightly"]
+) -> pa.Table:
     random = CounterRandom(seed)
     first_index = file_index * RECORDS_PER_FILE
     positions = np.arange(first_index, min(first_index + RECORDS_PER_FILE, record_count))
-    indexes, signs = resolve_retractions(random, positions, record_count)
+    indexes, signs = resolve_retractions(random, positions, record_count, distribution.records_per_retraction)
 
     # The record rate peaks at 12:00 and is lowest at 00:00. Export delay is up to 30 seconds.
     progress = indexes / record_count
@@ -119,11 +132,16 @@ def build_flow_table(seed: int, record_count: int, file_index: int) -> pa.Table:
     start_times = DAY_START_MS + (day_fractions * (DAY_MS - 30_000)).astype(np.int64)
     start_times += random.draw_integer("export_delay", indexes, 30_000)
 
-    is_hot_key = random.draw_uniform("hot_key", indexes) < HOT_KEY_FRACTION
-    is_ipv6 = (random.draw_uniform("ipv6", indexes) < IPV6_FRACTION) & ~is_hot_key
-    host_count = max(record_count // 20, 1000)
-    src_hosts = np.where(is_hot_key, 2 * host_count, random.draw_zipf("src_host", indexes, host_count, 8))
-    dst_hosts = host_count + np.where(is_hot_key, 5, random.draw_zipf("dst_host", indexes, host_count, 2))
+    is_hot_key = random.draw_uniform("hot_key", indexes) < distribution.hot_key_fraction
+    ipv6_fraction = distribution.ipv6_fraction / (1 - distribution.hot_key_fraction)  # The hot key is IPv4.
+    is_ipv6 = (random.draw_uniform("ipv6", indexes) < ipv6_fraction) & ~is_hot_key
+    host_count = max(record_count // distribution.records_per_host, 1000)
+    src_hosts = np.where(
+        is_hot_key, 2 * host_count, random.draw_zipf("src_host", indexes, host_count, 4 * distribution.zipf_offset)
+    )
+    dst_hosts = host_count + np.where(
+        is_hot_key, 5, random.draw_zipf("dst_host", indexes, host_count, distribution.zipf_offset)
+    )
 
     protocols, dst_ports = random.draw_row("service", indexes, SERVICES, np.int64).T
     dst_ports = np.where(dst_ports < 0, 1024 + random.draw_integer("dst_port", indexes, 64_512), dst_ports)
