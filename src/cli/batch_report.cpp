@@ -121,10 +121,13 @@ std::string format_plan(const Json& plan) {
          format_byte_size(job["network_bytes"]), format_seconds(job["estimated_seconds"]), job["explanation"]});
   }
   const Json& cluster = plan["cluster"];
-  return std::format("{}{}Estimate for {} workers of {} and {} threads: {} sent in {}\n", format_table(rows),
-                     format_errors(plan["jobs"]), format_value(cluster["worker_count"]),
+  const Json& seconds = plan["resource_seconds"];
+  return std::format("{}{}Estimate for {} workers of {} and {} threads: {} sent in {} (CPU {}, network {}, disk {})\n",
+                     format_table(rows), format_errors(plan["jobs"]), format_value(cluster["worker_count"]),
                      format_byte_size(cluster["memory_bytes"]), format_value(cluster["thread_count"]),
-                     format_byte_size(plan["network_bytes"]), format_seconds(plan["estimated_seconds"]));
+                     format_byte_size(plan["network_bytes"]), format_seconds(plan["estimated_seconds"]),
+                     format_seconds(seconds["cpu"]), format_seconds(seconds["network"]),
+                     format_seconds(seconds["disk"]));
 }
 
 }  // namespace tercet

@@ -14,6 +14,9 @@ namespace {
 // Typical of packed flow records.
 constexpr double kStoredFraction = 0.42;
 constexpr double kRetractionFraction = 0.05;
+// A hypothetical machine has 10 Gbit/s and an NVMe disk.
+constexpr double kHypotheticalNetworkBytesPerSecond = 1.25e9;
+constexpr double kHypotheticalDiskBytesPerSecond = 2e9;
 
 struct PlanArguments {
   Path manifest_path;
@@ -21,7 +24,11 @@ struct PlanArguments {
   uint32_t worker_count = 0;
   uint32_t thread_count = 16;
   std::string memory = "64GB";
-  std::string bandwidth = "1.25GB";
+  std::optional<uint32_t> machine_count;
+  std::optional<uint32_t> core_count;
+  std::optional<std::string> machine_memory;
+  std::optional<std::string> bandwidth;
+  std::optional<std::string> disk_bandwidth;
   // Each entry is VALUE, for every dataset, or DATASET=VALUE.
   std::vector<std::string> record_counts;
   std::vector<std::string> sizes;
@@ -62,19 +69,45 @@ DatasetProfile build_dataset_profile(const PlanArguments& arguments, const JobSp
   return profile;
 }
 
-Json plan_hypothetically(const PlanArguments& arguments, const Json& document) {
-  const Manifest manifest = parse_manifest(document);
+std::optional<double> parse_rate(const std::optional<std::string>& text) {
+  return text.transform([](const std::string& size) { return std::max<double>(1, parse_byte_size(size)); });
+}
+
+ClusterProfile build_hypothetical_cluster(const PlanArguments& arguments) {
   const uint64_t memory_bytes = parse_byte_size(arguments.memory);
   check_input(memory_bytes >= kMinWorkerMemoryBytes, "--memory {} is below the minimum of 32MiB", arguments.memory);
   ClusterProfile cluster = build_cluster_profile(
       arguments.worker_count, std::min<uint64_t>(arguments.thread_count, memory_bytes / (32 * kMiB)), memory_bytes);
-  cluster.network_bytes_per_second = std::max<uint64_t>(1, parse_byte_size(arguments.bandwidth));
+  cluster.machine_count = arguments.machine_count.value_or(cluster.worker_count);
+  check_input(cluster.machine_count <= cluster.worker_count, "--machines {} exceeds --workers {}",
+              cluster.machine_count, cluster.worker_count);
+  const uint32_t machine_worker_count = divide_rounding_up(cluster.worker_count, cluster.machine_count);
+  cluster.machine_core_count = arguments.core_count.value_or(machine_worker_count * cluster.thread_count);
+  cluster.machine_memory_bytes =
+      arguments.machine_memory.transform(parse_byte_size).value_or(machine_worker_count * memory_bytes);
+  cluster.is_single_host = cluster.machine_count == 1;
+  cluster.has_tls = !cluster.is_single_host;
+  set_machine_rates(cluster, {parse_rate(arguments.bandwidth).value_or(kHypotheticalNetworkBytesPerSecond),
+                              parse_rate(arguments.disk_bandwidth).value_or(kHypotheticalDiskBytesPerSecond)});
+  return cluster;
+}
+
+Json plan_on_cluster(CommandContext& context, const PlanArguments& arguments, const Json& manifest) {
+  Json request = {{"manifest", manifest}};
+  if (const auto rate = parse_rate(arguments.bandwidth)) request["network_bytes_per_second"] = *rate;
+  if (const auto rate = parse_rate(arguments.disk_bandwidth)) request["disk_bytes_per_second"] = *rate;
+  return context.get_cluster().call_api("POST", "/v1/plan", request);
+}
+
+Json plan_hypothetically(const PlanArguments& arguments, const Json& document) {
+  const Manifest manifest = parse_manifest(document);
+  const ClusterProfile cluster = build_hypothetical_cluster(arguments);
   DatasetProfiles datasets;
   for (const JobSpec& job : manifest.jobs) {
     if (!manifest.invalid_reasons.contains(job.index) && !datasets.contains(job.dataset))
       datasets[job.dataset] = build_dataset_profile(arguments, job);
   }
-  return describe_plan(manifest, plan_batch(manifest, datasets, cluster), cluster);
+  return describe_plan(manifest, datasets, cluster);
 }
 
 void add_plan_command(CLI::App& app, CommandContext& context) {
@@ -95,9 +128,20 @@ void add_plan_command(CLI::App& app, CommandContext& context) {
       ->capture_default_str()
       ->needs(workers);
   command->add_option("--memory", arguments->memory, "Memory per worker")->capture_default_str()->needs(workers);
-  command->add_option("--bandwidth", arguments->bandwidth, "Bytes per second per worker")
-      ->capture_default_str()
+  command->add_option("--machines", arguments->machine_count, "Machines; by default one per worker")
+      ->check(CLI::Range(1, 100'000))
       ->needs(workers);
+  command->add_option("--cores", arguments->core_count, "Cores per machine; by default one per thread")
+      ->check(CLI::Range(1, 100'000))
+      ->needs(workers);
+  command
+      ->add_option("--machine-memory", arguments->machine_memory, "Memory per machine; by default that of its workers")
+      ->needs(workers);
+  command->add_option(
+      "--bandwidth", arguments->bandwidth,
+      "Bytes per second that a machine sends in an all-to-all; by default 150MB, or 1.25GB with --workers");
+  command->add_option("--disk-bandwidth", arguments->disk_bandwidth,
+                      "Bytes per second of a machine's disks; by default 500MB, or 2GB with --workers");
   const auto add_dataset_option = [&](const std::string& name, std::vector<std::string>& values,
                                       const std::string& description) {
     command->add_option(name, values, description)
@@ -110,9 +154,8 @@ void add_plan_command(CLI::App& app, CommandContext& context) {
   add_dataset_option("--schema", arguments->schemas, "flow, edge or a file; by default edge for components, else flow");
   command->callback([&context, arguments] {
     const Json manifest = read_manifest_file(arguments->manifest_path, arguments->parameters);
-    const Json plan = arguments->worker_count > 0
-                          ? plan_hypothetically(*arguments, manifest)
-                          : context.get_cluster().call_api("POST", "/v1/plan", {{"manifest", manifest}});
+    const Json plan = arguments->worker_count > 0 ? plan_hypothetically(*arguments, manifest)
+                                                  : plan_on_cluster(context, *arguments, manifest);
     context.exit_status = get_exit_status(plan["jobs"]);
     context.print_result(plan, format_plan(plan));
   });

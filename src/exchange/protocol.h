@@ -26,6 +26,8 @@ struct WorkerDescription {
   uint32_t thread_count = 0;
   uint64_t memory_cap_bytes = 0;
   uint64_t file_system_id = 0;  // Equal for workers that share a file system.
+  uint32_t machine_core_count = 0;
+  uint64_t machine_memory_bytes = 0;
 };
 
 struct WorkerLoad {

@@ -30,6 +30,13 @@ struct ClusterProfile {
   bool is_single_host = false;
   // Whether parts are stored with replicas rather than streamed. free_disk_bytes then excludes the disks' reserve.
   bool stores_output = false;
+  uint32_t file_system_worker_count = 1;  // The workers that share one file system.
+  // These only enter time estimates.
+  double disk_bytes_per_second = 0;
+  uint32_t machine_count = 0;
+  uint32_t machine_core_count = 0;
+  uint64_t machine_memory_bytes = 0;
+  bool has_tls = false;
 };
 
 struct DatasetProfile {
@@ -107,7 +114,11 @@ struct JobEstimate {
   uint64_t sample_bytes = 0;
   // Totals over the cluster. Shared work is divided among the jobs that share it.
   double network_bytes = 0;
-  double disk_bytes = 0;      // Temporary files.
+  double request_count = 0;    // One per pair of a reader and a producer.
+  double scanned_bytes = 0;    // Read from stored segments.
+  double temporary_bytes = 0;  // Written to shuffle and spill files, and read once.
+  double disk_bytes = 0;       // The peak size of those files.
+  double output_bytes = 0;
   double cpu_seconds = 0;     // Spread over all threads.
   double serial_seconds = 0;  // In one task, which can run beside other jobs' tasks.
 };

@@ -1,15 +1,11 @@
 #include "jobs/planner.h"
 
 #include "exchange/worker_memory.h"
+#include "jobs/time_estimate.h"
 #include "record/filter.h"
 
 namespace tercet {
 namespace {
-
-// A conservative all-to-all rate per machine.
-constexpr double kDefaultNetworkBytesPerSecond = 150e6;
-// The catalog has no histograms, so a time estimate assumes that a filter selects this share of the records.
-constexpr double kAssumedSelectivity = 0.2;
 
 struct JobFamily {
   std::vector<std::string_view> kinds;
@@ -55,34 +51,11 @@ int get_schedule_rank(size_t family_index, const ClusterProfile& cluster) {
   return list_families()[family_index].has_serial_tail && !cluster.is_single_host ? -1 : static_cast<int>(family_index);
 }
 
-// The expected work of jobs that run together. journal/real-machines.md compares the estimates with measurements.
-class WorkEstimate {
- public:
-  void add_job(const JobSpec& job, const JobEstimate& estimate) {
-    const bool is_reduced = !job.where.empty() && list_families()[find_family_index(job.kind)].is_cost_proportional;
-    const double share = is_reduced ? kAssumedSelectivity : 1;
-    cpu_seconds_ += share * estimate.cpu_seconds;
-    network_bytes_ += share * estimate.network_bytes;
-    serial_seconds_ = std::max(serial_seconds_, share * estimate.serial_seconds);
-  }
-
-  double estimate_seconds(const ClusterProfile& cluster) const {
-    const double compute_seconds = cpu_seconds_ / cluster.worker_count / cluster.thread_count;
-    const double transfer_seconds =
-        cluster.is_single_host ? 0 : network_bytes_ / cluster.worker_count / cluster.network_bytes_per_second;
-    return overlap_seconds(overlap_seconds(compute_seconds, transfer_seconds), serial_seconds_);
-  }
-
- private:
-  // Activities that use different resources overlap only in part.
-  static double overlap_seconds(double first, double second) {
-    return std::max(first, second) + 0.5 * std::min(first, second);
-  }
-
-  double cpu_seconds_ = 0;
-  double network_bytes_ = 0;
-  double serial_seconds_ = 0;
-};
+// Returns the share of the job's worst-case work that a time estimate assumes.
+double get_expected_share(const JobSpec& job) {
+  const bool is_reduced = !job.where.empty() && list_families()[find_family_index(job.kind)].is_cost_proportional;
+  return is_reduced ? kAssumedSelectivity : 1;
+}
 
 }  // namespace
 
@@ -122,19 +95,22 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
   return result;
 }
 
-Json describe_plan(const Manifest& manifest, const PlanningResult& result, const ClusterProfile& cluster) {
+Json describe_plan(const Manifest& manifest, const DatasetProfiles& datasets, const ClusterProfile& cluster) {
+  const PlanningResult result = plan_batch(manifest, datasets, cluster);
+  double stored_bytes = 0;
+  for (const auto& [name, dataset] : datasets) stored_bytes += dataset.stored_bytes;
   Json jobs = Json::array();
   double cpu_seconds = 0;
   double network_bytes = 0;
-  WorkEstimate batch_work;
+  WorkEstimate batch_work(stored_bytes);
   for (const auto& [index, estimate] : result.estimates) {
     const JobSpec& job = manifest.jobs[index];
     const bool is_invalid = !estimate.invalid_reason.empty();
     const std::string& error = is_invalid ? estimate.invalid_reason : estimate.refusal_reason;
-    WorkEstimate job_work;
+    WorkEstimate job_work(error.empty() ? datasets.at(job.dataset).stored_bytes : 0);
     if (error.empty()) {
-      job_work.add_job(job, estimate);
-      batch_work.add_job(job, estimate);
+      job_work.add_job(estimate, get_expected_share(job));
+      batch_work.add_job(estimate, get_expected_share(job));
       cpu_seconds += estimate.cpu_seconds + estimate.serial_seconds;
       network_bytes += estimate.network_bytes;
     }
@@ -155,28 +131,42 @@ Json describe_plan(const Manifest& manifest, const PlanningResult& result, const
                     {"sample_bytes", estimate.sample_bytes},
                     {"network_bytes", std::round(estimate.network_bytes)},
                     {"disk_bytes", std::round(estimate.disk_bytes)},
-                    {"estimated_seconds", job_work.estimate_seconds(cluster)}});
+                    {"estimated_seconds", job_work.estimate_resources(cluster).estimate_wall_seconds()}});
   }
+  const ResourceSeconds seconds = batch_work.estimate_resources(cluster);
   return {{"cluster",
            {{"worker_count", cluster.worker_count},
+            {"machine_count", cluster.machine_count},
             {"thread_count", cluster.thread_count},
             {"memory_bytes", cluster.memory_cap_bytes}}},
           {"cpu_seconds", cpu_seconds},
           {"network_bytes", std::round(network_bytes)},
-          {"estimated_seconds", batch_work.estimate_seconds(cluster)},
+          {"estimated_seconds", seconds.estimate_wall_seconds()},
+          {"resource_seconds",
+           {{"cpu", seconds.cpu}, {"network", seconds.network}, {"disk", seconds.disk}, {"serial", seconds.serial}}},
           {"jobs", jobs}};
 }
 
 ClusterProfile build_cluster_profile(uint32_t worker_count, uint32_t thread_count, uint64_t memory_cap_bytes) {
   const WorkerMemory memory = divide_worker_memory(memory_cap_bytes, thread_count);
-  return {.worker_count = worker_count,
-          .thread_count = thread_count,
-          .memory_cap_bytes = memory_cap_bytes,
-          .task_memory_bytes = memory.task_bytes,
-          .interactive_memory_bytes = memory.interactive_bytes,
-          .max_parameter_bytes = memory.parameter_bytes,
-          .free_disk_bytes = uint64_t{1} << 50,
-          .network_bytes_per_second = kDefaultNetworkBytesPerSecond};
+  ClusterProfile cluster{.worker_count = worker_count,
+                         .thread_count = thread_count,
+                         .memory_cap_bytes = memory_cap_bytes,
+                         .task_memory_bytes = memory.task_bytes,
+                         .interactive_memory_bytes = memory.interactive_bytes,
+                         .max_parameter_bytes = memory.parameter_bytes,
+                         .free_disk_bytes = uint64_t{1} << 50,
+                         .machine_count = worker_count,
+                         .machine_core_count = thread_count,
+                         .machine_memory_bytes = memory_cap_bytes};
+  set_machine_rates(cluster, {});
+  return cluster;
+}
+
+void set_machine_rates(ClusterProfile& cluster, const MachineRates& rates) {
+  const double share = static_cast<double>(cluster.machine_count) / cluster.worker_count;
+  cluster.network_bytes_per_second = share * rates.network_bytes_per_second.value_or(kDefaultNetworkBytesPerSecond);
+  cluster.disk_bytes_per_second = share * rates.disk_bytes_per_second.value_or(kDefaultDiskBytesPerSecond);
 }
 
 TaskFunction find_task_function(std::string_view name) {

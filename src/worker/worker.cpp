@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/page_pool.h"
+#include "base/parallel.h"
 #include "worker/resident_memory.h"
 #include "worker/task_runner.h"
 
@@ -22,6 +23,8 @@ class LeaderSession {
       : leader_(leader), runner_(runner) {
     request_.description = {config.index,          incarnation, config.id,           config.machine,     config.address,
                             config.data_directory, getpid(),    config.thread_count, config.memory_bytes};
+    request_.description.machine_core_count = get_cpu_count();
+    request_.description.machine_memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   }
 
   [[noreturn]] void poll_commands() {

@@ -60,10 +60,16 @@ Json plan_manifest(const LeaderServices& services, const Json& body) {
   check_input(body.contains("manifest"), "field \"manifest\" is required");
   const Manifest manifest = parse_manifest(body["manifest"]);
   const auto sequence = services.storage.hold_sequence();
-  const ClusterProfile cluster = measure_cluster_profile(services.membership, services.has_tls, false);
-  return describe_plan(manifest,
-                       plan_batch(manifest, measure_dataset_profiles(services.storage, manifest, *sequence), cluster),
-                       cluster);
+  FieldReader reader(body);
+  const auto read_rate = [&](const std::string& name) -> std::optional<double> {
+    if (!reader.has_field(name)) return std::nullopt;
+    const double rate = reader.read_number(name);
+    check_input(rate >= 1, "field \"{}\": {} is below 1", name, rate);
+    return rate;
+  };
+  ClusterProfile cluster = measure_cluster_profile(services.membership, services.has_tls, false);
+  set_machine_rates(cluster, {read_rate("network_bytes_per_second"), read_rate("disk_bytes_per_second")});
+  return describe_plan(manifest, measure_dataset_profiles(services.storage, manifest, *sequence), cluster);
 }
 
 }  // namespace

@@ -10,11 +10,15 @@ ClusterProfile measure_cluster_profile(const Membership& membership, bool has_tl
   const std::vector<WorkerInfo> workers = membership.list_workers();
   uint32_t thread_count = UINT32_MAX;
   uint64_t memory_cap_bytes = UINT64_MAX;
+  uint32_t core_count = UINT32_MAX;
+  uint64_t machine_memory_bytes = UINT64_MAX;
   std::set<std::string> hosts;
   std::map<std::pair<std::string, uint64_t>, std::vector<uint64_t>> free_bytes_by_file_system;
   for (const WorkerInfo& worker : workers) {
     thread_count = std::min(thread_count, worker.description.thread_count);
     memory_cap_bytes = std::min(memory_cap_bytes, worker.description.memory_cap_bytes);
+    core_count = std::min(core_count, worker.description.machine_core_count);
+    machine_memory_bytes = std::min(machine_memory_bytes, worker.description.machine_memory_bytes);
     std::string host = get_address_host(worker.description.address);
     if (host.starts_with("127.")) host = "localhost";
     hosts.insert(host);
@@ -28,13 +32,17 @@ ClusterProfile measure_cluster_profile(const Membership& membership, bool has_tl
   profile.task_memory_bytes = divide_worker_memory(memory_cap_bytes, thread_count, has_tls).task_bytes;
   profile.stores_output = stores_output;
   profile.is_single_host = hosts.size() == 1;
-  profile.network_bytes_per_second *= static_cast<double>(hosts.size()) / workers.size();
+  profile.machine_count = hosts.size();
+  profile.machine_core_count = core_count;
+  profile.machine_memory_bytes = machine_memory_bytes;
+  profile.has_tls = has_tls;
+  set_machine_rates(profile, {});
   // The median, because the scheduler moves tasks away from a single full disk.
-  std::vector<uint64_t> free_bytes;
+  std::vector<std::pair<uint64_t, uint32_t>> free_bytes;  // Per worker, with the number that share its file system.
   for (const auto& [file_system, sizes] : free_bytes_by_file_system)
-    free_bytes.insert(free_bytes.end(), sizes.size(), sizes[0] / sizes.size());
+    free_bytes.insert(free_bytes.end(), sizes.size(), {sizes[0] / sizes.size(), sizes.size()});
   std::ranges::sort(free_bytes);
-  profile.free_disk_bytes = free_bytes[free_bytes.size() / 2];
+  std::tie(profile.free_disk_bytes, profile.file_system_worker_count) = free_bytes[free_bytes.size() / 2];
   return profile;
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "jobs/components/components_plan.h"
+#include "jobs/time_estimate.h"
 #include "jobs/word_bounds.h"
 
 namespace tercet {
@@ -19,10 +20,6 @@ constexpr double kEstimateMargin = 1.15;  // Three standard errors of RecordSumm
 constexpr double kMaxSingleRecordCount = 65536;
 constexpr double kExpectedSketchColumnCount = 3;
 constexpr size_t kMaxSharedFilterBytes = 8 * kKiB;
-// Per word of a device. journal/components.md has the measurements.
-constexpr double kNettingSecondsPerRecord = 100e-9;
-constexpr double kMergeSecondsPerRow = 100e-9;
-constexpr double kSketchSecondsPerCell = 40e-9;
 
 struct ComponentsJob {
   std::array<size_t, 2> columns{0, 1};
@@ -141,8 +138,13 @@ class JobPlanner {
                             : 3 * get_row_bytes() * std::max(profile_.link_count, profile_.device_count) + 2 * kMiB));
     estimate.network_bytes = cost.shuffled_bytes + cost.merged_bytes;
     estimate.disk_bytes = estimate.network_bytes + cost.last_disk_bytes;
+    estimate.request_count = static_cast<double>(get_pair_count(profile_.choose_group_count())) * cluster_.worker_count;
+    estimate.scanned_bytes = profile_.record_count * profile_.get_link_bytes();
+    estimate.temporary_bytes = estimate.network_bytes;
     estimate.cpu_seconds = cost.parallel_seconds;
-    estimate.serial_seconds = cost.serial_seconds;
+    // One task can use its machine's whole link.
+    const double link_rate = cluster_.network_bytes_per_second * cluster_.worker_count / cluster_.machine_count;
+    estimate.serial_seconds = cost.serial_seconds + (cluster_.is_single_host ? 0 : cost.merged_bytes / link_rate);
     estimate.refusal_reason = find_refusal(method, cost);
     return estimate.refusal_reason.empty() ? std::optional(std::move(plan)) : std::nullopt;
   }
@@ -166,8 +168,9 @@ class JobPlanner {
     const double column_bytes =
         cluster_.worker_count * std::min(profile_.device_count * level_count, 2 * worker_link_count) * 20;
     return {.round_count = parsed_.has_membership ? 2U : 1U,
-            .parallel_seconds = profile_.record_count * shape_.column_count * cluster_.thread_count *
-                                (kSketchSecondsPerCell + kNettingSecondsPerRecord / std::max(pass_column_count_, 1U)),
+            .parallel_seconds =
+                profile_.record_count * shape_.column_count * cluster_.thread_count *
+                (cpu_cost::kGraphSketchPerCell + cpu_cost::kNettingPerRecord / std::max(pass_column_count_, 1U)),
             .serial_seconds = kExpectedSketchColumnCount * column_bytes * 2e-9,
             .merged_bytes = kExpectedSketchColumnCount * column_bytes,
             .last_disk_bytes = shape_.column_count * column_bytes / cluster_.worker_count};
@@ -179,8 +182,8 @@ class JobPlanner {
     const double routed_row_count = profile_.get_routed_row_count();
     const double forest_row_count = get_forest_row_count(profile_.choose_group_count());
     MethodCost cost{.round_count = 2,
-                    .parallel_seconds = get_width() * (profile_.record_count * kNettingSecondsPerRecord +
-                                                       profile_.link_count * kMergeSecondsPerRow),
+                    .parallel_seconds = get_width() * (profile_.record_count * cpu_cost::kNettingPerRecord +
+                                                       profile_.link_count * cpu_cost::kGraphMergePerRow),
                     .shuffled_bytes = routed_row_count * link_bytes};
     double merged_row_count = forest_row_count;
     double merged_device_count = profile_.device_count;
@@ -191,7 +194,7 @@ class JobPlanner {
     } else if (method != kForests) {
       cost.round_count = method == kContraction ? std::clamp(round_budget, 3U, 2 + count_contraction_rounds()) : 3;
       cost.shuffled_bytes += forest_row_count * link_bytes * (method == kContraction ? 3 : 1);
-      cost.parallel_seconds += get_width() * forest_row_count * kMergeSecondsPerRow;
+      cost.parallel_seconds += get_width() * forest_row_count * cpu_cost::kGraphMergePerRow;
       const double ratio = method == kContraction ? std::pow(kContractionRatio, cost.round_count - 2) : 1;
       merged_row_count =
           ratio * (method == kContraction ? forest_row_count : std::min(forest_row_count, 5.5 * profile_.device_count));
@@ -200,7 +203,7 @@ class JobPlanner {
     const double pass_count = 1 + std::log2(std::max(1.0, merged_device_count / capacity_)) / 2;
     if (parsed_.has_membership) merged_row_count += profile_.device_count;
     cost.merged_bytes = merged_row_count * link_bytes;
-    cost.serial_seconds = get_width() * merged_row_count * kMergeSecondsPerRow * pass_count;
+    cost.serial_seconds = get_width() * merged_row_count * cpu_cost::kGraphMergePerRow * pass_count;
     if (pass_count > 1 || method == kSingle || parsed_.has_membership) {
       cost.last_disk_bytes = 2 * merged_row_count * get_row_bytes();
     }
@@ -235,8 +238,8 @@ class JobPlanner {
 
   // Returns why the last task cannot do its work, or nothing.
   std::string find_last_task_excess(const MethodCost& cost) const {
-    // On one host the workers share a file system, and one task can use the others' shares.
-    const uint64_t free_disk_bytes = cluster_.free_disk_bytes * (cluster_.is_single_host ? cluster_.worker_count : 1);
+    // The last merge is one task, so it can use the shares of all workers on its file system.
+    const uint64_t free_disk_bytes = cluster_.free_disk_bytes * cluster_.file_system_worker_count;
     if (cost.last_disk_bytes > free_disk_bytes) {
       return std::format("needs {} of disk on one worker, which has {}", format_byte_size(cost.last_disk_bytes),
                          format_byte_size(free_disk_bytes));

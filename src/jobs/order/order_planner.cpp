@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "jobs/order/order_plan.h"
+#include "jobs/time_estimate.h"
 #include "jobs/word_bounds.h"
 #include "record/filter.h"
 
@@ -21,17 +22,18 @@ constexpr size_t kPreferredBufferRowCount = 256;
 struct MethodDescription {
   std::string_view name;
   uint32_t round_count;
-  double nanoseconds_per_record;
+  double seconds_per_word;
   std::string_view explanation;
 };
 
 // Indexed by OrderMethod.
 constexpr auto kMethods = std::to_array<MethodDescription>(
-    {{"counters", 1, 3, "Workers count the records below and at each value."},
-     {"narrow", 1, 5, "The column has at most 65,536 possible values, so workers count each one."},
-     {"gather", 1, 60, "One worker receives and sorts the column."},
-     {"route", 2, 60, "A sample divides the column into ranges, and workers sort one range each."},
-     {"bracket", 3, 5,
+    {{"counters", 1, cpu_cost::kRankCount, "Workers count the records below and at each value."},
+     {"narrow", 1, cpu_cost::kHistogramCount,
+      "The column has at most 65,536 possible values, so workers count each one."},
+     {"gather", 1, cpu_cost::kValueSort, "One worker receives and sorts the column."},
+     {"route", 2, cpu_cost::kValueSort, "A sample divides the column into ranges, and workers sort one range each."},
+     {"bracket", 3, cpu_cost::kHistogramCount,
       "A sample brackets each percentile, a scan counts the buckets, and only the buckets that can hold a percentile "
       "are gathered."}});
 
@@ -251,6 +253,9 @@ class OrderPlanner {
     }
     plan.series = std::move(group);
     std::ranges::sort(jobs);
+    for (const JobIndex job : jobs) {
+      result_.estimates[job].scanned_bytes = kPassColumnShare * dataset_.stored_bytes / jobs.size();
+    }
     result_.plans.push_back({jobs, [plan = std::move(plan)](PlanContext& context) { run_order_plan(plan, context); }});
   }
 
@@ -282,8 +287,10 @@ class OrderPlanner {
         series.is_sampled() ? static_cast<uint64_t>(get_sample_size(series) * get_row_bytes(series)) : 0;
     estimate.network_bytes = estimate.sample_bytes + counter_bytes + gathered_bytes;
     estimate.disk_bytes = spooled_bytes + gathered_bytes;
-    estimate.cpu_seconds = 1e-9 * record_count * series.bounds.size() *
-                           (method.nanoseconds_per_record + (series.method == kBracket ? 60 * gathered_share : 0));
+    estimate.temporary_bytes = spooled_bytes;
+    estimate.cpu_seconds =
+        record_count * series.bounds.size() *
+        (method.seconds_per_word + (series.method == kBracket ? cpu_cost::kValueSort * gathered_share : 0));
   }
 
   const DatasetProfile& dataset_;

@@ -7,6 +7,7 @@
 #include "base/failpoint.h"
 #include "base/message.h"
 #include "base/units.h"
+#include "jobs/time_estimate.h"
 #include "sort/partition_buffer.h"
 #include "sort/slice_store.h"
 
@@ -37,16 +38,6 @@ constexpr double kTierRateFactor = 8;
 // Allow for sampling error in the sizes of ranges and parts.
 constexpr double kSizeMargin = 1.35;
 constexpr uint64_t kMaxRangeSizeFactor = 3;
-
-// Rows of one range compress better than stored rows. Measured on flows; disk estimates do not rely on it.
-constexpr double kRoutedSizeRatio = 0.75;
-
-// CPU time of the workers and the exporter.
-constexpr double kScanSecondsPerWord = 1e-9;
-constexpr double kSortSecondsPerRow = 40e-9;
-constexpr double kSortSecondsPerWord = 10e-9;
-constexpr double kMergeSecondsPerWord = 5e-9;
-constexpr double kSecondsPerRequest = 100e-6;
 
 // Sorting a slice takes kSliceSortSeconds per row, and saves about kSliceSortSavedBytes per row.
 bool should_sort_slices(const ClusterProfile& cluster) {
@@ -199,9 +190,10 @@ JobEstimate SortSizing::estimate_job() const {
   const double part_bytes = shuffle_bytes / counts.part_count;
   const bool is_merged = policy_.max_ranges_per_part == 1;
   const bool is_spilled = is_merged || record_count_ / counts.part_count > 2 * policy_.rows_per_part;
-  const double seconds_per_row =
-      kScanSecondsPerWord * static_cast<double>(schema_.get_word_count()) + kSortSecondsPerRow +
-      (kSortSecondsPerWord + (is_merged ? kMergeSecondsPerWord : 0)) * static_cast<double>(spec_.get_word_count());
+  const double seconds_per_row = cpu_cost::kSortScanPerWord * static_cast<double>(schema_.get_word_count()) +
+                                 cpu_cost::kSortPerRow +
+                                 (cpu_cost::kSortPerWord + (is_merged ? cpu_cost::kSortMergePerWord : 0)) *
+                                     static_cast<double>(spec_.get_word_count());
 
   JobEstimate estimate{.plan_name = "sample, route", .planned_rounds = 2, .full_shuffle_count = 1};
   estimate.explanation = std::format(
@@ -221,10 +213,13 @@ JobEstimate SortSizing::estimate_job() const {
                 plan_route_stage(route, {&record_count_, 1}, record_count_, schema_, cluster_)->memory_bytes,
                 plan_part_stage(0, counts, record_count_).memory_bytes * concurrent_part_count});
   estimate.sample_bytes = sample_count * routing_stride_ * sizeof(Word);
-  estimate.network_bytes = kRoutedSizeRatio * shuffle_bytes + static_cast<double>(estimate.sample_bytes);
+  estimate.network_bytes = kSortedSizeRatio * shuffle_bytes + static_cast<double>(estimate.sample_bytes);
   estimate.disk_bytes = shuffle_bytes + (is_spilled ? part_bytes * std::min(counts.part_count, policy_.slot_count) : 0);
-  estimate.cpu_seconds = seconds_per_row * static_cast<double>(record_count_) +
-                         kSecondsPerRequest * (counts.part_count + 1.0) * cluster_.worker_count;
+  estimate.request_count = (counts.part_count + 1.0) * cluster_.worker_count;
+  estimate.scanned_bytes = stored_bytes_;
+  estimate.temporary_bytes = kSortedSizeRatio * shuffle_bytes;
+  estimate.output_bytes = kSortedSizeRatio * shuffle_bytes;
+  estimate.cpu_seconds = seconds_per_row * static_cast<double>(record_count_);
   return estimate;
 }
 

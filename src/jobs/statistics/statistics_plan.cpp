@@ -6,6 +6,7 @@
 #include "jobs/statistics/algorithm.h"
 #include "jobs/statistics/round_builder.h"
 #include "jobs/statistics/tasks.h"
+#include "jobs/time_estimate.h"
 #include "record/filter.h"
 
 namespace tercet {
@@ -15,13 +16,6 @@ namespace {
 constexpr double kMinEpsilon = 1e-4;
 constexpr double kMinDelta = 1e-18;
 constexpr double kMinPhi = 1e-6;
-
-// CPU time per record: to read and decode one pass, and for one step of a job with and without a `where`.
-constexpr double kPassSeconds = 6e-9;
-constexpr double kUnfilteredSeconds = 1.5e-9;
-constexpr double kFilteredSeconds = 0.5e-9;
-// To encode, send and merge one byte of a partial.
-constexpr double kPartialByteSeconds = 3e-9;
 
 Query parse_query(const JobSpec& job, const Schema& schema) {
   FieldReader reader(job.fields);
@@ -98,6 +92,7 @@ JobEstimate estimate_query(const Query& query, const Resources& resources, std::
   }
   estimate.network_bytes += step.expected_bytes;
   estimate.disk_bytes = 2 * estimate.network_bytes;
+  estimate.temporary_bytes = estimate.network_bytes;
   if (step.is_full_shuffle && estimate.disk_bytes / cluster.worker_count > cluster.free_disk_bytes) {
     estimate.refusal_reason =
         std::format("{}; one round needs {} of disk per worker", describe_round_refusal(query.job, 2),
@@ -105,9 +100,9 @@ JobEstimate estimate_query(const Query& query, const Resources& resources, std::
     return estimate;
   }
   const double update_count = step.aggregations.size() + (estimate.planned_rounds > 1 ? 1 : 0);
-  estimate.cpu_seconds =
-      update_count * resources.record_count * (query.job.where.empty() ? kUnfilteredSeconds : kFilteredSeconds) +
-      estimate.network_bytes * kPartialByteSeconds;
+  estimate.cpu_seconds = update_count * resources.record_count *
+                             (query.job.where.empty() ? cpu_cost::kUnfilteredStep : cpu_cost::kFilteredStep) +
+                         estimate.network_bytes * cpu_cost::kPartialPerByte;
   steps.push_back(std::move(step));
   return estimate;
 }
@@ -195,10 +190,14 @@ PlanningResult plan_statistics_jobs(std::span<const JobSpec> jobs, const Dataset
   }
   if (queries.empty()) return result;
 
-  const double pass_seconds = pack_scan(first_steps, resources).pass_count * kPassSeconds * dataset.record_count;
+  const double pass_count = pack_scan(first_steps, resources).pass_count;
+  const double reducer_count = pack_round(first_steps, 0, resources).task_partitions.size();
   for (const JobIndex job : plan.jobs) {
     JobEstimate& estimate = result.estimates[job];
-    estimate.cpu_seconds += std::min(estimate.planned_rounds, 2U) * pass_seconds / plan.jobs.size();
+    const double share = std::min<double>(estimate.planned_rounds, 2) / plan.jobs.size();
+    estimate.cpu_seconds += share * pass_count * cpu_cost::kStatisticsPass * dataset.record_count;
+    estimate.scanned_bytes = share * pass_count * kPassColumnShare * dataset.stored_bytes;
+    estimate.request_count = share * reducer_count * cluster.worker_count;
   }
   plan.run = [resources, queries = std::move(queries)](PlanContext& context) {
     BatchRunner(context, resources).run_queries(queries);

@@ -88,6 +88,18 @@ TEST(ComponentsPlannerTest, ChoosesByRoundsMemoryAndBytes) {
   EXPECT_NE(estimate_graph(100'000'000'000, 100'000'000'000, round_budget - 1).refusal_reason, "");
 }
 
+TEST(ComponentsPlannerTest, LastMergeUsesTheWholeFileSystem) {
+  ClusterProfile cluster = build_cluster_profile(1000, 1, 32 * kMiB);
+  cluster.free_disk_bytes = 700 * kMiB;
+  const auto get_refusal = [&] {
+    return estimate_job("components", Json::object(), 3, make_link_profile(256'000'000, 12'800'000), cluster)
+        .refusal_reason;
+  };
+  EXPECT_THAT(get_refusal(), HasSubstr("of disk on one worker"));
+  cluster.file_system_worker_count = 16;
+  EXPECT_EQ(get_refusal(), "");
+}
+
 // Records the first scan and round of a plan, and then ends the plan.
 struct FirstRoundContext : PlanContext {
   StageId define_scan(StageSpec stage) override {
