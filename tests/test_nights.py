@@ -87,12 +87,14 @@ def measure_resources(cluster, etcd):
     directories = map(cluster.get_data_directory, cluster.list_process_ids("worker"))
     request = {"key": encode_text("\0"), "range_end": encode_text("\0")}
     entries = etcd.call_until_answered("metadata-0", "kv/range", request)["kvs"]
+    etcd_status = etcd.call_until_answered("metadata-0", "maintenance/status", {})
     # No fault restarts these after the ninth night, so a leak would accumulate in them.
     process_ids = {"leader": cluster.wait_for_leader(), "worker": "worker-0", "etcd": "metadata-0"}
     return {
         "disk_bytes": sum(measure_directory(directory) for directory in directories),
         "catalog_bytes": sum(len(entry["key"]) + len(entry.get("value", "")) for entry in entries) * 3 // 4,
-        "etcd_file_bytes": int(etcd.call_until_answered("metadata-0", "maintenance/status", {})["dbSize"]),
+        "etcd_file_bytes": int(etcd_status["dbSize"]),
+        "raft_index": int(etcd_status["raftIndex"]),
     } | {f"{role}_bytes": read_heap_bytes(cluster.get_pid(name)) for role, name in process_ids.items()}
 
 

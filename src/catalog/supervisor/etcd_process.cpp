@@ -5,7 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <array>
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 
@@ -60,7 +60,8 @@ std::vector<std::string> list_arguments(const ProcessConfig& config, const EtcdS
       std::format("--heartbeat-interval={}", heartbeat_milliseconds),
       std::format("--election-timeout={}", election_milliseconds),
       std::format("--quota-backend-bytes={}", is_small ? 32 * kMiB : kEtcdQuotaBytes),
-      std::format("--snapshot-count={}", is_small ? 20 : 5000),
+      // etcd keeps in memory the raft entries since its last snapshot, and a fixed 5,000 before it.
+      std::format("--snapshot-count={}", is_small ? 20 : 500),
       "--max-txn-ops=4096",
       "--pre-vote=true",
       // The supervisor proves a quorum with a write; etcd's own check would delay each rejoin by 5 seconds.
@@ -80,18 +81,23 @@ std::vector<std::string> list_arguments(const ProcessConfig& config, const EtcdS
   return arguments;
 }
 
+// Returns the null-terminated array that execve takes.
+std::vector<char*> list_pointers(std::vector<std::string>& strings) {
+  std::vector<char*> pointers(strings.size() + 1);
+  std::ranges::transform(strings, pointers.begin(), [](std::string& text) { return text.data(); });
+  return pointers;
+}
+
 }  // namespace
 
 EtcdProcess::EtcdProcess(const ProcessConfig& config, const EtcdStartOptions& options) {
   std::vector<std::string> arguments = list_arguments(config, options);
   check_input(access(arguments[0].c_str(), X_OK) == 0, "the program {} is missing", arguments[0]);
-  std::vector<char*> pointers;
-  pointers.reserve(arguments.size() + 1);
-  for (std::string& argument : arguments) pointers.push_back(argument.data());
-  pointers.push_back(nullptr);
+  const std::vector<char*> pointers = list_pointers(arguments);
   // The environment is replaced, because ETCD_* variables would act as flags.
-  std::string thread_limit = "GOMAXPROCS=4";
-  const std::array<char*, 2> environment = {thread_limit.data(), nullptr};
+  // The heap may grow to 1.5 times its live size, and freed pages leave the resident set at once.
+  std::vector<std::string> variables = {"GOMAXPROCS=4", "GOGC=50", "GODEBUG=madvdontneed=1"};
+  const std::vector<char*> environment = list_pointers(variables);
   const int parent_pid = getpid();
   pid_ = fork();
   if (pid_ < 0) throw_error(ErrorCode::kResourceExhausted, "cannot fork etcd: errno={}", errno);
