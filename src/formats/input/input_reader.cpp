@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <condition_variable>
+#include <future>
 #include <mutex>
 
 #include "base/parallel.h"
@@ -188,7 +189,7 @@ struct InputReader::State {
     return {};
   }
 
-  void read_streams(const std::function<void(Block&)>& consume_block) {
+  void read_streams(const std::function<void(Block&)>& consume_block, const std::function<void()>& on_chunk_taken) {
     Block block(get_unlimited_budget(), options.schema->get_word_count());
     FieldParser parser(options.values);
     uint64_t record_count = 0;
@@ -215,6 +216,7 @@ struct InputReader::State {
       while (true) {
         auto [chunk, position] = take_chunk(*stream);
         if (!chunk) break;
+        on_chunk_taken();
         run_at_position(position, [&] { chunk(context); });
       }
     }
@@ -255,7 +257,16 @@ std::optional<double> InputReader::get_progress() const {
 }
 
 InputReport InputReader::read_blocks(size_t thread_count, const std::function<void(Block&)>& consume_block) {
-  run_in_parallel(thread_count, [&](size_t) { state_->read_streams(consume_block); });
+  // The other threads start with the second chunk, since they would cost more than an input of one chunk does.
+  std::future<void> other_threads;
+  const auto run_other_threads = [&] {
+    run_in_parallel(thread_count - 1, [&](size_t) { state_->read_streams(consume_block, [] {}); });
+  };
+  size_t chunk_count = 0;
+  state_->read_streams(consume_block, [&] {
+    if (++chunk_count == 2 && thread_count > 1) other_threads = std::async(std::launch::async, run_other_threads);
+  });
+  if (other_threads.valid()) other_threads.get();
   for (const auto& [index, mapper] : state_->mappers) {
     if (state_->error) break;
     state_->run_at_position({index, 0, 0}, [&] { mapper->finish_file(); });
