@@ -77,6 +77,15 @@ target_link_libraries(tercet tercet_cli)
 target_link_libraries(tercet-files tercet_cli)
 add_dependencies(tercet tercet-files)
 
+# tercet-files loads a copy of libarrow that has fewer dependencies.
+set(arrow_copy ${CMAKE_BINARY_DIR}/lib/libarrow.so.${ARROW_SO_VERSION})
+add_custom_command(OUTPUT ${arrow_copy} DEPENDS cmake/trim_arrow.sh Arrow::arrow_shared
+                   COMMAND ${CMAKE_COMMAND} -E env --modify PATH=path_list_prepend:${CMAKE_PREFIX_PATH}/bin
+                           ${CMAKE_SOURCE_DIR}/cmake/trim_arrow.sh $<TARGET_FILE:Arrow::arrow_shared> ${arrow_copy}
+                           ${CMAKE_CXX_COMPILER})
+target_sources(tercet-files PRIVATE ${arrow_copy})
+set_target_properties(tercet-files PROPERTIES BUILD_RPATH "${CMAKE_BINARY_DIR}/lib;${CMAKE_BUILD_RPATH}")
+
 # The programs find etcd beside themselves.
 find_program(ETCD_PROGRAM etcd REQUIRED)
 file(MAKE_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

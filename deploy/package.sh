@@ -19,7 +19,9 @@ cp --dereference "$build_directory"/bin/{tercet,tercet-files,tercet-server,etcd}
 # tercet-server loads libssl at run time, so ldd does not list it.
 libraries=$(ldd "$build_directory"/bin/{tercet,tercet-files,tercet-server} "$env_directory/lib/libssl.so.3" | awk '$2 == "=>" { print $3 }')
 while read -r library; do
-  if [[ $(realpath "$library") == "$env_directory"/* ]]; then cp --dereference --update "$library" "$root/lib"; fi
+  case $(realpath "$library") in
+    "$env_directory"/* | "$build_directory"/*) cp --dereference --update "$library" "$root/lib" ;;
+  esac
 done < <(sort --unique <<<"$libraries"; echo "$env_directory/lib/libssl.so.3")
 chmod -R u+w "$root"
 "$(uname -m)-conda-linux-gnu-strip" --strip-debug "$root"/lib/* "$root"/bin/tercet*
