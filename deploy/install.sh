@@ -8,6 +8,8 @@ cluster_directory=/var/lib/tercet
 
 id tercet &>/dev/null || useradd --system --home-dir $cluster_directory --shell /usr/sbin/nologin tercet
 chown -R tercet: $cluster_directory
+# -H follows a data directory that is a symbolic link.
+for data_directory in "$cluster_directory"/data/*; do chown -RH tercet: "$data_directory"; done
 install -m 644 "$(dirname "$0")"/tercet{@.service,-exporter@.service,.target} /etc/systemd/system
 systemctl daemon-reload
 
@@ -19,7 +21,13 @@ done
 for config in "$cluster_directory"/config/*.json; do
   process_id=$(basename "$config" .json)
   grep -qF "\"id\": \"$process_id\"" $cluster_directory/cluster.json || continue
-  if [[ $process_id == exporter-* ]]; then template=tercet-exporter; else template=tercet; fi
+  template=tercet
+  if [[ $process_id == exporter-* ]]; then
+    template=tercet-exporter
+    # The user cannot create an export root outside the host's directory. An existing one keeps its owner.
+    export_root=$(sed -n 's|.*"data_directory": "\(/.*\)",\?$|\1|p' "$config")
+    [[ -z $export_root || -e $export_root ]] || install -d -o tercet -g tercet "$export_root"
+  fi
   systemctl enable --now "$template@$process_id.service"
 done
 systemctl enable --now tercet.target

@@ -27,6 +27,9 @@ other's parts as stale. Instead, the first process to reach a staging directory 
 the ID that it sees. The client publishes once per distinct ID, in two phases, so no manifest appears before all parts are
 in position. The same listing reveals parts that were lost with a machine.
 
-A part on a machine's own disk is not acknowledged until the whole job is staged, so the leader can still recompute it.
-Losing a machine between that acknowledgement and the publication fails the job; closing that window would need the leader
-to keep parts until the job is published.
+A part on a machine's own disk is never acknowledged, so the leader can recompute it until the job is published. The client
+only states that the job is staged.
+
+Wrong guess: such parts were first acknowledged once the whole job was staged, and the time from there to the publication
+was thought to be short. But a job's result waits for the other sorts of its group, and a rolling restart under systemd
+failed 6 of the 12 nightly sorts in that window.

@@ -152,6 +152,31 @@ def test_distributed_export_to_local_directories(
     cluster.oracle.check_job(JOB, report, tmp_path / "output/sorted")
 
 
+def check_local_export(cluster, job, report, machines_directory, client_directory):
+    for part in read_manifest(client_directory)["parts"]:
+        shutil.copy(machines_directory / part["machine"] / "output" / job["name"] / part["file"], client_directory)
+    cluster.oracle.check_job(job, report, client_directory)
+
+
+def test_a_machine_lost_just_before_the_publication_does_not_fail_the_job(cluster, export_root, tmp_path, monkeypatch):
+    machines_directory = Path(tempfile.mkdtemp(dir=export_root))
+    monkeypatch.chdir(tmp_path)
+    processes = cluster.list_processes()
+    with run_exporters_in(cluster, machines_directory):
+        cluster.set_failpoint("export.before_publish", "once pause")
+        process, wait_for_report = start_export(cluster, False, MACHINE_LOCAL_PATH, "--distributed")
+        wait_until(lambda: read_process_state(process.pid) == "T", "the client pauses with every part staged")
+        machine = next(machines_directory.glob("*/output/sorted/_staging-*/0-*")).parents[3].name
+        for entry in processes:
+            if entry["machine"] == machine:
+                cluster.kill_process(entry["id"])
+        process.send_signal(signal.SIGCONT)
+        report = wait_for_report()
+
+    assert machine not in {part["machine"] for part in read_manifest(tmp_path / "output/sorted")["parts"]}
+    check_local_export(cluster, JOB, report, machines_directory, tmp_path / "output/sorted")
+
+
 def test_a_silent_exporter_does_not_fail_the_jobs_of_a_batch(cluster, export_root, tmp_path, monkeypatch):
     machines_directory = Path(tempfile.mkdtemp(dir=export_root))
     monkeypatch.chdir(tmp_path)
@@ -163,10 +188,7 @@ def test_a_silent_exporter_does_not_fail_the_jobs_of_a_batch(cluster, export_roo
         )
 
     for job, job_report in zip(jobs, report["jobs"], strict=True):
-        directory = tmp_path / "output" / job["name"]
-        for part in read_manifest(directory)["parts"]:
-            shutil.copy(machines_directory / part["machine"] / "output" / job["name"] / part["file"], directory)
-        cluster.oracle.check_job(job, job_report, directory)
+        check_local_export(cluster, job, job_report, machines_directory, tmp_path / "output" / job["name"])
 
 
 def test_exporters_write_only_under_the_export_root(cluster, export_root, tmp_path):

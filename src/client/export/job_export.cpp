@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/failpoint.h"
 #include "base/hash.h"
 
 namespace tercet {
@@ -111,6 +112,7 @@ void JobExport::handle_outcome(const PartOutcome& outcome) {
   if (outcome.status == PartStatus::kStaged) {
     set_part_state(part, PartState::kStaged);
     part.is_remote = !outcome.directory_id.empty() && outcome.directory_id != initial_inventory_.directory_id;
+    has_remote_parts_ |= part.is_remote;
     stall_time_.reset();
     return;
   }
@@ -146,17 +148,12 @@ std::vector<DirectorySite> JobExport::verify_staged_parts() {
 
 void JobExport::append_acknowledgements(Json& request) {
   // A part on a machine's own disk is lost with that machine, so it stays with the leader, which can recompute it,
-  // until the whole job is staged.
-  if (are_all_parts_staged() && std::ranges::any_of(std::views::values(parts_), [](const Part& part) {
-        return part.is_listed && part.is_remote;
-      })) {
-    verify_staged_parts();
-  }
-  if (std::ranges::any_of(std::views::values(parts_), &Part::is_remote))
-    request["unlimited_job_ids"].push_back(target_.job_id);
+  // until the job is published.
+  if (has_remote_parts_)
+    request[are_all_parts_staged() ? "staged_job_ids" : "unlimited_job_ids"].push_back(target_.job_id);
   for (auto& [index, part] : parts_) {
     if (!part.is_listed) continue;
-    if (part.state == PartState::kStaged && (!part.is_remote || are_all_parts_staged())) {
+    if (part.state == PartState::kStaged && !part.is_remote) {
       request["exported"].push_back({{"job_id", target_.job_id}, {"index", index}});
     } else if (part.state == PartState::kUnreadable) {
       request["unreadable"].push_back({{"job_id", target_.job_id}, {"index", index}, {"attempt_id", part.source_id}});
@@ -166,6 +163,8 @@ void JobExport::append_acknowledgements(Json& request) {
 }
 
 Json JobExport::publish_manifest(const Json& job) {
+  if (has_remote_parts_ && !are_all_parts_staged()) return nullptr;
+  evaluate_failpoint("export.before_publish");
   const std::vector<DirectorySite> sites = verify_staged_parts();
   std::vector<ExportDirectoryRequest> requests(sites.size(), {target_, DirectoryAction::kInstallParts});
   Json parts = Json::array();
@@ -174,7 +173,8 @@ Json JobExport::publish_manifest(const Json& job) {
     const auto site =
         std::ranges::find_if(sites, [&](const auto& other) { return other.inventory.parts.contains(index); });
     if (site == sites.end()) {
-      if (is_stored_) return nullptr;
+      // Only an acknowledged part cannot be exported again.
+      if (is_stored_ || parts_[index].is_remote) continue;
       throw_error(ErrorCode::kNotFound, "part {} was exported but is no longer in {}; run the job again", index,
                   target_.directory);
     }
@@ -186,6 +186,7 @@ Json JobExport::publish_manifest(const Json& job) {
     requests[site - sites.begin()].indexes.push_back(index);
     record_count += file.record_count;
   }
+  if (parts.size() < part_count_) return nullptr;
   const Json& result = job.at("result");
   check_invariant(result.value("record_count", record_count) == record_count,
                   "the exported parts hold {} records, but the job's result is {}", record_count, format_json(result));

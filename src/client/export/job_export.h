@@ -15,7 +15,7 @@ class JobExport {
   void update_job(const Json& job);
   // Ignores another job's outcome.
   void handle_outcome(const PartOutcome& outcome);
-  // Appends to the `exported` and `unreadable` arrays of a request to the leader.
+  // Appends the state of the job and its parts to the arrays of a request to the leader.
   void append_acknowledgements(Json& request);
 
   bool are_all_parts_staged() const;
@@ -55,6 +55,7 @@ class JobExport {
   DirectoryInventory initial_inventory_;
   std::map<uint32_t, Part> parts_;
   std::map<uint64_t, uint32_t> indexes_by_task_id_;
+  bool has_remote_parts_ = false;
   size_t staged_part_count_ = 0;
   uint64_t staged_record_count_ = 0;
 

@@ -153,7 +153,7 @@ void BatchRun::commit_parts(JobIndex index, std::unique_lock<std::mutex>& lock) 
   std::vector<StoredSegment> segments;
   const bool is_delivered =
       services_.scheduler.inspect_stage(parts.round.plan_id, parts.round.stage, [&](const Stage& stage) {
-        if (!stage.is_settled() || stage.is_cancelled) return false;
+        if (!(stage.is_settled() || parts.is_staged) || stage.is_cancelled) return false;
         for (const Stage::Task& task : stage.get_tasks()) segments.push_back(task.part);
         return true;
       });
@@ -338,10 +338,15 @@ Json BatchRun::exchange_parts(const Json& request) {
       table_->signal->notify_change();
     }
   }
-  for (const Json& job_id : request.value("unlimited_job_ids", Json::array())) {
-    const JobProgress& job = table_->jobs.at(parse_job_id(job_id).second);
-    if (!job.outcome && job.parts)
+  for (const bool is_staged : {false, true}) {
+    for (const Json& job_id : request.value(is_staged ? "staged_job_ids" : "unlimited_job_ids", Json::array())) {
+      JobProgress& job = table_->jobs.at(parse_job_id(job_id).second);
+      if (job.outcome || !job.parts) continue;
       services_.scheduler.lift_part_limit(job.parts->round.plan_id, job.parts->round.stage);
+      if (std::exchange(job.parts->is_staged, is_staged) == is_staged) continue;
+      job.parts->is_publishing &= is_staged;
+      table_->signal->notify_change();
+    }
   }
   lock.unlock();
   table_->signal->wait_for_change(request.value("version", uint64_t{0}),

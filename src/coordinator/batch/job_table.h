@@ -30,6 +30,7 @@ struct JobParts {
   size_t part_count = 0;
   Json result;  // Null until the plan has verified the parts.
   std::vector<RankOffsets> rank_offsets;
+  bool is_staged = false;      // Every part is exported, but some are not acknowledged, since their machine can fail.
   bool is_publishing = false;  // Every part is exported, and the client writes the manifest.
 };
 
