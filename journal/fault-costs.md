@@ -59,3 +59,21 @@ attempt has been made to shorten that. The leader, on 16 workers and 16 cores:
 | paused | 17.4 | 3.30 |
 
 The ingest stalls without a fault are gone here, which fits the disk as their cause, though the commit differs too.
+
+## Shortening detection
+
+To see the fixed cost of a fault above the noise, these runs use 2M flows on 100 workers and 16 cores, on tmpfs. The
+figures are the seconds added to the fault-free median of 4.6 to 4.8 s, at five moments.
+
+| version | killed | paused |
+| --- | --- | --- |
+| before | 1.0, 1.5, 0.8, 1.7, 1.5 | 2.0, 2.7, 2.5, 2.3, 2.3 |
+| both changes below; each affects only its own column | -0.3, 0.3, -0.2, 0.2, 0.1 | 1.0, 0.5, 1.4, 0.8, 0.7 |
+
+**A wrong guess: a kill is noticed in 0.3 s.** That held only on an idle cluster. The log showed all five kills noticed at the
+full heartbeat timeout, since the leader watched a connection only while it held a poll on it. The likely order is that the
+dying worker's peers fail first, and the commands that follow answer the poll. The watch now outlives the response.
+
+**A paused worker's session ends early.** A shorter heartbeat timeout was rejected on paper: two lost TCP segments take
+0.6 s, every mistake restarts readers at the expense of the round budget, and storage would start copying. Instead only the
+scheduler acts early, on 0.6 s of silence after a response, and its first mistake suspends that for a minute.

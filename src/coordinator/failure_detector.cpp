@@ -28,7 +28,7 @@ double get_delay_seconds(Clock::duration excess, double max_seconds) {
 
 }  // namespace
 
-void FailureDetector::record_heartbeat(WorkerId id, Clock::time_point now) {
+uint64_t FailureDetector::record_heartbeat(WorkerId id, Clock::time_point now) {
   Contact& contact = contacts_.try_emplace(id, now).first->second;
   const double sample_count = std::max(static_cast<double>(contacts_.size()) / 4, kMinAveragedSampleCount);
   const double delay_seconds =
@@ -36,12 +36,15 @@ void FailureDetector::record_heartbeat(WorkerId id, Clock::time_point now) {
                         std::min(sample_count * kMaxMeanStepSeconds, kMaxHeartbeatDelaySeconds));
   mean_delay_seconds_ += (delay_seconds - mean_delay_seconds_) / sample_count;
   peak_delay_seconds_ = std::max(peak_delay_seconds_, mean_delay_seconds_);
-  contact = {now};
+  contact = {now, {}, ++heartbeat_count_};
+  return heartbeat_count_;
 }
 
-void FailureDetector::record_disconnect(WorkerId id, Clock::time_point now) {
+void FailureDetector::record_disconnect(WorkerId id, uint64_t heartbeat_number, Clock::time_point now) {
   const auto contact = contacts_.find(id);
-  if (contact != contacts_.end() && !contact->second.disconnect_time) contact->second.disconnect_time = now;
+  if (contact != contacts_.end() && contact->second.heartbeat_number == heartbeat_number) {
+    contact->second.disconnect_time = now;
+  }
 }
 
 void FailureDetector::record_check(Clock::time_point now) {
@@ -59,7 +62,7 @@ void FailureDetector::record_check(Clock::time_point now) {
 bool FailureDetector::has_failed(WorkerId id) const {
   const auto entry = contacts_.find(id);
   if (entry == contacts_.end()) return true;
-  const auto& [heartbeat_time, disconnect_time] = entry->second;
+  const auto& [heartbeat_time, disconnect_time, heartbeat_number] = entry->second;
   return check_time_ - heartbeat_time > get_timeout() ||
          (disconnect_time && check_time_ - *disconnect_time > kReconnectTimeout + get_extension());
 }

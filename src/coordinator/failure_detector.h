@@ -13,8 +13,10 @@ class FailureDetector {
  public:
   explicit FailureDetector(Clock::time_point now) : check_time_(now) {}
 
-  void record_heartbeat(WorkerId id, Clock::time_point now);
-  void record_disconnect(WorkerId id, Clock::time_point now);
+  // Returns a number that identifies this heartbeat.
+  uint64_t record_heartbeat(WorkerId id, Clock::time_point now);
+  // The connection that carried this heartbeat has closed. Ignored if a later heartbeat has arrived.
+  void record_disconnect(WorkerId id, uint64_t heartbeat_number, Clock::time_point now);
   void remove_worker(WorkerId id) { contacts_.erase(id); }
   // Must be called several times per kHeartbeatInterval; a longer gap counts as a delay of this process.
   void record_check(Clock::time_point now);
@@ -28,11 +30,13 @@ class FailureDetector {
   struct Contact {
     Clock::time_point heartbeat_time;
     std::optional<Clock::time_point> disconnect_time;
+    uint64_t heartbeat_number = 0;
   };
   Duration get_extension() const;
 
   std::map<WorkerId, Contact> contacts_;
   Clock::time_point check_time_;
+  uint64_t heartbeat_count_ = 0;
   double mean_delay_seconds_ = 0;  // Of recent heartbeats.
   double peak_delay_seconds_ = 0;  // A decaying maximum of that mean and of the checks' delays.
 };

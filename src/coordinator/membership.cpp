@@ -88,7 +88,7 @@ void Membership::remove_worker(WorkerId id) {
   ++version_;
 }
 
-void Membership::record_heartbeat(const WorkerDescription& description, const WorkerLoad& load) {
+uint64_t Membership::record_heartbeat(const WorkerDescription& description, const WorkerLoad& load) {
   const std::scoped_lock lock(mutex_);
   Entry& entry = entries_[description.id];
   if (entry.info.description.incarnation != description.incarnation) {
@@ -98,16 +98,14 @@ void Membership::record_heartbeat(const WorkerDescription& description, const Wo
     detector_.remove_worker(description.id);
   }
   entry.info.load = load;
-  detector_.record_heartbeat(description.id, Clock::now());
   const bool is_reconciled = reconciled_incarnations_[description.id] == description.incarnation;
   set_state(entry, is_reconciled ? WorkerState::kUp : WorkerState::kRecovering);
+  return detector_.record_heartbeat(description.id, Clock::now());
 }
 
-void Membership::record_disconnect(WorkerId id, uint64_t incarnation) {
+void Membership::record_disconnect(WorkerId id, uint64_t heartbeat_number) {
   const std::scoped_lock lock(mutex_);
-  const auto entry = entries_.find(id);
-  if (entry == entries_.end() || entry->second.info.description.incarnation != incarnation) return;
-  detector_.record_disconnect(id, Clock::now());
+  detector_.record_disconnect(id, heartbeat_number, Clock::now());
 }
 
 Duration Membership::expire_workers() {

@@ -42,9 +42,9 @@ class Membership {
   void set_draining(WorkerId id, bool is_draining);
   void remove_worker(WorkerId id);
 
-  // These three do not block.
-  void record_heartbeat(const WorkerDescription& description, const WorkerLoad& load);
-  void record_disconnect(WorkerId id, uint64_t incarnation);
+  // These three do not block. See FailureDetector for `heartbeat_number`.
+  uint64_t record_heartbeat(const WorkerDescription& description, const WorkerLoad& load);
+  void record_disconnect(WorkerId id, uint64_t heartbeat_number);
   // Returns the current heartbeat timeout, which grows under load.
   Duration expire_workers();
   // Stores the descriptions of workers that joined or changed since the last call.

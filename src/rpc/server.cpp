@@ -27,12 +27,17 @@ Response create_error_response(const Error& error) {
   return {.status = 1 + static_cast<uint32_t>(error.get_code()), .message = Bytes(text.begin(), text.end())};
 }
 
+// The state that a connection shares with all its responders. Only its loop's thread uses it.
+struct DisconnectWatch {
+  bool is_disconnected = false;
+  std::function<void()> callback;
+};
+
 // The state that a connection shares with the responders of its current request. Only its loop's thread uses it.
 struct Call {
   ServerConnection* connection = nullptr;  // Null once the connection no longer waits.
+  std::shared_ptr<DisconnectWatch> watch;
   std::optional<Response> response;
-  bool is_disconnected = false;
-  std::function<void()> disconnect_callback;
 };
 
 struct Handler {
@@ -113,11 +118,11 @@ void Responder::send_error(const Error& error) const { state_->send_response(cre
 
 void Responder::watch_disconnect(std::function<void()> callback) const {
   // Posted, because the caller may hold a lock that `callback` takes.
-  state_->loop->post_function([call = state_->call, callback = std::move(callback)]() mutable {
-    if (call->is_disconnected) {
+  state_->loop->post_function([watch = state_->call->watch, callback = std::move(callback)]() mutable {
+    if (watch->is_disconnected) {
       callback();
-    } else if (call->connection != nullptr) {
-      call->disconnect_callback = std::move(callback);
+    } else {
+      watch->callback = std::move(callback);
     }
   });
 }
@@ -128,7 +133,11 @@ namespace {
 class RpcSession {
  public:
   RpcSession(ServerContext& server, ServerConnection& connection) : server_(server), connection_(connection) {}
-  ~RpcSession() { finish_call(); }
+  ~RpcSession() {
+    finish_call();
+    watch_->is_disconnected = true;
+    if (const auto callback = std::exchange(watch_->callback, nullptr)) callback();
+  }
 
   Awaitable<> serve_requests() {
     if (!co_await authenticate_client()) co_return;
@@ -207,7 +216,7 @@ class RpcSession {
 
   void start_call(BufferedRequest request) {
     connection_.set_phase(ConnectionPhase::kHandling);
-    call_ = std::make_shared<Call>(&connection_);
+    call_ = std::make_shared<Call>(&connection_, watch_);
     Responder responder(std::make_shared<Responder::State>(connection_.get_loop().get_handle(), call_));
     auto handler = server_.find_handler(request.get_method());
     if (!handler) {
@@ -235,10 +244,7 @@ class RpcSession {
   Awaitable<bool> wait_for_response() {
     while (!call_->response) {
       const bool is_open = co_await connection_.wait_until_ready(Transfer::kNeedsReadable);
-      if (call_->response || (is_open && is_client_waiting())) continue;
-      call_->is_disconnected = true;
-      if (call_->disconnect_callback) call_->disconnect_callback();
-      co_return false;
+      if (!call_->response && !(is_open && is_client_waiting())) co_return false;
     }
     co_return true;
   }
@@ -246,7 +252,6 @@ class RpcSession {
   void finish_call() {
     if (!call_) return;
     call_->connection = nullptr;
-    call_->disconnect_callback = nullptr;  // It may own a responder, which owns call_.
     call_.reset();
   }
 
@@ -265,6 +270,7 @@ class RpcSession {
   ServerConnection& connection_;
   SessionSecrets secrets_;
   std::shared_ptr<Call> call_;
+  std::shared_ptr<DisconnectWatch> watch_ = std::make_shared<DisconnectWatch>();
   std::array<uint8_t, kReadBufferBytes> read_buffer_;
   ByteSpan unread_bytes_;  // Within read_buffer_.
 };

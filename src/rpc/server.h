@@ -38,7 +38,8 @@ class Responder {
     send_encoded(encode_message(response), std::move(payload));
   }
   void send_error(const Error& error) const;
-  // Calls `callback` on an I/O thread if the client disconnects before it is answered.
+  // Calls `callback` on an I/O thread when this request's connection closes, also after the response. It replaces the
+  // callback of an earlier request on that connection.
   void watch_disconnect(std::function<void()> callback) const;
 
  private:

@@ -1,5 +1,7 @@
 #include "coordinator/scheduling/scheduler.h"
 
+#include <spdlog/spdlog.h>
+
 #include "coordinator/scheduling/task_placer.h"
 #include "coordinator/storage_service.h"
 
@@ -97,9 +99,8 @@ void Scheduler::invalidate_part(const std::string& plan_id, StageId id, uint32_t
 
 void Scheduler::serve_poll(PollRequest request, const Responder& responder) {
   const WorkerId worker = request.description.id;
-  const uint64_t incarnation = request.description.incarnation;
-  membership_.record_heartbeat(request.description, request.load);
-  responder.watch_disconnect([this, worker, incarnation] { membership_.record_disconnect(worker, incarnation); });
+  const uint64_t number = membership_.record_heartbeat(request.description, request.load);
+  responder.watch_disconnect([this, worker, number] { membership_.record_disconnect(worker, number); });
   if (request.session_id == 0) {
     return update_graph([&] {
       WorkerSession& session = graph_.start_session(request.description, std::move(request.attempts));
@@ -110,6 +111,7 @@ void Scheduler::serve_poll(PollRequest request, const Responder& responder) {
   const std::scoped_lock lock(mutex_);
   const auto session = graph_.sessions.find(worker);
   if (session == graph_.sessions.end() || session->second.id != request.session_id) {
+    session_expiry_.record_return(request.session_id, Clock::now());
     return responder.send_response(PollRequest::Response{epoch_});
   }
   session->second.hold_poll(request.received_command_count, responder, graph_.sessions.size());
@@ -151,6 +153,13 @@ bool Scheduler::apply_membership() {
   return up_count == workers.size();
 }
 
+void Scheduler::end_silent_sessions(Clock::time_point now) {
+  for (const WorkerId id : session_expiry_.take_silent_workers(graph_.sessions, graph_.heartbeat_timeout, now)) {
+    spdlog::info("session_expired worker={}", graph_.sessions.at(id).description.name);
+    graph_.end_session(id);
+  }
+}
+
 void Scheduler::run_placement() {
   const auto start_time = Clock::now();
   Clock::time_point tick_time;
@@ -172,6 +181,7 @@ void Scheduler::run_placement() {
       if (std::exchange(has_new_session_, false) || previous_version != membership_version) {
         is_adoption_over |= apply_membership();
       }
+      if (is_tick && !graph_.plans.empty()) end_silent_sessions(now);
       is_adoption_over |= now - start_time > kAdoptionTimeout;
       if (is_adoption_over) TaskPlacer(graph_, storage_).place_tasks(is_tick);
       for (auto& [id, session] : graph_.sessions) session.flush_commands(now);

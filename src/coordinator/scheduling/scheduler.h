@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "coordinator/scheduling/session_expiry.h"
 #include "coordinator/scheduling/task_graph.h"
 
 namespace tercet {
@@ -44,6 +45,7 @@ class Scheduler {
   [[noreturn]] void run_placement();
   // Returns whether every known worker is up.
   bool apply_membership();
+  void end_silent_sessions(Clock::time_point now);
 
   uint64_t epoch_;
   Membership& membership_;
@@ -51,6 +53,7 @@ class Scheduler {
   ChangeSignal signal_;
   std::mutex mutex_;
   TaskGraph graph_;
+  SessionExpiry session_expiry_;
   bool has_new_session_ = false;
 };
 

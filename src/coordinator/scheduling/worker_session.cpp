@@ -20,6 +20,7 @@ void WorkerSession::flush_commands(Clock::time_point now) {
   if (!responder_ || (commands_.empty() && now < response_time_)) return;
   responder_->send_response(PollRequest::Response{epoch_, id, {commands_.begin(), commands_.end()}, worker_count_});
   responder_.reset();
+  response_time_ = now;
 }
 
 }  // namespace tercet

@@ -20,6 +20,10 @@ class WorkerSession {
   // Answers the held poll if there are commands or its heartbeat interval is over.
   void flush_commands(Clock::time_point now);
   void start_quarantine() { quarantine_end_time = Clock::now() + kQuarantineDuration; }
+  // Returns for how long the worker has not polled since its last response.
+  Clock::duration get_silence(Clock::time_point now) const {
+    return responder_ ? Clock::duration() : now - response_time_;
+  }
   bool is_idle() const { return running_count == 0; }
 
   const uint64_t id;
@@ -37,7 +41,7 @@ class WorkerSession {
   uint64_t acknowledged_count_ = 0;
   uint32_t worker_count_ = 0;
   std::optional<Responder> responder_;
-  Clock::time_point response_time_;
+  Clock::time_point response_time_;  // When the held poll is due, or the last one was answered.
 };
 
 using WorkerSessions = std::map<WorkerId, WorkerSession>;

@@ -24,7 +24,7 @@ class FailureDetectorTest : public testing::Test {
       for (WorkerId id = 0; id < kWorkerCount; ++id) {
         failed_count += detector_.has_failed(id) ? 1 : 0;
         if (id < silent_count_ || now_ < heartbeat_times_[id]) continue;
-        detector_.record_heartbeat(id, now_);
+        heartbeat_numbers_[id] = detector_.record_heartbeat(id, now_);
         heartbeat_times_[id] = now_ + kHeartbeatInterval + Duration(random_() % (max_delay_.count() + 1));
       }
       max_failed_count = std::max(max_failed_count, failed_count);
@@ -35,6 +35,7 @@ class FailureDetectorTest : public testing::Test {
   Clock::time_point now_;
   FailureDetector detector_{now_};
   std::vector<Clock::time_point> heartbeat_times_{kWorkerCount};
+  std::vector<uint64_t> heartbeat_numbers_ = std::vector<uint64_t>(kWorkerCount);
   std::mt19937 random_;
   Duration max_delay_ = 50ms;
   WorkerId silent_count_ = 0;
@@ -48,11 +49,18 @@ TEST_F(FailureDetectorTest, DetectsSilentWorkersAtTheBaseTimeout) {
 
 TEST_F(FailureDetectorTest, DetectsADisconnectSooner) {
   silent_count_ = 1;
-  detector_.record_disconnect(0, now_);
-  detector_.record_disconnect(1, now_);
+  detector_.record_disconnect(0, heartbeat_numbers_[0], now_);
+  detector_.record_disconnect(1, heartbeat_numbers_[1], now_);
   heartbeat_times_[1] = now_ + 200ms;
   EXPECT_EQ(run_for(250ms), 0);
   EXPECT_EQ(run_for(250ms), 1);
+}
+
+TEST_F(FailureDetectorTest, IgnoresTheDisconnectOfAnEarlierHeartbeat) {
+  silent_count_ = 1;
+  detector_.record_heartbeat(0, now_);
+  detector_.record_disconnect(0, heartbeat_numbers_[0], now_);
+  EXPECT_EQ(run_for(1s), 0);
 }
 
 TEST_F(FailureDetectorTest, ToleratesLateHeartbeatsAndStillDetectsSilence) {

@@ -236,10 +236,11 @@ TEST_P(RpcTest, HoldsLongPollsAndReportsDisconnects) {
     responder.send_response(uint32_t{7});
     responder.send_response(uint32_t{8});
   }
+  EXPECT_EQ(disconnect_count_, 400);
   for (PendingCall& call : calls) EXPECT_EQ(call.read_response<uint32_t>(), 7);
   calls.clear();
   server_.reset();
-  EXPECT_EQ(disconnect_count_, 400);
+  EXPECT_EQ(disconnect_count_, 1000);
 }
 
 TEST_P(RpcTest, TimesOutAndCancels) {
