@@ -1,6 +1,8 @@
 // The framing of exchange data, the same on disk and on the wire: a header, then the bytes padded to 8.
 #pragma once
 
+#include <optional>
+
 #include "exchange/coverage.h"
 #include "exchange/task.h"
 
@@ -27,6 +29,29 @@ struct FetchChunksRequest {
   };
   uint64_t attempt_id = 0;
   std::vector<PartitionRange> ranges;
+};
+
+// How much of its output an attempt has published.
+struct OutputProgress {
+  uint32_t run_count = 0;
+  std::optional<Coverage> coverage;  // Set once the attempt has finished.
+  bool operator==(const OutputProgress&) const = default;
+};
+
+// Reads from an attempt that may still be running. The response covers a prefix of `tasks`, and its payload has each
+// one's framed chunks from the runs in [first_run, progress.run_count).
+struct PrefetchChunksRequest {
+  static constexpr std::string_view kMethod = "exchange.prefetch";
+  struct Task {
+    std::vector<PartitionRange> ranges;
+    uint32_t first_run = 0;
+  };
+  struct Response {
+    OutputProgress progress;
+    std::vector<uint64_t> sizes;  // In bytes, per task.
+  };
+  uint64_t attempt_id = 0;
+  std::vector<Task> tasks;
 };
 
 }  // namespace tercet

@@ -44,24 +44,38 @@ void ExchangeReader::start_fetches() {
   while (!unstarted_sources_.empty() && fetches_.size() < environment_.max_request_count) {
     Fetch& fetch = fetches_.emplace_back(unstarted_sources_.back());
     unstarted_sources_.pop_back();
-    const OutputSource& source = input_.sources[fetch.source_index];
-    fetch.local_output = environment_.find_local_output(source.attempt_id);
-    if (fetch.local_output) continue;
-    access_source(fetch, [&] {
-      fetch.call = environment_.client.begin_call(source.address, FetchChunksRequest{source.attempt_id, ranges_},
-                                                  environment_.call_options);
-    });
+    const AttemptId id = input_.sources[fetch.source_index].attempt_id;
+    fetch.local_output = environment_.find_local_output(id);
+    if (fetch.local_output || (environment_.prefetched_input && environment_.prefetched_input->has_source(id))) continue;
+    access_source(fetch, [&] { begin_call(fetch); });
   }
 }
 
+void ExchangeReader::begin_call(Fetch& fetch) {
+  const OutputSource& source = input_.sources[fetch.source_index];
+  fetch.call = environment_.client.begin_call(source.address, FetchChunksRequest{source.attempt_id, ranges_},
+                                              environment_.call_options);
+}
+
+std::optional<StoredChunks> ExchangeReader::find_stored_chunks(const Fetch& fetch) {
+  if (fetch.call) return std::nullopt;
+  if (const auto& output = fetch.local_output) {
+    return StoredChunks{output->get_progress().coverage.value_or(Coverage()), output->find_extents(ranges_)};
+  }
+  return environment_.prefetched_input->wait_for_source(input_.sources[fetch.source_index].attempt_id,
+                                                        environment_.call_options.stop_token);
+}
+
 void ExchangeReader::open_fetch(Fetch& fetch) {
-  if (fetch.call) {
+  const std::optional<StoredChunks> chunks = find_stored_chunks(fetch);
+  if (!chunks) {
+    if (!fetch.call) begin_call(fetch);
     coverage_.add_coverage(fetch.call->read_response<FetchChunksRequest::Response>().coverage);
     unread_size_ = fetch.call->get_remaining_payload_size();
     return;
   }
-  coverage_.add_coverage(fetch.local_output->coverage);
-  const std::vector<FileExtent> extents = fetch.local_output->find_extents(ranges_);
+  coverage_.add_coverage(chunks->coverage);
+  const std::vector<FileExtent>& extents = chunks->extents;
   // Planted bugs that bypass the coverage check, to prove that the fault harness detects a wrong sum.
   const int copy_count = extents.empty()                               ? 0
                          : evaluate_failpoint("bug.duplicate_partial") ? 2
@@ -110,7 +124,7 @@ void ExchangeReader::parse_chunk() {
   buffer_begin_ += framed_size;
   JobTraffic& traffic = traffic_[header.partition.job];
   traffic.received_bytes += framed_size;
-  if (fetch.call) traffic.network_bytes += framed_size;
+  if (!fetch.local_output) traffic.network_bytes += framed_size;
 }
 
 const Chunk* ExchangeReader::read_next_chunk() {

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "exchange/chunk_file.h"
 #include "exchange/protocol.h"
+#include "exchange/task_output.h"
 #include "rpc/client.h"
 
 namespace tercet {
@@ -12,6 +12,21 @@ namespace tercet {
 struct SourceError : Error {
   SourceError(const Error& cause, AttemptId source) : Error(cause), source(source) {}
   AttemptId source;
+};
+
+// One producer's chunks for one reader, on the reader's disk.
+struct StoredChunks {
+  Coverage coverage;
+  std::vector<FileExtent> extents;
+};
+
+// A reader's input as the worker's prefetcher copies it.
+class PrefetchedInput {
+ public:
+  virtual ~PrefetchedInput() = default;
+  virtual bool has_source(AttemptId id) const = 0;
+  // Waits for the copy of a source that it has. Returns nullopt if the reader must fetch the chunks itself.
+  virtual std::optional<StoredChunks> wait_for_source(AttemptId id, const std::stop_token& stop_token) = 0;
 };
 
 // What a reader needs from its worker and attempt.
@@ -24,6 +39,7 @@ struct InputEnvironment {
   std::function<std::shared_ptr<const TaskOutput>(AttemptId)> find_local_output;
   // Called once, at the end of the input or on destruction.
   std::function<void(const std::map<JobIndex, JobTraffic>&)> record_traffic;
+  std::unique_ptr<PrefetchedInput> prefetched_input;  // May be null.
 };
 
 // Pulls partitions from every producer of a stage, verifies them and meters them.
@@ -43,6 +59,8 @@ class ExchangeReader final : public ChunkReader {
   };
   void plan_deliveries(size_t first_source_index);
   void start_fetches();
+  void begin_call(Fetch& fetch);
+  std::optional<StoredChunks> find_stored_chunks(const Fetch& fetch);
   void open_fetch(Fetch& fetch);
   void fill_buffer(size_t size);
   void parse_chunk();

@@ -86,12 +86,14 @@ struct JobTraffic {
   uint64_t received_bytes = 0;  // Includes what the worker read from its own outputs.
   uint64_t network_bytes = 0;
   uint64_t spilled_bytes = 0;
+  uint64_t unused_bytes = 0;  // Prefetched by the worker for this round, and deleted unread.
 
   void add_traffic(const JobTraffic& other) {
     written_bytes += other.written_bytes;
     received_bytes += other.received_bytes;
     network_bytes += other.network_bytes;
     spilled_bytes += other.spilled_bytes;
+    unused_bytes += other.unused_bytes;
   }
 };
 
@@ -129,7 +131,24 @@ struct AttemptCommand {
   AttemptAction action = AttemptAction::kDiscard;
 };
 
-using WorkerCommand = std::variant<TaskAssignment, AttemptCommand>;
+// Names the tasks of an open round that the worker will probably run.
+struct PrefetchAssignment {
+  std::string plan_id;
+  StageId stage = 0;
+  StageId input = 0;
+  std::vector<OutputSource> sources;                      // The running and finished attempts of `input` on other workers.
+  std::map<uint32_t, std::vector<PartitionRange>> tasks;  // By task index.
+  uint64_t max_stored_bytes = 0;
+  uint32_t fetch_timeout_ms = 0;
+};
+
+struct PrefetchCancellation {
+  std::string plan_id;
+  StageId stage = 0;
+  std::vector<uint32_t> task_indexes;
+};
+
+using WorkerCommand = std::variant<TaskAssignment, AttemptCommand, PrefetchAssignment, PrefetchCancellation>;
 
 inline constexpr Duration kHeartbeatInterval = 500ms;
 

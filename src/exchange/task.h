@@ -33,6 +33,13 @@ struct PartitionRange {
   JobIndex job = 0;
   uint32_t begin = 0;
   uint32_t end = 0;
+  bool operator==(const PartitionRange&) const = default;
+};
+
+// Lets the workers copy a round's first input ahead of its tasks, while the producers still run.
+struct PrefetchSpec {
+  std::vector<std::vector<PartitionRange>> task_ranges;  // What each task passes to open_input, all of one job.
+  uint64_t max_stored_bytes = 0;                         // Per worker, apart from the input of running tasks.
 };
 
 // Appends chunks, in any partition order, to the task's output on local disk. Chunks that are written
@@ -44,6 +51,8 @@ class ChunkWriter {
   // Returns an 8-byte-aligned, padded buffer of `max_size` <= kMaxChunkBytes bytes to fill.
   virtual uint8_t* start_chunk(size_t max_size) = 0;
   virtual void finish_chunk(Partition partition, size_t size) = 0;
+  // Lets workers prefetch the finished chunks now. Each call adds one index read to every later request.
+  virtual void publish_chunks() {}
   void write_chunk(Partition partition, ByteSpan bytes) {
     std::ranges::copy(bytes, start_chunk(bytes.size()));
     finish_chunk(partition, bytes.size());

@@ -70,6 +70,7 @@ struct RoundSpec {
   std::vector<Bytes> task_parameters;  // One per task. Tasks are spread evenly over the workers.
   // If set, task i writes part i. Parts are exported or stored as they finish.
   std::optional<PartOutput> part_output;
+  std::optional<PrefetchSpec> prefetch;
 };
 
 class PlanContext {

@@ -1,7 +1,5 @@
 #include "worker/task_attempt.h"
 
-#include <unistd.h>
-
 #include "base/failpoint.h"
 #include "jobs/planner.h"
 #include "worker/segment_scan.h"
@@ -34,7 +32,8 @@ AttemptOutcome TaskAttempt::run_attempt() {
   }
   // The worker gives this attempt's memory to the next one as soon as this returns.
   part_writer_.reset();
-  output_.files.clear();
+  chunk_files_.clear();
+  outcome.output = output_;
   outcome.status.traffic = std::move(traffic_);
   outcome.status.run_seconds = get_seconds_since(start_time);
   return outcome;
@@ -51,12 +50,13 @@ void TaskAttempt::execute_function(AttemptOutcome& outcome) {
   check_invariant(!is_scan || outcome.status.report.empty(), "scan function {} returned a report",
                   assignment_.function);
   if (assignment_.part_word_count > 0) finish_part(outcome);
-  for (const auto& file : output_.files) {
-    for (const auto& [job, size] : file->finish_file()) traffic_[job].written_bytes += size;
+  for (ChunkFile& file : chunk_files_) {
+    for (const auto& [job, size] : file.finish_file()) traffic_[job].written_bytes += size;
   }
-  for (const SegmentInfo& segment : assignment_.segments) output_.coverage.add_unit(segment.id, segment.record_count);
-  if (!is_scan) output_.coverage.add_unit(get_task_index(), 0);
-  outcome.output = std::make_shared<TaskOutput>(std::move(output_));
+  Coverage coverage;
+  for (const SegmentInfo& segment : assignment_.segments) coverage.add_unit(segment.id, segment.record_count);
+  if (!is_scan) coverage.add_unit(get_task_index(), 0);
+  output_->finish_output(coverage);
   evaluate_failpoint(is_scan ? "task.scan.before_report" : "task.round.before_report");
 }
 
@@ -137,15 +137,15 @@ std::unique_ptr<ChunkReader> TaskAttempt::open_input(StageId stage, std::span<co
                                {Duration(assignment_.fetch_timeout_ms), stop_source_.get_token()},
                                environment_.max_request_count,
                                environment_.find_local_output,
-                               record_traffic};
+                               record_traffic, environment_.prefetcher.open_input(assignment_.name, stage, ranges)};
   return std::make_unique<ExchangeReader>(std::move(environment), *input, ranges, mix_bits(assignment_.name.id) >> 32);
 }
 
 ChunkWriter& TaskAttempt::open_output() {
   const std::scoped_lock lock(mutex_);
   const Path path =
-      environment_.scratch_directory / std::format("{:016x}-{}.chunks", assignment_.name.id, output_.files.size());
-  return *output_.files.emplace_back(std::make_unique<ChunkFile>(budget_, path, assignment_.name.parameter_hash));
+      environment_.scratch_directory / std::format("{:016x}-{}.chunks", assignment_.name.id, chunk_files_.size());
+  return chunk_files_.emplace_back(budget_, path, assignment_.name.parameter_hash, *output_);
 }
 
 SegmentWriter& TaskAttempt::open_part() {
@@ -153,10 +153,7 @@ SegmentWriter& TaskAttempt::open_part() {
   check_invariant(assignment_.part_word_count > 0, "this round has no part output");
   if (part_writer_) return *part_writer_;
   const Path path = environment_.scratch_directory / std::format("{:016x}.part", assignment_.name.id);
-  part_file_ = std::shared_ptr<File>(new File(File::create_file(path)), [](File* file) {
-    unlink(file->get_path().c_str());
-    delete file;
-  });
+  part_file_ = create_scratch_file(path);
   const SegmentId id = assignment_.part_placement ? assignment_.part_placement->id : assignment_.name.id;
   return part_writer_.emplace(budget_, id, assignment_.part_word_count, false,
                               [this, offset = uint64_t{0}](ByteSpan bytes) mutable {

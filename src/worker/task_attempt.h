@@ -2,7 +2,8 @@
 
 #include <mutex>
 
-#include "exchange/exchange_reader.h"
+#include "exchange/chunk_file.h"
+#include "exchange/prefetcher.h"
 #include "worker/storage_node.h"
 
 namespace tercet {
@@ -13,6 +14,7 @@ struct AttemptEnvironment {
   size_t max_request_count = 0;  // Per input reader.
   RpcClient& client;
   StorageNode& storage;
+  Prefetcher& prefetcher;
   std::function<std::shared_ptr<const TaskOutput>(AttemptId)> find_local_output;
   std::function<std::shared_ptr<const Bytes>(const AttemptName&, const std::stop_token&)> fetch_parameters;
 };
@@ -30,6 +32,8 @@ class TaskAttempt final : public TaskContext {
   TaskAttempt(const AttemptEnvironment& environment, TaskAssignment assignment);
 
   const TaskAssignment& get_assignment() const { return assignment_; }
+  // Grows while the attempt runs.
+  std::shared_ptr<const TaskOutput> get_output() const { return output_; }
   // Runs the task function on the calling thread. Failures are returned in the status.
   AttemptOutcome run_attempt();
   void cancel_attempt() { stop_source_.request_stop(); }
@@ -62,8 +66,10 @@ class TaskAttempt final : public TaskContext {
   MemoryBudget budget_;
   std::shared_ptr<const Bytes> fetched_parameters_;
 
+  const std::shared_ptr<TaskOutput> output_ = std::make_shared<TaskOutput>();
+
   std::mutex mutex_;
-  TaskOutput output_;
+  std::list<ChunkFile> chunk_files_;
   std::shared_ptr<File> part_file_;
   std::optional<SegmentWriter> part_writer_;
   std::map<JobIndex, JobTraffic> traffic_;

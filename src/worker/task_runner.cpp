@@ -9,15 +9,25 @@
 #include "worker/resident_memory.h"
 
 namespace tercet {
+namespace {
+
+// A prefetch thread has a buffer, a stack and a connection. They fit the worker's allowance for overhead.
+size_t choose_prefetch_thread_count(uint64_t memory_cap_bytes) {
+  return std::clamp<size_t>(memory_cap_bytes / (64 * kMiB), 1, 16);
+}
+
+}  // namespace
 
 TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, RpcServer& server, RpcClient& client,
                        LeaderConnection& leader, StorageNode& storage)
     : leader_(leader),
       memory_cap_bytes_(config.memory_bytes),
+      prefetcher_(client, config.data_directory / "scratch", choose_prefetch_thread_count(memory_cap_bytes_)),
       environment_{config.data_directory / "scratch",
                    std::clamp<size_t>(memory.client_bytes / (128 * kKiB), 4, 16),
                    client,
                    storage,
+                   prefetcher_,
                    [this](AttemptId id) { return find_files(id).output; },
                    std::bind_front(&TaskRunner::fetch_parameters, this)},
       queue_(memory, config.thread_count) {
@@ -27,15 +37,20 @@ TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, 
   add_handlers(server);
 }
 
-void TaskRunner::add_handlers(RpcServer& server) {
-  server.add_handler<FetchChunksRequest>(
-      HandlerKind::kInline, [this](const FetchChunksRequest& request, ByteSpan, const Responder& responder) {
-        evaluate_failpoint("exchange.before_serve");
+template <class Request>
+void TaskRunner::add_output_handler(RpcServer& server, std::string_view failpoint) {
+  server.add_handler<Request>(
+      HandlerKind::kInline, [this, failpoint](const Request& request, ByteSpan, const Responder& responder) {
+        evaluate_failpoint(failpoint);
         const auto output = find_files(request.attempt_id).output;
         if (!output) throw_error(ErrorCode::kNotFound, "attempt {:016x} has no output here", request.attempt_id);
-        responder.send_response(FetchChunksRequest::Response{output->coverage},
-                                {.extents = output->find_extents(request.ranges)});
+        output->serve_request(request, responder);
       });
+}
+
+void TaskRunner::add_handlers(RpcServer& server) {
+  add_output_handler<FetchChunksRequest>(server, "exchange.before_serve");
+  add_output_handler<PrefetchChunksRequest>(server, "exchange.before_serve_prefetch");
   server.add_handler<ReadPartRequest>(
       HandlerKind::kInline, [this](const ReadPartRequest& request, ByteSpan, const Responder& responder) {
         evaluate_failpoint("part.before_serve");
@@ -70,12 +85,15 @@ std::shared_ptr<const Bytes> TaskRunner::fetch_parameters(const AttemptName& nam
 }
 
 void TaskRunner::execute_command(WorkerCommand command) {
+  if (auto* prefetch = std::get_if<PrefetchAssignment>(&command)) return prefetcher_.start_prefetch(std::move(*prefetch));
+  if (auto* cancellation = std::get_if<PrefetchCancellation>(&command)) return prefetcher_.cancel_prefetch(*cancellation);
   const std::scoped_lock lock(mutex_);
   if (auto* assignment = std::get_if<TaskAssignment>(&command)) {
     queue_.add_attempt(*assignment, Clock::now());
     Entry& entry = entries_[assignment->name.id];
     entry.outcome.status.name = assignment->name;
     entry.attempt = std::make_unique<TaskAttempt>(environment_, std::move(*assignment));
+    entry.outcome.output = entry.attempt->get_output();
   } else {
     apply_action(std::get<AttemptCommand>(command));
   }
@@ -120,7 +138,11 @@ void TaskRunner::run_attempt(TaskAttempt& attempt) {
   release_heap_pages(memory_cap_bytes_);
   release_program_pages(memory_cap_bytes_);
   AttemptOutcome outcome = attempt.run_attempt();
-  const AttemptStatus& status = outcome.status;
+  AttemptStatus& status = outcome.status;
+  // An attempt whose input was stopped normally runs here again, and reuses the copy.
+  if (status.state != AttemptState::kCancelled) {
+    for (const auto& [job, traffic] : prefetcher_.finish_task(status.name)) status.traffic[job].add_traffic(traffic);
+  }
   spdlog::log(status.state <= AttemptState::kCancelled ? spdlog::level::debug : spdlog::level::warn,
               "attempt_ended id={:016x} plan={} stage={} function={} seconds={:.3f} error={:?}", status.name.id,
               status.name.plan_id, status.name.stage, attempt.get_assignment().function, status.run_seconds,
@@ -147,7 +169,8 @@ void TaskRunner::record_outcome(AttemptId id, AttemptOutcome outcome) {
   if (state != AttemptState::kSucceeded) apply_action({id, AttemptAction::kDiscard});
 }
 
-std::vector<AttemptStatus> TaskRunner::list_attempts() {
+std::vector<AttemptStatus> TaskRunner::restart_session() {
+  prefetcher_.cancel_all_prefetches();
   const std::scoped_lock lock(mutex_);
   std::vector<AttemptStatus> statuses;
   for (const auto& [id, entry] : entries_) {

@@ -17,8 +17,8 @@ class TaskRunner {
 
   // Does not block.
   void execute_command(WorkerCommand command);
-  // Returns the status of every attempt, for the start of a session.
-  std::vector<AttemptStatus> list_attempts();
+  // Prepares the start of a session: ends the prefetches, which no leader adopts, and returns every attempt's status.
+  std::vector<AttemptStatus> restart_session();
   // Waits for attempts to end, and returns each status once.
   std::vector<AttemptStatus> take_ended_attempts();
   void collect_metrics(MetricsPage& page);
@@ -31,6 +31,8 @@ class TaskRunner {
     AttemptOutcome outcome;
   };
   void add_handlers(RpcServer& server);
+  template <class Request>
+  void add_output_handler(RpcServer& server, std::string_view failpoint);
   void apply_action(AttemptCommand command);
   void start_admitted_attempts();
   void run_attempt(TaskAttempt& attempt);
@@ -41,6 +43,7 @@ class TaskRunner {
 
   LeaderConnection& leader_;
   uint64_t memory_cap_bytes_;
+  Prefetcher prefetcher_;
   AttemptEnvironment environment_;
 
   std::mutex mutex_;

@@ -73,7 +73,7 @@ class LeaderSession {
       measure_load();
     }
     request_.session_id = session_id_;
-    request_.attempts = request_.session_id == 0 ? runner_.list_attempts() : std::vector<AttemptStatus>();
+    request_.attempts = request_.session_id == 0 ? runner_.restart_session() : std::vector<AttemptStatus>();
     request_.contact.silence_ms = std::chrono::duration_cast<Duration>(Clock::now() - contact_time_).count();
     PollRequest::Response response = leader_.call_leader(request_, get_call_options());
     if (response.session_id != request_.session_id) request_.received_command_count = 0;

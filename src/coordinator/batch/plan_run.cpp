@@ -158,6 +158,7 @@ StageId PlanRun::start_round(RoundSpec round) {
   const size_t task_count = round.task_parameters.size();
   definition.jobs = round.jobs;
   definition.inputs = std::move(round.inputs);
+  definition.prefetch = std::move(round.prefetch);
   definition.task_parameters = std::move(round.task_parameters);
   if (const auto* result = ledger_.find_result(id)) {
     definition.has_stored_reports = true;

@@ -66,7 +66,7 @@ void Scheduler::cancel_stage(const std::string& plan_id, StageId id) {
   update_graph([&] {
     Stage& stage = get_stage(plan_id, id);
     stage.is_cancelled = true;
-    graph_.discard_stage_attempts(stage);
+    graph_.discard_stage_attempts(graph_.plans.at(plan_id), stage);
   });
 }
 

@@ -138,6 +138,7 @@ void Stage::record_first_result(WorkerId worker, AttemptStatus& status) {
     job_usage.received_bytes += traffic.received_bytes;
     job_usage.network_bytes += traffic.network_bytes;
     job_usage.spilled_bytes += traffic.spilled_bytes;
+    job_usage.retry_bytes += traffic.unused_bytes;
     if (traffic.received_bytes > 0) job_usage.worker_bytes[worker] += traffic.received_bytes;
     written_bytes[job] += traffic.written_bytes;
   }
@@ -160,7 +161,7 @@ void Stage::add_producer_usage(const Stage& producer) {
 
 void Stage::record_retry(const AttemptStatus& status) {
   ++usage.retry_count;
-  for (const auto& [job, traffic] : status.traffic) usage.jobs[job].retry_bytes += traffic.received_bytes;
+  for (const auto& [job, traffic] : status.traffic) usage.jobs[job].retry_bytes += traffic.received_bytes + traffic.unused_bytes;
 }
 
 void Stage::remove_attempt(AttemptId id) {

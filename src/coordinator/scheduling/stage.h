@@ -10,7 +10,7 @@ struct JobUsage {
   uint64_t received_bytes = 0;
   uint64_t network_bytes = 0;
   uint64_t spilled_bytes = 0;
-  uint64_t retry_bytes = 0;  // Received by attempts other than each task's first accepted one.
+  uint64_t retry_bytes = 0;  // Received by attempts other than each task's first accepted one, or prefetched in vain.
   std::map<WorkerId, uint64_t> worker_bytes;
 };
 
@@ -35,6 +35,7 @@ struct StageDefinition {
   std::vector<JobIndex> jobs;  // Sorted.
   std::vector<StageId> inputs;
   std::vector<Bytes> task_parameters;
+  std::optional<PrefetchSpec> prefetch;
   uint32_t part_word_count = 0;
   std::string stored_job_id;        // Set if the parts are stored rather than streamed.
   bool is_export_deferred = false;  // No part is exported before all exist, so exports cannot limit the round.
@@ -102,6 +103,8 @@ class Stage {
   bool has_part_limit = true;  // Whether unacknowledged parts hold back further tasks.
   std::map<JobIndex, uint64_t> written_bytes;
   std::map<WorkerId, uint32_t> worker_attempt_counts;
+  bool has_started_prefetch = false;
+  std::map<WorkerId, std::vector<uint32_t>> prefetched_tasks;  // Ascending. Each worker gets its own tasks first.
   std::optional<StageFailure> failure;
   bool has_failed_attempt = false;
   bool is_released = false;

@@ -29,13 +29,16 @@ void TaskGraph::add_stage(ScheduledPlan& plan, StageDefinition definition) {
   }
 }
 
-void TaskGraph::discard_stage_attempts(Stage& stage) {
+void TaskGraph::discard_stage_attempts(const ScheduledPlan& plan, Stage& stage) {
+  for (auto& [worker, units] : std::exchange(stage.prefetched_tasks, {})) {
+    send_cancellation(worker, {plan.definition.id, stage.definition.id, std::move(units)});
+  }
   while (!stage.get_attempts().empty()) discard_attempt(stage.get_attempts().begin()->first);
 }
 
 void TaskGraph::remove_plan(const std::string& plan_id) {
   ScheduledPlan& plan = plans.at(plan_id);
-  for (auto& [id, stage] : plan.stages | std::views::reverse) discard_stage_attempts(stage);
+  for (auto& [id, stage] : plan.stages | std::views::reverse) discard_stage_attempts(plan, stage);
   for (const auto& [id, attempt] : plan.unclaimed_attempts) send_action(attempt.first, id, AttemptAction::kDiscard);
   std::erase_if(attempts_, [&](auto& entry) {
     if (entry.second.plan == &plan) mark_ended(entry.second);
@@ -124,6 +127,20 @@ void TaskGraph::send_action(WorkerId worker, AttemptId id, AttemptAction action)
   sessions.at(worker).add_command(AttemptCommand{id, action});
 }
 
+void TaskGraph::send_cancellation(WorkerId worker, PrefetchCancellation cancellation) {
+  if (sessions.contains(worker)) sessions.at(worker).add_command(std::move(cancellation));
+}
+
+void TaskGraph::cancel_other_prefetch(const ScheduledPlan& plan, Stage& stage, uint32_t unit, WorkerId worker) {
+  const auto has_unit = [&](const auto& entry) { return std::ranges::binary_search(entry.second, unit); };
+  auto& tasks = stage.prefetched_tasks;
+  if (const auto own = tasks.find(worker); own != tasks.end() && has_unit(*own)) return;
+  const auto owner = std::ranges::find_if(tasks, has_unit);
+  if (owner == tasks.end()) return;
+  std::erase(owner->second, unit);
+  send_cancellation(owner->first, {plan.definition.id, stage.definition.id, {unit}});
+}
+
 // A running attempt stays in `attempts_` until its worker reports the traffic that it caused.
 void TaskGraph::discard_attempt(AttemptId id) {
   const auto entry = attempts_.find(id);
@@ -161,6 +178,8 @@ void TaskGraph::apply_status(WorkerId worker, AttemptStatus status, bool is_adop
   const bool is_current = stage.get_attempts().contains(id);
   if (is_current && status.state == AttemptState::kSucceeded) {
     for (const AttemptId redundant_id : stage.accept_attempt(status, is_adopted)) discard_attempt(redundant_id);
+    const uint32_t unit = status.name.units[0];
+    if (stage.get_output(unit) == id) cancel_other_prefetch(*location.plan, stage, unit, worker);
     if (stage.definition.is_scan || (!stage.has_all_reports() && stage.definition.part_word_count == 0)) return;
   } else {
     stage.record_retry(status);

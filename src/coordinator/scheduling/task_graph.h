@@ -39,7 +39,8 @@ class TaskGraph {
   TaskGraph(uint64_t epoch, StorageService& storage) : epoch_(epoch), storage_(storage) {}
 
   void add_stage(ScheduledPlan& plan, StageDefinition definition);
-  void discard_stage_attempts(Stage& stage);
+  // Also cancels the stage's prefetches.
+  void discard_stage_attempts(const ScheduledPlan& plan, Stage& stage);
   void remove_plan(const std::string& plan_id);
 
   // Starts a session, and adopts those of `attempts` that a plan can still use.
@@ -51,6 +52,8 @@ class TaskGraph {
   void apply_status(WorkerId worker, AttemptStatus status, bool is_adopted = false);
   // Cancels a running attempt, or deletes a finished one's output and stops its readers.
   void discard_attempt(AttemptId id);
+  // Cancels the prefetch of a task that runs on `worker`, unless it is that worker's.
+  void cancel_other_prefetch(const ScheduledPlan& plan, Stage& stage, uint32_t unit, WorkerId worker);
   void send_action(WorkerId worker, AttemptId id, AttemptAction action);
   // Delays the stage's next attempt, and aborts the stage if it has made no progress within the stall timeout.
   static void record_stall(const ScheduledPlan& plan, Stage& stage, const std::string& cause);
@@ -70,6 +73,7 @@ class TaskGraph {
   void track_attempt(AttemptId id, const AttemptLocation& location);
   void mark_ended(AttemptLocation& location);
   void forget_attempt(AttemptId id);
+  void send_cancellation(WorkerId worker, PrefetchCancellation cancellation);
   void apply_failure(const AttemptLocation& location, const AttemptStatus& status);
   void blame_unreachable_source(WorkerSession& reader, AttemptId source);
 

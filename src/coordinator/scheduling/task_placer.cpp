@@ -107,7 +107,7 @@ void TaskPlacer::propagate_needs(ScheduledPlan& plan) {
       if (has_pending_units || stage.get_running_count() > 0 || !stage.is_settled()) used_ids.insert(input_id);
     }
     if (stage.is_released && stage.is_settled() && !used_ids.contains(id) && stage.definition.part_word_count == 0) {
-      graph_.discard_stage_attempts(stage);
+      graph_.discard_stage_attempts(plan, stage);
     }
   }
   for (auto& [id, stage] : plan.stages) {
@@ -133,8 +133,9 @@ void TaskPlacer::place_stage(ScheduledPlan& plan, Stage& stage) {
     TaskGraph::record_stall(plan, stage, "no worker is up");
   } else if (!stage.definition.stored_job_id.empty() && is_one_machine(up_sessions_)) {
     TaskGraph::record_stall(plan, stage, "storing its output needs workers on 2 machines, and only 1 is up");
-  } else if (has_all_inputs(plan, stage)) {
-    place_round(plan, stage);
+  } else {
+    if (stage.definition.prefetch && !stage.has_started_prefetch) place_prefetch(plan, stage);
+    if (has_all_inputs(plan, stage)) place_round(plan, stage);
   }
 }
 
@@ -199,6 +200,39 @@ std::vector<WorkerSession*> TaskPlacer::list_round_workers(const ScheduledPlan& 
   return sessions;
 }
 
+void TaskPlacer::place_prefetch(ScheduledPlan& plan, Stage& stage) {
+  const StageDefinition& definition = stage.definition;
+  const PrefetchSpec& spec = definition.prefetch.value();
+  Stage& producer = plan.stages.at(definition.inputs.at(0));
+  if (!producer.get_pending_units().empty()) return;
+  stage.has_started_prefetch = true;
+  // Dealing the tasks in order, one per thread, spreads each worker's tasks over the key range.
+  std::vector<std::pair<uint32_t, WorkerId>> threads;
+  for (const WorkerSession* session : list_round_workers(plan, stage)) {
+    for (uint32_t index = 0; index < session->description.thread_count; ++index) {
+      threads.emplace_back(index, session->description.id);
+    }
+  }
+  std::ranges::sort(threads);
+  size_t position = definition.parameter_hash % threads.size();
+  for (const uint32_t unit : stage.get_pending_units() | std::views::reverse) {
+    stage.prefetched_tasks[threads[position++ % threads.size()].second].push_back(unit);
+  }
+  for (const auto& [worker, units] : stage.prefetched_tasks) {
+    PrefetchAssignment assignment{.plan_id = plan.definition.id,
+                                  .stage = definition.id,
+                                  .input = producer.definition.id,
+                                  .max_stored_bytes = spec.max_stored_bytes,
+                                  .fetch_timeout_ms = get_fetch_timeout_ms()};
+    for (const auto& [id, attempt] : producer.get_attempts()) {
+      if (attempt.worker == worker) continue;
+      assignment.sources.push_back({id, graph_.sessions.at(attempt.worker).description.address});
+    }
+    for (const uint32_t unit : units) assignment.tasks[unit] = spec.task_ranges.at(unit);
+    graph_.sessions.at(worker).add_command(std::move(assignment));
+  }
+}
+
 void TaskPlacer::place_round(ScheduledPlan& plan, Stage& stage) {
   const StageDefinition& definition = stage.definition;
   std::vector<WorkerSession*> sessions = list_round_workers(plan, stage);
@@ -208,6 +242,7 @@ void TaskPlacer::place_round(ScheduledPlan& plan, Stage& stage) {
     return static_cast<double>(definition.task_parameters.size() * session->description.thread_count) /
            total_thread_count;
   };
+  size_t tasks_per_thread = kTasksPerThread;
   const auto has_capacity = [&](const WorkerSession* session) {
     const size_t thread_count = session->description.thread_count;
     const double share = get_share(session);
@@ -215,7 +250,7 @@ void TaskPlacer::place_round(ScheduledPlan& plan, Stage& stage) {
                          std::min<double>(stage.backup_count, std::floor(share / 4));
     const size_t used_thread_count = get_count(session->round_thread_counts, plan.definition.batch_id);
     return get_count(stage.worker_attempt_counts, session->description.id) < quota &&
-           (used_thread_count == 0 || used_thread_count + definition.thread_count <= kTasksPerThread * thread_count);
+           (used_thread_count == 0 || used_thread_count + definition.thread_count <= tasks_per_thread * thread_count);
   };
 
   std::vector<uint32_t>& units = stage.get_pending_units();
@@ -225,6 +260,20 @@ void TaskPlacer::place_round(ScheduledPlan& plan, Stage& stage) {
     return std::pair(session->running_count, mix_bits(session->id ^ definition.parameter_hash));
   });
   const std::vector<StageInput> inputs = list_inputs(plan, stage);
+  if (!stage.prefetched_tasks.empty()) {
+    for (WorkerSession* session : sessions) {
+      for (const uint32_t unit : stage.prefetched_tasks[session->description.id]) {
+        const auto position = std::ranges::lower_bound(units, unit, std::greater());
+        if (position == units.end() || *position != unit) continue;
+        if (!has_capacity(session)) break;
+        units.erase(position);
+        start_round_task(plan, stage, *session, unit, inputs);
+      }
+    }
+    // Running another worker's task wastes what that worker has copied, so only an idle thread does it.
+    tasks_per_thread = 1;
+    std::erase_if(sessions, std::not_fn(has_capacity));
+  }
   while (!units.empty() && !sessions.empty()) {
     for (WorkerSession* session : sessions | std::views::take(units.size())) {
       // Task sizes vary along the key range, so a worker's tasks are spread over it: its k-th comes from the k-th
@@ -236,7 +285,7 @@ void TaskPlacer::place_round(ScheduledPlan& plan, Stage& stage) {
       const auto position = std::prev(match == units.rend() ? units.end() : match.base());
       const uint32_t unit = *position;
       units.erase(position);
-
+      graph_.cancel_other_prefetch(plan, stage, unit, session->description.id);
       start_round_task(plan, stage, *session, unit, inputs);
     }
     std::erase_if(sessions, std::not_fn(has_capacity));
@@ -259,6 +308,9 @@ std::vector<StageInput> TaskPlacer::list_inputs(const ScheduledPlan& plan, Stage
   return inputs;
 }
 
+// Longer than the heartbeat timeout, which detects a dead producer without blaming the links to it.
+uint32_t TaskPlacer::get_fetch_timeout_ms() const { return 2 * graph_.heartbeat_timeout.count(); }
+
 void TaskPlacer::start_round_task(ScheduledPlan& plan, Stage& stage, WorkerSession& session, uint32_t unit,
                                   std::vector<StageInput> inputs) {
   const StageDefinition& definition = stage.definition;
@@ -267,8 +319,7 @@ void TaskPlacer::start_round_task(ScheduledPlan& plan, Stage& stage, WorkerSessi
   stage.usage.parameter_bytes += assignment.task_parameters.size();
   assignment.ledger_jobs = definition.jobs;
   assignment.inputs = std::move(inputs);
-  // Longer than the heartbeat timeout, which detects a dead producer without blaming the links to it.
-  assignment.fetch_timeout_ms = 2 * graph_.heartbeat_timeout.count();
+  assignment.fetch_timeout_ms = get_fetch_timeout_ms();
   assignment.part_word_count = definition.part_word_count;
   if (!definition.stored_job_id.empty()) {
     assignment.part_placement = storage_.place_output_segment(definition.stored_job_id, session.description.id);

@@ -17,11 +17,14 @@ class TaskPlacer {
   // Returns the units that no worker other than `excluded_worker` can scan.
   std::vector<uint32_t> place_scan(ScheduledPlan& plan, Stage& stage, const std::vector<uint32_t>& units,
                                    std::optional<WorkerId> excluded_worker);
+  // Divides the round's tasks among the workers, once every unit of its first input has an attempt.
+  void place_prefetch(ScheduledPlan& plan, Stage& stage);
   void place_round(ScheduledPlan& plan, Stage& stage);
   void place_backups(ScheduledPlan& plan, Stage& stage);
   // Returns the workers that should run the round's tasks, least busy first.
   std::vector<WorkerSession*> list_round_workers(const ScheduledPlan& plan, const Stage& stage) const;
   std::vector<StageInput> list_inputs(const ScheduledPlan& plan, Stage& stage) const;
+  uint32_t get_fetch_timeout_ms() const;
   void start_round_task(ScheduledPlan& plan, Stage& stage, WorkerSession& session, uint32_t unit,
                         std::vector<StageInput> inputs);
 

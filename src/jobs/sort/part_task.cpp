@@ -171,14 +171,16 @@ Bytes sort_part(TaskContext& context) {
     parameters.sorter_bytes = ExternalSorter::get_min_memory_bytes(parameters.spec.get_word_count());
     parameters.store_bytes = SliceStore::kMinMemoryBytes;
   }
-  const JobIndex job = parameters.spec.job;
-  const uint32_t part = context.get_task_index();
-  std::vector<PartitionRange> ranges = {{job, part, part + 1}};
-  if (part == 0) ranges.push_back({job, kTotalsPartition, kTotalsPartition + 1});
-  const auto reader = context.open_input(parameters.route_stage, ranges);
+  const auto reader = context.open_input(parameters.route_stage, list_part_ranges(parameters.spec.job, context.get_task_index()));
   PartSorter sorter(context, parameters);
   sorter.receive_slices(*reader);
   return encode_message(sorter.sort_ranges());
+}
+
+std::vector<PartitionRange> list_part_ranges(JobIndex job, uint32_t part) {
+  std::vector<PartitionRange> ranges = {{job, part, part + 1}};
+  if (part == 0) ranges.push_back({job, kTotalsPartition, kTotalsPartition + 1});
+  return ranges;
 }
 
 size_t get_part_task_bytes(const SortSpec& spec) {

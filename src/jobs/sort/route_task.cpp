@@ -17,6 +17,9 @@ namespace {
 // Consecutive multiples of this constant are spread evenly modulo 2^32.
 constexpr uint64_t kPositionIncrement = 0x9E3779B9;
 constexpr size_t kSortedRunRowCount = 16384;
+// The first flush of a prefetched scan gives each range this many rows. The link then starts early, and since the
+// scan is faster than the link, it stays busy while the flushes double up to the buffer's size.
+constexpr uint64_t kFirstSliceRowCount = 128;
 // Up to this stride, the key is a large share of a row.
 constexpr size_t kMaxNarrowStride = 4;
 
@@ -46,19 +49,25 @@ struct RoutingTable {
 class Router {
  public:
   // Slices are sorted, in runs of the size of `sort_scratch`, unless that is empty.
-  Router(MemoryBudget& budget, const RoutingTable& table, SliceWriter& writer, std::span<Word> sort_scratch)
+  Router(MemoryBudget& budget, const RoutingTable& table, SliceWriter& writer, std::span<Word> sort_scratch, bool is_prefetched)
       : table_(table),
         spec_(table.sort.spec),
         writer_(writer),
         sort_scratch_(sort_scratch),
         slice_(budget, spec_.get_word_count()),
         buffer_(budget, table.layout, table.tree, table.sort.buffer_row_count,
-                std::bind_front(&Router::write_range, this), [&writer] { writer.finish_chunk(); }) {}
+                std::bind_front(&Router::write_range, this), std::bind_front(&Router::finish_flush, this)),
+        is_prefetched_(is_prefetched),
+        flush_row_count_(kFirstSliceRowCount * table.sort.counts.get_range_count()) {}
 
   // `records` holds sort records, then their positions.
   void route_block(BlockView& records) {
     totals_.add_block(spec_, records);
     buffer_.add_block(records);
+    if (is_prefetched_ && totals_.record_count >= flush_row_count_ && flush_row_count_ < table_.sort.buffer_row_count) {
+      buffer_.flush_rows();
+      flush_row_count_ += flush_row_count_ + kFirstSliceRowCount * table_.sort.counts.get_range_count();
+    }
   }
 
   void finish_routing(ChunkWriter& output) {
@@ -67,6 +76,8 @@ class Router {
   }
 
  private:
+  void finish_flush() { is_prefetched_ ? writer_.publish_chunks() : writer_.finish_chunk(); }
+
   void write_slice(size_t range, uint32_t flags, BlockView& block, size_t word_count) {
     if (table_.has_wrong_splitters && range > 0) --range;
     const uint32_t ranges_per_part = table_.sort.counts.ranges_per_part;
@@ -141,6 +152,8 @@ class Router {
   std::span<Word> sort_scratch_;
   Block slice_;
   PartitionBuffer buffer_;
+  bool is_prefetched_;
+  uint64_t flush_row_count_;  // The number of routed rows at which the next early flush is due.
   RecordTotals totals_;
 };
 
@@ -149,13 +162,13 @@ std::vector<std::string> list_filters(std::span<const SortSpec> specs) {
 }
 
 void route_thread_share(TaskContext& context, ScanPass& pass, std::span<const SortSpec> specs,
-                        const std::deque<RoutingTable>& tables, bool sorts_slices) {
+                        const std::deque<RoutingTable>& tables, const RouteParameters& parameters) {
   MemoryBudget& budget = context.get_memory();
   ChunkWriter& output = context.open_output();
   SliceWriter writer(output);
-  Array<Word> sort_scratch(budget, sorts_slices ? kSortedRunRowCount : 0);
+  Array<Word> sort_scratch(budget, parameters.sorts_slices ? kSortedRunRowCount : 0);
   std::deque<Router> routers;
-  for (const RoutingTable& table : tables) routers.emplace_back(budget, table, writer, sort_scratch);
+  for (const RoutingTable& table : tables) routers.emplace_back(budget, table, writer, sort_scratch, parameters.is_prefetched);
   FilterSet filters(budget, context.get_schema(), list_filters(specs));
   Block selected(budget, context.get_schema().get_word_count());
   Array<Word> positions(budget, kMaxBlockRowCount);
@@ -198,7 +211,7 @@ Bytes route_records(TaskContext& context) {
   }
   const auto pass = context.start_pass(BlockKind::kRecords);
   run_in_parallel(context.get_thread_count(),
-                  [&](size_t) { route_thread_share(context, *pass, specs, tables, parameters.sorts_slices); });
+                  [&](size_t) { route_thread_share(context, *pass, specs, tables, parameters); });
   return {};
 }
 

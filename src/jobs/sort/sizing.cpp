@@ -26,6 +26,13 @@ constexpr size_t kMaxRouteBufferBytes = 256 * kMiB;  // Per thread.
 constexpr size_t kMinRouteBufferBytes = 1 * kMiB;    // Per thread.
 constexpr uint64_t kMinBufferRowCount = 128;         // Per sort.
 constexpr uint64_t kMinRowsPerThread = 65536;
+// A scan whose output is prefetched begins with small flushes, so its ranges are sized for flushes of at most this.
+constexpr uint64_t kPrefetchedFlushRowCount = 1'000'000;
+// Prefetched copies should stay in the page cache, and leave the disk to the shuffle files.
+constexpr uint64_t kMaxPrefetchedBytes = 2 * kGiB;
+constexpr uint64_t kPrefetchDiskDivisor = 10;
+// Below this size per pair of workers, polling the producers costs more than the transfer.
+constexpr double kMinPrefetchedPairBytes = 256 * kKiB;
 // Without a position, a record with just under two ranges' worth of copies still goes to one range.
 constexpr uint32_t kMinNetRangesPerWorker = 8;
 constexpr size_t kMaxSampleBytes = 512 * kMiB;  // In packed rows.
@@ -44,8 +51,17 @@ bool should_sort_slices(const ClusterProfile& cluster) {
   constexpr double kSliceSortSeconds = 35e-9;
   constexpr double kSliceSortSavedBytes = 2.2;
   if (evaluate_failpoint("sort.force_slow_link")) return true;
+  if (evaluate_failpoint("sort.force_unsorted")) return false;
   return !cluster.is_single_host &&
          kSliceSortSavedBytes / cluster.network_bytes_per_second > kSliceSortSeconds / cluster.thread_count;
+}
+
+// On loopback a copy only adds CPU time. A small worker has too few prefetch threads to keep a link busy.
+bool can_prefetch(const ClusterProfile& cluster) {
+  constexpr uint64_t kMinMemoryCapBytes = 512 * kMiB;
+  if (evaluate_failpoint("sort.force_prefetch")) return true;
+  if (evaluate_failpoint("sort.force_pull")) return false;
+  return !cluster.is_single_host && cluster.memory_cap_bytes >= kMinMemoryCapBytes;
 }
 
 size_t get_routing_stride(const SortSpec& spec) { return RowLayout(spec.list_routing_bounds()).get_stride(); }
@@ -125,7 +141,8 @@ uint64_t SortSizing::choose_rows_per_range(uint64_t sorter_row_count) const {
   const uint64_t rows_per_flush =
       std::min(buffer_bytes / PartitionBuffer::get_bytes_per_row(routing_stride_),
                std::max(rows_per_worker / cluster_.thread_count, std::min(rows_per_worker, kMinRowsPerThread)));
-  const uint64_t flush_count = record_count_ / std::max<uint64_t>(rows_per_flush, 1);
+  const uint64_t flush_count =
+      record_count_ / std::max<uint64_t>(can_prefetch(cluster_) ? std::min(rows_per_flush, kPrefetchedFlushRowCount) : rows_per_flush, 1);
   const uint64_t preferred_row_count =
       std::max(kRangeBytes / sorter_bytes_per_row_, flush_count * kPreferredSliceRowCount);
   return std::max({std::min(preferred_row_count, sorter_row_count), flush_count * kMinSliceRowCount,
@@ -181,6 +198,20 @@ StageSpec SortSizing::plan_part_stage(StageId route_stage, RangeCounts counts, u
   return {.function = "sort.part",
           .parameters = encode_message(parameters),
           .memory_bytes = get_part_task_bytes(spec_) + parameters.sorter_bytes + parameters.store_bytes};
+}
+
+std::optional<PrefetchSpec> SortSizing::plan_prefetch(RangeCounts counts, uint64_t row_count) const {
+  PrefetchSpec spec{.max_stored_bytes = std::min({kMaxPrefetchedBytes, cluster_.memory_cap_bytes / 2,
+                                                  cluster_.free_disk_bytes / kPrefetchDiskDivisor})};
+  const double shuffle_bytes = estimate_shuffle_bytes(row_count);
+  const double worker_bytes = shuffle_bytes / cluster_.worker_count;
+  const double running_task_bytes = std::min(worker_bytes, 2 * cluster_.thread_count * shuffle_bytes / counts.part_count);
+  const bool is_useful = can_prefetch(cluster_) && worker_bytes / cluster_.worker_count >= kMinPrefetchedPairBytes &&
+                         running_task_bytes <= static_cast<double>(spec.max_stored_bytes) &&
+                         2 * worker_bytes <= static_cast<double>(cluster_.free_disk_bytes);
+  if (!is_useful && !evaluate_failpoint("sort.force_prefetch")) return std::nullopt;
+  for (uint32_t part = 0; part < counts.part_count; ++part) spec.task_ranges.push_back(list_part_ranges(spec_.job, part));
+  return spec;
 }
 
 JobEstimate SortSizing::estimate_job() const {
@@ -267,6 +298,7 @@ std::optional<StageSpec> plan_route_stage(RouteParameters parameters, std::span<
     thread_bytes += row_count * bytes_per_row[index];
   }
   parameters.sorts_slices = should_sort_slices(cluster);
+  parameters.is_prefetched = can_prefetch(cluster);
   return StageSpec{"sort.route", encode_message(parameters), shared_bytes + thread_count * thread_bytes, thread_count};
 }
 

@@ -54,6 +54,7 @@ struct RoutedSort {
 struct RouteParameters {
   std::vector<RoutedSort> sorts;
   bool sorts_slices = false;  // Sorted slices cost CPU time and encode in fewer bytes.
+  bool is_prefetched = false;  // The first flushes are then small, and every flush is published.
 };
 
 // Partition p of the route stage holds the slices of part p, each tagged with its range within the part. A tag with
@@ -98,6 +99,8 @@ struct PartReport {
 };
 
 Bytes sort_part(TaskContext& context);
+// Returns the partitions of the route stage that the task of `part` reads.
+std::vector<PartitionRange> list_part_ranges(JobIndex job, uint32_t part);
 // Returns the task's memory apart from its sorter and its store.
 size_t get_part_task_bytes(const SortSpec& spec);
 size_t get_max_part_report_size(const SortSpec& spec);

@@ -3,7 +3,8 @@
 
 #include <random>
 
-#include "exchange/exchange_reader.h"
+#include "exchange/chunk_file.h"
+#include "exchange/prefetcher.h"
 
 namespace tercet {
 namespace {
@@ -18,9 +19,7 @@ class ExchangeTest : public testing::Test {
     std::filesystem::create_directories(directory_);
     server_.add_handler<FetchChunksRequest>(
         HandlerKind::kInline, [this](const FetchChunksRequest& request, ByteSpan, const Responder& responder) {
-          const TaskOutput& output = *outputs_.at(request.attempt_id);
-          responder.send_response(FetchChunksRequest::Response{output.coverage},
-                                  {.extents = output.find_extents(request.ranges)});
+          outputs_.at(request.attempt_id)->serve_request(request, responder);
         });
   }
   void TearDown() override { std::filesystem::remove_all(directory_); }
@@ -28,8 +27,7 @@ class ExchangeTest : public testing::Test {
   void add_producer(size_t chunk_count) {
     const uint32_t producer = outputs_.size();
     auto output = std::make_shared<TaskOutput>();
-    ChunkFile& file = *output->files.emplace_back(
-        std::make_unique<ChunkFile>(get_unlimited_budget(), get_path(producer), kParameterHash));
+    ChunkFile file(get_unlimited_budget(), get_path(producer), kParameterHash, *output);
     for (size_t index = 0; index < chunk_count; ++index) {
       Bytes bytes(random_() % 2000 == 0 ? kMaxChunkBytes : random_() % 100);
       std::ranges::generate(bytes, std::ref(random_));
@@ -38,8 +36,10 @@ class ExchangeTest : public testing::Test {
       written_[{producer, partition}].push_back(std::move(bytes));
     }
     file.finish_file();
-    output->coverage.add_unit(producer, chunk_count);
-    input_.coverage.add_coverage(output->coverage);
+    Coverage coverage;
+    coverage.add_unit(producer, chunk_count);
+    output->finish_output(coverage);
+    input_.coverage.add_coverage(coverage);
     input_.sources.push_back({producer, server_.get_address()});
     outputs_.push_back(output);
   }
