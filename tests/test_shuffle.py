@@ -1,0 +1,90 @@
+"""The prefetched shuffle, which a failpoint selects on one host. Every result is compared with the oracle."""
+
+import os
+
+import pytest
+from support.cluster import wait_until
+from support.data import generate_flows
+
+from bench.oracle import FLOW_SCHEMA
+
+SORT = {"name": "sorted", "kind": "sort", "dataset": "flows", "key": ["src_addr"]}
+JOBS = [
+    SORT,
+    SORT | {"name": "net", "key": ["dst_port"], "net": True, "rank_column": True},
+    SORT | {"name": "tcp", "where": "protocol = 6"},
+    SORT | {"name": "udp", "where": "protocol = 17"},
+    SORT | {"name": "empty", "where": "protocol = 255"},
+]
+
+
+@pytest.fixture(scope="module")
+def loaded_cluster(start_module_cluster):
+    cluster = start_module_cluster(worker_count=4, memory="32MiB", coordinator_count=3)
+    cluster.ingest_table("flows", generate_flows(200_000), FLOW_SCHEMA)
+    cluster.wait_until_healthy()
+    return cluster
+
+
+@pytest.fixture
+def cluster(loaded_cluster):
+    loaded_cluster.set_failpoint("sort.force_prefetch", "enable")
+    yield loaded_cluster
+    loaded_cluster.clear_failpoints()
+    for process in loaded_cluster.list_processes():
+        if process["pid"] is None:
+            loaded_cluster.start_process(process["id"])
+        elif process["state"] == "down":
+            loaded_cluster.resume_process(process["id"])
+    loaded_cluster.wait_until_healthy()
+    wait_until(lambda: not list_scratch_files(loaded_cluster), "the workers have deleted their copies")
+
+
+def list_scratch_files(cluster):
+    """Return the open files of the workers' scratch directories. Copies have no name, but a descriptor."""
+    paths = [
+        os.path.realpath(f"/proc/{worker['pid']}/fd/{descriptor}")
+        for worker in cluster.list_processes("worker")
+        for descriptor in os.listdir(f"/proc/{worker['pid']}/fd")
+    ]
+    return [path for path in paths if "/scratch/" in path and os.path.dirname(path).endswith("/scratch")]
+
+
+def test_prefetched_bytes_are_metered_like_fetched_ones(cluster):
+    stored_marker = cluster.set_failpoint("exchange.before_store_prefetched", "once sleep 0")
+    for job in cluster.run_checked_batch(JOBS)["jobs"][:-1]:
+        shuffle = job["round_details"][1]
+        assert job["rounds"]["used"] == 2 and shuffle["bytes_sent"] == sum(shuffle["worker_bytes"])
+        assert 0.5 < shuffle["network_bytes"] / shuffle["bytes_sent"] < 1
+    assert not stored_marker.exists()
+    cluster.check_peak_memory(32 << 20)
+
+
+def test_chunks_are_copied_while_their_producer_runs(cluster):
+    cluster.set_failpoint("task.scan.before_report", "sleep 1500")
+    process = cluster.start_batch([SORT], output_directory := cluster.create_path())
+    cluster.wait_for_failpoint(cluster.set_failpoint("round.after_barrier", "once sleep 0"))
+    # The sample round has ended. No routing scan of this worker can now be accepted, so no part's task can start.
+    cluster.set_failpoint("task.scan.before_report", "error", "worker-0")
+    cluster.wait_for_failpoint(cluster.set_failpoint("exchange.before_store_prefetched", "once sleep 0"))
+    cluster.clear_failpoints()
+    cluster.oracle.check_batch([SORT], cluster.finish_batch(process), output_directory)
+
+
+@pytest.mark.parametrize(
+    ("failpoint", "action"),
+    [
+        ("exchange.before_serve_prefetch", "once crash"),
+        ("exchange.before_serve_prefetch", "once pause"),
+        ("exchange.before_serve_prefetch", "error"),
+        ("exchange.before_store_prefetched", "once crash"),
+        ("exchange.before_store_prefetched", "once disk_full"),
+        ("exchange.before_store_prefetched", "disk_full"),
+        ("part.before_serve", "once crash"),
+        ("job.before_store_outcome", "once crash"),
+    ],
+)
+def test_fault_changes_no_result(cluster, failpoint, action):
+    path = cluster.set_failpoint(failpoint, action)
+    cluster.run_checked_batch(JOBS)
+    assert not (action.startswith("once") and path.exists()), "the failpoint was never reached"
