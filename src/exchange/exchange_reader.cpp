@@ -46,7 +46,8 @@ void ExchangeReader::start_fetches() {
     unstarted_sources_.pop_back();
     const AttemptId id = input_.sources[fetch.source_index].attempt_id;
     fetch.local_output = environment_.find_local_output(id);
-    if (fetch.local_output || (environment_.prefetched_input && environment_.prefetched_input->has_source(id))) continue;
+    if (fetch.local_output || (environment_.prefetched_input && environment_.prefetched_input->has_source(id)))
+      continue;
     access_source(fetch, [&] { begin_call(fetch); });
   }
 }

@@ -136,7 +136,7 @@ struct PrefetchAssignment {
   std::string plan_id;
   StageId stage = 0;
   StageId input = 0;
-  std::vector<OutputSource> sources;                      // The running and finished attempts of `input` on other workers.
+  std::vector<OutputSource> sources;  // The running and finished attempts of `input` on other workers.
   std::map<uint32_t, std::vector<PartitionRange>> tasks;  // By task index.
   uint64_t max_stored_bytes = 0;
   uint32_t fetch_timeout_ms = 0;

@@ -137,7 +137,8 @@ std::unique_ptr<ChunkReader> TaskAttempt::open_input(StageId stage, std::span<co
                                {Duration(assignment_.fetch_timeout_ms), stop_source_.get_token()},
                                environment_.max_request_count,
                                environment_.find_local_output,
-                               record_traffic, environment_.prefetcher.open_input(assignment_.name, stage, ranges)};
+                               record_traffic,
+                               environment_.prefetcher.open_input(assignment_.name, stage, ranges)};
   return std::make_unique<ExchangeReader>(std::move(environment), *input, ranges, mix_bits(assignment_.name.id) >> 32);
 }
 

@@ -85,8 +85,10 @@ std::shared_ptr<const Bytes> TaskRunner::fetch_parameters(const AttemptName& nam
 }
 
 void TaskRunner::execute_command(WorkerCommand command) {
-  if (auto* prefetch = std::get_if<PrefetchAssignment>(&command)) return prefetcher_.start_prefetch(std::move(*prefetch));
-  if (auto* cancellation = std::get_if<PrefetchCancellation>(&command)) return prefetcher_.cancel_prefetch(*cancellation);
+  if (auto* prefetch = std::get_if<PrefetchAssignment>(&command))
+    return prefetcher_.start_prefetch(std::move(*prefetch));
+  if (auto* cancellation = std::get_if<PrefetchCancellation>(&command))
+    return prefetcher_.cancel_prefetch(*cancellation);
   const std::scoped_lock lock(mutex_);
   if (auto* assignment = std::get_if<TaskAssignment>(&command)) {
     queue_.add_attempt(*assignment, Clock::now());

@@ -161,7 +161,8 @@ void Stage::add_producer_usage(const Stage& producer) {
 
 void Stage::record_retry(const AttemptStatus& status) {
   ++usage.retry_count;
-  for (const auto& [job, traffic] : status.traffic) usage.jobs[job].retry_bytes += traffic.received_bytes + traffic.unused_bytes;
+  for (const auto& [job, traffic] : status.traffic)
+    usage.jobs[job].retry_bytes += traffic.received_bytes + traffic.unused_bytes;
 }
 
 void Stage::remove_attempt(AttemptId id) {

@@ -171,7 +171,8 @@ Bytes sort_part(TaskContext& context) {
     parameters.sorter_bytes = ExternalSorter::get_min_memory_bytes(parameters.spec.get_word_count());
     parameters.store_bytes = SliceStore::kMinMemoryBytes;
   }
-  const auto reader = context.open_input(parameters.route_stage, list_part_ranges(parameters.spec.job, context.get_task_index()));
+  const auto reader =
+      context.open_input(parameters.route_stage, list_part_ranges(parameters.spec.job, context.get_task_index()));
   PartSorter sorter(context, parameters);
   sorter.receive_slices(*reader);
   return encode_message(sorter.sort_ranges());

@@ -49,7 +49,8 @@ struct RoutingTable {
 class Router {
  public:
   // Slices are sorted, in runs of the size of `sort_scratch`, unless that is empty.
-  Router(MemoryBudget& budget, const RoutingTable& table, SliceWriter& writer, std::span<Word> sort_scratch, bool is_prefetched)
+  Router(MemoryBudget& budget, const RoutingTable& table, SliceWriter& writer, std::span<Word> sort_scratch,
+         bool is_prefetched)
       : table_(table),
         spec_(table.sort.spec),
         writer_(writer),
@@ -165,10 +166,13 @@ void route_thread_share(TaskContext& context, ScanPass& pass, std::span<const So
                         const std::deque<RoutingTable>& tables, const RouteParameters& parameters) {
   MemoryBudget& budget = context.get_memory();
   ChunkWriter& output = context.open_output();
-  SliceWriter writer(output, evaluate_failpoint("sort.force_zstd") ? WireCodec::kZstd : evaluate_failpoint("sort.force_lz4") ? WireCodec::kLz4 : WireCodec::kNone);
+  SliceWriter writer(output, evaluate_failpoint("sort.force_zstd")  ? WireCodec::kZstd
+                             : evaluate_failpoint("sort.force_lz4") ? WireCodec::kLz4
+                                                                    : WireCodec::kNone);
   Array<Word> sort_scratch(budget, parameters.sorts_slices ? kSortedRunRowCount : 0);
   std::deque<Router> routers;
-  for (const RoutingTable& table : tables) routers.emplace_back(budget, table, writer, sort_scratch, parameters.is_prefetched);
+  for (const RoutingTable& table : tables)
+    routers.emplace_back(budget, table, writer, sort_scratch, parameters.is_prefetched);
   FilterSet filters(budget, context.get_schema(), list_filters(specs));
   Block selected(budget, context.get_schema().get_word_count());
   Array<Word> positions(budget, kMaxBlockRowCount);

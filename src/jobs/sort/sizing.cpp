@@ -142,7 +142,9 @@ uint64_t SortSizing::choose_rows_per_range(uint64_t sorter_row_count) const {
       std::min(buffer_bytes / PartitionBuffer::get_bytes_per_row(routing_stride_),
                std::max(rows_per_worker / cluster_.thread_count, std::min(rows_per_worker, kMinRowsPerThread)));
   const uint64_t flush_count =
-      record_count_ / std::max<uint64_t>(can_prefetch(cluster_) ? std::min(rows_per_flush, kPrefetchedFlushRowCount) : rows_per_flush, 1);
+      record_count_ /
+      std::max<uint64_t>(can_prefetch(cluster_) ? std::min(rows_per_flush, kPrefetchedFlushRowCount) : rows_per_flush,
+                         1);
   const uint64_t preferred_row_count =
       std::max(kRangeBytes / sorter_bytes_per_row_, flush_count * kPreferredSliceRowCount);
   return std::max({std::min(preferred_row_count, sorter_row_count), flush_count * kMinSliceRowCount,
@@ -205,12 +207,14 @@ std::optional<PrefetchSpec> SortSizing::plan_prefetch(RangeCounts counts, uint64
                                                   cluster_.free_disk_bytes / kPrefetchDiskDivisor})};
   const double shuffle_bytes = estimate_shuffle_bytes(row_count);
   const double worker_bytes = shuffle_bytes / cluster_.worker_count;
-  const double running_task_bytes = std::min(worker_bytes, 2 * cluster_.thread_count * shuffle_bytes / counts.part_count);
+  const double running_task_bytes =
+      std::min(worker_bytes, 2 * cluster_.thread_count * shuffle_bytes / counts.part_count);
   const bool is_useful = can_prefetch(cluster_) && worker_bytes / cluster_.worker_count >= kMinPrefetchedPairBytes &&
                          running_task_bytes <= static_cast<double>(spec.max_stored_bytes) &&
                          2 * worker_bytes <= static_cast<double>(cluster_.free_disk_bytes);
   if (!is_useful && !evaluate_failpoint("sort.force_prefetch")) return std::nullopt;
-  for (uint32_t part = 0; part < counts.part_count; ++part) spec.task_ranges.push_back(list_part_ranges(spec_.job, part));
+  for (uint32_t part = 0; part < counts.part_count; ++part)
+    spec.task_ranges.push_back(list_part_ranges(spec_.job, part));
   return spec;
 }
 

@@ -66,7 +66,8 @@ void SliceWriter::write_slice(Partition partition, uint32_t tag, BlockView& bloc
 
 void SliceWriter::finish_chunk() {
   if (chunk_ == nullptr) return;
-  writer_.finish_chunk(partition_, compress_chunk({std::exchange(chunk_, nullptr), std::exchange(chunk_size_, 0)}, codec_));
+  writer_.finish_chunk(partition_,
+                       compress_chunk({std::exchange(chunk_, nullptr), std::exchange(chunk_size_, 0)}, codec_));
 }
 
 }  // namespace tercet

@@ -53,7 +53,7 @@ struct RoutedSort {
 
 struct RouteParameters {
   std::vector<RoutedSort> sorts;
-  bool sorts_slices = false;  // Sorted slices cost CPU time and encode in fewer bytes.
+  bool sorts_slices = false;   // Sorted slices cost CPU time and encode in fewer bytes.
   bool is_prefetched = false;  // The first flushes are then small, and every flush is published.
 };
 
