@@ -108,6 +108,8 @@ struct MetadataStore::State {
     if (!response.value("succeeded", false) && get_integer_field(get_read_entry(response, 0), "version") != version) {
       lease.abandon_leadership("etcd has lost committed writes");
     }
+    const std::scoped_lock revision_lock(mutex);
+    written_revision = std::max(written_revision, get_revision(response));
   }
 
   // Runs a range request at `revision`; if that is 0, at the current revision, which it stores.
@@ -234,7 +236,9 @@ struct MetadataStore::State {
 
   EtcdClient etcd;
   LeaderLease lease;
-  std::mutex mutex;  // Guards idle_lanes and staged_blob_ids.
+  std::mutex mutex;  // Guards written_revision, idle_lanes and staged_blob_ids.
+  // At or after every completed write, also of earlier leaders.
+  uint64_t written_revision = get_revision(lease.run_fenced_transaction({}, {}, {}));
   std::condition_variable lane_condition;
   std::vector<size_t> idle_lanes = std::vector<size_t>(kLaneCount);
   std::array<uint64_t, kLaneCount> lane_versions{};
@@ -255,9 +259,10 @@ uint64_t MetadataStore::get_epoch() const { return state_->lease.get_epoch(); }
 void MetadataStore::confirm_leadership() { state_->lease.run_fenced_transaction({}, {}, {}); }
 
 LogPosition MetadataStore::get_log_position() {
-  // The member that answers may lag, until its revision reaches that of a linearizable read.
-  const uint64_t revision = get_revision(state_->lease.run_fenced_transaction({}, {}, {}));
-  while (true) {
+  std::unique_lock lock(state_->mutex);
+  const uint64_t revision = state_->written_revision;
+  lock.unlock();
+  while (true) {  // The member that answers may lag.
     const Json status = state_->lease.call_until_answered("maintenance/status", Json::object());
     if (get_revision(status) >= revision) {
       return {get_integer_field(status.at("header"), "cluster_id"), get_integer_field(status, "raftTerm"),

@@ -48,6 +48,11 @@ size_t get_acknowledged_copy_count() {
   return evaluate_failpoint("bug.acknowledge_one_copy") ? 1 : kAcknowledgedCopyCount;
 }
 
+template <class Value>
+void erase_closed_uploads(std::map<UploadId, Value>& uploads, const DatasetCatalog& catalog) {
+  std::erase_if(uploads, [&](const auto& entry) { return !catalog.open_uploads.contains(entry.first); });
+}
+
 template <class Request>
 void add_upload_route(HttpServer& server, IngestService* service,
                       typename Request::Response (IngestService::*method)(const Request&)) {
@@ -117,9 +122,23 @@ OpenUploadRequest::Response IngestService::open_upload(const OpenUploadRequest& 
       .copy_count = static_cast<uint32_t>(get_acknowledged_copy_count()),
       .watermark = dataset == nullptr ? 0 : dataset->watermark,
       .placements = place_segments(std::max<uint64_t>(segment_count, 1))};
-  response.upload = context_.open_upload();
-  context_.log.wait_until_durable(lock);
+  response.upload = acquire_upload(lock);
   return response;
+}
+
+void IngestService::open_spare_upload() {
+  const UploadId upload = context_.open_upload();
+  spare_uploads_[upload] = context_.get_catalog().position.index;
+}
+
+UploadId IngestService::acquire_upload(Lock& lock) {
+  erase_closed_uploads(spare_uploads_, context_.get_catalog());
+  if (spare_uploads_.empty()) open_spare_upload();
+  const auto [upload, change_index] = *spare_uploads_.begin();
+  spare_uploads_.erase(upload);
+  context_.renew_lease(upload);
+  if (change_index > context_.log.get_durable_position().index) context_.log.wait_until_durable(lock);
+  return upload;
 }
 
 ExtendUploadRequest::Response IngestService::extend_upload(const ExtendUploadRequest& request) {
@@ -177,8 +196,7 @@ bool IngestService::are_segments_replicated(const CommitUploadRequest& request) 
     replicas.stage_segment(segment.stored, true);
     return replicas.count_up_copies(replicas.get_segment(segment.stored.info.id)) < copy_count;
   }));
-  std::erase_if(stalled_commits_,
-                [&](const auto& entry) { return !context_.get_catalog().open_uploads.contains(entry.first); });
+  erase_closed_uploads(stalled_commits_, context_.get_catalog());
   if (missing_count == 0) return true;
   auto& [last_missing_count, progress_time] = stalled_commits_[request.upload];
   if (std::exchange(last_missing_count, missing_count) != missing_count) progress_time = Clock::now();
@@ -233,6 +251,7 @@ bool IngestService::try_commit(Lock& lock, const CommitUploadRequest& request) {
   }
   evaluate_failpoint("commit.before_catalog");
   context_.log.append_change(describe_batch(request));
+  open_spare_upload();
   return true;
 }
 

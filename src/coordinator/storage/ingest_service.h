@@ -19,6 +19,9 @@ class IngestService {
   // Returns the sequence of the batch with this ID, if it is committed. Throws if the schema does not match.
   std::optional<uint64_t> find_batch(const OpenUploadRequest& batch) const;
   std::vector<PlacementAddresses> place_segments(size_t count);
+  void open_spare_upload();
+  // Returns an unused upload whose opening is durable.
+  UploadId acquire_upload(Lock& lock);
   // Returns whether the batch is committed now.
   bool try_commit(Lock& lock, const CommitUploadRequest& request);
   CommitBatch describe_batch(const CommitUploadRequest& request) const;
@@ -29,6 +32,9 @@ class IngestService {
   StorageContext& context_;
   DatasetOperations& operations_;
   uint64_t next_placement_index_ = 0;
+  // Each commit opens an upload in the same write to etcd, so that a later ingest starts without a write of its own.
+  // The value is the index of that change. An unused upload ends with its lease.
+  std::map<UploadId, uint64_t> spare_uploads_;
   // For each upload whose commit waits for copies: how many segments lack one, and since when that has not fallen.
   std::map<UploadId, std::pair<size_t, Clock::time_point>> stalled_commits_;
 };
