@@ -1,6 +1,9 @@
 #include "base/parallel.h"
 
 #include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <condition_variable>
 #include <mutex>
@@ -32,6 +35,22 @@ bool sleep_unless_stopped(Duration duration, const std::stop_token& stop_token) 
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
   return !stop_token.stop_requested();
+}
+
+// A thread that wakes up preempts one with a longer time slice (Linux 6.12; earlier kernels ignore the slice). A nice
+// value of 10 leaves about a tenth of a contested CPU. If the call is denied, only latency suffers.
+void lower_thread_priority() {
+  struct {  // The kernel's sched_attr, whose header conflicts with glibc's.
+    uint32_t size = 48;
+    uint32_t policy = SCHED_BATCH;
+    uint64_t flags = 0;
+    int32_t nice_value = std::max(getpriority(PRIO_PROCESS, 0), 10);
+    uint32_t real_time_priority = 0;
+    std::chrono::nanoseconds time_slice = 30ms;
+    uint64_t deadline = 0;
+    uint64_t period = 0;
+  } attributes;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 size_t get_cpu_count() {

@@ -14,6 +14,9 @@ void run_in_parallel(size_t thread_count, const std::function<void(size_t)>& fun
 // Sleeps for `duration`; returns false at once if a stop is requested.
 bool sleep_unless_stopped(Duration duration, const std::stop_token& stop_token);
 
+// Makes the calling thread, and the threads that it starts, yield the CPU to latency-sensitive ones. Irreversible.
+void lower_thread_priority();
+
 // Returns the number of CPUs in this process's affinity mask.
 size_t get_cpu_count();
 

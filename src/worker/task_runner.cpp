@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/failpoint.h"
+#include "base/parallel.h"
 #include "exchange/part.h"
 #include "worker/resident_memory.h"
 
@@ -34,6 +35,7 @@ TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, 
   std::filesystem::remove_all(environment_.scratch_directory);
   std::filesystem::create_directories(environment_.scratch_directory);
   std::thread(&TaskRunner::delete_files, this).detach();
+  std::thread(&TaskRunner::admit_attempts, this).detach();
   add_handlers(server);
 }
 
@@ -137,6 +139,7 @@ void TaskRunner::start_admitted_attempts() {
 }
 
 void TaskRunner::run_attempt(TaskAttempt& attempt) {
+  if (!attempt.get_assignment().is_interactive) lower_thread_priority();
   release_heap_pages(memory_cap_bytes_);
   release_program_pages(memory_cap_bytes_);
   AttemptOutcome outcome = attempt.run_attempt();
@@ -152,7 +155,12 @@ void TaskRunner::run_attempt(TaskAttempt& attempt) {
   const AttemptId id = status.name.id;
   const std::scoped_lock lock(mutex_);
   record_outcome(id, std::move(outcome));
-  start_admitted_attempts();
+  admission_condition_.notify_one();
+}
+
+// An attempt's thread cannot start the next attempt, which would inherit its priority.
+void TaskRunner::admit_attempts() {
+  for (std::unique_lock lock(mutex_);; admission_condition_.wait(lock)) start_admitted_attempts();
 }
 
 void TaskRunner::record_outcome(AttemptId id, AttemptOutcome outcome) {

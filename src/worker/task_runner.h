@@ -38,6 +38,7 @@ class TaskRunner {
   void run_attempt(TaskAttempt& attempt);
   void record_outcome(AttemptId id, AttemptOutcome outcome);
   [[noreturn]] void delete_files();
+  [[noreturn]] void admit_attempts();
   AttemptOutcome find_files(AttemptId id);
   std::shared_ptr<const Bytes> fetch_parameters(const AttemptName& name, const std::stop_token& stop_token);
 
@@ -51,6 +52,7 @@ class TaskRunner {
   std::map<AttemptId, Entry> entries_;
   std::vector<AttemptStatus> ended_attempts_;
   std::condition_variable ended_condition_;
+  std::condition_variable admission_condition_;
   std::map<std::string, double> ended_counts_;  // By outcome.
   JobTraffic total_traffic_;
   // Deleting a large file takes milliseconds, so a background thread drops the last references.
