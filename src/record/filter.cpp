@@ -14,14 +14,50 @@ using Bitmap = std::array<uint64_t, kMaxBlockRowCount / 64>;
 
 // Above this many boundaries, a binary search per row is faster than one vector pass per range.
 constexpr size_t kMaxScannedBoundaryCount = 128;
-constexpr size_t kNodeOverheadBytes = 256;
-// Words that span fewer than 2^16 values in a block are narrowed once, for all their sets of up to this size.
+constexpr size_t kNodeOverheadBytes = 320;
+// A word that spans fewer than 2^8 or 2^16 values in a block is narrowed once for all its sets; 16-bit offsets serve
+// only sets of up to this size.
 constexpr size_t kMaxShortBoundaryCount = 24;
-constexpr size_t kShortColumnCount = 4;
-using ShortColumn = std::array<uint16_t, kMaxBlockRowCount>;
+constexpr size_t kNarrowColumnCount = 6;
+using NarrowColumn = std::array<uint16_t, kMaxBlockRowCount>;
 
-// What is known of a node in the current block.
-enum class Outcome : uint8_t { kUnknown, kNoRow, kEveryRow, kUndecided, kEvaluated };
+// What the bounds of the current block imply for a node.
+enum class Outcome : uint8_t { kNoRow, kEveryRow, kUndecided };
+
+// An input of an intersection. Negations are folded into it, so they need no bitmap.
+struct Operand {
+  FilterNodeIndex index = 0;
+  bool is_negated = false;
+};
+
+// A node, with the fields that every block reads in one cache line.
+struct NodeState {
+  const FilterNode* node = nullptr;
+  std::span<const Word> boundaries;  // Only of a set of one word.
+  std::span<const Operand> operands;
+  const Bitmap* bitmap = nullptr;  // Null until it is evaluated for the current block.
+  uint32_t word = 0;
+  std::optional<uint16_t> row_count;
+  FilterNode::Operation operation = kAnd;
+  Outcome outcome = Outcome::kUndecided;
+};
+
+// Calls `visit(first, last)` for each range of a set of one word, as offsets from `bounds.minimum` within `bounds`.
+void visit_offset_ranges(std::span<const Word> boundaries, WordBounds bounds, auto visit) {
+  for (size_t index = 0; index < boundaries.size(); index += 2) {
+    const Word first = std::max(boundaries[index], bounds.minimum);
+    const Word last = std::min(index + 1 < boundaries.size() ? boundaries[index + 1] - 1 : ~Word{0}, bounds.maximum);
+    if (first <= last) visit(first - bounds.minimum, last - bounds.minimum);
+  }
+}
+
+// Sets the bits [first, last].
+void set_bit_range(std::span<uint64_t> bits, size_t first, size_t last) {
+  for (size_t index = first / 64; index <= last / 64; ++index) {
+    bits[index] |= (index == first / 64 ? ~uint64_t{0} << first % 64 : ~uint64_t{0}) &
+                   (index == last / 64 ? ~uint64_t{0} >> (63 - last % 64) : ~uint64_t{0});
+  }
+}
 
 struct CompiledFilters {
   FilterGraph graph;
@@ -34,7 +70,8 @@ struct CompiledFilters {
   size_t get_graph_bytes() const {
     size_t size = graph.get_node_count() * kNodeOverheadBytes;
     for (size_t index = 0; index < graph.get_node_count(); ++index) {
-      size += graph.get_node(index).boundaries.capacity() * sizeof(Word);
+      const FilterNode& node = graph.get_node(index);
+      size += node.boundaries.capacity() * sizeof(Word) + 2 * node.children.size() * sizeof(Operand);
     }
     return size;
   }
@@ -46,14 +83,17 @@ struct FilterSet::State : CompiledFilters {
   Reservation graph_reservation;
   Array<Bitmap> bitmaps;
   Array<uint16_t> rows;
-  Array<ShortColumn> short_columns;
-  std::vector<size_t> short_words;  // The word in each of `short_columns`.
-  std::vector<Outcome> outcomes;
+  Array<NarrowColumn> narrow_columns;
+  std::vector<size_t> narrow_words;  // The word in each of `narrow_columns`.
+  std::vector<Operand> operands;
+  std::vector<NodeState> nodes;
+  std::vector<uint32_t> set_words;  // Those of the sets of one word.
+  std::vector<WordBounds> word_bounds;
   Bitmap no_row{};
   Bitmap every_row{};
   BlockView* block = nullptr;
   size_t group_count = 0;
-  std::optional<FilterNodeIndex> listed_node;  // The node whose rows are in `rows`.
+  const Bitmap* listed_bitmap = nullptr;  // The one whose rows are in `rows`.
   size_t listed_row_count = 0;
 
   State(MemoryBudget& budget, const Schema& schema, std::span<const std::string> expressions)
@@ -61,106 +101,136 @@ struct FilterSet::State : CompiledFilters {
         graph_reservation(budget, get_graph_bytes()),
         bitmaps(budget, graph.get_node_count()),
         rows(budget, kMaxBlockRowCount),
-        short_columns(budget, kShortColumnCount),
-        outcomes(graph.get_node_count()) {}
-
-  // Decides a node from the block's bounds where possible.
-  Outcome decide_node(FilterNodeIndex index) {
-    if (outcomes[index] == Outcome::kUnknown) outcomes[index] = compute_outcome(graph.get_node(index));
-    return outcomes[index];
+        narrow_columns(budget, kNarrowColumnCount),
+        nodes(graph.get_node_count()),
+        word_bounds(schema.get_word_count()) {
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      const FilterNode& node = graph.get_node(index);
+      nodes[index] = {.node = &node, .word = node.word, .operation = node.operation};
+      if (node.operation == kSet && node.word_count == 1) {
+        nodes[index].boundaries = node.boundaries;
+        if (!std::ranges::contains(set_words, node.word)) set_words.push_back(node.word);
+      }
+      for (const FilterNodeIndex child : node.children) {
+        const FilterNode& child_node = graph.get_node(child);
+        operands.push_back(child_node.operation == kNot ? Operand{child_node.children[0], true}
+                                                        : Operand{child, node.operation == kNot});
+      }
+    }
+    for (size_t offset = 0; NodeState& state : nodes) {
+      state.operands = std::span(operands).subspan(offset, state.node->children.size());
+      offset += state.operands.size();
+    }
   }
 
-  Outcome compute_outcome(const FilterNode& node) {
-    if (node.operation == kLess) return Outcome::kUndecided;
-    if (node.operation == kSet) {
-      const size_t below_minimum = count_boundaries(node.boundaries, node.word_count, [&](size_t offset) {
-        return block->get_bounds(node.word + offset).minimum;
-      });
-      const size_t below_maximum = count_boundaries(node.boundaries, node.word_count, [&](size_t offset) {
-        return block->get_bounds(node.word + offset).maximum;
-      });
-      if (below_minimum != below_maximum) return Outcome::kUndecided;
+  // Decides every node from the block's bounds where possible. Operands precede their nodes.
+  void decide_nodes() {
+    for (const uint32_t word : set_words) word_bounds[word] = block->get_bounds(word);
+    for (NodeState& state : nodes) {
+      state.outcome = compute_outcome(state);
+      state.bitmap = std::array<const Bitmap*, 3>{&no_row, &every_row, nullptr}[std::to_underlying(state.outcome)];
+      state.row_count.reset();
+    }
+  }
+
+  Outcome compute_outcome(const NodeState& state) const {
+    if (state.operation == kLess) return Outcome::kUndecided;
+    if (state.operation == kSet) {
+      const auto count_below = [&](Word WordBounds::* bound) {
+        if (!state.boundaries.empty()) {
+          return count_boundaries(state.boundaries, 1, [&](size_t) { return word_bounds[state.word].*bound; });
+        }
+        return count_boundaries(state.node->boundaries, state.node->word_count,
+                                [&](size_t offset) { return block->get_bounds(state.word + offset).*bound; });
+      };
+      const size_t below_minimum = count_below(&WordBounds::minimum);
+      if (below_minimum != count_below(&WordBounds::maximum)) return Outcome::kUndecided;
       return below_minimum % 2 == 1 ? Outcome::kEveryRow : Outcome::kNoRow;
     }
-    const bool is_negated = node.operation == kNot;
-    Outcome outcome = is_negated ? Outcome::kNoRow : Outcome::kEveryRow;
-    for (const FilterNodeIndex child : node.children) {
-      const Outcome child_outcome = decide_node(child);
-      if (child_outcome == Outcome::kNoRow) return is_negated ? Outcome::kEveryRow : Outcome::kNoRow;
-      if (child_outcome != Outcome::kEveryRow) outcome = Outcome::kUndecided;
+    Outcome outcome = Outcome::kEveryRow;
+    for (const auto [index, is_negated] : state.operands) {
+      if (nodes[index].outcome == (is_negated ? Outcome::kEveryRow : Outcome::kNoRow)) return Outcome::kNoRow;
+      if (nodes[index].outcome == Outcome::kUndecided) outcome = Outcome::kUndecided;
     }
     return outcome;
   }
 
-  const Bitmap& evaluate_node(FilterNodeIndex index) {
-    const Outcome outcome = decide_node(index);
-    if (outcome == Outcome::kNoRow) return no_row;
-    if (outcome == Outcome::kEveryRow) return every_row;
-    Bitmap& bitmap = bitmaps[index];
-    if (outcome == Outcome::kEvaluated) return bitmap;
-    const FilterNode& node = graph.get_node(index);
-    Bitmap result{};
+  const Bitmap& get_bitmap(FilterNodeIndex index) {
+    NodeState& state = nodes[index];
+    if (state.bitmap == nullptr) state.bitmap = &evaluate_node(state, bitmaps[index]);
+    return *state.bitmap;
+  }
+
+  // Returns `result`, or the bitmap of the only undecided operand.
+  const Bitmap& evaluate_node(const NodeState& state, Bitmap& result) {
+    if (!state.operands.empty()) {
+      const Bitmap* intersection = &every_row;
+      for (const auto [index, is_negated] : state.operands) {
+        if (nodes[index].outcome != Outcome::kUndecided) continue;
+        const Bitmap& operand = get_bitmap(index);
+        if (intersection == &every_row && !is_negated) {
+          intersection = &operand;
+        } else {
+          intersect_bitmaps(intersection->data(), operand.data(), is_negated, group_count, result.data());
+          intersection = &result;
+        }
+      }
+      return *intersection;
+    }
+    result = {};
+    const FilterNode& node = *state.node;
     if (node.operation == kSet) {
-      match_set(node, result);
-    } else if (node.operation == kLess) {
+      if (!match_narrow_set(state, result)) match_set(node, result);
+    } else {
       for (size_t offset = node.word_count; offset-- > 0;) {
         match_less_words(block->get_words(node.word + offset), block->get_words(node.other_word + offset), group_count,
                          result.data());
       }
-    } else {
-      result = every_row;
-      const uint64_t inversion = node.operation == kNot ? ~uint64_t{0} : 0;
-      for (const FilterNodeIndex child : node.children) {
-        const Bitmap& operand = evaluate_node(child);
-        for (size_t group = 0; group < result.size(); ++group) result[group] &= operand[group] ^ inversion;
-      }
     }
     if (group_count > 0) result[group_count - 1] &= every_row[group_count - 1];
-    bitmap = result;
-    outcomes[index] = Outcome::kEvaluated;
-    return bitmap;
+    return result;
   }
 
-  // Returns false if the word or the set is too large for 16-bit matching, or every short column is in use.
-  bool match_short_set(const FilterNode& node, Bitmap& result) {
-    const std::vector<Word>& boundaries = node.boundaries;
-    const auto [minimum, maximum] = block->get_bounds(node.word);
-    const size_t column = std::ranges::find(short_words, node.word) - short_words.begin();
-    if (node.word_count > 1 || boundaries.size() > kMaxShortBoundaryCount || maximum - minimum > UINT16_MAX ||
-        column == kShortColumnCount) {
+  // Returns false if the word or the set is too large for narrow matching, or every narrow column is in use.
+  bool match_narrow_set(const NodeState& state, Bitmap& result) {
+    const WordBounds bounds = word_bounds[state.word];
+    const bool has_byte_offsets = bounds.maximum - bounds.minimum <= UINT8_MAX;
+    const size_t column = std::ranges::find(narrow_words, state.word) - narrow_words.begin();
+    if (state.boundaries.empty() || bounds.maximum - bounds.minimum > UINT16_MAX || column == kNarrowColumnCount ||
+        (!has_byte_offsets && state.boundaries.size() > kMaxShortBoundaryCount)) {
       return false;
     }
-    uint16_t* offsets = short_columns[column].data();
-    if (column == short_words.size()) {
-      store_short_offsets(block->get_words(node.word), group_count, minimum, offsets);
-      short_words.push_back(node.word);
-    }
-    for (size_t index = 0; index < boundaries.size(); index += 2) {
-      const Word first = std::max(boundaries[index], minimum);
-      const Word last = index + 1 < boundaries.size() ? std::min(boundaries[index + 1] - 1, maximum) : maximum;
-      if (first <= last) match_short_range(offsets, group_count, first - minimum, last - minimum, result.data());
+    const bool is_new_column = column == narrow_words.size();
+    if (is_new_column) narrow_words.push_back(state.word);
+    if (has_byte_offsets) {
+      uint8_t* offsets = view_mutable_bytes(narrow_columns[column]).data();
+      if (is_new_column) store_byte_offsets(block->get_words(state.word), group_count, bounds.minimum, offsets);
+      std::array<uint64_t, 4> table{};
+      visit_offset_ranges(state.boundaries, bounds, [&](Word first, Word last) { set_bit_range(table, first, last); });
+      match_byte_table(offsets, group_count, table.data(), result.data());
+    } else {
+      uint16_t* offsets = narrow_columns[column].data();
+      if (is_new_column) store_short_offsets(block->get_words(state.word), group_count, bounds.minimum, offsets);
+      visit_offset_ranges(state.boundaries, bounds, [&](Word first, Word last) {
+        match_short_range(offsets, group_count, first, last, result.data());
+      });
     }
     return true;
   }
 
   void match_set(const FilterNode& node, Bitmap& result) {
-    if (match_short_set(node, result)) return;
     const std::vector<Word>& boundaries = node.boundaries;
     const Word* words = block->get_words(node.word);
     if (node.word_count == 1 && boundaries.size() > 2 && boundaries.size() % 2 == 0 &&
         boundaries.back() - boundaries[0] < kMatchTableBitCount) {
       std::array<uint64_t, kMatchTableWordCount> table{};
-      for (size_t index = 0; index < boundaries.size(); index += 2) {
-        for (Word bit = boundaries[index] - boundaries[0]; bit < boundaries[index + 1] - boundaries[0]; ++bit) {
-          table[bit / 64] |= uint64_t{1} << (bit % 64);
-        }
-      }
+      visit_offset_ranges(boundaries, {boundaries[0]},
+                          [&](Word first, Word last) { set_bit_range(table, first, last); });
       match_word_table(words, group_count, boundaries[0], table.data(), result.data());
     } else if (node.word_count == 1 && boundaries.size() <= kMaxScannedBoundaryCount) {
-      for (size_t index = 0; index < boundaries.size(); index += 2) {
-        const Word last = index + 1 < boundaries.size() ? boundaries[index + 1] - 1 : ~Word{0};
-        match_word_range(words, group_count, boundaries[index], last, result.data());
-      }
+      visit_offset_ranges(boundaries, {}, [&](Word first, Word last) {
+        match_word_range(words, group_count, first, last, result.data());
+      });
     } else {
       std::vector<const Word*> arrays(node.word_count);
       for (size_t offset = 0; offset < node.word_count; ++offset) {
@@ -188,7 +258,7 @@ FilterSet::~FilterSet() = default;
 size_t FilterSet::get_memory_bytes(const Schema& schema, std::span<const std::string> expressions) {
   const CompiledFilters filters(schema, expressions);
   return filters.get_graph_bytes() + filters.graph.get_node_count() * sizeof(Bitmap) +
-         kMaxBlockRowCount * sizeof(uint16_t) + kShortColumnCount * sizeof(ShortColumn);
+         kMaxBlockRowCount * sizeof(uint16_t) + kNarrowColumnCount * sizeof(NarrowColumn);
 }
 
 void FilterSet::start_block(BlockView& block) {
@@ -196,31 +266,31 @@ void FilterSet::start_block(BlockView& block) {
   const size_t row_count = block.get_row_count();
   state.block = &block;
   state.group_count = divide_rounding_up(row_count, 64);
-  state.listed_node.reset();
-  state.short_words.clear();
-  std::ranges::fill(state.outcomes, Outcome::kUnknown);
+  state.listed_bitmap = nullptr;
+  state.narrow_words.clear();
+  state.decide_nodes();
   state.every_row = {};
   std::fill_n(state.every_row.begin(), row_count / 64, ~uint64_t{0});
   if (row_count % 64 != 0) state.every_row[row_count / 64] = (uint64_t{1} << (row_count % 64)) - 1;
 }
 
 std::span<const uint64_t> FilterSet::get_bitmap(size_t filter_index) {
-  return {state_->evaluate_node(state_->roots[filter_index]).data(), state_->group_count};
+  return {state_->get_bitmap(state_->roots[filter_index]).data(), state_->group_count};
 }
 
 size_t FilterSet::count_rows(size_t filter_index) {
-  size_t row_count = 0;
-  for (const uint64_t bits : get_bitmap(filter_index)) row_count += std::popcount(bits);
-  return row_count;
+  NodeState& root = state_->nodes[state_->roots[filter_index]];
+  if (root.outcome == Outcome::kNoRow) return 0;
+  if (!root.row_count) root.row_count = count_set_bits(get_bitmap(filter_index).data(), state_->group_count);
+  return *root.row_count;
 }
 
 std::span<const uint16_t> FilterSet::select_rows(size_t filter_index) {
   State& state = *state_;
-  const FilterNodeIndex root = state.roots[filter_index];
-  if (state.decide_node(root) == Outcome::kNoRow) return {state.rows.data(), 0};
-  if (state.listed_node != root) {
-    state.listed_row_count = list_set_bits(get_bitmap(filter_index).data(), state.group_count, state.rows.data());
-    state.listed_node = root;
+  const Bitmap& bitmap = state.get_bitmap(state.roots[filter_index]);
+  if (&bitmap == &state.no_row) return {state.rows.data(), 0};
+  if (std::exchange(state.listed_bitmap, &bitmap) != &bitmap) {
+    state.listed_row_count = list_set_bits(bitmap.data(), state.group_count, state.rows.data());
   }
   return {state.rows.data(), state.listed_row_count};
 }

@@ -5,37 +5,30 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "record/bitmap-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace tercet::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
 constexpr hn::CappedTag<Word, 8> kWords;
-
-// Returns the bits of `get_mask(row)` for the 64 rows of `group`.
-template <class GetMask>
-HWY_INLINE uint64_t collect_group_bits(size_t group, GetMask get_mask) {
-  uint64_t bits = 0;
-#pragma GCC unroll 16
-  for (size_t offset = 0; offset < 64; offset += hn::Lanes(kWords)) {
-    bits |= hn::BitsFromMask(kWords, get_mask(group * 64 + offset)) << offset;
-  }
-  return bits;
-}
+constexpr hn::CappedTag<uint16_t, 32> kShorts;
+constexpr hn::CappedTag<uint8_t, 64> kBytes;
 
 void match_word_range(const Word* words, size_t group_count, Word first, Word last, uint64_t* bitmap) {
   const auto base = hn::Set(kWords, first);
   const auto width = hn::Set(kWords, last - first);
   for (size_t group = 0; group < group_count; ++group) {
-    bitmap[group] |= collect_group_bits(
-        group, [&](size_t row) HWY_ATTR { return hn::Le(hn::Sub(hn::Load(kWords, words + row), base), width); });
+    bitmap[group] |= collect_group_bits(kWords, group, [&](size_t row) HWY_ATTR {
+      return hn::Le(hn::Sub(hn::Load(kWords, words + row), base), width);
+    });
   }
 }
 
 void match_word_table(const Word* words, size_t group_count, Word base, const uint64_t* table, uint64_t* bitmap) {
   [[maybe_unused]] const auto table_vector = hn::LoadU(kWords, table);
   for (size_t group = 0; group < group_count; ++group) {
-    bitmap[group] = collect_group_bits(group, [&](size_t row) HWY_ATTR {
+    bitmap[group] = collect_group_bits(kWords, group, [&](size_t row) HWY_ATTR {
       const auto bit = hn::Min(hn::Sub(hn::Load(kWords, words + row), hn::Set(kWords, base)),
                                hn::Set(kWords, kMatchTableBitCount - 1));
       const auto index = hn::ShiftRight<6>(bit);
@@ -48,33 +41,54 @@ void match_word_table(const Word* words, size_t group_count, Word base, const ui
   }
 }
 
-void store_short_offsets(const Word* words, size_t group_count, Word base, uint16_t* offsets) {
-  constexpr hn::Rebind<uint16_t, decltype(kWords)> kOffsets;
+template <class Offset>
+HWY_INLINE void store_offsets(const Word* words, size_t group_count, Word base, Offset* offsets) {
+  constexpr hn::Rebind<Offset, decltype(kWords)> kOffsets;
+#pragma GCC unroll 4
   for (size_t row = 0; row < 64 * group_count; row += hn::Lanes(kWords)) {
     hn::StoreU(hn::TruncateTo(kOffsets, hn::Sub(hn::Load(kWords, words + row), hn::Set(kWords, base))), kOffsets,
                offsets + row);
   }
 }
 
-void match_short_range(const uint16_t* offsets, size_t group_count, uint16_t first, uint16_t last, uint64_t* bitmap) {
-  constexpr hn::CappedTag<uint16_t, 32> kOffsets;
-  const auto base = hn::Set(kOffsets, first);
-  const auto width = hn::Set(kOffsets, last - first);
+void store_short_offsets(const Word* words, size_t group_count, Word base, uint16_t* offsets) {
+  store_offsets(words, group_count, base, offsets);
+}
+
+void store_byte_offsets(const Word* words, size_t group_count, Word base, uint8_t* offsets) {
+  store_offsets(words, group_count, base, offsets);
+}
+
+void match_byte_table(const uint8_t* offsets, size_t group_count, const uint64_t* table, uint64_t* bitmap) {
+  const auto low_table = hn::BitCast(kBytes, hn::LoadDup128(kWords, table));
+  const auto high_table = hn::BitCast(kBytes, hn::LoadDup128(kWords, table + 2));
+  const auto single_bits = hn::BitCast(kBytes, hn::Set(kWords, 0x8040201008040201));
   for (size_t group = 0; group < group_count; ++group) {
-    uint64_t bits = 0;
-#pragma GCC unroll 8
-    for (size_t row = 0; row < 64; row += hn::Lanes(kOffsets)) {
-      const auto values = hn::LoadU(kOffsets, offsets + 64 * group + row);
-      bits |= hn::BitsFromMask(kOffsets, hn::Le(hn::Sub(values, base), width)) << row;
-    }
-    bitmap[group] |= bits;
+    bitmap[group] = collect_group_bits(kBytes, group, [&](size_t row) HWY_ATTR {
+      const auto values = hn::LoadU(kBytes, offsets + row);
+      const auto index = hn::And(hn::ShiftRight<3>(values), hn::Set(kBytes, 15));
+      const auto entry =
+          hn::IfThenElse(hn::TestBit(values, hn::Set(kBytes, 128)), hn::TableLookupBytes(high_table, index),
+                         hn::TableLookupBytes(low_table, index));
+      return hn::TestBit(entry, hn::TableLookupBytes(single_bits, hn::And(values, hn::Set(kBytes, 7))));
+    });
+  }
+}
+
+void match_short_range(const uint16_t* offsets, size_t group_count, uint16_t first, uint16_t last, uint64_t* bitmap) {
+  const auto base = hn::Set(kShorts, first);
+  const auto width = hn::Set(kShorts, last - first);
+  for (size_t group = 0; group < group_count; ++group) {
+    bitmap[group] |= collect_group_bits(kShorts, group, [&](size_t row) HWY_ATTR {
+      return hn::Le(hn::Sub(hn::LoadU(kShorts, offsets + row), base), width);
+    });
   }
 }
 
 void match_less_words(const Word* left, const Word* right, size_t group_count, uint64_t* bitmap) {
   for (size_t group = 0; group < group_count; ++group) {
     const auto collect_less_bits = [&](const Word* first, const Word* second) HWY_ATTR {
-      return collect_group_bits(group, [&](size_t row) HWY_ATTR {
+      return collect_group_bits(kWords, group, [&](size_t row) HWY_ATTR {
         return hn::Lt(hn::Load(kWords, first + row), hn::Load(kWords, second + row));
       });
     };
@@ -82,18 +96,41 @@ void match_less_words(const Word* left, const Word* right, size_t group_count, u
   }
 }
 
+void intersect_bitmaps(const uint64_t* left, const uint64_t* right, bool negates_right, size_t group_count,
+                       uint64_t* output) {
+  const auto inversion = hn::Set(kWords, negates_right ? ~uint64_t{0} : 0);
+  for (size_t group = 0; group < group_count; group += hn::Lanes(kWords)) {
+    hn::StoreU(hn::And(hn::LoadU(kWords, left + group), hn::Xor(hn::LoadU(kWords, right + group), inversion)), kWords,
+               output + group);
+  }
+}
+
+size_t count_set_bits(const uint64_t* bitmap, size_t group_count) {
+  auto counts = hn::Zero(kWords);
+  for (size_t group = 0; group < group_count; group += hn::Lanes(kWords)) {
+    counts = hn::Add(counts, hn::PopulationCount(hn::LoadN(kWords, bitmap + group, group_count - group)));
+  }
+  return hn::ReduceSum(kWords, counts);
+}
+
 size_t list_set_bits(const uint64_t* bitmap, size_t group_count, uint16_t* rows) {
-  constexpr hn::CappedTag<uint16_t, 32> kRows;
-  auto indexes = hn::Iota(kRows, 0);
-  size_t row_count = 0;
+  return list_rows(group_count, rows, [&](size_t group) { return bitmap[group]; });
+}
+
+size_t compress_values(const uint32_t* values, const uint64_t* bitmap, size_t group_count, uint32_t* output) {
+  constexpr hn::CappedTag<uint32_t, 16> kValues;
+  uint32_t* end = output;
   for (size_t group = 0; group < group_count; ++group) {
-    for (size_t offset = 0; offset < 64; offset += hn::Lanes(kRows)) {
-      const uint64_t bits = bitmap[group] >> offset;
-      row_count += hn::CompressBitsStore(indexes, reinterpret_cast<const uint8_t*>(&bits), kRows, rows + row_count);
-      indexes = hn::Add(indexes, hn::Set(kRows, hn::Lanes(kRows)));
+    const uint64_t bits = bitmap[group];
+#pragma GCC unroll 4
+    for (size_t offset = 0; offset < 64; offset += hn::Lanes(kValues)) {
+      const uint64_t vector_bits = bits >> offset & ((uint64_t{1} << hn::Lanes(kValues)) - 1);
+      const auto vector = hn::LoadU(kValues, values + 64 * group + offset);
+      hn::StoreU(compress_lanes(vector, convert_bits_to_mask(kValues, vector_bits)), kValues, end);
+      end += std::popcount(vector_bits);
     }
   }
-  return row_count;
+  return end - output;
 }
 
 }  // namespace
@@ -123,9 +160,32 @@ void match_less_words(const Word* left, const Word* right, size_t group_count, u
   HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(match_less_words)(left, right, group_count, bitmap);
 }
 
+void store_byte_offsets(const Word* words, size_t group_count, Word base, uint8_t* offsets) {
+  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(store_byte_offsets)(words, group_count, base, offsets);
+}
+
+void match_byte_table(const uint8_t* offsets, size_t group_count, const uint64_t* table, uint64_t* bitmap) {
+  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(match_byte_table)(offsets, group_count, table, bitmap);
+}
+
+void intersect_bitmaps(const uint64_t* left, const uint64_t* right, bool negates_right, size_t group_count,
+                       uint64_t* output) {
+  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(intersect_bitmaps)(left, right, negates_right, group_count, output);
+}
+
+size_t count_set_bits(const uint64_t* bitmap, size_t group_count) {
+  HWY_EXPORT_T(CountSetBits, count_set_bits);
+  return HWY_DYNAMIC_DISPATCH_T(CountSetBits)(bitmap, group_count);
+}
+
 size_t list_set_bits(const uint64_t* bitmap, size_t group_count, uint16_t* rows) {
   HWY_EXPORT_T(ListSetBits, list_set_bits);
   return HWY_DYNAMIC_DISPATCH_T(ListSetBits)(bitmap, group_count, rows);
+}
+
+size_t compress_values(const uint32_t* values, const uint64_t* bitmap, size_t group_count, uint32_t* output) {
+  HWY_EXPORT_T(CompressValues, compress_values);
+  return HWY_DYNAMIC_DISPATCH_T(CompressValues)(values, bitmap, group_count, output);
 }
 
 }  // namespace tercet

@@ -14,12 +14,23 @@ void match_word_range(const Word* words, size_t group_count, Word first, Word la
 void match_word_table(const Word* words, size_t group_count, Word base, const uint64_t* table, uint64_t* bitmap);
 // Sets the bits of rows with left < right, clears those with left > right, and keeps the others.
 void match_less_words(const Word* left, const Word* right, size_t group_count, uint64_t* bitmap);
+// Computes `left & right`, or `left & ~right`. Accesses the arrays up to a multiple of 8 elements; they may be the
+// same.
+void intersect_bitmaps(const uint64_t* left, const uint64_t* right, bool negates_right, size_t group_count,
+                       uint64_t* output);
+size_t count_set_bits(const uint64_t* bitmap, size_t group_count);
 // Writes the indexes of the set bits and returns their count. May write kArrayPaddingBytes past them.
 size_t list_set_bits(const uint64_t* bitmap, size_t group_count, uint16_t* rows);
+// Copies the values of the set bits, and returns their count. May write kArrayPaddingBytes past them.
+size_t compress_values(const uint32_t* values, const uint64_t* bitmap, size_t group_count, uint32_t* output);
 
 // Stores the low 16 bits of `words[row] - base`.
 void store_short_offsets(const Word* words, size_t group_count, Word base, uint16_t* offsets);
 // Like match_word_range, at a quarter of the memory traffic.
 void match_short_range(const uint16_t* offsets, size_t group_count, uint16_t first, uint16_t last, uint64_t* bitmap);
+// Stores the low 8 bits of `words[row] - base`.
+void store_byte_offsets(const Word* words, size_t group_count, Word base, uint8_t* offsets);
+// Copies bit `offsets[row]` of the 256 bits of `table` for each row.
+void match_byte_table(const uint8_t* offsets, size_t group_count, const uint64_t* table, uint64_t* bitmap);
 
 }  // namespace tercet

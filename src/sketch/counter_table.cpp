@@ -5,7 +5,9 @@
 #include <bit>
 #include <cstring>
 
+#include "base/prefetch.h"
 #include "record/block.h"
+#include "record/filter_kernels.h"
 #include "sketch/kernels.h"
 
 namespace tercet {
@@ -15,6 +17,8 @@ namespace {
 // mask of its non-zero counters, and their values (varints).
 constexpr size_t kGroupSize = 64;
 constexpr size_t kMaxGroupBytes = sizeof(uint64_t) + (1 + kGroupSize) * kMaxVarintBytes;
+// The updates of a block touch each cache line of a smaller table several times.
+constexpr size_t kMaxUnprefetchedBytes = 40 * kKiB;
 
 }  // namespace
 
@@ -22,20 +26,34 @@ CounterTable::CounterTable(MemoryBudget& budget, CounterRange range, TableArena*
     : budget_(&budget), range_(range), counters_(budget, arena, range.get_counter_count() + 1) {}
 
 // Listing the updates first leaves a loop so short that many of its cache misses overlap.
-void CounterTable::add_records(const uint32_t* codes, WeightHalves weights, std::span<const uint64_t> bitmap) {
+void CounterTable::add_records(const uint32_t* codes, WeightHalves weights, size_t row_count,
+                               std::span<const uint64_t> bitmap) {
   const CounterMapping mapping{range_.kind == CounterKind::kCountSketch, range_.row_bucket_count,
                                static_cast<uint32_t>(range_.first_bucket * range_.get_counters_per_bucket()),
                                static_cast<uint32_t>(range_.get_counter_count())};
-  std::array<uint32_t, kMaxBlockRowCount + kArrayPaddingBytes> indexes;
-  std::array<uint32_t, kMaxBlockRowCount + kArrayPaddingBytes> addends;
-  const size_t count = list_counter_updates(mapping, codes, weights.low, bitmap, indexes.data(), addends.data());
+  // The odd distance between the lists avoids cache set conflicts.
+  alignas(64) std::array<uint32_t, kMaxBlockRowCount + 4 * kArrayPaddingBytes + 16> indexes;
+  alignas(64) decltype(indexes) selected_values;
+  size_t count = row_count;
+  const auto select_values = [&](const uint32_t* values, uint32_t* output) {
+    if (bitmap.empty()) return values;
+    count = compress_values(values, bitmap.data(), bitmap.size(), output);
+    return static_cast<const uint32_t*>(output);
+  };
+  codes = select_values(codes, indexes.data());
+  map_codes(mapping, codes, count, indexes.data());
   uint32_t* const counters = counters_.data();
+  if (counters_.size_bytes() > kMaxUnprefetchedBytes) {
+#pragma GCC unroll 8
+    for (size_t update = 0; update < count; ++update) prefetch_to_second_level(counters + indexes[update]);
+  }
   if (weights.low == nullptr) {
     // kMaxRecordCount unit weights cannot overflow a counter.
 #pragma GCC unroll 8
     for (size_t update = 0; update < count; ++update) ++counters[indexes[update]];
     return;
   }
+  const uint32_t* addends = select_values(weights.low, selected_values.data());
 #pragma GCC unroll 8
   for (size_t update = 0; update < count; ++update) {
     uint32_t& counter = counters[indexes[update]];
@@ -44,7 +62,7 @@ void CounterTable::add_records(const uint32_t* codes, WeightHalves weights, std:
     }
   }
   if (weights.high == nullptr) return;
-  list_counter_updates(mapping, codes, weights.high, bitmap, indexes.data(), addends.data());
+  addends = select_values(weights.high, selected_values.data());
   for (size_t update = 0; update < count; ++update) {
     if (addends[update] != 0) add_carry(indexes[update], addends[update]);
   }

@@ -51,8 +51,8 @@ class CounterTable {
   }
   static size_t get_cached_bytes(CounterRange range) { return range.get_counter_count() * sizeof(uint32_t); }
 
-  // Adds the rows of `bitmap`, with `codes` from compute_record_codes.
-  void add_records(const uint32_t* codes, WeightHalves weights, std::span<const uint64_t> bitmap);
+  // Adds the rows of `bitmap`, or all `row_count` rows if it is empty. `codes` are those of HashArrays.
+  void add_records(const uint32_t* codes, WeightHalves weights, size_t row_count, std::span<const uint64_t> bitmap);
   // Sends each slice of `slice_bucket_count` buckets to its own partition, numbered from 0, and resets the table.
   // Returns the net weight of a kCountMin table.
   Int128 drain_table(size_t slice_bucket_count, const PartialSink& sink);

@@ -12,20 +12,31 @@ using CipherKey = std::array<uint64_t, 22>;
 
 CipherKey expand_cipher_key(uint64_t first_half, uint64_t second_half);
 
-// Computes the AES-128 CBC-MAC of each row of `words`, padded with a zero word to whole blocks, and stores the two
-// halves of the MAC with their lowest bits set.
-void compute_macs(const CipherKey& key, std::span<const Word* const> words, size_t row_count, uint64_t* first_halves,
-                  uint64_t* second_halves);
+// Adds `(words & mask) << shift` to a packed word of the key. For the low word of a masked address, `high_words` is
+// set, and `ipv4_mask` replaces `mask` in the rows with an IPv4 address.
+struct KeyPart {
+  const Word* words = nullptr;
+  const Word* high_words = nullptr;
+  Word mask = ~Word{0};
+  Word ipv4_mask = 0;
+  uint32_t shift = 0;
+  bool ends_word = true;   // The next part belongs to the next packed word.
+  Word* output = nullptr;  // If set, receives the packed word that this part ends.
+};
 
-// Masks the low word of the addresses (high_words, low_words) by their family.
-void mask_low_address_words(const Word* high_words, const Word* low_words, Word ipv4_mask, Word ipv6_mask,
-                            size_t row_count, Word* output);
+// The forms of one half of a MAC. Null arrays are not computed.
+struct HashArrays {
+  uint64_t* hashes = nullptr;    // The half, with its lowest bit set.
+  uint32_t* codes = nullptr;     // Its top 31 bits, then the record's sign word.
+  uint16_t* prefixes = nullptr;  // Its top 16 bits.
+};
 
-// Computes `output = base | (words & mask) << shift`. A null `base` is 0; `base` may equal `output`.
-void insert_bits(const Word* base, const Word* words, Word mask, size_t shift, size_t row_count, Word* output);
+// Packs each row's key, pads it with a zero word to whole blocks, and computes its AES-128 CBC-MAC.
+void compute_macs(const CipherKey& key, std::span<const KeyPart> parts, const Word* signs, size_t row_count,
+                  const std::array<HashArrays, 2>& halves);
 
-// A record's code is the top 31 bits of its hash, then its sign word.
-void compute_record_codes(const uint64_t* hashes, const Word* signs, size_t row_count, uint32_t* codes);
+// Stores each weight, negated where the sign word is 0. Null `weights` are 1. Returns false if any exceeds INT64_MAX.
+bool apply_signs(const Word* signs, const Word* weights, size_t row_count, int64_t* output);
 
 // Stores the 32 bits of each word from bit `shift` on. Returns whether any word has a higher bit set.
 bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* output);
@@ -39,16 +50,11 @@ struct CounterMapping {
   uint32_t counter_count = 0;  // The index of everything out of range.
 };
 
-// Lists the counter index and the weight of each row of `bitmap`, and returns their count. Null `weights` list only
-// indexes. May write kArrayPaddingBytes past the lists.
-size_t list_counter_updates(CounterMapping mapping, const uint32_t* codes, const uint32_t* weights,
-                            std::span<const uint64_t> bitmap, uint32_t* listed_indexes, uint32_t* listed_weights);
+// Stores the counter index of each code. The arrays may be the same.
+void map_codes(CounterMapping mapping, const uint32_t* codes, size_t row_count, uint32_t* indexes);
 
-// Stores the top 16 bits of each hash.
-void extract_hash_prefixes(const uint64_t* hashes, size_t row_count, uint16_t* prefixes);
-
-// Stores the element of `table`, whose size is a power of two from 2 up, at the top bits of each hash.
-void look_up_hashes(const uint64_t* hashes, size_t row_count, std::span<const uint16_t> table, uint16_t* values);
+// Stores the element of `table`, whose size is a power of two up to 2^16, at the top bits of each prefix.
+void look_up_prefixes(const uint16_t* prefixes, size_t row_count, std::span<const uint16_t> table, uint16_t* values);
 
 // Lists the rows of `bitmap` with `(values[row] & mask) <= maximum` and returns their count. May write
 // kArrayPaddingBytes past them.

@@ -5,12 +5,30 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kHashBufferCount = 2;
+constexpr size_t kHalfCount = 2;
 
 // The extra cache lines avoid cache set conflicts between the arrays.
-size_t get_stride(size_t block_capacity) { return block_capacity + 24; }
+size_t get_stride(size_t block_capacity) { return block_capacity + 32; }
 
 Uint128 get_prefix_mask(size_t prefix_length) { return prefix_length == 0 ? 0 : ~Uint128{0} << (128 - prefix_length); }
+
+KeyPart build_key_part(const KeyLayout::Component& component, BlockView& block) {
+  KeyPart part{.words = block.get_words(component.record_word), .shift = component.shift};
+  if (!component.field.is_masked) return part;
+  const auto ipv4_mask = static_cast<Word>(get_prefix_mask(96 + component.field.ipv4_prefix_length));
+  const Uint128 ipv6_mask = get_prefix_mask(component.field.ipv6_prefix_length);
+  if (component.type.kind != TypeKind::kIp) {
+    part.mask = ipv4_mask;
+  } else if (component.word_offset == 0) {
+    // The high word of an IPv4 address is 0 under any mask.
+    part.mask = static_cast<Word>(ipv6_mask >> 64);
+  } else {
+    part.high_words = block.get_words(component.record_word - 1);
+    part.mask = static_cast<Word>(ipv6_mask);
+    part.ipv4_mask = ipv4_mask;
+  }
+  return part;
+}
 
 }  // namespace
 
@@ -20,38 +38,38 @@ CipherKey derive_cipher_key(uint64_t seed, uint64_t function_index) {
 
 KeyHasher::KeyHasher(MemoryBudget& budget, size_t block_capacity, size_t max_packed_word_count)
     : stride_(get_stride(block_capacity)),
-      buffers_(budget, get_memory_bytes(block_capacity, max_packed_word_count) / sizeof(Word)) {}
+      words_(budget, (kHalfCount + max_packed_word_count) * stride_),
+      codes_(budget, kHalfCount * stride_),
+      prefixes_(budget, kHalfCount * stride_) {}
 
 size_t KeyHasher::get_memory_bytes(size_t block_capacity, size_t max_packed_word_count) {
-  return (kHashBufferCount + max_packed_word_count) * get_stride(block_capacity) * sizeof(Word);
+  return get_stride(block_capacity) *
+         ((kHalfCount + max_packed_word_count) * sizeof(Word) + kHalfCount * (sizeof(uint32_t) + sizeof(uint16_t)));
 }
 
-HashedKeys KeyHasher::hash_keys(const KeyLayout& layout, const CipherKey& cipher_key, BlockView& block) {
-  const size_t row_count = block.get_row_count();
-  packed_words_.assign(layout.get_packed_word_count(), nullptr);
-  for (const KeyLayout::Component& component : layout.get_components()) {
-    const Word*& packed = packed_words_[component.packed_word];
-    const Word* words = block.get_words(component.record_word);
-    if (packed == nullptr && !component.field.is_masked) {
-      packed = words;
-      continue;
+HashedKeys KeyHasher::hash_keys(const KeyLayout& layout, const CipherKey& cipher_key, HashDemand demand,
+                                BlockView& block, const Word* signs) {
+  parts_.clear();
+  packed_words_.clear();
+  const auto components = layout.get_components();
+  for (size_t index = 0; index < components.size(); ++index) {
+    const KeyLayout::Component& component = components[index];
+    KeyPart& part = parts_.emplace_back(build_key_part(component, block));
+    part.ends_word = index + 1 == components.size() || components[index + 1].packed_word != component.packed_word;
+    if (!part.ends_word || !demand.needs_packed_words) continue;
+    if (component.shift > 0 || component.field.is_masked) {
+      part.output = &words_[(kHalfCount + component.packed_word) * stride_];
     }
-    Word* output = get_buffer(kHashBufferCount + component.packed_word);
-    const Uint128 ipv4_mask = get_prefix_mask(96 + component.field.ipv4_prefix_length);
-    const Uint128 ipv6_mask = get_prefix_mask(component.field.ipv6_prefix_length);
-    if (component.type.kind == TypeKind::kIp && component.word_offset == 0) {
-      // The high word of an IPv4 address is 0 under any mask.
-      insert_bits(nullptr, words, ipv6_mask >> 64, 0, row_count, output);
-    } else if (component.type.kind == TypeKind::kIp) {
-      mask_low_address_words(block.get_words(component.record_word - 1), words, ipv4_mask, ipv6_mask, row_count,
-                             output);
-    } else {
-      insert_bits(packed, words, ipv4_mask, component.shift, row_count, output);
-    }
-    packed = output;
+    packed_words_.push_back(part.output ? part.output : part.words);
   }
-  compute_macs(cipher_key, packed_words_, row_count, get_buffer(0), get_buffer(1));
-  return {{get_buffer(0), get_buffer(1)}, packed_words_};
+  HashedKeys keys{.packed_words = packed_words_};
+  for (size_t half = 0; half < kHalfCount; ++half) {
+    keys.halves[half] = {demand.needs_hashes[half] ? &words_[half * stride_] : nullptr,
+                         demand.needs_codes[half] ? &codes_[half * stride_] : nullptr,
+                         demand.needs_prefixes[half] ? &prefixes_[half * stride_] : nullptr};
+  }
+  compute_macs(cipher_key, parts_, signs, block.get_row_count(), keys.halves);
+  return keys;
 }
 
 }  // namespace tercet

@@ -9,9 +9,17 @@ namespace tercet {
 // Selects one of the independent hash functions of a seed. Each has two independent 63-bit halves.
 CipherKey derive_cipher_key(uint64_t seed, uint64_t function_index);
 
+// The arrays that the consumers of a key read. Element i is of hash half i.
+struct HashDemand {
+  std::array<bool, 2> needs_hashes{};
+  std::array<bool, 2> needs_codes{};
+  std::array<bool, 2> needs_prefixes{};
+  bool needs_packed_words = false;
+};
+
 // The keys of a block, as arrays with one element per row. Hashes are odd, so 0 can mark an empty slot.
 struct HashedKeys {
-  std::array<const uint64_t*, 2> hashes{};
+  std::array<HashArrays, 2> halves;
   std::span<const Word* const> packed_words;
 };
 
@@ -21,14 +29,17 @@ class KeyHasher {
   KeyHasher(MemoryBudget& budget, size_t block_capacity, size_t max_packed_word_count);
   static size_t get_memory_bytes(size_t block_capacity, size_t max_packed_word_count);
 
-  // The result is valid until the next call, and while `block` is.
-  HashedKeys hash_keys(const KeyLayout& layout, const CipherKey& cipher_key, BlockView& block);
+  // The result has the arrays of `demand`. It is valid until the next call, and while `block` is. `signs` are the
+  // block's sign words.
+  HashedKeys hash_keys(const KeyLayout& layout, const CipherKey& cipher_key, HashDemand demand, BlockView& block,
+                       const Word* signs);
 
  private:
-  Word* get_buffer(size_t index) { return buffers_.data() + index * stride_; }
-
   size_t stride_;
-  Array<Word> buffers_;  // Two hash arrays, then one array per packed word.
+  Array<Word> words_;  // Two hash arrays, then one array per packed word.
+  Array<uint32_t> codes_;
+  Array<uint16_t> prefixes_;
+  std::vector<KeyPart> parts_;
   std::vector<const Word*> packed_words_;
 };
 

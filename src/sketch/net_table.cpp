@@ -1,9 +1,10 @@
 #include "sketch/net_table.h"
 
+#include <algorithm>
 #include <cstring>
-#include <ranges>
 
 #include "base/hash.h"
+#include "base/prefetch.h"
 
 namespace tercet {
 namespace {
@@ -14,6 +15,9 @@ constexpr size_t kWeight = 1;
 constexpr size_t kSecondHash = 3;
 constexpr size_t kWideSlotWordCount = 4;
 
+// Prefetching pays unless the rows share a few slots: the table has few entries, and few rows have a new key.
+constexpr size_t kMinPrefetchedEntryCount = 1024;
+constexpr ptrdiff_t kRowsPerTolerableMiss = 128;
 constexpr size_t kPrefetchEntryCount = 16;
 
 constexpr uint32_t kNoEntry = UINT32_MAX;
@@ -23,23 +27,10 @@ Int128 get_wide_weight(const Word* slot) {
   return static_cast<Int128>((Uint128{slot[kWeight + 1]} << 64) + static_cast<int64_t>(slot[kWeight]));
 }
 
-[[gnu::noinline]] void add_wide_weight(Word* slot, Int128 weight) {
+void add_wide_weight(Word* slot, Int128 weight) {
   const Uint128 sum = static_cast<Uint128>(get_wide_weight(slot)) + weight;
   slot[kWeight] = static_cast<Word>(sum);
   slot[kWeight + 1] = static_cast<Word>((sum - static_cast<int64_t>(sum)) >> 64);
-}
-
-// Adds `weight` if `sign` is 1, and subtracts it if `sign` is 0.
-[[gnu::always_inline]] inline void add_record_weight(Word* slot, Word sign, Word weight) {
-  const Word negation = sign - 1;
-  int64_t sum = 0;
-  if (weight > INT64_MAX || __builtin_add_overflow(static_cast<int64_t>(slot[kWeight]),
-                                                   static_cast<int64_t>((weight ^ negation) - negation), &sum))
-      [[unlikely]] {
-    add_wide_weight(slot, sign != 0 ? Int128{weight} : -Int128{weight});
-  } else {
-    slot[kWeight] = sum;
-  }
 }
 
 }  // namespace
@@ -51,17 +42,22 @@ NetTable::NetTable(MemoryBudget& budget, NetLayout layout, size_t slot_count, Ta
       slots_(budget, arena, slot_count * slot_word_count_),
       used_slots_(budget, slot_count / 2),
       next_entries_(budget, slot_count / 2),
-      keys_(budget, slot_count / 2 * layout.key_word_count) {}
+      keys_(budget, slot_count * layout.key_word_count) {}
 
 size_t NetTable::get_memory_bytes(NetLayout layout, size_t slot_count) {
   return slot_count *
-         (layout.get_slot_word_count() * sizeof(Word) + sizeof(uint32_t) + layout.key_word_count * sizeof(Word) / 2);
+         (layout.get_slot_word_count() * sizeof(Word) + sizeof(uint32_t) + layout.key_word_count * sizeof(Word));
+}
+
+// The masked hash is the byte offset of the slot. Sampling constrains the top bits of a hash, and its lowest is
+// constant.
+size_t NetTable::get_first_index(uint64_t hash) const {
+  return hash >> std::countr_zero(slot_word_count_ * sizeof(Word)) & slot_mask_;
 }
 
 template <bool kIsWide, class FillKey>
 [[gnu::always_inline]] inline Word* NetTable::find_slot(uint64_t hash, uint64_t second_hash, FillKey fill_key) {
-  // Sampling constrains the top bits of a hash, and its lowest bit is constant.
-  for (size_t index = hash >> 1;; ++index) {
+  for (size_t index = get_first_index(hash);; ++index) {
     Word* slot = &slots_[(index & slot_mask_) * (kIsWide ? kWideSlotWordCount : 2)];
     if (slot[kHash] == hash && (!kIsWide || slot[kSecondHash] == second_hash)) [[likely]] {
       return slot;
@@ -74,67 +70,82 @@ template <bool kIsWide, class FillKey>
     if (kIsWide) {
       slot[kWeight + 1] = 0;
       slot[kSecondHash] = second_hash;
-      fill_key(keys_.data() + (entry_count_ - 1) * layout_.key_word_count);
+      fill_key(get_key(index & slot_mask_));
     }
     return slot;
   }
 }
 
-// Most rows find their key in its first slot. Those are located and then added without a branch, so that their cache
-// misses overlap; the others take the general path.
-template <bool kIsWide, bool kHasWeights>
-void NetTable::add_rows(const HashedKeys& keys, size_t hash_half, SignedWeights records, Rows rows,
-                        const std::function<void()>& free_slots) {
-  const uint64_t* const hashes = keys.hashes[kIsWide ? 0 : hash_half];
-  const uint64_t* const second_hashes = keys.hashes[1];
-  const auto add_row = [records](Word* slot, size_t row) {
-    if constexpr (kHasWeights) {
-      add_record_weight(slot, records.signs[row], records.weights[row]);
+// The loop is limited by its instruction count; see journal/statistics-scan.md.
+template <bool kIsWide>
+std::span<uint16_t> NetTable::add_to_first_slots(const uint64_t* hashes, const uint64_t* second_hashes,
+                                                 const int64_t* products, std::span<uint16_t> rows) {
+  constexpr size_t kSlotBytes = (kIsWide ? kWideSlotWordCount : 2) * sizeof(Word);
+  const auto get_first_slot = [bytes = view_mutable_bytes(slots_).data(), mask = slot_mask_ * kSlotBytes](
+                                  uint64_t hash) { return reinterpret_cast<Word*>(bytes + (hash & mask)); };
+  if (entry_count_ >= kMinPrefetchedEntryCount || has_many_misses_) {
+    for (const size_t row : rows) prefetch_to_second_level(get_first_slot(hashes[row]));
+  }
+  uint16_t* missed_end = rows.data();
+#pragma GCC unroll 4
+  for (const size_t row : rows) {
+    const uint64_t hash = hashes[row];
+    Word* const slot = get_first_slot(hash);
+    int64_t sum = 0;
+    if (__builtin_expect(slot[kHash] == hash, true) &&
+        __builtin_expect(!kIsWide || slot[kSecondHash] == second_hashes[row], true) &&
+        __builtin_expect(!__builtin_add_overflow(static_cast<int64_t>(slot[kWeight]), products[row], &sum), true)) {
+      slot[kWeight] = sum;
     } else {
-      slot[kWeight] += 2 * records.signs[row] - 1;  // A net count is below 2^63.
-    }
-  };
-  Word* const slots = slots_.data();
-  const size_t slot_mask = slot_mask_;
-  constexpr size_t kSlotWordCount = kIsWide ? kWideSlotWordCount : 2;
-  std::array<Word, kWideSlotWordCount> unused_slot{};
-  std::array<Word*, 64> row_slots;
-  for (size_t first = 0; first < rows.size(); first += row_slots.size()) {
-    const Rows batch = rows.subspan(first, std::min(row_slots.size(), rows.size() - first));
-    if (!kIsWide) {
-      // Only narrow tables are much larger than the cache.
-      const Rows next_batch = rows.subspan(first + batch.size()) | std::views::take(row_slots.size());
-      for (const size_t row : next_batch)
-        __builtin_prefetch(slots + (hashes[row] >> 1 & slot_mask) * kSlotWordCount, 1);
-    }
-    uint64_t misses = 0;  // The last row has the lowest bit.
-#pragma GCC unroll 4
-    for (size_t index = 0; index < batch.size(); ++index) {
-      const size_t row = batch[index];
-      Word* slot = slots + (hashes[row] >> 1 & slot_mask) * kSlotWordCount;
-      const bool is_miss = ((slot[kHash] ^ hashes[row]) | (kIsWide ? slot[kSecondHash] ^ second_hashes[row] : 0)) != 0;
-      row_slots[index] = __builtin_expect_with_probability(is_miss, true, 0.5) ? unused_slot.data() : slot;
-      misses = 2 * misses + is_miss;
-    }
-#pragma GCC unroll 4
-    for (size_t index = 0; index < batch.size(); ++index) add_row(row_slots[index], batch[index]);
-    for (; misses != 0; misses &= misses - 1) {
-      const size_t row = batch[batch.size() - 1 - std::countr_zero(misses)];
-      const auto fill_key = [&](Word* key) {
-        for (size_t word = 0; word < layout_.key_word_count; ++word) key[word] = keys.packed_words[word][row];
-      };
-      Word* slot = nullptr;
-      while ((slot = find_slot<kIsWide>(hashes[row], second_hashes[row], fill_key)) == nullptr) free_slots();
-      add_row(slot, row);
+      *missed_end++ = row;
     }
   }
+  has_many_misses_ = (missed_end - rows.data()) * kRowsPerTolerableMiss > std::ssize(rows);
+  return {rows.data(), missed_end};
+}
+
+std::span<uint16_t> NetTable::add_frequent_records(const HashedKeys& keys, size_t hash_half, SignedWeights records,
+                                                   std::span<uint16_t> rows) {
+  if (records.products == nullptr) return rows;
+  return layout_.is_wide
+             ? add_to_first_slots<true>(keys.halves[0].hashes, keys.halves[1].hashes, records.products, rows)
+             : add_to_first_slots<false>(keys.halves[hash_half].hashes, nullptr, records.products, rows);
+}
+
+// The entry that leaves the first slot stays reachable, because all the slots up to `slot` are in use.
+Word* NetTable::move_to_first_slot(Word* slot) {
+  const size_t first_index = get_first_index(slot[kHash]);
+  Word* const first_slot = &slots_[first_index * slot_word_count_];
+  if (first_slot == slot) return slot;
+  std::swap_ranges(slot, slot + slot_word_count_, first_slot);
+  if (layout_.key_word_count > 0) {
+    std::swap_ranges(get_key(first_index), get_key(first_index + 1),
+                     get_key((slot - slots_.data()) / kWideSlotWordCount));
+  }
+  return first_slot;
 }
 
 void NetTable::add_records(const HashedKeys& keys, size_t hash_half, SignedWeights records, Rows rows,
                            const std::function<void()>& free_slots) {
-  if (!layout_.is_wide) return add_rows<false, false>(keys, hash_half, records, rows, free_slots);
-  return records.weights ? add_rows<true, true>(keys, hash_half, records, rows, free_slots)
-                         : add_rows<true, false>(keys, hash_half, records, rows, free_slots);
+  const uint64_t* const hashes = keys.halves[layout_.is_wide ? 0 : hash_half].hashes;
+  for (const size_t row : rows) {
+    const auto fill_key = [&](Word* key) {
+      for (size_t word = 0; word < layout_.key_word_count; ++word) key[word] = keys.packed_words[word][row];
+    };
+    const size_t entry_count = entry_count_;
+    Word* slot = nullptr;
+    while ((slot = layout_.is_wide ? find_slot<true>(hashes[row], keys.halves[1].hashes[row], fill_key)
+                                   : find_slot<false>(hashes[row], 0, fill_key)) == nullptr) {
+      free_slots();
+    }
+    if (entry_count_ == entry_count) slot = move_to_first_slot(slot);
+    if (layout_.is_wide) {
+      const Int128 weight = records.weights ? records.weights[row] : 1;
+      add_wide_weight(slot, records.signs[row] != 0 ? weight : -weight);
+    } else {
+      slot[kWeight] += 2 * records.signs[row] - 1;
+    }
+  }
 }
 
 // An encoded entry is the hash; if wide, the second hash and the key; and the weight as a zigzag varint.
@@ -151,7 +162,7 @@ uint8_t* NetTable::encode_entry(size_t index, uint8_t* output) const {
 }
 
 void NetTable::prefetch_slot(uint64_t hash) const {
-  __builtin_prefetch(&slots_[(hash >> 1 & slot_mask_) * slot_word_count_], 1);
+  __builtin_prefetch(&slots_[get_first_index(hash) * slot_word_count_], 1);
 }
 
 ByteSpan NetTable::merge_partial(ByteSpan partial) {
@@ -197,7 +208,9 @@ NetTable::Entry NetTable::get_entry(size_t index) const {
   if (index + kPrefetchEntryCount < entry_count_) __builtin_prefetch(get_slot(index + kPrefetchEntryCount));
   const Word* slot = get_slot(index);
   if (!layout_.is_wide) return {slot[kHash], static_cast<int64_t>(slot[kWeight])};
-  return {slot[kHash], get_wide_weight(slot), {keys_.data() + index * layout_.key_word_count, layout_.key_word_count}};
+  return {slot[kHash],
+          get_wide_weight(slot),
+          {keys_.data() + size_t{used_slots_[index]} * layout_.key_word_count, layout_.key_word_count}};
 }
 
 void NetTable::clear_table() {

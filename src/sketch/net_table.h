@@ -33,7 +33,11 @@ class NetTable {
   }
   static size_t get_memory_bytes(NetLayout layout, size_t slot_count);
 
-  // A narrow table takes hash half `hash_half`. When the table is full, calls `free_slots`, which must remove entries.
+  // Adds the records whose key is in its first slot, which are most records of any key that repeats. Returns the other
+  // rows, moved to the front of `rows`. A narrow table takes hash half `hash_half`.
+  std::span<uint16_t> add_frequent_records(const HashedKeys& keys, size_t hash_half, SignedWeights records,
+                                           std::span<uint16_t> rows);
+  // Adds any records. When the table is full, calls `free_slots`, which must remove entries.
   void add_records(const HashedKeys& keys, size_t hash_half, SignedWeights records, Rows rows,
                    const std::function<void()>& free_slots);
   // Adds the entries of a partial from drain_table until the table is full, and returns the others. Throws kCorrupt.
@@ -50,13 +54,16 @@ class NetTable {
   Entry get_entry(size_t index) const;
 
  private:
-  template <bool kIsWide, bool kHasWeights>
-  void add_rows(const HashedKeys& keys, size_t hash_half, SignedWeights records, Rows rows,
-                const std::function<void()>& free_slots);
+  template <bool kIsWide>
+  std::span<uint16_t> add_to_first_slots(const uint64_t* hashes, const uint64_t* second_hashes, const int64_t* products,
+                                         std::span<uint16_t> rows);
   // Returns the slot of a key, or nullptr if it is absent and the table is full. Calls `fill_key(words)` for a new key.
   template <bool kIsWide, class FillKey>
   Word* find_slot(uint64_t hash, uint64_t second_hash, FillKey fill_key);
   const Word* get_slot(size_t entry_index) const { return &slots_[used_slots_[entry_index] * slot_word_count_]; }
+  size_t get_first_index(uint64_t hash) const;
+  Word* get_key(size_t slot_index) { return keys_.data() + slot_index * layout_.key_word_count; }
+  Word* move_to_first_slot(Word* slot);
   void prefetch_slot(uint64_t hash) const;
   uint8_t* encode_entry(size_t index, uint8_t* output) const;
   void clear_table();
@@ -65,10 +72,11 @@ class NetTable {
   size_t slot_word_count_;
   size_t slot_mask_;
   size_t entry_count_ = 0;
-  TableArray<Word> slots_;      // The hash and weight; if wide, then the weight's high word and the second hash.
-  Array<uint32_t> used_slots_;  // One per entry.
+  bool has_many_misses_ = false;  // In the last call of add_to_first_slots.
+  TableArray<Word> slots_;        // The hash and weight; if wide, then the weight's high word and the second hash.
+  Array<uint32_t> used_slots_;    // One per entry.
   Array<uint32_t> next_entries_;
-  Array<Word> keys_;  // By entry, so that a slot is within one cache line.
+  Array<Word> keys_;  // By slot, but apart, so that a slot is within one cache line.
 };
 
 }  // namespace tercet

@@ -12,8 +12,9 @@ using Rows = std::span<const uint16_t>;
 
 // Arrays with one element per row of a block.
 struct SignedWeights {
-  const Word* signs = nullptr;    // 0 for a retraction, 1 for an insertion.
-  const Word* weights = nullptr;  // Null if every weight is 1.
+  const Word* signs = nullptr;        // 0 for a retraction, 1 for an insertion.
+  const Word* weights = nullptr;      // Null if every weight is 1.
+  const int64_t* products = nullptr;  // Of each sign, as +1 or -1, and weight. Null unless all of them fit.
 };
 
 inline constexpr size_t kMaxPartialBytes = 32 * kKiB;

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/message.h"
+#include "record/filter_kernels.h"
 
 namespace tercet::statistics {
 namespace {
@@ -18,6 +19,29 @@ const std::vector<BucketFilter>& get_bucket_filters(const Aggregation& aggregati
 size_t get_rejection_table_size(const Aggregation& aggregation) {
   const auto& filters = get_bucket_filters(aggregation);
   return filters.empty() ? 0 : std::min<size_t>(filters[0].bucket_count, kMaxRejectionTableSize);
+}
+
+void add_demand(const Aggregation& aggregation, HashDemand& demand) {
+  const auto* netting = std::get_if<NettingSpec>(&aggregation.table);
+  const size_t half = aggregation.hash_half;
+  if (netting == nullptr) {
+    demand.needs_codes[half] = true;
+    return;
+  }
+  demand.needs_hashes[half] = true;
+  if (netting->layout.is_wide) demand.needs_hashes = {true, true};
+  if (netting->is_pilot || netting->max_hash != UINT64_MAX) demand.needs_prefixes[half] = true;
+  if (!netting->bucket_filters.empty()) demand.needs_prefixes[0] = true;
+  if (netting->layout.key_word_count > 0) demand.needs_packed_words = true;
+}
+
+// Returns the value of `key` in `columns`. A missing one is `compute(index)`, and replaces the last if all are in use.
+template <class Key, class Value>
+Value find_or_compute(std::vector<std::pair<Key, Value>>& columns, Key key, auto compute) {
+  const auto found = std::ranges::find(columns, key, &std::pair<Key, Value>::first);
+  if (found != columns.end()) return found->second;
+  if (columns.size() == BlockScratch::kWeightColumnCount) columns.pop_back();
+  return columns.emplace_back(key, compute(columns.size())).second;
 }
 
 }  // namespace
@@ -50,22 +74,33 @@ size_t get_arena_bytes(const Aggregation& aggregation) {
 }
 
 BlockScratch::BlockScratch(MemoryBudget& budget)
-    : codes(budget, kMaxBlockRowCount),
-      prefixes(budget, kMaxBlockRowCount),
-      rejections(budget, kMaxBlockRowCount),
+    : rejections(budget, kMaxBlockRowCount),
       rows(budget, kMaxBlockRowCount),
-      weight_halves_(budget, 2 * kWeightColumnCount * kMaxBlockRowCount) {}
+      weight_halves_(budget, 2 * kWeightColumnCount * kMaxBlockRowCount),
+      products_(budget, kWeightColumnCount * kMaxBlockRowCount) {}
+
+void BlockScratch::start_block() {
+  split_columns_.clear();
+  signed_columns_.clear();
+}
 
 WeightHalves BlockScratch::split_weights(BlockView& block, uint32_t word) {
-  for (const auto& [split_word, halves] : weight_columns_) {
-    if (split_word == word) return halves;
-  }
-  if (weight_columns_.size() == kWeightColumnCount) weight_columns_.pop_back();
-  uint32_t* low = &weight_halves_[2 * weight_columns_.size() * kMaxBlockRowCount];
-  uint32_t* high =
-      narrow_words(block.get_words(word), 0, block.get_row_count(), low) ? low + kMaxBlockRowCount : nullptr;
-  if (high != nullptr) narrow_words(block.get_words(word), 32, block.get_row_count(), high);
-  return weight_columns_.emplace_back(word, WeightHalves{low, high}).second;
+  return find_or_compute(split_columns_, word, [&](size_t index) {
+    uint32_t* low = &weight_halves_[2 * index * kMaxBlockRowCount];
+    uint32_t* high =
+        narrow_words(block.get_words(word), 0, block.get_row_count(), low) ? low + kMaxBlockRowCount : nullptr;
+    if (high != nullptr) narrow_words(block.get_words(word), 32, block.get_row_count(), high);
+    return WeightHalves{low, high};
+  });
+}
+
+SignedWeights BlockScratch::get_signed_weights(BlockView& block, const Word* signs, std::optional<uint32_t> word) {
+  return find_or_compute(signed_columns_, word, [&](size_t index) {
+    const Word* weights = word ? block.get_words(*word) : nullptr;
+    int64_t* products = &products_[index * kMaxBlockRowCount];
+    return SignedWeights{signs, weights,
+                         apply_signs(signs, weights, block.get_row_count(), products) ? products : nullptr};
+  });
 }
 
 class GroupAggregator::Aggregator {
@@ -92,21 +127,23 @@ class GroupAggregator::Aggregator {
       rows = rows.first(rows.size() - std::ranges::remove_if(rows, is_rejected).size());
     };
     if (max_hash != UINT64_MAX) {
-      remove_rows([&](uint16_t row) { return keys.hashes[spec.hash_half][row] > max_hash; });
+      remove_rows([&](uint16_t row) { return keys.halves[spec.hash_half].hashes[row] > max_hash; });
     }
     for (size_t half = 0; half < bucket_bits_.size(); ++half) {
       const Array<uint64_t>& bits = bucket_bits_[half];
       if (bits.size() == 0) continue;
       remove_rows([&](uint16_t row) {
-        const uint64_t bucket = reduce_hash(keys.hashes[half][row], 64 * bits.size());
+        const uint64_t bucket = reduce_hash(keys.halves[half].hashes[row], 64 * bits.size());
         return (bits[bucket / 64] >> (bucket % 64) & 1) == 0;
       });
     }
     return rows;
   }
 
-  void net_records(const HashedKeys& keys, SignedWeights records, Rows rows) {
-    net_table_->add_records(keys, spec.hash_half, records, rows, [&] {
+  // Only keys that pass refine_rows enter the table, so those in it need no test.
+  void net_records(const HashedKeys& keys, SignedWeights records, std::span<uint16_t> rows) {
+    const Rows other_rows = refine_rows(keys, net_table_->add_frequent_records(keys, spec.hash_half, records, rows));
+    net_table_->add_records(keys, spec.hash_half, records, other_rows, [&] {
       if (netting->is_pilot) {
         max_hash = net_table_->keep_smallest_hashes(kPilotKeyCount);
       } else {
@@ -157,8 +194,10 @@ GroupAggregator::GroupAggregator(MemoryBudget& budget, TableArena& arena, const 
     : layout_(schema, group.key.fields),
       cipher_key_(derive_cipher_key(group.key.seed, group.key.function_index)),
       sign_word_(schema.get_sign_word()) {
-  for (const Aggregation& aggregation : group.aggregations)
+  for (const Aggregation& aggregation : group.aggregations) {
     aggregators_.emplace_back(budget, arena, aggregation, output);
+    add_demand(aggregation, demand_);
+  }
   build_rejection_table(budget, group);
 }
 
@@ -188,46 +227,40 @@ void GroupAggregator::add_block(BlockView& block, FilterSet& filters, KeyHasher&
   const size_t row_count = block.get_row_count();
   // Each of these is computed when the first aggregator needs it.
   std::optional<HashedKeys> keys;
-  std::optional<uint8_t> code_half;
-  std::optional<uint8_t> prefix_half;
+  const Word* signs = nullptr;
   bool has_rejections = false;
   for (Aggregator& aggregator : aggregators_) {
     const Aggregation& spec = aggregator.spec;
     const size_t selected_count = filters.count_rows(spec.filter_index);
     if (selected_count == 0) continue;
     aggregator.totals.record_count += selected_count;
-    if (!keys) keys = hasher.hash_keys(layout_, cipher_key_, block);
+    if (!keys) {
+      signs = block.get_words(sign_word_);
+      keys = hasher.hash_keys(layout_, cipher_key_, demand_, block, signs);
+    }
+    const HashArrays& half = keys->halves[spec.hash_half];
+    const std::span<const uint64_t> bitmap = filters.get_bitmap(spec.filter_index);
 
     if (aggregator.counter_table) {
-      if (std::exchange(code_half, spec.hash_half) != spec.hash_half) {
-        compute_record_codes(keys->hashes[spec.hash_half], block.get_words(sign_word_), row_count,
-                             scratch.codes.data());
-      }
       const WeightHalves weights = spec.weight_word ? scratch.split_weights(block, *spec.weight_word) : WeightHalves{};
-      aggregator.counter_table->add_records(scratch.codes.data(), weights, filters.get_bitmap(spec.filter_index));
+      aggregator.counter_table->add_records(half.codes, weights, row_count,
+                                            selected_count == row_count ? bitmap.first(0) : bitmap);
       continue;
     }
-    Rows rows;
+    uint16_t* const rows = scratch.rows.data();
+    size_t count = 0;
     if (aggregator.rejection_bit != 0) {
       if (!std::exchange(has_rejections, true)) {
-        look_up_hashes(keys->hashes[0], row_count, rejection_table_, scratch.rejections.data());
+        look_up_prefixes(keys->halves[0].prefixes, row_count, rejection_table_, scratch.rejections.data());
       }
-      const size_t count = select_rows_at_most(scratch.rejections.data(), aggregator.rejection_bit, 0,
-                                               filters.get_bitmap(spec.filter_index), scratch.rows.data());
-      rows = aggregator.refine_rows(*keys, {scratch.rows.data(), count});
+      count = select_rows_at_most(scratch.rejections.data(), aggregator.rejection_bit, 0, bitmap, rows);
     } else if (aggregator.max_hash != UINT64_MAX) {
-      if (std::exchange(prefix_half, spec.hash_half) != spec.hash_half) {
-        extract_hash_prefixes(keys->hashes[spec.hash_half], row_count, scratch.prefixes.data());
-      }
-      const size_t count = select_rows_at_most(scratch.prefixes.data(), UINT16_MAX, aggregator.max_hash >> 48,
-                                               filters.get_bitmap(spec.filter_index), scratch.rows.data());
-      rows = aggregator.refine_rows(*keys, {scratch.rows.data(), count});
+      count = select_rows_at_most(half.prefixes, UINT16_MAX, aggregator.max_hash >> 48, bitmap, rows);
     } else {
-      rows = filters.select_rows(spec.filter_index);
+      count = list_set_bits(bitmap.data(), bitmap.size(), rows);
     }
-    if (rows.empty()) continue;
-    const Word* weights = spec.weight_word ? block.get_words(*spec.weight_word) : nullptr;
-    aggregator.net_records(*keys, {block.get_words(sign_word_), weights}, rows);
+    if (count > 0)
+      aggregator.net_records(*keys, scratch.get_signed_weights(block, signs, spec.weight_word), {rows, count});
   }
 }
 

@@ -11,27 +11,28 @@ size_t get_cached_bytes(const Aggregation& aggregation);
 // Returns the part of that memory that comes from a TableArena.
 size_t get_arena_bytes(const Aggregation& aggregation);
 
-// Per-row arrays that one thread's groups share.
+// Per-row arrays that one thread's groups share. Each method computes its result once per block and weight column,
+// unless a pass has more than kWeightColumnCount of those. A result is valid until the method's next call.
 class BlockScratch {
  public:
   static constexpr size_t kWeightColumnCount = 3;
   static constexpr size_t kMemoryBytes =
-      kMaxBlockRowCount * (3 * sizeof(uint16_t) + (1 + 2 * kWeightColumnCount) * sizeof(uint32_t));
+      kMaxBlockRowCount * (2 * sizeof(uint16_t) + kWeightColumnCount * (2 * sizeof(uint32_t) + sizeof(int64_t)));
   explicit BlockScratch(MemoryBudget& budget);
 
-  void start_block() { weight_columns_.clear(); }
-  // Splits the weights in `word` of `block`, unless they are among the last that were split.
+  void start_block();
   WeightHalves split_weights(BlockView& block, uint32_t word);
+  SignedWeights get_signed_weights(BlockView& block, const Word* signs, std::optional<uint32_t> word);
 
   // Of the current key.
-  Array<uint32_t> codes;
-  Array<uint16_t> prefixes;
   Array<uint16_t> rejections;
   Array<uint16_t> rows;
 
  private:
   Array<uint32_t> weight_halves_;
-  std::vector<std::pair<uint32_t, WeightHalves>> weight_columns_;
+  Array<int64_t> products_;
+  std::vector<std::pair<uint32_t, WeightHalves>> split_columns_;
+  std::vector<std::pair<std::optional<uint32_t>, SignedWeights>> signed_columns_;
 };
 
 // One thread's tables for the aggregations of a KeyGroup. `arena`, `group` and `output` must outlive it.
@@ -54,6 +55,7 @@ class GroupAggregator {
 
   KeyLayout layout_;
   CipherKey cipher_key_;
+  HashDemand demand_;
   size_t sign_word_;
   std::vector<Aggregator> aggregators_;
   // Indexed by the top bits of a hash. An aggregator's bit is set if its first bucket filter rejects all such hashes.

@@ -135,7 +135,9 @@ class RandomFilter {
   };
 
   Uint128 generate_value(size_t column) {
-    const auto generate_word = [&] { return random_() % 8 == 0 ? ~(random_() % 2) : random_() % value_limit_; };
+    const auto generate_word = [&] {
+      return has_extremes_ && random_() % 8 == 0 ? ~(random_() % 2) : value_base_ + random_() % value_limit_;
+    };
     return column == 2 ? Uint128{generate_word()} << 64 | generate_word() : generate_word();
   }
 
@@ -151,7 +153,12 @@ class RandomFilter {
     return generate_predicate();
   }
 
-  void choose_value_limit() { value_limit_ = 2 << random_() % 11; }
+  // Without extremes, a block can span few enough values for the 8-bit and 16-bit kernels.
+  void choose_value_range() {
+    value_limit_ = 2 << random_() % 11;
+    has_extremes_ = random_() % 2 == 0;
+    value_base_ = has_extremes_ ? 0 : random_() >> 1 >> random_() % 64;
+  }
 
  private:
   static std::string format_literal(size_t column, Uint128 value) {
@@ -186,7 +193,9 @@ class RandomFilter {
   }
 
   std::mt19937_64 random_{1};
+  uint64_t value_base_ = 0;
   uint64_t value_limit_ = 2;
+  bool has_extremes_ = true;
 };
 
 TEST(FilterTest, MatchesReferenceOnEveryTarget) {
@@ -195,8 +204,8 @@ TEST(FilterTest, MatchesReferenceOnEveryTarget) {
   CountingBlock block(schema.get_word_count());
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
-    for (size_t trial = 0; trial < 200; ++trial) {
-      generator.choose_value_limit();
+    for (size_t trial = 0; trial < 400; ++trial) {
+      generator.choose_value_range();
       const auto expression = generator.generate_expression(trial % 3);
       block.block.set_row_count(std::array<size_t, 5>{1, 3, 64, 333, kMaxBlockRowCount}[trial % 5]);
       Rows expected_rows;

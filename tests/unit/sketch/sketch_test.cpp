@@ -20,8 +20,13 @@ TEST(KeyHashTest, MatchesTheAesExampleOfFips197OnEveryTarget) {
     const std::vector<Word> second_words(64, 0xFFEEDDCCBBAA9988);
     std::vector<uint64_t> first_halves(64);
     std::vector<uint64_t> second_halves(64);
-    compute_macs(key, std::array{first_words.data(), second_words.data()}, 64, first_halves.data(),
-                 second_halves.data());
+    const std::vector<Word> signs(64, 0);
+    std::vector<uint32_t> codes(64);
+    std::vector<uint16_t> prefixes(64);
+    compute_macs(key, std::array{KeyPart{first_words.data()}, KeyPart{second_words.data()}}, signs.data(), 64,
+                 {HashArrays{first_halves.data(), nullptr, prefixes.data()}, {second_halves.data(), codes.data()}});
+    EXPECT_EQ(prefixes, std::vector<uint16_t>(64, 0x3004)) << hwy::TargetName(target);
+    EXPECT_EQ(codes, std::vector<uint32_t>(64, 0x5AC5B470)) << hwy::TargetName(target);
     EXPECT_EQ(first_halves, std::vector<uint64_t>(64, 0x30047B6AD8E0C469 | 1)) << hwy::TargetName(target);
     EXPECT_EQ(second_halves, std::vector<uint64_t>(64, 0x5AC5B47080B7CDD8 | 1)) << hwy::TargetName(target);
   }
@@ -39,7 +44,8 @@ TEST(KeyHashTest, MasksAndPacksFieldsOnEveryTarget) {
     const KeyLayout layout(schema, std::array{parse_key_field(schema, "port"), parse_key_field(schema, field)});
     KeyHasher hasher(get_unlimited_budget(), block.get_capacity(), layout.get_packed_word_count());
     std::vector<Word> packed_key;
-    for (const Word* packed : hasher.hash_keys(layout, {}, block).packed_words) packed_key.push_back(packed[0]);
+    const HashedKeys keys = hasher.hash_keys(layout, {}, {.needs_packed_words = true}, block, nullptr);
+    for (const Word* packed : keys.packed_words) packed_key.push_back(packed[0]);
     return layout.format_key(layout.unpack_key(packed_key)).dump();
   };
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
@@ -82,14 +88,14 @@ TEST(CounterTableTest, SlicesHoldExactSumsPast64Bits) {
   std::vector<uint32_t> codes(hashes.size());
   std::vector<uint32_t> low_halves(hashes.size());
   std::vector<uint32_t> high_halves(hashes.size());
-  compute_record_codes(hashes.data(), signs.data(), hashes.size(), codes.data());
+  for (size_t row = 0; row < hashes.size(); ++row) codes[row] = hashes[row] >> 33 << 1 | signs[row];
   EXPECT_TRUE(narrow_words(weights.data(), 0, weights.size(), low_halves.data()));
   EXPECT_FALSE(narrow_words(weights.data(), 32, weights.size(), high_halves.data()));
   std::vector<Uint128> merged(expected.size());
   for (const auto& [first, end] : {std::pair{0U, 256U}, std::pair{256U, 1000U}}) {
     CounterTable table(get_unlimited_budget(), {CounterKind::kCountSketch, 1000, first, end});
     for (int repeat = 0; repeat < 3; ++repeat) {
-      table.add_records(codes.data(), {low_halves.data(), high_halves.data()}, bitmap);
+      table.add_records(codes.data(), {low_halves.data(), high_halves.data()}, hashes.size(), bitmap);
     }
     table.drain_table(128, [&](uint32_t slice, ByteSpan partial) {
       merge_counter_partial(partial, std::span(merged).subspan(2 * (first + 128 * slice)));
