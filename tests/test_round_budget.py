@@ -1,31 +1,10 @@
 """The round budget under a fixed interleaving of the leader's threads."""
 
-import contextlib
-import os
-
 from support.cluster import wait_until
 from support.data import generate_links
+from support.failpoint_gate import FailpointGate
 
 from bench.oracle import EDGE_SCHEMA
-
-
-class FailpointGate:
-    """Blocks the first thread that reaches a failpoint: its file is a FIFO, which the thread reads until released."""
-
-    def __init__(self, cluster, name):
-        self.path = cluster.failpoint_directory / name
-        os.mkfifo(self.path)
-
-    def try_open_writer(self):
-        with contextlib.suppress(OSError):  # ENXIO until there is a reader.
-            return os.open(self.path, os.O_WRONLY | os.O_NONBLOCK)
-
-    def wait_for_thread(self):
-        self.descriptor = wait_until(self.try_open_writer, f"a thread reaches failpoint {self.path.name}")
-        self.path.unlink()
-
-    def release_thread(self):
-        os.close(self.descriptor)
 
 
 def test_retries_charged_during_a_ledger_write_abort_the_job(start_cluster):

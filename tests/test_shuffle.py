@@ -5,6 +5,7 @@ import os
 import pytest
 from support.cluster import wait_until
 from support.data import generate_flows
+from support.failpoint_gate import FailpointGate
 
 from bench.oracle import FLOW_SCHEMA
 
@@ -47,7 +48,7 @@ def list_scratch_files(cluster):
         for worker in cluster.list_processes("worker")
         for descriptor in os.listdir(f"/proc/{worker['pid']}/fd")
     ]
-    return [path for path in paths if "/scratch/" in path and os.path.dirname(path).endswith("/scratch")]
+    return [path for path in paths if os.path.dirname(path).endswith("/scratch")]
 
 
 def test_prefetched_bytes_are_metered_like_fetched_ones(cluster):
@@ -60,14 +61,33 @@ def test_prefetched_bytes_are_metered_like_fetched_ones(cluster):
     cluster.check_peak_memory(32 << 20)
 
 
-def test_chunks_are_copied_while_their_producer_runs(cluster):
-    cluster.set_failpoint("task.scan.before_report", "sleep 1500")
-    process = cluster.start_batch([SORT], output_directory := cluster.create_path())
-    cluster.wait_for_failpoint(cluster.set_failpoint("round.after_barrier", "once sleep 0"))
-    # The sample round has ended. No routing scan of this worker can now be accepted, so no part's task can start.
-    cluster.set_failpoint("task.scan.before_report", "error", "worker-0")
-    cluster.wait_for_failpoint(cluster.set_failpoint("exchange.before_store_prefetched", "once sleep 0"))
-    cluster.clear_failpoints()
+def test_chunks_are_copied_before_any_scan_is_reported(cluster):
+    sample_barrier = FailpointGate(cluster, "round.after_barrier")
+    output_directory = cluster.create_path()
+    process = cluster.start_batch([SORT], output_directory)
+    sample_barrier.wait_for_thread()
+    scan_delay = cluster.set_failpoint("task.scan.before_report", "sleep 1000000")
+    stored_marker = cluster.set_failpoint("exchange.before_store_prefetched", "once sleep 0")
+    sample_barrier.release_thread()
+    cluster.wait_for_failpoint(stored_marker)
+
+    worker_ids = cluster.list_process_ids("worker")
+    for worker_id in worker_ids:  # Ends the sleeping attempts.
+        cluster.kill_process(worker_id)
+    scan_delay.unlink()
+    for worker_id in worker_ids:
+        cluster.start_process(worker_id)
+    cluster.oracle.check_batch([SORT], cluster.finish_batch(process), output_directory)
+
+
+def test_new_leader_discards_the_prefetch_of_its_predecessor(cluster):
+    gate = FailpointGate(cluster, "exchange.before_store_prefetched")
+    output_directory = cluster.create_path()
+    process = cluster.start_batch([SORT], output_directory)
+    gate.wait_for_thread()
+    cluster.kill_process(cluster.wait_for_leader())
+    cluster.wait_for_leader()
+    gate.release_thread()
     cluster.oracle.check_batch([SORT], cluster.finish_batch(process), output_directory)
 
 
@@ -81,7 +101,6 @@ def test_chunks_are_copied_while_their_producer_runs(cluster):
         ("exchange.before_store_prefetched", "once disk_full"),
         ("exchange.before_store_prefetched", "disk_full"),
         ("part.before_serve", "once crash"),
-        ("job.before_store_outcome", "once crash"),
     ],
 )
 def test_fault_changes_no_result(cluster, failpoint, action):

@@ -5,6 +5,7 @@ namespace {
 
 // Below this size, copying a piece is cheaper than a write of its own.
 constexpr size_t kMinDirectBytes = 16 * kKiB;
+constexpr size_t kTlsRecordBytes = 16 * kKiB;
 constexpr size_t kMaxTurnBytes = kMiB;
 
 }  // namespace
@@ -98,11 +99,15 @@ Transfer ResponseWriter::write_gathered(Socket& socket, MutableByteSpan scratch)
     gathered_size += size;
     has_more = size < piece.size;
   }
+  // OpenSSL writes each record separately, which would make it a packet of its own.
+  const bool is_corked = socket.has_tls() && gathered_size > kTlsRecordBytes;
+  if (is_corked) socket.set_corked(true);
   Transfer total;
   while (total.status == Transfer::kDone && total.size < gathered_size) {
     const Transfer transfer = socket.write_some(scratch.first(gathered_size).subspan(total.size), has_more);
     total = {transfer.status, total.size + transfer.size};
   }
+  if (is_corked) socket.set_corked(false);
   return total;
 }
 

@@ -154,6 +154,8 @@ Transfer Socket::write_some(ByteSpan bytes, bool has_more) {
   return convert_result(send(descriptor_, bytes.data(), bytes.size(), flags), Transfer::kNeedsWritable);
 }
 
+void Socket::set_corked(bool is_corked) { set_option(IPPROTO_TCP, TCP_CORK, is_corked ? 1 : 0); }
+
 Transfer Socket::send_file(const File& file, uint64_t offset, size_t size) {
   auto position = static_cast<off_t>(offset);
   const ssize_t result = sendfile(descriptor_, file.get_descriptor(), &position, size);

@@ -23,6 +23,8 @@ class Socket {
   Transfer read_some(MutableByteSpan output);
   // With `has_more`, the kernel may hold a partial packet until the next write.
   Transfer write_some(ByteSpan bytes, bool has_more = false);
+  // While corked, the kernel sends only full packets.
+  void set_corked(bool is_corked);
   // Plaintext only. Throws kCorrupt if `file` ends at or before `offset`.
   Transfer send_file(const File& file, uint64_t offset, size_t size);
 

@@ -26,7 +26,7 @@ constexpr size_t kMaxRouteBufferBytes = 256 * kMiB;  // Per thread.
 constexpr size_t kMinRouteBufferBytes = 1 * kMiB;    // Per thread.
 constexpr uint64_t kMinBufferRowCount = 128;         // Per sort.
 constexpr uint64_t kMinRowsPerThread = 65536;
-// A scan whose output is prefetched begins with small flushes, so its ranges are sized for flushes of at most this.
+// Rows can be prefetched only after their flush, so such a scan flushes this often unless its slices would be small.
 constexpr uint64_t kPrefetchedFlushRowCount = 1'000'000;
 // Prefetched copies should stay in the page cache, and leave the disk to the shuffle files.
 constexpr uint64_t kMaxPrefetchedBytes = 2 * kGiB;
@@ -141,12 +141,12 @@ uint64_t SortSizing::choose_rows_per_range(uint64_t sorter_row_count) const {
   const uint64_t rows_per_flush =
       std::min(buffer_bytes / PartitionBuffer::get_bytes_per_row(routing_stride_),
                std::max(rows_per_worker / cluster_.thread_count, std::min(rows_per_worker, kMinRowsPerThread)));
-  const uint64_t flush_count =
-      record_count_ /
-      std::max<uint64_t>(can_prefetch(cluster_) ? std::min(rows_per_flush, kPrefetchedFlushRowCount) : rows_per_flush,
-                         1);
+  const auto count_flushes = [&](uint64_t row_count) { return record_count_ / std::max<uint64_t>(row_count, 1); };
+  const uint64_t flush_count = count_flushes(rows_per_flush);
+  const uint64_t preferred_flush_count =
+      std::max(flush_count, can_prefetch(cluster_) ? count_flushes(kPrefetchedFlushRowCount) : 0);
   const uint64_t preferred_row_count =
-      std::max(kRangeBytes / sorter_bytes_per_row_, flush_count * kPreferredSliceRowCount);
+      std::max(kRangeBytes / sorter_bytes_per_row_, preferred_flush_count * kPreferredSliceRowCount);
   return std::max({std::min(preferred_row_count, sorter_row_count), flush_count * kMinSliceRowCount,
                    divide_rounding_up(record_count_, policy_.max_range_count), uint64_t{1}});
 }
@@ -292,17 +292,20 @@ std::optional<StageSpec> plan_route_stage(RouteParameters parameters, std::span<
   const uint32_t thread_count = choose_scan_thread_count(scanned_row_count, min_thread_bytes, available_bytes, cluster);
   if (thread_count == 0) return std::nullopt;
 
+  parameters.is_prefetched = can_prefetch(cluster);
   const double buffer_bytes =
       std::min(static_cast<double>(std::min(available_bytes / thread_count - thread_bytes, kMaxRouteBufferBytes)),
                kSizeMargin * selected_bytes / cluster.worker_count / thread_count);
   for (size_t index = 0; index < row_counts.size(); ++index) {
-    const auto row_count =
-        static_cast<uint64_t>(buffer_bytes / selected_bytes * static_cast<double>(row_counts[index]));
+    auto row_count = static_cast<uint64_t>(buffer_bytes / selected_bytes * static_cast<double>(row_counts[index]));
+    if (parameters.is_prefetched) {
+      const uint64_t range_count = parameters.sorts[index].counts.get_range_count();
+      row_count = std::min(row_count, std::max(kPrefetchedFlushRowCount, range_count * kPreferredSliceRowCount));
+    }
     parameters.sorts[index].buffer_row_count = kMinBufferRowCount + row_count;
     thread_bytes += row_count * bytes_per_row[index];
   }
   parameters.sorts_slices = should_sort_slices(cluster);
-  parameters.is_prefetched = can_prefetch(cluster);
   return StageSpec{"sort.route", encode_message(parameters), shared_bytes + thread_count * thread_bytes, thread_count};
 }
 

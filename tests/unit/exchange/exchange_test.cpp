@@ -19,34 +19,47 @@ class ExchangeTest : public testing::Test {
     std::filesystem::create_directories(directory_);
     server_.add_handler<FetchChunksRequest>(
         HandlerKind::kInline, [this](const FetchChunksRequest& request, ByteSpan, const Responder& responder) {
+          ++fetch_count_;
           outputs_.at(request.attempt_id)->serve_request(request, responder);
         });
   }
   void TearDown() override { std::filesystem::remove_all(directory_); }
 
-  void add_producer(size_t chunk_count) {
+  void start_producer() {
     const uint32_t producer = outputs_.size();
     auto output = std::make_shared<TaskOutput>();
-    ChunkFile file(get_unlimited_budget(), get_path(producer), kParameterHash, *output);
-    for (size_t index = 0; index < chunk_count; ++index) {
-      Bytes bytes(random_() % 2000 == 0 ? kMaxChunkBytes : random_() % 100);
-      std::ranges::generate(bytes, std::ref(random_));
-      const Partition partition{static_cast<JobIndex>(random_() % 3), static_cast<uint32_t>(random_() % 500)};
-      file.write_chunk(partition, bytes);
-      written_[{producer, partition}].push_back(std::move(bytes));
-    }
-    file.finish_file();
-    Coverage coverage;
-    coverage.add_unit(producer, chunk_count);
-    output->finish_output(coverage);
-    input_.coverage.add_coverage(coverage);
+    files_.emplace_back(get_unlimited_budget(), get_path(producer), kParameterHash, *output);
     input_.sources.push_back({producer, server_.get_address()});
     outputs_.push_back(output);
   }
 
-  ChunkLists read_chunks(const std::vector<PartitionRange>& ranges = {{0, 0, 500}, {1, 0, 500}, {2, 0, 500}}) {
+  void write_chunks(uint32_t producer, size_t chunk_count) {
+    for (size_t index = 0; index < chunk_count; ++index) {
+      Bytes bytes(random_() % 2000 == 0 ? kMaxChunkBytes : random_() % 100);
+      std::ranges::generate(bytes, std::ref(random_));
+      const Partition partition{static_cast<JobIndex>(random_() % 3), static_cast<uint32_t>(random_() % 500)};
+      files_[producer].write_chunk(partition, bytes);
+      written_[{producer, partition}].push_back(std::move(bytes));
+    }
+    files_[producer].publish_chunks();
+  }
+
+  void finish_producer(uint32_t producer) {
+    Coverage coverage;
+    coverage.add_unit(producer, 0);
+    outputs_[producer]->finish_output(coverage);
+    input_.coverage.add_coverage(coverage);
+  }
+
+  void add_producer(size_t chunk_count) {
+    start_producer();
+    write_chunks(outputs_.size() - 1, chunk_count);
+    finish_producer(outputs_.size() - 1);
+  }
+
+  ChunkLists read_chunks(const std::vector<PartitionRange>& ranges = {{0, 0, 500}, {1, 0, 500}, {2, 0, 500}}, std::unique_ptr<PrefetchedInput> prefetched_input = nullptr) {
     MemoryBudget budget(ChunkReader::kMemoryBytes);
-    ExchangeReader reader({client_, budget, {}, 2, [&](AttemptId id) { return id == 0 ? outputs_[0] : nullptr; }},
+    ExchangeReader reader({client_, budget, {}, 2, [&](AttemptId id) { return id == 0 ? outputs_[0] : nullptr; }, [this](const auto& traffic) { traffic_ = traffic; }, std::move(prefetched_input)},
                           input_, ranges, 1);
     ChunkLists chunks;
     while (const Chunk* chunk = reader.read_next_chunk()) {
@@ -60,7 +73,10 @@ class ExchangeTest : public testing::Test {
   const Path directory_ = std::filesystem::temp_directory_path() / generate_random_id();
   std::mt19937 random_{1};
   std::vector<std::shared_ptr<TaskOutput>> outputs_;
+  std::deque<ChunkFile> files_;
   ChunkLists written_;
+  std::map<JobIndex, JobTraffic> traffic_;  // Of the last reader.
+  std::atomic<size_t> fetch_count_ = 0;
   StageInput input_{.parameter_hash = kParameterHash};
   RpcServer server_{"127.0.0.1:0", {"token"}, {}};
   RpcClient client_{{"token"}, kMiB};
@@ -107,6 +123,85 @@ TEST_F(ExchangeTest, NoCorruptedByteChangesTheData) {
   EXPECT_GT(detected_count, file.get_size() * 9 / 10);
   std::filesystem::resize_file(get_path(1), file.get_size() - 1);
   EXPECT_THROW(read_chunks(), SourceError);
+}
+
+// Task i reads the partitions of job i.
+class PrefetchTest : public ExchangeTest {
+ protected:
+  void start_prefetch(uint64_t max_stored_bytes) {
+    server_.add_handler<PrefetchChunksRequest>(
+        HandlerKind::kInline, [this](const PrefetchChunksRequest& request, ByteSpan, const Responder& responder) {
+          if (request.attempt_id == failing_producer_) throw Error(ErrorCode::kIo, "injected failure");
+          outputs_.at(request.attempt_id)->serve_request(request, responder);
+          if (!request.tasks.empty()) ++data_request_count_;
+          data_request_count_.notify_all();
+        });
+    PrefetchAssignment assignment{.sources = {input_.sources.begin() + 1, input_.sources.end()},
+                                  .max_stored_bytes = max_stored_bytes,
+                                  .fetch_timeout_ms = 60'000};
+    for (uint32_t task = 0; task < 3; ++task) assignment.tasks[task] = list_ranges(task);
+    prefetcher_.start_prefetch(std::move(assignment));
+  }
+
+  static std::vector<PartitionRange> list_ranges(uint32_t task) { return {{task, 0, 250}, {task, 250, 500}}; }
+
+  void check_task_input(uint32_t task) {
+    ChunkLists expected = written_;
+    std::erase_if(expected, [&](const auto& entry) { return entry.first.second.job != task; });
+    auto input = prefetcher_.open_input({.units = {task}}, 0, list_ranges(task));
+    ASSERT_NE(input, nullptr);
+    EXPECT_TRUE(read_chunks(list_ranges(task), std::move(input)) == expected) << "task=" << task;
+  }
+
+  AttemptId failing_producer_ = 0;
+  std::atomic<size_t> data_request_count_ = 0;
+  Prefetcher prefetcher_{client_, directory_, 2};
+};
+
+TEST_F(PrefetchTest, CopiesEachChunkOnceWhileProducersRun) {
+  for (int index = 0; index < 4; ++index) start_producer();
+  start_prefetch(kGiB);
+  for (int step = 0; step < 30; ++step) {
+    const size_t request_count = data_request_count_;
+    write_chunks(step % 4, 1 + random_() % 9000);
+    if (step % 4 != 0) data_request_count_.wait(request_count);
+  }
+  EXPECT_THROW(read_chunks(), SourceError) << "an unfinished output must not be fetched";
+  for (uint32_t producer = 0; producer < 4; ++producer) finish_producer(producer);
+  for (uint32_t task = 0; task < 3; ++task) {
+    // Breaks any fetch that the reader makes itself.
+    for (OutputSource& source : input_.sources) source.address = "invalid";
+    check_task_input(task);
+    EXPECT_TRUE(prefetcher_.finish_task({.units = {task}}).empty()) << "no byte is unused";
+  }
+}
+
+TEST_F(PrefetchTest, OpenTasksAreServedPastTheStorageLimit) {
+  for (int index = 0; index < 3; ++index) add_producer(5000);
+  start_prefetch(0);
+  for (const uint32_t task : {2, 0, 1}) check_task_input(task);
+  EXPECT_EQ(fetch_count_, 0);
+}
+
+TEST_F(PrefetchTest, ReaderFetchesFromAFailingSourceItself) {
+  for (int index = 0; index < 3; ++index) add_producer(5000);
+  failing_producer_ = 2;
+  start_prefetch(kGiB);
+  check_task_input(0);
+  EXPECT_EQ(fetch_count_, 1);
+}
+
+TEST_F(PrefetchTest, UnreadCopiesAreMetered) {
+  for (int index = 0; index < 2; ++index) add_producer(3000);
+  read_chunks();
+  const uint64_t network_bytes = traffic_[1].network_bytes;
+  start_prefetch(0);
+  // One source serves open tasks in index order, so task 1 is complete when task 2 is.
+  const auto unread_input = prefetcher_.open_input({.units = {1}}, 0, list_ranges(1));
+  check_task_input(2);
+  prefetcher_.cancel_prefetch({.task_indexes = {1}});
+  EXPECT_FALSE(unread_input->wait_for_source(1, {}).has_value());
+  EXPECT_EQ(prefetcher_.finish_task({.units = {2}})[1].unused_bytes, network_bytes);
 }
 
 }  // namespace

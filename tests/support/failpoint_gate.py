@@ -1,0 +1,25 @@
+"""Fixes the order of a server's threads in a test."""
+
+import contextlib
+import os
+
+from support.cluster import wait_until
+
+
+class FailpointGate:
+    """Blocks the first thread that reaches a failpoint: its file is a FIFO, which the thread reads until released."""
+
+    def __init__(self, cluster, name):
+        self.path = cluster.failpoint_directory / name
+        os.mkfifo(self.path)
+
+    def try_open_writer(self):
+        with contextlib.suppress(OSError):  # ENXIO until there is a reader.
+            return os.open(self.path, os.O_WRONLY | os.O_NONBLOCK)
+
+    def wait_for_thread(self):
+        self.descriptor = wait_until(self.try_open_writer, f"a thread reaches failpoint {self.path.name}")
+        self.path.unlink()
+
+    def release_thread(self):
+        os.close(self.descriptor)
