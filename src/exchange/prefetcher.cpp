@@ -23,7 +23,7 @@ struct Prefetcher::Source {
   OutputSource output;
   OutputProgress progress;  // As of its last response.
   bool is_busy = false;
-  bool is_abandoned = false;
+  std::stop_source stop_source;  // Stopped when the source is abandoned.
   Clock::time_point poll_time;
   Duration poll_delay = kMinPollDelay;
   std::optional<Clock::time_point> failure_time;  // When the first of its consecutive failed requests began.
@@ -54,7 +54,6 @@ struct Prefetcher::Round {
   size_t next_source_index = 0;
   std::map<uint32_t, std::shared_ptr<Copy>> copies;  // By task index.
   std::map<JobIndex, JobTraffic> unreported_traffic;
-  std::stop_source stop_source;
 
   std::optional<size_t> find_source(AttemptId id) const {
     const auto source = std::ranges::lower_bound(sources, id, {}, [](auto& entry) { return entry.output.attempt_id; });
@@ -90,7 +89,7 @@ class Prefetcher::Input final : public PrefetchedInput {
     const auto is_complete = [&] { return source.progress.coverage && share.run_count == source.progress.run_count; };
     std::unique_lock lock(prefetcher_.mutex_);
     prefetcher_.progress_condition_.wait(lock, stop_token, [&] {
-      return is_complete() || source.failure_time || source.is_abandoned || copy_->is_removed;
+      return is_complete() || source.failure_time || source.stop_source.stop_requested() || copy_->is_removed;
     });
     if (stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "attempt cancelled");
     if (!is_complete() || copy_->is_removed) return std::nullopt;
@@ -166,7 +165,7 @@ std::shared_ptr<Prefetcher::Copy> Prefetcher::remove_copy(Round& round, uint32_t
   stored_bytes_ -= copy.file_size;
   for (const Copy::Share& share : copy.shares) round.record_unused_bytes(copy, share.unread_size);
   if (round.copies.empty()) {
-    round.stop_source.request_stop();
+    for (Source& source : round.sources) source.stop_source.request_stop();
     rounds_.remove_if([&](const auto& other) { return other.get() == &round; });
   }
   work_condition_.notify_all();
@@ -186,9 +185,14 @@ std::map<JobIndex, JobTraffic> Prefetcher::finish_task(const AttemptName& task) 
 void Prefetcher::cancel_prefetch(const PrefetchCancellation& cancellation) {
   std::vector<std::shared_ptr<Copy>> copies;
   const std::scoped_lock lock(mutex_);
-  if (const auto round = find_round(cancellation.plan_id, cancellation.stage)) {
-    for (const uint32_t index : cancellation.task_indexes) copies.push_back(remove_copy(*round, index));
+  const auto round = find_round(cancellation.plan_id, cancellation.stage);
+  if (!round) return;
+  copies.reserve(cancellation.task_indexes.size());
+  for (const uint32_t index : cancellation.task_indexes) copies.push_back(remove_copy(*round, index));
+  for (const AttemptId id : cancellation.source_ids) {
+    if (const auto index = round->find_source(id)) round->sources[*index].stop_source.request_stop();
   }
+  progress_condition_.notify_all();
 }
 
 void Prefetcher::cancel_all_prefetches() {
@@ -209,7 +213,7 @@ std::optional<Prefetcher::Transfer> Prefetcher::choose_transfer(bool is_urgent, 
     for (size_t offset = 0; offset < round->sources.size() && !copies.empty(); ++offset) {
       const size_t index = (round->next_source_index + offset) % round->sources.size();
       Source& source = round->sources[index];
-      if (source.is_busy || source.is_abandoned) continue;
+      if (source.is_busy || source.stop_source.stop_requested()) continue;
       if (source.poll_time > now) {
         wake_time = std::min(wake_time, source.poll_time);
         continue;
@@ -256,7 +260,7 @@ void Prefetcher::store_payload(const Transfer& transfer, Copy& copy, PendingCall
 void Prefetcher::run_transfer(const Transfer& transfer, MutableByteSpan buffer) {
   Source& source = transfer.get_source();
   PendingCall call = client_.start_call(source.output.address, transfer.request,
-                                        {transfer.round->timeout, transfer.round->stop_source.get_token()});
+                                        {transfer.round->timeout, source.stop_source.get_token()});
   const auto response = call.read_response<PrefetchChunksRequest::Response>();
   std::unique_lock lock(mutex_);
   const bool is_idle = transfer.copies.empty() && response.progress == source.progress;
@@ -294,7 +298,7 @@ void Prefetcher::run_transfers() {
       spdlog::debug("prefetch_failed source={} error={:?}", source.output.address, std::string_view(exception.what()));
       lock.lock();
       source.failure_time = source.failure_time.value_or(start_time);
-      source.is_abandoned = Clock::now() - *source.failure_time > kMaxFailureDuration;
+      if (Clock::now() - *source.failure_time > kMaxFailureDuration) source.stop_source.request_stop();
       source.poll_time = Clock::now() + kMaxPollDelay;
     }
     source.is_busy = false;

@@ -142,10 +142,12 @@ struct PrefetchAssignment {
   uint32_t fetch_timeout_ms = 0;
 };
 
+// Removes tasks and sources from a PrefetchAssignment.
 struct PrefetchCancellation {
   std::string plan_id;
   StageId stage = 0;
   std::vector<uint32_t> task_indexes;
+  std::vector<AttemptId> source_ids;
 };
 
 using WorkerCommand = std::variant<TaskAssignment, AttemptCommand, PrefetchAssignment, PrefetchCancellation>;

@@ -141,6 +141,17 @@ void TaskGraph::cancel_other_prefetch(const ScheduledPlan& plan, Stage& stage, u
   send_cancellation(owner->first, {plan.definition.id, stage.definition.id, {unit}});
 }
 
+// Frees the prefetch threads that wait for a silent worker.
+void TaskGraph::cancel_prefetch_source(const ScheduledPlan& plan, StageId producer, AttemptId id) {
+  for (const auto& [consumer_id, consumer] : plan.stages) {
+    if (consumer.prefetched_tasks.empty() || consumer.definition.inputs[0] != producer || consumer.has_all_reports())
+      continue;
+    for (const WorkerId worker : consumer.prefetched_tasks | std::views::keys) {
+      send_cancellation(worker, {plan.definition.id, consumer_id, {}, {id}});
+    }
+  }
+}
+
 // A running attempt stays in `attempts_` until its worker reports the traffic that it caused.
 void TaskGraph::discard_attempt(AttemptId id) {
   const auto entry = attempts_.find(id);
@@ -149,6 +160,7 @@ void TaskGraph::discard_attempt(AttemptId id) {
   const bool had_all_outputs = stage->has_all_outputs();
   stage->remove_attempt(id);
   send_action(worker, id, AttemptAction::kDiscard);
+  cancel_prefetch_source(*plan, stage->definition.id, id);
   if (is_running) return;
   attempts_.erase(entry);
   if (stage->definition.part_word_count > 0) plan->definition.signal->notify_change();

@@ -73,6 +73,7 @@ class TaskGraph {
   void track_attempt(AttemptId id, const AttemptLocation& location);
   void mark_ended(AttemptLocation& location);
   void forget_attempt(AttemptId id);
+  void cancel_prefetch_source(const ScheduledPlan& plan, StageId producer, AttemptId id);
   void send_cancellation(WorkerId worker, PrefetchCancellation cancellation);
   void apply_failure(const AttemptLocation& location, const AttemptStatus& status);
   void blame_unreachable_source(WorkerSession& reader, AttemptId source);
