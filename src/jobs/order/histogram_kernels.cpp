@@ -1,116 +1,123 @@
 #include "jobs/order/histogram_kernels.h"
 
-#include "record/block.h"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "jobs/order/histogram_kernels.cpp"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "record/bitmap-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace tercet::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
 constexpr hn::CappedTag<Word, 8> kWords;
+constexpr hn::Repartition<uint32_t, decltype(kWords)> kCodes;
+
+HWY_INLINE hn::Vec<decltype(kWords)> get_weights(hn::Vec<decltype(kWords)> signs) {
+  return hn::IfThenElse(hn::Eq(signs, hn::Zero(kWords)), hn::Set(kWords, kRetractionWeight),
+                        hn::Set(kWords, kInsertionWeight));
+}
 
 void convert_signs_to_weights(const Word* signs, size_t row_count, uint64_t* weights) {
   for (size_t row = 0; row < row_count; row += hn::Lanes(kWords)) {
-    const auto is_retraction = hn::Eq(hn::Load(kWords, signs + row), hn::Zero(kWords));
-    hn::Store(hn::IfThenElse(is_retraction, hn::Set(kWords, kRetractionWeight), hn::Set(kWords, kInsertionWeight)),
-              kWords, weights + row);
+    hn::Store(get_weights(hn::Load(kWords, signs + row)), kWords, weights + row);
   }
-  for (size_t row = row_count; row % 16 != 0; ++row) weights[row] = 0;
 }
 
-// Counts in lanes of type T, on values from which `base` was subtracted. A weight has two halves, as in 64 bits.
-template <class T>
-struct RangeCounter {
-  static constexpr hn::CappedTag<T, 64 / sizeof(T)> kLanes{};
-  static constexpr size_t kHalfBitCount = 4 * sizeof(T);
+void encode_rows(const Word* values, const Word* signs, size_t row_count, Word base, uint32_t* codes) {
+  const auto encode_vector = [&](size_t row) HWY_ATTR {
+    const auto offset =
+        hn::Min(hn::Sub(hn::Load(kWords, values + row), hn::Set(kWords, base)), hn::Set(kWords, kMaxCodeOffset));
+    return hn::Or(hn::Add(offset, offset), hn::Load(kWords, signs + row));
+  };
+  for (size_t row = 0; row < row_count; row += hn::Lanes(kCodes)) {
+    hn::StoreU(hn::OrderedTruncate2To(kCodes, encode_vector(row), encode_vector(row + hn::Lanes(kWords))), kCodes,
+               codes + row);
+  }
+}
 
-  const T* values;
-  const T* weights;
+void decode_rows(const uint32_t* codes, size_t row_count, Word base, Word* values, uint64_t* weights) {
+  for (size_t row = 0; row < row_count; row += hn::Lanes(kWords)) {
+    const auto code = hn::PromoteTo(kWords, hn::LoadU(hn::Rebind<uint32_t, decltype(kWords)>(), codes + row));
+    hn::Store(hn::Add(hn::ShiftRight<1>(code), hn::Set(kWords, base)), kWords, values + row);
+    hn::Store(get_weights(hn::And(code, hn::Set(kWords, 1))), kWords, weights + row);
+  }
+}
+
+// Sums weights in the lanes of `Tag`. A weight has two halves, as in 64 bits.
+template <class Tag, class LoadWeights>
+struct WeightSummer {
+  using Lane = hn::TFromD<Tag>;
+  static constexpr Tag kTag{};
+  static constexpr size_t kHalfBitCount = 4 * sizeof(Lane);
+
+  const Lane* values;
+  LoadWeights load_weights;
   size_t row_count;
-  Word base;
-  const ThresholdRanges& ranges;
-
-  T get_threshold(size_t index) const { return index == 0 ? 0 : ranges.thresholds[index] - base; }
+  int threshold_shift;
 
   // One pass over the rows, with the thresholds and sums in registers.
   template <size_t kThresholdCount>
-  HWY_INLINE void sum_weights(size_t first_index, uint64_t* sums) const {
-    hn::Vec<decltype(kLanes)> thresholds[kThresholdCount];
-    hn::Vec<decltype(kLanes)> totals[kThresholdCount];
+  HWY_INLINE void sum_group(const Word* thresholds, uint64_t* sums) const {
+    hn::Vec<Tag> limits[kThresholdCount];
+    hn::Vec<Tag> totals[kThresholdCount];
 #pragma GCC unroll 8
     for (size_t index = 0; index < kThresholdCount; ++index) {
-      thresholds[index] = hn::Set(kLanes, get_threshold(first_index + index));
-      totals[index] = hn::Zero(kLanes);
+      limits[index] = hn::Set(kTag, thresholds[index] << threshold_shift);
+      totals[index] = hn::Zero(kTag);
     }
-    for (size_t row = 0; row < row_count; row += hn::Lanes(kLanes)) {
-      const auto value = hn::Load(kLanes, values + row);
-      const auto weight = hn::Load(kLanes, weights + row);
+    const auto add_vector = [&](size_t row, hn::Vec<Tag> weights) HWY_ATTR __attribute__((always_inline)) {
+      const auto value = hn::LoadU(kTag, values + row);
 #pragma GCC unroll 8
       for (size_t index = 0; index < kThresholdCount; ++index) {
-        totals[index] = hn::MaskedAddOr(totals[index], hn::Ge(value, thresholds[index]), totals[index], weight);
+        totals[index] = hn::MaskedAddOr(totals[index], hn::Ge(value, limits[index]), totals[index], weights);
       }
-    }
+    };
+    size_t row = 0;
+    for (; row + hn::Lanes(kTag) <= row_count; row += hn::Lanes(kTag)) add_vector(row, load_weights(row));
+    if (row < row_count) add_vector(row, hn::IfThenElseZero(hn::FirstN(kTag, row_count - row), load_weights(row)));
 #pragma GCC unroll 8
     for (size_t index = 0; index < kThresholdCount; ++index) {
-      const uint64_t sum = hn::ReduceSum(kLanes, totals[index]);
-      sums[first_index + index] = (sum >> kHalfBitCount) * kRetractionWeight + sum % (uint64_t{1} << kHalfBitCount);
+      const uint64_t sum = hn::ReduceSum(kTag, totals[index]);
+      sums[index] = (sum >> kHalfBitCount) * kRetractionWeight + sum % (uint64_t{1} << kHalfBitCount);
     }
   }
 
-  void mark_range(size_t index, uint64_t* bitmap) const {
-    const T end = index + 1 < ranges.thresholds.size() ? get_threshold(index + 1) : 0;
-    const auto first = hn::Set(kLanes, get_threshold(index));
-    const auto width = hn::Set(kLanes, end - 1 - get_threshold(index));
-    for (size_t group = 0; group * 64 < row_count; ++group) {
-      uint64_t bits = 0;
-#pragma GCC unroll 8
-      for (size_t offset = 0; offset < 64; offset += hn::Lanes(kLanes)) {
-        const auto value = hn::Load(kLanes, values + group * 64 + offset);
-        bits |= hn::BitsFromMask(kLanes, hn::Le(hn::Sub(value, first), width)) << offset;
-      }
-      bitmap[group] |= bits;
-    }
-  }
-
-  void count_ranges(uint64_t* sums, uint64_t* bitmap) const {
-    const size_t count = ranges.thresholds.size();
+  void sum_weights(std::span<const Word> thresholds, uint64_t* sums) const {
     size_t index = 0;
-    for (; index + 8 <= count; index += 8) sum_weights<8>(index, sums);
-    for (; index + 3 <= count; index += 3) sum_weights<3>(index, sums);
-    for (; index < count; ++index) sum_weights<1>(index, sums);
-    for (const size_t range : ranges.marked_ranges) {
-      if (sums[range] != (range + 1 < count ? sums[range + 1] : 0)) mark_range(range, bitmap);
-    }
+    for (; index + 8 <= thresholds.size(); index += 8) sum_group<8>(&thresholds[index], sums + index);
+    for (; index + 3 <= thresholds.size(); index += 3) sum_group<3>(&thresholds[index], sums + index);
+    for (; index < thresholds.size(); ++index) sum_group<1>(&thresholds[index], sums + index);
   }
 };
 
-void count_ranges(const Word* values, const uint64_t* weights, size_t row_count, const ThresholdRanges& ranges,
-                  uint64_t* sums, uint64_t* bitmap) {
-  constexpr size_t kMinNarrowedThresholdCount = 6;
-  constexpr Word kMaxNarrowValue = 0xFFFFFFFF;
-  const std::vector<Word>& thresholds = ranges.thresholds;
-  if (thresholds.size() < kMinNarrowedThresholdCount || thresholds[1] == 0 ||
-      thresholds.back() - thresholds[1] >= kMaxNarrowValue) {
-    return RangeCounter<Word>{values, weights, row_count, 0, ranges}.count_ranges(sums, bitmap);
+void sum_value_weights(const Word* values, const uint64_t* weights, size_t row_count, std::span<const Word> thresholds,
+                       uint64_t* sums) {
+  const auto load_weights = [=](size_t row) HWY_ATTR { return hn::Load(kWords, weights + row); };
+  WeightSummer<std::decay_t<decltype(kWords)>, decltype(load_weights)>{values, load_weights, row_count, 0}.sum_weights(
+      thresholds, sums);
+}
+
+void sum_code_weights(const uint32_t* codes, size_t row_count, std::span<const Word> thresholds, uint64_t* sums) {
+  const auto load_weights = [=](size_t row) HWY_ATTR {
+    const auto one = hn::Set(kCodes, 1);
+    return hn::IfThenElse(hn::TestBit(hn::LoadU(kCodes, codes + row), one), one, hn::Set(kCodes, 1 << 16));
+  };
+  WeightSummer<std::decay_t<decltype(kCodes)>, decltype(load_weights)>{codes, load_weights, row_count, 1}.sum_weights(
+      thresholds, sums);
+}
+
+void select_code_range(const uint32_t* codes, size_t row_count, Word first, Word last, uint32_t* output) {
+  const auto least_code = hn::Set(kCodes, 2 * first);
+  const auto width = hn::Set(kCodes, 2 * (last - first) + 1);
+#pragma GCC unroll 2
+  for (size_t row = 0; row < row_count; row += hn::Lanes(kCodes)) {
+    const auto code = hn::LoadU(kCodes, codes + row);
+    const auto is_selected = hn::Le(hn::Sub(code, least_code), width);
+    hn::StoreU(compress_lanes(code, is_selected), kCodes, output);
+    output += hn::CountTrue(kCodes, is_selected);
   }
-  // Clamping a value to just outside the thresholds keeps its range, and 32-bit lanes halve the comparisons.
-  constexpr hn::Rebind<uint32_t, decltype(kWords)> kHalves;
-  alignas(64) uint32_t narrow_values[kMaxBlockRowCount];
-  alignas(64) uint32_t narrow_weights[kMaxBlockRowCount];
-  const auto base = hn::Set(kWords, thresholds[1] - 1);
-  for (size_t row = 0; row < divide_rounding_up(row_count, 16) * 16; row += hn::Lanes(kWords)) {
-    const auto offset = hn::Sub(hn::Max(hn::Load(kWords, values + row), base), base);
-    const auto weight = hn::Load(kWords, weights + row);
-    hn::Store(hn::DemoteTo(kHalves, offset), kHalves, narrow_values + row);
-    hn::Store(hn::TruncateTo(kHalves, hn::Or(weight, hn::ShiftRight<16>(weight))), kHalves, narrow_weights + row);
-  }
-  RangeCounter<uint32_t>{narrow_values, narrow_weights, row_count, thresholds[1] - 1, ranges}.count_ranges(sums,
-                                                                                                           bitmap);
 }
 
 }  // namespace
@@ -124,9 +131,25 @@ void convert_signs_to_weights(const Word* signs, size_t row_count, uint64_t* wei
   HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(convert_signs_to_weights)(signs, row_count, weights);
 }
 
-void count_ranges(const Word* values, const uint64_t* weights, size_t row_count, const ThresholdRanges& ranges,
-                  uint64_t* sums, uint64_t* bitmap) {
-  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(count_ranges)(values, weights, row_count, ranges, sums, bitmap);
+void encode_rows(const Word* values, const Word* signs, size_t row_count, Word base, uint32_t* codes) {
+  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(encode_rows)(values, signs, row_count, base, codes);
+}
+
+void decode_rows(const uint32_t* codes, size_t row_count, Word base, Word* values, uint64_t* weights) {
+  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(decode_rows)(codes, row_count, base, values, weights);
+}
+
+void sum_value_weights(const Word* values, const uint64_t* weights, size_t row_count, std::span<const Word> thresholds,
+                       uint64_t* sums) {
+  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(sum_value_weights)(values, weights, row_count, thresholds, sums);
+}
+
+void sum_code_weights(const uint32_t* codes, size_t row_count, std::span<const Word> thresholds, uint64_t* sums) {
+  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(sum_code_weights)(codes, row_count, thresholds, sums);
+}
+
+void select_code_range(const uint32_t* codes, size_t row_count, Word first, Word last, uint32_t* output) {
+  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(select_code_range)(codes, row_count, first, last, output);
 }
 
 }  // namespace tercet

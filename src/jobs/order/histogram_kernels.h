@@ -9,18 +9,25 @@ namespace tercet {
 inline constexpr uint64_t kInsertionWeight = 1;
 inline constexpr uint64_t kRetractionWeight = uint64_t{1} << 32;
 
-// Converts sign words to weights, and pads `weights` with zeros to a multiple of 16. The arrays may be the same.
+// Converts sign words to weights. The arrays may be the same.
 void convert_signs_to_weights(const Word* signs, size_t row_count, uint64_t* weights);
 
-// Range i is the values from `thresholds[i]` to the next threshold. The first threshold is 0.
-struct ThresholdRanges {
-  std::vector<Word> thresholds;
-  std::vector<uint32_t> marked_ranges;
-};
+// A code is a row in 32 bits: its value's offset from a base, at most kMaxCodeOffset, and then its sign word.
+inline constexpr Word kMaxCodeOffset = (Word{1} << 31) - 1;
 
-// Sets `sums[i]` to the weight of the rows whose value is at least threshold i, and sets the bits of the rows in
-// marked ranges. The arrays are readable up to a multiple of 64 rows, and bits past `row_count` are unspecified.
-void count_ranges(const Word* values, const uint64_t* weights, size_t row_count, const ThresholdRanges& ranges,
-                  uint64_t* sums, uint64_t* bitmap);
+// Stores the code of each row. `base` is at most every value.
+void encode_rows(const Word* values, const Word* signs, size_t row_count, Word base, uint32_t* codes);
+// The inverse, for offsets below kMaxCodeOffset.
+void decode_rows(const uint32_t* codes, size_t row_count, Word base, Word* values, uint64_t* weights);
+
+// These two set `sums[i]` to the weight of the rows that are at least `thresholds[i]`, which is an offset for codes.
+// The arrays are readable up to a multiple of 64 rows.
+void sum_value_weights(const Word* values, const uint64_t* weights, size_t row_count, std::span<const Word> thresholds,
+                       uint64_t* sums);
+void sum_code_weights(const uint32_t* codes, size_t row_count, std::span<const Word> thresholds, uint64_t* sums);
+
+// Copies the codes with an offset in [first, last], in order. May write kArrayPaddingBytes past `row_count`
+// codes of `output`, and unspecified codes after the selected ones.
+void select_code_range(const uint32_t* codes, size_t row_count, Word first, Word last, uint32_t* output);
 
 }  // namespace tercet

@@ -4,7 +4,9 @@
 #include "base/hash.h"
 #include "base/message.h"
 #include "base/parallel.h"
+#include "base/prefetch.h"
 #include "jobs/order/histogram_kernels.h"
+#include "jobs/order/row_selector.h"
 #include "jobs/order/series.h"
 #include "jobs/row_chunk.h"
 #include "jobs/task_sorter.h"
@@ -20,13 +22,6 @@ constexpr size_t kMaxThresholdCount = 192;
 
 using RowBitmap = std::array<uint64_t, kMaxBlockRowCount / 64>;
 
-// The selected rows of one block, for one series.
-struct SeriesRows {
-  std::vector<const Word*> values;  // One array per word.
-  const uint64_t* weights = nullptr;
-  size_t row_count = 0;
-};
-
 class BucketAccumulator {
  public:
   BucketAccumulator(const ScannedSeries& series, bool may_net, MemoryBudget& budget, ChunkWriter& writer)
@@ -41,35 +36,32 @@ class BucketAccumulator {
     Word* buffer = buffers_.data();
     for (size_t index = 0; index < buckets_.size(); ++index) {
       if (index == 0 || !is_spooled[index - 1] || !is_spooled[index]) {
-        if (is_spooled[index]) ranges_.marked_ranges.push_back(range_buckets_.size());
         range_buckets_.push_back(index);
-        ranges_.thresholds.push_back(index == 0 ? 0 : series.layout.boundaries[index - 1]);
+        thresholds_.push_back(index == 0 ? 0 : series.layout.boundaries[index - 1]);
       }
       if (!is_spooled[index]) continue;
       buckets_[index].buffer = std::exchange(buffer, buffer + series.buffer_word_count);
       if (may_net) choose_counters(index);
     }
+    range_buckets_.push_back(buckets_.size());
   }
 
-  void add_rows(const SeriesRows& rows, uint16_t* row_buffer) {
-    const size_t range_count = ranges_.thresholds.size();
-    if (buckets_.size() == 1 && buckets_[0].counter_count != 0) return net_rows(rows);
-    if (word_count_ > 1 || range_count > kMaxThresholdCount || range_count == ranges_.marked_ranges.size()) {
-      return classify_rows(rows, std::views::iota(size_t{0}, rows.row_count));
+  const ScannedSeries& get_series() const { return series_; }
+
+  void add_rows(RowSelector& selector) {
+    if (buckets_.size() == 1 && buckets_[0].counter_count != 0) return net_rows(selector.gather_rows());
+    if (word_count_ > 1) return classify_rows(selector.gather_rows(), 0, buckets_.size());
+    // Only the ranges within the block's bounds can have rows.
+    const auto [minimum, maximum] = selector.get_bounds();
+    const size_t first_range = std::ranges::upper_bound(thresholds_, minimum) - thresholds_.begin() - 1;
+    const size_t end_range = std::ranges::upper_bound(thresholds_, maximum) - thresholds_.begin();
+    if (end_range - first_range > kMaxThresholdCount || (end_range - first_range == 1 && is_spooled(first_range))) {
+      return classify_rows(selector.gather_rows(), range_buckets_[first_range], range_buckets_[end_range]);
     }
-    // Each range is one bucket, or a run of spooled buckets whose rows are then classified one by one.
-    std::array<uint64_t, kMaxThresholdCount + 1> sums;
-    RowBitmap spooled_rows{};
-    count_ranges(rows.values[0], rows.weights, rows.row_count, ranges_, sums.data(), spooled_rows.data());
-    sums[range_count] = 0;
-    for (size_t index = 0; index < range_count; ++index) {
-      Bucket& bucket = buckets_[range_buckets_[index]];
-      if (bucket.buffer == nullptr) add_weight(bucket, sums[index] - sums[index + 1]);
-    }
-    if (ranges_.marked_ranges.empty()) return;
-    const size_t group_count = divide_rounding_up(rows.row_count, 64);
-    spooled_rows[group_count - 1] &= ~uint64_t{0} >> (-rows.row_count % 64);
-    classify_rows(rows, std::span(row_buffer, list_set_bits(spooled_rows.data(), group_count, row_buffer)));
+    // Codes suffice if only the last range has values that exceed them, and it is only counted.
+    const Word last_exact_value = is_spooled(end_range - 1) ? maximum : std::max(thresholds_[end_range - 1], minimum);
+    if (last_exact_value - minimum < kMaxCodeOffset) return add_codes(selector, first_range, end_range);
+    add_values(selector.gather_rows(), first_range, end_range);
   }
 
   // `scratch` has the words of a spooled row, and of a row of counts.
@@ -113,6 +105,67 @@ class BucketAccumulator {
     bucket.count.retraction_count += weight / kRetractionWeight;
   }
 
+  bool is_spooled(size_t range) const { return buckets_[range_buckets_[range]].buffer != nullptr; }
+
+  // `sum_weights(sums)` stores the weight from the start of each range on. Counts the ranges that are not spooled, and
+  // calls `spool_range(range, row_count)` for the others that have rows.
+  void add_ranges(size_t first_range, size_t end_range, auto sum_weights, auto spool_range) {
+    std::array<uint64_t, kMaxThresholdCount + 1> sums;
+    sum_weights(sums.data());
+    sums[end_range - first_range] = 0;
+    for (size_t range = first_range; range < end_range; ++range) {
+      const uint64_t weight = sums[range - first_range] - sums[range - first_range + 1];
+      if (!is_spooled(range)) {
+        add_weight(buckets_[range_buckets_[range]], weight);
+      } else if (weight != 0) {
+        spool_range(range, weight % kRetractionWeight + weight / kRetractionWeight);
+      }
+    }
+  }
+
+  Word get_last_value(size_t range) const {
+    return range + 1 < thresholds_.size() ? thresholds_[range + 1] - 1 : ~Word{0};
+  }
+
+  void add_codes(RowSelector& selector, size_t first_range, size_t end_range) {
+    const WordBounds bounds = selector.get_bounds();
+    const std::span<const uint32_t> codes = selector.get_codes();
+    const auto get_offset = [&](Word value) {
+      return std::clamp(value, bounds.minimum, bounds.maximum) - bounds.minimum;
+    };
+    std::array<Word, kMaxThresholdCount> offsets;
+    for (size_t range = first_range; range < end_range; ++range)
+      offsets[range - first_range] = get_offset(thresholds_[range]);
+    add_ranges(
+        first_range, end_range,
+        [&](uint64_t* sums) {
+          sum_code_weights(codes.data(), codes.size(), {offsets.data(), end_range - first_range}, sums);
+        },
+        [&](size_t range, size_t row_count) {
+          classify_rows(
+              selector.decode_range(codes, offsets[range - first_range], get_offset(get_last_value(range)), row_count),
+              range_buckets_[range], range_buckets_[range + 1]);
+        });
+  }
+
+  void add_values(const SeriesRows& rows, size_t first_range, size_t end_range) {
+    const size_t group_count = divide_rounding_up(rows.row_count, 64);
+    add_ranges(
+        first_range, end_range,
+        [&](uint64_t* sums) {
+          sum_value_weights(rows.values[0], rows.weights, rows.row_count,
+                            std::span(thresholds_).subspan(first_range, end_range - first_range), sums);
+        },
+        [&](size_t range, size_t row_count) {
+          RowBitmap bitmap{};
+          match_word_range(rows.values[0], group_count, thresholds_[range], get_last_value(range), bitmap.data());
+          // Bits past the last row follow the others in the list.
+          std::array<uint16_t, kMaxBlockRowCount + kArrayPaddingBytes> indexes;
+          list_set_bits(bitmap.data(), group_count, indexes.data());
+          classify_rows(rows, range_buckets_[range], range_buckets_[range + 1], std::span(indexes).first(row_count));
+        });
+  }
+
   std::vector<Word> get_bound(size_t boundary_index, Word WordBounds::* outer_bound) const {
     if (boundary_index < buckets_.size() - 1) {
       const auto first = series_.layout.boundaries.begin() + boundary_index * word_count_;
@@ -139,19 +192,22 @@ class BucketAccumulator {
     const Word* last_words = rows.values.back();
     const uint64_t* weights = rows.weights;
     uint64_t total_weight = 0;
-
-    constexpr size_t kPrefetchRowCount = 48;
+    for (const Word word : std::span(last_words, rows.row_count)) prefetch_to_second_level(bucket.get_counter(word));
     for (size_t row = 0, row_count = rows.row_count; row < row_count; ++row) {
-      __builtin_prefetch(bucket.get_counter(last_words[std::min(row + kPrefetchRowCount, row_count - 1)]), 1);
       total_weight += weights[row];
-      *bucket.get_counter(last_words[row]) += 2 * (weights[row] & 1) - 1;
+      bucket.buffer[last_words[row] - bucket.counter_base] += 2 * (weights[row] & 1) - 1;
     }
     add_weight(buckets_[0], total_weight);
   }
 
-  template <class Indexes>
-  void classify_rows(const SeriesRows& rows, Indexes indexes) {
-    const std::span<const Word> boundaries = series_.layout.boundaries;
+  void classify_rows(const SeriesRows& rows, size_t first_bucket, size_t end_bucket) {
+    classify_rows(rows, first_bucket, end_bucket, std::views::iota(size_t{0}, rows.row_count));
+  }
+
+  // Adds the rows `indexes`, which are known to belong to the buckets [first_bucket, end_bucket).
+  void classify_rows(const SeriesRows& rows, size_t first_bucket, size_t end_bucket, auto indexes) {
+    const auto boundaries = std::span(series_.layout.boundaries)
+                                .subspan(first_bucket * word_count_, (end_bucket - first_bucket - 1) * word_count_);
     const Word* last_words = rows.values.back();
     // Counters are mostly out of cache, so their increments wait for a prefetch.
     struct Increment {
@@ -164,13 +220,14 @@ class BucketAccumulator {
       for (const auto [counter, amount] : std::span(increments).first(std::exchange(increment_count, 0)))
         *counter += amount;
     };
-    const auto add_row = [&](size_t row, size_t index) __attribute__((always_inline)) {
+    const auto add_row = [&](size_t row, size_t offset) __attribute__((always_inline)) {
+      const size_t index = first_bucket + offset;
       Bucket& bucket = buckets_[index];
       const uint64_t weight = rows.weights[row];
       add_weight(bucket, weight);
       if (bucket.counter_count != 0) {
         Word* counter = bucket.get_counter(last_words[row]);
-        __builtin_prefetch(counter, 1);
+        prefetch_to_second_level(counter);
         increments[increment_count++] = {counter, 2 * (weight & 1) - 1};
         if (increment_count == increments.size()) apply_increments();
       } else if (bucket.buffer != nullptr) {
@@ -225,8 +282,9 @@ class BucketAccumulator {
   Reservation reservation_;
   Array<Bucket> buckets_;
   Array<Word> buffers_;
-  ThresholdRanges ranges_;               // Valid for a column of one word.
-  std::vector<uint32_t> range_buckets_;  // The first bucket of each range.
+  // A range is one bucket that is only counted, or a run of spooled buckets. Valid for a column of one word.
+  std::vector<Word> thresholds_;         // The first value of each range.
+  std::vector<uint32_t> range_buckets_;  // The first bucket of each range, and then the number of buckets.
 };
 
 size_t get_scratch_word_count(size_t word_count) { return std::max(word_count + 1, kBucketRowWordCount); }
@@ -244,52 +302,39 @@ RowBitmap sample_rows(const ScannedBlock& scanned, uint64_t threshold) {
 void scan_on_thread(TaskContext& context, const SeriesScanParameters& parameters, ScanPass& pass) {
   MemoryBudget& budget = context.get_memory();
   const size_t word_count = parameters.series[0].bounds.size();
-  const size_t sign_word = context.get_schema().get_sign_word();
   ChunkWriter& writer = context.open_output();
   FilterSet filters(budget, context.get_schema(), parameters.filters);
   Block scratch(budget, get_scratch_word_count(word_count));
-  Array<uint16_t> selected_rows(budget, kMaxBlockRowCount);
-  Array<uint16_t> row_buffer(budget, kMaxBlockRowCount);
+  RowSelector selector(budget, scratch, word_count, context.get_schema().get_sign_word());
+  // The series of one column are adjacent, and so share its codes.
+  auto ordered_series = parameters.series | std::views::transform([](const auto& series) { return &series; }) |
+                        std::ranges::to<std::vector>();
+  std::ranges::stable_sort(ordered_series, {}, &ScannedSeries::first_word);
   std::vector<BucketAccumulator> accumulators;
-  accumulators.reserve(parameters.series.size());
-  for (const ScannedSeries& series : parameters.series) {
-    accumulators.emplace_back(series, !parameters.sample_threshold, budget, writer);
+  accumulators.reserve(ordered_series.size());
+  for (const ScannedSeries* series : ordered_series) {
+    accumulators.emplace_back(*series, !parameters.sample_threshold, budget, writer);
   }
 
-  uint64_t* const weights = scratch.get_mutable_words(word_count);
-  SeriesRows rows{std::vector<const Word*>(word_count), weights};
   const std::unique_ptr<ScanCursor> cursor = pass.open_cursor();
+  RowBitmap kept_rows{};
+  RowBitmap sampled_rows{};
   while (const ScannedBlock* scanned = cursor->read_next_block()) {
-    BlockView& block = *scanned->block;
-    filters.start_block(block);
-    RowBitmap kept_rows;
-    kept_rows.fill(~uint64_t{0});
+    filters.start_block(*scanned->block);
+    selector.start_block(*scanned->block);
     if (parameters.sample_threshold) kept_rows = sample_rows(*scanned, *parameters.sample_threshold);
-    const auto select_words = [&](size_t word, Word* output) {
-      if (rows.row_count == block.get_row_count()) return block.get_words(word);
-      gather_words(block.get_words(word), {selected_rows.data(), rows.row_count}, output);
-      return static_cast<const Word*>(output);
-    };
-    for (size_t index = 0; index < accumulators.size(); ++index) {
-      const ScannedSeries& series = parameters.series[index];
-      if (index == 0 || series.filter_index != parameters.series[index - 1].filter_index) {
-        const std::span<const uint64_t> matches = filters.get_bitmap(series.filter_index);
-        RowBitmap selection;
-        rows.row_count = 0;
-        for (size_t group = 0; group < matches.size(); ++group) {
-          selection[group] = matches[group] & kept_rows[group];
-          rows.row_count += std::popcount(selection[group]);
-        }
-        if (rows.row_count == 0) continue;
-        if (rows.row_count < block.get_row_count())
-          list_set_bits(selection.data(), matches.size(), selected_rows.data());
-        convert_signs_to_weights(select_words(sign_word, weights), rows.row_count, weights);
+    for (BucketAccumulator& accumulator : accumulators) {
+      const ScannedSeries& series = accumulator.get_series();
+      std::span<const uint64_t> bitmap = filters.get_bitmap(series.filter_index);
+      size_t row_count = filters.count_rows(series.filter_index);
+      if (parameters.sample_threshold) {
+        intersect_bitmaps(bitmap.data(), kept_rows.data(), false, bitmap.size(), sampled_rows.data());
+        bitmap = {sampled_rows.data(), bitmap.size()};
+        row_count = count_set_bits(bitmap.data(), bitmap.size());
       }
-      if (rows.row_count == 0) continue;
-      for (size_t word = 0; word < word_count; ++word) {
-        rows.values[word] = select_words(series.first_word + word, scratch.get_mutable_words(word));
-      }
-      accumulators[index].add_rows(rows, row_buffer.data());
+      if (row_count == 0) continue;
+      selector.select_rows(series.first_word, bitmap, row_count);
+      accumulator.add_rows(selector);
     }
   }
   for (BucketAccumulator& accumulator : accumulators) accumulator.write_output(scratch);
@@ -300,7 +345,7 @@ void scan_on_thread(TaskContext& context, const SeriesScanParameters& parameters
 size_t get_scan_thread_memory_bytes(const Schema& schema, std::span<const std::string> filters, size_t word_count) {
   return SegmentReader::get_memory_bytes(schema.get_word_count()) + ChunkWriter::kMemoryBytes +
          FilterSet::get_memory_bytes(schema, filters) + get_block_bytes(get_scratch_word_count(word_count)) +
-         2 * kMaxBlockRowCount * sizeof(uint16_t);
+         RowSelector::get_memory_bytes();
 }
 
 Bytes scan_series(TaskContext& context) {
