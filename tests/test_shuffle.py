@@ -3,12 +3,16 @@
 import os
 
 import pytest
+from faults.harness import run_schedule
+from faults.network import has_network_namespaces
+from faults.schedule import draw_schedule
 from support.cluster import wait_until
 from support.data import generate_flows
 from support.failpoint_gate import FailpointGate
 
 from bench.oracle import FLOW_SCHEMA
 
+SEEDS = range(*map(int, os.environ.get("TERCET_FAULT_SEEDS", "0:1").split(":")))
 SORT = {"name": "sorted", "kind": "sort", "dataset": "flows", "key": ["src_addr"]}
 JOBS = [
     SORT,
@@ -107,3 +111,9 @@ def test_fault_changes_no_result(cluster, failpoint, action):
     path = cluster.set_failpoint(failpoint, action)
     cluster.run_checked_batch(JOBS)
     assert not (action.startswith("once") and path.exists()), "the failpoint was never reached"
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_fault_schedule(seed, tmp_path):
+    schedule = draw_schedule(seed, has_partitions=has_network_namespaces())
+    assert not run_schedule(schedule, tmp_path, [("sort.force_prefetch", None)])
