@@ -166,9 +166,7 @@ void route_thread_share(TaskContext& context, ScanPass& pass, std::span<const So
                         const std::deque<RoutingTable>& tables, const RouteParameters& parameters) {
   MemoryBudget& budget = context.get_memory();
   ChunkWriter& output = context.open_output();
-  SliceWriter writer(output, evaluate_failpoint("sort.force_zstd")  ? WireCodec::kZstd
-                             : evaluate_failpoint("sort.force_lz4") ? WireCodec::kLz4
-                                                                    : WireCodec::kNone);
+  SliceWriter writer(output);
   Array<Word> sort_scratch(budget, parameters.sorts_slices ? kSortedRunRowCount : 0);
   std::deque<Router> routers;
   for (const RoutingTable& table : tables)

@@ -51,7 +51,6 @@ bool should_sort_slices(const ClusterProfile& cluster) {
   constexpr double kSliceSortSeconds = 35e-9;
   constexpr double kSliceSortSavedBytes = 2.2;
   if (evaluate_failpoint("sort.force_slow_link")) return true;
-  if (evaluate_failpoint("sort.force_unsorted")) return false;
   return !cluster.is_single_host &&
          kSliceSortSavedBytes / cluster.network_bytes_per_second > kSliceSortSeconds / cluster.thread_count;
 }
@@ -60,7 +59,6 @@ bool should_sort_slices(const ClusterProfile& cluster) {
 bool can_prefetch(const ClusterProfile& cluster) {
   constexpr uint64_t kMinMemoryCapBytes = 512 * kMiB;
   if (evaluate_failpoint("sort.force_prefetch")) return true;
-  if (evaluate_failpoint("sort.force_pull")) return false;
   return !cluster.is_single_host && cluster.memory_cap_bytes >= kMinMemoryCapBytes;
 }
 

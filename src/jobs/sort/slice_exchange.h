@@ -7,14 +7,9 @@
 
 namespace tercet {
 
-// A general-purpose compressor applied to whole chunks. Experimental: its buffers are not charged to a budget.
-enum class WireCodec : uint8_t { kNone, kLz4, kZstd };
-// Returns the slices of `chunk`, in a buffer of the calling thread if it is compressed.
-ByteSpan decompress_chunk(ByteSpan chunk);
-
 class SliceWriter {
  public:
-  explicit SliceWriter(ChunkWriter& writer, WireCodec codec = WireCodec::kNone) : writer_(writer), codec_(codec) {}
+  explicit SliceWriter(ChunkWriter& writer) : writer_(writer) {}
   // Returns the most rows that write_slice accepts.
   static size_t get_max_row_count(size_t word_count);
 
@@ -28,7 +23,6 @@ class SliceWriter {
 
  private:
   ChunkWriter& writer_;
-  WireCodec codec_;
   Partition partition_;
   uint8_t* chunk_ = nullptr;
   size_t chunk_size_ = 0;
@@ -37,7 +31,6 @@ class SliceWriter {
 // Calls `consume(header, slice)` for each slice of `chunk`.
 template <class Consume>
 void visit_chunk_slices(ByteSpan chunk, Consume consume) {
-  chunk = decompress_chunk(chunk);
   while (!chunk.empty()) {
     const SliceHeader header = read_slice_header(chunk);
     consume(header, chunk.first(header.size));
