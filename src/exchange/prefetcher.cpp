@@ -11,9 +11,10 @@ namespace {
 
 constexpr size_t kBufferBytes = 256 * kKiB;
 constexpr size_t kMaxRequestTaskCount = 64;
-// A producer without new chunks is asked again after a delay that doubles between these limits.
+// A producer without new chunks is asked again after a delay that doubles, up to this delay times the number of
+// producers. That bounds a worker's rate of polls in a cluster of any size.
 constexpr Duration kMinPollDelay = 2ms;
-constexpr Duration kMaxPollDelay = 32ms;
+constexpr Duration kRetryDelay = 30ms;
 // A request can arrive before the producer's own assignment, so a producer is abandoned only after failing this long.
 constexpr Duration kMaxFailureDuration = 500ms;
 
@@ -151,6 +152,7 @@ std::unique_ptr<PrefetchedInput> Prefetcher::open_input(const AttemptName& task,
   copy->is_open = true;
   // A task starts after its producers have finished, so the next poll succeeds.
   for (Source& source : round->sources) {
+    source.poll_delay = kMinPollDelay;
     if (!source.failure_time) source.poll_time = {};
   }
   work_condition_.notify_all();
@@ -264,7 +266,8 @@ void Prefetcher::run_transfer(const Transfer& transfer, MutableByteSpan buffer) 
   const auto response = call.read_response<PrefetchChunksRequest::Response>();
   std::unique_lock lock(mutex_);
   const bool is_idle = transfer.copies.empty() && response.progress == source.progress;
-  source.poll_delay = is_idle ? std::min(2 * source.poll_delay, kMaxPollDelay) : kMinPollDelay;
+  const Duration max_poll_delay = kMinPollDelay * std::ssize(transfer.round->sources);
+  source.poll_delay = is_idle ? std::min(2 * source.poll_delay, max_poll_delay) : kMinPollDelay;
   if (is_idle) source.poll_time = Clock::now() + source.poll_delay;
   source.progress = response.progress;
   for (const auto& [copy, size] : std::views::zip(transfer.copies, response.sizes)) {
@@ -299,7 +302,7 @@ void Prefetcher::run_transfers() {
       lock.lock();
       source.failure_time = source.failure_time.value_or(start_time);
       if (Clock::now() - *source.failure_time > kMaxFailureDuration) source.stop_source.request_stop();
-      source.poll_time = Clock::now() + kMaxPollDelay;
+      source.poll_time = Clock::now() + kRetryDelay;
     }
     source.is_busy = false;
     progress_condition_.notify_all();
