@@ -7,31 +7,48 @@
 #include <charconv>
 #include <cstring>
 
+#include "record/digit_scanner.h"
+
 namespace tercet {
+namespace {
+
+// Parses the usual spelling, eight groups, several times faster than inet_pton.
+std::optional<Uint128> parse_full_ipv6_address(std::string_view text) {
+  Uint128 address = 0;
+  size_t offset = 0;
+  for (int index = 0; index < 8; ++index) {
+    if (index > 0 && (offset == text.size() || text[offset++] != ':')) return std::nullopt;
+    const ScannedDigits group = scan_digits<16, 4>(text, offset);
+    if (group.count == 0) return std::nullopt;
+    address = address << 16 | group.value;
+    offset += group.count;
+  }
+  return offset == text.size() ? std::optional(address) : std::nullopt;
+}
+
+}  // namespace
 
 std::optional<uint32_t> parse_ipv4_address(std::string_view text) {
-  const char* cursor = text.begin();
+  if (text.empty()) return std::nullopt;
+  static constexpr std::array<uint32_t, 4> kMinOctets = {256, 0, 10, 100};  // By digit count, without a leading zero.
   uint32_t address = 0;
+  size_t offset = 0;
   for (int index = 0; index < 4; ++index) {
-    if (index > 0) {
-      if (cursor == text.end() || *cursor != '.') return std::nullopt;
-      ++cursor;
-    }
-    const char* start = cursor;
-    uint32_t octet = 0;
-    while (cursor != text.end() && cursor - start < 3 && static_cast<uint8_t>(*cursor - '0') <= 9) {
-      octet = octet * 10 + (*cursor++ - '0');
-    }
-    if (cursor == start || octet > 255 || (*start == '0' && cursor - start > 1)) return std::nullopt;
-    address = address << 8 | octet;
+    if (index > 0 && (offset == text.size() || text[offset++] != '.')) return std::nullopt;
+    const ScannedDigits octet = scan_digits<10, 3>(text, offset);
+    if (octet.value < kMinOctets[octet.count] || octet.value > 255) return std::nullopt;
+    address = address << 8 | octet.value;
+    offset += octet.count;
   }
-  return cursor == text.end() ? std::optional(address) : std::nullopt;
+  return offset == text.size() ? std::optional(address) : std::nullopt;
 }
 
 std::optional<Uint128> parse_ip_address(std::string_view text) {
   if (const auto address = parse_ipv4_address(text)) return map_ipv4_address(*address);
   std::array<char, INET6_ADDRSTRLEN> terminated{};
-  if (text.size() >= terminated.size() || text.contains('\0')) return std::nullopt;
+  if (text.empty() || text.size() >= terminated.size()) return std::nullopt;
+  if (const auto address = parse_full_ipv6_address(text)) return address;
+  if (text.contains('\0')) return std::nullopt;
   text.copy(terminated.data(), text.size());
   Uint128 bytes = 0;
   if (inet_pton(AF_INET6, terminated.data(), &bytes) != 1) return std::nullopt;
