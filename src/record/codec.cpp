@@ -301,6 +301,15 @@ void decode_packed(ByteSpan& input, const Header& header, size_t count, Word* ou
   unpack_values(consume_bytes(input, get_packed_size(count, header.width)), count, header.base, header.width, output);
 }
 
+// Replaces the selected lanes of `others` with consecutive `values`. See compress_lanes for the choice of instruction.
+HWY_INLINE WordVector expand_over(WordVector others, WordMask mask, const Word* values) {
+#if HWY_TARGET <= HWY_AVX3
+  return {_mm512_mask_expand_epi64(others.raw, mask.raw, hn::LoadU(kWordTag, values).raw)};
+#else
+  return hn::IfThenElse(mask, hn::Expand(hn::LoadU(kWordTag, values), mask), others);
+#endif
+}
+
 HWY_NOINLINE void decode_patched(ByteSpan& input, const uint8_t* bitmap, size_t exception_count, size_t count,
                                  Word* output) {
   alignas(64) Scratch exceptions;
@@ -318,9 +327,8 @@ HWY_NOINLINE void decode_patched(ByteSpan& input, const uint8_t* bitmap, size_t 
       const uint8_t bits = load_lane_bits(bitmap, index);
       const WordMask is_exception = hn::LoadMaskBits(kWordTag, &bits);
       const WordVector others =
-          is_common_constant ? constant : hn::Expand(hn::LoadU(kWordTag, next_common), hn::Not(is_exception));
-      const WordVector patches = hn::Expand(hn::LoadU(kWordTag, next_exception), is_exception);
-      hn::StoreU(hn::IfThenElse(is_exception, patches, others), kWordTag, output + index);
+          is_common_constant ? constant : expand_over(constant, hn::Not(is_exception), next_common);
+      hn::StoreU(expand_over(others, is_exception, next_exception), kWordTag, output + index);
       next_exception += std::popcount(uint64_t{bits});
       next_common += kLaneCount - std::popcount(uint64_t{bits});
     }

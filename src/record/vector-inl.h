@@ -13,6 +13,7 @@
 #include <bit>
 #include <cstring>
 
+#include "record/bitmap-inl.h"
 #include "record/block.h"
 
 // With a sanitizer, unrolled loops take minutes to compile.
@@ -72,7 +73,7 @@ HWY_INLINE void store_mask(WordMask mask, size_t index, uint8_t* bitmap) {
 
 // Stores the selected lanes contiguously and returns their number. Overwrites a whole vector.
 HWY_INLINE size_t store_selected(WordVector values, WordMask mask, Word* output) {
-  hn::StoreU(hn::Compress(values, mask), kWordTag, output);
+  hn::StoreU(compress_lanes(values, mask), kWordTag, output);
   return hn::CountTrue(kWordTag, mask);
 }
 
