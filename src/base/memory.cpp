@@ -65,6 +65,7 @@ void* allocate_zeroed(size_t size) {
     if (data == nullptr) throw std::bad_alloc();
     return std::memset(data, 0, size);
   }
+  if (void* data = take_pooled_mapping(size)) return std::memset(data, 0, size);
   void* data = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (data == MAP_FAILED) throw std::bad_alloc();
   if (size >= kHugePageBytes) madvise(data, size, MADV_HUGEPAGE);
@@ -76,7 +77,7 @@ void free_allocation(void* data, size_t size) {
   if (size < kMinMappedBytes) {
     std::free(data);
   } else {
-    munmap(data, size);
+    release_mapping(data, size);
   }
 }
 

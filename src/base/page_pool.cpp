@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <deque>
 #include <memory>
 #include <mutex>
 
@@ -13,27 +15,46 @@ constexpr size_t kSmallPageBytes = 4 * kKiB;
 // Each page can be a mapping of its own, and a process may have 65,530 of those by default.
 constexpr size_t kMaxPooledPageCount = 4096;
 
-struct PageDeleter {
-  void operator()(void* page) const { munmap(page, kPageBytes); }
+// Small mappings take at most this fraction of the pool's limit.
+constexpr size_t kSmallMappingDivisor = 8;
+constexpr size_t kMaxSmallMappingCount = 256;
+
+struct MappingDeleter {
+  size_t size = kPageBytes;
+  void operator()(void* data) const { munmap(data, size); }
 };
-using Page = std::unique_ptr<void, PageDeleter>;
+using Mapping = std::unique_ptr<void, MappingDeleter>;
 
 struct PagePool {
   std::atomic<int64_t> unreserved_bytes = 0;  // The limit less the reserved bytes; can be negative.
-  std::atomic<size_t> page_count = 0;         // The size of `pages`, for reading without the mutex.
+  std::atomic<int64_t> pooled_bytes = 0;      // For reading without the mutex.
   std::mutex mutex;
   int64_t limit_bytes = 0;
-  std::vector<Page> pages;
+  std::vector<Mapping> pages;
+  std::deque<Mapping> small_mappings;  // The oldest first.
+  size_t small_mapping_bytes = 0;
 
-  size_t get_max_page_count() const {
-    return std::min(std::max<int64_t>(unreserved_bytes, 0) / kPageBytes, kMaxPooledPageCount);
+  bool is_over_limit() const { return pooled_bytes > std::max<int64_t>(unreserved_bytes, 0); }
+
+  // The remaining methods require the mutex.
+  void update_pooled_bytes() { pooled_bytes = static_cast<int64_t>(pages.size() * kPageBytes + small_mapping_bytes); }
+  Mapping take_small_mapping(const std::deque<Mapping>::iterator& position) {
+    Mapping mapping = std::move(*position);
+    small_mappings.erase(position);
+    small_mapping_bytes -= mapping.get_deleter().size;
+    update_pooled_bytes();
+    return mapping;
   }
-  // Requires the mutex.
-  void trim_pages() {
-    do {
-      pages.resize(std::min(pages.size(), get_max_page_count()));
-      page_count = pages.size();
-    } while (page_count > get_max_page_count());
+  // A page goes first, because it makes room for the reservation that precedes the reuse of any small mapping.
+  void trim_mappings() {
+    pages.resize(std::min(pages.size(), kMaxPooledPageCount));
+    for (update_pooled_bytes(); is_over_limit(); update_pooled_bytes()) {
+      if (pages.empty()) {
+        take_small_mapping(small_mappings.begin());
+      } else {
+        pages.pop_back();
+      }
+    }
   }
 };
 
@@ -65,17 +86,39 @@ void set_page_pool_limit(size_t limit_bytes) {
   PagePool& pool = get_pool();
   const std::scoped_lock lock(pool.mutex);
   pool.unreserved_bytes += static_cast<int64_t>(limit_bytes) - std::exchange(pool.limit_bytes, limit_bytes);
-  pool.trim_pages();
+  pool.trim_mappings();
 }
 
-size_t get_page_pool_bytes() { return get_pool().page_count * kPageBytes; }
+size_t get_page_pool_bytes() { return get_pool().pooled_bytes; }
 
 void record_reserved_bytes(int64_t size) {
   PagePool& pool = get_pool();
   pool.unreserved_bytes -= size;
-  if (pool.page_count <= pool.get_max_page_count()) return;
+  if (!pool.is_over_limit()) return;
   const std::scoped_lock lock(pool.mutex);
-  pool.trim_pages();
+  pool.trim_mappings();
+}
+
+void* take_pooled_mapping(size_t size) {
+  PagePool& pool = get_pool();
+  const std::scoped_lock lock(pool.mutex);
+  const auto matches = std::ranges::find_last(pool.small_mappings, size,
+                                              [](const Mapping& mapping) { return mapping.get_deleter().size; });
+  return matches.empty() ? nullptr : pool.take_small_mapping(matches.begin()).release();
+}
+
+void release_mapping(void* data, size_t size) {
+  Mapping mapping(data, {size});
+  if (size >= kPageBytes) return;
+  PagePool& pool = get_pool();
+  const std::scoped_lock lock(pool.mutex);
+  pool.small_mappings.push_back(std::move(mapping));
+  pool.small_mapping_bytes += size;
+  pool.update_pooled_bytes();
+  while (pool.small_mapping_bytes > pool.limit_bytes / kSmallMappingDivisor ||
+         pool.small_mappings.size() > kMaxSmallMappingCount) {
+    pool.take_small_mapping(pool.small_mappings.begin());
+  }
 }
 
 ScratchMemory::ScratchMemory(MemoryBudget& budget, size_t size) : size_(size) {
@@ -85,20 +128,20 @@ ScratchMemory::ScratchMemory(MemoryBudget& budget, size_t size) : size_(size) {
     return;
   }
   // The pages leave the pool before the reservation can evict them.
-  std::vector<Page> pages;
+  std::vector<Mapping> pages;
   {
     PagePool& pool = get_pool();
     const std::scoped_lock lock(pool.mutex);
     for (; !pool.pages.empty() && pages.size() < size / kPageBytes; pool.pages.pop_back()) {
       pages.push_back(std::move(pool.pages.back()));
     }
-    pool.page_count = pool.pages.size();
+    pool.update_pooled_bytes();
   }
   reservation_ = Reservation(budget, size);
   const size_t mapping_size = get_mapping_size(size);
   uint8_t* data = map_address_space(mapping_size);
   size_t offset = 0;
-  for (Page& page : pages) {
+  for (Mapping& page : pages) {
     if (mremap(page.get(), kPageBytes, kPageBytes, MREMAP_MAYMOVE | MREMAP_FIXED, data + offset) == MAP_FAILED) break;
     std::ignore = page.release();
     offset += kPageBytes;
@@ -124,7 +167,7 @@ ScratchMemory::~ScratchMemory() {
   const std::scoped_lock lock(pool.mutex);
   // The first pages are the likeliest to have been touched, so they are reused first.
   for (size_t index = page_count; index-- > 0;) pool.pages.emplace_back(data + index * kPageBytes);
-  pool.trim_pages();
+  pool.trim_mappings();
 }
 
 }  // namespace tercet

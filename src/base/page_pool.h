@@ -12,6 +12,12 @@ size_t get_page_pool_bytes();
 // Called by every MemoryBudget, with a negative `size` for a release.
 void record_reserved_bytes(int64_t size);
 
+// The pool also keeps whole mappings below the size of a huge page, which tasks allocate again and again.
+// Returns a pooled mapping of exactly `size` bytes, with unspecified content, or nullptr.
+void* take_pooled_mapping(size_t size);
+// Pools or unmaps a mapping. Its reservation must be released afterwards.
+void release_mapping(void* data, size_t size);
+
 // Padded, 64-byte-aligned memory with unspecified content, charged to a budget.
 class ScratchMemory {
  public:

@@ -35,6 +35,15 @@ TEST_F(PagePoolTest, YieldsToAnyBudgetsReservation) {
   EXPECT_EQ(get_page_pool_bytes(), 0U);
 }
 
+TEST_F(PagePoolTest, ZeroesAReusedSmallArray) {
+  std::ranges::fill(Array<uint8_t>(budget, 300 * kKiB), 7);
+  EXPECT_GE(get_page_pool_bytes(), 300 * kKiB);
+  EXPECT_EQ(std::ranges::count(Array<uint8_t>(budget, 300 * kKiB), 0), 300 * kKiB);
+  EXPECT_LT(get_page_pool_bytes(), 600 * kKiB);
+  const Reservation reservation(budget, 16 * kMiB);
+  EXPECT_EQ(get_page_pool_bytes(), 0U);
+}
+
 TEST_F(PagePoolTest, EnforcesTheBudget) {
   EXPECT_THROW(ScratchArray<uint8_t>(budget, 17 * kMiB), MemoryLimitError);
   EXPECT_EQ(budget.get_available_bytes(), 16 * kMiB);
