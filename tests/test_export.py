@@ -42,12 +42,21 @@ def earlier_export(cluster, stored_report, tmp_path):
     cluster.clear_failpoints()
 
 
+@pytest.fixture(params=["file", "socket"])
+def part_transport(request, cluster):
+    if request.param == "socket":
+        cluster.set_failpoint("export.force_remote_read", "enable")
+    yield
+    cluster.clear_failpoints()
+
+
 def export_job(cluster, report, directory, *options, expected_status=0):
     return cluster.run_command(
         "export", report["job_id"], "--output", directory, *options, expected_status=expected_status
     )
 
 
+@pytest.mark.usefixtures("part_transport")
 def test_stored_and_streamed_exports_hold_the_same_rows(cluster, stored_report, tmp_path):
     printed = cluster.run_json("export", stored_report["job_id"], "--output", tmp_path / "a/b/")
     check_export(cluster, JOB, stored_report, tmp_path / "a/b")

@@ -72,6 +72,12 @@ void File::sync_data() {
   call_system("fsync", path_, [&] { return fsync(descriptor_); });
 }
 
+void File::start_writeback() const { sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE); }
+
+void File::set_size(uint64_t size) {
+  call_system("truncate", path_, [&] { return ftruncate(descriptor_, static_cast<off_t>(size)); });
+}
+
 uint64_t File::get_size() const {
   struct stat status{};
   call_system("stat", path_, [&] { return fstat(descriptor_, &status); });

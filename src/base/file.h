@@ -30,6 +30,9 @@ class File {
   void read_at(uint64_t offset, MutableByteSpan output) const;
   void write_at(uint64_t offset, ByteSpan bytes);
   void sync_data();
+  // Starts to write the file's changed pages to the disk, so that a later sync_data has less to wait for.
+  void start_writeback() const;
+  void set_size(uint64_t size);
   uint64_t get_size() const;
   int get_descriptor() const { return descriptor_; }
   const Path& get_path() const { return path_; }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "record/summary.h"
+#include "storage/file_location.h"
 #include "storage/segment.h"
 
 namespace tercet {
@@ -34,8 +35,9 @@ struct SegmentPlacement {
 // Streams a stored segment from a worker. The payload is the segment file.
 struct ReadSegmentRequest {
   static constexpr std::string_view kMethod = "segment.read";
-  struct Response {};
+  using Response = FileLocation;
   SegmentId id = 0;
+  bool has_payload = true;  // False for a reader that tries the location first.
 };
 
 }  // namespace tercet

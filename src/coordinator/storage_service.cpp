@@ -271,6 +271,7 @@ std::vector<size_t> StorageService::commit_output(const std::string& job_id, std
     for (const StoredSegment& segment : segments) change.segments.push_back(segment.info);
     context.log.append_change(change);
   }
+  context.output_use_time = Clock::now();
   state_->close_output(job_id);
   context.log.wait_until_durable(lock);
   return {};
@@ -278,6 +279,7 @@ std::vector<size_t> StorageService::commit_output(const std::string& job_id, std
 
 std::optional<std::vector<SegmentInfo>> StorageService::find_output(const std::string& job_id) const {
   const Lock lock(state_->context.mutex);
+  state_->context.output_use_time = Clock::now();
   const auto& outputs = state_->context.get_catalog().outputs;
   const auto output = outputs.find(job_id);
   return output == outputs.end() ? std::nullopt : std::optional(output->second);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "record/schema.h"
+#include "storage/file_location.h"
 
 namespace tercet {
 
@@ -21,8 +22,9 @@ struct RankOffsets {
 // Streams a part that waits for its export on the worker that computed it. The payload is the segment file.
 struct ReadPartRequest {
   static constexpr std::string_view kMethod = "part.read";
-  struct Response {};
+  using Response = FileLocation;
   uint64_t attempt_id = 0;
+  bool has_payload = true;  // False for a reader that tries the location first.
 };
 
 }  // namespace tercet

@@ -116,7 +116,8 @@ void StorageNode::State::add_handlers(RpcServer& server) {
   server.add_handler<ReadSegmentRequest>(
       HandlerKind::kInline, [this](ReadSegmentRequest request, ByteSpan, Responder responder) {
         const auto file = std::make_shared<File>(File::open_for_reading(store.get_segment_path(request.id)));
-        responder.send_response(ReadSegmentRequest::Response{}, {.extents = {{file, 0, file->get_size()}}});
+        responder.send_response(get_file_location(*file),
+                                {.extents = {{file, 0, request.has_payload ? file->get_size() : 0}}});
       });
   server.add_handler<ReadCommitPositionRequest>(HandlerKind::kBlocking,
                                                 [this](ReadCommitPositionRequest, ByteSpan, Responder responder) {

@@ -63,6 +63,7 @@ void TaskAttempt::execute_function(AttemptOutcome& outcome) {
 void TaskAttempt::finish_part(AttemptOutcome& outcome) {
   StoredSegment& part = outcome.status.part;
   part.info = open_part().finish_segment();
+  part_file_->set_size(part.info.size);
   if (assignment_.part_placement) {
     part = environment_.storage.store_segment(part_file_->get_path(), part.info, *assignment_.part_placement,
                                               stop_source_.get_token());
@@ -154,7 +155,8 @@ SegmentWriter& TaskAttempt::open_part() {
   check_invariant(assignment_.part_word_count > 0, "this round has no part output");
   if (part_writer_) return *part_writer_;
   const Path path = environment_.scratch_directory / std::format("{:016x}.part", assignment_.name.id);
-  part_file_ = create_scratch_file(path);
+  const bool is_pooled = !assignment_.part_placement && !assignment_.is_interactive;
+  part_file_ = is_pooled ? environment_.part_files.create_file(path) : create_scratch_file(path);
   const SegmentId id = assignment_.part_placement ? assignment_.part_placement->id : assignment_.name.id;
   return part_writer_.emplace(budget_, id, assignment_.part_word_count, false,
                               [this, offset = uint64_t{0}](ByteSpan bytes) mutable {

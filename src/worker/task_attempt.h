@@ -4,6 +4,7 @@
 
 #include "exchange/chunk_file.h"
 #include "exchange/prefetcher.h"
+#include "storage/scratch_file_pool.h"
 #include "worker/storage_node.h"
 
 namespace tercet {
@@ -15,6 +16,7 @@ struct AttemptEnvironment {
   RpcClient& client;
   StorageNode& storage;
   Prefetcher& prefetcher;
+  ScratchFilePool& part_files;
   std::function<std::shared_ptr<const TaskOutput>(AttemptId)> find_local_output;
   std::function<std::shared_ptr<const Bytes>(const AttemptName&, const std::stop_token&)> fetch_parameters;
 };

@@ -29,6 +29,7 @@ TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, 
                    client,
                    storage,
                    prefetcher_,
+                   part_files_,
                    [this](AttemptId id) { return find_files(id).output; },
                    std::bind_front(&TaskRunner::fetch_parameters, this)},
       queue_(memory, config.thread_count) {
@@ -58,7 +59,8 @@ void TaskRunner::add_handlers(RpcServer& server) {
         evaluate_failpoint("part.before_serve");
         const auto file = find_files(request.attempt_id).part_file;
         if (!file) throw_error(ErrorCode::kNotFound, "attempt {:016x} has no part here", request.attempt_id);
-        responder.send_response(ReadPartRequest::Response{}, {.extents = {{file, 0, file->get_size()}}});
+        responder.send_response(get_file_location(*file),
+                                {.extents = {{file, 0, request.has_payload ? file->get_size() : 0}}});
       });
 }
 
@@ -207,9 +209,10 @@ void TaskRunner::collect_metrics(MetricsPage& page) {
 
 void TaskRunner::delete_files() {
   while (true) {
+    part_files_.delete_expired_files(Clock::now());
     std::vector<std::shared_ptr<const void>> files;
     std::unique_lock lock(mutex_);
-    discarded_condition_.wait(lock, [&] { return !discarded_files_.empty(); });
+    discarded_condition_.wait_for(lock, 1s, [&] { return !discarded_files_.empty(); });
     files.swap(discarded_files_);
   }
 }

@@ -45,6 +45,7 @@ class TaskRunner {
   LeaderConnection& leader_;
   uint64_t memory_cap_bytes_;
   Prefetcher prefetcher_;
+  ScratchFilePool part_files_;
   AttemptEnvironment environment_;
 
   std::mutex mutex_;

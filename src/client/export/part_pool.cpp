@@ -1,6 +1,7 @@
 #include "client/export/part_pool.h"
 
 #include "base/failpoint.h"
+#include "base/page_pool.h"
 #include "base/parallel.h"
 #include "catalog/dataset.h"
 #include "storage/segment.h"
@@ -22,6 +23,9 @@ class RankedBlock final : public BlockView {
   }
   size_t get_row_count() const override { return block_.get_row_count(); }
   const Word* get_words(size_t word) override { return word == rank_word_ ? ranks_.data() : block_.get_words(word); }
+  WordBounds get_bounds(size_t word) const override {
+    return word == rank_word_ ? WordBounds{} : block_.get_bounds(word);
+  }
 
  private:
   alignas(64) std::array<Word, kMaxBlockRowCount> ranks_;
@@ -43,6 +47,34 @@ RecordWriter& get_thread_writer(const PartTask& task) {
   return *writer;
 }
 
+// A part's bytes: from the worker's file if this process can open it, and otherwise from the worker's response.
+class PartSource {
+ public:
+  PartSource(RpcClient& client, const PartTask& task, const std::stop_token& stop_token) {
+    const auto request_part = [&](bool has_payload) {
+      const CallOptions options{kFetchTimeout, stop_token};
+      call_ = task.is_stored
+                  ? client.start_call(task.worker_address, ReadSegmentRequest{task.source_id, has_payload}, options)
+                  : client.start_call(task.worker_address, ReadPartRequest{task.source_id, has_payload}, options);
+      return call_->read_response<FileLocation>();
+    };
+    const FileLocation location = request_part(false);
+    call_.reset();
+    if (!evaluate_failpoint("export.force_remote_read")) file_ = try_open_location(location);
+    if (!file_) request_part(true);
+  }
+
+  void read_bytes(MutableByteSpan output) {
+    file_ ? file_->read_at(offset_, output) : call_.value().read_payload(output);
+    offset_ += output.size();
+  }
+
+ private:
+  std::optional<PendingCall> call_;
+  std::optional<File> file_;
+  uint64_t offset_ = 0;
+};
+
 // Keeps `failure_status` equal to the status that an exception would mean.
 void export_part(RpcClient& client, const PartTask& task, const std::stop_token& stop_token,
                  PartStatus& failure_status) {
@@ -53,15 +85,10 @@ void export_part(RpcClient& client, const PartTask& task, const std::stop_token&
 
   failure_status = PartStatus::kSourceFailed;
   evaluate_failpoint("export.before_fetch");
-  const CallOptions options{kFetchTimeout, stop_token};
-  PendingCall call = task.is_stored
-                         ? client.start_call(task.worker_address, ReadSegmentRequest{task.source_id}, options)
-                         : client.start_call(task.worker_address, ReadPartRequest{task.source_id}, options);
-  call.read_response<ReadPartRequest::Response>();
+  PartSource source(client, task, stop_token);
   const auto read_bytes = [&](MutableByteSpan output) {
     if (stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the export was cancelled");
-    if (output.size() > call.get_remaining_payload_size()) throw Error(ErrorCode::kCorrupt, "the part is truncated");
-    call.read_payload(output);
+    source.read_bytes(output);
   };
   const size_t word_count = task.layout.schema.get_word_count();
   const SegmentInfo info = read_segment_stream(get_unlimited_budget(), word_count, read_bytes, [&](BlockView& block) {
@@ -74,7 +101,7 @@ void export_part(RpcClient& client, const PartTask& task, const std::stop_token&
     }
     failure_status = PartStatus::kSourceFailed;
   });
-  if (info.record_count != task.record_count || (task.is_stored && info.id != task.source_id)) {
+  if (info.record_count != task.record_count || info.id != task.source_id) {
     throw_error(ErrorCode::kCorrupt, "received segment {} with {} records; expected source_id={} with record_count={}",
                 info.id, info.record_count, task.source_id, task.record_count);
   }
@@ -97,9 +124,9 @@ size_t choose_thread_count(size_t cpu_count, size_t memory_bytes) {
 }  // namespace
 
 PartPool::PartPool(RpcClient& rpc_client, size_t cpu_count, size_t memory_bytes)
-    : rpc_client_(rpc_client),
-      thread_count_(choose_thread_count(cpu_count, memory_bytes)),
-      threads_(0, thread_count_) {}
+    : rpc_client_(rpc_client), thread_count_(choose_thread_count(cpu_count, memory_bytes)), threads_(0, thread_count_) {
+  set_page_pool_limit(memory_bytes - kProcessOverheadBytes);
+}
 
 void PartPool::submit_task(PartTask task, std::stop_token stop_token, OutcomeHandler handle_outcome) {
   threads_.submit_task(

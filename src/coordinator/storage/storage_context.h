@@ -47,6 +47,8 @@ struct StorageContext {
   bool is_history_accepted = false;       // By `cluster recover`, so no witness is waited for.
   std::optional<std::string> divergence;  // Why the leader refuses to serve.
   std::atomic<bool> are_jobs_running = false;
+  // When a job's output was last committed or listed. An export lists it every second, and competes for the disks.
+  Clock::time_point output_use_time;
   std::map<UploadId, Clock::time_point> lease_expiry_times;
   // Recently closed uploads, whose late files are deleted rather than quarantined.
   std::map<UploadId, Clock::time_point> closed_uploads;

@@ -6,6 +6,7 @@ namespace tercet {
 namespace {
 
 constexpr uint64_t kThrottledBytesPerSecond = 16 * kMiB;
+constexpr Duration kExportThrottleTime = 1500ms;
 
 StorageTaskResult make_lost_result() { return {.error = "the worker did not report the task"}; }
 
@@ -74,7 +75,8 @@ std::optional<StorageTask> TaskDispatcher::take_task(WorkerId id, StorageWorker&
       continue;
     }
     assigned.copied_segment = segment_id;
-    const bool is_throttled = context_.are_jobs_running && replicas.count_up_copies(*segment) > 1;
+    const bool is_busy = context_.are_jobs_running || Clock::now() - context_.output_use_time < kExportThrottleTime;
+    const bool is_throttled = is_busy && replicas.count_up_copies(*segment) > 1;
     return CopyTask{segment_id, segment->size, *source, is_throttled ? kThrottledBytesPerSecond : 0};
   }
   if (worker.rewrite_queue.empty()) return std::nullopt;

@@ -46,10 +46,7 @@ void OutputFile::append_bytes(ByteSpan bytes) {
 void OutputFile::write_bytes(ByteSpan bytes) {
   if (bytes.empty()) return;
   file_.write_at(written_size_, bytes);
-  if (!is_direct_) {
-    // Starts writeback now, so that the final fsync has little left to do.
-    sync_file_range(file_.get_descriptor(), written_size_, bytes.size(), SYNC_FILE_RANGE_WRITE);
-  }
+  if (!is_direct_) file_.start_writeback();
   written_size_ += bytes.size();
 }
 

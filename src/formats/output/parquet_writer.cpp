@@ -175,7 +175,7 @@ class ParquetWriter final : public RecordWriter {
         words_.push_back(block.get_words(column.first_word + word));
       }
       if (column.is_sign) words_[0] = convert_signs(words_[0], row_count);
-      if (column.has_statistics()) update_statistics(column, row_count);
+      if (column.has_statistics()) update_statistics(column, block);
       column.pages.push_back(encode_page(column, row_count));
       pages_size_ += column.pages.back().bytes.size();
     }
@@ -197,18 +197,28 @@ class ParquetWriter final : public RecordWriter {
     return output;
   }
 
-  void update_statistics(ColumnState& column, size_t row_count) {
-    const WordBounds bounds = words_.size() == 1 ? compute_bounds({words_[0], row_count}) : WordBounds{};
+  void update_statistics(ColumnState& column, BlockView& block) {
+    const size_t row_count = block.get_row_count();
     for (const bool is_greatest : {false, true}) {
+      std::vector<Word>& extreme = is_greatest ? column.maximum : column.minimum;
+      const auto is_new_extreme = [&] {
+        return column.pages.empty() || (is_greatest ? value_ > extreme : value_ < extreme);
+      };
+      // The block's bounds show for most pages that no row passes the row group's extreme.
       value_.clear();
-      if (words_.size() == 1) {
+      for (size_t word = 0; word < words_.size(); ++word) {
+        const WordBounds bounds = block.get_bounds(column.first_word + word);
         value_.push_back(is_greatest ? bounds.maximum : bounds.minimum);
+      }
+      if (!column.is_sign && !is_new_extreme()) continue;
+      if (words_.size() == 1) {
+        const WordBounds bounds = compute_bounds({words_[0], row_count});
+        value_[0] = is_greatest ? bounds.maximum : bounds.minimum;
       } else {
         const size_t row = find_extreme_row(words_, row_count, is_greatest);
-        for (const Word* words : words_) value_.push_back(words[row]);
+        for (size_t word = 0; word < words_.size(); ++word) value_[word] = words_[word][row];
       }
-      std::vector<Word>& extreme = is_greatest ? column.maximum : column.minimum;
-      if (column.pages.empty() || (is_greatest ? value_ > extreme : value_ < extreme)) extreme = value_;
+      if (is_new_extreme()) extreme = value_;
     }
   }
 

@@ -187,14 +187,20 @@ StageSpec SortSizing::plan_part_stage(StageId route_stage, RangeCounts counts, u
   const auto get_sorter_bytes = [&](uint64_t factor) {
     return ExternalSorter::get_memory_bytes(spec_.bounds, std::min(record_count_, factor * rows_per_range));
   };
+  size_t buffer_bytes = part_buffer_bytes_;
   if (counts.ranges_per_part > 1) {
-    const size_t part_bytes = 2 * row_count / counts.part_count * routing_stride_ * sizeof(Word);
-    parameters.store_bytes = SliceStore::kMinMemoryBytes;
-    parameters.store_bytes += std::min(
-        part_bytes, part_buffer_bytes_ - std::min(part_buffer_bytes_, parameters.store_bytes + get_sorter_bytes(2)));
+    const uint64_t rows_per_part = row_count / counts.part_count;
+    const size_t fixed_bytes = SliceStore::kMinMemoryBytes + get_sorter_bytes(2);
+    // With two tasks per thread, one computes while the other waits for the network or the disk.
+    const size_t halved_bytes = (buffer_bytes - std::min(buffer_bytes, get_part_task_bytes(spec_))) / 2;
+    if (fixed_bytes + static_cast<size_t>(kSizeMargin * estimate_shuffle_bytes(rows_per_part)) <= halved_bytes) {
+      buffer_bytes = halved_bytes;
+    }
+    parameters.store_bytes =
+        SliceStore::kMinMemoryBytes + std::min<size_t>(2 * rows_per_part * routing_stride_ * sizeof(Word),
+                                                       buffer_bytes - std::min(buffer_bytes, fixed_bytes));
   }
-  parameters.sorter_bytes =
-      std::min(get_sorter_bytes(kMaxRangeSizeFactor), part_buffer_bytes_ - parameters.store_bytes);
+  parameters.sorter_bytes = std::min(get_sorter_bytes(kMaxRangeSizeFactor), buffer_bytes - parameters.store_bytes);
   return {.function = "sort.part",
           .parameters = encode_message(parameters),
           .memory_bytes = get_part_task_bytes(spec_) + parameters.sorter_bytes + parameters.store_bytes};

@@ -66,7 +66,8 @@ SortJob parse_sort_job(const JobSpec& job, const DatasetProfile& dataset) {
   }
   if (spec.is_net) std::ranges::for_each(all_columns, append_column);
   spec.source_words.push_back(schema.get_sign_word());
-  spec.bounds.push_back({0, 1});
+  // `net` compares records that differ only in this bit.
+  spec.bounds.push_back({spec.is_net || dataset.retraction_count > 0 ? Word{0} : Word{1}, 1});
 
   PartLayout layout{.has_rank = spec.has_rank};
   for (const size_t column : output_columns) {

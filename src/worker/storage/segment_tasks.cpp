@@ -147,20 +147,24 @@ StoredSegment store_with_peer(const LocalStorage& local, const Path& path, const
   check_invariant(info.id == placement.id, "segment {} was placed as {}", info.id, placement.id);
   if (!may_use_reserve) local.store.check_free_space(0);
   const File file = File::open_for_reading(path);
-  Bytes buffer(kBufferBytes);
+  Bytes buffer(kSegmentChunkBytes);
   const auto read_chunk = [&](uint64_t offset) {
     const auto chunk = MutableByteSpan(buffer).first(std::min<uint64_t>(buffer.size(), info.size - offset));
     file.read_at(offset, chunk);
     return chunk;
   };
-  local.store.publish_file(path, info.id, info.size);
+  // The local disk writes while the peer receives and syncs its copy.
+  file.start_writeback();
   Error error(ErrorCode::kUnavailable, std::format("no other machine can store a copy of segment {}", info.id));
   // The second pass allows for peers that are slow rather than paused.
   for (const Duration timeout : {kPeerTimeout, 10 * kPeerTimeout}) {
     for (const std::string& address : placement.peer_addresses) {
       const auto outcomes = write_replicas(local.client, {info.id, info.size, may_use_reserve}, {&address, 1},
                                            read_chunk, {timeout, stop_token});
-      if (outcomes[0]) return {info, {local.receipt, *outcomes[0]}};
+      if (outcomes[0]) {
+        local.store.publish_file(path, info.id, info.size);
+        return {info, {local.receipt, *outcomes[0]}};
+      }
       error = outcomes[0].error();
     }
   }
