@@ -8,8 +8,6 @@
 
 #include <hwy/highway.h>
 
-#include <bit>
-
 HWY_BEFORE_NAMESPACE();
 namespace tercet::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
@@ -44,39 +42,6 @@ HWY_INLINE Vector compress_lanes(Vector values, Mask mask) {
 #else
   return hn::Compress(values, mask);
 #endif
-}
-
-// Writes the rows of the bits that `get_bits(group)` returns, and returns their count. May write 64 bytes past them.
-template <class GetBits>
-HWY_INLINE size_t list_rows(size_t group_count, uint16_t* rows, GetBits get_bits) {
-  constexpr hn::CappedTag<uint16_t, 32> kRowTag;
-  uint16_t* output = rows;
-#if HWY_TARGET <= HWY_AVX3_DL
-  // One instruction compresses the 64 offsets of a group, and most groups need only the first half of the result.
-  constexpr hn::Repartition<uint8_t, decltype(kRowTag)> kOffsetTag;
-  auto first_row = hn::Zero(kRowTag);
-  for (size_t group = 0; group < group_count; ++group) {
-    const uint64_t bits = get_bits(group);
-    const auto offsets = compress_lanes(hn::Iota(kOffsetTag, 0), convert_bits_to_mask(kOffsetTag, bits));
-    const int count = std::popcount(bits);
-    hn::StoreU(hn::Or(hn::PromoteLowerTo(kRowTag, offsets), first_row), kRowTag, output);
-    if (count > 32) hn::StoreU(hn::Or(hn::PromoteUpperTo(kRowTag, offsets), first_row), kRowTag, output + 32);
-    output += count;
-    first_row = hn::Add(first_row, hn::Set(kRowTag, 64));
-  }
-#else
-  auto indexes = hn::Iota(kRowTag, 0);
-  for (size_t group = 0; group < group_count; ++group) {
-    const uint64_t bits = get_bits(group);
-    for (size_t offset = 0; offset < 64; offset += hn::Lanes(kRowTag)) {
-      const auto is_selected = convert_bits_to_mask(kRowTag, bits >> offset);
-      hn::StoreU(hn::Compress(indexes, is_selected), kRowTag, output);
-      output += hn::CountTrue(kRowTag, is_selected);
-      indexes = hn::Add(indexes, hn::Set(kRowTag, hn::Lanes(kRowTag)));
-    }
-  }
-#endif
-  return output - rows;
 }
 
 }  // namespace tercet::HWY_NAMESPACE

@@ -10,7 +10,6 @@ namespace tercet {
 namespace {
 
 using enum FilterNode::Operation;
-using Bitmap = std::array<uint64_t, kMaxBlockRowCount / 64>;
 
 // Above this many boundaries, a binary search per row is faster than one vector pass per range.
 constexpr size_t kMaxScannedBoundaryCount = 128;
@@ -35,7 +34,7 @@ struct NodeState {
   const FilterNode* node = nullptr;
   std::span<const Word> boundaries;  // Only of a set of one word.
   std::span<const Operand> operands;
-  const Bitmap* bitmap = nullptr;  // Null until it is evaluated for the current block.
+  const RowBitmap* bitmap = nullptr;  // Null until it is evaluated for the current block.
   uint32_t word = 0;
   std::optional<uint16_t> row_count;
   FilterNode::Operation operation = kAnd;
@@ -81,7 +80,7 @@ struct CompiledFilters {
 
 struct FilterSet::State : CompiledFilters {
   Reservation graph_reservation;
-  Array<Bitmap> bitmaps;
+  Array<RowBitmap> bitmaps;
   Array<uint16_t> rows;
   Array<NarrowColumn> narrow_columns;
   std::vector<size_t> narrow_words;  // The word in each of `narrow_columns`.
@@ -89,11 +88,11 @@ struct FilterSet::State : CompiledFilters {
   std::vector<NodeState> nodes;
   std::vector<uint32_t> set_words;  // Those of the sets of one word.
   std::vector<WordBounds> word_bounds;
-  Bitmap no_row{};
-  Bitmap every_row{};
+  RowBitmap no_row{};
+  RowBitmap every_row{};
   BlockView* block = nullptr;
   size_t group_count = 0;
-  const Bitmap* listed_bitmap = nullptr;  // The one whose rows are in `rows`.
+  const RowBitmap* listed_bitmap = nullptr;  // The one whose rows are in `rows`.
   size_t listed_row_count = 0;
 
   State(MemoryBudget& budget, const Schema& schema, std::span<const std::string> expressions)
@@ -128,7 +127,7 @@ struct FilterSet::State : CompiledFilters {
     for (const uint32_t word : set_words) word_bounds[word] = block->get_bounds(word);
     for (NodeState& state : nodes) {
       state.outcome = compute_outcome(state);
-      state.bitmap = std::array<const Bitmap*, 3>{&no_row, &every_row, nullptr}[std::to_underlying(state.outcome)];
+      state.bitmap = std::array<const RowBitmap*, 3>{&no_row, &every_row, nullptr}[std::to_underlying(state.outcome)];
       state.row_count.reset();
     }
   }
@@ -155,19 +154,19 @@ struct FilterSet::State : CompiledFilters {
     return outcome;
   }
 
-  const Bitmap& get_bitmap(FilterNodeIndex index) {
+  const RowBitmap& get_bitmap(FilterNodeIndex index) {
     NodeState& state = nodes[index];
     if (state.bitmap == nullptr) state.bitmap = &evaluate_node(state, bitmaps[index]);
     return *state.bitmap;
   }
 
   // Returns `result`, or the bitmap of the only undecided operand.
-  const Bitmap& evaluate_node(const NodeState& state, Bitmap& result) {
+  const RowBitmap& evaluate_node(const NodeState& state, RowBitmap& result) {
     if (!state.operands.empty()) {
-      const Bitmap* intersection = &every_row;
+      const RowBitmap* intersection = &every_row;
       for (const auto [index, is_negated] : state.operands) {
         if (nodes[index].outcome != Outcome::kUndecided) continue;
-        const Bitmap& operand = get_bitmap(index);
+        const RowBitmap& operand = get_bitmap(index);
         if (intersection == &every_row && !is_negated) {
           intersection = &operand;
         } else {
@@ -192,7 +191,7 @@ struct FilterSet::State : CompiledFilters {
   }
 
   // Returns false if the word or the set is too large for narrow matching, or every narrow column is in use.
-  bool match_narrow_set(const NodeState& state, Bitmap& result) {
+  bool match_narrow_set(const NodeState& state, RowBitmap& result) {
     const WordBounds bounds = word_bounds[state.word];
     const bool has_byte_offsets = bounds.maximum - bounds.minimum <= UINT8_MAX;
     const size_t column = std::ranges::find(narrow_words, state.word) - narrow_words.begin();
@@ -218,7 +217,7 @@ struct FilterSet::State : CompiledFilters {
     return true;
   }
 
-  void match_set(const FilterNode& node, Bitmap& result) {
+  void match_set(const FilterNode& node, RowBitmap& result) {
     const std::vector<Word>& boundaries = node.boundaries;
     const Word* words = block->get_words(node.word);
     if (node.word_count == 1 && boundaries.size() > 2 && boundaries.size() % 2 == 0 &&
@@ -257,7 +256,7 @@ FilterSet::~FilterSet() = default;
 
 size_t FilterSet::get_memory_bytes(const Schema& schema, std::span<const std::string> expressions) {
   const CompiledFilters filters(schema, expressions);
-  return filters.get_graph_bytes() + filters.graph.get_node_count() * sizeof(Bitmap) +
+  return filters.get_graph_bytes() + filters.graph.get_node_count() * sizeof(RowBitmap) +
          kMaxBlockRowCount * sizeof(uint16_t) + kNarrowColumnCount * sizeof(NarrowColumn);
 }
 
@@ -287,7 +286,7 @@ size_t FilterSet::count_rows(size_t filter_index) {
 
 std::span<const uint16_t> FilterSet::select_rows(size_t filter_index) {
   State& state = *state_;
-  const Bitmap& bitmap = state.get_bitmap(state.roots[filter_index]);
+  const RowBitmap& bitmap = state.get_bitmap(state.roots[filter_index]);
   if (&bitmap == &state.no_row) return {state.rows.data(), 0};
   if (std::exchange(state.listed_bitmap, &bitmap) != &bitmap) {
     state.listed_row_count = list_set_bits(bitmap.data(), state.group_count, state.rows.data());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 
 #include "record/block.h"
@@ -9,6 +10,9 @@ namespace tercet {
 inline constexpr size_t kMaxFilterBytes = 128 * kKiB;
 inline constexpr size_t kMaxFilterDepth = 64;
 inline constexpr size_t kMaxFilterPredicateCount = 1024;
+
+// One bit per row of a block, least significant first.
+using RowBitmap = std::array<uint64_t, kMaxBlockRowCount / 64>;
 
 // Throws kInvalidInput, with the position and cause, unless `where` is valid for `schema`.
 void validate_filter(const Schema& schema, std::string_view where);

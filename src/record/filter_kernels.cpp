@@ -1,5 +1,7 @@
 #include "record/filter_kernels.h"
 
+#include <bit>
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "record/filter_kernels.cpp"
 #include <hwy/foreach_target.h>
@@ -114,7 +116,32 @@ size_t count_set_bits(const uint64_t* bitmap, size_t group_count) {
 }
 
 size_t list_set_bits(const uint64_t* bitmap, size_t group_count, uint16_t* rows) {
-  return list_rows(group_count, rows, [&](size_t group) { return bitmap[group]; });
+  uint16_t* output = rows;
+#if HWY_TARGET <= HWY_AVX3_DL
+  // One instruction compresses the 64 offsets of a group, and most groups need only the first half of the result.
+  auto first_row = hn::Zero(kShorts);
+  for (size_t group = 0; group < group_count; ++group) {
+    const uint64_t bits = bitmap[group];
+    const auto offsets = compress_lanes(hn::Iota(kBytes, 0), convert_bits_to_mask(kBytes, bits));
+    const int count = std::popcount(bits);
+    hn::StoreU(hn::Or(hn::PromoteLowerTo(kShorts, offsets), first_row), kShorts, output);
+    if (count > 32) hn::StoreU(hn::Or(hn::PromoteUpperTo(kShorts, offsets), first_row), kShorts, output + 32);
+    output += count;
+    first_row = hn::Add(first_row, hn::Set(kShorts, 64));
+  }
+#else
+  auto indexes = hn::Iota(kShorts, 0);
+  for (size_t group = 0; group < group_count; ++group) {
+    const uint64_t bits = bitmap[group];
+    for (size_t offset = 0; offset < 64; offset += hn::Lanes(kShorts)) {
+      const auto is_selected = convert_bits_to_mask(kShorts, bits >> offset);
+      hn::StoreU(hn::Compress(indexes, is_selected), kShorts, output);
+      output += hn::CountTrue(kShorts, is_selected);
+      indexes = hn::Add(indexes, hn::Set(kShorts, hn::Lanes(kShorts)));
+    }
+  }
+#endif
+  return output - rows;
 }
 
 size_t compress_values(const uint32_t* values, const uint64_t* bitmap, size_t group_count, uint32_t* output) {

@@ -193,14 +193,14 @@ void look_up_prefixes(const uint16_t* prefixes, size_t row_count, std::span<cons
   TERCET_UNROLL(8) for (size_t row = 0; row < row_count; ++row) values[row] = table[values[row]];
 }
 
-size_t select_rows_at_most(const uint16_t* values, uint16_t mask, uint16_t maximum, std::span<const uint64_t> bitmap,
-                           uint16_t* rows) {
-  return list_rows(bitmap.size(), rows, [&](size_t group) HWY_ATTR {
-    return bitmap[group] & collect_group_bits(kPrefixTag, group, [&](size_t row) HWY_ATTR {
-             return hn::Le(hn::And(hn::LoadU(kPrefixTag, values + row), hn::Set(kPrefixTag, mask)),
-                           hn::Set(kPrefixTag, maximum));
-           });
-  });
+void match_rows_at_most(const uint16_t* values, uint16_t mask, uint16_t maximum, std::span<const uint64_t> bitmap,
+                        uint64_t* matches) {
+  for (size_t group = 0; group < bitmap.size(); ++group) {
+    matches[group] = bitmap[group] & collect_group_bits(kPrefixTag, group, [&](size_t row) HWY_ATTR {
+                       return hn::Le(hn::And(hn::LoadU(kPrefixTag, values + row), hn::Set(kPrefixTag, mask)),
+                                     hn::Set(kPrefixTag, maximum));
+                     });
+  }
 }
 
 }  // namespace
@@ -216,7 +216,7 @@ HWY_EXPORT(apply_signs);
 HWY_EXPORT(narrow_words);
 HWY_EXPORT(map_codes);
 HWY_EXPORT(look_up_prefixes);
-HWY_EXPORT(select_rows_at_most);
+HWY_EXPORT(match_rows_at_most);
 
 CipherKey expand_cipher_key(uint64_t first_half, uint64_t second_half) {
   return HWY_DYNAMIC_DISPATCH(expand_cipher_key)(first_half, second_half);
@@ -243,9 +243,9 @@ void look_up_prefixes(const uint16_t* prefixes, size_t row_count, std::span<cons
   HWY_DYNAMIC_DISPATCH(look_up_prefixes)(prefixes, row_count, table, values);
 }
 
-size_t select_rows_at_most(const uint16_t* values, uint16_t mask, uint16_t maximum, std::span<const uint64_t> bitmap,
-                           uint16_t* rows) {
-  return HWY_DYNAMIC_DISPATCH(select_rows_at_most)(values, mask, maximum, bitmap, rows);
+void match_rows_at_most(const uint16_t* values, uint16_t mask, uint16_t maximum, std::span<const uint64_t> bitmap,
+                        uint64_t* matches) {
+  HWY_DYNAMIC_DISPATCH(match_rows_at_most)(values, mask, maximum, bitmap, matches);
 }
 
 }  // namespace tercet

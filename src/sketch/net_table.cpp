@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 
 #include "base/hash.h"
 #include "base/prefetch.h"
@@ -63,14 +64,14 @@ template <bool kIsWide, class FillKey>
       return slot;
     }
     if (slot[kHash] != 0) continue;
-    if (entry_count_ == used_slots_.size()) return nullptr;
+    if (std::is_null_pointer_v<FillKey> || entry_count_ == used_slots_.size()) return nullptr;
     used_slots_[entry_count_++] = index & slot_mask_;
     slot[kHash] = hash;
     slot[kWeight] = 0;
     if (kIsWide) {
       slot[kWeight + 1] = 0;
       slot[kSecondHash] = second_hash;
-      fill_key(get_key(index & slot_mask_));
+      if constexpr (!std::is_null_pointer_v<FillKey>) fill_key(get_key(index & slot_mask_));
     }
     return slot;
   }
@@ -125,6 +126,15 @@ Word* NetTable::move_to_first_slot(Word* slot) {
   return first_slot;
 }
 
+inline void NetTable::add_record(Word* slot, SignedWeights records, size_t row) const {
+  if (layout_.is_wide) {
+    const Int128 weight = records.weights ? records.weights[row] : 1;
+    add_wide_weight(slot, records.signs[row] != 0 ? weight : -weight);
+  } else {
+    slot[kWeight] += 2 * records.signs[row] - 1;
+  }
+}
+
 void NetTable::add_records(const HashedKeys& keys, size_t hash_half, SignedWeights records, Rows rows,
                            const std::function<void()>& free_slots) {
   const uint64_t* const hashes = keys.halves[layout_.is_wide ? 0 : hash_half].hashes;
@@ -138,14 +148,21 @@ void NetTable::add_records(const HashedKeys& keys, size_t hash_half, SignedWeigh
                                    : find_slot<false>(hashes[row], 0, fill_key)) == nullptr) {
       free_slots();
     }
-    if (entry_count_ == entry_count) slot = move_to_first_slot(slot);
-    if (layout_.is_wide) {
-      const Int128 weight = records.weights ? records.weights[row] : 1;
-      add_wide_weight(slot, records.signs[row] != 0 ? weight : -weight);
+    add_record(entry_count_ == entry_count ? move_to_first_slot(slot) : slot, records, row);
+  }
+}
+
+std::span<uint16_t> NetTable::add_known_records(const HashedKeys& keys, SignedWeights records,
+                                                std::span<uint16_t> rows) {
+  size_t unknown_count = 0;
+  for (const uint16_t row : add_frequent_records(keys, 0, records, rows)) {
+    if (Word* slot = find_slot<true>(keys.halves[0].hashes[row], keys.halves[1].hashes[row], nullptr)) {
+      add_record(move_to_first_slot(slot), records, row);
     } else {
-      slot[kWeight] += 2 * records.signs[row] - 1;
+      rows[unknown_count++] = row;
     }
   }
+  return rows.first(unknown_count);
 }
 
 // An encoded entry is the hash; if wide, the second hash and the key; and the weight as a zigzag varint.
@@ -226,6 +243,25 @@ uint64_t NetTable::keep_smallest_hashes(size_t count) {
   clear_table();
   for (const auto& [hash, weight] : entries) find_slot<false>(hash, 0, [](Word*) {})[kWeight] = weight;
   return entries.back().first;
+}
+
+void NetTable::keep_heaviest_entries(size_t count) {
+  if (entry_count_ <= count) return;
+  const std::span<uint32_t> indexes(next_entries_.data(), entry_count_);
+  std::ranges::iota(indexes, 0);
+  std::ranges::nth_element(indexes, indexes.begin() + count, std::greater(),
+                           [&](size_t index) { return get_wide_weight(get_slot(index)); });
+  Bytes partial(count * (layout_.get_min_entry_bytes() + kMaxVarintBytes));
+  uint8_t* end = partial.data();
+  for (const size_t index : indexes.first(count)) end = encode_entry(index, end);
+  clear_table();
+  merge_partial({partial.data(), end});
+}
+
+void NetTable::reset_weights() {
+  for (size_t index = 0; index < entry_count_; ++index) {
+    std::fill_n(&slots_[used_slots_[index] * slot_word_count_ + kWeight], 2, 0);
+  }
 }
 
 Int128 NetTable::drain_table(uint32_t partition_count, uint64_t salt, bool keeps_zero_weights,

@@ -40,12 +40,18 @@ class NetTable {
   // Adds any records. When the table is full, calls `free_slots`, which must remove entries.
   void add_records(const HashedKeys& keys, size_t hash_half, SignedWeights records, Rows rows,
                    const std::function<void()>& free_slots);
+  // Adds the records whose key is in a wide table, and returns the other rows, moved to the front of `rows`.
+  std::span<uint16_t> add_known_records(const HashedKeys& keys, SignedWeights records, std::span<uint16_t> rows);
   // Adds the entries of a partial from drain_table until the table is full, and returns the others. Throws kCorrupt.
   ByteSpan merge_partial(ByteSpan partial);
 
   // Removes all but the `count` smallest hashes of a narrow table. Returns the largest hash that can still be among
   // the `count` smallest.
   uint64_t keep_smallest_hashes(size_t count);
+  // Removes all but the `count` heaviest entries of a wide table.
+  void keep_heaviest_entries(size_t count);
+  // Sets the weights of a wide table to 0.
+  void reset_weights();
   // Sends the entries to `partition_count` partitions, and resets the table. Different values of `salt` partition
   // independently. Returns the sum of the weights.
   Int128 drain_table(uint32_t partition_count, uint64_t salt, bool keeps_zero_weights, const PartialSink& sink);
@@ -57,13 +63,15 @@ class NetTable {
   template <bool kIsWide>
   std::span<uint16_t> add_to_first_slots(const uint64_t* hashes, const uint64_t* second_hashes, const int64_t* products,
                                          std::span<uint16_t> rows);
-  // Returns the slot of a key, or nullptr if it is absent and the table is full. Calls `fill_key(words)` for a new key.
+  // Returns the slot of a key, or nullptr if it is absent and the table is full. Calls `fill_key(words)` for a new key;
+  // if `fill_key` is nullptr, adds no key.
   template <bool kIsWide, class FillKey>
   Word* find_slot(uint64_t hash, uint64_t second_hash, FillKey fill_key);
   const Word* get_slot(size_t entry_index) const { return &slots_[used_slots_[entry_index] * slot_word_count_]; }
   size_t get_first_index(uint64_t hash) const;
   Word* get_key(size_t slot_index) { return keys_.data() + slot_index * layout_.key_word_count; }
   Word* move_to_first_slot(Word* slot);
+  void add_record(Word* slot, SignedWeights records, size_t row) const;
   void prefetch_slot(uint64_t hash) const;
   uint8_t* encode_entry(size_t index, uint8_t* output) const;
   void clear_table();

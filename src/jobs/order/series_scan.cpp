@@ -20,8 +20,6 @@ namespace {
 // Above this many thresholds, a binary search per row is faster than a comparison with each.
 constexpr size_t kMaxThresholdCount = 192;
 
-using RowBitmap = std::array<uint64_t, kMaxBlockRowCount / 64>;
-
 class BucketAccumulator {
  public:
   BucketAccumulator(const ScannedSeries& series, bool may_net, MemoryBudget& budget, ChunkWriter& writer)

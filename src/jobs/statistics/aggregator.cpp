@@ -3,12 +3,16 @@
 #include <ranges>
 
 #include "base/message.h"
+#include "jobs/statistics/candidates.h"
 #include "record/filter_kernels.h"
 
 namespace tercet::statistics {
 namespace {
 
 constexpr size_t kMaxRejectionTableSize = size_t{1} << 16;
+// With these, few other keys pass the rejection table, and few candidates are displaced from their first slot.
+constexpr uint32_t kBucketsPerCandidate = 64;
+constexpr uint32_t kSlotsPerCandidate = 8;
 
 const std::vector<BucketFilter>& get_bucket_filters(const Aggregation& aggregation) {
   static const std::vector<BucketFilter> kNoFilters;
@@ -16,23 +20,31 @@ const std::vector<BucketFilter>& get_bucket_filters(const Aggregation& aggregati
   return netting ? netting->bucket_filters : kNoFilters;
 }
 
-size_t get_rejection_table_size(const Aggregation& aggregation) {
-  const auto& filters = get_bucket_filters(aggregation);
-  return filters.empty() ? 0 : std::min<size_t>(filters[0].bucket_count, kMaxRejectionTableSize);
+std::optional<CandidateSpec> get_candidates(const Aggregation& aggregation) {
+  const auto* counters = std::get_if<CounterSpec>(&aggregation.table);
+  return counters ? counters->candidates : std::nullopt;
+}
+
+// Returns the net table of an aggregation that has one.
+std::optional<NettingSpec> get_table_shape(const Aggregation& aggregation) {
+  if (const auto* netting = std::get_if<NettingSpec>(&aggregation.table))
+    return {{netting->layout, netting->slot_count}};
+  return get_candidates(aggregation).transform([](CandidateSpec candidates) {
+    return NettingSpec{{true, candidates.key_word_count}, std::bit_ceil(kSlotsPerCandidate * candidates.count)};
+  });
 }
 
 void add_demand(const Aggregation& aggregation, HashDemand& demand) {
-  const auto* netting = std::get_if<NettingSpec>(&aggregation.table);
   const size_t half = aggregation.hash_half;
-  if (netting == nullptr) {
-    demand.needs_codes[half] = true;
-    return;
+  const auto* netting = std::get_if<NettingSpec>(&aggregation.table);
+  if (netting == nullptr) demand.needs_codes[half] = true;
+  if (netting && (netting->is_pilot || netting->max_hash != UINT64_MAX)) demand.needs_prefixes[half] = true;
+  if (get_rejection_table_size(aggregation) > 0) demand.needs_prefixes[0] = true;
+  if (const auto shape = get_table_shape(aggregation)) {
+    demand.needs_hashes[half] = true;
+    if (shape->layout.is_wide) demand.needs_hashes = {true, true};
+    if (shape->layout.key_word_count > 0) demand.needs_packed_words = true;
   }
-  demand.needs_hashes[half] = true;
-  if (netting->layout.is_wide) demand.needs_hashes = {true, true};
-  if (netting->is_pilot || netting->max_hash != UINT64_MAX) demand.needs_prefixes[half] = true;
-  if (!netting->bucket_filters.empty()) demand.needs_prefixes[0] = true;
-  if (netting->layout.key_word_count > 0) demand.needs_packed_words = true;
 }
 
 // Returns the value of `key` in `columns`. A missing one is `compute(index)`, and replaces the last if all are in use.
@@ -46,20 +58,30 @@ Value find_or_compute(std::vector<std::pair<Key, Value>>& columns, Key key, auto
 
 }  // namespace
 
+size_t get_rejection_table_size(const Aggregation& aggregation) {
+  const auto& filters = get_bucket_filters(aggregation);
+  const size_t bucket_count = filters.empty() ? 0 : filters[0].bucket_count;
+  const auto candidates = get_candidates(aggregation);
+  return std::min(candidates ? std::bit_ceil(kBucketsPerCandidate * candidates->count) : bucket_count,
+                  kMaxRejectionTableSize);
+}
+
 size_t get_aggregation_bytes(const Aggregation& aggregation) {
+  size_t size = get_rejection_table_size(aggregation) * sizeof(uint16_t);
   if (const auto* counters = std::get_if<CounterSpec>(&aggregation.table)) {
-    return CounterTable::get_memory_bytes(counters->range);
+    size += CounterTable::get_memory_bytes(counters->range);
   }
-  const auto& netting = std::get<NettingSpec>(aggregation.table);
-  size_t size = NetTable::get_memory_bytes(netting.layout, netting.slot_count) + TableArena::kAlignment +
-                get_rejection_table_size(aggregation) * sizeof(uint16_t);
-  for (const BucketFilter& filter : netting.bucket_filters) size += filter.bucket_count / 8;
+  if (const auto shape = get_table_shape(aggregation)) {
+    size += NetTable::get_memory_bytes(shape->layout, shape->slot_count) + TableArena::kAlignment;
+  }
+  if (const auto candidates = get_candidates(aggregation)) size += get_candidate_memory_bytes(*candidates);
+  for (const BucketFilter& filter : get_bucket_filters(aggregation)) size += filter.bucket_count / 8;
   return size;
 }
 
 size_t get_cached_bytes(const Aggregation& aggregation) {
   if (const auto* counters = std::get_if<CounterSpec>(&aggregation.table)) {
-    return CounterTable::get_cached_bytes(counters->range);
+    return CounterTable::get_cached_bytes(counters->range) + get_rejection_table_size(aggregation);
   }
   const auto& netting = std::get<NettingSpec>(aggregation.table);
   if (netting.is_pilot || netting.max_hash < UINT64_MAX / 16) return 0;
@@ -68,20 +90,25 @@ size_t get_cached_bytes(const Aggregation& aggregation) {
 }
 
 size_t get_arena_bytes(const Aggregation& aggregation) {
-  const auto* netting = std::get_if<NettingSpec>(&aggregation.table);
-  return netting ? NetTable::get_arena_bytes(netting->layout, netting->slot_count)
-                 : CounterTable::get_arena_bytes(std::get<CounterSpec>(aggregation.table).range);
+  const auto* counters = std::get_if<CounterSpec>(&aggregation.table);
+  const auto shape = get_table_shape(aggregation);
+  return (counters ? CounterTable::get_arena_bytes(counters->range) : 0) +
+         (shape ? NetTable::get_arena_bytes(shape->layout, shape->slot_count) : 0);
 }
 
 BlockScratch::BlockScratch(MemoryBudget& budget)
     : rejections(budget, kMaxBlockRowCount),
-      rows(budget, kMaxBlockRowCount),
+      rows_(budget, kMaxBlockRowCount),
       weight_halves_(budget, 2 * kWeightColumnCount * kMaxBlockRowCount),
       products_(budget, kWeightColumnCount * kMaxBlockRowCount) {}
 
 void BlockScratch::start_block() {
   split_columns_.clear();
   signed_columns_.clear();
+}
+
+std::span<uint16_t> BlockScratch::list_rows(std::span<const uint64_t> bitmap) {
+  return {rows_.data(), list_set_bits(bitmap.data(), bitmap.size(), rows_.data())};
 }
 
 WeightHalves BlockScratch::split_weights(BlockView& block, uint32_t word) {
@@ -94,8 +121,9 @@ WeightHalves BlockScratch::split_weights(BlockView& block, uint32_t word) {
   });
 }
 
-SignedWeights BlockScratch::get_signed_weights(BlockView& block, const Word* signs, std::optional<uint32_t> word) {
+SignedWeights BlockScratch::get_signed_weights(BlockView& block, size_t sign_word, std::optional<uint32_t> word) {
   return find_or_compute(signed_columns_, word, [&](size_t index) {
+    const Word* signs = block.get_words(sign_word);
     const Word* weights = word ? block.get_words(*word) : nullptr;
     int64_t* products = &products_[index * kMaxBlockRowCount];
     return SignedWeights{signs, weights,
@@ -106,12 +134,16 @@ SignedWeights BlockScratch::get_signed_weights(BlockView& block, const Word* sig
 class GroupAggregator::Aggregator {
  public:
   Aggregator(MemoryBudget& budget, TableArena& arena, const Aggregation& aggregation, ChunkWriter& output)
-      : spec(aggregation), netting(std::get_if<NettingSpec>(&aggregation.table)), output_(output) {
+      : spec(aggregation),
+        netting(std::get_if<NettingSpec>(&aggregation.table)),
+        candidates(get_candidates(aggregation)),
+        output_(output) {
+    if (const auto shape = get_table_shape(spec)) net_table_.emplace(budget, shape->layout, shape->slot_count, &arena);
+    if (candidates) candidate_reservation_.emplace(budget, get_candidate_memory_bytes(*candidates));
     if (netting == nullptr) {
       counter_table.emplace(budget, std::get<CounterSpec>(spec.table).range, &arena);
       return;
     }
-    net_table_.emplace(budget, netting->layout, netting->slot_count, &arena);
     max_hash = netting->max_hash;
     for (size_t half = 0; half < netting->bucket_filters.size(); ++half) {
       const BucketFilter& filter = netting->bucket_filters[half];
@@ -144,7 +176,9 @@ class GroupAggregator::Aggregator {
   void net_records(const HashedKeys& keys, SignedWeights records, std::span<uint16_t> rows) {
     const Rows other_rows = refine_rows(keys, net_table_->add_frequent_records(keys, spec.hash_half, records, rows));
     net_table_->add_records(keys, spec.hash_half, records, other_rows, [&] {
-      if (netting->is_pilot) {
+      if (candidates) {
+        net_table_->keep_heaviest_entries(candidates->count);
+      } else if (netting->is_pilot) {
         max_hash = net_table_->keep_smallest_hashes(kPilotKeyCount);
       } else {
         write_partials();
@@ -152,10 +186,30 @@ class GroupAggregator::Aggregator {
     });
   }
 
+  // Returns the first bucket filter. With candidates, chooses them from the keys netted so far, and returns theirs.
+  BucketFilter build_first_filter() {
+    if (!candidates) return netting->bucket_filters[0];
+    net_table_->keep_heaviest_entries(candidates->count);
+    net_table_->reset_weights();
+    BucketFilter filter{static_cast<uint32_t>(get_rejection_table_size(spec))};
+    for (size_t index = 0; index < net_table_->get_entry_count(); ++index) {
+      filter.buckets.push_back(reduce_hash(net_table_->get_entry(index).hash, filter.bucket_count));
+    }
+    return filter;
+  }
+
+  // Nets those of `rows` that belong to candidates, and sets the bits of the others in `bitmap`.
+  void net_candidates(const HashedKeys& keys, SignedWeights records, std::span<uint16_t> rows, RowBitmap& bitmap) {
+    for (const size_t row : net_table_->add_known_records(keys, records, rows))
+      bitmap[row / 64] |= uint64_t{1} << (row % 64);
+  }
+
   void drain_table() {
     if (totals.record_count == 0) return;
     if (netting && netting->is_pilot) net_table_->keep_smallest_hashes(kPilotKeyCount);
     write_partials();
+    if (candidates) totals.net_weight += send_candidates(*candidates, *net_table_, make_sink(ChunkKind::kCandidates));
+    totals.sender_count = 1;
     const Bytes message = encode_message(std::exchange(totals, {}));
     for (uint32_t partition = 0; spec.sends_totals && partition < spec.partition_count; ++partition) {
       write_chunk(ChunkKind::kTotals, partition, message);
@@ -164,14 +218,19 @@ class GroupAggregator::Aggregator {
 
   const Aggregation& spec;
   const NettingSpec* netting;
+  std::optional<CandidateSpec> candidates;
   uint64_t max_hash = UINT64_MAX;
   uint16_t rejection_bit = 0;
   Totals totals;
   std::optional<CounterTable> counter_table;
 
  private:
+  PartialSink make_sink(ChunkKind kind) {
+    return [this, kind](uint32_t partition, ByteSpan bytes) { write_chunk(kind, partition, bytes); };
+  }
+
   void write_partials() {
-    const auto sink = [&](uint32_t partition, ByteSpan bytes) { write_chunk(ChunkKind::kPartial, partition, bytes); };
+    const PartialSink sink = make_sink(ChunkKind::kPartial);
     totals.net_weight += counter_table
                              ? counter_table->drain_table(std::get<CounterSpec>(spec.table).slice_bucket_count, sink)
                              : net_table_->drain_table(spec.partition_count, 0, !netting->layout.is_wide, sink);
@@ -186,6 +245,7 @@ class GroupAggregator::Aggregator {
 
   ChunkWriter& output_;
   std::optional<NetTable> net_table_;
+  std::optional<Reservation> candidate_reservation_;
   std::array<Array<uint64_t>, 2> bucket_bits_;
 };
 
@@ -198,22 +258,27 @@ GroupAggregator::GroupAggregator(MemoryBudget& budget, TableArena& arena, const 
     aggregators_.emplace_back(budget, arena, aggregation, output);
     add_demand(aggregation, demand_);
   }
-  build_rejection_table(budget, group);
+  rejection_table_ =
+      Array<uint16_t>(budget, std::ranges::max(group.aggregations | std::views::transform(get_rejection_table_size)));
 }
 
 GroupAggregator::GroupAggregator(GroupAggregator&&) noexcept = default;
 GroupAggregator::~GroupAggregator() = default;
 
-void GroupAggregator::build_rejection_table(MemoryBudget& budget, const KeyGroup& group) {
-  const size_t size = std::ranges::max(group.aggregations | std::views::transform(get_rejection_table_size));
-  rejection_table_ = Array<uint16_t>(budget, size);
+bool GroupAggregator::has_candidates() const {
+  return std::ranges::any_of(aggregators_,
+                             [](const Aggregator& aggregator) { return aggregator.candidates.has_value(); });
+}
+
+void GroupAggregator::start_records() {
+  const size_t size = rejection_table_.size();
   std::ranges::fill(rejection_table_, UINT16_MAX);
   size_t filter_count = 0;
   for (Aggregator& aggregator : aggregators_) {
-    if (get_bucket_filters(aggregator.spec).empty()) continue;
+    if (get_rejection_table_size(aggregator.spec) == 0) continue;
     check_invariant(filter_count < kMaxGroupFilterCount, "a key group has over {} filters", kMaxGroupFilterCount);
     aggregator.rejection_bit = 1U << filter_count++;
-    const BucketFilter& filter = aggregator.netting->bucket_filters[0];
+    const BucketFilter filter = aggregator.build_first_filter();
     for (const uint64_t bucket : filter.buckets) {
       const size_t end = divide_rounding_up((bucket + 1) * size, filter.bucket_count);
       for (size_t index = bucket * size / filter.bucket_count; index < end; ++index) {
@@ -223,45 +288,63 @@ void GroupAggregator::build_rejection_table(MemoryBudget& budget, const KeyGroup
   }
 }
 
+void GroupAggregator::visit_aggregators(BlockView& block, FilterSet& filters, KeyHasher& hasher, auto visit) {
+  std::optional<HashedKeys> keys;
+  for (Aggregator& aggregator : aggregators_) {
+    if (filters.count_rows(aggregator.spec.filter_index) == 0) continue;
+    if (!keys) keys = hasher.hash_keys(layout_, cipher_key_, demand_, block, block.get_words(sign_word_));
+    visit(aggregator, *keys);
+  }
+}
+
+void GroupAggregator::add_sample_block(BlockView& block, FilterSet& filters, KeyHasher& hasher, BlockScratch& scratch) {
+  visit_aggregators(block, filters, hasher, [&](Aggregator& aggregator, const HashedKeys& keys) {
+    if (!aggregator.candidates) return;
+    aggregator.net_records(keys, scratch.get_signed_weights(block, sign_word_, aggregator.spec.weight_word),
+                           scratch.list_rows(filters.get_bitmap(aggregator.spec.filter_index)));
+  });
+}
+
 void GroupAggregator::add_block(BlockView& block, FilterSet& filters, KeyHasher& hasher, BlockScratch& scratch) {
   const size_t row_count = block.get_row_count();
-  // Each of these is computed when the first aggregator needs it.
-  std::optional<HashedKeys> keys;
-  const Word* signs = nullptr;
   bool has_rejections = false;
-  for (Aggregator& aggregator : aggregators_) {
+  RowBitmap matches{};
+  RowBitmap other_rows{};
+  visit_aggregators(block, filters, hasher, [&](Aggregator& aggregator, const HashedKeys& keys) {
     const Aggregation& spec = aggregator.spec;
+    const HashArrays& half = keys.halves[spec.hash_half];
     const size_t selected_count = filters.count_rows(spec.filter_index);
-    if (selected_count == 0) continue;
+    const std::span<const uint64_t> selected_rows = filters.get_bitmap(spec.filter_index);
     aggregator.totals.record_count += selected_count;
-    if (!keys) {
-      signs = block.get_words(sign_word_);
-      keys = hasher.hash_keys(layout_, cipher_key_, demand_, block, signs);
-    }
-    const HashArrays& half = keys->halves[spec.hash_half];
-    const std::span<const uint64_t> bitmap = filters.get_bitmap(spec.filter_index);
+    const auto get_weights = [&] { return scratch.get_signed_weights(block, sign_word_, spec.weight_word); };
 
-    if (aggregator.counter_table) {
-      const WeightHalves weights = spec.weight_word ? scratch.split_weights(block, *spec.weight_word) : WeightHalves{};
-      aggregator.counter_table->add_records(half.codes, weights, row_count,
-                                            selected_count == row_count ? bitmap.first(0) : bitmap);
-      continue;
-    }
-    uint16_t* const rows = scratch.rows.data();
-    size_t count = 0;
+    // The rows that may belong in the net table.
+    std::span<const uint64_t> netted_rows(matches.data(), selected_rows.size());
     if (aggregator.rejection_bit != 0) {
       if (!std::exchange(has_rejections, true)) {
-        look_up_prefixes(keys->halves[0].prefixes, row_count, rejection_table_, scratch.rejections.data());
+        look_up_prefixes(keys.halves[0].prefixes, row_count, rejection_table_, scratch.rejections.data());
       }
-      count = select_rows_at_most(scratch.rejections.data(), aggregator.rejection_bit, 0, bitmap, rows);
+      match_rows_at_most(scratch.rejections.data(), aggregator.rejection_bit, 0, selected_rows, matches.data());
     } else if (aggregator.max_hash != UINT64_MAX) {
-      count = select_rows_at_most(half.prefixes, UINT16_MAX, aggregator.max_hash >> 48, bitmap, rows);
+      match_rows_at_most(half.prefixes, UINT16_MAX, aggregator.max_hash >> 48, selected_rows, matches.data());
     } else {
-      count = list_set_bits(bitmap.data(), bitmap.size(), rows);
+      netted_rows = selected_rows;
     }
-    if (count > 0)
-      aggregator.net_records(*keys, scratch.get_signed_weights(block, signs, spec.weight_word), {rows, count});
-  }
+    if (!aggregator.counter_table) {
+      if (const auto rows = scratch.list_rows(netted_rows); !rows.empty())
+        aggregator.net_records(keys, get_weights(), rows);
+      return;
+    }
+
+    std::span<const uint64_t> counted_rows = selected_count == row_count ? selected_rows.first(0) : selected_rows;
+    if (aggregator.candidates) {
+      intersect_bitmaps(selected_rows.data(), matches.data(), true, selected_rows.size(), other_rows.data());
+      aggregator.net_candidates(keys, get_weights(), scratch.list_rows(netted_rows), other_rows);
+      counted_rows = {other_rows.data(), selected_rows.size()};
+    }
+    const WeightHalves weights = spec.weight_word ? scratch.split_weights(block, *spec.weight_word) : WeightHalves{};
+    aggregator.counter_table->add_records(half.codes, weights, row_count, counted_rows);
+  });
 }
 
 void GroupAggregator::drain_tables() {

@@ -10,9 +10,11 @@ size_t get_aggregation_bytes(const Aggregation& aggregation);
 size_t get_cached_bytes(const Aggregation& aggregation);
 // Returns the part of that memory that comes from a TableArena.
 size_t get_arena_bytes(const Aggregation& aggregation);
+// Returns the size that the rejection table of its group needs, or 0 if the aggregation does not use that table.
+size_t get_rejection_table_size(const Aggregation& aggregation);
 
-// Per-row arrays that one thread's groups share. Each method computes its result once per block and weight column,
-// unless a pass has more than kWeightColumnCount of those. A result is valid until the method's next call.
+// Per-row arrays that one thread's groups share. A result is valid until its method's next call. Each form of a weight
+// column is computed once per block, unless a pass has more than kWeightColumnCount such columns.
 class BlockScratch {
  public:
   static constexpr size_t kWeightColumnCount = 3;
@@ -22,13 +24,13 @@ class BlockScratch {
 
   void start_block();
   WeightHalves split_weights(BlockView& block, uint32_t word);
-  SignedWeights get_signed_weights(BlockView& block, const Word* signs, std::optional<uint32_t> word);
+  SignedWeights get_signed_weights(BlockView& block, size_t sign_word, std::optional<uint32_t> word);
+  std::span<uint16_t> list_rows(std::span<const uint64_t> bitmap);
 
-  // Of the current key.
-  Array<uint16_t> rejections;
-  Array<uint16_t> rows;
+  Array<uint16_t> rejections;  // Of the current key.
 
  private:
+  Array<uint16_t> rows_;
   Array<uint32_t> weight_halves_;
   Array<int64_t> products_;
   std::vector<std::pair<uint32_t, WeightHalves>> split_columns_;
@@ -43,7 +45,11 @@ class GroupAggregator {
   GroupAggregator(GroupAggregator&&) noexcept;
   ~GroupAggregator();
 
-  // `filters` must have started `block`.
+  bool has_candidates() const;
+  // The blocks of the stored sample come first, then start_records, then the other blocks. `filters` must have started
+  // `block`.
+  void add_sample_block(BlockView& block, FilterSet& filters, KeyHasher& hasher, BlockScratch& scratch);
+  void start_records();
   void add_block(BlockView& block, FilterSet& filters, KeyHasher& hasher, BlockScratch& scratch);
   // Writes and resets every table.
   void drain_tables();
@@ -51,7 +57,8 @@ class GroupAggregator {
  private:
   class Aggregator;
 
-  void build_rejection_table(MemoryBudget& budget, const KeyGroup& group);
+  // Calls `visit(aggregator, keys)` for each aggregator whose filter selects a row, and hashes the keys at most once.
+  void visit_aggregators(BlockView& block, FilterSet& filters, KeyHasher& hasher, auto visit);
 
   KeyLayout layout_;
   CipherKey cipher_key_;

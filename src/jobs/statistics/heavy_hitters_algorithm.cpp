@@ -1,9 +1,12 @@
 // Heavy hitters: a Count-Min of inserted weight bounds every net weight from above, and the keys that it cannot
-// exclude are netted exactly. The result is exact, so the shape of the sketch may depend on the cluster.
+// exclude are netted exactly: in the same scan if they were candidates, otherwise in a second. The result is exact, so
+// the shape of the sketch may depend on the cluster.
 #include <cmath>
 #include <ranges>
 
+#include "jobs/statistics/aggregator.h"
 #include "jobs/statistics/algorithm.h"
+#include "jobs/statistics/candidates.h"
 
 namespace tercet::statistics {
 namespace {
@@ -14,6 +17,10 @@ constexpr uint64_t kMaxExtraItemCount = 10'000;
 constexpr uint64_t kMaxItemListBytes = 768 * kKiB;
 // Above this, the keys that share a bucket with a heavy key cost more traffic than a second, wider row costs time.
 constexpr uint64_t kMaxSingleRowRecordCount = uint64_t{1} << 32;
+// These two are multiples of 1 / phi. With fewer records per producer, a heavy key is often missing from some sample.
+constexpr double kCandidateCountFactor = 4;
+constexpr double kMinCandidateRecordCountFactor = 1024;
+constexpr uint32_t kMinCandidateCount = 256;
 
 class HeavyHittersAlgorithm final : public Algorithm {
  public:
@@ -51,6 +58,7 @@ class HeavyHittersAlgorithm final : public Algorithm {
     Step step = build_counter_step("sketch", get_query(), get_resources(), rows_,
                                    {.kind = ReductionKind::kFindHeavyBuckets, .phi = get_query().phi});
     step.max_report_bytes = rows_.row_count * rows_.bucket_count / 8;
+    if (get_resources().uses_candidates) add_candidates(step);
     return step;
   }
 
@@ -60,6 +68,7 @@ class HeavyHittersAlgorithm final : public Algorithm {
       return Failure{std::format("total_weight={} is negative: the selected retractions outweigh the selected records",
                                  *total_weight_)};
     }
+    if (reports[0].certified_keys) return format_items(*reports[0].certified_keys);
     return is_listing_ ? list_items(reports) : filter_keys(reports);
   }
 
@@ -80,6 +89,32 @@ class HeavyHittersAlgorithm final : public Algorithm {
             static_cast<uint32_t>(std::min(std::bit_ceil(bucket_count), std::bit_floor(max_bucket_count)))};
   }
 
+  // Leaves `step` unchanged if candidates are unlikely to save the second scan, or do not fit.
+  void add_candidates(Step& step) const {
+    const Resources& resources = get_resources();
+    const CandidateSpec candidates{static_cast<uint32_t>(std::clamp<double>(kCandidateCountFactor / get_query().phi,
+                                                                            kMinCandidateCount, kMaxCandidateCount)),
+                                   get_net_layout().key_word_count};
+    Aggregation aggregation = step.aggregations[0].second;
+    std::get<CounterSpec>(aggregation.table).candidates = candidates;
+    const double list_bytes = static_cast<double>(candidates.count) * get_candidate_bytes(candidates);
+    const double expected_bytes = step.expected_bytes + list_bytes * resources.producer_count;
+    const bool is_promising =
+        get_query().phi * candidates.count >= 1 &&
+        resources.record_count / resources.producer_count >=
+            std::max<double>(kMinCandidateRecordCountFactor / get_query().phi, kMaxSmallRecordCount);
+    const bool can_fit =
+        step.reductions.size() == rows_.row_count && candidates.key_word_count <= kMaxCandidateKeyWordCount &&
+        expected_bytes <= resources.cluster.memory_cap_bytes / 2.0 &&
+        get_aggregation_bytes(aggregation) <= resources.get_max_table_bytes(get_query()) &&
+        rows_.bucket_count * sizeof(Uint128) + get_candidate_memory_bytes(candidates) <= resources.reducer_table_bytes;
+    if (!is_promising || !can_fit) return;
+    step.aggregations[0].second = std::move(aggregation);
+    step.reductions[0].candidates = candidates;
+    step.expected_bytes = expected_bytes;
+    step.max_report_bytes += list_bytes;
+  }
+
   Outcome filter_keys(std::span<const Report> reports) {
     std::vector<BucketFilter> filters;
     uint64_t max_item_count = reports[0].totals.record_count;
@@ -96,7 +131,7 @@ class HeavyHittersAlgorithm final : public Algorithm {
       }
       max_item_count = std::min(max_item_count, row_item_count);
     }
-    if (max_item_count == 0) return list_items({});
+    if (max_item_count == 0) return format_items({});
     if (filters[0].buckets.size() > rows_.bucket_count / 4) filters.clear();
     return build_list_step(std::move(filters), reports[0].totals.record_count, max_item_count);
   }
@@ -123,17 +158,21 @@ class HeavyHittersAlgorithm final : public Algorithm {
   }
 
   Outcome list_items(std::span<const Report> reports) const {
-    std::vector<std::pair<Int128, std::vector<Word>>> items;  // The negated weight, then the key.
+    std::vector<HeavyKey> keys;
     for (const Report& report : reports) {
-      for (const HeavyKey& key : report.heavy_keys) {
-        items.emplace_back(-key.weight, key_layout_.unpack_key(key.packed_key));
-      }
-      if (items.size() > max_item_count_ || report.heavy_keys.size() == max_list_size_) {
+      keys.append_range(report.heavy_keys);
+      if (keys.size() > max_item_count_ || report.heavy_keys.size() == max_list_size_) {
         return Failure{
             std::format("the keys that reach phi={} of total_weight={} exceed the limit of {} items; raise phi",
                         get_query().phi, *total_weight_, max_item_count_)};
       }
     }
+    return format_items(keys);
+  }
+
+  Json format_items(std::span<const HeavyKey> keys) const {
+    std::vector<std::pair<Int128, std::vector<Word>>> items;  // The negated weight, then the key.
+    for (const HeavyKey& key : keys) items.emplace_back(-key.weight, key_layout_.unpack_key(key.packed_key));
     std::ranges::sort(items);
     Json result = {{"total_weight", std::format("{}", *total_weight_)}, {"items", Json::array()}, {"confidence", 1.0}};
     for (const auto& [negated_weight, key] : items) {

@@ -13,8 +13,8 @@
 
 namespace tercet::statistics {
 
-inline constexpr std::string_view kScanFunction = "statistics.scan.v1";
-inline constexpr std::string_view kReduceFunction = "statistics.reduce.v1";
+inline constexpr std::string_view kScanFunction = "statistics.scan.v2";
+inline constexpr std::string_view kReduceFunction = "statistics.reduce.v2";
 
 // A key and its hash function.
 struct KeySpec {
@@ -24,10 +24,18 @@ struct KeySpec {
   auto operator<=>(const KeySpec&) const = default;
 };
 
+// Each producer takes the `count` heaviest keys of its stored sample as candidates, and nets them exactly.
+struct CandidateSpec {
+  uint32_t count = 0;
+  uint32_t key_word_count = 0;
+};
+
 // Adds records to a range of a sketch row.
 struct CounterSpec {
   CounterRange range;
   uint32_t slice_bucket_count = 0;  // The buckets of one partition.
+  // Only for a Count-Min row of one partition. The counters then omit the records of the candidates.
+  std::optional<CandidateSpec> candidates;
 };
 
 // Passes the keys that hash to one of `buckets` in a row of `bucket_count` buckets, a power of two.
@@ -74,18 +82,19 @@ struct ScanParameters {
 };
 
 // The first byte of a chunk.
-enum class ChunkKind : uint8_t { kPartial, kTotals };
+enum class ChunkKind : uint8_t { kPartial, kTotals, kCandidates };
 
 struct Totals {
   uint64_t record_count = 0;  // Selected by the job's `where`.
   Int128 net_weight = 0;      // Of a Count-Min row, or of the netted keys.
+  uint64_t sender_count = 0;  // Of the messages in this sum. Each follows one list of candidates.
 };
 
 // What a reducer computes, and the member of Report that holds it.
 enum class ReductionKind : uint8_t {
   kSummarizeBuckets,  // bucket_summary
   kSumBucketSquares,  // square_sum
-  kFindHeavyBuckets,  // heavy_bucket_bits, max_heavy_key_count
+  kFindHeavyBuckets,  // heavy_bucket_bits, max_heavy_key_count; or certified_keys
   kSumKeySquares,     // square_sum
   kCountKeys,         // sample
   kCountPilotKeys,    // sample
@@ -99,6 +108,7 @@ struct Reduction {
   uint32_t max_list_size = 0;  // Of top buckets, or of heavy keys.
   double phi = 0;
   std::optional<Int128> total_weight;  // If absent, phi applies to the partition's Totals.
+  std::optional<CandidateSpec> candidates;
 };
 
 struct ReduceParameters {
@@ -121,6 +131,7 @@ struct Report {
   std::vector<uint64_t> heavy_bucket_bits;
   uint32_t max_heavy_key_count = 0;  // Saturates.
   std::vector<HeavyKey> heavy_keys;
+  std::optional<std::vector<HeavyKey>> certified_keys;  // Set if no other key can be heavy.
 };
 
 }  // namespace tercet::statistics

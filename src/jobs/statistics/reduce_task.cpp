@@ -1,6 +1,7 @@
 #include <map>
 
 #include "base/message.h"
+#include "jobs/statistics/candidates.h"
 #include "jobs/statistics/partial_log.h"
 #include "jobs/statistics/tasks.h"
 #include "sketch/heavy_threshold.h"
@@ -12,6 +13,7 @@ constexpr size_t kMaxFanOut = 64;
 
 struct PartitionInput {
   PartialLog::List partials;
+  PartialLog::List candidates;
   Totals totals;
 };
 
@@ -36,9 +38,9 @@ class PartitionReducer {
     }
   }
 
-  Report reduce_partials(PartialLog::List partials) && {
+  Report reduce_partials(PartialLog::List partials, PartialLog::List candidates) && {
     if (const auto* range = std::get_if<CounterRange>(&reduction_.input)) {
-      reduce_counters(*range, partials);
+      reduce_counters(*range, partials, candidates);
     } else if (reduction_.kind == ReductionKind::kCountPilotKeys) {
       reduce_pilot(partials);
     } else {
@@ -48,7 +50,7 @@ class PartitionReducer {
   }
 
  private:
-  void reduce_counters(CounterRange range, PartialLog::List partials) {
+  void reduce_counters(CounterRange range, PartialLog::List partials, PartialLog::List candidates) {
     Array<Uint128> counters(budget_, range.get_counter_count());
     for (ByteSpan partial; !(partial = log_.pop_partial(partials)).empty();) merge_counter_partial(partial, counters);
     if (reduction_.kind == ReductionKind::kSummarizeBuckets) {
@@ -56,8 +58,15 @@ class PartitionReducer {
     } else if (reduction_.kind == ReductionKind::kSumBucketSquares) {
       report_.square_sum = sum_bucket_squares(counters);
     } else {
-      find_heavy_buckets(counters, heavy_threshold_, report_);
+      if (reduction_.candidates) certify_candidates(candidates, counters);
+      if (!report_.certified_keys) find_heavy_buckets(counters, heavy_threshold_, report_);
     }
+  }
+
+  void certify_candidates(PartialLog::List candidates, std::span<Uint128> counters) {
+    CandidateMerger merger(budget_, *reduction_.candidates, counters);
+    for (ByteSpan partial; !(partial = log_.pop_partial(candidates)).empty();) merger.merge_partial(partial);
+    report_.certified_keys = std::move(merger).certify_keys(report_.totals.sender_count, heavy_threshold_);
   }
 
   // A key among the smallest hashes of the union is among the smallest of every producer, so its count is complete.
@@ -129,12 +138,14 @@ std::map<Partition, PartitionInput> read_partitions(TaskContext& context, StageI
     check_invariant(chunk->bytes.size() > 1, "a statistics chunk has {} bytes", chunk->bytes.size());
     PartitionInput& input = inputs.at(chunk->partition);
     const ByteSpan payload = chunk->bytes.subspan(1);
-    if (static_cast<ChunkKind>(chunk->bytes[0]) == ChunkKind::kPartial) {
-      log.append_partial(chunk->partition.job, input.partials, payload);
+    if (const auto kind = static_cast<ChunkKind>(chunk->bytes[0]); kind != ChunkKind::kTotals) {
+      log.append_partial(chunk->partition.job, kind == ChunkKind::kPartial ? input.partials : input.candidates,
+                         payload);
     } else {
       const auto totals = decode_message<Totals>(payload);
       input.totals.record_count += totals.record_count;
       input.totals.net_weight += totals.net_weight;
+      input.totals.sender_count += totals.sender_count;
     }
   }
   return inputs;
@@ -153,7 +164,7 @@ Bytes run_reduce_task(TaskContext& context) {
   for (const Reduction& reduction : reductions) {
     const PartitionInput& input = inputs.at(reduction.partition);
     reports.push_back(PartitionReducer(context.get_memory(), parameters.table_bytes, log, reduction, input.totals)
-                          .reduce_partials(input.partials));
+                          .reduce_partials(input.partials, input.candidates));
   }
   return encode_message(reports);
 }

@@ -6,6 +6,7 @@
 
 #include "base/message.h"
 #include "jobs/statistics/aggregator.h"
+#include "jobs/statistics/candidates.h"
 #include "jobs/statistics/partial_log.h"
 #include "jobs/statistics/tasks.h"
 
@@ -55,8 +56,7 @@ class PassPacker {
       pass.filters.push_back(where);
       filter_bytes_ += get_filter_bytes(where);
     }
-    const auto* netting = std::get_if<NettingSpec>(&aggregation.table);
-    const size_t filter_count = netting && !netting->bucket_filters.empty() ? 1 : 0;
+    const size_t filter_count = get_rejection_table_size(aggregation) > 0 ? 1 : 0;
     if (pass.groups.empty() || pass.groups.back().key != key ||
         group_filter_count_ + filter_count > kMaxGroupFilterCount) {
       pass.groups.push_back({key});
@@ -118,7 +118,8 @@ size_t choose_reducer_count(double total_bytes, double max_job_bytes, size_t red
 // Returns the table memory with which `reduction` needs no second partitioning.
 double estimate_table_bytes(const Reduction& reduction, double input_bytes) {
   if (const auto* range = std::get_if<CounterRange>(&reduction.input)) {
-    return range->get_counter_count() * sizeof(Uint128);
+    return range->get_counter_count() * sizeof(Uint128) +
+           (reduction.candidates ? get_candidate_memory_bytes(*reduction.candidates) : 0);
   }
   const auto layout = std::get<NetLayout>(reduction.input);
   return 4 * input_bytes / layout.get_min_entry_bytes() * NetTable::get_memory_bytes(layout, 1);

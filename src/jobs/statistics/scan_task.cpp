@@ -6,7 +6,8 @@
 namespace tercet::statistics {
 namespace {
 
-void aggregate_blocks(TaskContext& context, const PassSpec& pass, ScanCursor& cursor, ChunkWriter& output) {
+void aggregate_blocks(TaskContext& context, const PassSpec& pass, ScanPass& samples, ScanPass& records,
+                      ChunkWriter& output) {
   MemoryBudget& budget = context.get_memory();
   const Schema& schema = context.get_schema();
   size_t arena_bytes = 0;
@@ -24,11 +25,23 @@ void aggregate_blocks(TaskContext& context, const PassSpec& pass, ScanCursor& cu
   KeyHasher hasher(budget, get_block_capacity(schema.get_word_count()), packed_word_count);
   BlockScratch scratch(budget);
 
-  uint64_t pending_record_count = 0;
-  while (const ScannedBlock* scanned = cursor.read_next_block()) {
-    filters.start_block(*scanned->block);
+  const auto add_block = [&](BlockView& block, auto method) {
+    filters.start_block(block);
     scratch.start_block();
-    for (GroupAggregator& group : groups) group.add_block(*scanned->block, filters, hasher, scratch);
+    for (GroupAggregator& group : groups) (group.*method)(block, filters, hasher, scratch);
+  };
+
+  if (std::ranges::any_of(groups, &GroupAggregator::has_candidates)) {
+    const auto cursor = samples.open_cursor();
+    while (const ScannedBlock* scanned = cursor->read_next_block()) {
+      add_block(*scanned->block, &GroupAggregator::add_sample_block);
+    }
+  }
+  std::ranges::for_each(groups, &GroupAggregator::start_records);
+  const auto cursor = records.open_cursor();
+  uint64_t pending_record_count = 0;
+  while (const ScannedBlock* scanned = cursor->read_next_block()) {
+    add_block(*scanned->block, &GroupAggregator::add_block);
     pending_record_count += scanned->block->get_row_count();
     if (pending_record_count + kMaxBlockRowCount > CounterTable::kMaxRecordCount) {
       std::ranges::for_each(groups, &GroupAggregator::drain_tables);
@@ -52,9 +65,10 @@ Bytes run_scan_task(TaskContext& context) {
   std::vector<ChunkWriter*> outputs(context.get_thread_count());
   for (ChunkWriter*& output : outputs) output = &context.open_output();
   for (const PassSpec& pass : parameters.passes) {
-    const auto blocks = context.start_pass(BlockKind::kRecords);
+    const auto samples = context.start_pass(BlockKind::kSample);
+    const auto records = context.start_pass(BlockKind::kRecords);
     run_in_parallel(outputs.size(), [&](size_t thread_index) {
-      aggregate_blocks(context, pass, *blocks->open_cursor(), *outputs[thread_index]);
+      aggregate_blocks(context, pass, *samples, *records, *outputs[thread_index]);
     });
   }
   return {};

@@ -16,6 +16,9 @@ namespace {
 constexpr double kMinEpsilon = 1e-4;
 constexpr double kMinDelta = 1e-18;
 constexpr double kMinPhi = 1e-6;
+// Candidates cost more per job than netting in a second scan, so they pay only if they save that whole scan. With more
+// jobs, one of them usually needs it; see journal/statistics-algorithms.md.
+constexpr size_t kMaxCandidateJobCount = 2;
 
 Query parse_query(const JobSpec& job, const Schema& schema) {
   FieldReader reader(job.fields);
@@ -170,7 +173,9 @@ class BatchRunner {
 PlanningResult plan_statistics_jobs(std::span<const JobSpec> jobs, const DatasetProfile& dataset,
                                     const ClusterProfile& cluster) {
   using namespace statistics;
-  const Resources resources(dataset, cluster);
+  Resources resources(dataset, cluster);
+  resources.uses_candidates = jobs.size() <= kMaxCandidateJobCount &&
+                              std::ranges::all_of(jobs, [](const JobSpec& job) { return job.kind == "heavy_hitters"; });
   PlanningResult result;
   Plan plan;
   std::vector<Query> queries;

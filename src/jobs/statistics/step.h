@@ -30,6 +30,7 @@ struct Resources {
   Schema schema;
   uint64_t record_count;
   bool has_retractions;
+  bool uses_candidates = false;  // Heavy hitters try to finish in one scan.
   ClusterProfile cluster;
   uint32_t scan_thread_count;
   uint64_t producer_count;  // Scan threads, over the cluster, that have records.

@@ -137,6 +137,54 @@ TEST(StatisticsJobsTest, HeavyHittersAreExactInEverySketchShape) {
   }
 }
 
+TEST(StatisticsJobsTest, HeavyHittersAloneTakeOneScanIfEveryProducerHasThemAsCandidates) {
+  for (const uint64_t record_count : {100'000'000ULL, 1ULL << 40}) {
+    for (const uint64_t retraction_percent : {0, 30}) {
+      std::mt19937_64 random(1);
+      WeightedLog log;
+      for (size_t index = 0; index < 100'000; ++index) {
+        const Word key = random() >> (40 + random() % 24);
+        log.add_records(key, 1 + random() % 100, random() % 100 < retraction_percent ? -1 : 1);
+      }
+      const JobSpec job = build_statistics_job("heavy_hitters", 2, {{"phi", 0.02}});
+      const auto count_rounds = [&](const std::vector<JobSpec>& jobs) {
+        const SimulatedJob outcome = log.run_jobs(jobs, kSmallCluster, record_count).at(0);
+        expect_correct_result(log, job, outcome.result);
+        EXPECT_FALSE(outcome.result["items"].empty());
+        return outcome.used_rounds;
+      };
+      EXPECT_EQ(count_rounds({job}), 1U);
+      EXPECT_EQ(count_rounds({job, build_statistics_job("distinct", 3, Json::object())}), 2U);
+      // Only one producer has this key.
+      log.add_records(UINT64_MAX, 500'000);
+      EXPECT_EQ(count_rounds({job}), 2U);
+    }
+  }
+}
+
+// Keys are frequent in some blocks, rare or retracted in others, and often near the threshold.
+TEST(StatisticsJobsTest, HeavyHittersAreExactForAnyCandidates) {
+  std::mt19937_64 random(1);
+  std::map<uint32_t, size_t> round_counts;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    WeightedLog log;
+    for (size_t part = 0, key_count = 1 + random() % 12; part < 6; ++part) {
+      for (Word key = 0; key < key_count; ++key) {
+        const bool is_rare = random() % (3 + seed) == 0;
+        log.add_records(key, is_rare ? 1 : 1 + random() % 4'000, random() % (8 + seed) == 0 ? -3 : 10);
+      }
+      for (size_t index = 0; index < 3'000; ++index) log.add_records(random(), 10 + random() % 100);
+    }
+    const JobSpec job = build_statistics_job("heavy_hitters", 2, {{"phi", 0.05}}, seed);
+    const SimulatedJob outcome =
+        log.run_jobs({job}, build_cluster_profile(2 + seed % 5, 1, 32 * kMiB), 100'000'000).at(0);
+    expect_correct_result(log, job, outcome.result);
+    ++round_counts[outcome.used_rounds];
+  }
+  EXPECT_GT(round_counts[1], 10U);
+  EXPECT_GT(round_counts[2], 10U);
+}
+
 TEST(StatisticsJobsTest, PlansForHugeDatasetsAreCorrectAndIndependentOfTheCluster) {
   WeightedLog log = generate_log(50'000, 5);
   const std::vector<JobSpec> jobs = {build_statistics_job("f2", 3, {{"epsilon", 0.01}}),
