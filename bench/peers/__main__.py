@@ -42,6 +42,8 @@ def parse_options() -> argparse.Namespace:
     add_option("--concurrency", type=int, help="number of statistics queries in flight")
     add_option("--compression", choices=["snappy", "zstd"], default="snappy")
     add_option("--dictionary-size", type=int, default=1024, help="DuckDB's Parquet dictionary_size_limit")
+    add_option("--tune-allocator", action=switch, default=True, help="DuckDB's block allocator and background threads")
+    add_option("--huge-pages", action=switch, default=True, help="for DuckDB's block allocator")
     add_option("--off-heap-fraction", type=float, default=0.5, help="fraction of --memory that Spark uses off-heap")
     add_option("--setting", action="append", default=[], metavar="NAME=VALUE", help="additional engine setting")
     options = parser.parse_args()

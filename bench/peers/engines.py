@@ -1,6 +1,8 @@
 """Sessions of DuckDB and Spark. Each imports its library itself, because they have separate environments."""
 
 import argparse
+import ctypes
+import mmap
 import os
 from pathlib import Path
 from typing import Any
@@ -8,6 +10,14 @@ from typing import Any
 import pyarrow as pa
 
 from bench.peers.staging import Dataset
+
+
+def request_huge_pages(minimum_bytes: int) -> None:
+    """Apply MADV_HUGEPAGE to each mapping of this process that has at least `minimum_bytes`."""
+    for line in Path("/proc/self/maps").read_text().splitlines():
+        start, end = (int(address, 16) for address in line.split()[0].split("-"))
+        if end - start >= minimum_bytes:
+            ctypes.CDLL(None).madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.MADV_HUGEPAGE)
 
 
 class DuckdbEngine:
@@ -25,6 +35,11 @@ class DuckdbEngine:
             }
         )
         self.connection.execute("set enable_progress_bar = false")
+        if options.tune_allocator:
+            self.connection.execute("set allocator_background_threads = true")
+            self.connection.execute(f"set block_allocator_memory = '{options.memory}B'")
+            if options.huge_pages:
+                request_huge_pages(options.memory)
         for dataset in datasets.values():
             uuid_columns = "".join(
                 f", {name}::uuid as {name}_uuid" for name, encoding in dataset.encodings.items() if encoding == "ip"
