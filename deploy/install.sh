@@ -8,8 +8,6 @@ cluster_directory=/var/lib/tercet
 
 id tercet &>/dev/null || useradd --system --home-dir $cluster_directory --shell /usr/sbin/nologin tercet
 chown -R tercet: $cluster_directory
-# -H follows a data directory that is a symbolic link.
-for data_directory in "$cluster_directory"/data/*; do chown -RH tercet: "$data_directory"; done
 install -m 644 "$(dirname "$0")"/tercet{@.service,-exporter@.service,.target} /etc/systemd/system
 systemctl daemon-reload
 
