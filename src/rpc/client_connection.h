@@ -28,6 +28,7 @@ class ClientConnection {
   // Returns 0 if the peer closed the connection.
   size_t read_some(MutableByteSpan output, const WaitLimits& limits);
   const std::string& get_address() const { return address_; }
+  const Socket& get_socket() const { return socket_; }
 
  private:
   void wait_until_ready(Transfer::Status status, const WaitLimits& limits) const;

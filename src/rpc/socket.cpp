@@ -131,7 +131,7 @@ Socket Socket::open_connection(const std::string& address, const TlsContext* tls
   if (connect(connection.descriptor_, endpoint.get_address(), endpoint.size) != 0 && errno != EINPROGRESS) {
     throw Error(ErrorCode::kUnavailable, strerrordesc_np(errno));
   }
-  if (tls != nullptr) connection.tls_.emplace(*tls, connection.descriptor_);
+  if (tls != nullptr) connection.tls_.emplace(*tls, connection.descriptor_, address);
   return connection;
 }
 

@@ -31,6 +31,7 @@ class Socket {
   int get_descriptor() const { return descriptor_; }
   uint16_t get_local_port() const;
   bool has_tls() const { return tls_.has_value(); }
+  bool is_tls_resumed() const { return tls_ && tls_->is_resumed(); }
 
  private:
   explicit Socket(int descriptor);

@@ -5,8 +5,12 @@
 #include <openssl/ssl.h>
 
 #include <csignal>
+#include <cstring>
+#include <mutex>
+#include <unordered_map>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "rpc/socket.h"
 
 namespace tercet {
@@ -38,7 +42,108 @@ void check_loaded(int result, std::string_view field, const std::string& path) {
               get_error_reason(OPENSSL_FUNCTION(ERR_peek_error)()));
 }
 
+// Bounds the time for which a peer is accepted after its certificate was checked.
+constexpr Duration kKeyLifetime = 1h;
+// About 80 bytes each. A full cache starts again empty, which costs each peer one full handshake.
+constexpr size_t kMaxKeyCount = 4096;
+constexpr std::string_view kKeyLabel = "EXPORTER-tercet-pre-shared-key-v1";
+constexpr std::array<uint8_t, 2> kKeyCipherSuite = {0x13, 0x01};  // TLS_AES_128_GCM_SHA256.
+
+struct PreSharedKey {
+  uint64_t identity = 0;  // Sent in the clear.
+  std::array<uint8_t, 32> secret{};
+};
+
+// Returns null on failure, after which the handshake uses certificates.
+SSL_SESSION* create_key_session(SSL* session, const PreSharedKey& key) {
+  SSL_SESSION* result = OPENSSL_FUNCTION(SSL_SESSION_new)();
+  if (result != nullptr &&
+      OPENSSL_FUNCTION(SSL_SESSION_set1_master_key)(result, key.secret.data(), key.secret.size()) == 1 &&
+      OPENSSL_FUNCTION(SSL_SESSION_set_cipher)(
+          result, OPENSSL_FUNCTION(SSL_CIPHER_find)(session, kKeyCipherSuite.data())) == 1 &&
+      OPENSSL_FUNCTION(SSL_SESSION_set_protocol_version)(result, TLS1_3_VERSION) == 1) {
+    return result;
+  }
+  OPENSSL_FUNCTION(SSL_SESSION_free)(result);
+  return nullptr;
+}
+
 }  // namespace
+
+// A server finds a key by its identity, and a client by the hash of the server's address. A server that lacks the key,
+// such as after a restart, answers with a full handshake. Thread-safe.
+class TlsContext::KeyCache {
+ public:
+  KeyCache(SSL_CTX* context, TlsRole role) {
+    OPENSSL_FUNCTION(SSL_CTX_set_ex_data)(context, 0, this);
+    if (role == TlsRole::kClient) {
+      OPENSSL_FUNCTION(SSL_CTX_set_psk_use_session_callback)(context, offer_key);
+      return;
+    }
+    OPENSSL_FUNCTION(SSL_CTX_set_psk_find_session_callback)(context, accept_key);
+    // OpenSSL requires one of a server that verifies its peers.
+    OPENSSL_FUNCTION(SSL_CTX_set_session_id_context)(context, kKeyCipherSuite.data(), kKeyCipherSuite.size());
+  }
+
+  static KeyCache* find_cache(SSL* session) {
+    return static_cast<KeyCache*>(OPENSSL_FUNCTION(SSL_CTX_get_ex_data)(OPENSSL_FUNCTION(SSL_get_SSL_CTX)(session), 0));
+  }
+
+  // `session` has finished a handshake with certificates.
+  void store_key(SSL* session) {
+    PreSharedKey key;
+    if (OPENSSL_FUNCTION(SSL_export_keying_material)(session, reinterpret_cast<uint8_t*>(&key), sizeof(key),
+                                                     kKeyLabel.data(), kKeyLabel.size(), nullptr, 0, 0) != 1) {
+      return;
+    }
+    const bool is_server = OPENSSL_FUNCTION(SSL_is_server)(session) == 1;
+    const std::scoped_lock lock(mutex_);
+    if (entries_.size() == kMaxKeyCount) entries_.clear();
+    entries_[is_server ? key.identity : get_server_hash(session)] = {key, Clock::now() + kKeyLifetime};
+  }
+
+ private:
+  struct Entry {
+    PreSharedKey key;
+    Clock::time_point expiry_time;
+  };
+
+  static uint64_t get_server_hash(SSL* session) {
+    return std::bit_cast<uint64_t>(OPENSSL_FUNCTION(SSL_get_ex_data)(session, 0));
+  }
+
+  static int offer_key(SSL* session, const EVP_MD*, const uint8_t** identity, size_t* size, SSL_SESSION** result) {
+    // OpenSSL copies the identity before this thread's next call.
+    thread_local uint64_t offered_identity = 0;
+    const auto key = find_cache(session)->find_key(get_server_hash(session));
+    *result = key ? create_key_session(session, *key) : nullptr;
+    offered_identity = key ? key->identity : 0;
+    *identity = reinterpret_cast<const uint8_t*>(&offered_identity);
+    *size = sizeof(offered_identity);
+    return 1;
+  }
+
+  static int accept_key(SSL* session, const uint8_t* identity, size_t size, SSL_SESSION** result) {
+    uint64_t index = 0;
+    *result = nullptr;
+    if (size != sizeof(index)) return 1;
+    std::memcpy(&index, identity, size);
+    if (const auto key = find_cache(session)->find_key(index)) *result = create_key_session(session, *key);
+    return 1;
+  }
+
+  std::optional<PreSharedKey> find_key(uint64_t index) {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = entries_.find(index);
+    if (entry == entries_.end() || Clock::now() > entry->second.expiry_time) return std::nullopt;
+    return entry->second.key;
+  }
+
+  std::mutex mutex_;
+  std::unordered_map<uint64_t, Entry> entries_;
+};
+
+TlsContext::~TlsContext() = default;
 
 std::unique_ptr<TlsContext> TlsContext::create_context(const Credentials& credentials, TlsRole role) {
   const bool is_plaintext =
@@ -77,30 +182,42 @@ TlsContext::TlsContext(const Credentials& credentials, TlsRole role)
                "certificate_path", credentials.certificate_path);
   check_loaded(OPENSSL_FUNCTION(SSL_CTX_use_PrivateKey_file)(context, credentials.key_path.c_str(), SSL_FILETYPE_PEM),
                "key_path", credentials.key_path);
+  if (role != TlsRole::kHttpClient) keys_ = std::make_unique<KeyCache>(context, role);
 }
 
-TlsSession::TlsSession(const TlsContext& context, int descriptor)
+TlsSession::TlsSession(const TlsContext& context, int descriptor, std::string_view server_address)
     : session_(OPENSSL_FUNCTION(SSL_new)(context.context_.get()), OPENSSL_FUNCTION(SSL_free)) {
   if (!session_ || OPENSSL_FUNCTION(SSL_set_fd)(session_.get(), descriptor) != 1) throw std::bad_alloc();
   if (context.role_ == TlsRole::kServer) {
     OPENSSL_FUNCTION(SSL_set_accept_state)(session_.get());
   } else {
     OPENSSL_FUNCTION(SSL_set_connect_state)(session_.get());
+    OPENSSL_FUNCTION(SSL_set_ex_data)(session_.get(), 0, std::bit_cast<void*>(hash_bytes(view_bytes(server_address))));
   }
 }
+
+bool TlsSession::is_resumed() const { return OPENSSL_FUNCTION(SSL_session_reused)(session_.get()) == 1; }
 
 Transfer TlsSession::read_some(MutableByteSpan output) {
   OPENSSL_FUNCTION(ERR_clear_error)();
   size_t size = 0;
   const int result = OPENSSL_FUNCTION(SSL_read_ex)(session_.get(), output.data(), output.size(), &size);
-  return result == 1 ? Transfer{.size = size} : convert_failure(result);
+  return finish_transfer(result, size);
 }
 
 Transfer TlsSession::write_some(ByteSpan bytes) {
   OPENSSL_FUNCTION(ERR_clear_error)();
   size_t size = 0;
   const int result = OPENSSL_FUNCTION(SSL_write_ex)(session_.get(), bytes.data(), bytes.size(), &size);
-  return result == 1 ? Transfer{.size = size} : convert_failure(result);
+  return finish_transfer(result, size);
+}
+
+Transfer TlsSession::finish_transfer(int result, size_t size) {
+  if (result != 1) return convert_failure(result);
+  if (!std::exchange(has_finished_handshake_, true) && !is_resumed()) {
+    if (auto* keys = TlsContext::KeyCache::find_cache(session_.get())) keys->store_key(session_.get());
+  }
+  return {.size = size};
 }
 
 Transfer TlsSession::convert_failure(int result) const {

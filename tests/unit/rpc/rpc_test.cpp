@@ -274,6 +274,27 @@ TEST_P(RpcTest, RefusesOtherCredentials) {
   EXPECT_EQ(read_count_, 0);
 }
 
+TEST_P(RpcTest, ResumesOnlySessionsThatPassedTheCertificateCheck) {
+  if (!GetParam()) GTEST_SKIP() << "needs TLS";
+  const auto connect_and_check_resumed = [&](const TlsContext& tls) {
+    ClientConnection connection(address_, &tls);
+    const WaitLimits limits{.timeout = 60s};
+    connection.write_bytes(encode_frames([](auto&, auto&) {}), limits);
+    std::array<uint8_t, 1> response{};
+    // The server's alert can be lost to the reset that follows it.
+    check_input(connection.read_some(response, limits) == 1, "the server closed the connection");
+    return connection.get_socket().is_tls_resumed();
+  };
+  const TlsContext trusted(credentials_, TlsRole::kClient);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    start_server({});
+    for (const bool is_resumed : {false, true, true}) EXPECT_EQ(connect_and_check_resumed(trusted), is_resumed);
+  }
+  // A client finishes its handshake, and so has a key, before the server rejects its certificate.
+  const TlsContext untrusted(create_credentials(generate_authority("other")), TlsRole::kClient);
+  for (int attempt = 0; attempt < 3; ++attempt) EXPECT_THROW(connect_and_check_resumed(untrusted), Error);
+}
+
 TEST_P(RpcTest, ClosesOnlyTheConnectionWithMalformedFrames) {
   PendingCall other_call = client_.start_call(address_, WaitRequest{}, kOptions);
   const auto send_frames = [&](const auto& modify) { return exchange_raw_bytes(address_, encode_frames(modify)); };
