@@ -6,6 +6,9 @@ namespace tercet {
 namespace {
 
 constexpr size_t kMinReadBytes = 64 * kKiB;
+// Later fetches overtake one for this long. The reader then waits for it, which detects a silent producer.
+constexpr Duration kMaxOvertakeTime = 1s;
+constexpr Duration kCancellationCheckInterval = 50ms;
 
 }  // namespace
 
@@ -37,10 +40,6 @@ void ExchangeReader::access_source(const Fetch& fetch, auto function) {
 }
 
 void ExchangeReader::start_fetches() {
-  // A new TLS connection takes two round trips before its request. Each call here advances all of them by one.
-  for (Fetch& fetch : fetches_) {
-    if (fetch.call) access_source(fetch, [&] { fetch.call->advance_request(); });
-  }
   while (!unstarted_sources_.empty() && fetches_.size() < environment_.max_request_count) {
     Fetch& fetch = fetches_.emplace_back(unstarted_sources_.back());
     unstarted_sources_.pop_back();
@@ -49,6 +48,32 @@ void ExchangeReader::start_fetches() {
     if (fetch.local_output || (environment_.prefetched_input && environment_.prefetched_input->has_source(id)))
       continue;
     access_source(fetch, [&] { begin_call(fetch); });
+  }
+}
+
+// A new TLS connection takes two round trips before its request. Waiting on all fetches at once overlaps these, and
+// keeps a busy producer from delaying the others.
+void ExchangeReader::move_ready_fetch_to_front() {
+  std::vector<pollfd> events(fetches_.size());
+  while (!environment_.call_options.stop_token.stop_requested()) {
+    const bool is_front_due = !fetches_.front().call || Clock::now() - fetches_.front().start_time > kMaxOvertakeTime;
+    std::ranges::transform(fetches_, events.begin(), [](const Fetch& fetch) {
+      return fetch.call ? fetch.call->get_awaited_event() : pollfd{.fd = -1};
+    });
+    poll(events.data(), events.size(), is_front_due ? 0 : kCancellationCheckInterval.count());
+    auto ready_fetch = is_front_due ? fetches_.begin() : fetches_.end();
+    for (size_t index = 0; index < fetches_.size(); ++index) {
+      Fetch& fetch = fetches_[index];
+      if (events[index].revents == 0) continue;
+      if (!fetch.call->is_request_sent()) {
+        access_source(fetch, [&] { fetch.call->advance_request(); });
+      } else if (ready_fetch == fetches_.end()) {
+        ready_fetch = fetches_.begin() + index;
+      }
+    }
+    if (ready_fetch == fetches_.end()) continue;
+    std::rotate(fetches_.begin(), ready_fetch, ready_fetch + 1);
+    return;
   }
 }
 
@@ -142,6 +167,7 @@ const Chunk* ExchangeReader::read_next_chunk() {
       finish_metering();
       return nullptr;
     }
+    move_ready_fetch_to_front();
     access_source(fetches_.front(), [&] { open_fetch(fetches_.front()); });
     is_fetch_open_ = true;
   }

@@ -56,9 +56,11 @@ class ExchangeReader final : public ChunkReader {
     uint32_t source_index = 0;
     std::optional<PendingCall> call;
     std::shared_ptr<const TaskOutput> local_output;
+    Clock::time_point start_time = Clock::now();
   };
   void plan_deliveries(size_t first_source_index);
   void start_fetches();
+  void move_ready_fetch_to_front();
   void begin_call(Fetch& fetch);
   std::optional<StoredChunks> find_stored_chunks(const Fetch& fetch);
   void open_fetch(Fetch& fetch);

@@ -47,7 +47,8 @@ struct PendingCall::State {
   WaitLimits limits;
 
   std::unique_ptr<RpcConnection> connection;
-  ByteSpan unsent_frame;  // Within request_frame.
+  ByteSpan unsent_frame;       // Within request_frame.
+  bool needs_writable = true;  // Otherwise unsent_frame waits for the server's part of the handshake.
   int connection_attempt_count = 0;
   std::array<uint8_t, kReadBufferBytes> read_buffer;
   ByteSpan unread_bytes;  // Within read_buffer.
@@ -200,6 +201,15 @@ void PendingCall::advance_request() {
   ByteSpan& frame = state_->unsent_frame;
   const Transfer transfer = state_->run_network_step([&] { return state_->connection->try_write_bytes(frame); });
   frame = transfer.status == Transfer::kClosed ? ByteSpan() : frame.subspan(transfer.size);
+  state_->needs_writable = transfer.status != Transfer::kNeedsReadable;
+}
+
+bool PendingCall::is_request_sent() const { return state_->unsent_frame.empty(); }
+
+pollfd PendingCall::get_awaited_event() const {
+  check_invariant(state_->connection != nullptr, "get_awaited_event follows a failure");
+  return {.fd = state_->connection->get_socket().get_descriptor(),
+          .events = static_cast<short>(!is_request_sent() && state_->needs_writable ? POLLOUT : POLLIN)};
 }
 
 void PendingCall::finish_request() {

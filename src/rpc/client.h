@@ -2,6 +2,8 @@
 // its connection closed is sent again, and a payload that was partly read resumes at the same offset.
 #pragma once
 
+#include <poll.h>
+
 #include <memory>
 #include <stop_token>
 
@@ -27,6 +29,9 @@ class PendingCall {
 
   // Sends as much of a request from begin_call as is possible without waiting.
   void advance_request();
+  bool is_request_sent() const;
+  // Returns the event after which advance_request makes progress, or, once the request is sent, the response begins.
+  pollfd get_awaited_event() const;
   // Waits for the response's message, or throws the server's error.
   template <class Response>
   Response read_response() {
