@@ -149,8 +149,11 @@ std::vector<DirectorySite> JobExport::verify_staged_parts() {
 void JobExport::append_acknowledgements(Json& request) {
   // A part on a machine's own disk is lost with that machine, so it stays with the leader, which can recompute it,
   // until the job is published.
-  if (has_remote_parts_)
-    request[are_all_parts_staged() ? "staged_job_ids" : "unlimited_job_ids"].push_back(target_.job_id);
+  if (has_remote_parts_) {
+    std::string mask(parts_.rbegin()->first + 1, '0');
+    for (const auto& [index, part] : parts_) mask[index] += part.state == PartState::kStaged && part.is_remote ? 1 : 0;
+    request["held"].push_back({{"job_id", target_.job_id}, {"mask", mask}, {"is_complete", are_all_parts_staged()}});
+  }
   for (auto& [index, part] : parts_) {
     if (!part.is_listed) continue;
     if (part.state == PartState::kStaged && !part.is_remote) {

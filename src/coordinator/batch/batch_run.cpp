@@ -338,15 +338,18 @@ Json BatchRun::exchange_parts(const Json& request) {
       table_->signal->notify_change();
     }
   }
-  for (const bool is_staged : {false, true}) {
-    for (const Json& job_id : request.value(is_staged ? "staged_job_ids" : "unlimited_job_ids", Json::array())) {
-      JobProgress& job = table_->jobs.at(parse_job_id(job_id).second);
-      if (job.outcome || !job.parts) continue;
-      services_.scheduler.lift_part_limit(job.parts->round.plan_id, job.parts->round.stage);
-      if (std::exchange(job.parts->is_staged, is_staged) == is_staged) continue;
-      job.parts->is_publishing &= is_staged;
-      table_->signal->notify_change();
-    }
+  std::map<JobIndex, std::string> held_masks;
+  for (const Json& entry : request.value("held", Json::array())) {
+    const JobIndex job_index = parse_job_id(entry.at("job_id")).second;
+    check_job_index(job_index);
+    held_masks[job_index] = entry.at("mask");
+    JobProgress& job = table_->jobs[job_index];
+    if (job.outcome || !job.parts) continue;
+    services_.scheduler.lift_part_limit(job.parts->round.plan_id, job.parts->round.stage);
+    const bool is_staged = entry.at("is_complete");
+    if (std::exchange(job.parts->is_staged, is_staged) == is_staged) continue;
+    job.parts->is_publishing &= is_staged;
+    table_->signal->notify_change();
   }
   lock.unlock();
   table_->signal->wait_for_change(request.value("version", uint64_t{0}),
@@ -355,7 +358,8 @@ Json BatchRun::exchange_parts(const Json& request) {
   Json response = {{"version", table_->signal->get_version()}, {"jobs", Json::array()}};
   for (const JobSpec& job : table_->manifest.jobs) {
     if (!job.has_parts) continue;
-    response["jobs"].push_back(describe_streamed_parts(*table_, job.index, services_.scheduler, services_.membership));
+    response["jobs"].push_back(
+        describe_streamed_parts(*table_, job.index, held_masks[job.index], services_.scheduler, services_.membership));
   }
   return response;
 }

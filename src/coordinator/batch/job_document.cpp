@@ -134,7 +134,7 @@ Json build_job_document(const JobTable& table, JobIndex index, const JobOutcome*
   return document;
 }
 
-Json describe_streamed_parts(const JobTable& table, JobIndex index, Scheduler& scheduler,
+Json describe_streamed_parts(const JobTable& table, JobIndex index, std::string_view held_mask, Scheduler& scheduler,
                              const Membership& membership) {
   const JobProgress& job = table.jobs[index];
   Json document = describe_part_job(table, index);
@@ -142,7 +142,8 @@ Json describe_streamed_parts(const JobTable& table, JobIndex index, Scheduler& s
   scheduler.inspect_stage(job.parts->round.plan_id, job.parts->round.stage, [&](const Stage& stage) {
     for (const auto [part_index, task] : std::views::enumerate(stage.get_tasks())) {
       const AttemptId attempt_id = stage.get_output(part_index);
-      if (attempt_id == 0 || task.is_part_delivered) continue;
+      const bool is_held = part_index < std::ssize(held_mask) && held_mask[part_index] == '1';
+      if (attempt_id == 0 || task.is_part_delivered || is_held) continue;
       const WorkerId worker = stage.get_attempts().at(attempt_id).worker;
       Json part = describe_part(*job.parts, part_index, task.part.info, {&worker, 1}, membership);
       part["attempt_id"] = attempt_id;

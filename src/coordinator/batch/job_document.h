@@ -12,7 +12,9 @@ JobUsage get_job_usage(const Stage& stage, const RoundReference& round, JobIndex
 Json build_job_document(const JobTable& table, JobIndex index, const JobOutcome* outcome, Scheduler& scheduler);
 
 // These two return a job's parts in the form that the exporter reads.
-Json describe_streamed_parts(const JobTable& table, JobIndex index, Scheduler& scheduler, const Membership& membership);
+// Omits part i if held_mask[i] is '1'.
+Json describe_streamed_parts(const JobTable& table, JobIndex index, std::string_view held_mask, Scheduler& scheduler,
+                             const Membership& membership);
 Json describe_stored_parts(const JobTable& table, JobIndex index, StorageService& storage,
                            const Membership& membership);
 
