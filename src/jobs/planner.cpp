@@ -13,6 +13,7 @@ struct JobFamily {
   TaskFunctionTable (*list_task_functions)();
   bool is_cost_proportional = false;  // To the selected records. Its estimates assume that a filter selects all.
   bool has_serial_tail = false;       // Its last round is one task per job.
+  double expected_byte_share = 1;     // Of the worst-case bytes that it sends.
 };
 
 // In scheduling order. Sorts come first, so that their transfer and export overlap the other jobs' computation.
@@ -21,7 +22,12 @@ const std::vector<JobFamily>& list_families() {
       {{"sort"}, plan_sort_jobs, list_sort_task_functions, true},
       {{"components"}, plan_components_jobs, list_components_task_functions, true, true},
       {{"percentiles", "ranks"}, plan_order_jobs, list_order_task_functions},
-      {{"f2", "distinct", "heavy_hitters"}, plan_statistics_jobs, list_statistics_task_functions},
+      {{"f2", "distinct", "heavy_hitters"},
+       plan_statistics_jobs,
+       list_statistics_task_functions,
+       false,
+       false,
+       kPartialFillShare},
   };
   return families;
 }
@@ -51,10 +57,11 @@ int get_schedule_rank(size_t family_index, const ClusterProfile& cluster) {
   return list_families()[family_index].has_serial_tail && !cluster.is_single_host ? -1 : static_cast<int>(family_index);
 }
 
-// Returns the share of the job's worst-case work that a time estimate assumes.
-double get_expected_share(const JobSpec& job) {
-  const bool is_reduced = !job.where.empty() && list_families()[find_family_index(job.kind)].is_cost_proportional;
-  return is_reduced ? kAssumedSelectivity : 1;
+void add_expected_work(WorkEstimate& work, const JobSpec& job, JobEstimate estimate) {
+  const JobFamily& family = list_families()[find_family_index(job.kind)];
+  estimate.network_bytes *= family.expected_byte_share;
+  estimate.temporary_bytes *= family.expected_byte_share;
+  work.add_job(estimate, !job.where.empty() && family.is_cost_proportional ? kAssumedSelectivity : 1);
 }
 
 }  // namespace
@@ -109,8 +116,8 @@ Json describe_plan(const Manifest& manifest, const DatasetProfiles& datasets, co
     const std::string& error = is_invalid ? estimate.invalid_reason : estimate.refusal_reason;
     WorkEstimate job_work(error.empty() ? datasets.at(job.dataset).stored_bytes : 0);
     if (error.empty()) {
-      job_work.add_job(estimate, get_expected_share(job));
-      batch_work.add_job(estimate, get_expected_share(job));
+      add_expected_work(job_work, job, estimate);
+      add_expected_work(batch_work, job, estimate);
       cpu_seconds += estimate.cpu_seconds + estimate.serial_seconds;
       network_bytes += estimate.network_bytes;
     }

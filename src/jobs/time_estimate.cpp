@@ -8,9 +8,14 @@ namespace {
 // CPU seconds of both ends together.
 constexpr double kRequestSeconds = 40e-6;
 constexpr double kConnectionSeconds = 100e-6;
-constexpr double kHandshakeSeconds = 600e-6;
+constexpr double kRemoteRequestFactor =
+    6;  // Of those two between machines, where each packet wakes up several threads.
+constexpr double kHandshakeSeconds = 1200e-6;
 constexpr double kNetworkSecondsPerByte = 3e-9;  // Between machines.
 constexpr double kDiskSecondsPerByte = 1e-9;
+
+// Cores idle at barriers and behind stragglers.
+constexpr double kCpuUtilization = 0.85;
 
 // The memory of an idle connection, which limits how many a worker keeps.
 constexpr double kPlaintextConnectionBytes = 4 * kKiB;
@@ -23,17 +28,23 @@ constexpr double kDirtyShare = 0.1;
 double overlap_seconds(double first, double second) { return std::max(first, second) + 0.5 * std::min(first, second); }
 
 // A reader visits the workers in turn, so its pool of idle connections serves either all requests or none.
+bool needs_connections(const ClusterProfile& cluster) {
+  return cluster.worker_count * (cluster.has_tls ? kTlsConnectionBytes : kPlaintextConnectionBytes) >
+         divide_worker_memory(cluster.memory_cap_bytes, cluster.thread_count).client_bytes;
+}
+
 double get_request_seconds(const ClusterProfile& cluster) {
-  const double pool_size = divide_worker_memory(cluster.memory_cap_bytes, cluster.thread_count).client_bytes /
-                           (cluster.has_tls ? kTlsConnectionBytes : kPlaintextConnectionBytes);
-  if (cluster.worker_count <= pool_size) return kRequestSeconds;
-  return kRequestSeconds + kConnectionSeconds + (cluster.has_tls ? kHandshakeSeconds : 0);
+  const double seconds = kRequestSeconds + (needs_connections(cluster) ? kConnectionSeconds : 0);
+  return (cluster.is_single_host ? 1 : kRemoteRequestFactor) * seconds +
+         (needs_handshakes(cluster) ? kHandshakeSeconds : 0);
 }
 
 // Returns the share of `size` bytes that a cache of `capacity` bytes misses: none if they fit, and all from twice that.
 double get_miss_share(double size, double capacity) { return std::clamp(size / std::max(capacity, 1.0) - 1, 0.0, 1.0); }
 
 }  // namespace
+
+bool needs_handshakes(const ClusterProfile& cluster) { return cluster.has_tls && needs_connections(cluster); }
 
 double ResourceSeconds::estimate_wall_seconds() const {
   return overlap_seconds(overlap_seconds(cpu, std::max(network, disk)), serial);
@@ -65,7 +76,7 @@ ResourceSeconds WorkEstimate::estimate_resources(const ClusterProfile& cluster) 
                              network_bytes * kNetworkSecondsPerByte + disk_bytes * kDiskSecondsPerByte;
   const double core_count = std::min(1.0 * cluster.worker_count * cluster.thread_count,
                                      1.0 * cluster.machine_count * cluster.machine_core_count);
-  return {.cpu = cpu_seconds / core_count,
+  return {.cpu = cpu_seconds / core_count / kCpuUtilization,
           .network = network_bytes / cluster.worker_count / cluster.network_bytes_per_second,
           .disk = disk_bytes / cluster.worker_count / cluster.disk_bytes_per_second,
           .serial = total_.serial_seconds};

@@ -37,12 +37,17 @@ inline constexpr double kGraphSketchPerCell = 40e-9;
 inline constexpr double kSortedSizeRatio = 0.75;
 // The share of the stored bytes that one pass of a statistics or percentiles scan reads.
 inline constexpr double kPassColumnShare = 0.3;
+// Filters, skew and sparse encodings shrink the partials of statistics to this share of their worst case.
+inline constexpr double kPartialFillShare = 0.25;
 // The catalog has no histograms, so a filter is assumed to select this share of the records.
 inline constexpr double kAssumedSelectivity = 0.2;
 
 // Per machine, unless the user states them. The first is an all-to-all rate.
 inline constexpr double kDefaultNetworkBytesPerSecond = 150e6;
 inline constexpr double kDefaultDiskBytesPerSecond = 500e6;
+
+// Returns whether most requests between workers open a TLS connection, since too few stay open.
+bool needs_handshakes(const ClusterProfile& cluster);
 
 // How long each resource would take if it were the only one.
 struct ResourceSeconds {

@@ -138,7 +138,9 @@ class JobPlanner {
                             : 3 * get_row_bytes() * std::max(profile_.link_count, profile_.device_count) + 2 * kMiB));
     estimate.network_bytes = cost.shuffled_bytes + cost.merged_bytes;
     estimate.disk_bytes = estimate.network_bytes + cost.last_disk_bytes;
-    estimate.request_count = static_cast<double>(get_pair_count(profile_.choose_group_count())) * cluster_.worker_count;
+    // The netting tasks read from every worker, and about as many contraction tasks from each of them.
+    const double task_count = get_pair_count(profile_.choose_group_count());
+    estimate.request_count = task_count * (cluster_.worker_count + (method == kContraction ? task_count : 0));
     estimate.scanned_bytes = profile_.record_count * profile_.get_link_bytes();
     estimate.temporary_bytes = estimate.network_bytes;
     estimate.cpu_seconds = cost.parallel_seconds;
@@ -193,11 +195,13 @@ class JobPlanner {
       merged_row_count = routed_row_count;
     } else if (method != kForests) {
       cost.round_count = method == kContraction ? std::clamp(round_budget, 3U, 2 + count_contraction_rounds()) : 3;
-      cost.shuffled_bytes += forest_row_count * link_bytes * (method == kContraction ? 3 : 1);
+      // Contraction removes the second row of a dead link, and adds up to one pin per row.
+      const double contracted_row_count = std::min(forest_row_count, profile_.link_count);
+      cost.shuffled_bytes += (method == kContraction ? 2 * contracted_row_count : forest_row_count) * link_bytes;
       cost.parallel_seconds += get_width() * forest_row_count * cpu_cost::kGraphMergePerRow;
       const double ratio = method == kContraction ? std::pow(kContractionRatio, cost.round_count - 2) : 1;
-      merged_row_count =
-          ratio * (method == kContraction ? forest_row_count : std::min(forest_row_count, 5.5 * profile_.device_count));
+      merged_row_count = method == kContraction ? ratio * contracted_row_count
+                                                : std::min(forest_row_count, 5.5 * profile_.device_count);
       merged_device_count *= ratio;
     }
     const double pass_count = 1 + std::log2(std::max(1.0, merged_device_count / capacity_)) / 2;

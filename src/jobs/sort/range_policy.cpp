@@ -12,9 +12,8 @@ constexpr uint64_t kMinPartsPerWorker = 2;
 constexpr uint64_t kMinPartRowCount = 2048;
 constexpr uint64_t kMinPipelinedPartRowCount = 65536;
 constexpr uint64_t kPipelinedPartsPerSlot = 4;
-// Each part costs a request to every worker, which takes as much CPU as sorting several hundred rows.
-constexpr uint64_t kMinRowsPerRequest = 1024;
-constexpr uint64_t kNegligibleRequestCount = 16384;
+// A smaller sort makes as many requests as one of this size, since their cost is then negligible.
+constexpr uint64_t kMinChargedRowCount = uint64_t{1} << 24;
 
 // With a samples per worker, a load exceeds 1.5 times the mean with probability below exp(-0.094 a) by the Chernoff
 // bound. The sizes of parts and ranges affect only scheduling and cache misses.
@@ -28,7 +27,7 @@ RangeCounts RangePolicy::choose_range_counts(uint64_t row_count) const {
   uint64_t part_count = std::max({divide_rounding_up(row_count, rows_per_part),
                                   std::min(row_count / kMinPipelinedPartRowCount, kPipelinedPartsPerSlot * slot_count),
                                   std::min<uint64_t>(row_count / kMinPartRowCount, kMinPartsPerWorker * worker_count)});
-  part_count = std::min(part_count, std::max(row_count / kMinRowsPerRequest, kNegligibleRequestCount) / worker_count);
+  part_count = std::min(part_count, std::max(row_count, kMinChargedRowCount) / min_rows_per_request / worker_count);
   // The load bound, with a margin for sampling error.
   part_count = std::max(
       part_count, std::min<uint64_t>(worker_count, divide_rounding_up(row_count + row_count / 2, rows_per_memory_cap)));

@@ -24,6 +24,8 @@ struct RangePolicy {
   uint64_t rows_per_part = 0;
   uint64_t rows_per_memory_cap = 0;  // What a worker may receive even if that is more than twice the mean.
   uint64_t max_sample_count = 0;
+  // Each part costs a request to every worker, which its rows must outweigh.
+  uint64_t min_rows_per_request = 1024;
 
   RangeCounts choose_range_counts(uint64_t row_count) const;
   uint64_t choose_sample_count(uint64_t row_count) const;

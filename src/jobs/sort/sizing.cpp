@@ -35,6 +35,8 @@ constexpr uint64_t kPrefetchDiskDivisor = 10;
 constexpr double kMinPrefetchedPairBytes = 256 * kKiB;
 // Without a position, a record with just under two ranges' worth of copies still goes to one range.
 constexpr uint32_t kMinNetRangesPerWorker = 8;
+// A request with a TLS handshake takes as much CPU as sorting and exporting about 5,000 rows.
+constexpr uint64_t kMinRowsPerHandshake = 8192;
 constexpr size_t kMaxSampleBytes = 512 * kMiB;  // In packed rows.
 // The splitters of one sort take at most this fraction of a worker's task memory.
 constexpr size_t kSplitterMemoryDivisor = 12;
@@ -124,6 +126,7 @@ SortSizing::SortSizing(SortSpec spec, const DatasetProfile& dataset, const Clust
       std::max(policy_.rows_per_range, std::min(store_row_count, kPartBytes / packed_bytes_per_row));
   policy_.rows_per_memory_cap =
       static_cast<uint64_t>(static_cast<double>(cluster.memory_cap_bytes) / encoded_bytes_per_row_);
+  if (needs_handshakes(cluster)) policy_.min_rows_per_request = kMinRowsPerHandshake;
   policy_.max_sample_count = kMaxSampleBytes / packed_bytes_per_row;
   policy_.max_range_count = std::min<uint64_t>(
       policy_.max_range_count, 2 * policy_.choose_range_counts(record_count_).get_range_count() + cluster.worker_count);
@@ -256,7 +259,7 @@ JobEstimate SortSizing::estimate_job() const {
   estimate.disk_bytes = shuffle_bytes + (is_spilled ? part_bytes * std::min(counts.part_count, policy_.slot_count) : 0);
   estimate.request_count = (counts.part_count + 1.0) * cluster_.worker_count;
   estimate.scanned_bytes = stored_bytes_;
-  estimate.temporary_bytes = kSortedSizeRatio * shuffle_bytes;
+  estimate.temporary_bytes = 2 * kSortedSizeRatio * shuffle_bytes;  // The shuffle files and the packed parts.
   estimate.output_bytes = kSortedSizeRatio * shuffle_bytes;
   estimate.cpu_seconds = seconds_per_row * static_cast<double>(record_count_);
   return estimate;

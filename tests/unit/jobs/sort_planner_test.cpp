@@ -68,6 +68,16 @@ TEST(SortPlannerTest, UsesFewReducersWithinTheLoadBoundWhenFetchesWouldBeTiny) {
   EXPECT_LT(dataset.stored_bytes / part_count, cluster.memory_cap_bytes);
 }
 
+TEST(SortPlannerTest, UsesFewerPartsWhenEachFetchNeedsAHandshake) {
+  const DatasetProfile dataset{
+      .schema = *find_builtin_schema("flow"), .record_count = 2'560'000'000, .stored_bytes = 64'000'000'000};
+  const JobSpec job{.kind = "sort", .round_budget = 3, .fields = {{"key", {"src_addr"}}}};
+  ClusterProfile cluster = build_cluster_profile(1000, 1, 32 * kMiB);
+  const double plaintext_request_count = estimate_job(job, dataset, cluster).request_count;
+  cluster.has_tls = true;
+  EXPECT_LT(estimate_job(job, dataset, cluster).request_count, plaintext_request_count / 2);
+}
+
 TEST(SortPlannerTest, GivesEveryProductionThreadAPart) {
   const ClusterProfile cluster = build_cluster_profile(1000, 32, 64 * kGiB);
   for (const DatasetProfile& dataset : {build_flows(30'000'000'000'000, 2), build_flows(2'000'000'000'000, 30)}) {
