@@ -3,6 +3,7 @@
 #include <array>
 #include <ranges>
 
+#include "record/boundary_matcher.h"
 #include "record/filter_graph.h"
 #include "record/filter_kernels.h"
 
@@ -11,8 +12,8 @@ namespace {
 
 using enum FilterNode::Operation;
 
-// Above this many boundaries, a binary search per row is faster than one vector pass per range.
-constexpr size_t kMaxScannedBoundaryCount = 128;
+// Above this many words in its boundaries, a table lookup per row is faster than vector passes over the block.
+constexpr size_t kMaxScannedWordCount = 48;
 constexpr size_t kNodeOverheadBytes = 320;
 // A word that spans fewer than 2^8 or 2^16 values in a block is narrowed once for all its sets; 16-bit offsets serve
 // only sets of up to this size.
@@ -40,6 +41,12 @@ struct NodeState {
   FilterNode::Operation operation = kAnd;
   Outcome outcome = Outcome::kUndecided;
 };
+
+// Most comparisons of wide values end within their first two words.
+bool is_large_set(const FilterNode& node) {
+  return node.operation == kSet &&
+         node.boundaries.size() / node.word_count * std::min(2U, node.word_count) > kMaxScannedWordCount;
+}
 
 // Calls `visit(first, last)` for each range of a set of one word, as offsets from `bounds.minimum` within `bounds`.
 void visit_offset_ranges(std::span<const Word> boundaries, WordBounds bounds, auto visit) {
@@ -70,7 +77,8 @@ struct CompiledFilters {
     size_t size = graph.get_node_count() * kNodeOverheadBytes;
     for (size_t index = 0; index < graph.get_node_count(); ++index) {
       const FilterNode& node = graph.get_node(index);
-      size += node.boundaries.capacity() * sizeof(Word) + 2 * node.children.size() * sizeof(Operand);
+      size += node.boundaries.capacity() * sizeof(Word) + 2 * node.children.size() * sizeof(Operand) +
+              (is_large_set(node) ? LargeSetMatcher::get_memory_bytes(node.boundaries.size() / node.word_count) : 0);
     }
     return size;
   }
@@ -86,6 +94,7 @@ struct FilterSet::State : CompiledFilters {
   std::vector<size_t> narrow_words;  // The word in each of `narrow_columns`.
   std::vector<Operand> operands;
   std::vector<NodeState> nodes;
+  std::map<const FilterNode*, LargeSetMatcher> large_sets;
   std::vector<uint32_t> set_words;  // Those of the sets of one word.
   std::vector<WordBounds> word_bounds;
   RowBitmap no_row{};
@@ -110,6 +119,7 @@ struct FilterSet::State : CompiledFilters {
         nodes[index].boundaries = node.boundaries;
         if (!std::ranges::contains(set_words, node.word)) set_words.push_back(node.word);
       }
+      if (is_large_set(node)) large_sets.try_emplace(&node, node.boundaries, node.word_count);
       for (const FilterNodeIndex child : node.children) {
         const FilterNode& child_node = graph.get_node(child);
         operands.push_back(child_node.operation == kNot ? Operand{child_node.children[0], true}
@@ -219,26 +229,22 @@ struct FilterSet::State : CompiledFilters {
 
   void match_set(const FilterNode& node, RowBitmap& result) {
     const std::vector<Word>& boundaries = node.boundaries;
-    const Word* words = block->get_words(node.word);
     if (node.word_count == 1 && boundaries.size() > 2 && boundaries.size() % 2 == 0 &&
         boundaries.back() - boundaries[0] < kMatchTableBitCount) {
       std::array<uint64_t, kMatchTableWordCount> table{};
       visit_offset_ranges(boundaries, {boundaries[0]},
                           [&](Word first, Word last) { set_bit_range(table, first, last); });
-      match_word_table(words, group_count, boundaries[0], table.data(), result.data());
-    } else if (node.word_count == 1 && boundaries.size() <= kMaxScannedBoundaryCount) {
+      match_word_table(block->get_words(node.word), group_count, boundaries[0], table.data(), result.data());
+    } else if (is_large_set(node)) {
+      large_sets.at(&node).match_rows(*block, node.word, result);
+    } else if (node.word_count == 1) {
       visit_offset_ranges(boundaries, {}, [&](Word first, Word last) {
-        match_word_range(words, group_count, first, last, result.data());
+        match_word_range(block->get_words(node.word), group_count, first, last, result.data());
       });
     } else {
-      std::vector<const Word*> arrays(node.word_count);
-      for (size_t offset = 0; offset < node.word_count; ++offset) {
-        arrays[offset] = block->get_words(node.word + offset);
-      }
-      for (size_t row = 0, row_count = block->get_row_count(); row < row_count; ++row) {
-        result[row / 64] |=
-            (count_boundaries(node.boundaries, node.word_count, [&](size_t offset) { return arrays[offset][row]; }) % 2)
-            << (row % 64);
+      for (const auto boundary : std::views::chunk(boundaries, node.word_count)) {
+        const RowBitmap rows = match_at_least(*block, node.word, boundary, {every_row.data(), group_count});
+        for (size_t group = 0; group < result.size(); ++group) result[group] ^= rows[group];
       }
     }
   }

@@ -98,6 +98,20 @@ void match_less_words(const Word* left, const Word* right, size_t group_count, u
   }
 }
 
+bool compare_words(const Word* words, size_t group_count, Word value, uint64_t* equal_rows, uint64_t* greater_rows) {
+  const auto values = hn::Set(kWords, value);
+  uint64_t any_equal_bits = 0;
+  for (size_t group = 0; group < group_count; ++group) {
+    greater_rows[group] |= equal_rows[group] & collect_group_bits(kWords, group, [&](size_t row) HWY_ATTR {
+                             return hn::Gt(hn::Load(kWords, words + row), values);
+                           });
+    equal_rows[group] &= collect_group_bits(
+        kWords, group, [&](size_t row) HWY_ATTR { return hn::Eq(hn::Load(kWords, words + row), values); });
+    any_equal_bits |= equal_rows[group];
+  }
+  return any_equal_bits != 0;
+}
+
 void intersect_bitmaps(const uint64_t* left, const uint64_t* right, bool negates_right, size_t group_count,
                        uint64_t* output) {
   const auto inversion = hn::Set(kWords, negates_right ? ~uint64_t{0} : 0);
@@ -193,6 +207,11 @@ void store_byte_offsets(const Word* words, size_t group_count, Word base, uint8_
 
 void match_byte_table(const uint8_t* offsets, size_t group_count, const uint64_t* table, uint64_t* bitmap) {
   HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(match_byte_table)(offsets, group_count, table, bitmap);
+}
+
+bool compare_words(const Word* words, size_t group_count, Word value, uint64_t* equal_rows, uint64_t* greater_rows) {
+  HWY_EXPORT_T(CompareWords, compare_words);
+  return HWY_DYNAMIC_DISPATCH_T(CompareWords)(words, group_count, value, equal_rows, greater_rows);
 }
 
 void intersect_bitmaps(const uint64_t* left, const uint64_t* right, bool negates_right, size_t group_count,

@@ -14,6 +14,9 @@ void match_word_range(const Word* words, size_t group_count, Word first, Word la
 void match_word_table(const Word* words, size_t group_count, Word base, const uint64_t* table, uint64_t* bitmap);
 // Sets the bits of rows with left < right, clears those with left > right, and keeps the others.
 void match_less_words(const Word* left, const Word* right, size_t group_count, uint64_t* bitmap);
+// Of the rows in `equal_rows`, keeps those equal to `value`, and adds the greater ones to `greater_rows`. Returns
+// whether any is equal.
+bool compare_words(const Word* words, size_t group_count, Word value, uint64_t* equal_rows, uint64_t* greater_rows);
 // Computes `left & right`, or `left & ~right`. Accesses the arrays up to a multiple of 8 elements; they may be the
 // same.
 void intersect_bitmaps(const uint64_t* left, const uint64_t* right, bool negates_right, size_t group_count,

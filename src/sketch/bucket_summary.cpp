@@ -74,7 +74,7 @@ size_t bound_summary_bytes(size_t bucket_count, size_t weight_bit_count, size_t 
 
 SquareSum sum_bucket_squares(std::span<const Uint128> counters) {
   SquareSum sum;
-  for (size_t bucket = 0; bucket < counters.size() / 2; ++bucket) sum.add_square(get_signed_bucket(counters, bucket));
+  for (const Uint128 counter : counters) sum.add_square(static_cast<Int128>(counter));
   return sum;
 }
 

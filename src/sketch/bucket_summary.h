@@ -39,7 +39,7 @@ BucketSummary summarize_buckets(std::span<const Uint128> counters, uint32_t firs
 // Bounds the encoded elements of a summary of `bucket_count` buckets with gross weights below 2^`weight_bit_count`.
 size_t bound_summary_bytes(size_t bucket_count, size_t weight_bit_count, size_t max_heavy_count);
 
-// Returns the sum of the squared signed buckets of kCountSketch `counters`.
+// Returns the sum of the squares of kSignedCountSketch `counters`.
 SquareSum sum_bucket_squares(std::span<const Uint128> counters);
 
 // Upper bounds on one gross weight of a class, and on the sum of the fourth powers of all.

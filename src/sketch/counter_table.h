@@ -12,6 +12,8 @@ enum class CounterKind : uint8_t {
   // Two counters per bucket. A hash bit and the record's sign choose one, so their difference is the bucket of a
   // CountSketch and their sum is its gross weight.
   kCountSketch,
+  // One signed counter per bucket: that difference alone.
+  kSignedCountSketch,
 };
 
 // Buckets are chosen by 30 bits, which makes collisions in a row of this size 1.6% more likely.
@@ -58,7 +60,10 @@ class CounterTable {
   Int128 drain_table(size_t slice_bucket_count, const PartialSink& sink);
 
  private:
-  void add_carry(size_t index, uint32_t carry);
+  void add_signed_weights(const uint32_t* indexes, const uint32_t* codes, WeightHalves weights, size_t count);
+  void add_signed_weight(size_t index, Int128 weight);
+  void add_carry(size_t index, uint64_t carry);
+  // Returns a signed counter in zigzag form.
   Uint128 get_counter(size_t index) const;
 
   MemoryBudget* budget_;
@@ -67,7 +72,7 @@ class CounterTable {
   Array<uint64_t> carries_;
 };
 
-// Adds a partial from drain_table to the counters of its slice. Throws kCorrupt.
-void merge_counter_partial(ByteSpan partial, std::span<Uint128> counters);
+// Adds a partial from drain_table to the counters of its slice; signed ones are in two's complement. Throws kCorrupt.
+void merge_counter_partial(CounterKind kind, ByteSpan partial, std::span<Uint128> counters);
 
 }  // namespace tercet

@@ -161,13 +161,14 @@ bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* o
 
 void map_codes(CounterMapping mapping, const uint32_t* codes, size_t row_count, uint32_t* indexes) {
   const auto one = hn::Set(kCodeTag, 1);
+  const auto retraction_bit = hn::Set(kCodeTag, mapping.omits_retractions ? 1 : 0);
   const auto map_each = [&](auto get_bucket) HWY_ATTR {
     for (size_t row = 0; row < row_count; row += hn::Lanes(kCodeTag)) {
       const auto code = hn::LoadU(kCodeTag, codes + row);
       const auto bucket = get_bucket(code);
       const auto counter = mapping.has_counter_pairs
                                ? hn::OrAnd(hn::Add(bucket, bucket), hn::Xor(code, hn::ShiftRight<1>(code)), one)
-                               : hn::Or(bucket, hn::Sub(hn::And(code, one), one));
+                               : hn::Or(bucket, hn::Sub(hn::And(code, retraction_bit), retraction_bit));
       hn::StoreU(
           hn::Min(hn::Sub(counter, hn::Set(kCodeTag, mapping.first_counter)), hn::Set(kCodeTag, mapping.counter_count)),
           kCodeTag, indexes + row);
@@ -181,6 +182,19 @@ void map_codes(CounterMapping mapping, const uint32_t* codes, size_t row_count, 
       return hn::MulHigh(hn::AndNot(hn::Set(kCodeTag, 3), code), hn::Set(kCodeTag, mapping.bucket_count));
     });
   }
+}
+
+bool apply_code_signs(const uint32_t* codes, const uint32_t* weights, size_t row_count, int32_t* output) {
+  const auto one = hn::Set(kCodeTag, 1);
+  auto all_bits = hn::Zero(kCodeTag);
+  for (size_t row = 0; row < row_count; row += hn::Lanes(kCodeTag)) {
+    const auto code = hn::LoadU(kCodeTag, codes + row);
+    const auto weight = weights ? hn::LoadN(kCodeTag, weights + row, row_count - row) : one;
+    const auto negation = hn::Sub(hn::Zero(kCodeTag), hn::And(hn::Xor(code, hn::ShiftRight<1>(code)), one));
+    hn::StoreU(hn::Sub(hn::Xor(weight, negation), negation), kCodeTag, reinterpret_cast<uint32_t*>(output + row));
+    all_bits = hn::Or(all_bits, weight);
+  }
+  return hn::ReduceMax(kCodeTag, all_bits) <= INT32_MAX;
 }
 
 // Scalar loads are faster than a gather instruction.
@@ -215,6 +229,7 @@ HWY_EXPORT(compute_macs);
 HWY_EXPORT(apply_signs);
 HWY_EXPORT(narrow_words);
 HWY_EXPORT(map_codes);
+HWY_EXPORT(apply_code_signs);
 HWY_EXPORT(look_up_prefixes);
 HWY_EXPORT(match_rows_at_most);
 
@@ -237,6 +252,10 @@ bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* o
 
 void map_codes(CounterMapping mapping, const uint32_t* codes, size_t row_count, uint32_t* indexes) {
   HWY_DYNAMIC_DISPATCH(map_codes)(mapping, codes, row_count, indexes);
+}
+
+bool apply_code_signs(const uint32_t* codes, const uint32_t* weights, size_t row_count, int32_t* output) {
+  return HWY_DYNAMIC_DISPATCH(apply_code_signs)(codes, weights, row_count, output);
 }
 
 void look_up_prefixes(const uint16_t* prefixes, size_t row_count, std::span<const uint16_t> table, uint16_t* values) {

@@ -41,10 +41,11 @@ bool apply_signs(const Word* signs, const Word* weights, size_t row_count, int64
 // Stores the 32 bits of each word from bit `shift` on. Returns whether any word has a higher bit set.
 bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* output);
 
-// Maps a code to a counter. Its top 30 bits choose one of `bucket_count` buckets. If `has_counter_pairs`, its other
-// two bits choose a counter of the bucket; otherwise retractions are out of range.
+// Maps a code to a counter. Its top 30 bits choose one of `bucket_count` buckets. If `has_counter_pairs`, the XOR of
+// its other two bits chooses a counter of the bucket.
 struct CounterMapping {
   bool has_counter_pairs = false;
+  bool omits_retractions = false;  // Maps them out of range.
   uint32_t bucket_count = 0;
   uint32_t first_counter = 0;  // Maps to index 0.
   uint32_t counter_count = 0;  // The index of everything out of range.
@@ -52,6 +53,10 @@ struct CounterMapping {
 
 // Stores the counter index of each code. The arrays may be the same.
 void map_codes(CounterMapping mapping, const uint32_t* codes, size_t row_count, uint32_t* indexes);
+
+// Stores each weight, negated where the XOR of the two lowest bits of its code is 1. Null `weights` are 1. Returns
+// false if any exceeds INT32_MAX.
+bool apply_code_signs(const uint32_t* codes, const uint32_t* weights, size_t row_count, int32_t* output);
 
 // Stores the element of `table`, whose size is a power of two up to 2^16, at the top bits of each prefix.
 void look_up_prefixes(const uint16_t* prefixes, size_t row_count, std::span<const uint16_t> table, uint16_t* values);

@@ -19,7 +19,7 @@ constexpr size_t kWideSlotWordCount = 4;
 // Prefetching pays unless the rows share a few slots: the table has few entries, and few rows have a new key.
 constexpr size_t kMinPrefetchedEntryCount = 1024;
 constexpr ptrdiff_t kRowsPerTolerableMiss = 128;
-constexpr size_t kPrefetchEntryCount = 16;
+constexpr size_t kPrefetchEntryCount = 48;
 
 constexpr uint32_t kNoEntry = UINT32_MAX;
 
@@ -175,11 +175,11 @@ uint8_t* NetTable::encode_entry(size_t index, uint8_t* output) const {
     std::memcpy(output + sizeof(Word), slot + kSecondHash, sizeof(Word));
     std::memcpy(output + 2 * sizeof(Word), packed_key.data(), packed_key.size_bytes());
   }
-  return write_varint(static_cast<Uint128>(weight) << 1 ^ static_cast<Uint128>(weight >> 127), output + fixed_size);
+  return write_varint(encode_zigzag(weight), output + fixed_size);
 }
 
 void NetTable::prefetch_slot(uint64_t hash) const {
-  __builtin_prefetch(&slots_[get_first_index(hash) * slot_word_count_], 1);
+  prefetch_to_second_level(&slots_[get_first_index(hash) * slot_word_count_]);
 }
 
 ByteSpan NetTable::merge_partial(ByteSpan partial) {
@@ -209,8 +209,7 @@ ByteSpan NetTable::merge_partial(ByteSpan partial) {
                                  : find_slot<false>(hashes[0], hashes[1], fill_key);
     if (slot == nullptr) break;
     partial = partial.subspan(fixed_size);
-    const Uint128 zigzag = read_varint(partial);
-    const auto weight = static_cast<Int128>(zigzag >> 1 ^ -(zigzag & 1));
+    const Int128 weight = decode_zigzag(read_varint(partial));
     if (layout_.is_wide) {
       add_wide_weight(slot, weight);
     } else {
@@ -222,7 +221,7 @@ ByteSpan NetTable::merge_partial(ByteSpan partial) {
 
 NetTable::Entry NetTable::get_entry(size_t index) const {
   // Callers visit the entries in order.
-  if (index + kPrefetchEntryCount < entry_count_) __builtin_prefetch(get_slot(index + kPrefetchEntryCount));
+  if (index + kPrefetchEntryCount < entry_count_) prefetch_to_second_level(get_slot(index + kPrefetchEntryCount));
   const Word* slot = get_slot(index);
   if (!layout_.is_wide) return {slot[kHash], static_cast<int64_t>(slot[kWeight])};
   return {slot[kHash],

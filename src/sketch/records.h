@@ -1,6 +1,8 @@
 // What the sketch tables consume and produce.
 #pragma once
 
+#include <bit>
+#include <cstring>
 #include <functional>
 
 #include "base/error.h"
@@ -27,6 +29,12 @@ constexpr uint64_t reduce_hash(uint64_t hash, uint64_t count) { return Uint128{h
 
 inline constexpr size_t kMaxVarintBytes = 19;
 
+// Zigzag form gives small magnitudes of either sign a short varint.
+constexpr Uint128 encode_zigzag(Int128 value) {
+  return static_cast<Uint128>(value) << 1 ^ static_cast<Uint128>(value >> 127);
+}
+constexpr Int128 decode_zigzag(Uint128 zigzag) { return static_cast<Int128>(zigzag >> 1 ^ -(zigzag & 1)); }
+
 // Writes LEB128 and returns the end of the output.
 inline uint8_t* write_varint(Uint128 value, uint8_t* output) {
   for (; value >= 128; value >>= 7) *output++ = static_cast<uint8_t>(value) | 128;
@@ -36,6 +44,17 @@ inline uint8_t* write_varint(Uint128 value, uint8_t* output) {
 
 // Removes a value from the front of `input`. Throws kCorrupt if it is truncated.
 inline Uint128 read_varint(ByteSpan& input) {
+  // Most values fit 64-bit arithmetic, which needs no branch per byte.
+  if (uint64_t bytes = 0; input.size() >= sizeof(bytes)) {
+    std::memcpy(&bytes, input.data(), sizeof(bytes));
+    if (const uint64_t end_bits = ~bytes & 0x8080808080808080) {
+      input = input.subspan(std::countr_zero(end_bits) / 8 + 1);
+      bytes &= (end_bits ^ (end_bits - 1)) & 0x7F7F7F7F7F7F7F7F;
+      bytes = (bytes & 0x007F007F007F007F) | (bytes & 0x7F007F007F007F00) >> 1;
+      bytes = (bytes & 0x00003FFF00003FFF) | (bytes & 0x3FFF00003FFF0000) >> 2;
+      return (bytes & 0xFFFFFFF) | (bytes >> 32) << 28;
+    }
+  }
   Uint128 value = 0;
   for (size_t index = 0; index < input.size() && index < kMaxVarintBytes; ++index) {
     value |= Uint128{input[index] & 127U} << (7 * index);

@@ -1,7 +1,7 @@
 #include "jobs/order/row_selector.h"
 
 #include "jobs/order/histogram_kernels.h"
-#include "record/filter.h"
+#include "record/boundary_matcher.h"
 #include "record/filter_kernels.h"
 
 namespace tercet {
@@ -36,6 +36,29 @@ std::span<const uint32_t> RowSelector::get_codes() {
   if (row_count_ == block_->get_row_count()) return {block_codes_.data(), row_count_};
   return {selected_codes_.data(),
           compress_values(block_codes_.data(), bitmap_.data(), bitmap_.size(), selected_codes_.data())};
+}
+
+void RowSelector::visit_ranges(std::span<const Word> thresholds,
+                               const std::function<void(size_t range, uint64_t weight)>& visit) {
+  const size_t word_count = rows_.values.size();
+  const size_t group_count = bitmap_.size();
+  RowBitmap insertions{};
+  match_word_range(block_->get_words(sign_word_), group_count, 1, 1, insertions.data());
+  RowBitmap remaining_rows{};
+  std::ranges::copy(bitmap_, remaining_rows.begin());
+  for (size_t range = thresholds.size() / word_count + 1; range-- > 0;) {
+    const RowBitmap rows =
+        range == 0 ? remaining_rows
+                   : match_at_least(*block_, first_word_, thresholds.subspan((range - 1) * word_count, word_count),
+                                    {remaining_rows.data(), group_count});
+    intersect_bitmaps(remaining_rows.data(), rows.data(), true, group_count, remaining_rows.data());
+    RowBitmap inserted_rows;
+    intersect_bitmaps(rows.data(), insertions.data(), false, group_count, inserted_rows.data());
+    const size_t insertion_count = count_set_bits(inserted_rows.data(), group_count);
+    select_rows(first_word_, {rows.data(), group_count}, count_set_bits(rows.data(), group_count));
+    visit(range, insertion_count * kInsertionWeight + (row_count_ - insertion_count) * kRetractionWeight);
+  }
+  select_rows(first_word_, {}, 0);
 }
 
 const SeriesRows& RowSelector::gather_rows() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "record/block.h"
@@ -29,6 +30,11 @@ class RowSelector {
   WordBounds get_bounds() const { return block_->get_bounds(first_word_); }
   // Returns the codes of a column of one word. They are valid until the next call.
   std::span<const uint32_t> get_codes();
+
+  // Divides the selected rows by `thresholds`, ascending values of the column's word count. For each range, in
+  // descending order, selects its rows and calls `visit(range, weight)`. Range 0 is below the first threshold. Leaves
+  // no row selected.
+  void visit_ranges(std::span<const Word> thresholds, const std::function<void(size_t range, uint64_t weight)>& visit);
 
   // The results of these methods are valid until the next call of any of them.
   const SeriesRows& gather_rows();

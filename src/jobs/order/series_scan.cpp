@@ -19,6 +19,7 @@ namespace {
 
 // Above this many thresholds, a binary search per row is faster than a comparison with each.
 constexpr size_t kMaxThresholdCount = 192;
+constexpr size_t kMaxWideThresholdCount = 64;  // For a column of several words.
 
 class BucketAccumulator {
  public:
@@ -35,7 +36,7 @@ class BucketAccumulator {
     for (size_t index = 0; index < buckets_.size(); ++index) {
       if (index == 0 || !is_spooled[index - 1] || !is_spooled[index]) {
         range_buckets_.push_back(index);
-        thresholds_.push_back(index == 0 ? 0 : series.layout.boundaries[index - 1]);
+        thresholds_.append_range(index == 0 ? std::vector<Word>(word_count_) : get_first_value(index));
       }
       if (!is_spooled[index]) continue;
       buckets_[index].buffer = std::exchange(buffer, buffer + series.buffer_word_count);
@@ -48,7 +49,7 @@ class BucketAccumulator {
 
   void add_rows(RowSelector& selector) {
     if (buckets_.size() == 1 && buckets_[0].counter_count != 0) return net_rows(selector.gather_rows());
-    if (word_count_ > 1) return classify_rows(selector.gather_rows(), 0, buckets_.size());
+    if (word_count_ > 1) return add_wide_values(selector);
     // Only the ranges within the block's bounds can have rows.
     const auto [minimum, maximum] = selector.get_bounds();
     const size_t first_range = std::ranges::upper_bound(thresholds_, minimum) - thresholds_.begin() - 1;
@@ -123,6 +124,18 @@ class BucketAccumulator {
 
   Word get_last_value(size_t range) const {
     return range + 1 < thresholds_.size() ? thresholds_[range + 1] - 1 : ~Word{0};
+  }
+
+  void add_wide_values(RowSelector& selector) {
+    const size_t range_count = range_buckets_.size() - 1;
+    if (range_count > kMaxWideThresholdCount) return classify_rows(selector.gather_rows(), 0, buckets_.size());
+    selector.visit_ranges(std::span(thresholds_).subspan(word_count_), [&](size_t range, uint64_t weight) {
+      if (!is_spooled(range)) {
+        add_weight(buckets_[range_buckets_[range]], weight);
+      } else if (weight != 0) {
+        classify_rows(selector.gather_rows(), range_buckets_[range], range_buckets_[range + 1]);
+      }
+    });
   }
 
   void add_codes(RowSelector& selector, size_t first_range, size_t end_range) {
@@ -280,7 +293,7 @@ class BucketAccumulator {
   Reservation reservation_;
   Array<Bucket> buckets_;
   Array<Word> buffers_;
-  // A range is one bucket that is only counted, or a run of spooled buckets. Valid for a column of one word.
+  // A range is one bucket that is only counted, or a run of spooled buckets.
   std::vector<Word> thresholds_;         // The first value of each range.
   std::vector<uint32_t> range_buckets_;  // The first bucket of each range, and then the number of buckets.
 };

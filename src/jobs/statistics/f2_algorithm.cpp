@@ -34,7 +34,7 @@ class F2Algorithm final : public Algorithm {
               .explanation = "The dataset is smaller than the sketch, so every key is netted.",
               .planned_rounds = 1};
     }
-    const double sketch_bytes = 2.0 * CounterTable::kBytesPerCounter * shape_.row_count * shape_.bucket_count;
+    const double sketch_bytes = 1.0 * CounterTable::kBytesPerCounter * shape_.row_count * shape_.bucket_count;
     const double excess = sketch_bytes / kMaxMedianPassCount / get_resources().get_max_table_bytes(get_query());
     if (!should_net_all_keys(record_count) && shape_.bucket_count > kMaxRowBucketCount) {
       return {.refusal_reason = std::format("epsilon={} needs sketch rows of {} buckets, above the limit of {}",
@@ -110,9 +110,10 @@ class F2Algorithm final : public Algorithm {
     state_ = should_net_all_keys(record_count) ? State::kNettingAllKeys : State::kSummingRows;
     const auto load = static_cast<double>(record_count);
     if (state_ == State::kNettingAllKeys) return build_square_step("net", {}, {load, load});
-    return build_counter_step("sketch", get_query(), get_resources(),
-                              {CounterKind::kCountSketch, shape_.row_count, static_cast<uint32_t>(shape_.bucket_count)},
-                              {.kind = ReductionKind::kSumBucketSquares});
+    return build_counter_step(
+        "sketch", get_query(), get_resources(),
+        {CounterKind::kSignedCountSketch, shape_.row_count, static_cast<uint32_t>(shape_.bucket_count)},
+        {.kind = ReductionKind::kSumBucketSquares});
   }
 
   Outcome split_row(std::span<const Report> reports) {

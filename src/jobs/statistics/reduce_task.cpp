@@ -10,6 +10,8 @@ namespace tercet::statistics {
 namespace {
 
 constexpr size_t kMaxFanOut = 64;
+// A table that only combines keys before it partitions them should stay in cache.
+constexpr size_t kMaxSpillingSlotCount = 16384;
 
 struct PartitionInput {
   PartialLog::List partials;
@@ -52,7 +54,8 @@ class PartitionReducer {
  private:
   void reduce_counters(CounterRange range, PartialLog::List partials, PartialLog::List candidates) {
     Array<Uint128> counters(budget_, range.get_counter_count());
-    for (ByteSpan partial; !(partial = log_.pop_partial(partials)).empty();) merge_counter_partial(partial, counters);
+    for (ByteSpan partial; !(partial = log_.pop_partial(partials)).empty();)
+      merge_counter_partial(range.kind, partial, counters);
     if (reduction_.kind == ReductionKind::kSummarizeBuckets) {
       report_.bucket_summary = summarize_buckets(counters, range.first_bucket, reduction_.max_list_size);
     } else if (reduction_.kind == ReductionKind::kSumBucketSquares) {
@@ -87,17 +90,19 @@ class PartitionReducer {
       const size_t max_key_count = partials.total_size / layout.get_min_entry_bytes();
       const size_t slot_count = std::min(std::bit_ceil(2 * max_key_count + 2),
                                          std::bit_floor(table_bytes_ / NetTable::get_memory_bytes(layout, 1)));
-      NetTable table(budget_, layout, slot_count);
+      std::optional<NetTable> table(std::in_place, budget_, layout, slot_count);
       const auto spill_table = [&] {
+        const bool is_first_spill = children.empty();
         children.resize(std::clamp<size_t>(3 * max_key_count / slot_count, 2, kMaxFanOut));
-        table.drain_table(children.size(), depth << 32, !layout.is_wide, [&](uint32_t child, ByteSpan partial) {
+        table->drain_table(children.size(), depth << 32, !layout.is_wide, [&](uint32_t child, ByteSpan partial) {
           log_.append_partial(reduction_.partition.job, children[child], partial);
         });
+        if (is_first_spill) table.emplace(budget_, layout, std::min(slot_count, kMaxSpillingSlotCount));
       };
       for (ByteSpan partial; !(partial = log_.pop_partial(partials)).empty();) {
-        while (!(partial = table.merge_partial(partial)).empty()) spill_table();
+        while (!(partial = table->merge_partial(partial)).empty()) spill_table();
       }
-      children.empty() ? report_keys(table) : spill_table();
+      children.empty() ? report_keys(*table) : spill_table();
     }
     for (const PartialLog::List& child : children) net_keys(child, depth + 1);
   }

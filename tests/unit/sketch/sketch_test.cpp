@@ -98,17 +98,61 @@ TEST(CounterTableTest, SlicesHoldExactSumsPast64Bits) {
       table.add_records(codes.data(), {low_halves.data(), high_halves.data()}, hashes.size(), bitmap);
     }
     table.drain_table(128, [&](uint32_t slice, ByteSpan partial) {
-      merge_counter_partial(partial, std::span(merged).subspan(2 * (first + 128 * slice)));
+      merge_counter_partial(CounterKind::kCountSketch, partial, std::span(merged).subspan(2 * (first + 128 * slice)));
     });
   }
   EXPECT_TRUE(merged == expected);
 }
 
+TEST(CounterTableTest, SignedCountersHoldExactSumsOnEveryTarget) {
+  constexpr size_t kRowCount = 1000;
+  constexpr CounterRange kRange{CounterKind::kSignedCountSketch, 10, 0, 10};
+  std::mt19937_64 random(1);
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    CounterTable table(get_unlimited_budget(), kRange);
+    std::vector<Uint128> expected(kRange.row_bucket_count);
+    for (const int bit_count : {0, 5, 31, 32, 64, 31}) {
+      std::array<std::vector<uint32_t>, 3> arrays;
+      for (auto& array : arrays) array.resize(1024);
+      auto& [codes, low_halves, high_halves] = arrays;
+      for (size_t row = 0; row < kRowCount; ++row) {
+        const uint64_t weight = bit_count == 0 ? 1 : random() >> (64 - bit_count);
+        codes[row] = random();
+        low_halves[row] = weight;
+        high_halves[row] = weight >> 32;
+        expected[reduce_hash(uint64_t{codes[row]} >> 2 << 34, expected.size())] +=
+            std::popcount(codes[row] & 3) == 1 ? -Uint128{weight} : weight;
+      }
+      table.add_records(codes.data(),
+                        {bit_count > 0 ? low_halves.data() : nullptr, bit_count > 32 ? high_halves.data() : nullptr},
+                        kRowCount, {});
+    }
+    std::vector<Uint128> merged(expected.size());
+    table.drain_table(64, [&](uint32_t, ByteSpan partial) { merge_counter_partial(kRange.kind, partial, merged); });
+    EXPECT_TRUE(merged == expected) << hwy::TargetName(target);
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(PartialTest, VarintsOfEveryLengthRoundTrip) {
+  std::mt19937_64 random(1);
+  for (size_t trial = 0; trial < 2000; ++trial) {
+    const Uint128 value = (Uint128{random()} << 64 | random()) >> trial % 128;
+    Bytes bytes(kMaxVarintBytes + 10, 0xFF);
+    const size_t trailing_size = random() % 10;
+    ByteSpan input(bytes.data(), write_varint(value, bytes.data()) + trailing_size);
+    EXPECT_TRUE(read_varint(input) == value);
+    EXPECT_EQ(input.size(), trailing_size);
+  }
+}
+
 TEST(PartialTest, MalformedInputIsRejected) {
   std::vector<Uint128> counters(64);
-  EXPECT_THROW(merge_counter_partial(Bytes{0, 1, 0, 0}, counters), Error);
-  EXPECT_THROW(merge_counter_partial(Bytes{64, 1, 0, 0, 0, 0, 0, 0, 0, 5}, counters), Error);
-  EXPECT_THROW(merge_counter_partial(Bytes{0, 1, 0, 0, 0, 0, 0, 0, 0, 200}, counters), Error);
+  EXPECT_THROW(merge_counter_partial(CounterKind::kCountSketch, Bytes{0, 1, 0, 0}, counters), Error);
+  EXPECT_THROW(merge_counter_partial(CounterKind::kCountSketch, Bytes{64, 1, 0, 0, 0, 0, 0, 0, 0, 5}, counters), Error);
+  EXPECT_THROW(merge_counter_partial(CounterKind::kCountSketch, Bytes{0, 1, 0, 0, 0, 0, 0, 0, 0, 200}, counters),
+               Error);
   NetTable table(get_unlimited_budget(), {.is_wide = true}, 16);
   EXPECT_THROW(table.merge_partial(Bytes(16, 1)), Error);
   EXPECT_THROW(table.merge_partial(Bytes(17, 0)), Error);
