@@ -1,5 +1,8 @@
 """A lost or rolled-back catalog is not served, and `cluster recover` restores it."""
 
+import subprocess
+import time
+
 import pytest
 from support.cluster import wait_until
 from support.storage import (
@@ -108,7 +111,8 @@ def test_rollback_is_detected_while_the_workers_with_later_batches_are_down(star
     cluster.replace_data_directory("metadata-0", backup_directory)
     for process_id in ("metadata-0", "coordinator-0", "worker-2", "worker-3"):
         cluster.start_process(process_id)
-    assert "cluster recover" in cluster.run_command("distinct", "t", "--key", "value", expected_status=1).stderr
+    errors = cluster.run_command("distinct", "t", "--key", "value", expected_status=1).stderr
+    assert "the leading coordinator has a commit record" in errors and "cluster recover" in errors
     for worker_id in ("worker-0", "worker-1"):
         cluster.start_process(worker_id)
     cluster.run_command("cluster", "recover")
@@ -147,6 +151,91 @@ def test_rollback_of_etcd_and_the_coordinator_is_not_served(
     assert cluster.run_json("cluster", "recover")["was_rebuilt"]
     ingest_rows(cluster, "t", tables[2])
     assert_dataset_equals(cluster, "t", tables)
+
+
+def test_rollback_of_one_of_two_machines_is_not_served_before_the_other_reports(start_cluster):
+    cluster = start_cluster(worker_count=2)
+    tables = [generate_rows(2_000, seed) for seed in range(2)]
+    ingest_rows(cluster, "t", tables[0])
+    process_ids = [*CONTROL_PLANE, "worker-0"]
+    backups = back_up_processes(cluster, process_ids)
+    cluster.run_command("cluster", "up")
+    ingest_rows(cluster, "t", tables[1])
+    kill_processes(cluster, process_ids)
+    for process_id, backup_directory in backups.items():
+        cluster.replace_data_directory(process_id, backup_directory)
+    cluster.pause_process("worker-1")
+    command = cluster.start_command("dataset", "describe", "t")
+    start_processes(cluster, process_ids[::-1])
+    wait_until(lambda: cluster.run_json("storage", "status")["workers"][0]["is_up"], "worker-0 has reported")
+    time.sleep(0.3)
+    cluster.resume_process("worker-1")
+    assert "cluster recover" in cluster.finish_command(command, expected_status=1).stderr
+    cluster.run_command("cluster", "recover")
+    assert_dataset_equals(cluster, "t", tables)
+
+
+def test_rollback_to_before_most_workers_joined_is_not_served(start_cluster):
+    cluster = start_cluster(worker_count=3)
+    tables = [generate_rows(2_000, seed) for seed in range(2)]
+    ingest_rows(cluster, "t", tables[0])
+    old_worker_ids = list_worker_ids(range(3))
+    backups = back_up_processes(cluster, CONTROL_PLANE + old_worker_ids)
+    cluster.run_command("cluster", "up", "--workers", 8)
+    kill_processes(cluster, old_worker_ids)
+    ingest_rows(cluster, "t", tables[1])
+    roll_back_processes(cluster, backups)
+    start_processes(cluster, CONTROL_PLANE + old_worker_ids)
+    assert "5 of 8 workers" in wait_for_refusal(cluster)
+    start_processes(cluster, list_worker_ids(range(3, 8)))
+    cluster.run_command("cluster", "recover")
+    assert_dataset_equals(cluster, "t", tables)
+
+
+def test_recover_needs_no_decommissioned_worker(start_cluster):
+    cluster = start_cluster(worker_count=4)
+    tables = [generate_rows(2_000, seed) for seed in range(2)]
+    ingest_rows(cluster, "t", tables[0])
+    backups = back_up_processes(cluster, CONTROL_PLANE)
+    cluster.run_command("cluster", "up")
+    cluster.run_command("cluster", "decommission", "worker-0", "worker-3")
+    assert not cluster.run_json("cluster", "recover")["was_rebuilt"]
+    ingest_rows(cluster, "t", tables[1])
+    roll_back_processes(cluster, backups)
+    assert cluster.run_json("cluster", "recover")["was_rebuilt"]
+    assert [worker["id"] for worker in cluster.run_json("storage", "status")["workers"]] == ["worker-1", "worker-2"]
+    assert_dataset_equals(cluster, "t", tables)
+
+
+def test_decommission_waits_until_other_workers_hold_the_commit_records(start_cluster):
+    cluster = start_cluster(worker_count=7)
+    table = generate_rows(2_000, 0)
+    ingest_rows(cluster, "t", table)
+    cluster.set_failpoint("commit_record.before_write", "error")
+    command = cluster.start_command("cluster", "decommission", *list_worker_ids(range(5)))
+    with pytest.raises(subprocess.TimeoutExpired):
+        command.wait(timeout=5)
+    cluster.clear_failpoints()
+    cluster.finish_command(command)
+    roll_back_processes(cluster, dict.fromkeys(CONTROL_PLANE))
+    cluster.run_command("cluster", "recover")
+    assert_dataset_equals(cluster, "t", [table])
+
+
+def test_recover_reaches_workers_that_have_seen_an_epoch_ahead_of_the_clock(start_cluster):
+    cluster = start_cluster()
+    table = generate_rows(2_000, 0)
+    cluster.kill_process("coordinator-0")
+    (cluster.get_data_directory("coordinator-0") / "epoch").write_text(str(int(time.time()) + 86_400))
+    cluster.start_process("coordinator-0")
+    ingest_rows(cluster, "t", table)
+    wait_for_copies(cluster, 3)
+    kill_processes(cluster, CONTROL_PLANE)
+    for process_id in CONTROL_PLANE:
+        cluster.replace_data_directory(process_id)
+    start_processes(cluster, CONTROL_PLANE)
+    cluster.run_command("cluster", "recover")
+    assert_dataset_equals(cluster, "t", [table])
 
 
 def test_recover_waits_for_the_recorder_that_was_not_rolled_back(start_cluster):

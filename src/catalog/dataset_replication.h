@@ -52,6 +52,7 @@ struct SyncStorageRequest {
   WorkerId worker = 0;
   uint64_t incarnation = 0;
   uint64_t request_number = 0;  // Increases, so that a delayed request is ignored.
+  uint64_t epoch = 0;           // The highest that the worker has seen.
   bool is_waiting_allowed = false;
   HistoryPosition known_position;  // The last `position` that the worker stored.
   CommitLogStatus commit_log;

@@ -78,7 +78,7 @@ void record_epoch(uint64_t epoch, const Path& epoch_path) {
 
 LeaderLease::LeaderLease(const ProcessConfig& config, EtcdClient& etcd, std::function<void()> on_leadership_lost,
                          const TakeoverCondition& should_take_over)
-    : etcd_(etcd), on_leadership_lost_(std::move(on_leadership_lost)) {
+    : etcd_(etcd), on_leadership_lost_(std::move(on_leadership_lost)), epoch_path_(config.data_directory / "epoch") {
   acquire_lease(config, should_take_over);
   spdlog::info("leadership_acquired epoch={}", epoch_);
   contact_time_ = Clock::now();
@@ -110,15 +110,14 @@ void LeaderLease::acquire_lease(const ProcessConfig& config, const TakeoverCondi
     const bool is_isolated = should_take_over && should_take_over(leader.value("epoch", uint64_t{0}));
     if ((is_vacant || is_isolated) && take_over(config, leader_entry, renewal_entry)) return;
     if (const uint64_t epoch = leader.value("epoch", uint64_t{0}); epoch > recorded_epoch) {
-      record_epoch(recorded_epoch = epoch, config.data_directory / "epoch");
+      record_epoch(recorded_epoch = epoch, epoch_path_);
     }
     std::this_thread::sleep_for(kPollInterval);
   }
 }
 
 bool LeaderLease::take_over(const ProcessConfig& config, const Json& leader_entry, const Json& renewal_entry) {
-  const Path epoch_path = config.data_directory / "epoch";
-  epoch_ = choose_epoch(parse_leader_record(leader_entry).value("epoch", uint64_t{0}), epoch_path);
+  epoch_ = choose_epoch(parse_leader_record(leader_entry).value("epoch", uint64_t{0}), epoch_path_);
   const std::string record = format_json({{"format_version", kFormatVersion},
                                           {"epoch", epoch_},
                                           {"id", config.id},
@@ -139,8 +138,16 @@ bool LeaderLease::take_over(const ProcessConfig& config, const Json& leader_entr
     return false;
   }
   renewal_revision_ = leader_revision_;
-  record_epoch(epoch_, epoch_path);
+  record_epoch(epoch_, epoch_path_);
   return true;
+}
+
+// Workers ignore a lower epoch. It is that of a replaced leader, or follows a loss of etcd with the clock set back.
+void LeaderLease::check_epoch(uint64_t seen_epoch) {
+  if (seen_epoch <= epoch_ || is_fencing_disabled()) return;
+  const std::scoped_lock lock(abandon_mutex_);
+  record_epoch(seen_epoch, epoch_path_);
+  abandon_leadership("a worker has seen a higher epoch");
 }
 
 Json LeaderLease::call_until_answered(std::string_view method, Json request) {

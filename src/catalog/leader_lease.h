@@ -3,6 +3,7 @@
 // Safety does not depend on time: every transaction of the holder compares the revision of "leader".
 #pragma once
 
+#include <mutex>
 #include <thread>
 
 #include "catalog/etcd_client.h"
@@ -21,6 +22,8 @@ class LeaderLease {
               const TakeoverCondition& should_take_over);
 
   uint64_t get_epoch() const { return epoch_; }
+  // See MetadataStore.
+  void check_epoch(uint64_t seen_epoch);
   // Runs `operations` atomically if this process is the leader and every comparison of `conditions` holds, and
   // otherwise `failure_operations`. Retries until etcd answers. Does not return if the leadership is lost.
   Json run_fenced_transaction(Json conditions, Json operations, Json failure_operations);
@@ -38,11 +41,12 @@ class LeaderLease {
 
   EtcdClient& etcd_;
   std::function<void()> on_leadership_lost_;
+  Path epoch_path_;
   uint64_t epoch_ = 0;
   uint64_t leader_revision_ = 0;
   std::atomic<uint64_t> renewal_revision_ = 0;
   std::atomic<Clock::time_point> contact_time_;  // When etcd last confirmed the leadership.
-  std::mutex abandon_mutex_;
+  std::recursive_mutex abandon_mutex_;
   std::jthread renewal_thread_;
   std::jthread monitor_thread_;
 };

@@ -256,6 +256,8 @@ MetadataStore::~MetadataStore() = default;
 
 uint64_t MetadataStore::get_epoch() const { return state_->lease.get_epoch(); }
 
+void MetadataStore::check_epoch(uint64_t seen_epoch) { state_->lease.check_epoch(seen_epoch); }
+
 void MetadataStore::confirm_leadership() { state_->lease.run_fenced_transaction({}, {}, {}); }
 
 LogPosition MetadataStore::get_log_position() {

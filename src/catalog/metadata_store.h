@@ -31,6 +31,8 @@ class MetadataStore {
 
   // Greater than the epoch of every earlier leader, also of one before `cluster recover`.
   uint64_t get_epoch() const;
+  // Gives up the leadership if a worker has seen a higher epoch. This process's next epoch is then above `seen_epoch`.
+  void check_epoch(uint64_t seen_epoch);
   // Returns only if this process was still the leader at some time after the call began.
   void confirm_leadership();
   // Returns a position at or after every write that has completed.

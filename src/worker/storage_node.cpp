@@ -167,6 +167,7 @@ void StorageNode::State::run_sync_loop(const std::stop_token& stop_token) {
     SyncStorageRequest::Response response;
     try {
       ++request.request_number;
+      request.epoch = leader.get_epoch();
       commit_log.describe_history(request);
       request.is_waiting_allowed = !store.has_changes();
       std::stop_source cancellation;

@@ -76,6 +76,12 @@ std::vector<ProcessEntry> remove_workers(ClusterLayout& layout, std::span<const 
   return removed;
 }
 
+std::set<uint32_t> list_removed_workers(const ClusterLayout& layout) {
+  std::set<uint32_t> indexes(std::from_range, std::views::iota(0U, layout.next_worker_index));
+  for (const ProcessEntry& worker : layout.list_role(kWorkerRole)) indexes.erase(worker.index);
+  return indexes;
+}
+
 // A worker that never joined holds nothing.
 Json call_worker_route(ClusterClient& cluster, std::string_view method, const ProcessEntry& worker,
                        std::string_view suffix) {
@@ -142,11 +148,12 @@ Json recover_cluster(ClusterClient& cluster, bool is_forced, const ProgressCallb
   const ClusterStatus status = wait_until_serving_or_blocked(cluster.get_layout(), show_progress);
   const bool is_replaced = !has_quorum(status);
   if (is_replaced) replace_metadata(cluster, status, show_progress);
+  const Json request = {{"force", is_forced},
+                        {"worker_count", cluster.get_layout().count_role(kWorkerRole)},
+                        {"removed_workers", list_removed_workers(cluster.get_layout())}};
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     show_progress("rebuilding the catalog from the workers");
-    Json report = cluster.call_api(
-        "POST", "/v1/recover", {{"force", is_forced}, {"worker_count", cluster.get_layout().count_role(kWorkerRole)}},
-        kStepTimeout);
+    Json report = cluster.call_api("POST", "/v1/recover", request, kStepTimeout);
     report["is_metadata_replaced"] = is_replaced;
     if (report.value("is_finished", true)) return report;
   }

@@ -100,7 +100,8 @@ Json CatalogRecovery::recover_catalog(size_t worker_count, bool is_forced) {
   Lock lock(context_.mutex);
   ReplicaMap& replicas = context_.replicas;
   replicas.refresh_workers();
-  worker_count = std::max(worker_count, replicas.get_workers().size());
+  worker_count = std::max<size_t>(
+      worker_count, std::ranges::count_if(replicas.get_workers() | std::views::values, &StorageWorker::is_member));
   const auto reported_count = static_cast<size_t>(
       std::ranges::count_if(replicas.get_workers() | std::views::values, [&](const StorageWorker& worker) {
         return context_.divergence ? worker.has_reported() && !worker.is_down_for(0s) : worker.is_up();

@@ -66,9 +66,8 @@ std::optional<SetRecorders> plan_recorder_change(const DatasetCatalog& catalog, 
 std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap& replicas, size_t worker_count,
                                        size_t spare_count) {
   const size_t reported_count = count_members(replicas, std::mem_fn(&StorageWorker::has_reported));
-  const bool is_binding = are_recorders_binding(catalog);
-  worker_count = std::max(is_binding ? 0 : worker_count, count_members(replicas));
-  if (reported_count < (is_binding ? (worker_count + 1) / 2 : worker_count)) {
+  worker_count = std::max(worker_count, count_members(replicas));
+  if (reported_count < (are_recorders_binding(catalog) ? (worker_count + 1) / 2 : worker_count)) {
     return std::format("{} of {} workers", worker_count - reported_count, worker_count);
   }
   for (const std::vector<WorkerId>& ids : {catalog.recorders.ids, catalog.recorders.previous_ids}) {

@@ -15,7 +15,7 @@ std::optional<SetRecorders> plan_recorder_change(const DatasetCatalog& catalog, 
 
 // Names the workers that have yet to report to this leader and may know of a change that `catalog` lacks. Returns ""
 // if the others' reports exclude such a change, with at most `spare_count` of the recorders missing. `worker_count` is
-// the configured number, which includes workers that never joined.
+// the configured number, which includes workers that joined after `catalog`.
 std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap& replicas, size_t worker_count,
                                        size_t spare_count);
 

@@ -8,6 +8,12 @@
 #include "coordinator/storage/recorder_set.h"
 
 namespace tercet {
+namespace {
+
+// A running worker reports to a new leader within this time.
+constexpr Duration kReportTimeout = 5s;
+
+}  // namespace
 
 StorageContext::StorageContext(const ProcessConfig& config, MetadataStore& metadata_store,
                                Membership& cluster_membership)
@@ -47,9 +53,14 @@ std::string StorageContext::describe_missing_confirmation() {
   if (std::ranges::none_of(workers, &StorageWorker::is_agreeing)) {
     return "no worker has confirmed the catalog's history yet";
   }
-  if (is_history_accepted || continuity.is_continuous()) return "";
-  // Every acknowledged change is on two recorders, so one may be missing.
-  const std::string missing = describe_missing_witnesses(get_catalog(), replicas, configured_worker_count, 1);
+  const bool is_report_expected = replicas.get_leader_age() < kReportTimeout;
+  // A new etcd cluster can also be the replacement of a lost one.
+  const bool may_be_replacement = is_report_expected && get_catalog().position.sequence == 0;
+  if (is_history_accepted || (continuity.is_continuous() && !may_be_replacement)) return "";
+  // Every acknowledged change is on two recorders, so one may be down. A late one is waited for, since the other can
+  // have been rolled back together with etcd.
+  const std::string missing =
+      describe_missing_witnesses(get_catalog(), replicas, configured_worker_count, is_report_expected ? 0 : 1);
   if (missing.empty()) return "";
   return std::format(
       "etcd has restarted, and {} must confirm that it was not rolled back; start them, or run "

@@ -107,8 +107,10 @@ Json drain_worker(StorageContext& context, WorkerId id) {
     std::this_thread::sleep_for(kRequestWaitTime / 3);
     lock.lock();
   }
+  const bool is_recorder_replaced = !std::ranges::contains(context.get_catalog().recorders.ids, id) &&
+                                    context.wait_until_recorded(lock, context.get_catalog().recorder_change_index);
   const size_t segment_count = count_dependent_segments(context.replicas, id);
-  return {{"is_finished", segment_count == 0}, {"remaining_segment_count", segment_count}};
+  return {{"is_finished", segment_count == 0 && is_recorder_replaced}, {"remaining_segment_count", segment_count}};
 }
 
 Json remove_worker(StorageContext& context, WorkerId id) {
@@ -123,6 +125,17 @@ Json remove_worker(StorageContext& context, WorkerId id) {
   return Json::object();
 }
 
+// A rollback of etcd makes decommissioned workers members again.
+void forget_removed_workers(Membership& membership, const Json& indexes) {
+  check_input(indexes.is_array() && std::ranges::all_of(indexes, &Json::is_number_unsigned),
+              "\"removed_workers\" must be an array of worker indexes");
+  for (const WorkerInfo& info : membership.list_workers()) {
+    if (info.state == WorkerState::kDown && std::ranges::contains(indexes, Json(info.description.id))) {
+      membership.remove_worker(info.description.id);
+    }
+  }
+}
+
 }  // namespace
 
 void add_storage_routes(HttpServer& server, StorageContext& context, CatalogRecovery& recovery) {
@@ -133,6 +146,7 @@ void add_storage_routes(HttpServer& server, StorageContext& context, CatalogReco
   server.add_json_route("POST", "/v1/recover", [&](const HttpRequest&, const Json& body) {
     check_input(body.is_object() && body.value("worker_count", Json(0U)).is_number_unsigned(),
                 "the body must be an object with an unsigned \"worker_count\"");
+    forget_removed_workers(context.membership, body.value("removed_workers", Json::array()));
     return recovery.recover_catalog(body.value("worker_count", size_t{0}), body.value("force", Json()) == true);
   });
   server.add_json_route("POST", "/v1/workers/{index}/drain", [&](const HttpRequest& request, const Json&) {

@@ -25,6 +25,7 @@ WorkerSync::WorkerSync(StorageContext& context, RpcServer& server) : context_(co
 }
 
 void WorkerSync::handle_request(const SyncStorageRequest& request, const Responder& responder) {
+  context_.store.check_epoch(request.epoch);
   const Lock lock(context_.mutex);
   StorageWorker& worker = context_.replicas.get_worker(request.worker);
   if (worker.incarnation != request.incarnation) {
