@@ -11,9 +11,9 @@ from random import Random
 import pytest
 from independent import generator, model
 from independent.driver import open_cluster
-from independent.retention import RetentionWorkload, inject_fault
 
 SEEDS = range(*map(int, os.environ.get("TERCET_INDEPENDENT_SEEDS", "0:1").split(":")))
+UNSHARE = ["unshare", "--map-root-user", "--net"]
 EXIT_STATUSES = {"succeeded": 0, "failed": 1, "refused": 3, "aborted": 4}
 # The arguments of generate_records. Above 131,072 records, statistics and percentiles use their multi-round plans.
 DATASET_SHAPES = [(0, 0, True), (1, 0, True), (1, 1, False), (40, 0.5, True), (300, 0.7, False), (3000, 0.2, True)]
@@ -60,27 +60,22 @@ def test_random_jobs_match_the_definitions_on_two_clusters(tmp_path, seed, shape
             model.check_job(job, generator.SCHEMA, selected_records, second[name], tmp_path / "second/output" / name)
 
 
+def has_network_namespaces():
+    has_programs = all(map(shutil.which, ["unshare", "ip", "nft"]))
+    return has_programs and not subprocess.run([*UNSHARE, "nft", "list", "ruleset"], check=False).returncode
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_snapshots_are_exact_during_undo_expiry_compaction_and_faults(tmp_path, seed):
-    random = Random(seed)
-    with open_cluster(
-        tmp_path, "--workers", random.choice([4, 5, 7]), "--memory", "32MiB", "--coordinators", 3
-    ) as driver:
-        workload = RetentionWorkload(driver, seed)
-        with workload.run_clients():
-            for fault in random.sample(["most_workers", "leaders", "all", "pause", "wipe"], 3):
-                driver.wait_until_healthy()
-                inject_fault(driver, random, fault)
-        workload.run_batch(is_streaming=True)
-    workload.check_history()
+    command = [sys.executable, "-m", "independent.schedule", tmp_path, str(seed), "4"]
+    command = [*UNSHARE, *command, "partitions"] if has_network_namespaces() else command
+    subprocess.run(command, cwd=Path(__file__).parent, check=True)
 
 
 def test_reported_network_bytes_match_the_packets(tmp_path):
-    command = ["unshare", "--map-root-user", "--net"]
-    has_programs = all(map(shutil.which, ["unshare", "ip", "nft"]))
-    if not has_programs or subprocess.run([*command, "nft", "list", "ruleset"], check=False).returncode:
+    if not has_network_namespaces():
         pytest.skip("needs unshare, ip, nft and unprivileged user namespaces")
-    command += [sys.executable, "-m", "independent.traffic", tmp_path]
+    command = [*UNSHARE, sys.executable, "-m", "independent.traffic", tmp_path]
     for job in json.loads(subprocess.check_output(command, cwd=Path(__file__).parent)):
         rounds = job["round_details"]
         assert job["rounds"]["used"] >= len(rounds) > 0, job

@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import json
 import os
-import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -18,10 +17,10 @@ def reject_constant(name):
 
 
 class Driver:
-    def __init__(self, directory):
+    def __init__(self, directory, cluster_directory=None):
         self.directory = Path(directory)
         self.directory.mkdir(parents=True, exist_ok=True)
-        self.cluster_directory = self.directory / "cluster"
+        self.cluster_directory = cluster_directory or self.directory / "cluster"
         self.path_indexes = itertools.count()
         self.processes = {}
 
@@ -36,8 +35,8 @@ class Driver:
     def write_schema(self, schema):
         return self.write_json({"columns": [{"name": name, "type": type_name} for name, type_name in schema.items()]})
 
-    def run_command(self, *arguments):
-        command = [PROGRAM, *map(str, arguments), "--cluster", self.cluster_directory]
+    def run_command(self, *arguments, cluster_directory=None):
+        command = [PROGRAM, *map(str, arguments), "--cluster", cluster_directory or self.cluster_directory]
         return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False)
 
     def run_json(self, *arguments):
@@ -46,8 +45,8 @@ class Driver:
         document = json.loads(reply.stdout, parse_constant=reject_constant) if reply.stdout else None
         return reply.returncode, document, reply.stderr
 
-    def require_success(self, *arguments):
-        reply = self.run_command(*arguments)
+    def require_success(self, *arguments, cluster_directory=None):
+        reply = self.run_command(*arguments, cluster_directory=cluster_directory)
         assert reply.returncode == 0, (arguments, reply.stderr)
 
     def list_ids(self, role):
@@ -57,15 +56,6 @@ class Driver:
         status = self.run_json("cluster", "status")[1]
         self.processes |= {process["id"]: process for process in status["processes"] if process["pid"]}
         return status
-
-    def signal_process(self, process_id, signal_number):
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(self.processes[process_id]["pid"], signal_number)
-
-    def wipe_data_directory(self, process_id):
-        directory = Path(self.processes[process_id]["data_directory"])
-        shutil.rmtree(directory)
-        directory.mkdir()
 
     def wait_until_healthy(self):
         deadline = time.monotonic() + TIMEOUT_SECONDS

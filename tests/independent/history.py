@@ -1,0 +1,124 @@
+"""What the clients sent and received, and its check against the promises."""
+
+import itertools
+from collections import Counter
+from dataclasses import dataclass, field
+
+from independent import model
+
+SCHEMA = {"a": "u64", "b": "u64", "time": "timestamp", "weight": "u32"}
+JOBS = [
+    {"name": kind, "kind": kind, "dataset": "t", "where": "b < 500"} | fields
+    for kind, fields in {
+        "sort": {"key": ["weight"], "net": True, "rank_column": True},
+        "percentiles": {"column": "weight", "percentiles": [1, 50, 99]},
+        "f2": {"key": ["a"], "weight": "weight"},
+        "distinct": {"key": ["a", "b"]},
+        "heavy_hitters": {"key": ["a"], "weight": "weight", "phi": 0.01},
+        "components": {},
+    }.items()
+]
+
+
+@dataclass
+class Call:
+    arguments: list
+    start_time: float
+    end_time: float
+    status: int
+    reply: dict
+    errors: str
+
+    def list_errors(self):
+        """Return the error messages, less those of jobs whose retried shuffles used up the round budget."""
+        if "jobs" not in self.reply:
+            return [self.reply["error"]["message"]] if self.status else []
+        return [job["error"] for job in self.reply["jobs"] if job["error"] and not is_budget_used_up(job)]
+
+
+def is_budget_used_up(report):
+    shuffles = [entry for entry in report.get("round_details", []) if "worker_bytes" in entry]
+    is_retried = any(entry["retry_bytes"] for entry in shuffles)
+    return report["state"] == "aborted" and "repeated its full shuffle" in report["error"] and is_retried
+
+
+@dataclass
+class History:
+    calls: list = field(default_factory=list)
+    ingests: dict = field(default_factory=dict)  # (call, records) by batch ID.
+    # (call, undone batch IDs, watermark) after each undo or expiry, which never overlap.
+    removals: list = field(default_factory=list)
+    batches: list = field(default_factory=list)  # (call, output directory).
+    bulk_batches: list = field(
+        default_factory=list
+    )  # (call, hashes of the exports by job name). The first has no fault.
+    expected_hashes: dict = field(default_factory=dict)
+
+    def summarize_calls(self):
+        jobs = [job for call in self.calls for job in call.reply.get("jobs", [])]
+        durations = sorted((call.end_time - call.start_time, call.arguments[0]) for call in self.calls)
+        return {
+            "call_counts": Counter(call.arguments[0] for call in self.calls),
+            "longest_seconds": {command: round(seconds, 1) for seconds, command in durations},
+            "job_counts": Counter(job["state"] for job in jobs),
+            "retried_job_count": sum(any(r["retry_count"] for r in job.get("round_details", [])) for job in jobs),
+            "errors": Counter(error for call in self.calls for error in call.list_errors()),
+        }
+
+    def check_availability(self, outages):
+        """Check that every failed call overlaps one of the `outages`, which are (start time, end time)."""
+        for call in filter(Call.list_errors, self.calls):
+            assert any(start < call.end_time and call.start_time < end for start, end in outages), call
+
+    def find_snapshot(self, batch, snapshot):
+        """Return the records that `batch` must have read. A concurrent undo or expiry may or may not apply."""
+        states = [(frozenset(), 0)]
+        for call, *state in self.removals:
+            if call.start_time < batch.end_time:
+                states = [state] if call.end_time < batch.start_time else [*states, state]
+        for undone_ids, watermark in states:
+            records = [
+                record
+                for batch_id, (call, batch_records) in self.ingests.items()
+                if call.reply["sequence"] <= snapshot["sequence"] and batch_id not in undone_ids
+                for record in batch_records
+                if record[2] >= watermark
+            ]
+            if len(records) == snapshot["record_count"]:
+                return records
+        raise AssertionError(f"no allowed state has {snapshot}")
+
+    def check_batch(self, batch, directory):
+        reports = [report for report in batch.reply["jobs"] if report["state"] == "succeeded"]
+        if not any(report["kind"] == "sort" for report in reports):
+            assert not (directory / "sort/_manifest.json").exists(), batch
+        if not reports:
+            return
+        snapshot = reports[0]["snapshot"]
+        for ingest, _ in self.ingests.values():
+            is_included = ingest.reply["sequence"] <= snapshot["sequence"]
+            is_allowed = ingest.start_time < batch.end_time if is_included else ingest.end_time > batch.start_time
+            assert is_allowed, (ingest, snapshot, batch.reply["batch_id"])
+        records = [record for record in self.find_snapshot(batch, snapshot) if record[1] < 500]
+        for job, report in zip(JOBS, batch.reply["jobs"], strict=True):
+            if report in reports:
+                assert report["snapshot"] == snapshot
+                model.check_job(job, SCHEMA, records, report, directory / job["name"])
+
+    def check_bulk_batch(self, batch, hashes):
+        for report, expected in zip(batch.reply["jobs"], self.bulk_batches[0][0].reply["jobs"], strict=True):
+            if report["state"] == "succeeded":
+                assert report["rounds"]["used"] <= 3, report
+                assert report["result"] | {"part_count": 0} == expected["result"] | {"part_count": 0}, report
+                assert hashes.get(report["name"]) == self.expected_hashes.get(report["name"]), report
+            else:
+                assert report["name"] not in hashes, report
+
+    def check_results(self):
+        ingests = sorted((call for call, _ in self.ingests.values()), key=lambda call: call.reply["sequence"])
+        for earlier, later in itertools.combinations(ingests, 2):
+            assert earlier.reply["sequence"] < later.reply["sequence"] and earlier.start_time < later.end_time
+        for batch in self.batches:
+            self.check_batch(*batch)
+        for batch in self.bulk_batches:
+            self.check_bulk_batch(*batch)

@@ -1,0 +1,121 @@
+"""A deployment with mutual TLS whose machines are loopback addresses, and faults of whole machines."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+from random import SystemRandom
+
+from independent.driver import Driver
+
+
+class Deployment(Driver):
+    """A machine is an index into `worker_counts`. The first `control_count` also run a coordinator and etcd."""
+
+    def __init__(self, directory, worker_counts, control_count):
+        super().__init__(directory)
+        self.worker_counts, self.control_count = list(worker_counts), control_count
+        self.network = f"127.{SystemRandom().randint(1, 254)}.{SystemRandom().randint(0, 255)}"
+        self.started_machines = set()
+
+    def get_address(self, machine):
+        return f"{self.network}.{machine + 1}"
+
+    def get_directory(self, machine):
+        return self.directory / f"machine-{machine}"
+
+    def list_machines(self):
+        return [machine for machine, count in enumerate(self.worker_counts) if count or machine < self.control_count]
+
+    def list_worker_ids(self, machine):
+        return [
+            name for name in self.list_ids("worker") if self.processes[name]["machine"] == self.get_address(machine)
+        ]
+
+    def list_leader_machines(self):
+        addresses = {process["machine"] for process in self.processes.values() if process["is_leader"]}
+        return [machine for machine in range(self.control_count) if self.get_address(machine) in addresses]
+
+    def write_configuration(self):
+        host_list_path = self.create_path()
+        lines = [
+            f"{self.get_address(machine)} workers={self.worker_counts[machine]}\n" for machine in self.list_machines()
+        ]
+        host_list_path.write_text("".join(lines))
+        options = ["--memory", "32MiB", "--threads", 2, "--coordinators", self.control_count]
+        self.require_success("cluster", "init", host_list_path, *options)
+        for machine in self.list_machines():
+            source_directory = self.cluster_directory / "hosts" / self.get_address(machine)
+            ignore = shutil.ignore_patterns("data") if self.get_directory(machine).exists() else None
+            shutil.copytree(source_directory, self.get_directory(machine), ignore=ignore, dirs_exist_ok=True)
+
+    def start_machines(self, machines):
+        for machine in machines:
+            self.started_machines.add(machine)
+            self.require_success("cluster", "up", cluster_directory=self.get_directory(machine))
+
+    def signal_machines(self, machines, signal_number, pattern="*"):
+        """Signal the processes of `machines` whose ID matches `pattern`, and their children."""
+        for path in (path for machine in machines for path in self.get_directory(machine).glob(f"run/{pattern}.pid")):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                pid, start_ticks, _ = path.read_text().split()
+                if Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19] == start_ticks:
+                    (os.killpg if path.name.startswith("metadata") else os.kill)(int(pid), signal_number)
+
+    def kill_machines(self, machines):
+        self.signal_machines(machines, signal.SIGKILL)
+        for machine in machines:
+            self.require_success("cluster", "down", cluster_directory=self.get_directory(machine))
+
+    @contextlib.contextmanager
+    def pause_machines(self, machines, pattern="*"):
+        self.signal_machines(machines, signal.SIGSTOP, pattern)
+        try:
+            yield
+        finally:
+            self.signal_machines(machines, signal.SIGCONT, pattern)
+
+    @contextlib.contextmanager
+    def partition_machines(self, machines):
+        """Drop the packets to and from `machines`. Needs a network namespace of this process's own."""
+        addresses = ", ".join(map(self.get_address, machines))
+        rules = f"""
+            add table ip partition
+            add chain ip partition input {{ type filter hook input priority 0; }}
+            add rule ip partition input ip saddr {{ {addresses} }} ip daddr != {{ {addresses} }} drop
+            add rule ip partition input ip daddr {{ {addresses} }} ip saddr != {{ {addresses} }} drop
+        """
+        subprocess.run(["nft", "--file", "-"], input=rules + "\n", text=True, check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["nft", "delete table ip partition"], check=True)
+
+    def copy_disk(self, machine):
+        """Return a copy of a running machine's data, as a snapshot of its disk would be."""
+        with self.pause_machines([machine]):
+            time.sleep(0.1)  # Lets system calls in progress end.
+            return shutil.copytree(self.get_directory(machine) / "data", self.create_path())
+
+    def replace_disk(self, machine, copy_directory, patterns=("*",)):
+        """Replace the data directories that match `patterns` by their copies, or by empty ones if that is None."""
+        for directory in [path for pattern in patterns for path in self.get_directory(machine).glob(f"data/{pattern}")]:
+            shutil.rmtree(directory)
+            directory.mkdir(mode=0o700)
+            if copy_directory and (copy_directory / directory.name).exists():
+                shutil.copytree(copy_directory / directory.name, directory, dirs_exist_ok=True)
+
+
+@contextlib.contextmanager
+def open_deployment(directory, worker_counts, control_count):
+    deployment = Deployment(directory, worker_counts, control_count)
+    try:
+        deployment.write_configuration()
+        deployment.start_machines(deployment.list_machines())
+        deployment.wait_until_healthy()
+        yield deployment
+    finally:
+        deployment.kill_machines(deployment.started_machines)

@@ -1,0 +1,165 @@
+"""Seeded faults of whole machines under load. As a program: `schedule.py DIRECTORY SEED FAULT_COUNT [partitions]`."""
+
+import itertools
+import json
+import signal
+import subprocess
+import sys
+import time
+from random import Random
+
+from independent.machines import open_deployment
+from independent.workload import Workload
+
+# The workers of each machine, and the number of machines with a coordinator and an etcd member.
+LAYOUTS = [
+    ([1] * 7, 3), ([1, 1], 1), ([2, 1, 2], 3), ([0, 2, 1, 2], 1), ([1] * 6, 1), ([0, 0, 0, 2, 1, 1, 1], 3),
+]  # fmt: skip
+CONTROL_PATTERNS = ("metadata-*", "coordinator-*")
+
+
+class Schedule:
+    """Each fault starts on a healthy cluster, destroys the workers' data on one machine at most, and undoes itself."""
+
+    def __init__(self, deployment, workload, random):
+        self.deployment, self.workload, self.random = deployment, workload, random
+        self.controls = list(range(deployment.control_count))
+        self.copies = {}  # Earlier copies of each machine's disk.
+        self.outages = []  # (start time, end time) of each loss of the catalog. Only then may a call fail.
+
+    def pick_machines(self, count=None):
+        """Return `count` machines, or a random number. Half of the time, the two leaders' machines come first."""
+        machines = self.deployment.list_machines()
+        self.random.shuffle(machines)
+        if self.random.random() < 0.5:
+            machines = list(dict.fromkeys(self.deployment.list_leader_machines() + machines))
+        return machines[: count or self.random.randint(1, len(machines))]
+
+    def pick_copy(self, machine):
+        """Return an earlier copy of a disk, or None for an empty disk."""
+        return self.random.choice([None, *self.copies.get(machine, [])[-3:]])
+
+    def hold_fault(self, machines):
+        """Wait a few seconds. If the cluster must serve without `machines`, wait for an ingest and a batch too."""
+        time.sleep(self.random.uniform(1, 4))
+        worker_machine_count = sum(count > 0 for count in self.deployment.worker_counts)
+        if len(machines) == 1 and machines != self.controls and worker_machine_count > 2:
+            self.workload.ingest_batch()
+            self.workload.run_batch(is_streaming=False)
+
+    def kill_machines(self):
+        machines = self.pick_machines(self.random.choice([1, None]))
+        self.deployment.kill_machines(machines)
+        self.hold_fault(machines)
+        self.deployment.start_machines(machines)
+
+    def kill_most_workers(self):
+        machines = self.pick_machines(len(self.deployment.list_machines()) - 1)
+        self.deployment.signal_machines(machines, signal.SIGKILL, "worker-*")
+        time.sleep(self.random.uniform(1, 4))
+        self.deployment.start_machines(machines)
+
+    def pause_machines(self):
+        machines = self.pick_machines(self.random.choice([1, 2]))
+        with self.deployment.pause_machines(machines):
+            self.hold_fault(machines)
+
+    def pause_workers_briefly(self):
+        for _ in range(6):
+            with self.deployment.pause_machines(self.pick_machines(1), "worker-*"):
+                time.sleep(self.random.uniform(0.5, 2.5))
+            time.sleep(self.random.uniform(0, 1))
+
+    def partition_machines(self):
+        machines = self.pick_machines(self.random.choice([1, 2]))
+        with self.deployment.partition_machines(machines):
+            self.hold_fault(machines)
+
+    def restart_without_one_machine(self):
+        machines = self.pick_machines(len(self.deployment.list_machines()))
+        self.deployment.kill_machines(machines)
+        self.deployment.start_machines(machines[1:])
+        self.hold_fault(machines[:1])
+        self.deployment.start_machines(machines[:1])
+
+    def replace_one_disk(self):
+        (machine,) = machines = self.pick_machines(1)
+        start_time = time.monotonic()
+        self.deployment.kill_machines(machines)
+        self.deployment.replace_disk(machine, self.pick_copy(machine))
+        self.deployment.start_machines(machines)
+        if machines == self.controls:
+            self.recover_catalog(start_time)
+
+    def lose_catalog(self):
+        """Some machines miss the last changes. They return first, with every etcd member and coordinator old."""
+        workers = [machine for machine in self.pick_machines() if machine not in self.controls]
+        self.deployment.kill_machines(workers)
+        time.sleep(self.random.uniform(2, 5))
+        start_time = time.monotonic()
+        others = [machine for machine in self.deployment.list_machines() if machine not in self.controls + workers]
+        self.deployment.kill_machines(self.controls + others)
+        for machine in self.controls:
+            self.deployment.replace_disk(machine, self.pick_copy(machine), CONTROL_PATTERNS)
+        self.deployment.start_machines(workers + self.controls)
+        time.sleep(self.random.uniform(0, 8))
+        self.deployment.start_machines(others)
+        self.recover_catalog(start_time)
+
+    def recover_catalog(self, start_time):
+        time.sleep(self.random.uniform(0, 4))
+        self.deployment.require_success("cluster", "recover")
+        self.outages.append((start_time, time.monotonic()))
+
+    def replace_machine(self):
+        """Add a machine, and decommission the workers of another."""
+        deployment = self.deployment
+        machine = self.random.choice([machine for machine, count in enumerate(deployment.worker_counts) if count])
+        deployment.worker_counts.append(self.random.choice([1, 2]))
+        deployment.write_configuration()
+        deployment.start_machines([len(deployment.worker_counts) - 1])
+        deployment.wait_until_healthy()
+        worker_ids = deployment.list_worker_ids(machine)
+        deployment.require_success("cluster", "decommission", *worker_ids)
+        deployment.kill_machines([machine])
+        deployment.worker_counts[machine] = 0
+        for name in worker_ids:
+            del deployment.processes[name]
+        if machine in self.controls:
+            for role in ("metadata", "coordinator"):
+                directory = deployment.get_directory(machine)
+                deployment.require_success("cluster", "start", f"{role}-{machine}", cluster_directory=directory)
+        while not deployment.run_json("cluster", "decommission", *worker_ids)[1]["is_removed"]:
+            time.sleep(0.2)
+        deployment.write_configuration()
+
+    def inject_faults(self, fault_count, has_partitions):
+        faults = [self.kill_machines, self.pause_machines, self.pause_workers_briefly, self.replace_one_disk]
+        faults += [self.kill_most_workers, self.restart_without_one_machine, self.replace_machine]
+        faults += [self.partition_machines] * has_partitions
+        self.random.shuffle(faults)
+        for index, fault in zip(range(fault_count), itertools.cycle(faults)):
+            for machine in self.deployment.list_machines() if index % 2 == 0 else []:
+                self.copies.setdefault(machine, []).append(self.deployment.copy_disk(machine))
+            for step in [fault] + [self.lose_catalog] * (index % 3 == 1):
+                self.deployment.wait_until_healthy()
+                print(f"time={time.monotonic():.1f} fault={step.__name__}", file=sys.stderr)
+                step()
+        self.deployment.wait_until_healthy()
+
+
+def run_schedule(directory, seed, fault_count, has_partitions=False):
+    with open_deployment(directory, *LAYOUTS[seed % len(LAYOUTS)]) as deployment:
+        workload = Workload(deployment, seed, flow_count=400_000)
+        schedule = Schedule(deployment, workload, Random(seed))
+        with workload.run_clients():
+            schedule.inject_faults(fault_count, has_partitions)
+        print(json.dumps(workload.history.summarize_calls()))
+        workload.check_history()
+    workload.history.check_availability(schedule.outages)
+
+
+if __name__ == "__main__":
+    if has_partitions := len(sys.argv) > 4:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    run_schedule(sys.argv[1], int(sys.argv[2]), int(sys.argv[3]), has_partitions)

@@ -1,0 +1,165 @@
+"""Clients that ingest, undo, expire, compact and run batches at once, and record every call.
+
+As a program, it loads a deployed cluster until the file `stop` appears in its directory, and checks the history.
+"""
+
+import argparse
+import contextlib
+import itertools
+import json
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from random import Random
+
+from independent import bulk, model
+from independent.driver import TIMEOUT_SECONDS, Driver
+from independent.history import JOBS, SCHEMA, Call, History
+
+START_TIME_MS = 1_700_000_000_000
+
+
+class Workload:
+    def __init__(self, driver, seed, flow_count):
+        self.driver, self.random = driver, Random(seed)
+        self.schema_path = driver.write_schema(SCHEMA)
+        self.history = History()
+        self.is_abandoned = False  # Set when the fault injection has failed, so that no client waits for the cluster.
+        self.undone_ids, self.watermark = frozenset(), START_TIME_MS
+        input_directory = driver.create_path()
+        sizes = ["--records", flow_count, "--links", flow_count // 4]
+        driver.require_success("generate", *sizes, "--seed", seed, "--output", input_directory)
+        for dataset in ("flows", "links"):
+            self.repeat_call("ingest", dataset, input_directory / dataset, "--batch-id", dataset)
+        self.history.expected_hashes = {
+            job["name"]: bulk.hash_expected_export(job, input_directory / "flows")
+            for job in bulk.JOBS
+            if job["kind"] == "sort"
+        }
+        self.ingest_batch(120_000)
+        self.run_bulk_batch(is_streaming=True)
+
+    def record_call(self, *arguments):
+        start_time = time.monotonic()
+        status, reply, errors = self.driver.run_json(*arguments)
+        call = Call(list(map(str, arguments)), start_time, time.monotonic(), status, reply, errors)
+        self.history.calls.append(call)
+        with (self.driver.directory / "history.jsonl").open("ab", buffering=0) as file:
+            file.write(json.dumps(vars(call)).encode() + b"\n")
+        return call
+
+    def repeat_call(self, *arguments):
+        """Repeat an idempotent command until it succeeds, and return a call that spans all its attempts."""
+        start_time = time.monotonic()
+        while (call := self.record_call(*arguments)).status != 0:
+            assert time.monotonic() - start_time < TIMEOUT_SECONDS and not self.is_abandoned, call
+            time.sleep(0.5)
+        return Call(call.arguments, start_time, call.end_time, 0, call.reply, call.errors)
+
+    def ingest_batch(self, record_count=500):
+        draw = self.random.randrange
+        records = [
+            (draw(1 + draw(9000)), draw(9000), START_TIME_MS + draw(10**6), draw(2**32), 1) for _ in range(record_count)
+        ]
+        records += [(*record[:-1], -1) for record in records[: record_count // 5]]
+        path = model.write_records(self.driver.create_path(".parquet"), SCHEMA, records)
+        call = self.repeat_call("ingest", "t", path, "--schema", self.schema_path, "--batch-id", path.stem)
+        self.history.ingests[path.stem] = call, records
+
+    def change_dataset(self):
+        batch_ids = [batch_id for batch_id in list(self.history.ingests)[1:] if batch_id not in self.undone_ids]
+        operation = self.random.choice(["compact", "expire", "undo"][: 3 if batch_ids else 2])
+        if operation == "compact":
+            self.repeat_call("dataset", "compact", "t")
+            return
+        if operation == "undo":
+            arguments = [self.random.choice(batch_ids)]
+            self.undone_ids |= set(arguments)
+        else:
+            self.watermark += self.random.randrange(1, 2000)
+            arguments = ["--before", model.format_value("timestamp", self.watermark)]
+        call = self.repeat_call("dataset", operation, "t", *arguments)
+        self.history.removals.append((call, self.undone_ids, self.watermark))
+
+    def run_jobs(self, jobs, is_streaming):
+        """Return the call, and the directory with the exports of its sorts. Return None if a command failed."""
+        directory = self.driver.create_path()
+        options = ["--output", directory] if is_streaming else []
+        call = self.record_call("run", self.driver.write_json({"jobs": jobs}), *options)
+        if "jobs" not in call.reply:
+            return None
+        for job in [] if is_streaming else call.reply["jobs"]:
+            is_stored = job["kind"] == "sort" and job["state"] == "succeeded"
+            if is_stored and self.record_call("export", job["job_id"], "--output", directory / job["name"]).status:
+                return None
+        return call, directory
+
+    def run_batch(self, is_streaming):
+        if batch := self.run_jobs(JOBS, is_streaming):
+            self.history.batches.append(batch)
+
+    def run_bulk_batch(self, is_streaming=None):
+        if batch := self.run_jobs(bulk.JOBS, self.random.random() < 0.6 if is_streaming is None else is_streaming):
+            call, directory = batch
+            paths = directory.glob("*/_manifest.json")
+            self.history.bulk_batches.append(
+                (call, {path.parent.name: bulk.hash_export(path.parent) for path in paths})
+            )
+            shutil.rmtree(directory, ignore_errors=True)
+            self.record_call("batch", "delete", call.reply["batch_id"])
+
+    @contextlib.contextmanager
+    def run_clients(self, bulk_client_count=1):
+        stop_event = threading.Event()
+
+        def repeat_step(step, *arguments):
+            while not stop_event.wait(0.7):
+                step(*arguments)
+
+        steps = [[self.ingest_batch]] * 2 + [[self.change_dataset], [self.run_batch, True], [self.run_batch, False]]
+        steps += [[self.run_bulk_batch]] * bulk_client_count
+        with ThreadPoolExecutor(len(steps)) as executor:
+            futures = [executor.submit(repeat_step, *step) for step in steps]
+            try:
+                yield
+            except BaseException:
+                self.is_abandoned = True
+                raise
+            finally:
+                stop_event.set()
+        for future in futures:
+            future.result()
+
+    def check_history(self):
+        """Read everything once more, repeat some ingests, and check the history."""
+        start_time = time.monotonic()
+        self.run_batch(is_streaming=True)
+        self.run_bulk_batch(is_streaming=True)
+        ingests = (call for batch_id, (call, _) in self.history.ingests.items() if batch_id not in self.undone_ids)
+        for call in itertools.islice(ingests, 0, None, 10):
+            assert self.record_call(*call.arguments).reply == call.reply | {"duplicate": True}
+        assert not [call for call in self.history.calls if call.status and call.start_time > start_time]
+        self.history.check_results()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cluster", type=Path, required=True, help="the directory that `cluster init` wrote")
+    parser.add_argument("--directory", type=Path, required=True, help="receives the history, inputs and exports")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--flows", type=int, default=10_000_000)
+    options = parser.parse_args()
+    workload = Workload(Driver(options.directory, options.cluster), options.seed, options.flows)
+    with workload.run_clients(bulk_client_count=2):
+        print("The clients have started; inject faults now.", flush=True)
+        while not (options.directory / "stop").exists():
+            time.sleep(0.2)
+    print(json.dumps(workload.history.summarize_calls(), indent=1), flush=True)
+    workload.check_history()
+    print("Every result is right.")
+
+
+if __name__ == "__main__":
+    main()
