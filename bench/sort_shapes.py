@@ -64,12 +64,12 @@ def generate_shapes(flow_count: int, seed: int) -> Iterator[Shape]:
         flows = pa.concat_tables(executor.map(partial(build_flow_table, seed, flow_count), file_indexes))
     size = flows.nbytes
     yield Shape("flow_key", flows, FLOW_SCHEMA, FLOW_KEY)
-    pairs = pa.table({name: draw_bytes(size // 17, 8).view(np.uint64)[:, 0] for name in ("left", "right")})
-    yield Shape("narrow_record", pairs, {"left": "u64", "right": "u64"}, ["left"])
+    pairs = pa.table({name: draw_bytes(size // 17, 8).view(np.uint64)[:, 0] for name in ("source", "target")})
+    yield Shape("narrow_record", pairs, {"source": "u64", "target": "u64"}, ["source"])
     pairs = pairs[: size // 53]
     urls = duckdb.sql(
-        'select \'https://host\' || ("left" % 1000) || \'.example.org/\' || ("right" >> ("left" % 50)) as url, '
-        '"left" as size from pairs'
+        "select 'https://host' || (source % 1000) || '.example.org/' || (target >> (source % 50)) as url, "
+        "source as size from pairs"
     ).to_arrow_table()
     yield Shape("strings", urls, {"url": "string(64)", "size": "u64"}, ["url"])
     lengths = {"key": 10, "value": 90}

@@ -10,7 +10,6 @@
 #include "base/number.h"
 #include "record/address.h"
 #include "record/decimal.h"
-#include "record/digit_scanner.h"
 #include "record/timestamp.h"
 
 namespace tercet {
@@ -28,14 +27,6 @@ bool parse_number(std::string_view text, Number& value) {
 
 template <class Number>
 bool parse_number_word(std::string_view text, Word* word, Word (*encode)(Number) = nullptr) {
-  if constexpr (std::is_unsigned_v<Number>) {
-    constexpr size_t kMaxDigitCount = std::min(std::numeric_limits<Number>::digits10 + 1, 7);
-    if (!text.empty() && text.size() <= kMaxDigitCount) {
-      const ScannedDigits digits = scan_digits<10, kMaxDigitCount>(text, 0);
-      *word = digits.value;
-      if (digits.count == text.size()) return digits.value <= std::numeric_limits<Number>::max();
-    }
-  }
   Number value{};
   if (!parse_number(text, value)) return false;
   *word = encode != nullptr ? encode(value) : static_cast<Word>(value);

@@ -139,6 +139,27 @@ class TaskRunner {
   StorageTaskResult& result_;
 };
 
+// Returns the receipt of the first of `addresses` that stores a copy of `file`.
+ReplicaReceipt copy_to_peer(RpcClient& client, const File& file, const WriteSegmentRequest& request,
+                            std::span<const std::string> addresses, const std::stop_token& stop_token) {
+  Bytes buffer(kSegmentChunkBytes);
+  const auto read_chunk = [&](uint64_t offset) {
+    const auto chunk = MutableByteSpan(buffer).first(std::min<uint64_t>(buffer.size(), request.size - offset));
+    file.read_at(offset, chunk);
+    return chunk;
+  };
+  Error error(ErrorCode::kUnavailable, std::format("no other machine can store a copy of segment {}", request.id));
+  // The second pass allows for peers that are slow rather than paused.
+  for (const Duration timeout : {kPeerTimeout, 10 * kPeerTimeout}) {
+    for (const std::string& address : addresses) {
+      const auto outcomes = write_replicas(client, request, {&address, 1}, read_chunk, {timeout, stop_token});
+      if (outcomes[0]) return *outcomes[0];
+      error = outcomes[0].error();
+    }
+  }
+  throw Error(error);
+}
+
 }  // namespace
 
 StoredSegment store_with_peer(const LocalStorage& local, const Path& path, const SegmentInfo& info,
@@ -147,28 +168,14 @@ StoredSegment store_with_peer(const LocalStorage& local, const Path& path, const
   check_invariant(info.id == placement.id, "segment {} was placed as {}", info.id, placement.id);
   if (!may_use_reserve) local.store.check_free_space(0);
   const File file = File::open_for_reading(path);
-  Bytes buffer(kSegmentChunkBytes);
-  const auto read_chunk = [&](uint64_t offset) {
-    const auto chunk = MutableByteSpan(buffer).first(std::min<uint64_t>(buffer.size(), info.size - offset));
-    file.read_at(offset, chunk);
-    return chunk;
-  };
-  // The local disk writes while the peer receives and syncs its copy.
-  file.start_writeback();
-  Error error(ErrorCode::kUnavailable, std::format("no other machine can store a copy of segment {}", info.id));
-  // The second pass allows for peers that are slow rather than paused.
-  for (const Duration timeout : {kPeerTimeout, 10 * kPeerTimeout}) {
-    for (const std::string& address : placement.peer_addresses) {
-      const auto outcomes = write_replicas(local.client, {info.id, info.size, may_use_reserve}, {&address, 1},
-                                           read_chunk, {timeout, stop_token});
-      if (outcomes[0]) {
-        local.store.publish_file(path, info.id, info.size);
-        return {info, {local.receipt, *outcomes[0]}};
-      }
-      error = outcomes[0].error();
-    }
-  }
-  throw Error(error);
+  ReplicaReceipt peer_receipt;
+  // Each copy waits for two fsyncs, which take longer on a busy disk than computing the segment.
+  run_in_parallel(2, [&](size_t thread_index) {
+    if (thread_index == 0) return local.store.publish_file(path, info.id, info.size);
+    peer_receipt =
+        copy_to_peer(local.client, file, {info.id, info.size, may_use_reserve}, placement.peer_addresses, stop_token);
+  });
+  return {info, {local.receipt, peer_receipt}};
 }
 
 StorageTaskResult run_storage_task(const LocalStorage& local, const StorageTask& task,
