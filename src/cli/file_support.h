@@ -1,4 +1,4 @@
-// Loading Arrow's libraries takes longer than a small job. So `tercet` is linked without them, and replaces itself
+// Loading Arrow's libraries would slow every small job. So `tercet-core` is linked without them, and replaces itself
 // by `tercet-files`, which has every command, when it needs a file format.
 #pragma once
 
@@ -11,7 +11,7 @@ struct FileSupport {
   decltype(tercet::export_batch)* export_batch;
 };
 
-// In `tercet` this runs the command line again in `tercet-files`, so what precedes it must be idempotent.
+// In `tercet-core` this runs the command line again in `tercet-files`, so what precedes it must be idempotent.
 const FileSupport& load_file_support();
 
 }  // namespace tercet

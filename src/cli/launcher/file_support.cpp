@@ -14,9 +14,6 @@ const FileSupport& load_file_support() {
     arguments.push_back(&command_line[offset]);
   }
   arguments.push_back(nullptr);
-  // Arrow's own allocators cost every start a background thread and a cleared huge page.
-  setenv("ARROW_DEFAULT_MEMORY_POOL", "system", 0);
-  setenv("JE_ARROW_MALLOC_CONF", "background_thread:false", 0);
   execv(program.c_str(), arguments.data());
   throw_error(ErrorCode::kIo, "cannot run {}: {}", program.string(), std::generic_category().message(errno));
 }
