@@ -1,13 +1,15 @@
-"""Measure the latency of small jobs and ingests through the CLI, on an idle cluster and while a batch runs."""
+"""Measure the latency of small jobs and ingests, on an idle cluster and while a batch runs."""
 
 import argparse
 import contextlib
+import importlib
 import os
 import random
 import tempfile
 import threading
 import time
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -16,6 +18,7 @@ import numpy as np
 import pyarrow.parquet as pq
 
 from bench.compare import parse_options, print_measurement, start_tercet
+from bench.oracle.mismatch import check_condition
 from bench.processes import AVAILABLE_CORES, use_cores
 from bench.runners import TercetRunner
 
@@ -38,9 +41,12 @@ def write_flow_sample(runner: TercetRunner, record_count: int) -> Path:
     return path
 
 
-def create_ingest_function(runner: TercetRunner) -> Callable[[], object]:
-    """Return a function that commits one small batch through the CLI."""
+def create_ingest_function(runner: TercetRunner, uses_python_client: bool = False) -> Callable[[], object]:
+    """Return a function that commits one small batch."""
     path = write_flow_sample(runner, INGEST_RECORD_COUNT)
+    if uses_python_client:
+        client = importlib.import_module("tercet").Client(runner.cluster.cluster_directory, runner.cluster.program)
+        return partial(client.ingest_table, "incoming", pq.read_table(path), schema="flow")
     return partial(runner.cluster.ingest_files, "incoming", [path], "--schema", "flow")
 
 
@@ -60,9 +66,42 @@ def run_client(function: Callable[[], object], interval_seconds: float, stop: th
     return latencies
 
 
-def print_latencies(name: str, latencies: list[float]) -> None:
+def print_latencies(name: str, latencies: list[float], elapsed_seconds: float | None = None) -> None:
     median, tail, worst = np.percentile(latencies, [50, 99, 100]) * 1000
-    print(f"{name:<22} {len(latencies):6} calls  p50 {median:6.0f} ms  p99 {tail:6.0f} ms  worst {worst:6.0f} ms")
+    print(
+        f"{name:<24} {len(latencies):6} calls  p50 {median:6.0f} ms  p99 {tail:6.0f} ms  worst {worst:6.0f} ms",
+        f" {len(latencies) / elapsed_seconds:4.0f} per second" if elapsed_seconds else "",
+        flush=True,
+    )
+
+
+def time_batch(runner: TercetRunner, clients: list[tuple[str, Callable[[], object]]], cores: Iterable[int]) -> int:
+    """Run the batch while each of `clients` calls its function on `cores`. Return the number of ingests."""
+    runner.wait_for_replication()
+    stop = threading.Event()
+    with tempfile.TemporaryDirectory(dir=runner.cluster.directory) as output_directory:
+        with ThreadPoolExecutor(max(len(clients), 1)) as executor:
+            start_time = time.perf_counter()
+            with use_cores(cores):
+                futures = [(name, executor.submit(run_client, function, 1, stop)) for name, function in clients]
+            try:
+                report, measurement = runner.time_run_and_exports(runner.workload.jobs, Path(output_directory))
+            finally:
+                stop.set()
+            elapsed_seconds = time.perf_counter() - start_time
+        if runner.oracle:
+            runner.oracle.check_batch(runner.workload.jobs, report, Path(output_directory))
+    print_measurement("batch" if clients else "batch alone", measurement)
+    latencies: dict[str, list[float]] = defaultdict(list)
+    for name, future in futures:
+        latencies[name] += future.result()
+    for name, values in latencies.items():
+        print_latencies(f"{name} during the batch", values, elapsed_seconds)
+    return len(latencies["ingest"])
+
+
+def count_incoming_records(runner: TercetRunner) -> int:
+    return int(runner.cluster.run_json("dataset", "show", "incoming")["record_count"])
 
 
 def main() -> None:
@@ -70,6 +109,7 @@ def main() -> None:
     parser.add_argument("--ingest-clients", type=int, default=100, help="each commits once a second")
     parser.add_argument("--job-clients", type=int, default=10, help="each runs one job a second")
     parser.add_argument("--separate-clients", action="store_true", help="pin the clients to the cores beyond --cores")
+    parser.add_argument("--python-client", action="store_true", help="ingest through it; needs PYTHONPATH=python")
     options = parse_options(parser)
     cluster_cores = os.sched_getaffinity(0)
     client_cores = AVAILABLE_CORES - cluster_cores if options.separate_clients else cluster_cores
@@ -80,34 +120,23 @@ def main() -> None:
         cluster = runner.cluster
         small_path = write_flow_sample(runner, SMALL_RECORD_COUNT)
         cluster.ingest_files("small", [small_path], "--schema", "flow", "--batch-id", "small")
-        ingest_records = create_ingest_function(runner)
+        ingest_records = create_ingest_function(runner, options.python_client)
 
         def run_job(command: str = "") -> None:
             cluster.run_command(*(command or random.choice(JOB_COMMANDS)).split())
 
+        runner.wait_for_replication()
         for command in JOB_COMMANDS:
             print_latencies(f"idle {command.split()[0]}", [time_call(partial(run_job, command)) for _ in range(20)])
+        time_batch(runner, [], client_cores)
         print_latencies("idle ingest", [time_call(ingest_records) for _ in range(20)])
 
-        stop = threading.Event()
-        clients = {"ingest": (ingest_records, options.ingest_clients), "job": (run_job, options.job_clients)}
-        with ThreadPoolExecutor(options.ingest_clients + options.job_clients) as executor:
-            with use_cores(client_cores):
-                futures = {
-                    name: [executor.submit(run_client, function, 1, stop) for _ in range(count)]
-                    for name, (function, count) in clients.items()
-                }
-            try:
-                manifest_path = cluster.write_json({"seed": runner.workload.seed, "jobs": runner.workload.jobs})
-                output_directory = stack.enter_context(tempfile.TemporaryDirectory(dir=cluster.directory))
-                _, measurement = runner.time_command("run", manifest_path, "--output", output_directory)
-            finally:
-                stop.set()
-        print_measurement("batch", measurement)
-        for name, client_futures in futures.items():
-            print_latencies(
-                f"{name} during the batch", [value for future in client_futures for value in future.result()]
-            )
+        clients = [("ingest", ingest_records)] * options.ingest_clients + [("job", run_job)] * options.job_clients
+        expected_count = count_incoming_records(runner)
+        for _ in range(options.repeat):
+            expected_count += INGEST_RECORD_COUNT * time_batch(runner, clients, client_cores)
+        record_count = count_incoming_records(runner)
+        check_condition(record_count == expected_count, f"{record_count} records are stored, expected {expected_count}")
 
 
 if __name__ == "__main__":
