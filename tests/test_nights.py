@@ -108,7 +108,10 @@ def measure_directory(directory):
 
 def test_nights_with_faults_keep_results_right_and_resources_flat(start_cluster):
     cluster = start_cluster(4, "32MiB", coordinator_count=3)
-    configure_storage(cluster, batch_retention_count=5, upload_lease_seconds=5, quarantine_seconds=1)
+    # Parts that a killed leader had placed are kept for orphan_grace_seconds.
+    configure_storage(
+        cluster, batch_retention_count=5, upload_lease_seconds=5, quarantine_seconds=1, orphan_grace_seconds=20
+    )
     etcd = EtcdHistory(cluster)
     samples = []
     for night in range(NIGHT_COUNT):
