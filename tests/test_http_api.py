@@ -5,12 +5,11 @@ import os
 import re
 import shutil
 import subprocess
-import urllib.error
-import urllib.request
 
 import jsonschema
 import pytest
 from support.data import REPOSITORY_DIRECTORY, generate_flows
+from support.http_api import get_http_address, get_token, read_metrics, send_request
 
 from bench.oracle import FLOW_SCHEMA
 
@@ -26,30 +25,6 @@ def cluster(start_module_cluster):
     cluster.ingest_table("flows", generate_flows(50_000), FLOW_SCHEMA)
     cluster.run_json("run", cluster.write_json({"jobs": [SORT, RANKS]}), "--run-id", "night")
     return cluster
-
-
-def get_token(cluster):
-    return (cluster.cluster_directory / "credentials/token").read_text().strip()
-
-
-def get_http_address(cluster, process_id):
-    (path,) = cluster.cluster_directory.rglob(f"{process_id}.json")
-    return json.loads(path.read_text())["http_address"]
-
-
-def send_request(cluster, method, path, body=None, process_id="coordinator-0"):
-    request = urllib.request.Request(
-        f"http://{get_http_address(cluster, process_id)}{path}",
-        None if body is None else json.dumps(body).encode(),
-        {"Authorization": f"Bearer {get_token(cluster)}"},
-        method=method.upper(),
-    )
-    try:
-        response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
-    except urllib.error.HTTPError as error:
-        response = error
-    with response:
-        return response.status, response.read().decode()
 
 
 def test_responses_match_the_openapi_document(cluster):
@@ -75,17 +50,14 @@ def test_every_documented_change_rejects_a_bad_request_cleanly(cluster):
 
 
 def test_metrics_and_health(cluster):
-    def read_metrics(process_id):
-        assert send_request(cluster, "get", "/health", process_id=process_id)[0] == 200
-        lines = send_request(cluster, "get", "/metrics", process_id=process_id)[1].splitlines()
-        return {line.split()[0]: float(line.split()[1]) for line in lines if not line.startswith("#")}
-
-    leader = read_metrics("coordinator-0")
+    leader = read_metrics(cluster, "coordinator-0")
     assert (leader["tercet_is_leader"], leader['tercet_workers{state="up"}']) == (1, 3)
     assert leader['tercet_jobs{state="succeeded"}'] == 2
     jobs = cluster.run_json("batch", "show", "night")["jobs"]
     rounds = [round for job in jobs for round in job["round_details"]]
-    fetched_bytes = sum(read_metrics(f"worker-{index}")["tercet_exchange_network_bytes_total"] for index in range(3))
+    fetched_bytes = sum(
+        read_metrics(cluster, f"worker-{index}")["tercet_exchange_network_bytes_total"] for index in range(3)
+    )
     network_bytes = sum(round["network_bytes"] for round in rounds)
     assert 0 < network_bytes <= fetched_bytes <= network_bytes + sum(round["retry_bytes"] for round in rounds)
 

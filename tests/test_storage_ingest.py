@@ -156,3 +156,19 @@ def test_expired_lease_collects_the_files_and_fails_the_commit(start_cluster):
     process.send_signal(signal.SIGCONT)
     assert "expired" in finish_ingest(cluster, process, expected_status=1)["error"]["message"]
     assert cluster.run_json("dataset", "list")["datasets"] == []
+
+
+def test_unused_upload_expires_and_is_not_handed_out(start_cluster):
+    def count_open_uploads():
+        return cluster.run_json("storage", "status")["open_upload_count"]
+
+    cluster = start_cluster()
+    tables = [generate_rows(100, seed) for seed in range(5)]
+    for table in tables[:3]:
+        ingest_rows(cluster, "rows", table)
+        assert count_open_uploads() == 1  # Each ingest takes the upload that the previous commit opened.
+    configure_storage(cluster, upload_lease_seconds=5)
+    ingest_rows(cluster, "rows", tables[3])
+    wait_until(lambda: count_open_uploads() == 0, "the spare upload expires")
+    ingest_rows(cluster, "rows", tables[4])
+    assert_dataset_equals(cluster, "rows", tables)

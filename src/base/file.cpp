@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/failpoint.h"
+#include "base/write_pacing.h"
 
 namespace tercet {
 namespace {
@@ -59,9 +60,16 @@ void File::read_at(uint64_t offset, MutableByteSpan output) const {
 
 void File::write_at(uint64_t offset, ByteSpan bytes) {
   evaluate_failpoint("file.write");
+  const bool is_paced = should_pace_write(descriptor_);
   while (!bytes.empty()) {
+    const size_t piece_size = is_paced ? std::min(bytes.size(), kPacedWriteBytes) : bytes.size();
     const size_t size =
-        call_system("write", path_, [&] { return pwrite(descriptor_, bytes.data(), bytes.size(), offset); });
+        call_system("write", path_, [&] { return pwrite(descriptor_, bytes.data(), piece_size, offset); });
+    if (is_paced) {
+      constexpr int kFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+      call_system("write", path_, [&] { return sync_file_range(descriptor_, offset, size, kFlags); });
+      total_paced_bytes += size;
+    }
     bytes = bytes.subspan(size);
     offset += size;
   }

@@ -10,6 +10,13 @@
 #include <thread>
 
 namespace tercet {
+namespace {
+
+// A thread that wakes up preempts one with a longer time slice (Linux 6.12; earlier kernels ignore the slice).
+constexpr std::chrono::nanoseconds kLoweredTimeSlice = 30ms;
+constexpr int kLoweredNiceValue = 10;  // Leaves about a tenth of a contested CPU.
+
+}  // namespace
 
 void run_in_parallel(size_t thread_count, const std::function<void(size_t)>& function) {
   std::mutex mutex;
@@ -37,21 +44,22 @@ bool sleep_unless_stopped(Duration duration, const std::stop_token& stop_token) 
   return !stop_token.stop_requested();
 }
 
-// A thread that wakes up preempts one with a longer time slice (Linux 6.12; earlier kernels ignore the slice). A nice
-// value of 10 leaves about a tenth of a contested CPU. If the call is denied, only latency suffers.
+// If the call is denied, only latency suffers.
 void lower_thread_priority() {
   struct {  // The kernel's sched_attr, whose header conflicts with glibc's.
     uint32_t size = 48;
     uint32_t policy = SCHED_BATCH;
     uint64_t flags = 0;
-    int32_t nice_value = std::max(getpriority(PRIO_PROCESS, 0), 10);
+    int32_t nice_value = std::max(getpriority(PRIO_PROCESS, 0), kLoweredNiceValue);
     uint32_t real_time_priority = 0;
-    std::chrono::nanoseconds time_slice = 30ms;
+    std::chrono::nanoseconds time_slice = kLoweredTimeSlice;
     uint64_t deadline = 0;
     uint64_t period = 0;
   } attributes;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
+
+bool is_thread_priority_lowered() { return sched_getscheduler(0) == SCHED_BATCH; }
 
 size_t get_cpu_count() {
   cpu_set_t cpus;

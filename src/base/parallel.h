@@ -16,6 +16,7 @@ bool sleep_unless_stopped(Duration duration, const std::stop_token& stop_token);
 
 // Makes the calling thread, and the threads that it starts, yield the CPU to latency-sensitive ones. Irreversible.
 void lower_thread_priority();
+bool is_thread_priority_lowered();
 
 // Returns the number of CPUs in this process's affinity mask.
 size_t get_cpu_count();

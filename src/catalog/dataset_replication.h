@@ -48,6 +48,7 @@ struct SyncStorageRequest {
     bool has_task = false;
     uint64_t scrub_interval_seconds = 0;
     uint64_t quarantine_seconds = 0;  // 0 to keep all quarantined files.
+    bool should_pace_writes = false;
   };
   WorkerId worker = 0;
   uint64_t incarnation = 0;

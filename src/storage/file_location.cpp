@@ -3,13 +3,14 @@
 #include <sys/stat.h>
 
 #include "base/error.h"
+#include "base/write_pacing.h"
 
 namespace tercet {
 
 FileLocation get_file_location(const File& file) {
   struct stat status{};
   if (fstat(file.get_descriptor(), &status) != 0) return {};
-  return {std::filesystem::absolute(file.get_path()), status.st_dev, status.st_ino};
+  return {std::filesystem::absolute(file.get_path()), status.st_dev, status.st_ino, is_write_pacing_enabled()};
 }
 
 std::optional<File> try_open_location(const FileLocation& location) {

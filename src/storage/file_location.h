@@ -12,6 +12,7 @@ struct FileLocation {
   std::string path;  // Absolute.
   uint64_t device = 0;
   uint64_t inode = 0;
+  bool is_disk_paced = false;  // A reader on the same disk should pace its own writes.
 };
 
 FileLocation get_file_location(const File& file);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <charconv>
+#include <fstream>
 
 #include "base/error.h"
 #include "base/units.h"
@@ -101,6 +102,8 @@ void SegmentStore::verify_segment(SegmentId id) {
 }
 
 void SegmentStore::delete_segment(SegmentId id) {
+  // Freeing a file's blocks can wait for the disk. This reference defers that until the lock is released.
+  const std::ifstream reference(get_segment_path(id));
   const std::scoped_lock lock(mutex_);
   fs::remove(get_segment_path(id));
   changes_.push_back({id, 0});

@@ -9,6 +9,7 @@
 #include "base/failpoint.h"
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "base/write_pacing.h"
 #include "worker/storage/commit_log_store.h"
 #include "worker/storage/segment_tasks.h"
 
@@ -20,6 +21,7 @@ constexpr size_t kMinScrubFileCount = 1000;  // A pass over fewer files ends soo
 constexpr Duration kSyncTimeout = kMaxStorageSyncInterval + 3s;
 constexpr Duration kPositionWriteInterval = 10s;
 constexpr Duration kCleanupInterval = 5s;
+constexpr Duration kMaxDeletionTime = 10ms;  // Per response, since the next commit record waits for it.
 
 // Delays retries exponentially, from 10 ms to 200 ms.
 class Backoff {
@@ -135,8 +137,11 @@ bool StorageNode::State::apply_response(const SyncStorageRequest::Response& resp
     if (response.chunk) commit_log.append_chunk(*response.chunk);
   });
   is_applied &= try_local_operation("delete_segments", [&] {
-    for (const auto [id, is_orphan] : response.deletions)
+    const Clock::time_point deadline = Clock::now() + kMaxDeletionTime;
+    for (const auto [id, is_orphan] : response.deletions) {
       is_orphan ? store.quarantine_segment(id) : store.delete_segment(id);
+      if (Clock::now() > deadline) break;
+    }
     if (response.quarantine_seconds == 0 || Clock::now() - cleanup_time < kCleanupInterval) return;
     cleanup_time = Clock::now();
     store.delete_stale_files(std::chrono::seconds(response.quarantine_seconds));
@@ -152,6 +157,7 @@ bool StorageNode::State::apply_response(const SyncStorageRequest::Response& resp
     }
     if (response.is_commit_log_obsolete) commit_log.delete_records();
   });
+  set_write_pacing(response.should_pace_writes);
   const std::scoped_lock lock(mutex);
   scrub_interval = std::chrono::seconds(response.scrub_interval_seconds);
   has_task |= response.has_task;

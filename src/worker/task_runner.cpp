@@ -208,6 +208,7 @@ void TaskRunner::collect_metrics(MetricsPage& page) {
 }
 
 void TaskRunner::delete_files() {
+  lower_thread_priority();
   while (true) {
     part_files_.delete_expired_files(Clock::now());
     std::vector<std::shared_ptr<const void>> files;

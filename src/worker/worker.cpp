@@ -8,6 +8,7 @@
 
 #include "base/page_pool.h"
 #include "base/parallel.h"
+#include "base/write_pacing.h"
 #include "worker/resident_memory.h"
 #include "worker/task_runner.h"
 
@@ -131,6 +132,7 @@ void run_worker(const ProcessConfig& config) {
     page.add_metric("memory_cap_bytes", "The worker's memory cap.", config.memory_bytes);
     page.add_metric("free_disk_bytes", "Free space for the data directory.",
                     std::filesystem::space(config.data_directory).available);
+    page.add_metric("paced_bytes_total", "Bytes that tasks wrote slowly to keep ingest fast.", total_paced_bytes);
     runner.collect_metrics(page);
   };
   add_monitoring_routes(http_server, collect_metrics,

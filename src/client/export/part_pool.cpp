@@ -3,6 +3,7 @@
 #include "base/failpoint.h"
 #include "base/page_pool.h"
 #include "base/parallel.h"
+#include "base/write_pacing.h"
 #include "catalog/dataset.h"
 #include "storage/segment.h"
 
@@ -61,6 +62,7 @@ class PartSource {
     const FileLocation location = request_part(false);
     call_.reset();
     if (!evaluate_failpoint("export.force_remote_read")) file_ = try_open_location(location);
+    if (file_) set_write_pacing(location.is_disk_paced);
     if (!file_) request_part(true);
   }
 

@@ -90,8 +90,13 @@ void add_dataset_routes(HttpServer& server, StorageContext& context, DatasetOper
   add_query("/v1/datasets/{name}", [&context](const std::string& name) {
     return describe_dataset(name, context.get_catalog().get_dataset(name));
   });
-  add_query("/v1/datasets/{name}/schema", [&context](const std::string& name) {
-    return format_schema(context.get_catalog().get_dataset(name).schema);
+  // Every ingest starts with this query, so it waits only for the change that created the dataset.
+  server.add_json_route("GET", "/v1/datasets/{name}/schema", [&context](const HttpRequest& request, const Json&) {
+    Lock lock = context.lock_for_serving();
+    const Dataset& dataset = context.get_catalog().get_dataset(request.parameters.at("name"));
+    Json schema = format_schema(dataset.schema);
+    if (dataset.created_sequence > context.log.get_durable_position().sequence) context.log.wait_until_durable(lock);
+    return schema;
   });
   add_query("/v1/datasets/{name}/segments", [&context](const std::string& name) {
     return list_segments(context.get_catalog().get_dataset(name), context.replicas);

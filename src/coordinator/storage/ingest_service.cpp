@@ -251,6 +251,7 @@ bool IngestService::try_commit(Lock& lock, const CommitUploadRequest& request) {
   }
   evaluate_failpoint("commit.before_catalog");
   context_.log.append_change(describe_batch(request));
+  context_.commit_times.push_back(Clock::now());
   open_spare_upload();
   return true;
 }

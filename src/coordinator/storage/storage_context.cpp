@@ -92,6 +92,10 @@ bool StorageContext::wait_until_recorded(Lock& lock, uint64_t index) {
   return is_recorded;
 }
 
+bool StorageContext::are_commits_frequent() const {
+  return commit_times.full() && Clock::now() - commit_times.front() < 2s;
+}
+
 // IDs follow the clock, so that they stay unique even if the catalog loses its newest changes.
 UploadId StorageContext::open_upload() {
   const UploadId upload = std::max<UploadId>(get_catalog().last_upload + 1, get_unix_milliseconds() / 4);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
+
 #include "catalog/continuity_monitor.h"
 #include "coordinator/storage/catalog_log.h"
 #include "coordinator/storage/position_file.h"
@@ -26,6 +28,9 @@ struct StorageContext {
   // Waits up to kRequestWaitTime until the commit record with `index` is on two machines; returns whether it is.
   bool wait_until_recorded(Lock& lock, uint64_t index);
 
+  // While batches are committed several times a second, the workers pace their bulk writes.
+  bool are_commits_frequent() const;
+
   // Starts an upload and its lease. No file may be written for it until the change is durable.
   UploadId open_upload();
   void renew_lease(UploadId upload);
@@ -49,6 +54,7 @@ struct StorageContext {
   std::atomic<bool> are_jobs_running = false;
   // When a job's output was last committed or listed. An export lists it every second, and competes for the disks.
   Clock::time_point output_use_time;
+  boost::circular_buffer<Clock::time_point> commit_times{5};  // Of the latest batches.
   std::map<UploadId, Clock::time_point> lease_expiry_times;
   // Recently closed uploads, whose late files are deleted rather than quarantined.
   std::map<UploadId, Clock::time_point> closed_uploads;

@@ -151,6 +151,7 @@ void WorkerSync::answer_call(WorkerId id, bool is_forced) {
     response.inventory_id = worker.inventory_id;
     response.has_task = worker.has_task();
     response.scrub_interval_seconds = settings.scrub_interval_seconds * (context_.are_jobs_running ? 4 : 1);
+    response.should_pace_writes = context_.are_commits_frequent();
     response.quarantine_seconds = context_.has_lost_segment ? 0 : settings.quarantine_seconds;
   }
   const bool is_chunk_urgent =

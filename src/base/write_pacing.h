@@ -1,0 +1,26 @@
+// Keeps a disk's queue short while small ingests wait for their fsyncs. A disk serves requests in order, so an fsync
+// takes as long as several passes through all the bytes in flight; see journal/ingest-latency.md.
+#pragma once
+
+#include <atomic>
+
+#include "base/types.h"
+
+namespace tercet {
+
+// The most that a paced thread has in flight.
+inline constexpr size_t kPacedWriteBytes = 128 * kKiB;
+
+// Process-wide. Pacing is off by default, because it costs bulk writes part of the disk's throughput.
+void set_write_pacing(bool is_enabled);
+bool is_write_pacing_enabled();
+
+// Returns whether the calling thread must write to `descriptor` in pieces, and wait for the disk after each. That
+// applies to threads with a lowered priority: always for direct I/O, and for cached writes once the kernel is about to
+// start its own writeback, which would fill the queue. Failpoint: file.writeback_imminent.
+bool should_pace_write(int descriptor);
+
+// Counts paced bytes for the process's metrics.
+inline std::atomic<uint64_t> total_paced_bytes = 0;
+
+}  // namespace tercet
