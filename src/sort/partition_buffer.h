@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "base/page_pool.h"
-#include "sort/splitter_tree.h"
+#include "sort/splitters.h"
 
 namespace tercet {
 

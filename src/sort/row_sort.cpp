@@ -70,7 +70,11 @@ class RowSorter {
   const Word* get_row(Word entry) const { return rows_ + get_index(entry) * stride_; }
 
   HWY_INLINE bool is_entry_less(Word left, Word right, size_t first_word) const {
-    return is_row_less_by_windows(get_row(left) + first_word, get_row(right) + first_word, key_stride_ - first_word);
+    for (size_t word = first_word;; word += kWindowWordCount) {
+      const WindowOrder order = compare_windows(get_row(left) + word, get_row(right) + word);
+      if (word + kWindowWordCount >= key_stride_) return order.keep_words(key_stride_ - word).is_less();
+      if (!order.is_equal()) return order.is_less();
+    }
   }
 
   // Compares all pairs, without a data-dependent branch.

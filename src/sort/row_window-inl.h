@@ -37,15 +37,6 @@ HWY_INLINE WindowOrder compare_windows(const Word* left, const Word* right) {
   return order;
 }
 
-// Like is_row_less, but without a data-dependent branch if `word_count` is at most one window.
-HWY_INLINE bool is_row_less_by_windows(const Word* left, const Word* right, size_t word_count) {
-  for (size_t word = 0;; word += kWindowWordCount) {
-    const WindowOrder order = compare_windows(left + word, right + word);
-    if (word + kWindowWordCount >= word_count) return order.keep_words(word_count - word).is_less();
-    if (!order.is_equal()) return order.is_less();
-  }
-}
-
 }  // namespace tercet::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 

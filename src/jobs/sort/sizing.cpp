@@ -8,7 +8,6 @@
 #include "base/message.h"
 #include "base/units.h"
 #include "jobs/time_estimate.h"
-#include "sort/external_sorter.h"
 #include "sort/partition_buffer.h"
 #include "sort/slice_store.h"
 
