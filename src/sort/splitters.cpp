@@ -67,21 +67,15 @@ constexpr size_t kCompressorBytes = 768 * kKiB;
 constexpr std::array<size_t, 4> kPrefixSearchCosts = {0, 38, 70, 78};
 constexpr size_t kMaxPrefixWordCount = kPrefixSearchCosts.size() - 1;
 
-constexpr size_t kCellLookupCost = 15;
-constexpr size_t kCellsPerRange = 4;
-constexpr size_t kCellStepCount = 2;  // The splitters within a cell that a lookup can pass.
-
-size_t get_cell_count(size_t range_count) { return kCellsPerRange * std::bit_ceil(range_count); }
-
 bool has_bits_after_prefix(std::span<const Word> splitter, size_t prefix_word_count) {
   return std::ranges::any_of(splitter.subspan(prefix_word_count), [](Word word) { return word != 0; });
 }
 
 // Ranges are equal in rows, so the share of splitters that exceed a prefix is the share of rows searched twice.
-// Returns 0 if no prefix costs less than `best_cost`.
-size_t choose_prefix_word_count(std::span<const Word> splitters, size_t stride, size_t best_cost) {
+size_t choose_prefix_word_count(std::span<const Word> splitters, size_t stride) {
   const size_t range_count = splitters.size() / stride + 1;
   size_t best_word_count = 0;
+  size_t best_cost = 100;
   for (size_t word_count = 1; word_count <= std::min(stride, kMaxPrefixWordCount); ++word_count) {
     size_t long_splitter_count = 0;
     for (size_t offset = 0; offset < splitters.size(); offset += stride) {
@@ -206,11 +200,7 @@ SplitterTree::SplitterTree(MemoryBudget& budget, ByteSpan encoded_splitters, siz
   for (size_t index = 0; index < count; ++index) {
     for (size_t word = 0; word < stride; ++word) splitters_[index * stride + word] = columns[word * count + index];
   }
-  cells_ = Array<uint16_t>(budget, get_cell_count(range_count));
-  first_words_ = Array<Word>(budget, range_count + kCellStepCount);
-  const size_t cell_cost = kCellLookupCost + 100 * build_cells() / range_count;
-  prefix_word_count_ = choose_prefix_word_count(splitters_, stride, std::min<size_t>(cell_cost, 100));
-  if (prefix_word_count_ > 0 || cell_cost >= 100) cells_ = {};
+  prefix_word_count_ = choose_prefix_word_count(splitters_, stride);
   prefix_nodes_ = Array<Word>(budget, std::bit_ceil(range_count) * prefix_word_count_);
   is_ambiguous_ = Array<uint8_t>(budget, range_count);
   // A node's words past the stride are 0, so whatever follows a row in its window cannot make it less.
@@ -221,8 +211,7 @@ SplitterTree::SplitterTree(MemoryBudget& budget, ByteSpan encoded_splitters, siz
     if (rank <= count) {
       std::copy_n(get_splitter(rank - 1), std::min(stride, kWindowWordCount),
                   std::reverse_iterator(node + kWindowWordCount));
-      is_ambiguous_[rank] =
-          has_bits_after_prefix({get_splitter(rank - 1), stride}, std::max<size_t>(prefix_word_count_, 1)) ? 1 : 0;
+      is_ambiguous_[rank] = has_bits_after_prefix({get_splitter(rank - 1), stride}, prefix_word_count_) ? 1 : 0;
     } else {
       std::fill_n(node, kWindowWordCount, ~Word{0});
     }
@@ -232,66 +221,18 @@ SplitterTree::SplitterTree(MemoryBudget& budget, ByteSpan encoded_splitters, siz
 }
 
 size_t SplitterTree::get_memory_bytes(size_t stride, size_t range_count) {
-  return range_count * (2 * (stride + kWindowWordCount + kMaxPrefixWordCount) * sizeof(Word) + sizeof(uint8_t)) +
-         get_cell_count(range_count) * sizeof(uint16_t) + (range_count + kCellStepCount) * sizeof(Word);
-}
-
-size_t SplitterTree::build_cells() {
-  cell_shift_ = 64 - std::countr_zero(cells_.size());
-  std::ranges::fill(first_words_, ~Word{0});
-  const size_t splitter_count = range_count_ - 1;
-  size_t undecided_count = 0;
-  for (size_t cell = 0, splitter = 0; cell < cells_.size(); ++cell) {
-    cells_[cell] = splitter;
-    for (; splitter < splitter_count && *get_splitter(splitter) >> cell_shift_ == cell; ++splitter) {
-      first_words_[splitter] = *get_splitter(splitter);
-      const bool is_undecided =
-          splitter - cells_[cell] >= kCellStepCount || has_bits_after_prefix({get_splitter(splitter), stride_}, 1);
-      undecided_count += is_undecided ? 1 : 0;
-    }
-  }
-  return undecided_count;
-}
-
-size_t SplitterTree::look_up_cells(const Word* rows, size_t row_count, uint16_t* ranges,
-                                   uint16_t* undecided_rows) const {
-  const uint16_t* const cells = cells_.data();
-  const Word* const first_words = first_words_.data();
-  const size_t stride = stride_;
-  const size_t max_range = range_count_ - 1;
-  const int cell_shift = cell_shift_;
-  for (size_t row = 0; row < row_count; ++row) {
-    const Word word = rows[row * stride];
-    const size_t first_range = cells[word >> cell_shift];
-    size_t range = first_range;
-#pragma GCC unroll 4
-    for (size_t step = 0; step < kCellStepCount; ++step) range += first_words[first_range + step] <= word ? 1 : 0;
-    range = std::min(range, max_range);
-    ranges[row] = range;
-    undecided_rows[row] = is_ambiguous_[range] | (first_words[range] <= word ? 1 : 0);
-  }
-  size_t undecided_count = 0;
-  for (size_t row = 0; row < row_count; ++row) {
-    const uint16_t is_undecided = undecided_rows[row];
-    undecided_rows[undecided_count] = row;
-    undecided_count += is_undecided;
-  }
-  return undecided_count;
+  return range_count * (2 * (stride + kWindowWordCount + kMaxPrefixWordCount) * sizeof(Word) + sizeof(uint8_t));
 }
 
 void SplitterTree::classify_rows(const Word* rows, size_t row_count, uint16_t* ranges) const {
   static constexpr std::array kSearches = {search_prefixes<1>, search_prefixes<2>, search_prefixes<3>};
   static_assert(kSearches.size() == kMaxPrefixWordCount);
   check_invariant(row_count <= kMaxBlockRowCount, "cannot classify row_count={} rows at once", row_count);
-  std::array<uint16_t, kMaxBlockRowCount> undecided_rows;
-  if (cells_.size() > 0) {
-    const size_t undecided_count = look_up_cells(rows, row_count, ranges, undecided_rows.data());
-    return classify_whole_rows(rows, {undecided_rows.data(), undecided_count}, ranges);
-  }
   const size_t searched_count =
       prefix_word_count_ == 0 ? 0
                               : kSearches[prefix_word_count_ - 1](prefix_nodes_.data(), std::bit_ceil(range_count_),
                                                                   range_count_ - 1, rows, stride_, row_count, ranges);
+  std::array<uint16_t, kMaxBlockRowCount> undecided_rows;
   size_t undecided_count = 0;
   for (size_t row = 0; row < searched_count; ++row) {
     undecided_rows[undecided_count] = row;

@@ -32,10 +32,6 @@ class SplitterTree {
   void classify_rows(const Word* rows, size_t row_count, uint16_t* ranges) const;
 
  private:
-  // Fills `cells_` and `first_words_`, and returns the number of splitters that a lookup in them cannot pass.
-  size_t build_cells();
-  // Writes the rows' ranges, except for the rows that it lists in `undecided_rows`. Returns their number.
-  size_t look_up_cells(const Word* rows, size_t row_count, uint16_t* ranges, uint16_t* undecided_rows) const;
   // Classifies the rows at `indexes` by comparing whole rows.
   void classify_whole_rows(const Word* rows, std::span<const uint16_t> indexes, uint16_t* ranges) const;
 
@@ -50,11 +46,6 @@ class SplitterTree {
   Array<Word> prefix_nodes_;  // The same tree, of the splitters' prefixes.
   // For each range: whether the splitter before it has a bit set after its prefix.
   Array<uint8_t> is_ambiguous_;
-  // Replaces the prefix search if the leading bits of rows are spread evenly. For each value of the bits above
-  // `cell_shift_`: the number of splitters with a lower one.
-  Array<uint16_t> cells_;
-  int cell_shift_ = 0;
-  Array<Word> first_words_;  // Of the splitters, then padding of the largest word.
 };
 
 }  // namespace tercet
