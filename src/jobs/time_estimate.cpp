@@ -12,7 +12,7 @@ constexpr double kRemoteRequestFactor =
     6;  // Of those two between machines, where each packet wakes up several threads.
 constexpr double kHandshakeSeconds = 1200e-6;
 constexpr double kNetworkSecondsPerByte = 3e-9;  // Between machines.
-constexpr double kDiskSecondsPerByte = 1e-9;
+constexpr double kDiskSecondsPerByte = 0.5e-9;
 
 // Cores idle at barriers and behind stragglers.
 constexpr double kCpuUtilization = 0.85;

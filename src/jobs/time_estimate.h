@@ -11,8 +11,8 @@ namespace cpu_cost {
 
 // Of the workers and the exporter.
 inline constexpr double kSortScanPerWord = 1e-9;
-inline constexpr double kSortPerRow = 40e-9;
-inline constexpr double kSortPerWord = 10e-9;
+inline constexpr double kSortPerRow = 70e-9;
+inline constexpr double kSortPerWord = 12e-9;
 inline constexpr double kSortMergePerWord = 5e-9;
 
 // Per record: to decode one pass, and for one step of a job without and with a `where`.
@@ -22,8 +22,8 @@ inline constexpr double kFilteredStep = 0.5e-9;
 inline constexpr double kPartialPerByte = 3e-9;  // To encode and merge.
 
 // Per word of a record's value.
-inline constexpr double kRankCount = 3e-9;
-inline constexpr double kHistogramCount = 5e-9;
+inline constexpr double kRankCount = 1e-9;
+inline constexpr double kHistogramCount = 1e-9;
 inline constexpr double kValueSort = 60e-9;
 
 // Per word of a device.
