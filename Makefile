@@ -8,7 +8,7 @@ CONDA ?= $(firstword $(foreach name,micromamba mamba conda,$(shell command -v $(
 ENV_STAMP := $(ENV_DIRECTORY)/.installed-$(firstword $(shell cksum environment.yml))
 export PATH := $(ENV_DIRECTORY)/bin:$(PATH)
 
-.PHONY: build environment configure test soak demo package lint sanitize format clean
+.PHONY: build environment configure test soak demo package lint lint-layers sanitize format clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
@@ -41,7 +41,15 @@ demo: build
 package: build
 	deploy/package.sh $(BUILD_DIRECTORY) $(ENV_DIRECTORY) dist
 
-lint: configure
+# The directories of src/, in the order of docs/architecture.md. None includes a header of a later one.
+LAYERS := base record sketch sort graph storage rpc exchange jobs catalog worker coordinator server formats client cli
+lint-layers:
+	@for layer in $$(ls src); do \
+	  allowed=$$(echo $(LAYERS) | grep -oP ".*\b$$layer\b" | tr ' ' '|'); \
+	  grep -rnP "^#include \"(?!($$allowed)/)" src/$$layer; \
+	done | sed 's/$$/ breaks the order of LAYERS/' | (! grep .)
+
+lint: configure lint-layers
 	git ls-files '*.cpp' '*.h' | xargs clang-format --dry-run --Werror
 	@# Two layers that define one type name would link, and break the one-definition rule.
 	! grep -rhoP '^(class|struct|enum class) \K\w+(?=( final)? [:{])' src --include='*.h' | sort | uniq -d | grep .

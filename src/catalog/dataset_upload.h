@@ -4,9 +4,9 @@
 
 #include <expected>
 
-#include "catalog/dataset.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
+#include "storage/stored_segment.h"
 
 namespace tercet {
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "catalog/dataset.h"
 #include "coordinator/membership.h"
 #include "rpc/http.h"
 #include "rpc/server.h"
+#include "storage/stored_segment.h"
 
 namespace tercet {
 

@@ -5,9 +5,9 @@
 #include <string>
 #include <variant>
 
-#include "catalog/dataset.h"
 #include "exchange/coverage.h"
 #include "exchange/task.h"
+#include "storage/stored_segment.h"
 
 namespace tercet {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "catalog/dataset.h"
 #include "rpc/server.h"
+#include "storage/stored_segment.h"
 #include "worker/leader_connection.h"
 
 namespace tercet {

@@ -4,8 +4,8 @@
 #include "base/page_pool.h"
 #include "base/parallel.h"
 #include "base/write_pacing.h"
-#include "catalog/dataset.h"
 #include "storage/segment.h"
+#include "storage/stored_segment.h"
 
 namespace tercet {
 namespace {

@@ -1,4 +1,4 @@
-// Catalog values that the scheduler, the workers and the client share.
+// Stored segments, as the catalog, the scheduler, the workers and the client describe them to each other.
 #pragma once
 
 #include "record/summary.h"
