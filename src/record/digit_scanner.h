@@ -7,6 +7,8 @@
 
 namespace tercet {
 
+constexpr bool is_digit(char character) { return character >= '0' && character <= '9'; }
+
 // By character: its value as a hexadecimal digit, or 16.
 inline constexpr auto kDigitValues = [] {
   std::array<uint8_t, 256> values{};
@@ -28,13 +30,13 @@ struct ScannedDigits {
 template <uint32_t kBase, size_t kMaxCount>
 [[gnu::always_inline]] inline ScannedDigits scan_digits(std::string_view text, size_t offset) {
   ScannedDigits digits;
-  uint32_t is_digit = 1;
+  uint32_t is_in_number = 1;
 #pragma GCC unroll 8
   for (size_t index = 0; index < kMaxCount; ++index) {
     const uint32_t digit = kDigitValues[static_cast<uint8_t>(text[std::min(offset + index, text.size() - 1)])];
-    is_digit &= static_cast<uint32_t>(digit < kBase) & static_cast<uint32_t>(offset + index < text.size());
-    digits.value += (digits.value * (kBase - 1) + digit) & -is_digit;
-    digits.count += is_digit;
+    is_in_number &= static_cast<uint32_t>(digit < kBase) & static_cast<uint32_t>(offset + index < text.size());
+    digits.value += (digits.value * (kBase - 1) + digit) & -is_in_number;
+    digits.count += is_in_number;
   }
   return digits;
 }

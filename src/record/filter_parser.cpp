@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "base/error.h"
+#include "record/digit_scanner.h"
 #include "record/filter.h"
 #include "record/filter_graph.h"
 #include "record/protocol_names.h"
@@ -34,7 +35,6 @@ constexpr auto kComparisons = std::to_array<Comparison>({{"=", false, true, fals
                                                          {">", false, false, true},
                                                          {">=", false, true, true}});
 
-bool is_digit(char character) { return character >= '0' && character <= '9'; }
 bool is_name_character(char character) {
   return std::isalnum(static_cast<unsigned char>(character)) || character == '_';
 }

@@ -9,14 +9,13 @@
 #include "base/error.h"
 #include "formats/input/table.h"
 #include "record/address.h"
+#include "record/digit_scanner.h"
 #include "record/value.h"
 
 namespace tercet {
 namespace {
 
 using enum TypeKind;
-
-bool is_digit(char character) { return character >= '0' && character <= '9'; }
 
 struct ScaledNumber {
   Int128 value = 0;  // Truncated toward zero.
