@@ -1,22 +1,14 @@
 #include "catalog/etcd_client.h"
 
-#include <boost/beast/core/detail/base64.hpp>
+#include "base/base64.h"
 
 namespace tercet {
 namespace {
-
-namespace base64 = boost::beast::detail::base64;
 
 constexpr int kGrpcInvalidArgument = 3;
 constexpr int kGrpcResourceExhausted = 8;
 constexpr int kGrpcOutOfRange = 11;
 constexpr Duration kBlockedReadDuration = 7s;
-
-std::string encode_base64(std::string_view bytes) {
-  std::string text(base64::encoded_size(bytes.size()), '\0');
-  base64::encode(text.data(), bytes.data(), bytes.size());
-  return text;
-}
 
 Json parse_etcd_response(const HttpResponse& response, std::string_view address, std::string_view method) {
   Json document = Json::parse(response.body, nullptr, false);
@@ -98,10 +90,9 @@ uint64_t get_integer_field(const Json& object, const char* name) { return std::s
 
 std::string get_bytes_field(const Json& object, const char* name) {
   if (!object.contains(name)) return {};
-  const auto& text = object[name].get_ref<const std::string&>();
-  std::string bytes(text.size(), '\0');
-  bytes.resize(base64::decode(bytes.data(), text.data(), text.size()).first);
-  return bytes;
+  std::optional<std::string> bytes = try_decode_base64(object[name].get_ref<const std::string&>());
+  if (!bytes) throw_error(ErrorCode::kCorrupt, "the field {} of etcd's response is not base64", name);
+  return std::move(*bytes);
 }
 
 const Json& get_array_field(const Json& object, const char* name) {

@@ -1,7 +1,7 @@
 #include <boost/asio/as_tuple.hpp>
-#include <boost/beast/core/detail/base64.hpp>
 #include <boost/hash2/sha2.hpp>
 
+#include "base/base64.h"
 #include "rpc/http.h"
 #include "rpc/http_parser.h"
 #include "rpc/http_router.h"
@@ -28,13 +28,11 @@ auto compute_digest(std::string_view text) {
 }
 
 std::string extract_token(std::string_view authorization) {
-  namespace base64 = boost::beast::detail::base64;
   const std::string_view scheme = authorization.substr(0, authorization.find(' '));
   const std::string_view value = authorization.substr(std::min(scheme.size() + 1, authorization.size()));
   if (boost::beast::iequals(scheme, "Bearer")) return std::string(value);
   if (!boost::beast::iequals(scheme, "Basic")) return {};
-  std::string decoded(value.size(), '\0');
-  decoded.resize(base64::decode(decoded.data(), value.data(), value.size()).first);
+  const std::string decoded = try_decode_base64(value).value_or("");
   return decoded.substr(decoded.find(':') + 1);
 }
 
