@@ -40,24 +40,24 @@ def probe_ingest_latency(runner: TercetRunner) -> Iterator[None]:
     print(f"worst ingest latency {max(latencies.result(), default=0):.2f} s;", end=" ")
 
 
-def measure_fault(runner: TercetRunner, fault: str, victims: list[Document], delay_seconds: float) -> float:
-    """The victims stay down until the batch has ended."""
+def measure_fault(runner: TercetRunner, fault: str, targets: list[Document], delay_seconds: float) -> float:
+    """The `targets` stay down until the batch has ended."""
 
-    def signal_victims(signal_number: int) -> None:
-        for victim in victims:
-            os.kill(victim["pid"], signal_number)
+    def signal_targets(signal_number: int) -> None:
+        for target in targets:
+            os.kill(target["pid"], signal_number)
 
-    timer = threading.Timer(delay_seconds, signal_victims, [SIGNALS[fault]])
-    with probe_ingest_latency(runner) if victims[0]["role"] == "coordinator" else contextlib.nullcontext():
+    timer = threading.Timer(delay_seconds, signal_targets, [SIGNALS[fault]])
+    with probe_ingest_latency(runner) if targets[0]["role"] == "coordinator" else contextlib.nullcontext():
         runner.wait_for_replication()
         timer.start()
         measurement = runner.measure_batch()
     check_condition(not timer.is_alive(), f"the batch ended before delay_seconds={delay_seconds}")
     print(f"{fault} at {delay_seconds:.1f} s: {measurement.elapsed_seconds:.2f} s", flush=True)
     if fault == "pause":
-        signal_victims(signal.SIGCONT)
-    for victim in victims if fault == "kill" else []:
-        runner.cluster.run_command("cluster", "start", victim["id"])
+        signal_targets(signal.SIGCONT)
+    for target in targets if fault == "kill" else []:
+        runner.cluster.run_command("cluster", "start", target["id"])
     while any(process["state"] != "up" for process in runner.cluster.list_processes()):
         time.sleep(0.5)
     return measurement.elapsed_seconds
@@ -66,7 +66,7 @@ def measure_fault(runner: TercetRunner, fault: str, victims: list[Document], del
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m bench.fault_cost", description=__doc__)
     parser.add_argument("--faults", nargs="+", choices=list(SIGNALS), default=list(SIGNALS))
-    parser.add_argument("--victim-count", type=int, default=1, help="workers that fail at once")
+    parser.add_argument("--target-count", type=int, default=1, help="workers that fail at once")
     parser.add_argument("--leader", action="store_true", help="fail the leader instead; needs 3 coordinators")
     parser.add_argument("--reference-runs", type=int, default=3, help="runs without a fault, at most --repeat")
     options = parse_options(parser)
@@ -83,13 +83,13 @@ def main() -> None:
                 expected_results = read_results(runner)
             for fault in options.faults:
                 if options.leader:
-                    victims = [
+                    targets = [
                         process for process in runner.cluster.list_processes("coordinator") if process["is_leader"]
                     ]
                 else:
-                    victims = random.sample(runner.cluster.list_processes("worker"), options.victim_count)
+                    targets = random.sample(runner.cluster.list_processes("worker"), options.target_count)
                 delay_seconds = min(seconds["none"]) * (index + 0.5) / options.repeat
-                seconds[fault].append(measure_fault(runner, fault, victims, delay_seconds))
+                seconds[fault].append(measure_fault(runner, fault, targets, delay_seconds))
                 check_condition(read_results(runner) == expected_results, "a result differs from the fault-free run")
     reference = statistics.median(seconds["none"])
     for name, values in seconds.items():

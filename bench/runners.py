@@ -63,7 +63,7 @@ class TercetRunner:
         processes = [process for process in self.cluster.list_processes() if process["pid"]]
         pids = [process["pid"] for process in processes]
         client_memory_bytes = 0
-        victim = random.choice([process for process in processes if process["role"] == "worker"])
+        target = random.choice([process for process in processes if process["role"] == "worker"])
         kill_delay_seconds = self.kill_delay_seconds
         start_cpu_seconds = read_cpu_seconds(pids) + read_child_cpu_seconds()
         start_disk_bytes = peak_disk_bytes = shutil.disk_usage(self.cluster.directory).used
@@ -74,8 +74,8 @@ class TercetRunner:
                 client_memory_bytes = max(client_memory_bytes, read_peak_memory_bytes(client.pid))
                 peak_disk_bytes = max(peak_disk_bytes, shutil.disk_usage(self.cluster.directory).used)
                 if kill_delay_seconds is not None and time.perf_counter() - start_time >= kill_delay_seconds:
-                    start_cpu_seconds -= read_cpu_seconds([victim["pid"]])
-                    os.kill(victim["pid"], signal.SIGKILL)
+                    start_cpu_seconds -= read_cpu_seconds([target["pid"]])
+                    os.kill(target["pid"], signal.SIGKILL)
                     kill_delay_seconds = None
                 time.sleep(0.002)
             elapsed_seconds = time.perf_counter() - start_time
@@ -93,7 +93,7 @@ class TercetRunner:
             check_condition(
                 kill_delay_seconds is None, f"the command ended before kill_delay_seconds={kill_delay_seconds}"
             )
-            self.cluster.run_command("cluster", "start", victim["id"])
+            self.cluster.run_command("cluster", "start", target["id"])
             while any(process["state"] != "up" for process in self.cluster.list_processes()):
                 time.sleep(0.2)
         memory_bytes = sum(peaks.values()) + client_memory_bytes

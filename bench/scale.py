@@ -43,7 +43,7 @@ def print_role_costs(runner: TercetRunner) -> Iterator[None]:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m bench.scale", description=__doc__)
     parser.add_argument("--faults", nargs="*", choices=list(SIGNALS), default=list(SIGNALS))
-    parser.add_argument("--victim-count", type=int, default=10, help="workers that fail at once")
+    parser.add_argument("--target-count", type=int, default=10, help="workers that fail at once")
     parser.set_defaults(workers=1000, worker_memory_mib=32)
     options = parse_options(parser)
     with contextlib.ExitStack() as stack:
@@ -55,13 +55,13 @@ def main() -> None:
                 print(f"no fault: {reference_seconds:.2f} s", flush=True)
             expected_results = read_results(runner)
             for fault in options.faults:
-                victims = random.sample(runner.cluster.list_processes("worker"), options.victim_count)
-                seconds = measure_fault(runner, fault, victims, random.uniform(0.1, 0.7) * reference_seconds)
+                targets = random.sample(runner.cluster.list_processes("worker"), options.target_count)
+                seconds = measure_fault(runner, fault, targets, random.uniform(0.1, 0.7) * reference_seconds)
                 print(f"{seconds / reference_seconds:.2f} times the run without a fault", flush=True)
                 check_condition(read_results(runner) == expected_results, "a result differs from the fault-free run")
-        victim_count = options.repeat * len(options.faults) * options.victim_count
+        target_count = options.repeat * len(options.faults) * options.target_count
         print(
-            f"{count_down_transitions(runner) - start_down_count} workers were declared down; {victim_count} had failed"
+            f"{count_down_transitions(runner) - start_down_count} workers were declared down; {target_count} had failed"
         )
 
 

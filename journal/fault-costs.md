@@ -8,7 +8,7 @@ fault-free run; the oracle was not used.
 ## One of 100 workers
 
 `python -m bench.fault_cost --data data --cores 16 --workers 100 --repeat 5 --no-check`. A timeout ended it after three of
-the five moments. The victim stays down until the batch ends.
+the five moments. The failed process stays down until the batch ends.
 
 | fault at, s | killed, s | paused, s |
 | --- | --- | --- |

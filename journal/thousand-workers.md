@@ -59,7 +59,7 @@ input. An idle leader takes 0.18 cores for the heartbeats. The TLS run took abou
 plaintext (320 + 68 s); most fetches open a connection, at 1.3 ms per handshake (`rpc-transport.md`).
 
 Each row is one run, and the ratios refer to the single run without a fault. A trial of the driver on 30 workers, 2M flows
-and overloaded cores, with 2 victims, had one pause at 1.72 times its 6 s reference.
+and overloaded cores, with 2 failed workers, had one pause at 1.72 times its 6 s reference.
 
 ## The full sort
 

@@ -45,7 +45,7 @@ def ingest_night(cluster, night, fault):
     return links
 
 
-def run_night_batch(cluster, fault, victim_id):
+def run_night_batch(cluster, fault, target_id):
     """Run the jobs with stored output, inject `fault` after their first round, and check every result."""
     jobs = JOBS + [REFUSED_JOB] * (fault == "refused_job")
     leader_id = cluster.wait_for_leader()
@@ -54,8 +54,8 @@ def run_night_batch(cluster, fault, victim_id):
     process = cluster.start_command("run", cluster.write_json({"retention_seconds": 10, "jobs": jobs}), "--json")
     cluster.wait_for_failpoint(path)
     wait_until(lambda: read_process_state(leader_pid) == "T", "the leader pauses")
-    if victim_id:
-        (cluster.pause_process if fault == "pause_worker" else cluster.kill_process)(victim_id)
+    if target_id:
+        (cluster.pause_process if fault == "pause_worker" else cluster.kill_process)(target_id)
     if fault != "kill_leader":
         os.kill(leader_pid, signal.SIGCONT)
     report = cluster.finish_batch(process, expected_status=3 * (fault == "refused_job"))
@@ -117,18 +117,18 @@ def test_nights_with_faults_keep_results_right_and_resources_flat(start_cluster)
     for night in range(NIGHT_COUNT):
         fault = "kill_leader" if night in (2, 8) else FAULTS[night % len(FAULTS)]
         worker_id = f"worker-{1 + night // len(FAULTS) % 3}"
-        victim_ids = {
+        target_ids = {
             "kill_leader": cluster.wait_for_leader(),
             "kill_metadata": f"metadata-{1 + night // len(FAULTS) % 2}",
         }
-        victim_id = None if fault in ("kill_ingest", "refused_job") else victim_ids.get(fault, worker_id)
+        target_id = None if fault in ("kill_ingest", "refused_job") else target_ids.get(fault, worker_id)
         links = ingest_night(cluster, night, fault)
-        run_night_batch(cluster, fault, victim_id)
+        run_night_batch(cluster, fault, target_id)
         trim_datasets(cluster, night, links)
         if fault == "empty_disk":
-            cluster.replace_data_directory(victim_id)
-        if victim_id:
-            (cluster.resume_process if fault == "pause_worker" else cluster.start_process)(victim_id)
+            cluster.replace_data_directory(target_id)
+        if target_id:
+            (cluster.resume_process if fault == "pause_worker" else cluster.start_process)(target_id)
         cluster.wait_until_healthy()
         if (night + 1) % max(10, NIGHT_COUNT // 7) == 0:
             samples.append(measure_resources(cluster, etcd))
