@@ -8,7 +8,10 @@
 namespace tercet {
 namespace {
 
-constexpr uint64_t kCommitRecordFormat = 0x3130'544D'4354'4354;  // "TCTCMT01"
+// Increment on any incompatible change to a record's body. The header keeps its layout in every format.
+constexpr uint64_t kCommitRecordFormat = 0x3230'544D'4354'4354;  // "TCTCMT02"
+
+std::string_view view_format(const uint64_t& format) { return view_text(view_bytes(std::span(&format, 1))); }
 
 ByteSpan view_header(const CommitRecordHeader& header) { return view_bytes(std::span(&header, 1)); }
 
@@ -27,7 +30,11 @@ uint64_t hash_commit_record_body(ByteSpan body, uint64_t hash_of_earlier_pieces)
 }
 
 bool is_header_valid(const CommitRecordHeader& header) {
-  return header.format == kCommitRecordFormat && header.header_hash == hash_header(header);
+  if (header.header_hash != hash_header(header)) return false;
+  check_input(header.format == kCommitRecordFormat,
+              "a commit record has format={:?}, but this program reads format={:?}", view_format(header.format),
+              view_format(kCommitRecordFormat));
+  return true;
 }
 
 void append_commit_record(Bytes& stream, const HistoryPosition& position, ByteSpan body) {
@@ -40,7 +47,7 @@ CommitRecord take_commit_record(ByteSpan& stream) {
   CommitRecord record;
   if (stream.size() >= sizeof(record.header)) std::memcpy(&record.header, stream.data(), sizeof(record.header));
   if (!is_header_valid(record.header) || record.header.body_size > stream.size() - sizeof(record.header)) {
-    throw_error(ErrorCode::kCorrupt, "a commit record is truncated, damaged or in an unknown format");
+    throw_error(ErrorCode::kCorrupt, "a commit record is truncated or damaged");
   }
   record.body = stream.subspan(sizeof(record.header), record.header.body_size);
   if (hash_commit_record_body(record.body) != record.header.body_hash) {

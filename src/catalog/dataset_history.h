@@ -28,6 +28,7 @@ struct CommitRecordHeader {
 inline constexpr size_t kCommitRecordPieceBytes = 64 * kKiB;
 
 uint64_t hash_commit_record_body(ByteSpan body, uint64_t hash_of_earlier_pieces = 0);
+// Throws kInvalidInput for an intact header of another format, whose record must not be discarded as damaged.
 bool is_header_valid(const CommitRecordHeader& header);
 void append_commit_record(Bytes& stream, const HistoryPosition& position, ByteSpan body);
 
@@ -36,7 +37,7 @@ struct CommitRecord {
   ByteSpan body;
 };
 
-// Removes the first record from `stream`. Throws kCorrupt.
+// Removes the first record from `stream`. Throws kCorrupt, or as is_header_valid.
 CommitRecord take_commit_record(ByteSpan& stream);
 
 }  // namespace tercet

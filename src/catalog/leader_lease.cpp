@@ -14,7 +14,8 @@
 namespace tercet {
 namespace {
 
-constexpr int kFormatVersion = 1;
+// Increment on any incompatible change to a value in etcd.
+constexpr int kFormatVersion = 2;
 constexpr const char* kLeaderKey = "leader";
 constexpr const char* kRenewalKey = "renewal";
 constexpr Duration kRenewalInterval = 250ms;

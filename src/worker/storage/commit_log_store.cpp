@@ -18,7 +18,7 @@ Bytes encode_record(const T& value) {
   return record;
 }
 
-// Returns the default value if the file is absent or damaged.
+// Returns the default value if the file is absent or damaged. Another format is an error.
 template <class T>
 T read_record(const Path& path) {
   try {
@@ -27,6 +27,7 @@ T read_record(const Path& path) {
     ByteSpan stream = record;
     return decode_message<T>(take_commit_record(stream).body);
   } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kInvalidInput) throw;
     if (error.get_code() != ErrorCode::kNotFound)
       spdlog::warn("record_ignored path={} error={}", path.string(), error.what());
     return {};
@@ -48,6 +49,7 @@ CommitLogStore::CommitLogStore(const Path& data_directory)
   try {
     verify_new_records(log_);
   } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kInvalidInput) throw;
     spdlog::warn("commit_records_truncated size={} error={}", log_.complete_size, error.what());
   }
   log_.status.size = log_.complete_size;

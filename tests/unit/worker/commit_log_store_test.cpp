@@ -1,7 +1,7 @@
 #include "worker/storage/commit_log_store.h"
 
 #include <fcntl.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/hash.h"
 
@@ -41,6 +41,24 @@ TEST_F(CommitLogStoreTest, RestartKeepsTheRecordsBeforeATornOrDamagedOne) {
   EXPECT_EQ(read_status_after_restart().position.index, 2);
   File(path, O_RDWR).write_at(std::filesystem::file_size(path) - 1, Bytes{0xFF});
   EXPECT_EQ(read_status_after_restart().size, stream.size() / 3);
+}
+
+TEST_F(CommitLogStoreTest, RecordsOfAnotherFormatAreRefusedAndKept) {
+  CommitLogStore(directory).append_chunk({1, 0, encode_records(1, 1), true});
+  const Path path = directory / "commit_records";
+  for (const uint64_t offset : {4096, 0}) {
+    CommitRecordHeader header;
+    const MutableByteSpan bytes = view_mutable_bytes(std::span(&header, 1));
+    File file(path, O_RDWR);
+    file.read_at(offset, bytes);
+    bytes[7] = '1';
+    header.header_hash = hash_bytes(bytes.first(offsetof(CommitRecordHeader, header_hash)));
+    file.write_at(offset, bytes);
+    const std::string content = read_file(path);
+    EXPECT_THAT([&] { read_status_after_restart(); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr("format=\"TCTCMT01\", but this program reads")));
+    EXPECT_EQ(read_file(path), content);
+  }
 }
 
 TEST_F(CommitLogStoreTest, OldCopyStaysUntilItsReplacementIsComplete) {
