@@ -17,7 +17,13 @@ UNSHARE = ["unshare", "--map-root-user", "--net"]
 EXIT_STATUSES = {"succeeded": 0, "failed": 1, "refused": 3, "aborted": 4}
 # The arguments of generate_records. Above 131,072 records, statistics and percentiles use their multi-round plans.
 DATASET_SHAPES = [(0, 0, True), (1, 0, True), (1, 1, False), (40, 0.5, True), (300, 0.7, False), (3000, 0.2, True)]
+DATASET_SHAPES += [(3000, 0, True, True), (9000, 0.3, False, True)]
 LARGE_DATASET_SHAPE = (135_000, 0.3, False)
+NARROW_DATASET_SHAPE = (135_000, 0.05, True, True)
+
+
+def get_outcome(report):
+    return report["state"], report.get("result", {}) | {"part_count": 0}
 
 
 def run_on_cluster(directory, options, datasets, manifest, batch_count):
@@ -30,13 +36,19 @@ def run_on_cluster(directory, options, datasets, manifest, batch_count):
                 )
                 driver.require_success("ingest", name, path, "--schema", schema_path)
         status, report, _ = driver.run_json("run", driver.write_json(manifest), "--output", directory / "output")
+        # A job that is alone in its batch can take another plan.
+        for job, expected in list(zip(manifest["jobs"], report["jobs"], strict=True))[-28:]:
+            actual = driver.run_json("run", driver.write_json({"jobs": [job]}))[1]["jobs"][0]
+            assert get_outcome(actual) == get_outcome(expected), job
     assert status == max(EXIT_STATUSES[job["state"]] for job in report["jobs"])
     return {job["name"]: job for job in report["jobs"]}
 
 
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize(
-    ("shapes", "job_count"), [(DATASET_SHAPES, 8), ([LARGE_DATASET_SHAPE], 2)], ids=["small", "large"]
+    ("shapes", "job_count"),
+    [(DATASET_SHAPES, 8), ([LARGE_DATASET_SHAPE], 2), ([NARROW_DATASET_SHAPE], 2)],
+    ids=["small", "large", "narrow"],
 )
 def test_random_jobs_match_the_definitions_on_two_clusters(tmp_path, seed, shapes, job_count):
     random = Random(seed)
@@ -52,8 +64,7 @@ def test_random_jobs_match_the_definitions_on_two_clusters(tmp_path, seed, shape
     for job, predicate in zip(jobs, predicates, strict=True):
         name, records = job["name"], datasets[job["dataset"]]
         assert first[name]["snapshot"]["record_count"] == len(records), job
-        outcomes = [(run[name]["state"], run[name].get("result", {}) | {"part_count": 0}) for run in (first, second)]
-        assert outcomes[0] == outcomes[1], job
+        assert get_outcome(first[name]) == get_outcome(second[name]), job
         selected_records = list(filter(predicate, records))
         model.check_job(job, generator.SCHEMA, selected_records, first[name], tmp_path / "first/output" / name)
         if job["kind"] == "sort":

@@ -46,12 +46,32 @@ def generate_value(random, type_name, is_extreme):
     return (random.choice(extremes) if is_extreme else f"{random.getrandbits(random.randint(1, 52)):x}").encode()
 
 
-def generate_records(random, record_count, retraction_share, is_matched):
-    """Return records of SCHEMA, of which `retraction_share` are retractions, all with a record if `is_matched`."""
+def generate_narrow_pool(random, type_name, size):
+    """Return values from a range of about a power of two, at either end of the type's range or anywhere in it."""
+    span = 2 ** random.choice([0, 1, 7, 8, 15, 16, 24, 32]) + random.choice([0, 1])
+    if type_name in INTEGER_RANGES:
+        low, high = INTEGER_RANGES[type_name]
+        span = min(span, high - low + 1)
+        start = random.choice([low, high - span + 1, max(low, -span // 2), random.randint(low, high - span + 1)])
+        return [start, start + span - 1] + [start + random.randrange(span) for _ in range(size)]
+    if type_name == "ip":
+        return [MAPPED_PREFIX + value.to_bytes(4) for value in generate_narrow_pool(random, "ipv4", size)]
+    return [generate_value(random, type_name, False) for _ in range(min(span, size))]
+
+
+def generate_records(random, record_count, retraction_share, is_matched, is_narrow=False):
+    """Return records of SCHEMA, of which `retraction_share` are retractions, all with a record if `is_matched`.
+
+    With `is_narrow`, columns have narrow ranges, some are uniform, and the records are sorted by one of them.
+    """
+    size = 12 + record_count // 3
     pools = [
-        [generate_value(random, type_name, index < 12) for index in range(12 + record_count // 3)]
+        generate_narrow_pool(random, type_name, size)
+        if is_narrow
+        else [generate_value(random, type_name, index < 12) for index in range(size)]
         for type_name in SCHEMA.values()
     ]
+    exponents = [random.choice([1, 4, 16]) if is_narrow else 4 for _ in pools]
     pools[1], pools[11] = pools[0], pools[10]
     retraction_count = int(record_count * retraction_share)
     records = []
@@ -59,14 +79,15 @@ def generate_records(random, record_count, retraction_share, is_matched):
         if records and random.random() < 0.1:
             records.append(records[0])
         else:
-            records.append((*(pool[int(len(pool) * random.random() ** 4)] for pool in pools), 1))
+            draws = (random.random() ** exponent for exponent in exponents)
+            records.append((*(pool[int(len(pool) * draw)] for pool, draw in zip(pools, draws, strict=True)), 1))
     retracted_indexes = random.sample(range(len(records)), retraction_count)
     for index in retracted_indexes:
         records.append((*records[index][:-1], -1))
         if not is_matched:
             records[index] = records.pop()
     random.shuffle(records)
-    return records
+    return sorted(records, key=operator.itemgetter(random.randrange(len(SCHEMA)))) if is_narrow else records
 
 
 def pick_value(random, records, name):
@@ -94,7 +115,7 @@ def generate_filter(random, records, depth):
         ][precedence]
     name = random.choice(list(SCHEMA))
     index, form, is_negated = list(SCHEMA).index(name), random.randrange(3), random.random() < 0.5
-    values = [pick_value(random, records, name) for _ in range(random.choice([2, 3, 40]))]
+    values = [pick_value(random, records, name) for _ in range(random.choice([2, 3, 40, 300]))]
     literals, negation = [format_literal(name, value) for value in values], "not " * is_negated
     if SCHEMA[name] in ("ip", "ipv4") and random.random() < 0.5:
         is_ipv4 = SCHEMA[name] == "ipv4" or values[0][:12] == MAPPED_PREFIX

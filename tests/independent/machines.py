@@ -55,7 +55,8 @@ class Deployment(Driver):
     def start_machines(self, machines):
         for machine in machines:
             self.started_machines.add(machine)
-            self.require_success("cluster", "up", cluster_directory=self.get_directory(machine))
+            reply = self.run_command("cluster", "up", cluster_directory=self.get_directory(machine))
+            assert reply.returncode == 0 or "cluster recover" in reply.stderr, reply.stderr
 
     def signal_machines(self, machines, signal_number, pattern="*"):
         """Signal the processes of `machines` whose ID matches `pattern`, and their children."""
