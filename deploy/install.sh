@@ -4,11 +4,17 @@
 set -euo pipefail
 shopt -s nullglob
 cluster_directory=/var/lib/tercet
+unit_directory=$(dirname "$(realpath "$0")")
 [[ -f $cluster_directory/cluster.json ]] || { echo "$cluster_directory/cluster.json is missing" >&2; exit 2; }
 
 id tercet &>/dev/null || useradd --system --home-dir $cluster_directory --shell /usr/sbin/nologin tercet
-chown -R tercet: $cluster_directory
-install -m 644 "$(dirname "$0")"/tercet{@.service,-exporter@.service,.target} /etc/systemd/system
+# Root keeps the configuration and the parents of the data directories, because the units follow links there as root.
+cd $cluster_directory
+mkdir -p data export
+chown root:tercet . data cluster.json config config/*
+chmod u=rwX,g=rX,o= . data cluster.json config config/*
+chown -R tercet: credentials export data/*
+install -m 644 "$unit_directory"/tercet{@.service,-exporter@.service,.target} /etc/systemd/system
 systemctl daemon-reload
 
 for link in /etc/systemd/system/tercet.target.wants/*.service; do

@@ -8,8 +8,8 @@ namespace {
 // CPU seconds of both ends together.
 constexpr double kRequestSeconds = 40e-6;
 constexpr double kConnectionSeconds = 100e-6;
-constexpr double kRemoteRequestFactor =
-    6;  // Of those two between machines, where each packet wakes up several threads.
+// Multiplies those two between machines, where each packet wakes up several threads.
+constexpr double kRemoteRequestFactor = 6;
 constexpr double kHandshakeSeconds = 1200e-6;
 constexpr double kNetworkSecondsPerByte = 3e-9;  // Between machines.
 constexpr double kDiskSecondsPerByte = 0.5e-9;
