@@ -1,6 +1,7 @@
 #include "base/write_pacing.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration kSampleInterval = 100ms;
 // Of the kernel's threshold for background writeback. The rest absorbs the writes between two samples.
 constexpr double kMaxDirtyFraction = 0.8;
+// A multiple of any cached page's size, so that truncation never clears a part of a page that a socket still holds.
+constexpr off_t kTruncationStepBytes = 4 * kMiB;
 
 std::atomic<bool> is_pacing_enabled = false;
 
@@ -45,6 +48,12 @@ bool is_write_pacing_enabled() { return is_pacing_enabled; }
 bool should_pace_write(int descriptor) {
   return is_pacing_enabled && is_thread_priority_lowered() &&
          (is_writeback_imminent() || (fcntl(descriptor, F_GETFL) & O_DIRECT) != 0);
+}
+
+void truncate_in_steps(int descriptor) {
+  if (!is_pacing_enabled) return;
+  off_t size = lseek(descriptor, 0, SEEK_END) / kTruncationStepBytes * kTruncationStepBytes;
+  while (size > 0 && ftruncate(descriptor, size) == 0) size -= kTruncationStepBytes;
 }
 
 }  // namespace tercet

@@ -20,6 +20,10 @@ bool is_write_pacing_enabled();
 // start its own writeback, which would fill the queue. Failpoint: file.writeback_imminent.
 bool should_pace_write(int descriptor);
 
+// To be called before a file's last descriptor is closed. While pacing is enabled, frees the file's blocks in steps,
+// since a file system that discards them would block the disk for the whole file. Ignores errors.
+void truncate_in_steps(int descriptor);
+
 // Counts paced bytes for the process's metrics.
 inline std::atomic<uint64_t> total_paced_bytes = 0;
 

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "base/write_pacing.h"
+
 namespace tercet {
 namespace {
 
@@ -16,6 +18,7 @@ static_assert(kWriteAlignment + kMaxFrameBytes + kRunEntryCount * sizeof(ChunkIn
 std::shared_ptr<File> create_scratch_file(const Path& path) {
   return {new File(File::create_file(path)), [](File* file) {
             unlink(file->get_path().c_str());
+            truncate_in_steps(file->get_descriptor());
             delete file;
           }};
 }
