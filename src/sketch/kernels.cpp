@@ -46,25 +46,40 @@ constexpr hn::Repartition<uint16_t, WordTag> kPrefixTag;
 
 // Four vectors of rows are eight cipher states, which cover the latency of the AES instruction.
 constexpr size_t kBatchVectorCount = 4;
-constexpr size_t kPrefetchRowCount = 128;
 using WordBatch = WordVector[kBatchVectorCount];
+
+// Sets `batch[index]` to `compute(index, offset)`, where `offset` is that of the vector in the batch's rows.
+template <class Compute>
+HWY_INLINE void fill_batch(WordBatch& batch, Compute compute) {
+  HWY_UNROLL(4)
+  for (size_t index = 0; index < kBatchVectorCount; ++index) batch[index] = compute(index, index * kLaneCount);
+}
+
+HWY_INLINE void load_part(const KeyPart& part, size_t row, WordBatch& batch) {
+  const Word* const words = part.words + row;
+  fill_batch(batch, [&](size_t, size_t offset) HWY_ATTR { return hn::LoadU(kWordTag, words + offset); });
+  if (part.high_words != nullptr) {
+    fill_batch(batch, [&, high_words = part.high_words + row](size_t index, size_t offset) HWY_ATTR {
+      const WordVector prefix = hn::Xor(hn::ShiftRight<32>(batch[index]), hn::Set(kWordTag, 0xFFFF));
+      const WordMask is_ipv4 = hn::Eq(hn::Or(prefix, hn::LoadU(kWordTag, high_words + offset)), hn::Zero(kWordTag));
+      return hn::And(batch[index],
+                     hn::IfThenElse(is_ipv4, hn::Set(kWordTag, part.ipv4_mask), hn::Set(kWordTag, part.mask)));
+    });
+  } else if (part.mask != ~Word{0}) {
+    fill_batch(batch,
+               [&](size_t index, size_t) HWY_ATTR { return hn::And(batch[index], hn::Set(kWordTag, part.mask)); });
+  }
+}
 
 // Computes the packed word that starts at `part` for a batch of rows, and returns the part after it.
 HWY_INLINE const KeyPart* pack_word(const KeyPart* part, size_t row, WordBatch& packed) {
-  do {
-    HWY_UNROLL(4) for (size_t index = 0; index < kBatchVectorCount; ++index) {
-      const size_t offset = row + index * kLaneCount;
-      const WordVector words = hn::LoadU(kWordTag, part->words + offset);
-      if (index * kLaneCount % 8 == 0) __builtin_prefetch(part->words + offset + kPrefetchRowCount);
-      WordVector mask = hn::Set(kWordTag, part->mask);
-      if (part->high_words != nullptr) {
-        const WordMask is_ipv4 = hn::And(hn::Eq(hn::LoadU(kWordTag, part->high_words + offset), hn::Zero(kWordTag)),
-                                         hn::Eq(hn::ShiftRight<32>(words), hn::Set(kWordTag, 0xFFFF)));
-        mask = hn::IfThenElse(is_ipv4, hn::Set(kWordTag, part->ipv4_mask), mask);
-      }
-      packed[index] = hn::Or(packed[index], hn::Shl(hn::And(words, mask), hn::Set(kWordTag, part->shift)));
-    }
-  } while (!part++->ends_word);
+  for (load_part(*part, row, packed); !part++->ends_word;) {
+    WordBatch bits;
+    load_part(*part, row, bits);
+    fill_batch(packed, [&](size_t index, size_t) HWY_ATTR {
+      return hn::Or(packed[index], hn::Shl(bits[index], hn::Set(kWordTag, part->shift)));
+    });
+  }
   if (Word* const output = part[-1].output) {
     HWY_UNROLL(4) for (size_t index = 0; index < kBatchVectorCount; ++index) {
       hn::StoreU(packed[index], kWordTag, output + row + index * kLaneCount);
@@ -97,7 +112,6 @@ HWY_INLINE void store_half(const WordBatch& half, const Word* signs, size_t row,
   }
 }
 
-// The AES units limit this loop, so packing and the derived arrays cost little within it.
 void compute_macs(const CipherKey& key, std::span<const KeyPart> parts, const Word* signs, size_t row_count,
                   const std::array<HashArrays, 2>& halves) {
   const auto load_round_key = [&](size_t round) HWY_ATTR { return hn::LoadDup128(kWordTag, &key[2 * round]); };
@@ -107,7 +121,7 @@ void compute_macs(const CipherKey& key, std::span<const KeyPart> parts, const Wo
     WordVector states[2 * kBatchVectorCount];
     HWY_UNROLL(8) for (WordVector& state : states) state = zero;
     for (const KeyPart* part = parts.data(); part != end;) {
-      WordBatch first = {zero, zero, zero, zero};
+      WordBatch first;
       WordBatch second = {zero, zero, zero, zero};
       part = pack_word(part, row, first);
       if (part != end) part = pack_word(part, row, second);

@@ -19,7 +19,7 @@ struct KeyPart {
   const Word* high_words = nullptr;
   Word mask = ~Word{0};
   Word ipv4_mask = 0;
-  uint32_t shift = 0;
+  uint32_t shift = 0;      // 0 in the first part of a packed word.
   bool ends_word = true;   // The next part belongs to the next packed word.
   Word* output = nullptr;  // If set, receives the packed word that this part ends.
 };
