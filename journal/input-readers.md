@@ -81,3 +81,21 @@ that schema inference reads opened every column too.
 values 11.4M inputs, codec 2.9M, segments 1.5M, `where` 989K, manifests 779K, RPC frames 73K, text files 45K and
 messages 3.1M. The end-to-end tests, not the fuzzer, found the one crash: GCC 15 destroys a temporary that a
 conditional expression in a range-for initializer never constructed, which broke every read from stdin.
+
+## On 16 cores
+
+Durable ingest of flows into 16 workers with 3 replicas, every process on the same 16 cores of a shared machine.
+
+| input | cluster on | records | wall s | million records/s per core | core-ns per record: client, all processes |
+| --- | --- | --- | --- | --- | --- |
+| Parquet with zstd | tmpfs | 100M | 3.96, 3.97 | 1.6 | 325, 500 |
+| the same | ext4 | 100M | 5.0-5.4; once 2.8 on a faster host | 1.2; 2.2 | 310, 450 |
+| CSV | ext4 | 80M | 3.47 | 1.4 | 490, 600 |
+
+CSV meets its target of 1M. **Parquet misses 3M**, which would be 2.1 s. Two copies of 3.1 GB take this disk 3.3 s before the
+acknowledgement. Of the client's time, zstd takes 95 ns, copies 24, conversion to words 15, the summary 15, and Arrow's new zstd
+context for each page 12. The workers need about 150 ns to receive, write and verify their copies. A reader without Arrow might
+save 70 ns, which would still miss on both counts, so it was not built.
+
+Parsing full IPv6 addresses without `inet_pton`, and without a branch on each group's length, took them from 93 to 45 ns per
+flow. The same scanner gained about 10% on integers, within the noise, and was removed there.

@@ -13,6 +13,15 @@ namespace {
 // A plan that reads at most this much per worker may use the workers' interactive memory.
 constexpr uint64_t kMaxInteractiveBytesPerWorker = 8 * kMiB;
 
+// Waiting parts, and the shuffle files that they keep, are dirty pages. Past a tenth of a host's memory the kernel
+// writes those to the disk, which slows the export that they wait for; see journal/sort-kernel-time.md.
+uint64_t choose_max_waiting_part_bytes(const ClusterProfile& cluster) {
+  const uint64_t disk_bytes =
+      cluster.worker_count * std::min(cluster.free_disk_bytes / 5, 8 * cluster.memory_cap_bytes);
+  if (!cluster.is_single_host) return disk_bytes;
+  return std::min<uint64_t>(disk_bytes, std::max<uint64_t>(cluster.machine_memory_bytes / 128, 256 * kMiB));
+}
+
 }  // namespace
 
 PlanRun::PlanRun(std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
@@ -41,8 +50,7 @@ PlanRun::PlanRun(std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index
                       // Across machines a sort waits for the network, and other plans should use that time.
                       .yields_to_exports = cluster.is_single_host && !has_streamed_parts &&
                                            std::ranges::none_of(jobs, &JobSpec::deadline_seconds),
-                      .max_waiting_part_bytes =
-                          cluster.worker_count * std::min(cluster.free_disk_bytes / 5, 8 * cluster.memory_cap_bytes),
+                      .max_waiting_part_bytes = choose_max_waiting_part_bytes(cluster),
                       .stall_timeout_seconds = table_->manifest.stall_timeout_seconds,
                       .snapshot = std::move(snapshot),
                       .signal = table_->signal});
