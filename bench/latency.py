@@ -101,7 +101,8 @@ def time_batch(runner: TercetRunner, clients: list[tuple[str, Callable[[], objec
 
 
 def count_incoming_records(runner: TercetRunner) -> int:
-    return int(runner.cluster.run_json("dataset", "show", "incoming")["record_count"])
+    datasets = runner.cluster.run_json("dataset", "list")["datasets"]
+    return sum(dataset["record_count"] for dataset in datasets if dataset["name"] == "incoming")
 
 
 def main() -> None:

@@ -29,9 +29,34 @@ Every answer was right. Disk use and the worker's memory are flat. Three things 
   glibc's per-thread arenas. From the 50th to the 1,050th small batch it grew by 2.9 MB, and by 0.7 MB with
   `MALLOC_ARENA_MAX=1`, though only the first run also ingested. The coordinator now uses two arenas and trims them every 2 s. In a rerun
   of 70 nights it had 3.1 MB at night 10, 4.1 at night 30, 4.5 at night 50 and 4.4 at night 70.
-- **etcd's memory**, which was not investigated. In that rerun it went from 47 MB to 73 at night 40, and 76 at night 70.
+- **etcd's memory.** In that rerun it went from 47 MB to 73 at night 40, and 76 at night 70. The next section has the cause.
 - **The catalog**, up to the limit of 64 summaries per dataset. Expiry deletes summaries, but undo and net compaction do
   not, so the planner's device estimate includes devices that have left the log.
+
+## etcd's memory
+
+It is the raft log. etcd keeps the entries since its last snapshot and 5,000 before it, and Go's collector lets the heap reach
+twice its live size. A lone etcd with 40,000 puts of 4 KB levels off at:
+
+| Setting | MB |
+| --- | --- |
+| `--snapshot-count=5000`, as before | 97 |
+| `--snapshot-count=500` | 63 |
+| and `GODEBUG=madvdontneed=1` | 57 |
+| and `GOGC=50` (chosen) | 44 |
+
+The guess that this explained everything was wrong: the nights still grew, from 47 MB at night 60 to 78 at night 360, and heap
+profiles showed the growth in raft entries beyond the limit. etcd's leader skips log compaction until 30 s after it has sent
+a snapshot. A restarted member rejoins from a snapshot, and the test restarts one about every 18 s, so compaction never ran.
+The leader of three members, after each 4,000 puts of 4 KB:
+
+| Phase | MB |
+| --- | --- |
+| No fault | 49, 62, 64, 67, 67, 67 |
+| A member rejoins about every 10 s | 91, 109, 135, 161, 187, 214 |
+| No fault, from 35 s later | 187, 157, 120, 82, 77, 76, 77, 76 |
+
+So it is bounded unless members keep restarting less than 30 s apart, and the memory returns afterwards.
 
 ## Small ingests
 

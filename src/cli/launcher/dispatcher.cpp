@@ -25,6 +25,6 @@ int main(int argument_count, char** arguments) {
     setenv("JE_ARROW_MALLOC_CONF", "background_thread:false", 0);
     execv(path.data(), arguments);
   }
-  std::fprintf(stderr, "tercet: cannot run %s: %m\n", name.data());
+  std::fprintf(stderr, "tercet: cannot run %.*s: %m\n", static_cast<int>(name.size()), name.data());
   return EXIT_FAILURE;
 }
