@@ -36,11 +36,9 @@ def cluster(loaded_cluster):
     loaded_cluster.set_failpoint("sort.force_prefetch", "enable")
     yield loaded_cluster
     loaded_cluster.clear_failpoints()
-    for process in loaded_cluster.list_processes():
-        if process["pid"] is None:
-            loaded_cluster.start_process(process["id"])
-        elif process["state"] == "down":
-            loaded_cluster.resume_process(process["id"])
+    for worker_id in loaded_cluster.list_process_ids("worker"):
+        loaded_cluster.resume_process(worker_id)
+    loaded_cluster.run_command("cluster", "up")
     loaded_cluster.wait_until_healthy()
     wait_until(lambda: not list_scratch_files(loaded_cluster), "the workers have deleted their copies")
 
