@@ -104,8 +104,8 @@ class Prefetcher::Input final : public PrefetchedInput {
   std::shared_ptr<Copy> copy_;
 };
 
-Prefetcher::Prefetcher(RpcClient& client, Path directory, size_t max_thread_count)
-    : client_(client), directory_(std::move(directory)), max_thread_count_(max_thread_count) {}
+Prefetcher::Prefetcher(RpcClient& client, ScratchFilePool& files, Path directory, size_t max_thread_count)
+    : client_(client), files_(files), directory_(std::move(directory)), max_thread_count_(max_thread_count) {}
 
 Prefetcher::~Prefetcher() {
   cancel_all_prefetches();
@@ -239,7 +239,8 @@ std::optional<Prefetcher::Transfer> Prefetcher::choose_transfer(bool is_urgent, 
 void Prefetcher::store_payload(const Transfer& transfer, Copy& copy, PendingCall& call, uint64_t size,
                                MutableByteSpan buffer) {
   std::unique_lock lock(mutex_);
-  if (!copy.file) copy.file = std::make_shared<File>(File::create_temporary(directory_));
+  // Only the extents that are written here are read, so a reused file's other bytes do not matter.
+  if (!copy.file) copy.file = files_.create_file(directory_ / (generate_random_id() + ".copy"));
   const uint64_t offset = std::exchange(copy.file_size, copy.file_size + size);
   if (!copy.is_removed) stored_bytes_ += size;
   lock.unlock();

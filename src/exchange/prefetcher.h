@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "exchange/exchange_reader.h"
+#include "storage/scratch_file_pool.h"
 
 namespace tercet {
 
@@ -19,7 +20,7 @@ namespace tercet {
 class Prefetcher {
  public:
   // Uses up to `max_thread_count` threads, each with one request in flight, while it has unfinished copies.
-  Prefetcher(RpcClient& client, Path directory, size_t max_thread_count);
+  Prefetcher(RpcClient& client, ScratchFilePool& files, Path directory, size_t max_thread_count);
   ~Prefetcher();
 
   void start_prefetch(PrefetchAssignment assignment);
@@ -47,6 +48,7 @@ class Prefetcher {
   void run_transfers();
 
   RpcClient& client_;
+  ScratchFilePool& files_;
   const Path directory_;
   const size_t max_thread_count_;
 

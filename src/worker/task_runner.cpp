@@ -23,7 +23,7 @@ TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, 
                        LeaderConnection& leader, StorageNode& storage)
     : leader_(leader),
       memory_cap_bytes_(config.memory_bytes),
-      prefetcher_(client, config.data_directory / "scratch", choose_prefetch_thread_count(memory_cap_bytes_)),
+      prefetcher_(client, part_files_, config.data_directory / "scratch", choose_prefetch_thread_count(memory_cap_bytes_)),
       environment_{config.data_directory / "scratch",
                    std::clamp<size_t>(memory.client_bytes / (40 * kKiB), 4, 16),
                    client,

@@ -44,8 +44,8 @@ class TaskRunner {
 
   LeaderConnection& leader_;
   uint64_t memory_cap_bytes_;
+  ScratchFilePool part_files_;  // Also for the prefetched input of parts.
   Prefetcher prefetcher_;
-  ScratchFilePool part_files_;
   AttemptEnvironment environment_;
 
   std::mutex mutex_;

@@ -155,7 +155,8 @@ class PrefetchTest : public ExchangeTest {
 
   AttemptId failing_producer_ = 0;
   std::atomic<size_t> data_request_count_ = 0;
-  Prefetcher prefetcher_{client_, directory_, 2};
+  ScratchFilePool file_pool_;
+  Prefetcher prefetcher_{client_, file_pool_, directory_, 2};
 };
 
 TEST_F(PrefetchTest, CopiesEachChunkOnceWhileProducersRun) {
