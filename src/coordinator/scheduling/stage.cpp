@@ -58,6 +58,19 @@ uint64_t Stage::count_waiting_part_bytes() const {
   return size;
 }
 
+std::map<WorkerId, double> Stage::measure_task_rates() const {
+  std::map<WorkerId, double> rates;
+  std::map<WorkerId, int64_t> durations_ms;
+  for (const auto& [id, attempt] : attempts_) {
+    if (!attempt.is_accepted) continue;
+    ++rates[attempt.worker];
+    int64_t& duration_ms = durations_ms[attempt.worker];
+    duration_ms = std::max({duration_ms, attempt.accept_unix_ms - usage.start_unix_ms, int64_t{1}});
+  }
+  for (auto& [worker, rate] : rates) rate /= static_cast<double>(durations_ms[worker]);
+  return rates;
+}
+
 std::vector<AttemptId> Stage::take_stragglers(Clock::time_point now) {
   std::vector<AttemptId> stragglers;
   if (get_running_count() == 0 || latencies_.size() < get_running_count()) return stragglers;
@@ -114,6 +127,7 @@ std::vector<AttemptId> Stage::accept_attempt(AttemptStatus& status, bool is_adop
     has_rival |= --unit.running_count > 0;
   }
   attempt.is_accepted = true;
+  attempt.accept_unix_ms = get_unix_milliseconds();
   ++accepted_count_;
   failure_count = 0;
   if (!is_adopted) latencies_.push_back(Clock::now() - attempt.start_time);

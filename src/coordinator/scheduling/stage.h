@@ -59,6 +59,7 @@ class Stage {
     Clock::time_point start_time;
     bool is_accepted = false;
     bool has_backup = false;
+    int64_t accept_unix_ms = 0;
   };
   struct Task {
     Bytes report;
@@ -83,6 +84,8 @@ class Stage {
   AttemptId get_output(uint32_t unit) const { return units_[unit].output; }
   const std::map<AttemptId, Attempt>& get_attempts() const { return attempts_; }
   const std::vector<Task>& get_tasks() const { return tasks_; }
+  // Returns each worker's accepted attempts per millisecond, from the stage's start to its last one.
+  std::map<WorkerId, double> measure_task_rates() const;
   // Returns the running attempts that have taken far longer than the finished ones, each only once.
   std::vector<AttemptId> take_stragglers(Clock::time_point now);
 

@@ -12,6 +12,11 @@ namespace {
 constexpr uint32_t kMaxPermanentFailureCount = 3;
 // A long task may fail again long after its first failure, so a stall also takes several failures.
 constexpr uint32_t kMinStallFailureCount = 5;
+// With the placer's margins, no worker then receives twice the mean.
+constexpr double kMinRelativeSpeed = 0.7;
+constexpr double kMaxRelativeSpeed = 1.3;
+// A round with fewer tasks per thread measures mostly their granularity.
+constexpr size_t kMinMeasuredTasksPerThread = 4;
 
 }  // namespace
 
@@ -189,7 +194,9 @@ void TaskGraph::apply_status(WorkerId worker, AttemptStatus status, bool is_adop
   Stage& stage = *location.stage;
   const bool is_current = stage.get_attempts().contains(id);
   if (is_current && status.state == AttemptState::kSucceeded) {
+    const bool had_all_reports = stage.has_all_reports();
     for (const AttemptId redundant_id : stage.accept_attempt(status, is_adopted)) discard_attempt(redundant_id);
+    if (stage.has_started_prefetch && !had_all_reports && stage.has_all_reports()) update_relative_speeds(stage);
     const uint32_t unit = status.name.units[0];
     if (stage.get_output(unit) == id) cancel_other_prefetch(*location.plan, stage, unit, worker);
     if (stage.definition.is_scan || (!stage.has_all_reports() && stage.definition.part_word_count == 0)) return;
@@ -202,6 +209,24 @@ void TaskGraph::apply_status(WorkerId worker, AttemptStatus status, bool is_adop
     }
   }
   location.plan->definition.signal->notify_change();
+}
+
+// The rates include waiting for the link. So workers whose equal links are the limit keep equal shares, however much
+// their processors differ. See journal/shuffle-design.md.
+void TaskGraph::update_relative_speeds(const Stage& stage) {
+  const std::map<WorkerId, double> rates = stage.measure_task_rates();
+  double total_rate = 0;
+  size_t total_thread_count = 0;
+  for (const auto& [worker, rate] : rates) {
+    total_rate += rate;
+    total_thread_count += sessions.at(worker).description.thread_count;
+  }
+  if (stage.has_failed_attempt || stage.get_tasks().size() < kMinMeasuredTasksPerThread * total_thread_count) return;
+  for (const auto& [worker, rate] : rates) {
+    WorkerSession& session = sessions.at(worker);
+    const double thread_share = static_cast<double>(session.description.thread_count) / total_thread_count;
+    session.relative_speed = std::clamp(rate / total_rate / thread_share, kMinRelativeSpeed, kMaxRelativeSpeed);
+  }
 }
 
 void TaskGraph::apply_failure(const AttemptLocation& location, const AttemptStatus& status) {

@@ -73,6 +73,7 @@ class TaskGraph {
   void track_attempt(AttemptId id, const AttemptLocation& location);
   void mark_ended(AttemptLocation& location);
   void forget_attempt(AttemptId id);
+  void update_relative_speeds(const Stage& stage);
   void cancel_prefetch_source(const ScheduledPlan& plan, StageId producer, AttemptId id);
   void send_cancellation(WorkerId worker, PrefetchCancellation cancellation);
   void apply_failure(const AttemptLocation& location, const AttemptStatus& status);

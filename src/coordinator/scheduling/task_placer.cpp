@@ -51,6 +51,23 @@ TaskAssignment build_assignment(const ScheduledPlan& plan, Stage& stage, std::ve
   return assignment;
 }
 
+// A worker's share of a round's tasks is in proportion to this.
+double get_task_weight(const WorkerSession& session, const Stage& stage) {
+  return session.description.thread_count * (stage.definition.prefetch ? session.relative_speed : 1);
+}
+
+double sum_task_weights(const std::vector<WorkerSession*>& sessions, const Stage& stage) {
+  double sum = 0;
+  for (const WorkerSession* session : sessions) sum += get_task_weight(*session, stage);
+  return sum;
+}
+
+bool is_prefetched(const ScheduledPlan& plan, const Stage& producer) {
+  return std::ranges::any_of(plan.stages | std::views::values, [&](const Stage& stage) {
+    return stage.definition.prefetch && stage.definition.inputs[0] == producer.definition.id;
+  });
+}
+
 template <class Map>
 size_t get_count(const Map& counts, const typename Map::key_type& key) {
   const auto entry = counts.find(key);
@@ -164,8 +181,12 @@ std::vector<uint32_t> TaskPlacer::place_scan(ScheduledPlan& plan, Stage& stage, 
     candidates.push_back(std::move(replicas));
     sizes.push_back(segments[unit].record_count + 1);
   }
+  std::map<WorkerId, double> speeds;
+  if (is_prefetched(plan, stage)) {
+    for (const WorkerSession* session : up_sessions_) speeds[session->description.id] = session->relative_speed;
+  }
   std::map<WorkerId, std::vector<uint32_t>> worker_units;
-  for (const auto [unit, worker] : std::views::zip(placed_units, balance_scan(candidates, sizes))) {
+  for (const auto [unit, worker] : std::views::zip(placed_units, balance_scan(candidates, sizes, speeds))) {
     worker_units[worker].push_back(unit);
   }
   for (auto& [worker, task_units] : worker_units) {
@@ -206,17 +227,20 @@ void TaskPlacer::place_prefetch(ScheduledPlan& plan, Stage& stage) {
   Stage& producer = plan.stages.at(definition.inputs.at(0));
   if (!producer.get_pending_units().empty()) return;
   stage.has_started_prefetch = true;
-  // Dealing the tasks in order, one per thread, spreads each worker's tasks over the key range.
-  std::vector<std::pair<uint32_t, WorkerId>> threads;
-  for (const WorkerSession* session : list_round_workers(plan, stage)) {
-    for (uint32_t index = 0; index < session->description.thread_count; ++index) {
-      threads.emplace_back(index, session->description.id);
+  // A worker's turns are evenly spaced, so dealing the tasks in order spreads its tasks over the key range.
+  const std::vector<WorkerSession*> sessions = list_round_workers(plan, stage);
+  const std::vector<uint32_t>& pending_units = stage.get_pending_units();
+  const double weight_per_task = sum_task_weights(sessions, stage) / static_cast<double>(pending_units.size());
+  std::vector<std::tuple<double, uint64_t, WorkerId>> turns;
+  for (const WorkerSession* session : sessions) {
+    const double share = get_task_weight(*session, stage) / weight_per_task;
+    for (size_t index = 0; index <= static_cast<size_t>(share); ++index) {
+      turns.emplace_back((index + 0.5) / share, mix_bits(session->id ^ definition.parameter_hash), session->description.id);
     }
   }
-  std::ranges::sort(threads);
-  size_t position = definition.parameter_hash % threads.size();
-  for (const uint32_t unit : stage.get_pending_units() | std::views::reverse) {
-    stage.prefetched_tasks[threads[position++ % threads.size()].second].push_back(unit);
+  std::ranges::sort(turns);
+  for (const auto& [unit, turn] : std::views::zip(pending_units | std::views::reverse, turns)) {
+    stage.prefetched_tasks[std::get<WorkerId>(turn)].push_back(unit);
   }
   for (const auto& [worker, units] : stage.prefetched_tasks) {
     PrefetchAssignment assignment{.plan_id = plan.definition.id,
@@ -236,11 +260,9 @@ void TaskPlacer::place_prefetch(ScheduledPlan& plan, Stage& stage) {
 void TaskPlacer::place_round(ScheduledPlan& plan, Stage& stage) {
   const StageDefinition& definition = stage.definition;
   std::vector<WorkerSession*> sessions = list_round_workers(plan, stage);
-  size_t total_thread_count = 0;
-  for (const WorkerSession* session : sessions) total_thread_count += session->description.thread_count;
+  const double total_weight = sum_task_weights(sessions, stage);
   const auto get_share = [&](const WorkerSession* session) {
-    return static_cast<double>(definition.task_parameters.size() * session->description.thread_count) /
-           total_thread_count;
+    return static_cast<double>(definition.task_parameters.size()) * get_task_weight(*session, stage) / total_weight;
   };
   size_t tasks_per_thread = kTasksPerThread;
   const auto has_capacity = [&](const WorkerSession* session) {

@@ -33,6 +33,8 @@ class WorkerSession {
   Clock::time_point quarantine_end_time;
   std::map<WorkerId, Clock::time_point> unreachable_peers;  // With the time at which each is tried again.
   size_t running_count = 0;
+  // Its tasks per second and thread in the last large prefetched round, relative to the mean. Weights the next one.
+  double relative_speed = 1;
   std::map<std::string, size_t> round_thread_counts;  // Per batch: the threads of assigned round tasks.
 
  private:
