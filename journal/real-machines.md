@@ -57,7 +57,8 @@ second, the client's own disk filled at 156 s, during the clock skew; its 126 re
 the unlimited link the middle 1.5 s run at 176-198 MB/s with 3.4 of 4 cores busy and 0.4 stolen, so the tunnels, the sort
 and Parquet encoding compete for CPU. The limited link leaves CPU idle, and the cause is not known. A wrong guess: that
 prefetched responses stall in small socket buffers. A default receive buffer of 2 MiB gave 8.00, 6.18 and 6.53 s. The
-network is also idle during the first second, since reducers start after every scan has ended. A push shuffle was not built.
+network is also idle during the first second, since reducers start after every scan has ended. `shuffle-design.md` has the cause,
+the comparison with a prefetched shuffle, and later figures.
 
 | failure, about 2 s into the job | job, s | repeated bytes |
 | --- | --- | --- |

@@ -109,4 +109,4 @@ microbenchmark ran only their data paths: 144 MB in 128 KiB pieces over one loop
 
 At 22 bytes per flow, push could save 13 core-ns of about 250, and only if the reducers held the whole shuffle in memory.
 Caps of a quarter of the raw data (1.8 GB for 100M flows) are below the shuffle's 2.2 GB, and on disk it saves nothing.
-Push would also overlap the transfer with the scan. That matters on a slow link, and was not measured.
+Push would also overlap the transfer with the scan. That matters on a slow link; `shuffle-design.md` has that later comparison.

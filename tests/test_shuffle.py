@@ -111,6 +111,19 @@ def test_fault_changes_no_result(cluster, failpoint, action):
     assert not (action.startswith("once") and path.exists()), "the failpoint was never reached"
 
 
+def test_slow_worker_gets_a_smaller_share_of_the_next_sort(start_cluster):
+    cluster = start_cluster(worker_count=2)
+    cluster.ingest_table("flows", generate_flows(600_000), FLOW_SCHEMA)
+    cluster.set_failpoint("sort.force_prefetch", "enable")
+    cluster.set_failpoint("task.round.before_start", "sleep 1500", "worker-0")
+    cluster.run_batch([SORT], cluster.create_path())
+    # Under equal shares, neither worker may run more than 4 of the 8 tasks unless it backs up a straggler.
+    cluster.set_failpoint("task.round.before_start", "sleep 0", "worker-0")
+    shuffle = cluster.run_checked_batch([SORT])["jobs"][0]["round_details"][1]
+    assert shuffle["task_count"] == 8
+    assert shuffle["worker_bytes"][0] < 0.45 * shuffle["bytes_sent"]
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_fault_schedule(seed, tmp_path):
     schedule = draw_schedule(seed, has_partitions=has_network_namespaces())

@@ -98,5 +98,12 @@ TEST(ScanBalancerTest, BalancesWithinTwoSegments) {
     EXPECT_NEAR(std::ranges::count(choices, worker), 400.0 / 15, 2);
 }
 
+TEST(ScanBalancerTest, SharesFollowSpeeds) {
+  const std::vector<std::vector<WorkerId>> candidates(300, {0, 1, 2});
+  const auto choices = balance_scan(candidates, std::vector<uint64_t>(300, 1000), {{0, 0.7}, {2, 1.3}});
+  EXPECT_NEAR(std::ranges::count(choices, 0), 70, 1);
+  EXPECT_NEAR(std::ranges::count(choices, 2), 130, 1);
+}
+
 }  // namespace
 }  // namespace tercet
