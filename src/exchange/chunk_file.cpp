@@ -17,8 +17,7 @@ static_assert(kWriteAlignment + kMaxFrameBytes + kRunEntryCount * sizeof(ChunkIn
 
 std::shared_ptr<File> create_scratch_file(const Path& path) {
   return {new File(File::create_file(path)), [](File* file) {
-            unlink(file->get_path().c_str());
-            truncate_in_steps(file->get_descriptor());
+            if (unlink(file->get_path().c_str()) == 0) truncate_in_steps(file->get_descriptor());
             delete file;
           }};
 }

@@ -8,7 +8,7 @@
 
 namespace tercet {
 
-// Creates a file that is deleted with its last reference.
+// Creates a file that is deleted with its last reference, unless it has been renamed.
 std::shared_ptr<File> create_scratch_file(const Path& path);
 
 // Writes one thread's chunks to local disk, and adds them to `output` in runs.

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "base/write_pacing.h"
 #include "exchange/chunk_file.h"
 #include "exchange/prefetcher.h"
 
@@ -203,6 +204,18 @@ TEST_F(PrefetchTest, UnreadCopiesAreMetered) {
   prefetcher_.cancel_prefetch({.task_indexes = {1}});
   EXPECT_FALSE(unread_input->wait_for_source(1, {}).has_value());
   EXPECT_EQ(prefetcher_.finish_task({.units = {2}})[1].unused_bytes, network_bytes);
+}
+
+// A stored part is published by a rename.
+TEST_F(ExchangeTest, RenamedScratchFileStaysWholeWhileWritesArePaced) {
+  constexpr uint64_t kSize = 9 * kMiB;
+  auto file = create_scratch_file(directory_ / "part");
+  file->set_size(kSize);
+  std::filesystem::rename(file->get_path(), directory_ / "segment");
+  set_write_pacing(true);
+  file.reset();
+  set_write_pacing(false);
+  EXPECT_EQ(std::filesystem::file_size(directory_ / "segment"), kSize);
 }
 
 }  // namespace
