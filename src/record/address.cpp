@@ -12,12 +12,18 @@
 namespace tercet {
 namespace {
 
+bool skip_separator(std::string_view text, size_t& offset, char separator) {
+  if (offset == text.size() || text[offset] != separator) return false;
+  ++offset;
+  return true;
+}
+
 // Parses the usual spelling, eight groups, several times faster than inet_pton.
 std::optional<Uint128> parse_full_ipv6_address(std::string_view text) {
   Uint128 address = 0;
   size_t offset = 0;
   for (int index = 0; index < 8; ++index) {
-    if (index > 0 && (offset == text.size() || text[offset++] != ':')) return std::nullopt;
+    if (index > 0 && !skip_separator(text, offset, ':')) return std::nullopt;
     const ScannedDigits group = scan_digits<16, 4>(text, offset);
     if (group.count == 0) return std::nullopt;
     address = address << 16 | group.value;
@@ -34,7 +40,7 @@ std::optional<uint32_t> parse_ipv4_address(std::string_view text) {
   uint32_t address = 0;
   size_t offset = 0;
   for (int index = 0; index < 4; ++index) {
-    if (index > 0 && (offset == text.size() || text[offset++] != '.')) return std::nullopt;
+    if (index > 0 && !skip_separator(text, offset, '.')) return std::nullopt;
     const ScannedDigits octet = scan_digits<10, 3>(text, offset);
     if (octet.value < kMinOctets[octet.count] || octet.value > 255) return std::nullopt;
     address = address << 8 | octet.value;
