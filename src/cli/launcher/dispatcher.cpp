@@ -6,6 +6,7 @@
 #include <climits>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <span>
 #include <string_view>
 
@@ -14,17 +15,17 @@ int main(int argument_count, char** arguments) {
   const bool needs_files = std::ranges::any_of(std::span(arguments, argument_count), [](std::string_view argument) {
     return argument == "ingest" || argument == "export";
   });
-  const std::string_view name = needs_files ? "tercet-files" : "tercet-core";
+  const char* const name = needs_files ? "tercet-files" : "tercet-core";
 
   std::array<char, PATH_MAX> path{};
-  if (readlink("/proc/self/exe", path.data(), path.size() - name.size() - 1) > 0) {
+  if (readlink("/proc/self/exe", path.data(), path.size() - std::strlen(name) - 1) > 0) {
     const size_t offset = std::string_view(path.data()).rfind('/') + 1;
-    *std::ranges::copy(name, path.begin() + offset).out = '\0';
+    std::memcpy(&path[offset], name, std::strlen(name) + 1);
     // Arrow's own allocators would cost every start a background thread and a cleared huge page.
     setenv("ARROW_DEFAULT_MEMORY_POOL", "system", 0);
     setenv("JE_ARROW_MALLOC_CONF", "background_thread:false", 0);
     execv(path.data(), arguments);
   }
-  std::fprintf(stderr, "tercet: cannot run %.*s: %m\n", static_cast<int>(name.size()), name.data());
+  std::fprintf(stderr, "tercet: cannot run %.*s: %m\n", static_cast<int>(name.size()), name);
   return EXIT_FAILURE;
 }

@@ -101,7 +101,7 @@ class HeavyHittersAlgorithm final : public Algorithm {
     const double expected_bytes = step.expected_bytes + list_bytes * resources.producer_count;
     const bool is_promising =
         get_query().phi * candidates.count >= 1 &&
-        resources.record_count / resources.producer_count >=
+        static_cast<double>(resources.record_count) / resources.producer_count >=
             std::max<double>(kMinCandidateRecordCountFactor / get_query().phi, kMaxSmallRecordCount);
     const bool can_fit =
         step.reductions.size() == rows_.row_count && candidates.key_word_count <= kMaxCandidateKeyWordCount &&
