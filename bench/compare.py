@@ -8,6 +8,7 @@ import json
 import os
 import re
 import shlex
+import signal
 import statistics
 import subprocess
 import sys
@@ -58,6 +59,7 @@ def parse_options(parser: argparse.ArgumentParser) -> argparse.Namespace:
     add_option("--no-check", action="store_true", help="do not check Tercet's answers; for profiling")
     add_option("--report", type=Path, help="write every measurement to this JSON file")
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the clusters.
     options.tercet = options.tercet or [REPOSITORY_DIRECTORY / "build/bin/tercet"]
     options.cores = options.cores or len(os.sched_getaffinity(0))
     options.workers = options.workers or max(options.cores, 2)

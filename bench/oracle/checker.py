@@ -115,10 +115,15 @@ class Oracle:
     def check_batch(self, jobs: list[Document], report: Document, output_directory: Path | None = None) -> None:
         """Check every job of a batch, and the sorts under the `output_directory` of `run --output`."""
         check_equal("the job names", [job["name"] for job in report["jobs"]], [job["name"] for job in jobs])
-        problems = []
-        for job, job_report in zip(jobs, report["jobs"], strict=True):
+
+        def find_problem(job: Document, job_report: Document) -> str | None:
             try:
                 self.check_job(job, job_report, output_directory / job["name"] if output_directory else None)
             except MismatchError as error:
-                problems.append(f"{json.dumps(job)}: {error}")
+                return f"{json.dumps(job)}: {error}"
+            return None
+
+        is_precomputed = all(self.compute_cache_key(job) in self.expected_values for job in jobs)
+        with ThreadPoolExecutor(CONCURRENT_JOB_COUNT if is_precomputed else 1) as executor:
+            problems = list(filter(None, executor.map(find_problem, jobs, report["jobs"])))
         check_condition(not problems, "\n".join([f"{len(problems)} of {len(jobs)} jobs are wrong:", *problems[:20]]))

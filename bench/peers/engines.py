@@ -11,6 +11,13 @@ import pyarrow as pa
 
 from bench.peers.staging import Dataset
 
+# At the memory limit, these make DuckDB keep its pages between queries; see journal/peer-tuning.md.
+DUCKDB_ALLOCATOR_SIZES = [
+    "block_allocator_memory",
+    "allocator_flush_threshold",
+    "allocator_bulk_deallocation_flush_threshold",
+]
+
 
 def request_huge_pages(minimum_bytes: int) -> None:
     """Apply MADV_HUGEPAGE to each mapping of this process that has at least `minimum_bytes`."""
@@ -37,9 +44,9 @@ class DuckdbEngine:
         self.connection.execute("set enable_progress_bar = false")
         if options.tune_allocator:
             self.connection.execute("set allocator_background_threads = true")
-            self.connection.execute(f"set block_allocator_memory = '{options.memory}B'")
-            if options.huge_pages:
-                request_huge_pages(options.memory)
+            for name in DUCKDB_ALLOCATOR_SIZES:
+                self.connection.execute(f"set {name} = '{options.memory}B'")
+            request_huge_pages(options.memory)
         for dataset in datasets.values():
             uuid_columns = "".join(
                 f", {name}::uuid as {name}_uuid" for name, encoding in dataset.encodings.items() if encoding == "ip"
