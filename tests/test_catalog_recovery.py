@@ -5,9 +5,11 @@ import time
 
 import pytest
 from support.cluster import wait_until
+from support.failpoint_gate import FailpointGate
 from support.storage import (
     DAY_MS,
     assert_dataset_equals,
+    build_sort_job,
     generate_rows,
     ingest_rows,
     list_segment_files,
@@ -220,6 +222,49 @@ def test_decommission_waits_until_other_workers_hold_the_commit_records(start_cl
     roll_back_processes(cluster, dict.fromkeys(CONTROL_PLANE))
     cluster.run_command("cluster", "recover")
     assert_dataset_equals(cluster, "t", [table])
+
+
+@pytest.mark.parametrize("is_running", [False, True], ids=["expired", "running"])
+def test_batch_in_a_rolled_back_etcd_does_not_stop_the_leader(start_cluster, is_running):
+    cluster = start_cluster()
+    tables = [generate_rows(2_000, seed) for seed in range(2)]
+    ingest_rows(cluster, "t", tables[0])
+    if is_running:
+        cluster.set_failpoint("job.before_commit_output", "sleep 600000")
+    manifest_path = cluster.write_json({"retention_seconds": 4, "jobs": [build_sort_job("t")]})
+    cluster.run_command("run", manifest_path, *["--no-wait"] * is_running)
+    backups = back_up_processes(cluster, ["metadata-0"])
+    cluster.clear_failpoints()
+    cluster.run_command("cluster", "up")
+    ingest_rows(cluster, "t", tables[1])
+    wait_until(lambda: not cluster.run_json("batch", "list")["batches"], "the batch has expired")
+    roll_back_processes(cluster, backups)
+    start_processes(cluster, CONTROL_PLANE)
+    assert "cluster recover" in wait_for_refusal(cluster)
+    start_processes(cluster, list_worker_ids(range(3)))
+    cluster.run_command("cluster", "recover")
+    assert_dataset_equals(cluster, "t", tables)
+
+
+def test_stored_sort_aborts_when_a_rollback_is_detected(start_cluster):
+    cluster = start_cluster()
+    ingest_rows(cluster, "t", generate_rows(2_000, 0))
+    wait_for_copies(cluster, 3)
+    process_ids = [*CONTROL_PLANE, "worker-0", "worker-1"]
+    backups = back_up_processes(cluster, process_ids)
+    cluster.run_command("cluster", "up")
+    cluster.kill_process("worker-1")
+    ingest_rows(cluster, "t", generate_rows(2_000, 1))
+    roll_back_processes(cluster, backups)
+    start_processes(cluster, process_ids)
+    gate = FailpointGate(cluster, "job.before_commit_output")
+    command = cluster.start_batch([build_sort_job("t")])
+    gate.wait_for_thread()
+    cluster.start_process("worker-2")
+    wait_for_refusal(cluster)
+    gate.release_thread()
+    assert "cluster recover" in cluster.finish_batch(command, expected_status=4)["jobs"][0]["error"]
+    assert cluster.run_json("cluster", "recover")["sequence"] == 2
 
 
 def test_recover_reaches_workers_that_have_seen_an_epoch_ahead_of_the_clock(start_cluster):

@@ -48,8 +48,16 @@ void BatchRun::start_plans(bool is_resumed) {
   const BatchSubmission& record = table_->record;
   PlanningResult planning = plan_batch(table_->manifest, record.datasets, record.cluster);
   std::map<std::string, std::shared_ptr<const DatasetSnapshot>> snapshots;
-  for (const auto& [name, profile] : record.datasets)
-    snapshots[name] = services_.storage.pin_snapshot(name, record.sequence);
+  std::string snapshot_error = "its snapshot no longer exists";
+  for (const auto& [name, profile] : record.datasets) {
+    try {
+      snapshots[name] = services_.storage.pin_snapshot(name, record.sequence);
+    } catch (const Error& error) {  // A batch that is resumed from a rolled-back etcd must not stop the leader.
+      if (!is_resumed) throw;
+      snapshots[name] = nullptr;
+      snapshot_error = error.what();
+    }
+  }
   if (!is_resumed) BatchStore(services_.store).write_batch(record, get_summary());
   evaluate_failpoint("batch.after_submit");
 
@@ -64,8 +72,7 @@ void BatchRun::start_plans(bool is_resumed) {
       continue;
     const auto& snapshot = snapshots.at(table_->manifest.jobs[plan.jobs[0]].dataset);
     if (!snapshot) {
-      for (const JobIndex index : plan.jobs)
-        table_->end_job_with_error(index, "aborted", "its snapshot no longer exists");
+      for (const JobIndex index : plan.jobs) table_->end_job_with_error(index, "aborted", snapshot_error);
       continue;
     }
     lock.unlock();
@@ -164,8 +171,13 @@ void BatchRun::commit_parts(JobIndex index, std::unique_lock<std::mutex>& lock) 
   }
   lock.unlock();
   evaluate_failpoint("job.before_commit_output");
-  const std::vector<size_t> lost_indexes =
-      services_.storage.commit_output(get_job_id(table_->record.id, index), segments);
+  std::vector<size_t> lost_indexes;
+  try {
+    lost_indexes = services_.storage.commit_output(get_job_id(table_->record.id, index), segments);
+  } catch (const Error& error) {
+    lock.lock();
+    return table_->end_job_with_error(index, "aborted", error.what());
+  }
   for (const size_t part_index : lost_indexes)
     services_.scheduler.invalidate_part(parts.round.plan_id, parts.round.stage, part_index, 0);
   lock.lock();
@@ -199,7 +211,11 @@ void BatchRun::store_outcomes(std::unique_lock<std::mutex>& lock) {
 
   lock.unlock();
   evaluate_failpoint("job.before_store_outcome");
-  for (const JobIndex index : abandoned_outputs) services_.storage.delete_output(get_job_id(summary.id, index));
+  try {
+    for (const JobIndex index : abandoned_outputs) services_.storage.delete_output(get_job_id(summary.id, index));
+  } catch (const Error& error) {  // The leader has stopped serving, and `cluster recover` discards all output.
+    spdlog::warn("output_not_deleted batch={} error={:?}", summary.id, std::string_view(error.what()));
+  }
   BatchStore(services_.store).write_jobs(records, summary);
   evaluate_failpoint("job.after_store_outcome");
   if (is_last)

@@ -147,7 +147,11 @@ void BatchService::expire_batches() {
     const bool is_past_limits =
         (kept_count > kMaxKeptBatchCount || kept_bytes > kMaxKeptBytes) && summary.output_jobs.empty();
     if (is_past_limits || get_age_seconds(summary) > summary.retention_seconds) {
-      delete_batch(summary.id);
+      try {
+        delete_batch(summary.id);
+      } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
+        spdlog::debug("expiry_postponed batch={} error={:?}", summary.id, std::string_view(error.what()));
+      }
     } else if (!can_rerun(summary)) {
       const std::scoped_lock lock(mutex_);
       const auto entry = entries_.find(summary.id);
