@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 import signal
 import subprocess
 import sys
@@ -157,6 +158,9 @@ def run_schedule(directory, seed, fault_count, has_partitions=False):
         print(json.dumps(workload.history.summarize_calls()))
         workload.check_history()
     workload.history.check_availability(schedule.outages)
+    # A restart can hide a crash, and a replica can hide a damaged file. No fault here causes either.
+    for path in deployment.directory.glob("machine-*/logs/*.log"):
+        assert not re.findall(r".*(?:level=critical|terminate called|replica_suspected).*", path.read_text()), path
 
 
 if __name__ == "__main__":

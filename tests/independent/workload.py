@@ -115,7 +115,7 @@ class Workload:
         stop_event = threading.Event()
 
         def repeat_step(step, *arguments):
-            while not stop_event.wait(0.7):
+            while not stop_event.wait(0.3 if step == self.ingest_batch else 0.7):
                 step(*arguments)
 
         steps = [[self.ingest_batch]] * 2 + [[self.change_dataset], [self.run_batch, True], [self.run_batch, False]]
