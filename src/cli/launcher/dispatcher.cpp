@@ -26,6 +26,6 @@ int main(int argument_count, char** arguments) {
     setenv("JE_ARROW_MALLOC_CONF", "background_thread:false", 0);
     execv(path.data(), arguments);
   }
-  std::fprintf(stderr, "tercet: cannot run %.*s: %m\n", static_cast<int>(name.size()), name);
+  std::fprintf(stderr, "tercet: cannot run %s: %m\n", name);
   return EXIT_FAILURE;
 }
