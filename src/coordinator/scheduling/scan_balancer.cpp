@@ -6,7 +6,8 @@
 
 namespace tercet {
 
-std::vector<WorkerId> balance_scan(std::span<const std::vector<WorkerId>> candidates, std::span<const uint64_t> sizes, const std::map<WorkerId, double>& speeds) {
+std::vector<WorkerId> balance_scan(std::span<const std::vector<WorkerId>> candidates, std::span<const uint64_t> sizes,
+                                   const std::map<WorkerId, double>& speeds) {
   constexpr int kMaxPassCount = 8;
   std::vector<size_t> items(sizes.size());
   std::ranges::iota(items, 0);
@@ -15,7 +16,8 @@ std::vector<WorkerId> balance_scan(std::span<const std::vector<WorkerId>> candid
   std::vector<WorkerId> choices(sizes.size());
   const auto get_cost = [&](size_t item) {
     const auto speed = speeds.find(choices[item]);
-    return speed == speeds.end() ? sizes[item] : static_cast<uint64_t>(static_cast<double>(sizes[item]) / speed->second);
+    return speed == speeds.end() ? sizes[item]
+                                 : static_cast<uint64_t>(static_cast<double>(sizes[item]) / speed->second);
   };
   // The first pass is greedy, largest first. Later passes move each item to its least loaded candidate.
   for (int pass = 0, move_count = 1; pass < kMaxPassCount && move_count > 0; ++pass) {

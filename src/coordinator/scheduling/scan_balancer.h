@@ -8,6 +8,7 @@ namespace tercet {
 
 // Chooses one of `candidates[i]`, which is not empty, for each item i, so that the workers' sums of `sizes` are
 // nearly equal after division by their `speeds`. A worker that is not listed there has speed 1.
-std::vector<WorkerId> balance_scan(std::span<const std::vector<WorkerId>> candidates, std::span<const uint64_t> sizes, const std::map<WorkerId, double>& speeds = {});
+std::vector<WorkerId> balance_scan(std::span<const std::vector<WorkerId>> candidates, std::span<const uint64_t> sizes,
+                                   const std::map<WorkerId, double>& speeds = {});
 
 }  // namespace tercet

@@ -235,7 +235,8 @@ void TaskPlacer::place_prefetch(ScheduledPlan& plan, Stage& stage) {
   for (const WorkerSession* session : sessions) {
     const double share = get_task_weight(*session, stage) / weight_per_task;
     for (size_t index = 0; index <= static_cast<size_t>(share); ++index) {
-      turns.emplace_back((index + 0.5) / share, mix_bits(session->id ^ definition.parameter_hash), session->description.id);
+      turns.emplace_back((index + 0.5) / share, mix_bits(session->id ^ definition.parameter_hash),
+                         session->description.id);
     }
   }
   std::ranges::sort(turns);

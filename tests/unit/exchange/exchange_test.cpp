@@ -58,9 +58,16 @@ class ExchangeTest : public testing::Test {
     finish_producer(outputs_.size() - 1);
   }
 
-  ChunkLists read_chunks(const std::vector<PartitionRange>& ranges = {{0, 0, 500}, {1, 0, 500}, {2, 0, 500}}, std::unique_ptr<PrefetchedInput> prefetched_input = nullptr) {
+  ChunkLists read_chunks(const std::vector<PartitionRange>& ranges = {{0, 0, 500}, {1, 0, 500}, {2, 0, 500}},
+                         std::unique_ptr<PrefetchedInput> prefetched_input = nullptr) {
     MemoryBudget budget(ChunkReader::kMemoryBytes);
-    ExchangeReader reader({client_, budget, {}, 2, [&](AttemptId id) { return id == 0 ? outputs_[0] : nullptr; }, [this](const auto& traffic) { traffic_ = traffic; }, std::move(prefetched_input)},
+    ExchangeReader reader({client_,
+                           budget,
+                           {},
+                           2,
+                           [&](AttemptId id) { return id == 0 ? outputs_[0] : nullptr; },
+                           [this](const auto& traffic) { traffic_ = traffic; },
+                           std::move(prefetched_input)},
                           input_, ranges, 1);
     ChunkLists chunks;
     while (const Chunk* chunk = reader.read_next_chunk()) {
