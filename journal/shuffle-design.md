@@ -118,7 +118,8 @@ tasks through the prefetcher's open connections; it was not built.
 
 Killing every process of one machine at 1, 2.6 and 2 s gave 3.65, 3.52 and 3.87 s, with 6-9% repeated bytes and the fault-free checksum.
 After the last, DuckDB checked the 640 parts on the 15 other machines: their manifests, the order within and between parts, and the
-multiset of rows against all 16 inputs. Fault schedules 0-17 passed with prefetch forced, before the pooled files and the weights.
+multiset of rows against all 16 inputs. Fault schedules 0-17 passed with prefetch forced, before the pooled files and the weights,
+and schedules 18-25 after.
 
 ## Wrong guesses
 
