@@ -44,7 +44,7 @@ def cluster(loaded_cluster):
 
 
 def list_scratch_files(cluster):
-    """Return the open files of the workers' scratch directories. Copies have no name, but a descriptor."""
+    """Return the open files of the workers' scratch directories."""
     paths = [
         os.path.realpath(f"/proc/{worker['pid']}/fd/{descriptor}")
         for worker in cluster.list_processes("worker")
