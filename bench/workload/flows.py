@@ -65,7 +65,7 @@ class FlowDistribution:
     zipf_offset: int = 2  # Of destination hosts; a larger one gives a flatter distribution.
 
 
-DISTRIBUTIONS = {"nightly": FlowDistribution(), "holdout": FlowDistribution(0.03, 0.45, 10, 8, 12)}
+DISTRIBUTIONS = {"nightly": FlowDistribution(), "holdout": FlowDistribution(0.05, 0.35, 14, 12, 5)}
 
 
 def compute_addresses(
