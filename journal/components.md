@@ -84,3 +84,23 @@ about 60,000 events.
 
 On 5 workers of 1 GiB and 2 threads, one run each: `forests` 2.2 s in 2 rounds, `two_level_forests` 2.6 s and `contraction` 2.1 s
 in 3. Each found one component of 10,000,000 devices. `sketches` is refused, since one column would take 16 GiB.
+
+## A large graph on small workers
+
+The nightly jobs were refused for 256M events on 1,000 workers of 32 MiB. `tercet generate` gives that log 64M devices,
+and the planner compared twice an upper bound of the last merge's rows, about 12 GB, with an eighth of a machine's disk.
+
+The last merge cannot be spread out in general: no algorithm is known that tells one long cycle from two in a constant
+number of rounds when no machine can hold the devices. But both sides of the comparison were wrong. One task can use the
+whole file system, which the other workers share only on paper. And the bound counted two rows for every link, as if all were
+dead, although the contraction round removes those. On 4 machines it predicted 127 MB for a last task that received 42.
+
+The eight jobs on 256M events and 1,000 workers on 16 cores, one run, with a peak of 22.3 MiB:
+
+| Round | Tasks | Seconds | Received for the unfiltered job | Spilled |
+| --- | --- | --- | --- | --- |
+| net | 231 | 14.2 | an eighth of 4.2 GiB | |
+| contract | 4,331 | 23.5 | 4.1 GiB | 0 |
+| merge | 8 | 45.6 | 1.3 GiB | 6.6 GiB over all passes |
+
+`real-machines.md` has the checked run. With `membership`, every device still passes through that one task.

@@ -38,4 +38,35 @@ Client and server together, on one core of a busy machine, over loopback; one ru
 | one 16 MiB extent | 1.36 GB per core-second | 0.71 |
 | 1,000 scattered extents of 1 KiB | 0.83 GB per core-second | 0.38 |
 
-A million TLS handshakes are about 1.3 core-seconds per worker. Session resumption could cut that, and was not tried.
+## Resuming TLS sessions
+
+A worker of 32 MiB keeps 18 TLS connections, so among 1,000 workers every fetch needs a handshake. Both ends in one
+thread, over a socket pair, 3,000 connections each:
+
+| Handshake | CPU, us | State per peer | |
+| --- | --- | --- | --- |
+| Certificates | 1,000-1,130 | none | |
+| Session ticket | 615-650 | 1,278 bytes | Both ends parse a certificate out of the session. |
+| Session ticket without a key exchange | 440-460 | 1,278 bytes | |
+| **Exported pre-shared key** | 450 | 48 bytes | Chosen. |
+| The same without a key exchange | 295 | 48 bytes | Rejected: it gives up forward secrecy. |
+
+A key for the whole cluster would need no first handshake, but would replace mutual TLS by a shared secret.
+
+## Reading fetches in the order of their responses
+
+A small worker had 4 fetches in flight, and waited for the oldest. The others' handshakes advanced only when that had
+ended, although each needs three round trips, and the round trip between the real machines is 3-4 ms. The reader now has
+12 in flight, polls all of them, and opens the first that has answered. After a second it waits for the oldest again, so
+a silent producer is still noticed.
+
+The sort of 20M flows on 200 workers of 32 MiB with TLS, on 16 cores over loopback, in two alternating series of three
+runs. The first run of a series makes the full handshakes, and the later ones resume.
+
+| Reader | First run, s | Its CPU s | Later runs, s | Their CPU s | Peak, MiB |
+| --- | --- | --- | --- | --- | --- |
+| 4 in flight, oldest first | 4.85-4.97 | 58-64 | 2.92-3.70 | 36-38 | 20.9 |
+| 12 in flight, first response first | 4.02-4.32 | 51-55 | 2.50-2.70 | 30-33 | 21.4 |
+
+The first run also pays for fresh memory, so its difference from the later ones is not that of resumption alone. This kernel
+has no `netem`, so the gain from hiding latency was not measured by itself.

@@ -72,6 +72,19 @@ and overloaded cores, with 2 failed workers, had one pause at 1.72 times its 6 s
 That is 2.2 times the CPU, and 2.85 times on new workers. Against 16 workers of 110 MB (19 s, in `sort-design.md`) it is
 3.6 times. The sort has 124 parts, so it makes 124,000 fetches; over half of the workers' time is in the kernel.
 
+Measured again at commit a829dbb, with 2 replicas:
+
+| workers | wall s | worker CPU s | exporting client's CPU s |
+| --- | --- | --- | --- |
+| 16 x 110 MiB | 2.0-2.3 | 22.6, 20.6, 22.4 | 7.4-7.6 |
+| 1,000 x 32 MiB, first run | 8.0 | 98.0 | 6.9 |
+| 1,000 x 32 MiB, later runs | 5.1-5.6 | 70.1, 63.6, 68.4 | 6.8-8.4 |
+
+The whole job, export included, costs 2.5 times the CPU, and 3.5 times in the first run. The workers alone take 3.1 times.
+The profile is flat: 47% is the workers' kernel time, with `close` at 8%, `pwrite` at 7%, `send` at 5%, and `sendfile` and
+`pread` at 4% each, and no user function is above 3%. The load bound forces the 124 parts, so only a second exchange step
+would make fewer connections. Nothing was changed for it.
+
 ## Smaller clusters and a capped coordinator
 
 The nightly batch on 20M flows and loaded cores, with workers and coordinator capped at 32 MiB. Every job succeeded within 3
@@ -88,6 +101,12 @@ On 1,000 workers with the coordinator capped at 64 MiB, the full sort and the 90
 above in 3 rounds, and the coordinator peaked at 48 MiB. The dataset's stored sample is 111 MB raw, but that sort reads only
 4 MB of it. So the test suite sorts 1,600-byte records, whose splitter sample itself exceeds the 32 MiB of every worker and
 of the coordinator. etcd and the client had no cap in any run.
+
+`python -m bench.capped_sample` is the full form: 1,000 workers of 32 MiB, and 128 MiB for the coordinator, etcd, its
+supervisor and the submitting client, all under `RLIMIT_DATA`. On 1.5M records of 1,601 bytes, the sort sampled 174 MiB and took
+2 rounds, and 14 percentile jobs sampled 180 MiB together and took 3. Every answer matched the oracle. The peaks were 23.2 MiB
+on a worker, 39.0 on the coordinator and 28.7 on etcd. One percentile job limits its own sample to half a worker's cap. The
+later `export`, which only served the check, had no cap.
 
 An uncapped coordinator with 30 workers grew from 34 to 54 MiB over seven nightly batches. The cause was not examined.
 
