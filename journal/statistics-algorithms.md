@@ -37,12 +37,25 @@ Only the last option of each list was built. Figures for the others are arithmet
 - **Count-Min, then exact netting.** It takes two full scans, but shares the second with F2 and distinct. A job that runs
   alone pays for both: 64 and 62 ms on 100M flows and 16 cores.
 
+- **Candidates that each producer chooses for itself**, added later for batches of one or two jobs. They need no sample round,
+  because a key's weight is exact if all producers happen to list it, and the Count-Min of the rest certifies the list. Side by
+  side on 50M flows and 8 workers, heavy hitters of source subnets by bytes fell from 166-176 to 116-129 ms, and from 19 to 13
+  core-ns per record. **For the 100 heavy-hitter jobs together it lost**: 438 against 235 ns, and 105 MB against 81. Only 42 jobs
+  were certified, and the others paid for both methods. Beside F2 or distinct jobs the second scan happens anyway.
+
+**One scan for all three kinds** was estimated, not built. It needs a sample round, a pass that finds single heavy records (with
+110 weighted jobs, block maxima skip almost nothing), a candidate lookup per key, and a distinct sketch for an unknown
+cardinality, which sends more. The estimate was 250 ns per record against 310 for two tuned scans, before any fallback.
+
 **Sending columns to aggregators** was not built: it adds a round to plans that already need two or three.
 
 **Jobs with equal key, filter and weight** share the filter and the hash, but not a table.
 
 ## Wrong guesses
 
+- Fast-AMS was treated as a rare fallback and reused the split row's counter pairs. Any even key distribution takes it, and the pairs
+  doubled its memory, so that each of 9 rows had a pass of its own. Signed counters halve the traffic (54 to 27 MB for 20M even keys
+  on 4 workers) and leave results unchanged. [statistics-scan.md](statistics-scan.md) has the times.
 - The limit on heavy hitters' items was a share of the memory cap, so one job could succeed or fail by cluster. Refusing every
   `phi` whose worst case exceeds the cap would refuse jobs that return a few items, so the limit is now a constant 768 KiB.
 - At first, at most 1 bucket in 32 could be heavy. At least four of 70 jobs then fell back to Fast-AMS, and round 2 took 8

@@ -1,5 +1,6 @@
 #include "record/filter_kernels.h"
 
+#include <array>
 #include <bit>
 
 #undef HWY_TARGET_INCLUDE
@@ -129,6 +130,17 @@ size_t count_set_bits(const uint64_t* bitmap, size_t group_count) {
   return hn::ReduceSum(kWords, counts);
 }
 
+// The indexes of the set bits of each byte, followed by zeros.
+[[maybe_unused]] alignas(64) constexpr auto kSetBitIndexes = [] {
+  std::array<std::array<uint16_t, 8>, 256> table{};
+  for (size_t byte = 0; byte < table.size(); ++byte) {
+    for (size_t bit = 0, count = 0; bit < 8; ++bit) {
+      if ((byte >> bit & 1) != 0) table[byte][count++] = bit;
+    }
+  }
+  return table;
+}();
+
 size_t list_set_bits(const uint64_t* bitmap, size_t group_count, uint16_t* rows) {
   uint16_t* output = rows;
 #if HWY_TARGET <= HWY_AVX3_DL
@@ -144,14 +156,18 @@ size_t list_set_bits(const uint64_t* bitmap, size_t group_count, uint16_t* rows)
     first_row = hn::Add(first_row, hn::Set(kShorts, 64));
   }
 #else
-  auto indexes = hn::Iota(kShorts, 0);
+  // A table lookup per 8 rows is several times as fast as an emulated 16-bit compression.
+  constexpr hn::Full128<uint16_t> kByteRows;
   for (size_t group = 0; group < group_count; ++group) {
     const uint64_t bits = bitmap[group];
-    for (size_t offset = 0; offset < 64; offset += hn::Lanes(kShorts)) {
-      const auto is_selected = convert_bits_to_mask(kShorts, bits >> offset);
-      hn::StoreU(hn::Compress(indexes, is_selected), kShorts, output);
-      output += hn::CountTrue(kShorts, is_selected);
-      indexes = hn::Add(indexes, hn::Set(kShorts, hn::Lanes(kShorts)));
+    if (bits == 0) continue;
+    auto first_row = hn::Set(kByteRows, 64 * group);
+#pragma GCC unroll 8
+    for (size_t offset = 0; offset < 64; offset += 8) {
+      const auto byte = static_cast<uint8_t>(bits >> offset);
+      hn::StoreU(hn::Add(hn::Load(kByteRows, kSetBitIndexes[byte].data()), first_row), kByteRows, output);
+      output += std::popcount(byte);
+      first_row = hn::Add(first_row, hn::Set(kByteRows, 8));
     }
   }
 #endif
@@ -163,7 +179,7 @@ size_t compress_values(const uint32_t* values, const uint64_t* bitmap, size_t gr
   uint32_t* end = output;
   for (size_t group = 0; group < group_count; ++group) {
     const uint64_t bits = bitmap[group];
-#pragma GCC unroll 4
+#pragma GCC unroll 8
     for (size_t offset = 0; offset < 64; offset += hn::Lanes(kValues)) {
       const uint64_t vector_bits = bits >> offset & ((uint64_t{1} << hn::Lanes(kValues)) - 1);
       const auto vector = hn::LoadU(kValues, values + 64 * group + offset);

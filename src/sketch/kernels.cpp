@@ -112,6 +112,33 @@ HWY_INLINE void store_half(const WordBatch& half, const Word* signs, size_t row,
   }
 }
 
+// Applies the cipher's rounds after the first round key.
+HWY_INLINE void encrypt_states(const CipherKey& key, WordVector (&states)[2 * kBatchVectorCount]) {
+  const auto apply_rounds = [&](auto apply_round) HWY_ATTR __attribute__((always_inline)) {
+    HWY_UNROLL(10) for (size_t round = 1; round <= kCipherRoundCount; ++round) {
+      const auto round_key = hn::BitCast(kByteTag, hn::LoadDup128(kWordTag, &key[2 * round]));
+      HWY_UNROLL(8) for (WordVector& state : states) {
+        state = hn::BitCast(kWordTag, apply_round(hn::BitCast(kByteTag, state), round_key, round == kCipherRoundCount));
+      }
+    }
+  };
+#if HWY_TARGET == HWY_AVX2
+  // Highway's AVX2 target encrypts each half of a vector apart, but AMD Zen 3 and Intel Alder Lake have 256-bit AES.
+  if (__builtin_cpu_supports("vaes")) {
+    return apply_rounds([](auto state, auto round_key, bool is_last) HWY_ATTR {
+      if (is_last) {
+        asm volatile("vaesenclast %1, %0, %0" : "+x"(state.raw) : "x"(round_key.raw));
+      } else {
+        asm volatile("vaesenc %1, %0, %0" : "+x"(state.raw) : "x"(round_key.raw));
+      }
+      return state;
+    });
+  }
+#endif
+  apply_rounds([](auto state, auto round_key, bool is_last)
+                   HWY_ATTR { return is_last ? hn::AESLastRound(state, round_key) : hn::AESRound(state, round_key); });
+}
+
 void compute_macs(const CipherKey& key, std::span<const KeyPart> parts, const Word* signs, size_t row_count,
                   const std::array<HashArrays, 2>& halves) {
   const auto load_round_key = [&](size_t round) HWY_ATTR { return hn::LoadDup128(kWordTag, &key[2 * round]); };
@@ -131,14 +158,7 @@ void compute_macs(const CipherKey& key, std::span<const KeyPart> parts, const Wo
         states[2 * index + 1] = hn::Xor3(states[2 * index + 1],
                                          hn::InterleaveUpper(kWordTag, first[index], second[index]), load_round_key(0));
       }
-      HWY_UNROLL(10) for (size_t round = 1; round <= kCipherRoundCount; ++round) {
-        const auto round_key = hn::BitCast(kByteTag, load_round_key(round));
-        HWY_UNROLL(8) for (WordVector& state : states) {
-          const auto bytes = hn::BitCast(kByteTag, state);
-          state = hn::BitCast(kWordTag, round < kCipherRoundCount ? hn::AESRound(bytes, round_key)
-                                                                  : hn::AESLastRound(bytes, round_key));
-        }
-      }
+      encrypt_states(key, states);
     }
     WordBatch first_half;
     WordBatch second_half;
@@ -170,7 +190,10 @@ bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* o
   for (size_t row = 0; row < row_count; row += 2 * kLaneCount) {
     hn::StoreU(hn::OrderedTruncate2To(kCodeTag, load_words(row), load_words(row + kLaneCount)), kCodeTag, output + row);
   }
-  return find_bounds(words, row_count).maximum >> shift > UINT32_MAX;
+  WordVector all_bits = hn::Zero(kWordTag);
+  visit_vectors(words, row_count,
+                [&](WordVector word, size_t, WordMask) HWY_ATTR { all_bits = hn::Or(all_bits, word); });
+  return hn::ReduceMax(kWordTag, all_bits) >> shift > UINT32_MAX;
 }
 
 void map_codes(CounterMapping mapping, const uint32_t* codes, size_t row_count, uint32_t* indexes) {
