@@ -67,9 +67,32 @@ flusher writes 1.4 GB/s, and every small write waits 15 to 28 ms.
 | A log for small segments, to save fsyncs | Not built: three fsyncs behind a full queue still exceed the target. |
 | Pace bulk writers, only while commits are frequent (chosen) | Dirty pages stay below the threshold, and a write waits 1 to 3 ms. A batch alone is not paced. |
 
+Two later steps were measured on 100M flows with only the four unfiltered sorts, to save disk space. Pieces of 64 KiB instead of
+128 cut the p99 of the upload from 74 to 51 ms and of the commit from 63 to 49, and the batch took the same time. Freeing scratch
+files in steps targets one stall of about 200 ms per batch; its own gain was not measured.
+
+## Result
+
+`python -m bench.latency --replicas 2 --no-check`, with the clients on the cluster's cores. Each figure is one batch.
+
+| Batch | Alone | With clients | Ingest p50 | Ingest p99 | Job p99 |
+| --- | --- | --- | --- | --- | --- |
+| 20M flows, pieces of 128 KiB | 3.4 s | 4.7-5.2 s | 79-87 | 230, 151, 175 | 232, 156, 191 |
+| The same, Python client | | 4.2-4.7 s | 68-79 | 151, 160 | 141, 147 |
+| 100M flows, four sorts, 128 KiB | 10.5 s | 16.2-17.3 s | 93-103 | 241, 371, 254 | 210, 235, 254 |
+| 100M flows, four sorts, 64 KiB | 10.2 s | 15.8-17.0 s, once 24.5 | 87-100, once 179 | 214, 228, **2,723**, 198 | 229, 171, 1,911, 208 |
+| The same, Python client | | 16.0 s | 92 | 194 | 175 |
+| 100M flows, twelve sorts, 128 KiB, Python client | | 23.5 s | 117 | 399 | 305 |
+
+Every run made 99 or 100 commits a second, except the slow one with 88. Its cause was not traced; other programs used the disk. The
+margin is small: a process start alone has a p99 of 105 ms on the busy cores. The clients and their commits use about five cores.
+
 ## Wrong guesses
 
 - **The fsyncs are the problem.** With no batch at all the median was 377 ms, and half of that was starting and ending processes.
 - **The nice value is enough.** A waking thread still waited for the end of the running one's slice. The long slice did more.
 - **The leader's position file blocks its lock.** It never appeared among the blocked stacks. The schema query was slow because it
   waited for every pending catalog change.
+- **A scratch file has no other name.** The first version truncated every scratch file before closing it. A stored part is a scratch
+  file that was renamed into the segment store, so one of its copies was cut to 4 MiB while pacing was on. A review found it, and
+  now only a file that was just unlinked is truncated.

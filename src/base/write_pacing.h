@@ -9,7 +9,7 @@
 namespace tercet {
 
 // The most that a paced thread has in flight.
-inline constexpr size_t kPacedWriteBytes = 128 * kKiB;
+inline constexpr size_t kPacedWriteBytes = 64 * kKiB;
 
 // Process-wide. Pacing is off by default, because it costs bulk writes part of the disk's throughput.
 void set_write_pacing(bool is_enabled);
