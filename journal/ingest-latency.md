@@ -80,11 +80,11 @@ files in steps targets one stall of about 200 ms per batch; its own gain was not
 | 20M flows, pieces of 128 KiB | 3.4 s | 4.7-5.2 s | 79-87 | 230, 151, 175 | 232, 156, 191 |
 | The same, Python client | | 4.2-4.7 s | 68-79 | 151, 160 | 141, 147 |
 | 100M flows, four sorts, 128 KiB | 10.5 s | 16.2-17.3 s | 93-103 | 241, 371, 254 | 210, 235, 254 |
-| 100M flows, four sorts, 64 KiB | 10.2 s | 15.8-17.0 s, once 24.5 | 87-100, once 179 | 214, 228, **2,723**, 198 | 229, 171, 1,911, 208 |
+| 100M flows, four sorts, 64 KiB | 9.8-10.2 s | 15.8-17.8 s, once 24.5 | 87-104, once 179 | 214, 228, **2,723**, 198, 189, 212, 224 | 229, 171, 1,911, 208, 269, 217, 202 |
 | The same, Python client | | 16.0 s | 92 | 194 | 175 |
 | 100M flows, twelve sorts, 128 KiB, Python client | | 23.5 s | 117 | 399 | 305 |
 
-Every run made 99 or 100 commits a second, except the slow one with 88. Its cause was not traced; other programs used the disk. The
+Every run made 99 or 100 commits a second, except the slow one with 88. Its cause was not traced; other programs shared the disk. The
 margin is small: a process start alone has a p99 of 105 ms on the busy cores. The clients and their commits use about five cores.
 
 ## Wrong guesses
