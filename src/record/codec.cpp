@@ -301,12 +301,32 @@ void decode_packed(ByteSpan& input, const Header& header, size_t count, Word* ou
   unpack_values(consume_bytes(input, get_packed_size(count, header.width)), count, header.base, header.width, output);
 }
 
-// Replaces the selected lanes of `others` with consecutive `values`. See compress_lanes for the choice of instruction.
-HWY_INLINE WordVector expand_over(WordVector others, WordMask mask, const Word* values) {
+// Replaces the lanes of `others` whose `bits` are set with consecutive `values`. See compress_lanes for the choice of
+// instruction.
+HWY_INLINE WordVector expand_over(WordVector others, uint8_t bits, const Word* values) {
+  const WordVector source = hn::LoadU(kWordTag, values);
 #if HWY_TARGET <= HWY_AVX3
-  return {_mm512_mask_expand_epi64(others.raw, mask.raw, hn::LoadU(kWordTag, values).raw)};
+  return {_mm512_mask_expand_epi64(others.raw, bits, source.raw)};
+#elif HWY_TARGET == HWY_AVX2
+  // A control is both a permutation of half lanes and, in its sign bits, the blend mask.
+  alignas(32) static constexpr auto kControls = [] {
+    std::array<std::array<Word, 4>, 16> table{};
+    for (size_t index = 0; index < table.size(); ++index) {
+      for (Word lane = 0, half = 0; lane < 4; ++lane) {
+        if ((index >> lane & 1) == 0) continue;
+        table[index][lane] = Word{1} << 63 | (half + 1) << 32 | half;
+        half += 2;
+      }
+    }
+    return table;
+  }();
+  const __m256i control = hn::Load(kWordTag, kControls[bits].data()).raw;
+  const __m256d expanded = _mm256_castsi256_pd(_mm256_permutevar8x32_epi32(source.raw, control));
+  return {
+      _mm256_castpd_si256(_mm256_blendv_pd(_mm256_castsi256_pd(others.raw), expanded, _mm256_castsi256_pd(control)))};
 #else
-  return hn::IfThenElse(mask, hn::Expand(hn::LoadU(kWordTag, values), mask), others);
+  const WordMask mask = hn::LoadMaskBits(kWordTag, &bits);
+  return hn::IfThenElse(mask, hn::Expand(source, mask), others);
 #endif
 }
 
@@ -325,10 +345,9 @@ HWY_NOINLINE void decode_patched(ByteSpan& input, const uint8_t* bitmap, size_t 
     TERCET_UNROLL(4)
     for (size_t index = 0; index < count; index += kLaneCount) {
       const uint8_t bits = load_lane_bits(bitmap, index);
-      const WordMask is_exception = hn::LoadMaskBits(kWordTag, &bits);
       const WordVector others =
-          is_common_constant ? constant : expand_over(constant, hn::Not(is_exception), next_common);
-      hn::StoreU(expand_over(others, is_exception, next_exception), kWordTag, output + index);
+          is_common_constant ? constant : expand_over(constant, bits ^ ((1 << kLaneCount) - 1), next_common);
+      hn::StoreU(expand_over(others, bits, next_exception), kWordTag, output + index);
       next_exception += std::popcount(uint64_t{bits});
       next_common += kLaneCount - std::popcount(uint64_t{bits});
     }
