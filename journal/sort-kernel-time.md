@@ -73,6 +73,25 @@ took 40% of the disk from the export.
 The first two changes were measured only together. Syncing both copies in parallel then took `run` from 1.67-1.77 s to
 1.61-1.74 s, at a time when the machine was much faster.
 
+## All changes together
+
+Consecutive runs of commit 4ca46ed, between disk probes of 1.3 and 2.4 GB/s. Checksums equalled those of the earlier builds.
+
+| workload | wall s | core-s | target |
+| --- | --- | --- | --- |
+| one sort, `run --output` | 1.90, 1.92, 2.29, 2.24 | 18-21 | 2.4: met |
+| one sort, `run` then `export` | 3.65, 3.67, 4.37 | 23-26 | 3.3: **missed** |
+| 12 sorts | 8.63, 8.62, 8.05 | 100-106 | |
+
+Three alternating pairs, before the limit on waiting parts, separate the changes from the machine:
+
+| workload | before, s | after, s |
+| --- | --- | --- |
+| one sort, `run --output` | 1.54, 1.96, 2.15 | 1.51, 2.09, 2.20 |
+| one sort, `run` then `export` | 3.20, 5.44, 4.39 | 3.32, 3.53, 4.21 |
+
+So the single sort uses 12-13% less CPU time but is no faster: the disk bounds it. It took 2.8-3.0 s while the disk was slowest.
+
 ## What did not help
 
 Disk probes: 32 threads write 12 MiB files with `O_DIRECT`, four alternating runs each.

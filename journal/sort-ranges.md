@@ -74,3 +74,34 @@ this size about 0.2 s of each Tercet run is fixed: starting the client, the ledg
 
 Every shape but one is within 1.1 times the flow key's cost per byte and at least twice as fast as DuckDB. The 17-byte
 `narrow-record` misses both goals at this size, where its 0.24 s is mostly the fixed cost. `sort-tuning.md` has later figures.
+
+## Shapes of equal size, against a tuned DuckDB
+
+`bench.sort_shapes --records 30000000 --repeat 2` gives every shape 2.1 GB. DuckDB has the settings of `bench.peers`. Both engines
+wrote to tmpfs, on 16 cores of a shared machine. The oracle checked every shape at a thirtieth of this size, not in these runs.
+DuckDB's second address representation ran only for `ipv6_prefix`, where it won, and earlier for `flow_key`, where it lost.
+
+| shape | records | Tercet s | ns per byte | core-ns per byte | DuckDB s | ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| `flow_key` | 30M | 0.81 | 0.38 | 4.82 | 3.63 | 4.45 |
+| `narrow_record` | 126M | 1.26 | 0.59 | 8.14 | 3.07 | 2.44 |
+| `strings` | 40M | 0.94 | 0.44 | 5.62 | 5.63 | 5.98 |
+| `sort_benchmark` | 21M | 1.23 | 0.58 | 8.13 | 3.33 | 2.71 |
+| `narrow_key` | 30M | 0.68 | 0.32 | 4.11 | 2.27 | 3.32 |
+| `wide_key` | 30M | 0.76 | 0.35 | 4.33 | 3.04 | 4.03 |
+| `net` | 30M | 0.78 | 0.37 | 4.46 | 4.35 | 5.57 |
+| `rank` | 30M | 0.81 | 0.38 | 4.27 | 7.00 | 8.69 |
+| `sorted` | 30M | 0.78 | 0.37 | 4.58 | 2.23 | 2.86 |
+| `reversed` | 30M | 0.73 | 0.34 | 4.49 | 2.20 | 3.00 |
+| `identical` | 30M | 0.27 | 0.13 | 1.12 | 1.16 | 4.32 |
+| `ipv6_prefix` | 30M | 0.59 | 0.28 | 3.50 | 1.95 | 3.32 |
+
+Every shape is at least twice as fast as DuckDB. **The two random shapes miss the limit of 1.5 times the flow sort's cost per
+byte**, at 1.55 and 1.53.
+
+On ext4 they cost 1.85 and 1.75 times as much (1.61 and 1.54 s against 0.89 s). Random bytes do not compress, so they write 0.8
+and 1.0 bytes per input byte where flows write 0.32, and the disk alone takes 0.9-1.1 s. DuckDB does not fsync. In the one
+comparison on ext4, with other work on the disk, `narrow_record` took 3.7 s against DuckDB's 2.6 s.
+
+Without retractions the sign now takes no bit, so a reducer's row of two `u64` has 2 words instead of 3; that gain was not
+isolated. `sort-kernel-time.md` has four more attempts on narrow records, of which the best saved 4% of the kernels' time.
