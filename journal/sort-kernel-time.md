@@ -90,7 +90,7 @@ Three alternating pairs, before the limit on waiting parts, separate the changes
 | one sort, `run --output` | 1.54, 1.96, 2.15 | 1.51, 2.09, 2.20 |
 | one sort, `run` then `export` | 3.20, 5.44, 4.39 | 3.32, 3.53, 4.21 |
 
-So the single sort uses 12-13% less CPU time but is no faster: the disk bounds it. It took 2.8-3.0 s while the disk was slowest.
+So the single sort uses 11-14% less CPU time but is no faster: the disk bounds it. It took 2.8-3.0 s while the disk was slowest.
 
 ## What did not help
 
