@@ -1,7 +1,10 @@
 """What the clients sent and received, and its check against the promises."""
 
+import bisect
 import itertools
+import multiprocessing
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 
 from independent import model
@@ -36,6 +39,13 @@ class Call:
         return [job["error"] for job in self.reply["jobs"] if job["error"] and not is_budget_used_up(job)]
 
 
+class Ingest:
+    def __init__(self, call, records):
+        self.call = call
+        self.times = sorted(record[2] for record in records)
+        self.selected_records = [record for record in records if record[1] < 500]  # By the filter of JOBS.
+
+
 def is_budget_used_up(report):
     shuffles = [entry for entry in report.get("round_details", []) if "worker_bytes" in entry]
     is_retried = any(entry["retry_bytes"] for entry in shuffles)
@@ -45,7 +55,7 @@ def is_budget_used_up(report):
 @dataclass
 class History:
     calls: list = field(default_factory=list)
-    ingests: dict = field(default_factory=dict)  # (call, records) by batch ID.
+    ingests: dict = field(default_factory=dict)  # By batch ID.
     # (call, undone batch IDs, watermark) after each undo or expiry, which never overlap.
     removals: list = field(default_factory=list)
     batches: list = field(default_factory=list)  # (call, output directory).
@@ -71,21 +81,20 @@ class History:
             assert any(start < call.end_time and call.start_time < end for start, end in outages), call
 
     def find_snapshot(self, batch, snapshot):
-        """Return the records that `batch` must have read. A concurrent undo or expiry may or may not apply."""
+        """Return the records that `batch` must have selected. A concurrent undo or expiry may or may not apply."""
         states = [(frozenset(), 0)]
         for call, *state in self.removals:
             if call.start_time < batch.end_time:
                 states = [state] if call.end_time < batch.start_time else [*states, state]
         for undone_ids, watermark in states:
-            records = [
-                record
-                for batch_id, (call, batch_records) in self.ingests.items()
-                if call.reply["sequence"] <= snapshot["sequence"] and batch_id not in undone_ids
-                for record in batch_records
-                if record[2] >= watermark
+            ingests = [
+                ingest
+                for batch_id, ingest in self.ingests.items()
+                if ingest.call.reply["sequence"] <= snapshot["sequence"] and batch_id not in undone_ids
             ]
-            if len(records) == snapshot["record_count"]:
-                return records
+            record_count = sum(len(ingest.times) - bisect.bisect_left(ingest.times, watermark) for ingest in ingests)
+            if record_count == snapshot["record_count"]:
+                return [record for ingest in ingests for record in ingest.selected_records if record[2] >= watermark]
         raise AssertionError(f"no allowed state has {snapshot}")
 
     def check_batch(self, batch, directory):
@@ -95,11 +104,11 @@ class History:
         if not reports:
             return
         snapshot = reports[0]["snapshot"]
-        for ingest, _ in self.ingests.values():
+        for ingest in (ingest.call for ingest in self.ingests.values()):
             is_included = ingest.reply["sequence"] <= snapshot["sequence"]
             is_allowed = ingest.start_time < batch.end_time if is_included else ingest.end_time > batch.start_time
             assert is_allowed, (ingest, snapshot, batch.reply["batch_id"])
-        records = [record for record in self.find_snapshot(batch, snapshot) if record[1] < 500]
+        records = self.find_snapshot(batch, snapshot)
         for job, report in zip(JOBS, batch.reply["jobs"], strict=True):
             if report in reports:
                 assert report["snapshot"] == snapshot
@@ -114,11 +123,16 @@ class History:
             else:
                 assert report["name"] not in hashes, report
 
-    def check_results(self):
-        ingests = sorted((call for call, _ in self.ingests.values()), key=lambda call: call.reply["sequence"])
+    def check_batches(self, batches):
+        for batch in batches:
+            self.check_batch(*batch)
+
+    def check_results(self, process_count):
+        ingests = sorted((ingest.call for ingest in self.ingests.values()), key=lambda call: call.reply["sequence"])
         for earlier, later in itertools.combinations(ingests, 2):
             assert earlier.reply["sequence"] < later.reply["sequence"] and earlier.start_time < later.end_time
-        for batch in self.batches:
-            self.check_batch(*batch)
+        with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
+            shares = [self.batches[index::process_count] for index in range(process_count)]
+            list(executor.map(self.check_batches, shares))
         for batch in self.bulk_batches:
             self.check_bulk_batch(*batch)

@@ -7,6 +7,7 @@ import argparse
 import contextlib
 import itertools
 import json
+import os
 import shutil
 import threading
 import time
@@ -16,7 +17,7 @@ from random import Random
 
 from independent import bulk, model
 from independent.driver import TIMEOUT_SECONDS, Driver
-from independent.history import JOBS, SCHEMA, Call, History
+from independent.history import JOBS, SCHEMA, Call, History, Ingest
 
 START_TIME_MS = 1_700_000_000_000
 
@@ -66,7 +67,7 @@ class Workload:
         records += [(*record[:-1], -1) for record in records[: record_count // 5]]
         path = model.write_records(self.driver.create_path(".parquet"), SCHEMA, records)
         call = self.repeat_call("ingest", "t", path, "--schema", self.schema_path, "--batch-id", path.stem)
-        self.history.ingests[path.stem] = call, records
+        self.history.ingests[path.stem] = Ingest(call, records)
 
     def change_dataset(self):
         batch_ids = [batch_id for batch_id in list(self.history.ingests)[1:] if batch_id not in self.undone_ids]
@@ -132,16 +133,16 @@ class Workload:
         for future in futures:
             future.result()
 
-    def check_history(self):
+    def check_history(self, process_count=2):
         """Read everything once more, repeat some ingests, and check the history."""
         start_time = time.monotonic()
         self.run_batch(is_streaming=True)
         self.run_bulk_batch(is_streaming=True)
-        ingests = (call for batch_id, (call, _) in self.history.ingests.items() if batch_id not in self.undone_ids)
+        ingests = (ingest.call for name, ingest in self.history.ingests.items() if name not in self.undone_ids)
         for call in itertools.islice(ingests, 0, None, 10):
             assert self.record_call(*call.arguments).reply == call.reply | {"duplicate": True}
         assert not [call for call in self.history.calls if call.status and call.start_time > start_time]
-        self.history.check_results()
+        self.history.check_results(process_count)
 
 
 def main():
@@ -157,7 +158,7 @@ def main():
         while not (options.directory / "stop").exists():
             time.sleep(0.2)
     print(json.dumps(workload.history.summarize_calls(), indent=1), flush=True)
-    workload.check_history()
+    workload.check_history(os.cpu_count())
     print("Every result is right.")
 
 
