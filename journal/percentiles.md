@@ -42,3 +42,17 @@ Alone on 100M flows, `ranks-bytes-all` takes 32-37 ms and `percentiles-bytes-all
 
 What remains, as shares of the batch's CPU time: scalar rows 23%, threshold comparisons 20%, gathering selected rows 10%,
 filters about 15%. Compressing a column that is narrowed once per block would remove most of the gathering.
+
+## 32-bit codes
+
+That was built: a column becomes one 32-bit code per row (offset from the block's minimum, then the sign), once per block, and each
+series compresses those codes. Thresholds outside the block's bounds are skipped, and a spooled range is searched only among its own
+buckets. Side by side with the old build on 50M flows, the 120 jobs fell from 98 to 83 ns per record, of which about 6 are from faster filters.
+
+| Part, ns per record | Before | After |
+| --- | --- | --- |
+| Listing, gathering and weights; now encoding and compressing | 15 | 6 |
+| Thresholds, and finding the spooled rows | 19 | 16 |
+| Scalar rows | 26 | 22 |
+
+A lone ranks job did not get faster: its workers are busy for only a third of its 63 ms.

@@ -42,6 +42,9 @@ Only the last option of each list was built. Figures for the others are arithmet
   side on 50M flows and 8 workers, heavy hitters of source subnets by bytes fell from 166-176 to 116-129 ms, and from 19 to 13
   core-ns per record. **For the 100 heavy-hitter jobs together it lost**: 438 against 235 ns, and 105 MB against 81. Only 42 jobs
   were certified, and the others paid for both methods. Beside F2 or distinct jobs the second scan happens anyway.
+  Of the 25 unfiltered jobs, each alone on 20M flows, all 6 unweighted ones took one scan, but **only 2 of the 19 with Pareto
+  weights**, presumably because single records are heavy at that size. Those pay for the candidates in vain, about 2 ns per record
+  by the profile. The catalog has a column's maximum but not its sum, so the planner cannot predict this.
 
 **One scan for all three kinds** was estimated, not built. It needs a sample round, a pass that finds single heavy records (with
 110 weighted jobs, block maxima skip almost nothing), a candidate lookup per key, and a distinct sketch for an unknown

@@ -104,3 +104,82 @@ With `delta` 0.01 and 5,000 seeds for each of 9 inputs and 3 estimators, the onl
 keys, at a rate of 0.0006. Sketches sized for a looser `epsilon` missed at rates of 0.022 (Fast-AMS), 0.16 (split row) and 0.21
 (distinct). On several inputs the split row and the distinct sample return the exact answer, which tests their fallback and
 not their bound.
+
+## A third profile: why the same build took 4.4 s and 9.7 s
+
+The 388 statistics took 4.4 s and 59 CPU-s on Zen 5, and 9.7 s and about 130 CPU-s on the benchmark machine. Disk against tmpfs was
+not the cause (reading from ext4 costs a third of tmpfs), nor was a preceding batch. **That machine is a Zen 3, which runs the AVX2
+kernels, and no earlier profile had.** This was found last, so most of the work below was tuned for AVX-512. Profile every target.
+
+AVX2 kernels, forced on Zen 5; no run on Zen 3 itself:
+
+| Change | Before | After |
+| --- | --- | --- |
+| 256-bit AES where the CPU has it; Highway's AVX2 target encrypts half vectors. Microbenchmark, ns per cipher block | 2.7 | 1.3 |
+| A table instead of emulated 16-bit compression, to list rows. Microbenchmark, ns per row and list | 0.49 | 0.10 |
+| OR instead of 64-bit minimum and maximum, to narrow weights. Microbenchmark, ns per row | 0.53 | 0.24 |
+| One permutation instead of emulated expansion in `decode_patched`. Profile, ns per record | 105 | 50 |
+
+A record has 74 cipher blocks, so the first row is worth about 100 ns. AES is still the largest item on AVX2, at 129 of 1,090 ns
+(20M flows, 4 workers, a loaded host).
+
+### Roofline, with counted updates
+
+| Per record, both rounds | Count | Microbenchmark, ns each | Floor, ns |
+| --- | --- | --- | --- |
+| Counter updates | 63 | 0.35 in L1, 0.55 in L2 | 30 |
+| Net table updates: 12.5 wide, 5.7 narrow, 3.3 in pilots | 21.5 | 1.5 | 32 |
+| Cipher blocks | 74 | 0.44 | 33 |
+| Rejection table lookups | 23 | 0.35 | 8 |
+| Read, verify and decode | 2 passes | 8 | 16 |
+| Filters, row lists, reducers | | | about 50 |
+
+The floor is about 170 ns. The result is 440 ns on a loaded host, where the old build took 550. The tables need 10 passes, not 2, and they
+displace the decoded block from L2, so that each loop costs about twice its microbenchmark.
+
+### Changes on AVX-512
+
+The old and the new build ran at the same time, each with 50M flows and 8 workers on the same 16 CPUs, at a load average of 50 to
+100. Figures are ns per record in each change's own symbols. Results were identical in every comparison.
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| Filters: flat nodes, negations folded into intersections, 8-bit columns with one table lookup | 41 | about 19 | Yes |
+| Net tables: a minimal branching loop for keys in their first slot, with move-to-front and a prefetch pass | 137 | 106 | Yes |
+| The narrow loop without branches and without that prefetch (separate runs) | 65 | about 88 | No |
+| Prefetch a block's counter updates to L2, in tables above 40 KiB (adjacent runs) | 89 | 79 | Yes |
+| The merging form of `vpcompress`; the zeroing one has a false dependency (adjacent runs) | 20 | 13 | Yes |
+| Pack, hash and derive codes in one loop | 64 | 61 | Yes; **no gain shown** |
+| In that loop, skip the mask and shift of whole words. Microbenchmark, ns per block | 0.66 | 0.44 | Yes |
+| Order jobs on 32-bit codes; see [percentiles.md](percentiles.md). In all | 98 | 83 | Yes |
+| 5 MiB per pass instead of 3; new build's time as a share of the old one's | 0.88 | 0.88 | No |
+| One pass per round (adjacent runs). In all | 606 | 677 | No |
+| Count filtered and rarely updated tables as smaller, for 4 to 9 passes instead of 11; time as a share | 1 | 0.94 to 1.07 | No |
+
+In a microbenchmark of a 2 MiB net table, plain loads took 6 to 10 ns per update, a first-level prefetch 32 rows ahead 4.1 ns, and a separate
+loop of second-level prefetches 2.5 ns. Wrong guess: a store whose address depends on a missing load was blamed first, and removing it changed nothing.
+
+Three alternating runs of the 388 statistics, on 100M flows, 16 workers and ext4, at a load average of about 90:
+
+| | Wall time, s | CPU-s | Heavy hitters of source subnets alone, ms | `ranks-bytes-all` alone, ms |
+| --- | --- | --- | --- | --- |
+| Before | 5.80, 5.75, 5.79 | 73 to 75 | 171 (165-177) | 63 (58-67) |
+| After | 4.49, 4.88, 4.84 | 58 to 64 | 122 (108-145) | 65 (62-72) |
+
+Wall time is still about a quarter above the mean CPU time per worker. Record counts are balanced, so the likely cause is uneven CPU speed,
+which only stealing segments during a scan would correct. Not built: that, a scan shared with the order jobs (it would save about 17 ns), and
+hashing only the selected rows (1.6 of 22 ns in a selective job).
+
+### Other data
+
+20M rows of another schema, 4 workers, each job alone, both builds at the same time. CPU ns per record, one run each:
+
+| Job | Change | Before | After |
+| --- | --- | --- | --- |
+| F2 of 5M even keys; of 65,536 even keys | Signed Fast-AMS counters | 100; 104 | 66; 71 |
+| F2 at `epsilon` 0.005, which nets every key | A small reducer table once it spills; second-level prefetches | 315 | 284 |
+| Ranks of `string(64)`; percentiles of `string(8)` | Word-by-word comparison on bitmaps | 14; 22 | 4.5; 8 |
+| Distinct count under a string range | The same | 55 | 15 |
+| Distinct count under a list of 300 integers | A table before the binary search | 29 | 6.5 |
+
+F2 on even keys remains the weakest case.

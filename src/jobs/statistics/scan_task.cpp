@@ -6,7 +6,7 @@
 namespace tercet::statistics {
 namespace {
 
-void aggregate_blocks(TaskContext& context, const PassSpec& pass, ScanPass& samples, ScanPass& records,
+void aggregate_blocks(TaskContext& context, const PassSpec& pass, ScanPass& records, size_t thread_index,
                       ChunkWriter& output) {
   MemoryBudget& budget = context.get_memory();
   const Schema& schema = context.get_schema();
@@ -32,9 +32,12 @@ void aggregate_blocks(TaskContext& context, const PassSpec& pass, ScanPass& samp
   };
 
   if (std::ranges::any_of(groups, &GroupAggregator::has_candidates)) {
-    const auto cursor = samples.open_cursor();
-    while (const ScannedBlock* scanned = cursor->read_next_block()) {
-      add_block(*scanned->block, &GroupAggregator::add_sample_block);
+    // Every thread needs candidates, and one that shared a pass could find all its segments taken.
+    const size_t stride = std::clamp<size_t>(context.get_segments().size(), 1, context.get_thread_count());
+    const auto samples = context.start_pass(BlockKind::kSample);
+    const auto cursor = samples->open_cursor();
+    for (size_t index = thread_index; const ScannedBlock* scanned = cursor->read_next_block(); ++index) {
+      if (index % stride == 0) add_block(*scanned->block, &GroupAggregator::add_sample_block);
     }
   }
   std::ranges::for_each(groups, &GroupAggregator::start_records);
@@ -65,10 +68,9 @@ Bytes run_scan_task(TaskContext& context) {
   std::vector<ChunkWriter*> outputs(context.get_thread_count());
   for (ChunkWriter*& output : outputs) output = &context.open_output();
   for (const PassSpec& pass : parameters.passes) {
-    const auto samples = context.start_pass(BlockKind::kSample);
     const auto records = context.start_pass(BlockKind::kRecords);
     run_in_parallel(outputs.size(), [&](size_t thread_index) {
-      aggregate_blocks(context, pass, *samples, *records, *outputs[thread_index]);
+      aggregate_blocks(context, pass, *records, thread_index, *outputs[thread_index]);
     });
   }
   return {};
