@@ -10,7 +10,7 @@ from random import Random
 
 import pytest
 from independent import generator, model
-from independent.driver import open_cluster
+from independent.driver import PROGRAM, open_cluster
 
 SEEDS = range(*map(int, os.environ.get("TERCET_INDEPENDENT_SEEDS", "0:1").split(":")))
 UNSHARE = ["unshare", "--map-root-user", "--net"]
@@ -95,3 +95,27 @@ def test_reported_network_bytes_match_the_packets(tmp_path):
         # Headers add a little. TCP retransmits and tasks are retried on a loaded machine.
         if not any(entry["retry_count"] for entry in rounds):
             assert job["packet_bytes"] < 1.25 * reported_bytes + 500_000, job
+
+
+def test_commands_need_no_environment_and_take_the_cluster_anywhere(tmp_path):
+    with open_cluster(tmp_path, "--workers", 2) as driver:
+        option = ["--cluster", driver.cluster_directory]
+        cases = [([*option, "cluster", "status"], {}), (["cluster", *option, "status"], {})]
+        for arguments, environment in [*cases, (["cluster", "status"], {"TERCET_CLUSTER": option[1]})]:
+            status = json.loads(subprocess.check_output([PROGRAM, *arguments, "--json"], env=environment, cwd="/"))
+            assert [process["state"] for process in status["processes"]] == ["up"] * 4
+
+
+def test_generated_batch_id_is_printed_before_any_record_is_sent(tmp_path):
+    with open_cluster(tmp_path, "--workers", 2) as driver:
+        path = model.write_records(tmp_path / "links.parquet", {"src_device": "u64", "dst_device": "u64"}, [(1, 2, 1)])
+        arguments = ["ingest", "links", path, "--schema", "edge"]
+        for worker_id in driver.list_ids("worker"):
+            driver.require_success("cluster", "stop", worker_id)
+        command = [PROGRAM, *arguments, "--cluster", driver.cluster_directory]
+        with subprocess.Popen(command, env={}, stderr=subprocess.PIPE, text=True) as process:
+            batch_id = process.stderr.readline().removeprefix("batch_id: ").strip()
+            driver.require_success("cluster", "up")
+            process.communicate()
+        assert process.returncode == 0
+        assert driver.run_json(*arguments, "--batch-id", batch_id)[1]["duplicate"]
