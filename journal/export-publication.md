@@ -33,3 +33,9 @@ only states that the job is staged.
 Wrong guess: such parts were first acknowledged once the whole job was staged, and the time from there to the publication
 was thought to be short. But a job's result waits for the other sorts of its group, and a rolling restart under systemd
 failed 6 of the 12 nightly sorts in that window.
+
+## Choosing a stored part's replica
+
+The part's index first selected among its replicas. That is as even as a random choice: of 8 parts on 4 machines, one
+exporter could get none, which a fault test noticed when its failpoint was never reached. Each part now goes to the replica
+that has been given the fewest.

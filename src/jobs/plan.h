@@ -31,7 +31,7 @@ struct ClusterProfile {
   // Whether parts are stored with replicas rather than streamed. free_disk_bytes then excludes the disks' reserve.
   bool stores_output = false;
   uint32_t file_system_worker_count = 1;  // The workers that share one file system.
-  // These only enter time estimates.
+  // The hardware, for time estimates and for limits that keep scratch files in the page cache.
   double disk_bytes_per_second = 0;
   uint32_t machine_count = 0;
   uint32_t machine_core_count = 0;

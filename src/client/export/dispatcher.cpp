@@ -69,15 +69,11 @@ ExportDispatcher::Exporter* ExportDispatcher::choose_exporter(const std::string&
 
 bool ExportDispatcher::try_submit_task(PartTask& task, const std::vector<Replica>& replicas,
                                        std::stop_token stop_token) {
-  // Prefer the worker that failed least recently, and spread parts over the replicas.
-  const Replica* replica = nullptr;
-  for (size_t offset = 0; offset < replicas.size(); ++offset) {
-    const Replica& candidate = replicas[(task.index + offset) % replicas.size()];
-    if (replica == nullptr || get_failure_time(candidate.address) < get_failure_time(replica->address)) {
-      replica = &candidate;
-    }
-  }
-  if (replica == nullptr) return false;
+  // Prefer the worker that failed least recently, then the one that has been given the fewest parts.
+  const auto replica = std::ranges::min_element(replicas, {}, [&](const Replica& candidate) {
+    return std::pair(get_failure_time(candidate.address), submitted_counts_[candidate.address]);
+  });
+  if (replica == replicas.end()) return false;
   task.worker_address = replica->address;
   Exporter* const exporter = exporters_.empty() ? nullptr : choose_exporter(replica->machine);
   if (exporter == nullptr) {
@@ -94,6 +90,7 @@ bool ExportDispatcher::try_submit_task(PartTask& task, const std::vector<Replica
     exporter->tasks.push_back(task);
     exporter->condition.notify_one();
   }
+  ++submitted_counts_[replica->address];
   running_tasks_[task.task_id] = {replica->address, exporter, task.target.job_id};
   return true;
 }

@@ -50,6 +50,7 @@ class ExportDispatcher {
   RpcClient& rpc_client_;
   std::map<uint64_t, RunningTask> running_tasks_;
   std::map<std::string, Clock::time_point> failure_times_;  // The latest, by worker or exporter address.
+  std::map<std::string, size_t> submitted_counts_;          // By worker address.
   std::mutex mutex_;                                        // Guards `outcomes_` and the exporters' queues.
   std::condition_variable outcome_condition_;
   std::vector<PartOutcome> outcomes_;
