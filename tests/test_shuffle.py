@@ -119,7 +119,8 @@ def test_slow_worker_gets_a_smaller_share_of_the_next_sort(start_cluster):
     cluster.run_batch([SORT], cluster.create_path())
     # Under equal shares, neither worker may run more than 4 of the 8 tasks unless it backs up a straggler.
     cluster.set_failpoint("task.round.before_start", "sleep 0", "worker-0")
-    shuffle = cluster.run_checked_batch([SORT])["jobs"][0]["round_details"][1]
+    # Bytes stand for tasks only if the parts are alike; ordered by address, the IPv6 parts are 1.7 times as large.
+    shuffle = cluster.run_checked_batch([SORT | {"key": ["start_time"]}])["jobs"][0]["round_details"][1]
     assert shuffle["task_count"] == 8
     assert shuffle["worker_bytes"][0] < 0.45 * shuffle["bytes_sent"]
 
