@@ -36,6 +36,9 @@ TEST_F(PagePoolTest, YieldsToAnyBudgetsReservation) {
 }
 
 TEST_F(PagePoolTest, ZeroesAReusedSmallArray) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "AddressSanitizer builds allocate arrays on the heap, so none is pooled";
+#endif
   std::ranges::fill(Array<uint8_t>(budget, 300 * kKiB), 7);
   EXPECT_GE(get_page_pool_bytes(), 300 * kKiB);
   EXPECT_EQ(std::ranges::count(Array<uint8_t>(budget, 300 * kKiB), 0), 300 * kKiB);
