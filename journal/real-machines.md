@@ -75,7 +75,55 @@ Four machines of 1 core and 4 GiB, with workers of 1 GiB and `--replicas 2`, sor
 run). That is 42 GB raw and 15 GB stored, against 17 GB of memory in all. Each machine read 71 MB/s from its disk and wrote
 86 MB/s, and its core was 74% busy with 12% stolen. DuckDB checked the parts' order and their multiset of rows.
 
-## The nightly batch
+## The nightly batch, second series
+
+Commit 4ca46ed on 8 and 32 machines, and 1273611 on 128, with workers of 8 GiB and 3 replicas. The 8 and the 32 ran at the same
+time, on different machines. Bytes are those of the interfaces.
+
+| machines | all-to-all, MB/s | seconds | sent per machine | throughput per machine | repeated bytes | one sort, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 | 86-117 | 29.8, 27.4, 25.9 | 2.2 GB | 100% | 4-6% | 6.0 |
+| 32 | 126-136 | 31.8, 28.8, 29.6 | 2.4-2.5 GB | 93% | 6-8% | 4.2 |
+| 128 | 58-92 | 50.1, 44.1 | 3.0-3.2 GB | 58% | 6-7% | 4.8 |
+
+On 128 machines, 3.0-3.2 GB at the measured rate take 33-55 s, so the network's limit covers the loss. But the bytes per machine
+also grew by 40%, through repeated bytes, F2 partials and third copies that were still being made, and the last components
+merge ended 4-6 s after the other jobs. The batch on 8 machines is slower than in the first series, whose all-to-all rate
+was twice as high; the two builds were not compared side by side.
+
+A third run on 128 machines took 50.9 s while 32 clients each offered 2M flows every 4 s. All 410 batches were acknowledged,
+15.8M records/s during the job, in a median of 1.7 s and at worst 4.1 s.
+
+### 1,000 workers of 32 MiB
+
+The same 128 machines and data, now with all 256M link events: 64.7 GiB stored, or 2,070 caps. They were up in 4.2 s.
+
+| run | seconds | jobs that succeeded | repeated bytes | peak, MiB |
+| --- | --- | --- | --- | --- |
+| no fault | 206 | 400 | 19% | 27.0 |
+| 2 machines (16 workers) cut off at 65 s | 219 | **391** | 55% | 27.0 |
+| the same after the two fixes below | 204 | 400 | 2% | 26.0 |
+
+Without a fault the leader used 0.46 cores and 364 MiB. The aborted jobs had passed their round budgets through retries.
+
+**Components released each round's input.** The lost outputs of the second round then needed the first round again, in full.
+The inputs now stay until the plan ends.
+
+**Readers formed a convoy.** Healthy workers failed to answer for 8 s, so their output was recomputed and every reader started
+again. All readers visited the producers in one cyclic order. The inferred cause: a slow producer collects them, and they then
+reach each later producer, with its 19 connections, all at once. Each reader now has its own random order. One run shows the effect.
+
+**Why small workers take four times as long.** A machine opened 92,000 connections against 170-450, and used 431 core-seconds
+against 122-147, or about 3 ms per connection. Against the first series, handshakes are resumed, fetches overlap
+(`rpc-transport.md`), and a full sort has 1,000 parts instead of 3,000. The sorts now end at 168 s. The last components merge,
+175 s on one worker that shares its core, decides the batch.
+
+**Checks.** The shares were summed as below. On 8 machines: all exported rows, percentiles, ranks and components. Heavy hitters
+were within the bounds that the shares give, which proved 55 of the 100 lists complete. On 32 machines: 7 sorts. In the last run on 1,000
+workers: all exported rows, components, ranks and 47 percentile jobs; the aborted run, whose other results were the same, had all 90
+and 20 heavy-hitter jobs checked. Every succeeded job had the same result in all runs on the same data. F2 and distinct counts had no oracle.
+
+## The nightly batch, first series
 
 | machines | flows | all-to-all, MB/s | seconds | bytes sent per machine | throughput per machine | `plan`, s |
 | --- | --- | --- | --- | --- | --- | --- |

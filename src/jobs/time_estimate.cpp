@@ -10,7 +10,7 @@ constexpr double kRequestSeconds = 40e-6;
 constexpr double kConnectionSeconds = 100e-6;
 // Multiplies those two between machines, where each packet wakes up several threads.
 constexpr double kRemoteRequestFactor = 6;
-constexpr double kHandshakeSeconds = 1200e-6;
+constexpr double kHandshakeSeconds = 2400e-6;
 constexpr double kNetworkSecondsPerByte = 3e-9;  // Between machines.
 constexpr double kDiskSecondsPerByte = 0.5e-9;
 
@@ -24,8 +24,13 @@ constexpr double kTlsConnectionBytes = 28 * kKiB;
 // Linux starts to write files back once they exceed this share of the page cache.
 constexpr double kDirtyShare = 0.1;
 
-// Activities that use different resources overlap only in part.
-double overlap_seconds(double first, double second) { return std::max(first, second) + 0.5 * std::min(first, second); }
+// Activities that use different resources overlap only in part. This share of the shorter one adds to the longer.
+constexpr double kTransferExposure = 0.5;
+constexpr double kSerialExposure = 0.25;
+
+double overlap_seconds(double first, double second, double exposure) {
+  return std::max(first, second) + exposure * std::min(first, second);
+}
 
 // A reader visits the workers in turn, so its pool of idle connections serves either all requests or none.
 bool needs_connections(const ClusterProfile& cluster) {
@@ -47,7 +52,7 @@ double get_miss_share(double size, double capacity) { return std::clamp(size / s
 bool needs_handshakes(const ClusterProfile& cluster) { return cluster.has_tls && needs_connections(cluster); }
 
 double ResourceSeconds::estimate_wall_seconds() const {
-  return overlap_seconds(overlap_seconds(cpu, std::max(network, disk)), serial);
+  return overlap_seconds(overlap_seconds(cpu, std::max(network, disk), kTransferExposure), serial, kSerialExposure);
 }
 
 void WorkEstimate::add_job(const JobEstimate& estimate, double share) {
@@ -79,7 +84,8 @@ ResourceSeconds WorkEstimate::estimate_resources(const ClusterProfile& cluster) 
   return {.cpu = cpu_seconds / core_count / kCpuUtilization,
           .network = network_bytes / cluster.worker_count / cluster.network_bytes_per_second,
           .disk = disk_bytes / cluster.worker_count / cluster.disk_bytes_per_second,
-          .serial = total_.serial_seconds};
+          // A single task shares its core if there are more threads than cores.
+          .serial = total_.serial_seconds * cluster.worker_count * cluster.thread_count / core_count};
 }
 
 }  // namespace tercet
