@@ -9,6 +9,7 @@ from scipy.sparse import coo_matrix
 from scipy.sparse.csgraph import connected_components
 from support.cluster import get_comparable_results, wait_until
 from support.data import build_table, generate_links, generate_table, load_nightly_jobs
+from support.failpoint_gate import FailpointGate
 
 from bench.oracle import EDGE_SCHEMA
 
@@ -207,3 +208,25 @@ def test_contraction_survives_a_crash_after_each_barrier(start_cluster):
     report = cluster.finish_batch(process)
     check_report(table, jobs, report, output_directory)
     assert any(details["retry_bytes"] > 0 for details in report["jobs"][0]["round_details"])
+
+
+def test_a_crash_before_the_last_merge_repeats_only_the_lost_tasks(start_cluster):
+    cluster = start_cluster(worker_count=6, memory="32MiB")
+    table = build_graph("two_cycles", 1_500_000)
+    cluster.ingest_table("links", table, EDGE_SCHEMA)
+    cluster.wait_until_healthy()
+    jobs, output_directory = [build_job("links", plan="contraction")], cluster.create_path()
+    gate = FailpointGate(cluster, "round.after_open")
+    process = cluster.start_batch(jobs, output_directory)
+    for _ in ("net", "contract"):
+        gate.wait_for_thread()
+        previous_gate, gate = gate, FailpointGate(cluster, "round.after_open")
+        previous_gate.release_thread()
+    gate.wait_for_thread()
+    cluster.kill_process("worker-0")
+    gate.release_thread()
+    report = cluster.finish_batch(process)
+    check_report(table, jobs, report, output_directory)
+    net_round, contraction_round, _ = report["jobs"][0]["round_details"]
+    assert contraction_round["retry_bytes"] > 0
+    assert net_round["retry_bytes"] < net_round["bytes_sent"] / 2

@@ -1,5 +1,8 @@
 #include "exchange/exchange_reader.h"
 
+#include <random>
+#include <ranges>
+
 #include "base/failpoint.h"
 
 namespace tercet {
@@ -13,17 +16,17 @@ constexpr Duration kCancellationCheckInterval = 50ms;
 }  // namespace
 
 ExchangeReader::ExchangeReader(InputEnvironment environment, const StageInput& input,
-                               std::span<const PartitionRange> ranges, size_t first_source_index)
+                               std::span<const PartitionRange> ranges, size_t order_seed)
     : environment_(std::move(environment)), input_(input), ranges_(ranges.begin(), ranges.end()) {
-  plan_deliveries(first_source_index);
+  plan_deliveries(order_seed);
   start_fetches();
 }
 
-void ExchangeReader::plan_deliveries(size_t first_source_index) {
+void ExchangeReader::plan_deliveries(size_t order_seed) {
   const size_t source_count = input_.sources.size();
-  for (size_t offset = source_count; offset-- > 0;) {
-    unstarted_sources_.push_back((first_source_index + offset) % source_count);
-  }
+  unstarted_sources_.assign_range(std::views::iota(size_t{0}, source_count));
+  // In one common order, the readers that a slow producer has delayed would reach each later producer all at once.
+  std::ranges::shuffle(unstarted_sources_, std::minstd_rand(order_seed));
   if (source_count == 0) return;
   // The coverage check must reject these two faults.
   if (evaluate_failpoint("exchange.duplicate_delivery")) unstarted_sources_.push_back(unstarted_sources_.back());

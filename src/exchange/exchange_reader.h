@@ -45,9 +45,9 @@ struct InputEnvironment {
 // Pulls partitions from every producer of a stage, verifies them and meters them.
 class ExchangeReader final : public ChunkReader {
  public:
-  // Reading begins at producer `first_source_index`, which spreads the readers of a round over the producers.
+  // `order_seed` selects a random order of reading, which spreads the readers of a round over the producers.
   ExchangeReader(InputEnvironment environment, const StageInput& input, std::span<const PartitionRange> ranges,
-                 size_t first_source_index);
+                 size_t order_seed);
   ~ExchangeReader() override { finish_metering(); }
   const Chunk* read_next_chunk() override;
 
@@ -58,7 +58,7 @@ class ExchangeReader final : public ChunkReader {
     std::shared_ptr<const TaskOutput> local_output;
     Clock::time_point start_time = Clock::now();
   };
-  void plan_deliveries(size_t first_source_index);
+  void plan_deliveries(size_t order_seed);
   void start_fetches();
   void move_ready_fetch_to_front();
   void begin_call(Fetch& fetch);

@@ -141,7 +141,8 @@ class ComponentsExecution {
     spec.stage = {round.function, encode_message(round.parameters),
                   std::min(round.memory_bytes + round.parameters.buffer_bytes, profile_.cluster.task_memory_bytes)};
     const StageId stage = context_.start_round(std::move(spec));
-    if (!std::ranges::contains(member_inputs_, input_)) context_.release_stage(input_);
+    // No input is released before the plan ends. Recomputing one worker's lost output would otherwise repeat every
+    // earlier round in full, which exceeds the round budget.
     input_ = stage;
     ++used_round_count_;
     if (profile_.graph.has_membership && first_step.eliminates_devices) member_inputs_.push_back(stage);
