@@ -45,3 +45,6 @@ A leader that loses its lease re-executes its program. No component needs a shut
   that counts the round.
 - **One namespace is enough.** Two layers each defined `InputReader`; the program linked, and crashed in a destructor.
   `make lint` now rejects a repeated type name.
+- **One crash cannot use up a budget of three.** It did in 5 of 8 runs of a sort with one task. The task ran again before its
+  dead worker was noticed, read everything but that worker's chunks, and failed; the next attempt made it two shuffles. Retries
+  now wait 0.5 s after a part or a producer is unreachable, unless a second reader has confirmed the producer's loss.

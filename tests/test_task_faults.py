@@ -143,3 +143,11 @@ def test_stored_sort_waits_for_a_second_machine(start_cluster):
     process = cluster.start_batch([SORT])
     cluster.start_process("worker-0")
     assert cluster.finish_batch(process)["jobs"][0]["result"]["record_count"] == 20_000
+
+
+def test_one_crash_does_not_use_up_the_budget_of_a_sort_with_one_task(cluster):
+    job = SORT | {"where": "src_port = 443 and bytes < 100"}
+    failpoint_path = cluster.set_failpoint("part.before_serve", "once crash")
+    shuffle = cluster.run_checked_batch([job])["jobs"][0]["round_details"][1]
+    assert not failpoint_path.exists()
+    assert shuffle["task_count"] == 1 and shuffle["retry_bytes"] >= shuffle["bytes_sent"] > 0

@@ -90,7 +90,10 @@ void Scheduler::invalidate_part(const std::string& plan_id, StageId id, uint32_t
     const AttemptId output = stage.get_output(index);
     if (attempt_id != 0 && attempt_id != output) return;
     // The exporter may be unable to reach that worker at all, so the next attempt goes elsewhere.
-    if (attempt_id != 0) graph_.sessions.at(stage.get_attempts().at(output).worker).start_quarantine();
+    if (attempt_id != 0) {
+      graph_.sessions.at(stage.get_attempts().at(output).worker).start_quarantine();
+      stage.delay_retries();
+    }
     stage.has_failed_attempt = true;
     stage.set_part_delivered(index, false);
     graph_.discard_attempt(output);

@@ -96,6 +96,9 @@ class Stage {
   void remove_attempt(AttemptId id);
   // Charges what `producer` wrote, and a scan's parameters, spills and time, to this round.
   void add_producer_usage(const Stage& producer);
+  // Holds back new attempts until a worker that has just failed to answer is known to be dead, if it is. An earlier one
+  // would fail on that worker's chunks, and be charged to the round budget.
+  void delay_retries() { retry_time = Clock::now() + 500ms; }
   void record_retry(const AttemptStatus& status);
   void set_part_delivered(uint32_t unit, bool is_delivered);
 

@@ -238,7 +238,7 @@ void TaskGraph::apply_failure(const AttemptLocation& location, const AttemptStat
   record_stall(*location.plan, stage, cause);
   stage.has_failed_attempt = true;
   if (status.state == AttemptState::kSourceUnreachable) {
-    blame_unreachable_source(session, status.failed_source);
+    blame_unreachable_source(session, stage, status.failed_source);
   } else if (status.state == AttemptState::kSourceLost) {
     discard_attempt(status.failed_source);
   } else if (status.state == AttemptState::kFailed) {
@@ -254,7 +254,7 @@ void TaskGraph::apply_failure(const AttemptLocation& location, const AttemptStat
 
 // One broken link moves the reader's tasks elsewhere. A second reader that fails implicates the producer, whose
 // output is then recomputed on other workers.
-void TaskGraph::blame_unreachable_source(WorkerSession& reader, AttemptId source) {
+void TaskGraph::blame_unreachable_source(WorkerSession& reader, Stage& reader_stage, AttemptId source) {
   const auto entry = attempts_.find(source);
   if (entry == attempts_.end()) return;
   const WorkerId producer = entry->second.worker;
@@ -264,7 +264,10 @@ void TaskGraph::blame_unreachable_source(WorkerSession& reader, AttemptId source
     const auto peer = session.unreachable_peers.find(producer);
     return peer != session.unreachable_peers.end() && peer->second > now;
   });
-  if (reader_count < 2 && sessions.size() > 2) return;
+  if (reader_count < 2 && sessions.size() > 2) {
+    reader_stage.delay_retries();
+    return;
+  }
   sessions.at(producer).start_quarantine();
   std::vector<AttemptId> output_ids;
   for (const auto& [id, attempt] : entry->second.stage->get_attempts()) {

@@ -77,7 +77,7 @@ class TaskGraph {
   void cancel_prefetch_source(const ScheduledPlan& plan, StageId producer, AttemptId id);
   void send_cancellation(WorkerId worker, PrefetchCancellation cancellation);
   void apply_failure(const AttemptLocation& location, const AttemptStatus& status);
-  void blame_unreachable_source(WorkerSession& reader, AttemptId source);
+  void blame_unreachable_source(WorkerSession& reader, Stage& reader_stage, AttemptId source);
 
   uint64_t epoch_;
   StorageService& storage_;
