@@ -50,3 +50,10 @@ the planted bugs all passed, 14 at a time beside compilations.
 `tests/test_round_budget.py` reproduces the race of schedule 141 without timing. A failpoint file that is a FIFO blocks only the thread
 that reads it, so the test holds the supervisor until the plan is inside its ledger write, then releases them in that order. Without the
 second budget check the job succeeds with 3 rounds of 2.
+
+## A deposed leader that exited instead of restarting
+
+Under a load average of 80, schedule 15 left a coordinator down. It had lost its lease and called `execv`, during which Linux
+refuses to create threads, and another thread's `std::system_error` aborted the process first. A small program that starts
+threads while it calls `execv` did the same in 16 of 200 runs, and in none once its terminate handler waited instead. The
+restart now installs that handler. No test can force the window, which is inside the system call.

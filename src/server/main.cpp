@@ -44,6 +44,10 @@ File lock_data_directory(const Path& path) {
 
 // Replaces this process by a new run of `program`, with the same pid and no open socket or lock.
 [[noreturn]] void restart_process(const Path& program, char** arguments) {
+  // Linux refuses to create a thread during execv. The exception in another thread must not abort the process first.
+  std::set_terminate([] {
+    while (true) pause();
+  });
   if (close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC) != 0) {  // The flag needs Linux 5.11.
     for (int descriptor = STDERR_FILENO + 1; descriptor < getdtablesize(); ++descriptor) {
       fcntl(descriptor, F_SETFD, FD_CLOEXEC);
