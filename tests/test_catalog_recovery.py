@@ -10,9 +10,11 @@ from support.storage import (
     DAY_MS,
     assert_dataset_equals,
     build_sort_job,
+    count_copies,
     generate_rows,
     ingest_rows,
     list_segment_files,
+    start_ingest,
     wait_for_copies,
 )
 
@@ -281,6 +283,25 @@ def test_recover_reaches_workers_that_have_seen_an_epoch_ahead_of_the_clock(star
     start_processes(cluster, CONTROL_PLANE)
     cluster.run_command("cluster", "recover")
     assert_dataset_equals(cluster, "t", [table])
+
+
+def test_segment_ids_that_are_ahead_of_the_clock_are_not_reused_after_recovery(start_cluster):
+    cluster = start_cluster()
+    tables = [generate_rows(2_000, seed) for seed in range(4)]
+    cluster.set_failpoint("upload.clock_ahead", "once enable")
+    ingest_rows(cluster, "t", tables[0])
+    cluster.set_failpoint("commit_record.before_write", "error")
+    commands = [start_ingest(cluster, "t", table) for table in tables[1:3]]
+    wait_until(lambda: len(count_copies(cluster)) == 3, "two unacknowledged batches have segments")
+    old_names = set(count_copies(cluster))
+    for command in commands:
+        command.kill()
+    roll_back_processes(cluster, dict.fromkeys(CONTROL_PLANE))
+    cluster.clear_failpoints()
+    cluster.run_command("cluster", "recover")
+    ingest_rows(cluster, "t", tables[3])
+    assert len(set(count_copies(cluster)) - old_names) == 1
+    assert_dataset_equals(cluster, "t", [tables[0], tables[3]])
 
 
 def test_recover_waits_for_the_recorder_that_was_not_rolled_back(start_cluster):

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "base/failpoint.h"
 #include "base/hash.h"
 #include "coordinator/storage/recorder_set.h"
 
@@ -12,6 +13,7 @@ namespace {
 
 // A running worker reports to a new leader within this time.
 constexpr Duration kReportTimeout = 5s;
+constexpr UploadId kSkippedUploadCount = 1 << 19;
 
 }  // namespace
 
@@ -96,9 +98,16 @@ bool StorageContext::are_commits_frequent() const {
   return commit_times.full() && Clock::now() - commit_times.front() < 2s;
 }
 
-// IDs follow the clock, so that they stay unique even if the catalog loses its newest changes.
+// IDs follow the clock, so that they stay unique even if the catalog loses its newest changes. While they are ahead of
+// the clock they count up instead, so each term first skips past any that were lost.
 UploadId StorageContext::open_upload() {
-  const UploadId upload = std::max<UploadId>(get_catalog().last_upload + 1, get_unix_milliseconds() / 4);
+  const Duration clock_error = evaluate_failpoint("upload.clock_ahead") ? 1h : 0h;
+  const UploadId clock_upload = (get_unix_milliseconds() + clock_error.count()) / 4;
+  UploadId upload = std::max(get_catalog().last_upload + 1, clock_upload);
+  const uint64_t term_hash = get_catalog().position.term_hash;
+  if (std::exchange(upload_term_hash, term_hash) != term_hash && upload > clock_upload) {
+    upload += kSkippedUploadCount + generate_random_bits() % kSkippedUploadCount;
+  }
   log.append_change(OpenUpload{upload});
   renew_lease(upload);
   return upload;

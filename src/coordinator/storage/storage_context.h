@@ -55,6 +55,7 @@ struct StorageContext {
   // When a job's output was last committed or listed. An export lists it every second, and competes for the disks.
   Clock::time_point output_use_time;
   boost::circular_buffer<Clock::time_point> commit_times{5};  // Of the latest batches.
+  uint64_t upload_term_hash = 0;                              // The term in which this leader last opened an upload.
   std::map<UploadId, Clock::time_point> lease_expiry_times;
   // Recently closed uploads, whose late files are deleted rather than quarantined.
   std::map<UploadId, Clock::time_point> closed_uploads;
