@@ -15,6 +15,9 @@ add_compile_options(-O2 -g1 -Wall -Wextra -Werror -Wno-missing-field-initializer
                     -ffunction-sections -fdata-sections -march=x86-64-v2)
 add_link_options(-Wl,--gc-sections -Wl,--as-needed)
 add_compile_definitions(TERCET_VERSION="${PROJECT_VERSION}")
+# conda-forge's libstdc++ is configured for an old glibc. Without this, a condition variable times out by the wall clock,
+# so setting the clock back an hour extends every wait in progress by an hour.
+add_compile_definitions(_GLIBCXX_USE_PTHREAD_COND_CLOCKWAIT=1)
 if(TERCET_SANITIZER)
   add_compile_options(-O1 -fsanitize=${TERCET_SANITIZER} -fno-sanitize-recover=all -Wno-error)
   add_link_options(-fsanitize=${TERCET_SANITIZER})

@@ -119,3 +119,9 @@ def test_generated_batch_id_is_printed_before_any_record_is_sent(tmp_path):
             process.communicate()
         assert process.returncode == 0
         assert driver.run_json(*arguments, "--batch-id", batch_id)[1]["duplicate"]
+
+
+def test_timed_waits_use_the_monotonic_clock():
+    # A test may not set the host's clock. std::condition_variable calls this function only if it ignores that clock.
+    for name in ("tercet-server", "tercet-files"):
+        assert b"pthread_cond_clockwait" in PROGRAM.with_name(name).read_bytes(), name
