@@ -1,10 +1,11 @@
 # The independent check
 
-This is a model-written review, by a model that wrote none of the engine. It used its own client, reference model and
-data (`tests/independent/`), and only the public commands. `docs/guarantees.md` has the table of promises. Everything ran
-on one host, at a load average of 100 to 1,300 on 16 cores, with the clusters in tmpfs.
+These are two model-written reviews, each by a model that had written none of the engine. They used their own client,
+reference model and data (`tests/independent/`), and only the public commands. `docs/guarantees.md` has the table of promises.
 
-## What ran
+## The first review
+
+Everything ran on one host, at a load average of 100 to 1,300 on 16 cores, with the clusters in tmpfs.
 
 | Check | Size | Outcome |
 | --- | --- | --- |
@@ -22,7 +23,7 @@ a job reported over 100 KB of `network_bytes`, the packets were 1.001 to 1.021 t
 most 2.4 KB. Workers sent the leader at most 61 KB per job, heartbeats included, so no job data bypasses the exchange.
 The number of rounds was compared only with `round_details`, not with the packets' timing.
 
-## Findings
+### Findings
 
 Each of 1 to 5 has a regression test.
 
@@ -44,7 +45,7 @@ Each of 1 to 5 has a regression test.
 A wrong guess: the first regression test for finding 1 passed on the unfixed build. Its two workers had run for a moment
 after the backup, which is enough to learn of a later change. They now stay down from the backup on.
 
-## Limits that remained
+### Limits that remained
 
 [catalog-rollback](catalog-rollback.md) removed the first two.
 
@@ -53,7 +54,99 @@ after the backup, which is enough to learn of a later change. They now stay down
   the other down, it restored the older catalog without `--force`, and reported nothing when that worker returned.
 - Not checked here: real machines, TLS, more than 9 workers, and a power loss that drops unsynced writes.
 
-## After the fixes
+### After the fixes
 
 Seeds 1 to 6 of `tests/test_independent.py` passed. On `dd4287d`, so did the 98 cluster tests and 27 unit tests that
 `docs/guarantees.md` names, and one more schedule of 13 faults, 85 ingests and 49 batches.
+
+## The second review
+
+It read the changes after `d9bae41`, and replaced the first review's schedule by one on deployments: mutual TLS, six layouts
+of 2 to 7 machines, 0 to 2 workers on each, and 1 or 3 etcd members. Machines are killed, paused, cut off, wiped, rolled back to
+copies taken while running, added and decommissioned; the cluster restarts without one; and the catalog is lost and recovered
+without `--force`. Only calls that overlap a loss of the catalog may fail. A second batch, on large constant datasets, keeps
+shuffles in flight. Its exports are compared with Arrow's sort, and its statistics only with its own first, fault-free run. The
+checker reported each of six errors that were planted in a recorded history.
+
+### Findings
+
+The reviewing model wrote these fixes itself, so they have had no independent review. Each has a regression test.
+
+| | Found by | Fault | Fix |
+| --- | --- | --- | --- |
+| 1 | reading | **Stale snapshot.** One of two machines was rolled back, with etcd, the coordinator and a worker. The other was healthy, but had not reported yet, and counted as the recorder that may be missing. | `dae0cfa`: wait 5 s for every recorder |
+| 2 | reading | **Stale snapshot** after a rollback to before most workers joined: "half of the workers" counted only the old members. | `dae0cfa`: count the configured ones |
+| 3 | reading, schedule | After decommissioning two workers, `cluster recover` demanded `--force`. A rollback made them members again. | `dae0cfa` |
+| 4 | reading | Workers ignored a recovered leader whose epoch was below one that they had seen, as after a clock error. | `dae0cfa` |
+| 5 | reading | `cluster decommission` did not wait for the commit records, as documented. | `dae0cfa` |
+| 6 | schedule | **A leader that had detected a rollback exited** when it resumed a batch, committed a stored sort or expired stored output. With an old backup that happened at every start, so recovery was impossible. | `6ab6d4b` |
+| 7 | machines | **Setting a clock back stalled a worker's storage tasks** by as long. An expiry failed after 60 s, and ingests waited for it. `/proc` showed a thread in a futex on the real-time clock with 2,590 s to go: conda-forge's libstdc++ converts steady deadlines to wall time. | `c6d1921` |
+| 8 | reading | Upload IDs that are ahead of the clock count up, so after a loss of etcd new segments took the IDs of orphans. | `61b15f8` |
+
+A wrong guess: that 8 caused the stall of 7. It is real, but was seen only in its test. Earlier runs with skewed clocks missed 7,
+probably because a power loss followed the step, and restarted every process.
+
+### On one host
+
+The load average was 8 to 100 on 16 cores. Half of the schedules forced the prefetched shuffle and write pacing.
+
+| Source | Check | Outcome |
+| --- | --- | --- |
+| `729ba41` and `1b0dcac` | 3,150 random jobs on 200,000 to 950,000 records, batched and alone, against a build from before the new kernels | No difference |
+| `4893a5c` | Seeds 3 to 7 of the random jobs; 12 schedules with 144 faults, 2,489 ingest calls and 8,022 jobs, of which 703 had retries | All right; no abort |
+| `66fb781` | 6 schedules with 72 faults and 3,879 jobs | All right; no abort. See below. |
+| `c6d1921` without the 4 lines of `faaad64` | The 184 cluster tests that `docs/guarantees.md` names; 6 schedules with 72 faults and 3,531 jobs | All passed; no abort |
+
+One schedule on `66fb781` failed a check of the logs that was too broad: a scan found a copy missing one second after a disk
+was replaced, presumably a surplus one that had just been deleted, and moved to another. The check now allows missing files, but
+no damaged ones. Two early schedules failed because `cluster up` reports a rollback with status 1, which the harness now accepts.
+
+### On machines
+
+Nine virtual machines of 4 cores ran the package with mutual TLS: 10 workers of 1 GiB, and 3 coordinators and etcd members
+beside the first three. The clients ran on a tenth. A power loss drops unsynced writes.
+
+| Source | Faults | Acknowledged ingests | Jobs | Outcome |
+| --- | --- | --- | --- | --- |
+| `4893a5c` with the fix of `4bb3f21` | 425 s: power loss on 1, 2, 3, 4 and all machines; four partitions, one of them one-way; pauses; two machines wiped and one rolled back; 3% and 10% packet loss; clocks off by up to an hour; etcd rolled back, then wiped; a cold start without one control machine | 1,350 | 4,251 | All right. Ingests stalled from a recovery until the next power loss, which fits finding 7. |
+| `66fb781` | 205 s of the same kinds | 611 | 2,139 | All right. Finding 7. One abort. |
+| `c6d1921` without `faaad64` | 82 s: power loss on 1, 2 and all; five clock steps of up to two hours; a partition; 10% loss; etcd rolled back | 337 | 1,269 | All right. The longest call took 9.8 s, during the recovery. |
+
+No acknowledged batch was lost. Apart from finding 7, calls failed only while the catalog was lost. The abort was within the rules:
+a power loss on all machines made a three-round components job repeat 45.8 MB of its 45.1 MB shuffle. The cold start without a
+control machine served after 17 s, of which the etcd supervisors wait 10 and the leader 5. A Parquet and a CSV export were intact after a
+power loss on the client, which lost an unsynced file beside them.
+
+**Traffic**, on `66fb781`. Six workers' machines counted all bytes that they sent, every 10 ms, with 300 ms of round trip to the leader so
+that rounds separate. Eight single jobs ran on 12M flows or 3M links.
+
+| Job | Rounds reported | Bursts seen | Reported bytes | Sent bytes |
+| --- | --- | --- | --- | --- |
+| sort | 2 | 2 | 209.6 MB | 210.6 MB |
+| components, two plans | 3, 3 | 3, 3 | 77.4, 77.0 MB | 78.6, 78.6 MB |
+| f2 | 2 | 2 | 1,838 KB | 1,877 KB |
+| distinct | 2 | 2 | 917 KB | 939 KB |
+| heavy hitters | 2 | 1 | 257 KB | 294 KB |
+| percentiles | 3 | 2 | 178 KB | 203 KB |
+| ranks | 1 | 0 | 0.6 KB | 8.9 KB |
+
+A burst needs 15 KB in 20 ms. The three rounds without one reported under 10 KB each.
+
+### Changes to existing tests
+
+| Test | Judgement |
+| --- | --- |
+| `rollback_is_detected_while_the_workers_with_later_batches_are_down` | The new set-up is needed, but the new message for a waiting leader also satisfied the assertion. It now requires the detector's own message. |
+| `RpcTest.HoldsLongPollsAndReportsDisconnects` | As strict: it checks 400 before the connections close, and the new contract's 1,000 after. |
+| `nights_with_faults_keep_results_right_and_resources_flat` | It shortens `orphan_grace_seconds`. The old wait for zero orphans contradicted the documented 600 s, and no assertion changed. |
+| `slow_worker_gets_a_smaller_share_of_the_next_sort` | As strict: with its new key, equal shares gave 49% and 51%, which fail, and weighted ones 37% and 40%. |
+| `PagePoolTest.ZeroesAReusedSmallArray` | Skipped under AddressSanitizer only, where nothing is pooled. |
+| The others | Moved, renamed, extended or adapted to a signature. |
+
+### Not checked
+
+- Every machine had AVX-512, so the AVX2 kernels ran only in the unit tests.
+- More than 10 workers, systemd, Spark, and distributed exports under faults on machines.
+- A dead worker's decommissioning, and full or damaged disks, outside the project's own tests.
+- A rollback of etcd, the coordinator and one of two recorders is still served if the other is down for over 5 s. `docs/faults.md`
+  states that limit.
