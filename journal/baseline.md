@@ -11,20 +11,24 @@ Its skew tests passed, but on an overloaded host one worker of 13 received 1.77 
 
 ## Figures
 
-The baseline alternated with commit 32bed83 and DuckDB in the runs of `docs/performance.md`: 100M flows, 16 cores of a
-32-core virtual machine that ran nothing else, medians of three runs. The baseline's answers were not checked in these runs.
+The baseline alternated with commit 4893a5c and the peers in the runs of `docs/performance.md`: 100M flows, 16 cores of a
+32-core Zen 3 virtual machine that ran nothing else, medians of three runs. The baseline's answers were not checked in these runs.
 
-| workload | baseline, s | CPU s | time relative to 32bed83 |
+| workload | baseline, s | CPU s, baseline and 4893a5c | time relative to 4893a5c |
 | --- | --- | --- | --- |
-| nightly batch | 25.0 (23.6-28.7) | 375 | 1.29 (0.87-1.51) |
-| its statistics | 9.67 (9.21-10.33) | 135 | 1.03 (0.95-1.17) |
-| full sort | 2.96 (2.84-3.12) | 35.6 | 1.13 (1.03-1.28) |
-| percentiles alone | 0.122 (0.102-0.126) | 1.0 | 0.99 |
-| ranks alone | 0.059 (0.057-0.063) | 0.6 | 0.98 |
-| F2 alone | 0.505 (0.474-0.533) | 5.3 | 1.21 |
-| heavy hitters alone | 0.266 (0.228-0.272) | 3.0 | 1.02 |
-| distinct alone | 0.216 (0.209-0.223) | 2.4 | 1.03 |
-| components alone | 0.249 (0.240-0.254) | 2.1 | 0.91 |
+| nightly batch | 19.5 (18.7-20.2) | 294, 215 | 1.29 (1.17-1.38) |
+| its statistics | 10.3 (9.6-10.6) | 138, 77 | 1.75 (1.58-1.93) |
+| full sort | 2.42 (2.29-2.56) | 31.8, 30.6 | 0.98 (0.92-1.07) |
+| percentiles alone | 0.122 (0.111-0.129) | 1.0, 0.9 | 1.01 (0.90-1.23) |
+| ranks alone | 0.063 (0.061-0.063) | 0.6, 0.5 | 1.13 (1.00-1.19) |
+| F2 alone | 0.498 (0.487-0.499) | 6.2, 3.6 | 1.61 (1.49-1.66) |
+| heavy hitters alone | 0.257 (0.256-0.283) | 3.0, 1.4 | 1.98 (1.73-2.21) |
+| distinct alone | 0.205 (0.202-0.208) | 2.3, 1.4 | 1.49 (1.45-1.57) |
+| components alone | 0.251 (0.246-0.267) | 2.3, 2.3 | 0.85 (0.83-1.03) |
 
-Only the full sort's ranges do not overlap. The batch was faster in each of the three pairs, and the overlap comes from the
-first run of 32bed83. The statistics show no gain beyond noise.
+The batch's gain of 4.4 s equals that of its statistics. **The full sort has gained nothing on this machine.** Its changes were tuned on
+Zen 5, and this one runs the AVX2 kernels; it was not profiled here. Components alone may be slower, though the ranges overlap.
+
+Two earlier commits were timed on machines of this type. Commit 32bed83 had 19.3 s for the batch against the baseline's 25.0 s, and
+2.63 s for the sort against 2.96 s. The later commit 7b09d5c had 20.2 s against 20.5 s in one run, and 2.66 s against 2.74 s, so
+the gains of that first comparison were probably noise. `run` then `export` took 4.59 s on 7b09d5c and 3.32 s on 4893a5c.
