@@ -77,3 +77,18 @@ dying worker's peers fail first, and the commands that follow answer the poll. T
 **A paused worker's session ends early.** A shorter heartbeat timeout was rejected on paper: two lost TCP segments take
 0.6 s, every mistake restarts readers at the expense of the round budget, and storage would start copying. Instead only the
 scheduler acts early, on 0.6 s of silence after a response, and its first mistake suspends that for a minute.
+
+## At full size, after those changes
+
+100M flows on 100 workers, on tmpfs. Each cell lists the five moments in order; the fault-free runs precede the first, second and fourth.
+
+| machine | fault-free, s | killed, s | paused, s | worst over the median |
+| --- | --- | --- | --- | --- |
+| faaad64, 9 cores of a Zen 5 on which a full build and tests started meanwhile | 33.5, 35.4, 40.9 | 31.8, 40.8, 44.2, 43.3, 43.7 | 32.3, 41.7, 45.1, 45.5, 45.2 | 1.25, 1.29 |
+| 8912aef, 16 cores of an idle Zen 3 | 23.1, 22.9, 20.3 | 22.4, 21.5, 22.7, 20.7, 20.9 | 24.5, 20.6, 21.7, 22.9, 20.4 | 0.99, 1.07 |
+
+The first row misses the goal, but its fault-free runs drifted by 22% too, and so did their CPU time.
+
+With the leader killed or paused on the busy machine, the slowest ingest took 0.77 and 0.66 s, and 3.17 and 3.35 s. The batch took
+26.6 and 27.3 s, and 35.6 and 51.0 s, against 31.1 s without a fault. Builds started on the same cores during those runs, so they do
+not show the batch's own stall; the earlier 0.2 and 1.9 s do.
