@@ -86,6 +86,7 @@ scheduler acts early, on 0.6 s of silence after a response, and its first mistak
 | --- | --- | --- | --- | --- |
 | faaad64, 9 cores of a Zen 5 on which a full build and tests started meanwhile | 33.5, 35.4, 40.9 | 31.8, 40.8, 44.2, 43.3, 43.7 | 32.3, 41.7, 45.1, 45.5, 45.2 | 1.25, 1.29 |
 | 8912aef, 16 cores of an idle Zen 3 | 23.1, 22.9, 20.3 | 22.4, 21.5, 22.7, 20.7, 20.9 | 24.5, 20.6, 21.7, 22.9, 20.4 | 0.99, 1.07 |
+| cdfe76f, 10 cores of an idle Zen 3 | 39.6, 35.2, 34.2 | 36.3, 34.1, 32.4, 32.1, 32.3 | 35.6, 32.9, 34.4, 31.8, 33.3 | 1.03, 1.01 |
 
 The first row misses the goal, but its fault-free runs drifted by 22% too, and so did their CPU time.
 
