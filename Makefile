@@ -42,7 +42,8 @@ package: build
 	deploy/package.sh $(BUILD_DIRECTORY) $(ENV_DIRECTORY) dist
 
 # The directories of src/, in the order of docs/architecture.md. None includes a header of a later one.
-LAYERS := base record sketch sort graph storage rpc exchange jobs catalog worker coordinator server formats client cli
+LAYERS := base record sketch sort graph storage rpc task protocol exchange planning jobs metadata catalog worker \
+  coordinator server simulation formats client deployment cli
 lint-layers:
 	@for layer in $$(ls src); do \
 	  allowed=$$(echo $(LAYERS) | grep -oP ".*\b$$layer\b" | tr ' ' '|'); \

@@ -5,7 +5,7 @@
 
 #include "catalog/dataset_history.h"
 #include "catalog/dataset_upload.h"
-#include "catalog/log_position.h"
+#include "metadata/log_position.h"
 #include "storage/block_packer.h"
 #include "storage/segment_store.h"
 

@@ -11,7 +11,7 @@
 #include "cli/batch_report.h"
 #include "cli/file_support.h"
 #include "cli/terminal.h"
-#include "jobs/manifest.h"
+#include "planning/manifest.h"
 #include "rpc/http.h"
 
 namespace tercet {

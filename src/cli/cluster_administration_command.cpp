@@ -1,8 +1,8 @@
 // tercet cluster init|decommission|recover
 #include "cli/cluster_options.h"
 #include "cli/terminal.h"
-#include "client/cluster/administration.h"
-#include "client/cluster/deployment.h"
+#include "deployment/administration.h"
+#include "deployment/deployment.h"
 
 namespace tercet {
 namespace {

@@ -2,8 +2,8 @@
 #include "base/units.h"
 #include "cli/cluster_options.h"
 #include "cli/terminal.h"
-#include "client/cluster/lifecycle.h"
-#include "client/cluster/processes.h"
+#include "client/cluster_processes.h"
+#include "deployment/lifecycle.h"
 
 namespace tercet {
 namespace {

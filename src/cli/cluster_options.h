@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "client/cluster/provisioning.h"
+#include "deployment/provisioning.h"
 
 namespace tercet {
 

@@ -5,8 +5,8 @@
 #include "cli/batch_report.h"
 #include "cli/command.h"
 #include "cli/manifest_file.h"
-#include "exchange/worker_memory.h"
 #include "jobs/planner.h"
+#include "task/worker_memory.h"
 
 namespace tercet {
 namespace {

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "client/cluster/status.h"
+#include "client/cluster_status.h"
 #include "rpc/http.h"
 
 namespace tercet {

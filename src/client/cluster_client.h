@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "base/json.h"
-#include "client/cluster/layout.h"
+#include "client/cluster_layout.h"
 #include "rpc/client.h"
 
 namespace tercet {

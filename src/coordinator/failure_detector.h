@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "exchange/protocol.h"
+#include "protocol/worker_protocol.h"
 
 namespace tercet {
 

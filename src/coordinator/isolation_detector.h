@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "exchange/protocol.h"
+#include "protocol/worker_protocol.h"
 #include "rpc/server.h"
 
 namespace tercet {

@@ -3,8 +3,8 @@
 #include <map>
 #include <mutex>
 
-#include "catalog/metadata_store.h"
 #include "coordinator/failure_detector.h"
+#include "metadata/metadata_store.h"
 
 namespace tercet {
 

@@ -1,7 +1,7 @@
 // The coordinator's read-only routes.
 #pragma once
 
-#include "coordinator/batch/batch_service.h"
+#include "coordinator/jobs/batch_service.h"
 
 namespace tercet {
 

@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "exchange/coverage.h"
-#include "exchange/task.h"
+#include "task/coverage.h"
+#include "task/task.h"
 
 namespace tercet {
 

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "exchange/protocol.h"
 #include "exchange/task_output.h"
+#include "protocol/worker_protocol.h"
 #include "rpc/client.h"
 
 namespace tercet {

@@ -1,8 +1,8 @@
 #include "jobs/planner.h"
 
-#include "exchange/worker_memory.h"
-#include "jobs/time_estimate.h"
+#include "planning/time_estimate.h"
 #include "record/filter.h"
+#include "task/worker_memory.h"
 
 namespace tercet {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "jobs/manifest.h"
-#include "jobs/plan.h"
+#include "planning/manifest.h"
+#include "planning/plan.h"
 
 namespace tercet {
 

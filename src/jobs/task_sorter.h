@@ -1,7 +1,7 @@
 #pragma once
 
-#include "exchange/task.h"
 #include "sort/external_sorter.h"
+#include "task/task.h"
 
 namespace tercet {
 

@@ -2,8 +2,8 @@
 
 #include <list>
 
-#include "exchange/protocol.h"
-#include "exchange/worker_memory.h"
+#include "protocol/worker_protocol.h"
+#include "task/worker_memory.h"
 
 namespace tercet {
 

@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "exchange/task.h"
+#include "task/task.h"
 #include "worker/storage_node.h"
 
 namespace tercet {

@@ -6,7 +6,7 @@
 
 #include "base/failpoint.h"
 #include "base/parallel.h"
-#include "exchange/part.h"
+#include "protocol/part.h"
 #include "worker/resident_memory.h"
 
 namespace tercet {

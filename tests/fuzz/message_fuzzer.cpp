@@ -1,7 +1,7 @@
 // A message that decodes must encode to a fixed point. These two types contain every kind of field.
 #include "base/message.h"
-#include "exchange/protocol.h"
 #include "fuzz_target.h"
+#include "protocol/worker_protocol.h"
 
 namespace tercet {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/export/directory.h"
-#include "exchange/part.h"
+#include "protocol/part.h"
 #include "rpc/client.h"
 #include "rpc/thread_pool.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "exchange/protocol.h"
+#include "protocol/worker_protocol.h"
 
 namespace tercet {
 

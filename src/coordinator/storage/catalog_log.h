@@ -5,7 +5,7 @@
 
 #include "catalog/dataset_catalog.h"
 #include "catalog/dataset_replication.h"
-#include "catalog/metadata_store.h"
+#include "metadata/metadata_store.h"
 
 namespace tercet {
 

@@ -2,10 +2,10 @@
 
 #include <boost/circular_buffer.hpp>
 
-#include "catalog/continuity_monitor.h"
 #include "coordinator/storage/catalog_log.h"
 #include "coordinator/storage/position_file.h"
 #include "coordinator/storage/replica_map.h"
+#include "metadata/continuity_monitor.h"
 
 namespace tercet {
 

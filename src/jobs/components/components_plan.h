@@ -2,7 +2,7 @@
 #pragma once
 
 #include "jobs/components/tasks.h"
-#include "jobs/plan.h"
+#include "planning/plan.h"
 
 namespace tercet {
 

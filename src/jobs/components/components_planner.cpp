@@ -4,8 +4,8 @@
 
 #include "base/units.h"
 #include "jobs/components/components_plan.h"
-#include "jobs/time_estimate.h"
 #include "jobs/word_bounds.h"
+#include "planning/time_estimate.h"
 
 namespace tercet {
 namespace {

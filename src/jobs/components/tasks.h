@@ -1,8 +1,8 @@
 // The messages between a components plan and its tasks.
 #pragma once
 
-#include "exchange/task.h"
 #include "graph/link_sketch.h"
+#include "task/task.h"
 
 namespace tercet {
 

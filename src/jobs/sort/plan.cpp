@@ -3,9 +3,9 @@
 
 #include "base/message.h"
 #include "base/units.h"
-#include "exchange/worker_memory.h"
 #include "jobs/sort/result.h"
 #include "jobs/sort/sizing.h"
+#include "task/worker_memory.h"
 
 namespace tercet {
 namespace {

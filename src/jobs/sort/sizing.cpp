@@ -7,7 +7,7 @@
 #include "base/failpoint.h"
 #include "base/message.h"
 #include "base/units.h"
-#include "jobs/time_estimate.h"
+#include "planning/time_estimate.h"
 #include "sort/partition_buffer.h"
 #include "sort/slice_store.h"
 #include "sort/splitters.h"

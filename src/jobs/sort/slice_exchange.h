@@ -2,8 +2,8 @@
 // does not grow with the number of ranges.
 #pragma once
 
-#include "exchange/task.h"
 #include "sort/slice.h"
+#include "task/task.h"
 
 namespace tercet {
 

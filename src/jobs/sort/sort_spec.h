@@ -1,6 +1,6 @@
 #pragma once
 
-#include "jobs/plan.h"
+#include "planning/plan.h"
 
 namespace tercet {
 

@@ -1,8 +1,8 @@
 // Plans for hypothetical datasets and clusters, up to production size.
 #include <gmock/gmock.h>
 
-#include "jobs/order/order_job.h"
 #include "jobs/planner.h"
+#include "jobs/quantiles/order_job.h"
 
 namespace tercet {
 namespace {

@@ -1,4 +1,4 @@
-#include "jobs/order/histogram_kernels.h"
+#include "jobs/quantiles/histogram_kernels.h"
 
 #include <gtest/gtest.h>
 #include <hwy/targets.h>

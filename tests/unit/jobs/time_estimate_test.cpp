@@ -1,4 +1,4 @@
-#include "jobs/time_estimate.h"
+#include "planning/time_estimate.h"
 
 #include <gtest/gtest.h>
 

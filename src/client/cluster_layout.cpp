@@ -1,0 +1,117 @@
+#include "client/cluster_layout.h"
+
+#include <algorithm>
+
+#include "base/directory.h"
+#include "base/error.h"
+#include "base/json.h"
+
+namespace tercet {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessEntry, id, role, index, machine, address, http_address, peer_address,
+                                   memory_bytes, thread_count, data_directory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, is_local, host, is_tls, next_worker_index, processes)
+
+namespace {
+
+constexpr int kLayoutVersion = 1;
+constexpr const char* kLayoutName = "cluster.json";
+
+Json list_endpoints(const ClusterLayout& layout, std::string_view role, std::initializer_list<const char*> fields) {
+  Json endpoints = Json::array();
+  for (const ProcessEntry& process : layout.list_role(role)) {
+    const Json entry = process;
+    Json& endpoint = endpoints.emplace_back();
+    for (const char* field : fields) endpoint[field] = entry[field];
+  }
+  return endpoints;
+}
+
+Json make_process_config(const ClusterLayout& layout, const ProcessEntry& process, const Json& coordinators) {
+  Json config = {{"version", kLayoutVersion}};
+  config.update(process);
+  config["data_directory"] = (Path("..") / process.data_directory).string();
+  config["credentials_directory"] = "../credentials";
+  config["tls"] = layout.is_tls;
+  config["coordinators"] = coordinators;
+  if (process.role == kWorkerRole && process.thread_count == 0) {
+    config["host_worker_count"] =
+        std::ranges::count(layout.list_role(kWorkerRole), process.machine, &ProcessEntry::machine);
+  }
+  if (process.role == kCoordinatorRole || process.role == kMetadataRole) {
+    config["metadata_members"] =
+        list_endpoints(layout, kMetadataRole, {"id", "address", "http_address", "peer_address"});
+    config["workers"] = list_endpoints(layout, kWorkerRole, {"machine", "address"});
+  }
+  if (process.role == kCoordinatorRole) {
+    config["exporters"] = list_endpoints(layout, kExporterRole, {"machine", "address"});
+  }
+  return config;
+}
+
+// A new configuration needs no fsync, because `cluster up` derives it again.
+void write_if_changed(const Path& path, const Json& document, bool is_durable) {
+  const std::string text = format_json(document, 1) + '\n';
+  const bool is_present = std::filesystem::exists(path);
+  if (is_present && read_file(path) == text) return;
+  if (is_durable || is_present) return write_file_durably(path, view_bytes(text));
+  File::create_file(path).write_at(0, view_bytes(text));
+}
+
+}  // namespace
+
+bool ClusterLayout::has_layout(const Path& directory) { return std::filesystem::exists(directory / kLayoutName); }
+
+ClusterLayout ClusterLayout::read_layout(const Path& directory) {
+  check_input(has_layout(directory), "{} is not a cluster directory: create one with `tercet cluster up`",
+              directory.string());
+  const Path path = directory / kLayoutName;
+  try {
+    const Json document = Json::parse(read_file(path));
+    const int version = document.at("version");
+    check_input(version == kLayoutVersion, "{} has version={}, but this program reads version={}", path.string(),
+                version, kLayoutVersion);
+    ClusterLayout layout = document;
+    layout.directory = std::filesystem::canonical(directory);
+    check_input(layout.count_role(kCoordinatorRole) > 0, "{} lists no coordinator", path.string());
+    return layout;
+  } catch (const Json::exception& exception) {
+    throw_error(ErrorCode::kInvalidInput, "{} is not a cluster layout: {}", path.string(), exception.what());
+  }
+}
+
+void ClusterLayout::write_layout() const {
+  const Json coordinators = list_endpoints(*this, kCoordinatorRole, {"address", "http_address"});
+  for (const ProcessEntry& process : processes) {
+    if (!is_managed(process)) continue;
+    create_private_directory(get_config_path(process).parent_path());
+    write_if_changed(get_config_path(process), make_process_config(*this, process, coordinators), false);
+  }
+  Json document = {{"version", kLayoutVersion}};
+  document.update(*this);
+  write_if_changed(directory / kLayoutName, document, true);
+}
+
+const ProcessEntry& ClusterLayout::get_process(std::string_view id) const {
+  const auto process = std::ranges::find(processes, id, &ProcessEntry::id);
+  check_input(process != processes.end(), "the cluster has no process {:?}: `tercet cluster status` lists them", id);
+  return *process;
+}
+
+ProcessEntry& ClusterLayout::add_process(std::string_view role, const std::string& machine) {
+  uint32_t index = 0;
+  for (const ProcessEntry& process : list_role(role)) index = process.index + 1;
+  if (role == kWorkerRole) index = next_worker_index++;
+  const std::string id = std::format("{}-{}", role, index);
+  return processes.emplace_back(ProcessEntry{.id = id,
+                                             .role = std::string(role),
+                                             .index = index,
+                                             .machine = machine.empty() ? id : machine,
+                                             .data_directory = "data/" + id});
+}
+
+void create_private_directory(const Path& path) {
+  if (create_directories_durably(path)) std::filesystem::permissions(path, std::filesystem::perms::owner_all);
+}
+
+}  // namespace tercet

@@ -1,0 +1,193 @@
+#include "client/cluster_status.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/memory.h"
+#include "base/parallel.h"
+#include "client/cluster_processes.h"
+#include "client/export/service.h"
+#include "metadata/supervisor/protocol.h"
+#include "rpc/client.h"
+#include "rpc/http.h"
+
+namespace tercet {
+namespace {
+
+constexpr Duration kProbeTimeout = 1s;
+constexpr size_t kProbeThreadCount = 32;
+
+// Returns false if the process is known not to run, or to be paused.
+bool inspect_local_process(const ClusterLayout& layout, ProcessStatus& status) {
+  if (!layout.is_managed(status.process)) return true;
+  auto live_process = find_live_process(layout, status.process);
+  // A host's processes may be run by a service manager, which leaves no pid file.
+  if (!live_process) return !layout.is_local && !has_pid_file(layout, status.process);
+  if (status.process.role == kMetadataRole) {
+    status.supervisor_pid = live_process->pid;
+    live_process = find_child_process(*live_process).value_or(*live_process);
+  }
+  if (live_process->is_exiting) return false;
+  status.pid = live_process->pid;
+  status.peak_memory_bytes = read_peak_memory_bytes(live_process->pid);
+  status.is_paused = live_process->is_paused;
+  status.state = status.is_paused ? ProcessState::kDown : ProcessState::kRecovering;
+  if (status.is_paused) status.detail = "paused";
+  return !status.is_paused;
+}
+
+void probe_supervisor(RpcClient& client, ProcessStatus& status) {
+  const MemberStatus member =
+      client.call_method(status.process.address, ReadMemberStatusRequest{}, {.timeout = kProbeTimeout});
+  // A pid that is still the supervisor's was read before etcd started.
+  const bool has_etcd_pid = !status.pid || status.pid != status.supervisor_pid;
+  status.state = member.is_serving && has_etcd_pid ? ProcessState::kUp : ProcessState::kRecovering;
+  status.is_leader = member.is_raft_leader;
+  status.is_waiting = member.is_waiting;
+  status.is_blocked = member.is_blocked;
+  status.is_answering = true;
+  status.generation = member.generation;
+  if (!member.is_serving) status.detail = member.detail;
+}
+
+void probe_exporter(RpcClient& client, ProcessStatus& status) {
+  client.call_method(status.process.address, PingExporterRequest{}, {.timeout = kProbeTimeout});
+  status.state = ProcessState::kUp;
+}
+
+Json probe_coordinator(HttpClient& client, ProcessStatus& status) {
+  try {
+    Json view =
+        parse_json_response(client.send_request(status.process.http_address, "GET", "/v1/cluster", "", kProbeTimeout));
+    status.state = ProcessState::kUp;
+    return view;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotLeader) throw;
+    status.state = ProcessState::kUp;
+    return nullptr;
+  }
+}
+
+void apply_leader_view(const Json& worker, ProcessStatus& status) {
+  status.is_draining = worker.value("is_draining", false);
+  const int pid = worker.value("pid", 0);
+  if (status.pid && status.pid != pid) return;  // The leader has not heard from this run yet.
+  const std::string state = worker.value("state", "");
+  status.state = state == "up"           ? ProcessState::kUp
+                 : state == "recovering" ? ProcessState::kRecovering
+                                         : ProcessState::kDown;
+  if (status.pid || status.state == ProcessState::kDown) return;
+  status.pid = pid;
+  status.peak_memory_bytes = worker.value("peak_memory_bytes", uint64_t{0});
+}
+
+Json describe_optional(const std::optional<int>& value) { return value ? Json(*value) : Json(); }
+
+}  // namespace
+
+const ProcessStatus& ClusterStatus::get_process(std::string_view id) const {
+  const auto status = std::ranges::find(processes, id, [](const ProcessStatus& entry) { return entry.process.id; });
+  check_invariant(status != processes.end(), "the status lacks process {:?}", id);
+  return *status;
+}
+
+ClusterStatus read_cluster_status(const ClusterLayout& layout, const Credentials& credentials) {
+  ClusterStatus cluster;
+  cluster.processes.reserve(layout.processes.size());
+  std::map<uint32_t, ProcessStatus*> workers;
+  std::vector<ProcessStatus*> probed;
+  for (const ProcessEntry& process : layout.processes) {
+    ProcessStatus& status = cluster.processes.emplace_back(process);
+    if (!inspect_local_process(layout, status)) continue;
+    if (process.role == kWorkerRole) {
+      workers[process.index] = &status;
+    } else {
+      probed.push_back(&status);
+    }
+  }
+
+  HttpClient http_client(credentials);
+  RpcClient rpc_client(credentials, kMiB);
+  std::mutex mutex;
+  ProcessStatus* leader = nullptr;
+  std::atomic<size_t> next_index = 0;
+  run_in_parallel(std::min(probed.size(), kProbeThreadCount), [&](size_t) {
+    for (size_t index = next_index++; index < probed.size(); index = next_index++) {
+      ProcessStatus& status = *probed[index];
+      try {
+        if (status.process.role == kMetadataRole) probe_supervisor(rpc_client, status);
+        if (status.process.role == kExporterRole) probe_exporter(rpc_client, status);
+        if (status.process.role != kCoordinatorRole) continue;
+        Json view = probe_coordinator(http_client, status);
+        const std::scoped_lock lock(mutex);
+        if (view.is_null() || (leader != nullptr && view.at("epoch") < cluster.leader_view.at("epoch"))) continue;
+        cluster.leader_view = std::move(view);
+        leader = &status;
+      } catch (const Error& error) {
+        if (error.get_code() == ErrorCode::kUnauthenticated) throw;
+        status.detail = error.what();
+      }
+    }
+  });
+  if (leader == nullptr) return cluster;
+  leader->is_leader = true;
+  if (const Json refusal = cluster.leader_view.value("refusal", Json()); refusal.is_string()) cluster.refusal = refusal;
+  for (const Json& worker : cluster.leader_view.at("workers")) {
+    if (layout.directory.empty()) {  // A cluster named by a URL: only the leader knows the workers.
+      const ProcessEntry process{.id = worker.at("id"),
+                                 .role = std::string(kWorkerRole),
+                                 .machine = worker.at("machine"),
+                                 .address = worker.at("address"),
+                                 .data_directory = worker.at("data_directory")};
+      apply_leader_view(worker, cluster.processes.emplace_back(process));
+    }
+    if (const auto entry = workers.find(worker.at("index")); entry != workers.end()) {
+      apply_leader_view(worker, *entry->second);
+    }
+  }
+  return cluster;
+}
+
+std::string_view get_state_name(ProcessState state) {
+  return state == ProcessState::kUp ? "up" : state == ProcessState::kRecovering ? "recovering" : "down";
+}
+
+const std::string& get_public_address(const ProcessEntry& process) {
+  return process.role == kCoordinatorRole || process.role == kMetadataRole ? process.http_address : process.address;
+}
+
+Json describe_process(const ClusterLayout& layout, const ProcessStatus& status) {
+  const ProcessEntry& process = status.process;
+  Json addresses = Json::array();
+  for (const std::string& address : {process.address, process.http_address, process.peer_address}) {
+    if (!address.empty()) addresses.push_back(address);
+  }
+  return {{"id", process.id},
+          {"role", process.role},
+          {"pid", describe_optional(status.pid)},
+          {"address", get_public_address(process)},
+          {"data_directory",
+           layout.is_managed(process) ? layout.get_data_directory(process).string() : process.data_directory},
+          {"state", get_state_name(status.state)},
+          {"is_leader", status.is_leader},
+          {"peak_memory_bytes", status.peak_memory_bytes},
+          {"machine", process.machine},
+          {"addresses", std::move(addresses)},
+          {"supervisor_pid", describe_optional(status.supervisor_pid)},
+          {"is_paused", status.is_paused},
+          {"is_draining", status.is_draining},
+          {"detail", status.detail}};
+}
+
+Json describe_status(const ClusterLayout& layout, const ClusterStatus& cluster) {
+  Json document =
+      cluster.leader_view.is_null() ? Json{{"under_replicated_segment_count", nullptr}} : cluster.leader_view;
+  document.erase("workers");
+  document.erase("exporters");
+  document["refusal"] = cluster.refusal.empty() ? Json() : Json(cluster.refusal);
+  Json& processes = document["processes"] = Json::array();
+  for (const ProcessStatus& status : cluster.processes) processes.push_back(describe_process(layout, status));
+  return document;
+}
+
+}  // namespace tercet

@@ -1,0 +1,162 @@
+#include "deployment/administration.h"
+
+#include <algorithm>
+#include <set>
+#include <thread>
+
+#include "client/cluster_processes.h"
+#include "deployment/deployment.h"
+#include "metadata/supervisor/protocol.h"
+
+namespace tercet {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+constexpr Duration kStepTimeout = 60s;
+// Lets processes that have just started answer, before a blocked etcd is replaced.
+constexpr Duration kBlockedDuration = 3s;
+
+auto list_members(const ClusterStatus& status) {
+  return status.processes |
+         std::views::filter([](const ProcessStatus& entry) { return entry.process.role == kMetadataRole; });
+}
+
+bool has_quorum(const ClusterStatus& status) {
+  return std::ranges::contains(list_members(status), ProcessState::kUp, &ProcessStatus::state);
+}
+
+ClusterStatus wait_until_serving_or_blocked(const ClusterLayout& layout, const ProgressCallback& show_progress) {
+  const auto start_time = Clock::now();
+  auto unblocked_time = start_time;
+  return wait_for_status(layout, kStepTimeout, show_progress, [&](const ClusterStatus& status) {
+    if (has_quorum(status)) return "";
+    const size_t answer_count = std::ranges::count_if(list_members(status), &ProcessStatus::is_answering);
+    if (answer_count <= layout.count_role(kMetadataRole) / 2) {
+      unblocked_time = Clock::now();
+      if (Clock::now() - start_time < kBlockedDuration) return "too few metadata processes answer";
+      throw_error(ErrorCode::kUnavailable, "only {} of {} metadata processes answer: start the others first",
+                  answer_count, layout.count_role(kMetadataRole));
+    }
+    if (std::ranges::none_of(list_members(status), &ProcessStatus::is_blocked)) unblocked_time = Clock::now();
+    return Clock::now() - unblocked_time >= kBlockedDuration ? "" : "the etcd members are trying to restore a quorum";
+  });
+}
+
+void replace_metadata(ClusterClient& cluster, const ClusterStatus& before, const ProgressCallback& show_progress) {
+  // The clock exceeds the generations of directories that are lost or out of reach.
+  uint64_t generation = get_unix_milliseconds();
+  for (const ProcessStatus& member : list_members(before)) generation = std::max(generation, member.generation + 1);
+  for (const ProcessStatus& member : list_members(before)) {
+    if (member.is_answering)
+      cluster.get_rpc_client().call_method(member.process.address, ResetMemberRequest{generation});
+  }
+  const auto get_epoch = [](const ClusterStatus& status) {
+    return status.leader_view.is_null() ? 0 : status.leader_view.at("epoch").get<uint64_t>();
+  };
+  wait_for_status(cluster.get_layout(), kStepTimeout, show_progress, [&](const ClusterStatus& status) {
+    return !has_quorum(status)                     ? "etcd is starting"
+           : get_epoch(status) > get_epoch(before) ? ""
+                                                   : "no new leader serves";
+  });
+}
+
+// Returns the removed processes, which include the exporter of a machine that has no worker left.
+std::vector<ProcessEntry> remove_workers(ClusterLayout& layout, std::span<const std::string> worker_ids) {
+  std::set<std::string> machines;
+  for (const ProcessEntry& worker : layout.list_role(kWorkerRole)) {
+    if (!std::ranges::contains(worker_ids, worker.id)) machines.insert(worker.machine);
+  }
+  check_input(machines.size() >= 2, "workers would remain on {} machines, but each record needs 2", machines.size());
+  const auto is_removed = [&](const ProcessEntry& process) {
+    return process.role == kExporterRole ? !machines.contains(process.machine)
+                                         : std::ranges::contains(worker_ids, process.id);
+  };
+  const auto removed = layout.processes | std::views::filter(is_removed) | std::ranges::to<std::vector>();
+  std::erase_if(layout.processes, is_removed);
+  return removed;
+}
+
+std::set<uint32_t> list_removed_workers(const ClusterLayout& layout) {
+  std::set<uint32_t> indexes(std::from_range, std::views::iota(0U, layout.next_worker_index));
+  for (const ProcessEntry& worker : layout.list_role(kWorkerRole)) indexes.erase(worker.index);
+  return indexes;
+}
+
+// A worker that never joined holds nothing.
+Json call_worker_route(ClusterClient& cluster, std::string_view method, const ProcessEntry& worker,
+                       std::string_view suffix) {
+  try {
+    return cluster.call_api(method, std::format("/v1/workers/{}{}", worker.index, suffix), Json::object());
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kNotFound) throw;
+    return {{"is_finished", true}};
+  }
+}
+
+void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers,
+                   const ProgressCallback& show_progress) {
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    uint64_t segment_count = 0;
+    bool is_finished = true;
+    for (const ProcessEntry& worker : workers) {
+      const Json state = call_worker_route(cluster, "POST", worker, "/drain");
+      segment_count += state.value("remaining_segment_count", uint64_t{0});
+      is_finished &= state.at("is_finished").get<bool>();
+    }
+    if (is_finished) return;
+    show_progress(std::format("{} segments remain to be moved", segment_count));
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> decommission_workers(ClusterClient& cluster, std::span<const std::string> worker_ids,
+                                              const ProgressCallback& show_progress) {
+  ClusterLayout layout = cluster.get_layout();
+  check_input(layout.host.empty(), "use the directory that `tercet cluster init` wrote, not that of a host");
+  std::vector<ProcessEntry> workers;
+  for (const std::string& id : std::set(std::from_range, worker_ids)) {
+    workers.push_back(layout.get_process(id));
+    check_input(workers.back().role == kWorkerRole, "{} is not a worker", id);
+  }
+  remove_workers(layout, worker_ids);  // Checks what would remain.
+  drain_workers(cluster, workers, show_progress);
+
+  // A worker that still runs would join again as soon as the leader forgets it.
+  std::vector<std::string> running_ids;
+  if (layout.is_local) {
+    stop_processes(layout, workers);
+  } else {
+    const ClusterStatus status = wait_for_status(
+        cluster.get_layout(), kStepTimeout, show_progress,
+        [](const ClusterStatus& current) { return current.leader_view.is_null() ? "no coordinator leads" : ""; });
+    for (const ProcessEntry& worker : workers) {
+      if (status.get_process(worker.id).state != ProcessState::kDown) running_ids.push_back(worker.id);
+    }
+  }
+  if (!running_ids.empty()) return running_ids;
+  for (const ProcessEntry& worker : workers) call_worker_route(cluster, "DELETE", worker, "");
+  const File lock = lock_cluster_directory(layout.directory);
+  layout = ClusterLayout::read_layout(layout.directory);
+  const std::vector<ProcessEntry> removed = remove_workers(layout, worker_ids);
+  if (layout.is_local) stop_processes(layout, removed);
+  write_all_layouts(layout);
+  return {};
+}
+
+Json recover_cluster(ClusterClient& cluster, bool is_forced, const ProgressCallback& show_progress) {
+  const ClusterStatus status = wait_until_serving_or_blocked(cluster.get_layout(), show_progress);
+  const bool is_replaced = !has_quorum(status);
+  if (is_replaced) replace_metadata(cluster, status, show_progress);
+  const Json request = {{"force", is_forced},
+                        {"worker_count", cluster.get_layout().count_role(kWorkerRole)},
+                        {"removed_workers", list_removed_workers(cluster.get_layout())}};
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    show_progress("rebuilding the catalog from the workers");
+    Json report = cluster.call_api("POST", "/v1/recover", request, kStepTimeout);
+    report["is_metadata_replaced"] = is_replaced;
+    if (report.value("is_finished", true)) return report;
+  }
+}
+
+}  // namespace tercet

@@ -1,0 +1,151 @@
+#include "deployment/deployment.h"
+
+#include <algorithm>
+#include <regex>
+#include <set>
+
+#include "base/error.h"
+#include "base/parallel.h"
+#include "deployment/credentials.h"
+#include "metadata/supervisor/member_directory.h"
+
+namespace tercet {
+namespace {
+
+// Ports relative to the base port. Each process takes consecutive ones.
+constexpr uint32_t kCoordinatorPortOffset = 0;
+constexpr uint32_t kMetadataPortOffset = 2;
+constexpr uint32_t kExporterPortOffset = 5;
+constexpr uint32_t kWorkerPortOffset = 10;
+constexpr size_t kMaxHostLineSize = 512;
+constexpr size_t kWriterThreadCount = 16;
+
+uint32_t get_port(const std::string& address) { return std::stoul(address.substr(address.rfind(':') + 1)); }
+
+void assign_addresses(ProcessEntry& process, uint32_t port) {
+  const std::string host = process.machine.contains(':') ? '[' + process.machine + ']' : process.machine;
+  const std::array addresses = {&process.http_address, &process.address, &process.peer_address};
+  for (size_t index = 0; index < (process.role == kMetadataRole ? 3 : 2); ++index) {
+    check_input(port + index <= UINT16_MAX, "{} needs port {}: lower --base-port", process.id, port + index);
+    *addresses[index] = std::format("{}:{}", host, port + index);
+  }
+}
+
+Path get_host_directory(const ClusterLayout& layout, const std::string& host) {
+  return layout.directory / "hosts" / host;
+}
+
+void add_control_processes(ClusterLayout& layout, std::span<const HostEntry> hosts, const DeploymentOptions& options) {
+  const size_t count = options.provisioning.coordinator_count.value_or(hosts.size() >= 3 ? 3 : 1);
+  check_input(hosts.size() >= count, "--coordinators={} needs as many hosts, but the list has {}", count, hosts.size());
+  const uint32_t base_port = options.base_port.value_or(kDefaultBasePort);
+  for (const auto& [role, offset] :
+       {std::pair(kMetadataRole, kMetadataPortOffset), {kCoordinatorRole, kCoordinatorPortOffset}}) {
+    for (const HostEntry& host : hosts.first(count))
+      assign_addresses(layout.add_process(role, host.name), base_port + offset);
+  }
+}
+
+void add_host_workers(ClusterLayout& layout, const HostEntry& host, bool is_new_host,
+                      const DeploymentOptions& options) {
+  const uint32_t base_port = get_port(layout.list_role(kCoordinatorRole).front().http_address);
+  uint32_t next_port = base_port + kWorkerPortOffset;
+  uint32_t previous_count = 0;
+  for (const ProcessEntry& process : layout.processes) {
+    if (process.machine != host.name) continue;
+    previous_count += process.role == kWorkerRole ? 1 : 0;
+    next_port = std::max(next_port, get_port(process.address) + 1);
+  }
+  const uint32_t count =
+      host.worker_count.value_or(options.provisioning.worker_count.value_or(is_new_host ? 1 : previous_count));
+  check_input(count >= previous_count,
+              "{} has {} workers, which hold data: use `tercet cluster decommission` to reach {}", host.name,
+              previous_count, count);
+  for (uint32_t index = previous_count; index < count; ++index, next_port += 2) {
+    ProcessEntry& worker = layout.add_process(kWorkerRole, host.name);
+    assign_addresses(worker, next_port);
+    worker.thread_count = 0;
+  }
+}
+
+}  // namespace
+
+std::vector<HostEntry> parse_host_list(std::string_view text) {
+  const std::regex line_pattern(R"(\s*(?:([\w:][\w.:-]*)(?:\s+workers=(\d{1,4}))?)?\s*)");
+  std::vector<HostEntry> hosts;
+  std::set<std::string> names;
+  for (const auto [index, part] : std::views::split(text, '\n') | std::views::enumerate) {
+    const std::string line(part.begin(), std::ranges::find(part, '#'));
+    std::smatch match;
+    // One colon would be a port, not an IPv6 address.
+    check_input(line.size() <= kMaxHostLineSize && std::regex_match(line, match, line_pattern) &&
+                    std::ranges::count(line, ':') != 1,
+                "line {} of the host list is not \"HOST [workers=N]\": {:?}", index + 1, line.substr(0, 80));
+    if (!match[1].matched) continue;
+    check_input(names.insert(match[1]).second, "line {} of the host list repeats {}", index + 1, match.str(1));
+    hosts.push_back({match[1], match[2].matched ? std::optional<uint32_t>(std::stoul(match[2])) : std::nullopt});
+  }
+  check_input(!hosts.empty(), "the host list is empty");
+  return hosts;
+}
+
+ClusterLayout provision_deployment(const Path& directory, std::span<const HostEntry> hosts,
+                                   const DeploymentOptions& options) {
+  const bool is_new = !ClusterLayout::has_layout(directory);
+  ClusterLayout layout = is_new ? create_empty_layout(directory) : ClusterLayout::read_layout(directory);
+  check_input(!layout.is_local && layout.host.empty(), "{} was not created by `tercet cluster init`",
+              directory.string());
+  if (is_new) {
+    check_input(options.provisioning.memory_bytes.has_value(), "--memory is required to create a deployment");
+    layout.is_tls = options.provisioning.is_tls.value_or(true);
+    add_control_processes(layout, hosts, options);
+  }
+  check_fixed_options(layout, options.provisioning);
+  const uint32_t base_port = get_port(layout.list_role(kCoordinatorRole).front().http_address);
+  check_input(options.base_port.value_or(base_port) == base_port, "the cluster has --base-port={}, which cannot change",
+              base_port);
+  for (const ProcessEntry& process : layout.processes) {
+    check_input(std::ranges::contains(hosts, process.machine, &HostEntry::name),
+                "the host list lacks {}, which runs {}", process.machine, process.id);
+  }
+  for (const HostEntry& host : hosts) {
+    add_host_workers(layout, host,
+                     is_new || !std::ranges::contains(layout.processes, host.name, &ProcessEntry::machine), options);
+  }
+  add_missing_exporters(layout,
+                        [&](ProcessEntry& exporter) { assign_addresses(exporter, base_port + kExporterPortOffset); });
+  check_input(layout.count_role(kWorkerRole) > 0, "the host list gives no host a worker");
+  apply_process_options(layout, options.provisioning, 0);
+  for (ProcessEntry& process : layout.processes) {
+    if (process.role == kWorkerRole && options.provisioning.thread_count) {
+      process.thread_count = limit_task_thread_count(process.memory_bytes, *options.provisioning.thread_count);
+    }
+  }
+  create_missing_credentials(layout.get_credentials_directory(), {});
+  if (is_new) {
+    for (const ProcessEntry& process : layout.list_role(kMetadataRole)) {
+      create_private_directory(get_host_directory(layout, process.machine));
+      MemberDirectory(get_host_directory(layout, process.machine) / process.data_directory).prepare_first_bootstrap();
+    }
+  }
+  write_all_layouts(layout);
+  return layout;
+}
+
+void write_all_layouts(const ClusterLayout& layout) {
+  std::set<std::string> hosts;
+  if (!layout.is_local) hosts.insert_range(layout.processes | std::views::transform(&ProcessEntry::machine));
+  run_in_parallel(std::min(hosts.size(), kWriterThreadCount), [&](size_t thread_index) {
+    ClusterLayout host_layout = layout;
+    for (const std::string& host : hosts | std::views::drop(thread_index) | std::views::stride(kWriterThreadCount)) {
+      host_layout.host = host;
+      host_layout.directory = get_host_directory(layout, host);
+      create_private_directory(host_layout.directory);
+      update_host_credentials(layout.get_credentials_directory(), host_layout.get_credentials_directory(), host);
+      host_layout.write_layout();
+    }
+  });
+  layout.write_layout();
+}
+
+}  // namespace tercet

@@ -1,0 +1,173 @@
+#include "deployment/lifecycle.h"
+
+#include <algorithm>
+#include <map>
+#include <thread>
+
+#include "base/error.h"
+#include "client/cluster_processes.h"
+#include "deployment/provisioning.h"
+
+namespace tercet {
+namespace {
+
+constexpr Duration kClusterStartTimeout = 120s;
+constexpr Duration kProcessStartTimeout = 15s;
+// How long a process that waits for others is given before a command returns without it.
+constexpr Duration kDependencyTimeout = 1s;
+constexpr Duration kBlockedTimeout = 10s;
+
+std::string read_last_log_line(const Path& path) {
+  const File file = File::open_for_reading(path);
+  std::string tail(std::min<uint64_t>(file.get_size(), 2 * kKiB), '\0');
+  file.read_at(file.get_size() - tail.size(), view_mutable_bytes(tail));
+  if (tail.ends_with('\n')) tail.pop_back();
+  return tail.substr(tail.rfind('\n') + 1);
+}
+
+void check_running(const ClusterLayout& layout, const ProcessEntry& process) {
+  if (find_live_process(layout, process)) return;
+  const Path log_path = layout.get_log_path(process);
+  throw_error(ErrorCode::kUnavailable, "{} has exited; {} ends with: {}", process.id, log_path.string(),
+              read_last_log_line(log_path));
+}
+
+// A supervisor without etcd may be about to exit, because its etcd was killed.
+bool is_running(const ClusterLayout& layout, const ProcessEntry& process) {
+  const auto deadline = Clock::now() + (process.role == kMetadataRole ? 2s : 0s);
+  for (;; std::this_thread::sleep_for(10ms)) {
+    const auto live_process = find_live_process(layout, process);
+    if (!live_process) return false;
+    if (live_process->is_exiting) continue;
+    if (Clock::now() >= deadline) return true;
+    if (const auto child = find_child_process(*live_process); child && !child->is_exiting) return true;
+  }
+}
+
+std::string describe_unavailable_processes(const ClusterStatus& cluster) {
+  auto pending = cluster.processes |
+                 std::views::filter([](const ProcessStatus& status) { return status.state != ProcessState::kUp; });
+  if (pending.empty()) return cluster.leader_view.is_null() ? "no coordinator leads" : "";
+  const ProcessStatus& first = pending.front();
+  return std::format("{} of {} processes are not up; {} is {}{}{}", std::ranges::distance(pending),
+                     cluster.processes.size(), first.process.id, get_state_name(first.state),
+                     first.detail.empty() ? "" : ": ", first.detail);
+}
+
+std::vector<ProcessEntry> list_managed_processes(const ClusterLayout& layout) {
+  auto processes = layout.processes | std::views::filter(std::bind_front(&ClusterLayout::is_managed, &layout)) |
+                   std::ranges::to<std::vector>();
+  check_input(!processes.empty(), "no process runs from {}: use the directory of a host, on that host",
+              layout.directory.string());
+  return processes;
+}
+
+}  // namespace
+
+ClusterStatus wait_for_status(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress,
+                              const std::function<std::string(const ClusterStatus&)>& find_obstacle) {
+  const Credentials credentials = read_credentials(layout.get_credentials_directory(), layout.is_tls);
+  const auto start_time = Clock::now();
+  while (true) {
+    ClusterStatus status = read_cluster_status(layout, credentials);
+    const std::string obstacle = find_obstacle(status);
+    if (obstacle.empty()) return status;
+    const auto elapsed = std::chrono::duration_cast<Duration>(Clock::now() - start_time);
+    if (elapsed >= timeout) {
+      throw_error(ErrorCode::kUnavailable, "timed out after {} s: {}", timeout.count() / 1000, obstacle);
+    }
+    if (show_progress) show_progress(obstacle);
+    std::this_thread::sleep_for(std::clamp(elapsed / 20, 15ms, 250ms));
+  }
+}
+
+std::vector<ProcessEntry> spawn_stopped_processes(const ClusterLayout& layout) {
+  std::vector<ProcessEntry> processes = list_managed_processes(layout);
+  std::erase_if(processes, std::bind_front(is_running, std::cref(layout)));
+  try {
+    spawn_processes(layout, processes);
+  } catch (const Error&) {
+    stop_processes(layout, processes);
+    throw;
+  }
+  return processes;
+}
+
+ClusterStatus start_cluster(const ClusterLayout& layout, const ProgressCallback& show_progress) {
+  const std::vector<ProcessEntry> started = spawn_stopped_processes(layout);
+  std::string blocked_reason;
+  try {
+    const auto start_time = Clock::now();
+    ClusterStatus result =
+        wait_for_status(layout, kClusterStartTimeout, show_progress, [&](const ClusterStatus& cluster) {
+          for (const ProcessEntry& process : started) check_running(layout, process);
+          const auto elapsed = Clock::now() - start_time;
+          const auto blocked = std::ranges::find_if(cluster.processes, &ProcessStatus::is_blocked);
+          if (layout.is_local && elapsed >= kBlockedTimeout && blocked != cluster.processes.end()) {
+            blocked_reason = std::format("{} cannot start: {}", blocked->process.id, blocked->detail);
+          }
+          if (!cluster.refusal.empty()) blocked_reason = cluster.refusal;
+          const bool is_final = layout.is_local ? !blocked_reason.empty() : elapsed >= kDependencyTimeout;
+          return is_final ? "" : describe_unavailable_processes(cluster);
+        });
+    if (blocked_reason.empty()) return result;
+  } catch (const Error&) {
+    stop_processes(layout, started);
+    throw;
+  }
+  // The processes stay, because `cluster recover` needs them.
+  throw Error(ErrorCode::kUnavailable, blocked_reason);
+}
+
+ProcessStatus start_process(const ClusterLayout& layout, const ProcessEntry& process) {
+  check_input(layout.is_managed(process), "{} runs on the host {}: start it there", process.id, process.machine);
+  if (const File lock = lock_cluster_directory(layout.directory); !is_running(layout, process)) {
+    spawn_processes(layout, {&process, 1});
+  }
+  const auto start_time = Clock::now();
+  const auto find_obstacle = [&](const ClusterStatus& cluster) {
+    const ProcessStatus& status = cluster.get_process(process.id);
+    check_running(layout, process);
+    const bool is_waiting =
+        process.role == kWorkerRole ? cluster.leader_view.is_null() || !cluster.refusal.empty() : status.is_waiting;
+    const bool is_final = status.state == ProcessState::kUp || status.is_paused ||
+                          Clock::now() - start_time >= (is_waiting ? kDependencyTimeout : kProcessStartTimeout);
+    return is_final ? "" : process.id + " is not up";
+  };
+  return wait_for_status(layout, kClusterStartTimeout, nullptr, find_obstacle).get_process(process.id);
+}
+
+size_t stop_cluster(const ClusterLayout& layout) {
+  const std::vector<ProcessEntry> processes = list_managed_processes(layout);
+  const size_t running_count = std::ranges::count_if(
+      processes, [&](const ProcessEntry& process) { return find_live_process(layout, process).has_value(); });
+  stop_processes(layout, processes);
+  std::filesystem::remove_all(layout.get_run_directory());
+  return running_count;
+}
+
+void restart_cluster(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress) {
+  std::map<std::string, std::vector<ProcessEntry>> processes_by_machine;
+  for (const ProcessEntry& process : list_managed_processes(layout)) {
+    check_input(has_pid_file(layout, process), "{} was not started by `tercet cluster up`", process.id);
+    processes_by_machine[process.machine].push_back(process);
+  }
+  for (const auto& [machine, processes] : processes_by_machine) {
+    wait_until_healthy(layout, timeout, show_progress);
+    show_progress("restarting " + machine);
+    const File lock = lock_cluster_directory(layout.directory);
+    stop_processes(layout, processes);
+    spawn_processes(layout, processes);
+  }
+}
+
+ClusterStatus wait_until_healthy(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress) {
+  return wait_for_status(layout, timeout, show_progress, [](const ClusterStatus& cluster) {
+    std::string obstacle = describe_unavailable_processes(cluster);
+    if (!obstacle.empty()) return obstacle;
+    const Json& segment_count = cluster.leader_view.at("under_replicated_segment_count");
+    return segment_count == 0 ? "" : format_json(segment_count) + " segments are under-replicated";
+  });
+}
+
+}  // namespace tercet

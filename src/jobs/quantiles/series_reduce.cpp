@@ -1,0 +1,210 @@
+// The reducers of the order rounds. Each sorts and nets the values of its bucket runs.
+#include "base/failpoint.h"
+#include "base/message.h"
+#include "jobs/quantiles/bucket_selector.h"
+#include "jobs/quantiles/histogram_kernels.h"
+#include "jobs/quantiles/order_job.h"
+#include "jobs/row_chunk.h"
+#include "jobs/task_sorter.h"
+#include "sort/block_builder.h"
+#include "sort/block_projection.h"
+
+namespace tercet {
+namespace {
+
+// A task's input: the counts of its series, and the values of its runs in order.
+class SortedRuns {
+ public:
+  // With `separates_signs`, a value's count is a sum of kInsertionWeight and kRetractionWeight.
+  SortedRuns(TaskContext& context, bool separates_signs)
+      : context_(context),
+        parameters_(decode_message<SeriesRoundParameters>(context.get_stage_parameters())),
+        runs_(decode_message<std::vector<BucketRun>>(context.get_task_parameters())),
+        word_count_(parameters_.series[0].bounds.size()),
+        separates_signs_(separates_signs),
+        block_(context.get_memory(), word_count_ + 2),
+        sorter_input_(word_count_ + 2) {
+    for (size_t word = 0; word < word_count_ + 2; ++word) {
+      sorter_input_.set_words((word + 1) % (word_count_ + 2), block_.get_words(word));
+    }
+    std::map<StageId, std::map<uint32_t, Source>> stage_sources;
+    size_t bucket_count = 0;
+    for (size_t index = 0; index < runs_.size(); ++index) {
+      const BucketRun& run = runs_[index];
+      ReducedSeries& series = parameters_.series[run.series_index];
+      auto& sources = stage_sources[run.stage];
+      if (run.begin < run.end) sources[series.first_partition + run.begin] = {run.end - run.begin, index, false};
+      if (index == 0 || runs_[index - 1].series_index != run.series_index) bucket_count += series.bucket_count;
+      if (!series.counts.empty()) continue;
+      series.counts.resize(series.bucket_count);
+      sources[series.first_partition + series.bucket_count] = {1, index, true};
+      if (run.begin == 0) summed_series_.push_back(run.series_index);
+    }
+    reservation_ = Reservation(context.get_memory(), bucket_count * sizeof(BucketCount));
+    for (const auto& [stage, sources] : stage_sources) read_stage(stage, sources);
+  }
+
+  const SeriesRoundParameters& get_parameters() const { return parameters_; }
+  const std::vector<BucketRun>& get_runs() const { return runs_; }
+  // Returns the series whose counts this task must report.
+  const std::vector<uint32_t>& get_summed_series() const { return summed_series_; }
+
+  // Calls `visit(value, count)` for each distinct value of a run, ascending. Runs must be visited in order.
+  template <class Visit>
+  void visit_values(size_t run_index, Visit visit) {
+    std::vector<Word> value(word_count_);
+    std::vector<const Word*> words(word_count_ + 2);
+    while (sorter_) {
+      if (sorted_block_ == nullptr || row_ == sorted_block_->get_row_count()) {
+        row_ = 0;
+        sorted_block_ = sorter_->read_next_block();
+        if (sorted_block_ == nullptr) return sorter_.reset();
+      }
+      for (size_t word = 0; word < words.size(); ++word) words[word] = sorted_block_->get_words(word);
+      for (const size_t row_count = sorted_block_->get_row_count(); row_ < row_count; ++row_) {
+        if (words[0][row_] != run_index) return;
+        for (size_t word = 0; word < word_count_; ++word) value[word] = words[word + 1][row_];
+        visit(value, words.back()[row_]);
+      }
+    }
+  }
+
+ private:
+  // Consecutive partitions of one stage.
+  struct Source {
+    uint32_t partition_count = 0;
+    size_t run_index = 0;
+    bool has_counts = false;
+  };
+
+  void read_stage(StageId stage, const std::map<uint32_t, Source>& sources) {
+    std::vector<PartitionRange> ranges;
+    for (const auto& [first, source] : sources) {
+      if (ranges.empty() || ranges.back().end != first) ranges.push_back({kSharedJob, first, first});
+      ranges.back().end += source.partition_count;
+    }
+    const std::unique_ptr<ChunkReader> reader = context_.open_input(stage, ranges);
+    while (const Chunk* chunk = reader->read_next_chunk()) {
+      const Source& source = std::prev(sources.upper_bound(chunk->partition.index))->second;
+      if (source.has_counts) {
+        add_counts(chunk->bytes, parameters_.series[runs_[source.run_index].series_index].counts);
+      } else {
+        add_values(chunk->bytes, source.run_index);
+      }
+    }
+  }
+
+  void add_counts(ByteSpan chunk, std::vector<BucketCount>& counts) {
+    decode_slice(chunk, block_);
+    for (size_t row = 0; row < block_.get_row_count(); ++row) {
+      BucketCount& count = counts.at(block_.get_words(0)[row]);
+      count.insertion_count += block_.get_words(1)[row];
+      count.retraction_count += block_.get_words(2)[row];
+    }
+  }
+
+  void add_values(ByteSpan chunk, size_t run_index) {
+    const size_t row_count = decode_slice(chunk, block_).row_count;
+    std::fill_n(block_.get_mutable_words(word_count_ + 1), row_count, run_index);
+    Word* counts = block_.get_mutable_words(word_count_);
+    if (separates_signs_) {
+      convert_signs_to_weights(counts, row_count, counts);
+    } else {
+      for (size_t row = 0; row < row_count; ++row) --counts[row];
+    }
+    if (!sorter_) {  // The open reader has charged its memory, so the sorter can take the rest.
+      sorter_ = create_task_sorter(context_, kSharedJob, get_sorter_bounds(parameters_.series, runs_.size()), 1,
+                                   context_.get_memory().get_available_bytes());
+    }
+    sorter_input_.set_row_count(row_count);
+    sorter_->add_block(sorter_input_);
+  }
+
+  TaskContext& context_;
+  SeriesRoundParameters parameters_;
+  std::vector<BucketRun> runs_;
+  size_t word_count_;
+  bool separates_signs_;
+  Block block_;                   // A spooled row, then the run index.
+  BlockProjection sorter_input_;  // The same with the run index first.
+  Reservation reservation_;
+  std::vector<uint32_t> summed_series_;
+  std::unique_ptr<ExternalSorter> sorter_;
+  BlockView* sorted_block_ = nullptr;
+  size_t row_ = 0;
+};
+
+}  // namespace
+
+size_t get_reducer_memory_bytes(size_t word_count) {
+  return ChunkReader::kMemoryBytes + get_block_bytes(word_count + 2);
+}
+
+std::vector<WordBounds> get_sorter_bounds(std::span<const ReducedSeries> series, size_t run_count) {
+  std::vector<WordBounds> bounds = {{0, run_count - 1}};
+  for (size_t word = 0; word < series[0].bounds.size(); ++word) {
+    WordBounds& united = bounds.emplace_back(series[0].bounds[word]);
+    for (const ReducedSeries& other : series) {
+      united = {std::min(united.minimum, other.bounds[word].minimum),
+                std::max(united.maximum, other.bounds[word].maximum)};
+    }
+  }
+  bounds.emplace_back();
+  return bounds;
+}
+
+Bytes choose_bucket_layouts(TaskContext& context) {
+  SortedRuns input(context, true);
+  std::vector<BucketLayout> layouts;
+  for (const BucketRun& run : input.get_runs()) {
+    const ReducedSeries& series = input.get_parameters().series[run.series_index];
+    const BucketPolicy& policy = input.get_parameters().policies[run.series_index];
+    BucketSelector selector(policy, series.percentiles, series.counts[0]);
+    input.visit_values(layouts.size(), [&](std::span<const Word> value, uint64_t weight) {
+      selector.add_value(value, {weight % kRetractionWeight, weight / kRetractionWeight});
+    });
+    layouts.push_back(selector.finish_layout());
+    // Has the effect of a sample whose brackets miss every percentile.
+    if (!policy.spools_every_bucket && evaluate_failpoint("order.miss_brackets"))
+      std::ranges::fill(layouts.back().is_spooled, 0);
+  }
+  return encode_message(layouts);
+}
+
+Bytes select_percentiles(TaskContext& context) {
+  SortedRuns input(context, false);
+  const std::vector<ReducedSeries>& all_series = input.get_parameters().series;
+  SelectionReport report;
+  for (const uint32_t index : input.get_summed_series()) report.counts[index] = all_series[index].counts;
+
+  // The position within the current series: every rank before `next_rank` is reached before `bucket`.
+  std::vector<int64_t> ranks;
+  uint32_t next_rank = 0;
+  uint32_t bucket = 0;
+  int64_t bucket_prefix = 0;
+  const auto skip_ranks = [&](int64_t net_count) {
+    while (next_rank < ranks.size() && ranks[next_rank] <= net_count) ++next_rank;
+  };
+  const std::vector<BucketRun>& runs = input.get_runs();
+  for (size_t index = 0; index < runs.size(); ++index) {
+    const BucketRun& run = runs[index];
+    const ReducedSeries& series = all_series[run.series_index];
+    if (index == 0 || runs[index - 1].series_index != run.series_index) {
+      ranks = compute_percentile_ranks(series.percentiles, series.counts);
+      next_rank = bucket = bucket_prefix = 0;
+    }
+    for (; bucket < run.begin; ++bucket) skip_ranks(bucket_prefix += series.counts[bucket].get_net_count());
+    int64_t net_count = bucket_prefix;
+    input.visit_values(index, [&](const std::vector<Word>& value, uint64_t count) {
+      const uint32_t first_rank = next_rank;
+      skip_ranks(net_count += static_cast<int64_t>(count));
+      if (first_rank < next_rank) report.matches.push_back({run.series_index, first_rank, next_rank, value});
+    });
+    const int64_t expected_count = sum_net_counts(std::span(series.counts).subspan(run.begin, run.end - run.begin));
+    check_invariant(net_count - bucket_prefix == expected_count, "buckets [{}, {}) hold net_count={}, but counted {}",
+                    run.begin, run.end, net_count - bucket_prefix, expected_count);
+  }
+  return encode_message(report);
+}
+
+}  // namespace tercet

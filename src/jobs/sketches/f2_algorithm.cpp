@@ -1,0 +1,213 @@
+// F2: one narrow CountSketch row whose heavy buckets are netted exactly, or, if the keys are too even for that to
+// meet epsilon, wide rows: a few that agree, or else the median of more. Every branch depends only on the query and the
+// multiset of records.
+#include <ranges>
+
+#include "base/units.h"
+#include "jobs/sketches/algorithm.h"
+#include "sketch/f2_estimator.h"
+
+namespace tercet::statistics {
+namespace {
+
+// The heavy buckets also hold their share of all other keys, which are netted too.
+constexpr uint32_t kBucketsPerHeavyBucket = 8;
+// On a huge dataset that share must be smaller, so the row is wider.
+constexpr uint64_t kMinHugeRecordCount = uint64_t{1} << 34;
+constexpr uint32_t kHugeBucketsPerHeavyBucket = 128;
+constexpr uint32_t kHugeWidthFactor = 4;
+constexpr uint64_t kMaxMedianPassCount = 256;
+// A netted key takes about as much traffic as this many counters of Fast-AMS.
+constexpr double kCountersPerNettedKey = 8;
+// This many keys fit a producer's table under the least memory cap. Netting more could be a full shuffle.
+constexpr double kMaxNettedKeyCount = 65'000;
+// Covers the error of the estimate from the empty buckets.
+constexpr double kKeyCountMargin = 1.1;
+
+SquareSum add_square_sums(std::span<const Report> reports) {
+  SquareSum sum;
+  for (const Report& report : reports) sum.add_sum(report.square_sum);
+  return sum;
+}
+
+std::vector<SquareSum> list_row_sums(std::span<const Report> reports, SketchShape shape) {
+  std::vector<SquareSum> row_sums;
+  for (const auto row : std::views::chunk(reports, reports.size() / shape.row_count)) {
+    row_sums.push_back(add_square_sums(row));
+  }
+  return row_sums;
+}
+
+class F2Algorithm final : public Algorithm {
+ public:
+  using Algorithm::Algorithm;
+
+  JobEstimate estimate_job() const override {
+    const uint64_t record_count = get_resources().record_count;
+    if (should_net_all_keys(record_count) && !can_split()) {
+      return {.plan_name = "exact",
+              .explanation = "The dataset is smaller than the sketch, so every key is netted.",
+              .planned_rounds = 1};
+    }
+    if (has_few_keys()) return describe_few_keys_plan();
+    const double sketch_bytes = 1.0 * CounterTable::kBytesPerCounter * shape_.get_counter_count();
+    const double excess = sketch_bytes / kMaxMedianPassCount / get_resources().get_max_table_bytes(get_query());
+    if (!should_net_all_keys(record_count) && shape_.bucket_count > kMaxRowBucketCount) {
+      return {.refusal_reason = std::format("epsilon={} needs sketch rows of {} buckets, above the limit of {}",
+                                            get_query().epsilon, shape_.bucket_count, kMaxRowBucketCount)};
+    }
+    if (!should_net_all_keys(record_count) && excess > 1) {
+      return {.refusal_reason = std::format(
+                  "epsilon={} needs a sketch of {}, which takes over {} passes; a memory cap of {} would do",
+                  get_query().epsilon, format_byte_size(sketch_bytes), kMaxMedianPassCount,
+                  format_byte_size(std::ceil(excess) * get_resources().cluster.memory_cap_bytes))};
+    }
+    const std::string median =
+        std::format("the median of {} rows of {} buckets", shape_.row_count, shape_.bucket_count);
+    if (!can_split()) return {.plan_name = "fast-ams", .explanation = "Takes " + median + ".", .planned_rounds = 1};
+    return {
+        .plan_name = "split-count-sketch",
+        .explanation = std::format("Sums one row of {} buckets and nets its heavy buckets exactly. If that does not "
+                                   "certify epsilon, takes {} rows that agree, or {}.",
+                                   bucket_count_, agreement_shape_.row_count, median),
+        .planned_rounds = 3,
+        // On skewed keys, about 50 buckets are heavy. An entry has 20 bytes.
+        .network_bytes = 20.0 * record_count * 50 / bucket_count_};
+  }
+
+  Step build_first_step() override {
+    if (has_few_keys()) return build_exact_step();
+    if (!can_split()) return build_final_step();
+    state_ = State::kSummarizing;
+    Step step =
+        build_counter_step("sketch", get_query(), get_resources(), {CounterKind::kCountSketch, 1, bucket_count_},
+                           {.kind = ReductionKind::kSummarizeBuckets, .max_list_size = get_max_heavy_count()});
+    const size_t weight_bit_count = std::bit_width(get_resources().record_count) + (get_query().weight_word ? 64 : 0);
+    for (const Reduction& reduction : step.reductions) {
+      const auto& range = std::get<CounterRange>(reduction.input);
+      step.max_report_bytes +=
+          bound_summary_bytes(range.end_bucket - range.first_bucket, weight_bit_count, get_max_heavy_count());
+    }
+    return step;
+  }
+
+  Outcome process_reports(std::span<const Report> reports) override {
+    if (state_ == State::kSummarizing) return split_row(reports);
+    if (state_ == State::kNettingHeavyBuckets) return finish_split(add_square_sums(reports));
+    if (state_ == State::kNettingAllKeys) {
+      return format_result(make_exact_estimate(convert_square_sum(add_square_sums(reports))));
+    }
+    if (state_ == State::kSummingRows) {
+      return format_result(estimate_from_median(list_row_sums(reports, shape_), get_query().epsilon));
+    }
+    const auto estimate = estimate_from_agreement(list_row_sums(reports, agreement_shape_),
+                                                  agreement_shape_.row_epsilon, get_query().epsilon);
+    return estimate ? Outcome(format_result(*estimate)) : build_final_step();
+  }
+
+ private:
+  enum class State : uint8_t { kSummarizing, kNettingHeavyBuckets, kComparingRows, kNettingAllKeys, kSummingRows };
+
+  // The split may fail in round 2, so it needs a third.
+  bool can_split() const { return get_query().job.round_budget >= 3 && !has_small_input(); }
+  // If so, round 1 would find at most get_max_heavy_count() used buckets, so skipping it changes no result.
+  bool has_few_keys() const { return can_split() && get_query().max_key_count <= get_max_heavy_count(); }
+  bool has_huge_input() const { return get_resources().record_count >= kMinHugeRecordCount; }
+  bool should_net_all_keys(uint64_t record_count) const {
+    return record_count <= std::max(kMaxSmallRecordCount, 2 * shape_.get_counter_count());
+  }
+  uint32_t get_max_heavy_count() const {
+    return bucket_count_ / (has_huge_input() ? kHugeBucketsPerHeavyBucket : kBucketsPerHeavyBucket);
+  }
+
+  Step build_square_step(std::string name, std::vector<BucketFilter> filters, NettingLoad load) const {
+    return build_netting_step(std::move(name), get_query(), get_resources(),
+                              {.layout = {.is_wide = true}, .bucket_filters = std::move(filters)}, load,
+                              {.kind = ReductionKind::kSumKeySquares});
+  }
+
+  Step build_exact_step() {
+    state_ = State::kNettingAllKeys;
+    const auto record_count = static_cast<double>(selected_count_);
+    return build_square_step("net", {},
+                             {record_count, std::min({record_count, key_count_, get_query().max_key_count})});
+  }
+
+  Step build_row_step(State state, SketchShape shape) {
+    state_ = state;
+    Step step = build_counter_step(
+        "sketch", get_query(), get_resources(),
+        {CounterKind::kSignedCountSketch, shape.row_count, static_cast<uint32_t>(shape.bucket_count)},
+        {.kind = ReductionKind::kSumBucketSquares});
+    step.selected_share = static_cast<double>(selected_count_) / get_resources().record_count;
+    return step;
+  }
+
+  bool has_fewer_keys_than(SketchShape shape) const {
+    return key_count_ <= std::min(shape.get_counter_count() / kCountersPerNettedKey, kMaxNettedKeyCount);
+  }
+
+  Step build_final_step() {
+    return should_net_all_keys(selected_count_) || has_fewer_keys_than(shape_)
+               ? build_exact_step()
+               : build_row_step(State::kSummingRows, shape_);
+  }
+
+  // Round 2 if the row cannot be split. The planner has checked the limits of a sketch only for a large dataset.
+  Step build_even_key_step() {
+    if (should_net_all_keys(get_resources().record_count) || agreement_shape_.bucket_count > kMaxRowBucketCount)
+      return build_final_step();
+    if (selected_count_ <= std::max(kMaxSmallRecordCount, agreement_shape_.get_counter_count()) ||
+        has_fewer_keys_than(agreement_shape_))
+      return build_exact_step();
+    return build_row_step(State::kComparingRows, agreement_shape_);
+  }
+
+  Outcome split_row(std::span<const Report> reports) {
+    BucketSummary summary;
+    for (const Report& report : reports) summary.merge_summary(report.bucket_summary);
+    selected_count_ = reports[0].totals.record_count;
+    size_t used_count = 0;
+    for (const WeightClass& weight_class : summary.classes | std::views::values)
+      used_count += weight_class.bucket_count;
+    if (used_count == 0) return format_result(make_exact_estimate(0));
+    key_count_ = kKeyCountMargin * estimate_row_key_count(used_count, bucket_count_);
+    if (used_count <= get_max_heavy_count()) return build_exact_step();
+    split_ = split_buckets(summary, get_max_heavy_count(), get_query().epsilon, estimator_delta_);
+    if (!split_) return build_even_key_step();
+    if (split_->heavy_buckets.empty()) return finish_split({});
+    const auto heavy_count = static_cast<double>(split_->heavy_buckets.size());
+    const double load = heavy_count / bucket_count_ * selected_count_;
+
+    state_ = State::kNettingHeavyBuckets;
+    return build_square_step("net", {{bucket_count_, split_->heavy_buckets}}, {load, load, heavy_count});
+  }
+
+  Outcome finish_split(const SquareSum& heavy_sum) {
+    const auto estimate = estimate_from_split(*split_, heavy_sum, get_query().epsilon);
+    return estimate ? Outcome(format_result(*estimate)) : build_final_step();
+  }
+
+  Json format_result(const Estimate& estimate) const {
+    return format_estimate(estimate, get_query().delta, [](const Uint256& value) { return value.str(); });
+  }
+
+  // Each of the three estimators may miss with this probability. Only the median serves a smaller round budget.
+  const double estimator_delta_ = get_query().delta / (can_split() ? 3 : 1);
+  const SketchShape shape_ = choose_median_shape(get_query().epsilon, estimator_delta_);
+  const AgreementShape agreement_shape_ = choose_agreement_shape(get_query().epsilon, estimator_delta_);
+  const uint32_t bucket_count_ =
+      choose_split_bucket_count(get_query().epsilon / (has_huge_input() ? kHugeWidthFactor : 1));
+  State state_ = State::kSummarizing;
+  uint64_t selected_count_ = get_resources().record_count;
+  double key_count_ = INFINITY;  // Estimated by round 1.
+  std::optional<BucketSplit> split_;
+};
+
+}  // namespace
+
+std::unique_ptr<Algorithm> create_f2_algorithm(const Query& query, const Resources& resources) {
+  return std::make_unique<F2Algorithm>(query, resources);
+}
+
+}  // namespace tercet::statistics

@@ -1,0 +1,202 @@
+// Heavy hitters: a Count-Min of inserted weight bounds every net weight from above, and the keys that it cannot
+// exclude are netted exactly: in the same scan if they were candidates, otherwise in a second. The result is exact, so
+// the shape of the sketch may depend on the cluster.
+#include <cmath>
+#include <ranges>
+
+#include "jobs/sketches/aggregator.h"
+#include "jobs/sketches/algorithm.h"
+#include "jobs/sketches/candidates.h"
+
+namespace tercet::statistics {
+namespace {
+
+// Only negative net weights allow more than 1 / phi items.
+constexpr uint64_t kMaxExtraItemCount = 10'000;
+// The encoded items must fit the reports of one round under the least memory cap, so that no cap changes a result.
+constexpr uint64_t kMaxItemListBytes = 768 * kKiB;
+// Above this, the keys that share a bucket with a heavy key cost more traffic than a second, wider row costs time.
+constexpr uint64_t kMaxSingleRowRecordCount = uint64_t{1} << 32;
+// These two are multiples of 1 / phi. With fewer records per producer, a heavy key is often missing from some sample.
+constexpr double kCandidateCountFactor = 4;
+constexpr double kMinCandidateRecordCountFactor = 1024;
+constexpr uint32_t kMinCandidateCount = 256;
+
+class HeavyHittersAlgorithm final : public Algorithm {
+ public:
+  using Algorithm::Algorithm;
+
+  JobEstimate estimate_job() const override {
+    if (has_few_keys()) return describe_few_keys_plan();
+    if (!has_sketch()) {
+      return {.plan_name = "exact",
+              .explanation = has_small_input() ? "The dataset is small, so every key is netted."
+                                               : "One round leaves no room for a sketch, so every key is netted.",
+              .planned_rounds = 1,
+              .full_shuffle_count = has_small_input() ? 0U : 1U};
+    }
+    // On skewed keys, about a tenth of the 1 / phi possible items exist.
+    const double heavy_count = 0.1 / get_query().phi;
+    const double share = std::min(1.0, heavy_count / rows_.bucket_count);
+    const double entry_count = get_resources().record_count * (rows_.row_count == 1 ? share : share * share) +
+                               heavy_count * get_resources().producer_count;
+    return {.plan_name = "count-min-filter",
+            .explanation = std::format("A Count-Min of {} x {} counters filters the keys, which are then netted "
+                                       "exactly. That is a full shuffle only if most of the weight is retracted.",
+                                       rows_.row_count, rows_.bucket_count),
+            .planned_rounds = 2,
+            .full_shuffle_count = get_resources().has_retractions || rows_.bucket_count * get_query().phi < 4 ? 1U : 0U,
+            .network_bytes = entry_count * get_net_layout().get_min_entry_bytes()};
+  }
+
+  Step build_first_step() override {
+    const uint64_t record_count = get_resources().record_count;
+    if (!has_sketch()) {
+      const auto max_item_count = static_cast<uint64_t>(1 / get_query().phi + 1);
+      return build_list_step({}, record_count,
+                             get_resources().has_retractions ? record_count : std::min(record_count, max_item_count));
+    }
+    Step step = build_counter_step("sketch", get_query(), get_resources(), rows_,
+                                   {.kind = ReductionKind::kFindHeavyBuckets, .phi = get_query().phi});
+    step.max_report_bytes = rows_.row_count * rows_.bucket_count / 8;
+    if (get_resources().uses_candidates) add_candidates(step);
+    return step;
+  }
+
+  Outcome process_reports(std::span<const Report> reports) override {
+    if (!total_weight_) total_weight_ = reports[0].totals.net_weight;
+    if (*total_weight_ < 0) {
+      return Failure{std::format("total_weight={} is negative: the selected retractions outweigh the selected records",
+                                 *total_weight_)};
+    }
+    if (reports[0].certified_keys) return format_items(*reports[0].certified_keys);
+    return is_listing_ ? list_items(reports) : filter_keys(reports);
+  }
+
+ private:
+  bool has_few_keys() const { return get_query().max_key_count <= kMaxFewKeyCount; }
+  bool has_sketch() const { return !has_small_input() && !has_few_keys() && get_query().job.round_budget >= 2; }
+  NetLayout get_net_layout() const { return {true, static_cast<uint32_t>(key_layout_.get_packed_word_count())}; }
+  uint64_t get_item_bytes() const {
+    return sizeof(uint32_t) + key_layout_.get_packed_word_count() * 8 + sizeof(Int128);
+  }
+
+  CounterRows choose_rows() const {
+    const bool is_large = get_resources().record_count > kMaxSingleRowRecordCount;
+    const auto bucket_count = static_cast<uint64_t>(std::max(2048.0, (is_large ? 128 : 12) / get_query().phi));
+    const uint64_t max_bucket_count =
+        std::min({get_resources().get_max_table_bytes(get_query()) / CounterTable::kBytesPerCounter - 2,
+                  get_resources().cluster.max_parameter_bytes / 8, uint64_t{1} << 24});
+    return {CounterKind::kCountMin, is_large ? 2U : 1U,
+            static_cast<uint32_t>(std::min(std::bit_ceil(bucket_count), std::bit_floor(max_bucket_count)))};
+  }
+
+  // Leaves `step` unchanged if candidates are unlikely to save the second scan, or do not fit.
+  void add_candidates(Step& step) const {
+    const Resources& resources = get_resources();
+    const CandidateSpec candidates{static_cast<uint32_t>(std::clamp<double>(kCandidateCountFactor / get_query().phi,
+                                                                            kMinCandidateCount, kMaxCandidateCount)),
+                                   get_net_layout().key_word_count};
+    Aggregation aggregation = step.aggregations[0].second;
+    std::get<CounterSpec>(aggregation.table).candidates = candidates;
+    const double list_bytes = static_cast<double>(candidates.count) * get_candidate_bytes(candidates);
+    const double expected_bytes = step.expected_bytes + list_bytes * resources.producer_count;
+    const bool is_promising =
+        get_query().phi * candidates.count >= 1 &&
+        static_cast<double>(resources.record_count) / resources.producer_count >=
+            std::max<double>(kMinCandidateRecordCountFactor / get_query().phi, kMaxSmallRecordCount);
+    const bool can_fit =
+        step.reductions.size() == rows_.row_count && candidates.key_word_count <= kMaxCandidateKeyWordCount &&
+        expected_bytes <= resources.cluster.memory_cap_bytes / 2.0 &&
+        get_aggregation_bytes(aggregation) <= resources.get_max_table_bytes(get_query()) &&
+        rows_.bucket_count * sizeof(Uint128) + get_candidate_memory_bytes(candidates) <= resources.reducer_table_bytes;
+    if (!is_promising || !can_fit) return;
+    step.aggregations[0].second = std::move(aggregation);
+    step.reductions[0].candidates = candidates;
+    step.expected_bytes = expected_bytes;
+    step.max_report_bytes += list_bytes;
+  }
+
+  Outcome filter_keys(std::span<const Report> reports) {
+    std::vector<BucketFilter> filters;
+    uint64_t max_item_count = reports[0].totals.record_count;
+    for (const auto row : std::views::chunk(reports, reports.size() / rows_.row_count)) {
+      BucketFilter& filter = filters.emplace_back(rows_.bucket_count);
+      uint64_t row_item_count = 0;
+      uint32_t first_bucket = 0;
+      for (const Report& report : row) {
+        row_item_count += report.max_heavy_key_count;
+        for (uint64_t bits : report.heavy_bucket_bits) {
+          for (; bits != 0; bits &= bits - 1) filter.buckets.push_back(first_bucket + std::countr_zero(bits));
+          first_bucket += 64;
+        }
+      }
+      max_item_count = std::min(max_item_count, row_item_count);
+    }
+    if (max_item_count == 0) return format_items({});
+    if (filters[0].buckets.size() > rows_.bucket_count / 4) filters.clear();
+    return build_list_step(std::move(filters), reports[0].totals.record_count, max_item_count);
+  }
+
+  Step build_list_step(std::vector<BucketFilter> filters, uint64_t selected_count, uint64_t max_item_count) {
+    is_listing_ = true;
+    if (has_few_keys()) max_item_count = std::min<uint64_t>(max_item_count, std::ceil(get_query().max_key_count));
+    NettingLoad load{static_cast<double>(selected_count), std::min<double>(selected_count, get_query().max_key_count)};
+    for (const BucketFilter& filter : filters) {
+      load.hot_key_count = static_cast<double>(filter.buckets.size());
+      load.record_count *= load.hot_key_count / filter.bucket_count;
+      load.key_count *= load.hot_key_count / filter.bucket_count;
+    }
+    const bool is_full_shuffle = filters.empty() && !has_small_input() && !has_few_keys();
+    Step step = build_netting_step(
+        "net", get_query(), get_resources(), {.layout = get_net_layout(), .bucket_filters = std::move(filters)}, load,
+        {.kind = ReductionKind::kListHeavyKeys, .phi = get_query().phi, .total_weight = total_weight_});
+    step.is_full_shuffle = is_full_shuffle;
+    // Keys are spread by their hash. Within the job's limit, a partition fills its list with probability below e^-32.
+    const double mean_size = static_cast<double>(max_item_count_) / step.reductions.size();
+    max_list_size_ = std::min<uint64_t>(max_item_count_ + 1, mean_size + 8 * std::sqrt(mean_size) + 40);
+    for (Reduction& reduction : step.reductions) reduction.max_list_size = max_list_size_;
+    step.max_report_bytes = std::min(max_item_count, max_list_size_ * step.reductions.size()) * get_item_bytes();
+    return step;
+  }
+
+  Outcome list_items(std::span<const Report> reports) const {
+    std::vector<HeavyKey> keys;
+    for (const Report& report : reports) {
+      keys.append_range(report.heavy_keys);
+      if (keys.size() > max_item_count_ || report.heavy_keys.size() == max_list_size_) {
+        return Failure{
+            std::format("the keys that reach phi={} of total_weight={} exceed the limit of {} items; raise phi",
+                        get_query().phi, *total_weight_, max_item_count_)};
+      }
+    }
+    return format_items(keys);
+  }
+
+  Json format_items(std::span<const HeavyKey> keys) const {
+    std::vector<std::pair<Int128, std::vector<Word>>> items;  // The negated weight, then the key.
+    for (const HeavyKey& key : keys) items.emplace_back(-key.weight, key_layout_.unpack_key(key.packed_key));
+    std::ranges::sort(items);
+    Json result = {{"total_weight", std::format("{}", *total_weight_)}, {"items", Json::array()}, {"confidence", 1.0}};
+    for (const auto& [negated_weight, key] : items) {
+      result["items"].push_back({{"key", key_layout_.format_key(key)}, {"weight", std::format("{}", -negated_weight)}});
+    }
+    return result;
+  }
+
+  const KeyLayout key_layout_{get_resources().schema, get_query().key};
+  const CounterRows rows_ = choose_rows();
+  const uint64_t max_item_count_ = std::min(kMaxExtraItemCount + static_cast<uint64_t>(std::round(1 / get_query().phi)),
+                                            kMaxItemListBytes / get_item_bytes());
+  bool is_listing_ = false;
+  uint64_t max_list_size_ = 0;
+  std::optional<Int128> total_weight_;
+};
+
+}  // namespace
+
+std::unique_ptr<Algorithm> create_heavy_hitters_algorithm(const Query& query, const Resources& resources) {
+  return std::make_unique<HeavyHittersAlgorithm>(query, resources);
+}
+
+}  // namespace tercet::statistics

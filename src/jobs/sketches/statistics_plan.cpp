@@ -1,0 +1,237 @@
+// Plans f2, distinct and heavy_hitters. Step i of all jobs on a dataset shares one scan and one round.
+#include <ranges>
+
+#include "base/message.h"
+#include "base/units.h"
+#include "jobs/sketches/algorithm.h"
+#include "jobs/sketches/round_builder.h"
+#include "jobs/sketches/tasks.h"
+#include "jobs/word_bounds.h"
+#include "planning/time_estimate.h"
+#include "record/filter.h"
+
+namespace tercet {
+namespace statistics {
+namespace {
+
+constexpr double kMinEpsilon = 1e-4;
+constexpr double kMinDelta = 1e-18;
+constexpr double kMinPhi = 1e-6;
+// Candidates cost more per job than netting in a second scan, so they pay only if they save that whole scan. With more
+// jobs, one of them usually needs it; see journal/statistics-algorithms.md.
+constexpr size_t kMaxCandidateJobCount = 2;
+// Over 10 standard errors of the summary's estimate.
+constexpr double kValueCountMargin = 2;
+
+// Returns the product of the fields' value counts, each the lesser of the column's range and its HyperLogLog estimate.
+double estimate_max_key_count(const DatasetProfile& dataset, std::span<const KeyField> key) {
+  if (dataset.summary.bounds.empty()) return INFINITY;
+  double key_count = 1;
+  for (const KeyField& field : key) {
+    const size_t column = field.column_index;
+    double range_size = 1;
+    for (const auto [minimum, maximum] : get_column_bounds(dataset, column)) range_size *= 1.0 + (maximum - minimum);
+    key_count *= std::min(range_size, kValueCountMargin * dataset.summary.estimate_value_count({&column, 1}));
+  }
+  return key_count;
+}
+
+Query parse_query(const JobSpec& job, const DatasetProfile& dataset) {
+  const Schema& schema = dataset.schema;
+  FieldReader reader(job.fields);
+  Query query{.job = job};
+  const std::vector<std::string> key = reader.read_strings("key");
+  reader.read_field("key", [&](const Json&) {
+    for (const std::string& text : key) query.key.push_back(parse_key_field(schema, text));
+    return KeyLayout(schema, query.key);
+  });
+  if (job.kind != "distinct" && reader.has_field("weight")) {
+    const std::string name = reader.read_string("weight");
+    query.weight_word = reader.read_field("weight", [&](const Json&) {
+      const size_t index = schema.get_column_index(name);
+      check_input(schema.columns[index].type.is_unsigned(), "column \"{}\" has type {}, not an unsigned integer type",
+                  name, format_column_type(schema.columns[index].type));
+      return schema.get_first_word(index);
+    });
+  }
+  if (job.kind == "heavy_hitters") {
+    query.phi = reader.read_number("phi");
+    check_input(query.phi > 0 && query.phi <= 1, "field \"phi\": {} is not above 0 and at most 1", query.phi);
+  }
+  query.epsilon = reader.read_fraction("epsilon", query.phi > 0 ? query.phi / 2 : 0.02);
+  query.delta = reader.read_fraction("delta", 1e-6);
+  reader.reject_unread_fields();
+  query.max_key_count = estimate_max_key_count(dataset, query.key);
+  query.scan_overhead_bytes = get_scan_overhead_bytes(schema, KeyLayout(schema, query.key).get_packed_word_count()) +
+                              FilterSet::get_memory_bytes(schema, {&job.where, 1}) -
+                              FilterSet::get_memory_bytes(schema, {});
+  return query;
+}
+
+// Heavy hitters are exact, so they meet any epsilon and delta.
+std::string describe_limit_violation(const Query& query) {
+  const auto describe_minimum = [](std::string_view name, double value, double minimum) {
+    return value < minimum ? std::format("{}={} is below the limit of {:g}", name, value, minimum) : "";
+  };
+  if (query.phi > 0) return describe_minimum("phi", query.phi, kMinPhi);
+  return query.epsilon < kMinEpsilon ? describe_minimum("epsilon", query.epsilon, kMinEpsilon)
+                                     : describe_minimum("delta", query.delta, kMinDelta);
+}
+
+std::unique_ptr<Algorithm> create_algorithm(const Query& query, const Resources& resources) {
+  if (query.job.kind == "f2") return create_f2_algorithm(query, resources);
+  if (query.job.kind == "distinct") return create_distinct_algorithm(query, resources);
+  return create_heavy_hitters_algorithm(query, resources);
+}
+
+// Estimates a job without its share of the passes. Unless the job is refused, appends its first step to `steps`.
+JobEstimate estimate_query(const Query& query, const Resources& resources, std::vector<Step>& steps) {
+  if (std::string reason = describe_limit_violation(query); !reason.empty()) return {.refusal_reason = reason};
+  const auto algorithm = create_algorithm(query, resources);
+  JobEstimate estimate = algorithm->estimate_job();
+  if (estimate.planned_rounds > query.job.round_budget) {
+    estimate.refusal_reason = describe_round_refusal(query.job, estimate.planned_rounds);
+  }
+  if (!estimate.refusal_reason.empty()) return estimate;
+
+  const ClusterProfile& cluster = resources.cluster;
+  Step step = algorithm->build_first_step();
+  estimate.memory_bytes = std::max(pack_scan({&step, 1}, resources).stage.memory_bytes,
+                                   pack_round({&step, 1}, 0, resources).round.stage.memory_bytes);
+  // The tables of later steps depend on the data, so the largest one must fit.
+  const uint64_t later_bytes =
+      estimate.planned_rounds > 1 ? query.scan_overhead_bytes + resources.get_max_table_bytes(query) : 0;
+  const uint64_t required_bytes = std::max(estimate.memory_bytes, later_bytes * resources.scan_thread_count);
+  if (required_bytes > cluster.task_memory_bytes) {
+    // A larger cap can enable more scan threads, and each has its own buffers.
+    const uint64_t task_bytes = std::max(required_bytes, query.scan_overhead_bytes / 3 * 4 * cluster.thread_count);
+    const uint64_t cap_bytes = cluster.memory_cap_bytes + 2 * (task_bytes - cluster.task_memory_bytes);
+    estimate.refusal_reason =
+        std::format("a task needs {} but has {}; a memory cap of {} MiB would do", format_byte_size(required_bytes),
+                    format_byte_size(cluster.task_memory_bytes), cap_bytes / kMiB + 1);
+    return estimate;
+  }
+  estimate.network_bytes += step.expected_bytes;
+  estimate.disk_bytes = 2 * estimate.network_bytes;
+  estimate.temporary_bytes = estimate.network_bytes;
+  if (step.is_full_shuffle && estimate.disk_bytes / cluster.worker_count > cluster.free_disk_bytes) {
+    estimate.refusal_reason =
+        std::format("{}; one round needs {} of disk per worker", describe_round_refusal(query.job, 2),
+                    format_byte_size(estimate.disk_bytes / cluster.worker_count));
+    return estimate;
+  }
+  const double update_count = step.aggregations.size() + (estimate.planned_rounds > 1 ? 1 : 0);
+  estimate.cpu_seconds = update_count * resources.record_count *
+                             (query.job.where.empty() ? cpu_cost::kUnfilteredStep : cpu_cost::kFilteredStep) +
+                         estimate.network_bytes * cpu_cost::kPartialPerByte;
+  steps.push_back(std::move(step));
+  return estimate;
+}
+
+class BatchRunner {
+ public:
+  BatchRunner(PlanContext& context, const Resources& resources) : context_(context), resources_(resources) {}
+
+  void run_queries(std::span<const Query> queries) {
+    for (const Query& query : queries) {
+      next_steps_.push_back((algorithms_[query.job.index] = create_algorithm(query, resources_))->build_first_step());
+    }
+    while (!next_steps_.empty()) {
+      std::vector<Step> steps = std::exchange(next_steps_, {});
+      // If the steps need several rounds, those with the same key stay together and share its hashes.
+      std::ranges::stable_sort(steps, {},
+                               [](const Step& step) -> const KeySpec& { return step.aggregations[0].first; });
+      std::vector<std::pair<StageId, std::vector<std::vector<Partition>>>> rounds;
+      for (const std::span<const Step> group : divide_steps(steps, resources_)) {
+        const StageId scan = context_.define_scan(pack_scan(group, resources_).stage);
+        PackedRound packed = pack_round(group, scan, resources_);
+        rounds.emplace_back(context_.start_round(std::move(packed.round)), std::move(packed.task_partitions));
+        context_.release_stage(scan);
+      }
+      for (const auto& [round, task_partitions] : rounds) {
+        if (const auto reports = context_.wait_for_round(round)) process_round(task_partitions, *reports);
+      }
+    }
+  }
+
+ private:
+  void process_round(std::span<const std::vector<Partition>> task_partitions, std::span<const Bytes> task_reports) {
+    std::map<JobIndex, std::vector<Report>> job_reports;
+    for (const auto& [partitions, message] : std::views::zip(task_partitions, task_reports)) {
+      auto reports = decode_message<std::vector<Report>>(message);
+      check_invariant(reports.size() == partitions.size(), "a task reported on {} of {} partitions", reports.size(),
+                      partitions.size());
+      for (auto [partition, report] : std::views::zip(partitions, reports)) {
+        std::vector<Report>& target = job_reports[partition.job];
+        target.resize(std::max<size_t>(target.size(), partition.index + 1));
+        target[partition.index] = std::move(report);
+      }
+    }
+    for (const auto& [job, reports] : job_reports) {
+      Outcome outcome = algorithms_.at(job)->process_reports(reports);
+      if (auto* step = std::get_if<Step>(&outcome)) {
+        next_steps_.push_back(std::move(*step));
+      } else if (auto* result = std::get_if<Json>(&outcome)) {
+        context_.finish_job(job, std::move(*result));
+      } else {
+        context_.fail_job(job, std::get<Failure>(outcome).message);
+      }
+    }
+  }
+
+  PlanContext& context_;
+  const Resources& resources_;
+  std::map<JobIndex, std::unique_ptr<Algorithm>> algorithms_;
+  std::vector<Step> next_steps_;
+};
+
+}  // namespace
+}  // namespace statistics
+
+PlanningResult plan_statistics_jobs(std::span<const JobSpec> jobs, const DatasetProfile& dataset,
+                                    const ClusterProfile& cluster) {
+  using namespace statistics;
+  Resources resources(dataset, cluster);
+  resources.uses_candidates = jobs.size() <= kMaxCandidateJobCount &&
+                              std::ranges::all_of(jobs, [](const JobSpec& job) { return job.kind == "heavy_hitters"; });
+  PlanningResult result;
+  Plan plan;
+  std::vector<Query> queries;
+  std::vector<Step> first_steps;
+  for (const JobSpec& job : jobs) {
+    JobEstimate& estimate = result.estimates[job.index];
+    try {
+      Query query = parse_query(job, dataset);
+      estimate = estimate_query(query, resources, first_steps);
+      if (!estimate.refusal_reason.empty()) continue;
+      queries.push_back(std::move(query));
+      plan.jobs.push_back(job.index);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kInvalidInput) throw;
+      estimate.invalid_reason = error.what();
+    }
+  }
+  if (queries.empty()) return result;
+
+  const double pass_count = pack_scan(first_steps, resources).pass_count;
+  const double reducer_count = pack_round(first_steps, 0, resources).task_partitions.size();
+  for (const JobIndex job : plan.jobs) {
+    JobEstimate& estimate = result.estimates[job];
+    const double share = std::min<double>(estimate.planned_rounds, 2) / plan.jobs.size();
+    estimate.cpu_seconds += share * pass_count * cpu_cost::kStatisticsPass * dataset.record_count;
+    estimate.scanned_bytes = share * pass_count * kPassColumnShare * dataset.stored_bytes;
+    estimate.request_count = share * reducer_count * cluster.worker_count;
+  }
+  plan.run = [resources, queries = std::move(queries)](PlanContext& context) {
+    BatchRunner(context, resources).run_queries(queries);
+  };
+  result.plans.push_back(std::move(plan));
+  return result;
+}
+
+TaskFunctionTable list_statistics_task_functions() {
+  return {{statistics::kScanFunction, statistics::run_scan_task},
+          {statistics::kReduceFunction, statistics::run_reduce_task}};
+}
+
+}  // namespace tercet

@@ -1,0 +1,162 @@
+#include "jobs/sketches/step.h"
+
+#include <cmath>
+
+namespace tercet::statistics {
+namespace {
+
+constexpr uint64_t kMinThreadBytes = 12 * kMiB;
+constexpr uint64_t kMinThreadRecordCount = uint64_t{1} << 16;
+// A scan thread's buffers, with room for large filters and keys.
+constexpr uint64_t kTypicalOverheadBytes = 4 * kMiB;
+constexpr uint64_t kMinSmallTaskBytes = 2 * kMiB;
+// The keys of such a partition fit a reducer's table, even if none repeats.
+constexpr double kPartitionBytes = 768 * kKiB;
+constexpr double kMinPartitionLimit = 512;  // A larger cluster may have two partitions per worker.
+constexpr double kMaxBufferBytes = 4 * kMiB;
+constexpr double kCombinerCapacity = 2048;
+constexpr uint64_t kMaxSlotCount = uint64_t{1} << 22;
+constexpr uint32_t kMaxSparsity = 4;
+constexpr uint64_t kMaxSparseTableBytes = 10 * kMiB;
+constexpr double kMinPartialBytes = 8 * kKiB;  // Per producer and partition.
+constexpr double kBytesPerCounter = 2.5;
+
+Aggregation make_aggregation(const Query& query) { return {.job = query.job.index, .weight_word = query.weight_word}; }
+
+void append_reduction(Step& step, JobIndex job, Reduction reduction) {
+  reduction.partition = {job, static_cast<uint32_t>(step.reductions.size())};
+  step.reductions.push_back(reduction);
+}
+
+uint64_t get_max_slot_count(const Query& query, const Resources& resources, const NettingSpec& netting) {
+  // The partitioner and the bucket filters need the rest of the memory.
+  const uint64_t table_bytes = resources.get_max_table_bytes(query) / 10 * (netting.bucket_filters.empty() ? 7 : 5);
+  return std::bit_floor(std::min(table_bytes / NetTable::get_memory_bytes(netting.layout, 1) + 2, kMaxSlotCount));
+}
+
+// Sets the slot count and the sparsity of `netting`.
+void choose_slot_count(const Query& query, const Resources& resources, NettingLoad load, NettingSpec& netting) {
+  if (netting.is_pilot) {
+    netting.slot_count = 4 * kPilotKeyCount;
+    return;
+  }
+  // A table that holds most of a producer's keys pays only if they repeat. Any other is a combiner for hot keys.
+  const bool has_repeated_keys = load.record_count > 16 * load.key_count;
+  const double local_record_count = load.record_count / resources.producer_count;
+  const double capacity = has_repeated_keys
+                              ? std::min(load.key_count, local_record_count / 4 + 256)
+                              : std::clamp(local_record_count / 8, 256.0, kCombinerCapacity - 1 + load.hot_key_count);
+  const uint64_t slot_bytes = NetTable::get_memory_bytes(netting.layout, 1);
+  const uint64_t max_slot_count = get_max_slot_count(query, resources, netting);
+  netting.slot_count =
+      std::min(max_slot_count, std::bit_ceil(static_cast<uint64_t>(2 * (capacity + load.hot_key_count) + 2)));
+  // In a sparser table, fewer keys miss their first slot. Empty slots take no cache, but must be cleared.
+  const uint64_t max_sparse_slot_count =
+      std::min({max_slot_count, kMaxSparseTableBytes / slot_bytes, static_cast<uint64_t>(local_record_count / 2)});
+  while (has_repeated_keys && netting.sparsity < kMaxSparsity && 2 * netting.slot_count <= max_sparse_slot_count) {
+    netting.sparsity *= 2;
+    netting.slot_count *= 2;
+  }
+}
+
+}  // namespace
+
+Resources::Resources(const DatasetProfile& dataset, const ClusterProfile& cluster)
+    : schema(dataset.schema),
+      record_count(dataset.record_count),
+      has_retractions(dataset.retraction_count > 0),
+      cluster(cluster) {
+  const uint64_t worker_count = std::clamp<uint64_t>(dataset.segment_count, 1, std::max(cluster.worker_count, 1U));
+  const bool is_interactive = record_count <= kMaxSmallRecordCount &&
+                              cluster.interactive_memory_bytes >= kMinSmallTaskBytes &&
+                              cluster.interactive_memory_bytes < cluster.task_memory_bytes;
+  task_bytes = is_interactive ? cluster.interactive_memory_bytes : cluster.task_memory_bytes;
+  scan_thread_count = std::max<uint64_t>(1, std::min({uint64_t{cluster.thread_count}, task_bytes / kMinThreadBytes,
+                                                      record_count / worker_count / kMinThreadRecordCount}));
+  producer_count = worker_count * scan_thread_count;
+  reducer_table_bytes = std::clamp(task_bytes / 2, 256 * kKiB, 6 * kMiB);
+}
+
+uint64_t Resources::get_max_table_bytes(const Query& query) const {
+  const uint64_t thread_bytes = task_bytes / scan_thread_count;
+  const uint64_t overhead_bytes = std::max(kTypicalOverheadBytes, query.scan_overhead_bytes);
+  return std::max(thread_bytes - std::min(thread_bytes, overhead_bytes), thread_bytes / 8);
+}
+
+Step build_counter_step(std::string name, const Query& query, const Resources& resources, CounterRows rows,
+                        Reduction reduction) {
+  const CounterRange bucket{rows.kind, rows.bucket_count, 0, 1};
+  const double counters_per_bucket = bucket.get_counter_count();
+  // Over all producers: a presence bit per counter, and a value for the counters that have a record.
+  const double counter_count = counters_per_bucket * resources.producer_count;
+  const double record_count = static_cast<double>(resources.record_count) / rows.bucket_count;
+  const double bucket_bytes =
+      counter_count / 8 + kBytesPerCounter * counter_count * record_count / (counter_count + record_count);
+  const double table_bucket_count =
+      resources.get_max_table_bytes(query) / (counters_per_bucket * CounterTable::kBytesPerCounter) - 1;
+  const auto slice_size = std::bit_floor(static_cast<uint32_t>(
+      std::max(64.0, std::min({0.9 * resources.cluster.memory_cap_bytes / bucket_bytes, table_bucket_count,
+                               resources.reducer_table_bytes / counters_per_bucket / sizeof(Uint128)}))));
+  const uint64_t table_size = std::max<uint64_t>(1, table_bucket_count / slice_size) * slice_size;
+  const auto get_range = [&](uint64_t first, uint64_t size) {
+    return CounterRange{rows.kind, rows.bucket_count, static_cast<uint32_t>(first),
+                        static_cast<uint32_t>(std::min<uint64_t>(first + size, rows.bucket_count))};
+  };
+
+  Step step{.name = std::move(name), .where = query.job.where};
+  step.expected_bytes = bucket_bytes * rows.bucket_count * rows.row_count;
+  for (uint32_t row = 0; row < rows.row_count; ++row) {
+    for (uint64_t first = 0; first < rows.bucket_count;) {
+      const CounterRange range = get_range(first, table_bucket_count >= rows.bucket_count ? UINT32_MAX : table_size);
+      Aggregation aggregation = make_aggregation(query);
+      aggregation.hash_half = row % 2;
+      aggregation.first_partition = step.reductions.size();
+      aggregation.partition_count = divide_rounding_up(range.end_bucket - first, slice_size);
+      aggregation.sends_totals = reduction.kind != ReductionKind::kSumBucketSquares;
+      aggregation.table = CounterSpec{range, slice_size, row % 4 >= 2};
+      step.aggregations.emplace_back(KeySpec{query.key, query.job.seed, row / 4}, aggregation);
+      for (; first < range.end_bucket; first += slice_size) {
+        reduction.input = get_range(first, slice_size);
+        append_reduction(step, query.job.index, reduction);
+      }
+    }
+  }
+  return step;
+}
+
+Step build_netting_step(std::string name, const Query& query, const Resources& resources, NettingSpec netting,
+                        NettingLoad load, Reduction reduction, uint32_t function_index) {
+  const auto producer_count = static_cast<double>(resources.producer_count);
+  const double hot_entry_count = std::min<double>(load.hot_key_count * producer_count, resources.record_count);
+  // A producer sends a key only once if its table holds them all.
+  const bool can_hold_keys = netting.is_pilot || 2 * load.key_count <= get_max_slot_count(query, resources, netting);
+  const double entry_count =
+      std::min<double>(load.record_count, can_hold_keys ? load.key_count * producer_count : INFINITY) + hot_entry_count;
+  Step step{.name = std::move(name), .where = query.job.where};
+  step.expected_bytes = entry_count * (netting.layout.get_min_entry_bytes() + 1);
+  const double partition_bytes =
+      std::clamp(kMinPartialBytes * producer_count, kPartitionBytes, resources.cluster.memory_cap_bytes / 4.0);
+  const double max_partition_count =
+      netting.is_pilot ? 1 : std::max(kMinPartitionLimit, 2.0 * resources.cluster.worker_count);
+  const double partition_count = std::clamp(std::ceil(step.expected_bytes / partition_bytes), 1.0, max_partition_count);
+
+  choose_slot_count(query, resources, load, netting);
+  const double buffer_bytes = std::clamp(2 * step.expected_bytes / producer_count, 2 * kKiB * partition_count,
+                                         kMaxPartialBytes * partition_count);
+  netting.buffer_bytes = std::min({buffer_bytes, kMaxBufferBytes, resources.get_max_table_bytes(query) / 4.0});
+
+  Aggregation aggregation = make_aggregation(query);
+  aggregation.hash_half = netting.is_pilot ? 1 : 0;
+  aggregation.partition_count = partition_count;
+  aggregation.sends_totals = netting.is_pilot || (reduction.phi > 0 && !reduction.total_weight);
+  reduction.input = netting.layout;
+  reduction.expected_key_count = std::ceil((load.key_count + load.hot_key_count) / partition_count);
+  aggregation.table = std::move(netting);
+  for (uint32_t index = 0; index < aggregation.partition_count; ++index) {
+    append_reduction(step, query.job.index, reduction);
+  }
+  step.aggregations.emplace_back(KeySpec{query.key, query.job.seed, function_index}, std::move(aggregation));
+  return step;
+}
+
+}  // namespace tercet::statistics

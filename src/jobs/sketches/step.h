@@ -1,0 +1,79 @@
+// A step is one job's share of a round. This file sizes steps for a cluster; no result depends on those sizes.
+#pragma once
+
+#include <cmath>
+
+#include "jobs/sketches/protocol.h"
+#include "planning/plan.h"
+
+namespace tercet::statistics {
+
+// Up to this many records, netting every key costs less than sketching, and its traffic is bounded by a constant.
+inline constexpr uint64_t kMaxSmallRecordCount = uint64_t{1} << 17;
+
+// The fields of a statistics job.
+struct Query {
+  JobSpec job;
+  std::vector<KeyField> key;
+  std::optional<uint32_t> weight_word;
+  double epsilon = 0;
+  double delta = 0;
+  double phi = 0;
+  // An estimate from the dataset's summary, which may cover more than the snapshot. No result may depend on it.
+  double max_key_count = INFINITY;
+  uint64_t scan_overhead_bytes = 0;  // The buffers of a scan thread, for this key and filter.
+};
+
+// The dataset, the cluster, and how the statistics on the dataset use a worker.
+struct Resources {
+  Resources(const DatasetProfile& dataset, const ClusterProfile& cluster);
+
+  // Returns the memory that one table of `query` may take in a scan thread, in any step.
+  uint64_t get_max_table_bytes(const Query& query) const;
+
+  Schema schema;
+  uint64_t record_count;
+  bool has_retractions;
+  bool uses_candidates = false;  // Heavy hitters try to finish in one scan.
+  ClusterProfile cluster;
+  uint32_t scan_thread_count;
+  uint64_t producer_count;  // Scan threads, over the cluster, that have records.
+  uint64_t task_bytes;      // The memory that a task should stay within.
+  uint64_t reducer_table_bytes;
+};
+
+struct Step {
+  std::string name;
+  std::string where;
+  std::vector<std::pair<KeySpec, Aggregation>> aggregations;
+  std::vector<Reduction> reductions;  // Reduction i has partition index i.
+  double expected_bytes = 0;          // Of the partials, over the cluster.
+  uint64_t max_report_bytes = 0;      // Of the lists in all reports.
+  double selected_share = 1;          // Of the records, if an earlier step has counted them.
+  bool is_full_shuffle = false;
+};
+
+// The rows of a sketch. Row i uses half i % 2 of hash function i / 4: its low codes if i % 4 >= 2.
+struct CounterRows {
+  CounterKind kind = CounterKind::kCountMin;
+  uint32_t row_count = 0;
+  uint32_t bucket_count = 0;
+};
+
+// The reports of the step are in row order, with equally many per row. `reduction` is the template of the reductions.
+Step build_counter_step(std::string name, const Query& query, const Resources& resources, CounterRows rows,
+                        Reduction reduction);
+
+// What a netting step expects to pass its filters, over the cluster.
+struct NettingLoad {
+  double record_count = 0;
+  double key_count = 0;
+  double hot_key_count = 0;  // Keys that may repeat often, and that are not in `record_count`.
+};
+
+// Chooses the sizes in `netting`, and the partitions. A pilot uses half 1 of hash function `function_index`, and any
+// other narrow table half 0.
+Step build_netting_step(std::string name, const Query& query, const Resources& resources, NettingSpec netting,
+                        NettingLoad load, Reduction reduction, uint32_t function_index = 0);
+
+}  // namespace tercet::statistics

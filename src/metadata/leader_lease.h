@@ -1,0 +1,54 @@
+// Leader election. The key "leader" names the holder and its epoch, and the holder rewrites the key "renewal" several
+// times a second. A standby that sees no renewal for the lease duration replaces "leader" by compare-and-swap.
+// Safety does not depend on time: every transaction of the holder compares the revision of "leader".
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "metadata/etcd_client.h"
+#include "metadata/metadata_store.h"
+
+namespace tercet {
+
+// Keys under this prefix belong to one epoch; a takeover deletes them.
+inline constexpr std::string_view kEpochScopedPrefix = "epoch/";
+
+// Thread-safe.
+class LeaderLease {
+ public:
+  // Blocks until this process is the leader.
+  LeaderLease(const ProcessConfig& config, EtcdClient& etcd, std::function<void()> on_leadership_lost,
+              const TakeoverCondition& should_take_over);
+
+  uint64_t get_epoch() const { return epoch_; }
+  // See MetadataStore.
+  void check_epoch(uint64_t seen_epoch);
+  // Runs `operations` atomically if this process is the leader and every comparison of `conditions` holds, and
+  // otherwise `failure_operations`. Retries until etcd answers. Does not return if the leadership is lost.
+  Json run_fenced_transaction(Json conditions, Json operations, Json failure_operations);
+  // Calls the cluster until it answers, with a growing timeout. Throws if a retry cannot succeed.
+  Json call_until_answered(std::string_view method, Json request);
+  [[noreturn]] void abandon_leadership(std::string_view reason);
+
+ private:
+  void acquire_lease(const ProcessConfig& config, const TakeoverCondition& should_take_over);
+  bool take_over(const ProcessConfig& config, const Json& leader_entry, const Json& renewal_entry);
+  Json make_fenced_transaction(Json conditions, Json operations, Json failure_operations) const;
+  void check_fence(const Json& response, uint64_t min_renewal_revision);
+  void renew_periodically(const std::stop_token& stop_token);
+  void monitor_connectivity(const std::stop_token& stop_token);
+
+  EtcdClient& etcd_;
+  std::function<void()> on_leadership_lost_;
+  Path epoch_path_;
+  uint64_t epoch_ = 0;
+  uint64_t leader_revision_ = 0;
+  std::atomic<uint64_t> renewal_revision_ = 0;
+  std::atomic<Clock::time_point> contact_time_;  // When etcd last confirmed the leadership.
+  std::recursive_mutex abandon_mutex_;
+  std::jthread renewal_thread_;
+  std::jthread monitor_thread_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/config.h"
+#include "metadata/log_position.h"
+
+namespace tercet {
+
+// Applied atomically: deletions first, then puts. Values may have any size; at most 100 entries in all.
+struct WriteBatch {
+  std::vector<std::pair<std::string, Bytes>> puts;
+  std::vector<std::string> deleted_keys;
+  std::vector<std::string> deleted_prefixes;
+};
+
+// Asked by a standby: whether to replace the leader of `epoch` although it renews its lease.
+using TakeoverCondition = std::function<bool(uint64_t epoch)>;
+
+// The leader's view of etcd. Thread-safe. Every write is fenced by the leader's epoch, and calls retry through etcd
+// failures, so a write either takes effect exactly once or the leadership is lost.
+class MetadataStore {
+ public:
+  // Blocks until this process is the leader. When the leadership is lost, or can no longer be confirmed,
+  // `on_leadership_lost` is called once; it must not return.
+  MetadataStore(const ProcessConfig& config, std::function<void()> on_leadership_lost,
+                const TakeoverCondition& should_take_over = {});
+  ~MetadataStore();
+
+  // Greater than the epoch of every earlier leader, also of one before `cluster recover`.
+  uint64_t get_epoch() const;
+  // Gives up the leadership if a worker has seen a higher epoch. This process's next epoch is then above `seen_epoch`.
+  void check_epoch(uint64_t seen_epoch);
+  // Returns only if this process was still the leader at some time after the call began.
+  void confirm_leadership();
+  // Returns a position at or after every write that has completed.
+  LogPosition get_log_position();
+
+  std::optional<Bytes> read_value(const std::string& key);
+  // Visits the entries of one consistent snapshot, in key order.
+  void read_prefix(const std::string& prefix, const std::function<void(const std::string& key, Bytes value)>& visit);
+  // Durable on return.
+  void commit_writes(const WriteBatch& batch);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tercet

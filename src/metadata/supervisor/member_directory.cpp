@@ -1,0 +1,59 @@
+#include "metadata/supervisor/member_directory.h"
+
+#include <cstdlib>
+#include <format>
+
+#include "base/directory.h"
+
+namespace tercet {
+namespace {
+
+constexpr const char* kGenerationName = "generation";
+constexpr const char* kBootstrapName = "bootstrap";
+constexpr const char* kReplacedName = "replaced";
+
+}  // namespace
+
+uint64_t MemberDirectory::read_generation() const {
+  const Path path = path_ / kGenerationName;
+  if (std::filesystem::exists(path)) return std::strtoull(read_file(path).c_str(), nullptr, 10);
+  return has_bootstrap_marker() ? kFirstGeneration : 0;
+}
+
+bool MemberDirectory::has_bootstrap_marker() const { return std::filesystem::exists(path_ / kBootstrapName); }
+
+// The log leaves before the generation changes, so that an old log never carries a new generation.
+void MemberDirectory::replace_state(const std::string& backup_name, uint64_t generation) const {
+  create_directories_durably(path_);
+  std::filesystem::remove(path_ / kBootstrapName);
+  if (std::filesystem::exists(get_etcd_path())) {
+    std::filesystem::remove_all(path_ / backup_name);
+    std::filesystem::rename(get_etcd_path(), path_ / backup_name);
+    sync_directory(path_);
+  }
+  write_file_durably(path_ / kGenerationName, view_bytes(std::to_string(generation)));
+}
+
+// The marker alone is harmless if it is copied to a member's directory again later.
+void MemberDirectory::prepare_first_bootstrap() const {
+  create_directories_durably(path_);
+  write_file_durably(path_ / kBootstrapName, {});
+}
+
+void MemberDirectory::prepare_bootstrap(uint64_t generation) const {
+  replace_state(std::format("before-{}", generation), generation);
+  write_file_durably(path_ / kBootstrapName, {});
+}
+
+void MemberDirectory::prepare_join(uint64_t generation) const { replace_state(kReplacedName, generation); }
+
+void MemberDirectory::mark_serving() const {
+  if (has_bootstrap_marker()) {
+    write_file_durably(path_ / kGenerationName, view_bytes(std::to_string(read_generation())));
+    std::filesystem::remove(path_ / kBootstrapName);
+    sync_directory(path_);
+  }
+  std::filesystem::remove_all(path_ / kReplacedName);
+}
+
+}  // namespace tercet

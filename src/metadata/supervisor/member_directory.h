@@ -1,0 +1,32 @@
+#pragma once
+
+#include "metadata/supervisor/protocol.h"
+
+namespace tercet {
+
+// The data directory of a metadata process:
+//   etcd/         etcd's own directory
+//   generation    the generation that etcd/ belongs to
+//   bootstrap     exists from the creation of a generation until the member first serves
+//   replaced/     the previous etcd/, until the member serves again
+//   before-N/     the etcd/ that `cluster recover` set aside when it began generation N
+class MemberDirectory {
+ public:
+  explicit MemberDirectory(Path path) : path_(std::move(path)) {}
+
+  Path get_etcd_path() const { return path_ / "etcd"; }
+  uint64_t read_generation() const;
+  bool has_bootstrap_marker() const;
+  void prepare_first_bootstrap() const;
+  // These two leave no etcd/. etcd must be stopped.
+  void prepare_bootstrap(uint64_t generation) const;
+  void prepare_join(uint64_t generation) const;
+  void mark_serving() const;
+
+ private:
+  void replace_state(const std::string& backup_name, uint64_t generation) const;
+
+  Path path_;
+};
+
+}  // namespace tercet

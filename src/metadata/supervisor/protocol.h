@@ -1,0 +1,51 @@
+// Messages to the supervisor of an etcd member.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "metadata/supervisor/raft_log.h"
+
+namespace tercet {
+
+// The generation of a new cluster. Each `cluster recover` that replaces etcd's state starts a higher one.
+inline constexpr uint64_t kFirstGeneration = 1;
+
+struct MemberStatus {
+  uint64_t generation = 0;     // 0 for an empty data directory.
+  bool can_bootstrap = false;  // The member was created for this generation, and has not served yet.
+  bool is_running = false;
+  bool is_serving = false;  // The member is a voter, and has just answered a linearizable read.
+  bool is_raft_leader = false;
+  bool is_waiting = false;  // The member waits for a process that does not answer, or is blocked.
+  bool is_blocked = false;  // No timeout ends the wait.
+  // Without a quorum, the running member with the most recent log names the one member that may start.
+  std::optional<uint32_t> next_voter_index;
+  RaftLogSummary log;  // Empty while the member serves, and for a directory on which etcd cannot start.
+  std::string detail;  // For operators.
+};
+
+struct ReadMemberStatusRequest {
+  static constexpr std::string_view kMethod = "metadata.read_status";
+  using Response = MemberStatus;
+};
+
+// The run ID of an etcd process that created the cluster.
+inline constexpr uint64_t kFirstRunId = 1;
+
+// A run ID is random for each start of etcd, and 0 while etcd is stopped.
+struct ReadRunIdRequest {
+  static constexpr std::string_view kMethod = "metadata.read_run_id";
+  struct Response {
+    uint64_t run_id = 0;
+  };
+};
+
+// Sets the member's state aside and permits a new, empty etcd cluster. Idempotent for one `generation`.
+struct ResetMemberRequest {
+  static constexpr std::string_view kMethod = "metadata.reset";
+  struct Response {};
+  uint64_t generation = 0;
+};
+
+}  // namespace tercet

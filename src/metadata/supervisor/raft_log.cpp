@@ -1,0 +1,114 @@
+// A log file is a sequence of frames: a little-endian word with the size in its low 56 bits and the padding in bits
+// 56 to 58, then a protobuf record {1: type, 2: CRC-32C of all data so far, 3: data}.
+#include "metadata/supervisor/raft_log.h"
+
+#include <nmmintrin.h>
+
+#include <array>
+#include <cstring>
+#include <optional>
+#include <ranges>
+#include <set>
+
+#include "base/error.h"
+
+namespace tercet {
+namespace {
+
+enum RecordType : uint8_t { kMetadataRecord = 1, kEntryRecord = 2, kChecksumRecord = 4, kSnapshotRecord = 5 };
+
+// The integer fields 1 to 4 of a protobuf message, and its last bytes field.
+struct ProtobufFields {
+  std::array<uint64_t, 5> integers{};
+  ByteSpan bytes;
+};
+
+std::optional<uint64_t> read_varint(ByteSpan& input) {
+  uint64_t value = 0;
+  for (int shift = 0; shift < 64 && !input.empty(); shift += 7) {
+    const uint8_t byte = input.front();
+    input = input.subspan(1);
+    value |= uint64_t{byte & 0x7FU} << shift;
+    if (byte < 0x80) return value;
+  }
+  return {};
+}
+
+std::optional<ProtobufFields> parse_protobuf(ByteSpan input) {
+  ProtobufFields fields;
+  while (!input.empty()) {
+    const auto tag = read_varint(input);
+    const auto value = read_varint(input);
+    if (!tag || !value || *tag >> 3 >= fields.integers.size()) return {};
+    if ((*tag & 7) == 0) {
+      fields.integers[*tag >> 3] = *value;
+    } else if ((*tag & 7) == 2 && *value <= input.size()) {
+      fields.bytes = input.first(*value);
+      input = input.subspan(*value);
+    } else {
+      return {};
+    }
+  }
+  return fields;
+}
+
+uint32_t extend_crc32c(uint32_t checksum, ByteSpan bytes) {
+  uint64_t state = ~checksum;
+  for (uint64_t word = 0; bytes.size() >= sizeof(word); bytes = bytes.subspan(sizeof(word))) {
+    std::memcpy(&word, bytes.data(), sizeof(word));
+    state = _mm_crc32_u64(state, word);
+  }
+  for (const uint8_t byte : bytes) state = _mm_crc32_u8(state, byte);
+  return ~static_cast<uint32_t>(state);
+}
+
+void apply_record(uint64_t type, const ProtobufFields& data, RaftLogSummary& summary) {
+  LogPosition& end = summary.end;
+  if (type == kMetadataRecord) {
+    summary.member_id = data.integers[1];
+    end.cluster_id = data.integers[2];
+  } else if (type == kEntryRecord) {
+    end = {end.cluster_id, data.integers[2], data.integers[3]};  // An entry truncates those with a higher index.
+  } else if (type == kSnapshotRecord && std::tie(data.integers[2], data.integers[1]) > std::tie(end.term, end.index)) {
+    end = {end.cluster_id, data.integers[2], data.integers[1]};
+  }
+}
+
+void scan_log_file(const Path& path, RaftLogSummary& summary) {
+  const File file = File::open_for_reading(path);
+  const uint64_t file_size = file.get_size();
+  uint32_t checksum = 0;
+  Bytes buffer;
+  std::array<uint64_t, 1> header{};
+  for (uint64_t offset = 0; offset + sizeof(header) <= file_size;) {
+    file.read_at(offset, view_mutable_bytes(header));
+    offset += sizeof(header);
+    const uint64_t size = header[0] & ((uint64_t{1} << 56) - 1);
+    if (size == 0 || size > file_size - offset) return;
+    buffer.resize(size);
+    file.read_at(offset, buffer);
+    offset += size + (header[0] >> 56 & 7);
+    const auto record = parse_protobuf(buffer);
+    if (!record) return;
+    checksum = record->integers[1] == kChecksumRecord ? record->integers[2] : extend_crc32c(checksum, record->bytes);
+    const auto data = parse_protobuf(record->bytes);
+    if (checksum != record->integers[2] || !data) return;
+    apply_record(record->integers[1], *data, summary);
+  }
+}
+
+}  // namespace
+
+RaftLogSummary read_raft_log(const Path& etcd_directory) {
+  std::set<Path> paths;
+  std::error_code missing_directory;
+  for (const auto& entry : std::filesystem::directory_iterator(etcd_directory / "member/wal", missing_directory)) {
+    if (entry.path().extension() == ".wal") paths.insert(entry.path());
+  }
+  // The last file can hold no entry, or only the record of an older snapshot.
+  RaftLogSummary summary;
+  for (const Path& path : paths | std::views::drop(std::max<size_t>(paths.size(), 2) - 2)) scan_log_file(path, summary);
+  return summary;
+}
+
+}  // namespace tercet

@@ -1,0 +1,340 @@
+#include "metadata/supervisor/supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+#include <thread>
+
+#include "base/failpoint.h"
+#include "base/hash.h"
+#include "base/parallel.h"
+#include "metadata/supervisor/etcd_process.h"
+#include "metadata/supervisor/member_directory.h"
+#include "metadata/supervisor/member_operations.h"
+#include "metadata/supervisor/start_policy.h"
+#include "rpc/client.h"
+#include "rpc/server.h"
+
+namespace tercet {
+namespace {
+
+constexpr Duration kCallTimeout = 1s;
+constexpr Duration kPollInterval = 25ms;
+constexpr Duration kIdleInterval = 300ms;
+// How long a silent member is waited for before the others act without it.
+constexpr Duration kSuspectDuration = 3s;
+constexpr Duration kOverdueDuration = 10s;
+// A member that receives a snapshot can miss its own registration, and then answers no client until it repeats that
+// 6 seconds later. A restart is quicker.
+constexpr Duration kRegistrationTimeout = 700ms;
+// After this many exits without serving, the directory counts as empty, until kDamageRetryDelay has passed.
+constexpr int kMaxFailureCount = 3;
+constexpr Duration kDamageRetryDelay = 30s;
+constexpr Duration kMaintenanceInterval = 10s;
+constexpr size_t kWorkerCallThreadCount = 32;
+
+class Supervisor {
+ public:
+  explicit Supervisor(const ProcessConfig& config)
+      : config_(config),
+        directory_(config.data_directory),
+        etcd_(config),
+        rpc_client_(config.credentials, kMiB),
+        answer_times_(config.metadata_members.size(), Clock::now()),
+        server_(config.address, config.credentials, {}) {
+    server_.add_handler<ReadMemberStatusRequest>(HandlerKind::kBlocking, [this](auto, ByteSpan, Responder responder) {
+      responder.send_response(read_status());
+    });
+    server_.add_handler<ReadRunIdRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
+      responder.send_response(ReadRunIdRequest::Response{run_id_});
+    });
+    server_.add_handler<ResetMemberRequest>(HandlerKind::kInline, [this](auto request, ByteSpan, Responder responder) {
+      requested_generation_ = request.generation;
+      responder.send_response(ResetMemberRequest::Response{});
+    });
+  }
+
+  [[noreturn]] void run_until_killed() {
+    EtcdProcess::exit_when_killed();
+    while (true) {
+      try {
+        reset_if_requested();
+        if (!process_) {
+          try_start();
+        } else if (const auto exit_status = process_->poll_exit()) {
+          spdlog::warn("etcd_exited wait_status={}", *exit_status);
+          handle_exit();
+        } else {
+          monitor_member();
+          std::this_thread::sleep_for(has_served_ ? kIdleInterval : kPollInterval);
+        }
+      } catch (const std::exception& exception) {
+        if (convert_exception(exception).get_code() == ErrorCode::kInvalidInput) throw;
+        if (std::exchange(last_error_, exception.what()) != last_error_)
+          spdlog::warn("retrying error={:?}", last_error_);
+        std::this_thread::sleep_for(kPollInterval);
+      }
+    }
+  }
+
+ private:
+  MemberStatus read_status() {
+    const std::scoped_lock lock(mutex_);
+    MemberStatus status = state_;
+    status.generation = directory_.read_generation();
+    if (status.is_serving) return status;
+    if (!is_damaged_) status.log = read_raft_log(directory_.get_etcd_path());
+    status.can_bootstrap = directory_.has_bootstrap_marker() &&
+                           (is_bootstrapping_ || !std::filesystem::exists(directory_.get_etcd_path() / "member/wal"));
+    return status;
+  }
+
+  void set_state(MemberStatus state) {
+    const std::scoped_lock lock(mutex_);
+    if (state.detail != state_.detail) spdlog::info("member_state detail={:?}", state.detail);
+    state_ = std::move(state);
+  }
+
+  MemberView observe_member(size_t index) {
+    MemberView view;
+    Reachability silent_reachability = Reachability::kUnreachable;
+    try {
+      view.status = index == config_.index
+                        ? read_status()
+                        : rpc_client_.call_method(config_.metadata_members[index].supervisor_address,
+                                                  ReadMemberStatusRequest{}, {.timeout = kCallTimeout});
+      silent_reachability = Reachability::kUnresponsive;
+      if (view.status.is_running) {
+        for (const ConfiguredMember& member : read_configuration(config_, etcd_, index)) {
+          view.voter_ids.push_back(member.is_learner ? 0 : member.id);
+        }
+      }
+      answer_times_[index] = Clock::now();
+    } catch (const Error&) {
+      view.status.is_serving = false;
+      view.is_overdue = Clock::now() - answer_times_[index] >= kOverdueDuration || has_small_limits();
+      view.reachability =
+          Clock::now() - answer_times_[index] < kSuspectDuration ? Reachability::kSuspect : silent_reachability;
+    }
+    return view;
+  }
+
+  std::vector<MemberView> observe_members() {
+    std::vector<MemberView> views(config_.metadata_members.size());
+    run_in_parallel(views.size(), [&](size_t index) { views[index] = observe_member(index); });
+    return views;
+  }
+
+  // Every commit record is on two machines, so the workers of one machine may be silent.
+  CommitEvidence collect_evidence(const LogPosition& end) {
+    // The list is read again, because workers can be added while this process runs.
+    const std::vector<WorkerEndpoint> workers = read_process_config(config_.path).workers;
+    std::mutex mutex;
+    std::set<std::string> silent_machines;
+    std::atomic<bool> is_contradicted = false;
+    std::atomic<size_t> next_index = 0;
+    run_in_parallel(std::min(workers.size(), kWorkerCallThreadCount), [&](size_t) {
+      for (size_t index = next_index++; index < workers.size(); index = next_index++) {
+        try {
+          const LogPosition commit =
+              rpc_client_.call_method(workers[index].address, ReadCommitPositionRequest{}, {.timeout = kCallTimeout});
+          if (commit.cluster_id == end.cluster_id && (commit.term > end.term || commit.index > end.index)) {
+            is_contradicted = true;
+          }
+        } catch (const Error&) {
+          const std::scoped_lock lock(mutex);
+          silent_machines.insert(workers[index].machine);
+        }
+      }
+    });
+    return {.is_contradicted = is_contradicted, .is_complete = silent_machines.size() <= 1};
+  }
+
+  void try_start() {
+    if (is_damaged_ && Clock::now() - exit_time_ >= kDamageRetryDelay) clear_failures();
+    const std::vector<MemberView> views = observe_members();
+    if (views[config_.index].reachability != Reachability::kAvailable)
+      throw_error(ErrorCode::kIo, "cannot read {}", config_.data_directory.string());
+    const StartDecision decision =
+        decide_start(config_.index, views, std::bind_front(&Supervisor::collect_evidence, this));
+    const bool is_blocked = decision.action == StartAction::kBlock;
+    set_state({.is_waiting = is_blocked || decision.action == StartAction::kDefer,
+               .is_blocked = is_blocked,
+               .detail = decision.reason});
+    const size_t source_index = decision.source_index;
+    switch (decision.action) {
+      case StartAction::kWait:
+      case StartAction::kDefer:
+      case StartAction::kBlock:
+        std::this_thread::sleep_for(Clock::now() - exit_time_ < kSuspectDuration ? kPollInterval : kIdleInterval);
+        return;
+      case StartAction::kBootstrap:
+      case StartAction::kStartOwnLog:
+        evaluate_failpoint("metadata.before_cold_start");
+        start_etcd(decision.action == StartAction::kBootstrap, {});
+        return;
+      case StartAction::kRejoin:
+        remove_own_member(config_, etcd_, source_index);
+        evaluate_failpoint("metadata.after_remove");
+        discard_log(views[source_index].status.generation);
+        add_own_learner(config_, etcd_, source_index);
+        evaluate_failpoint("metadata.after_add");
+        start_etcd(false, source_index);
+        return;
+      case StartAction::kStartEmpty:
+        discard_log(views[source_index].status.generation);
+        start_etcd(false, source_index);
+        return;
+    }
+  }
+
+  void discard_log(uint64_t generation) {
+    const std::scoped_lock lock(mutex_);
+    directory_.prepare_join(generation);
+    clear_failures();
+  }
+
+  // An empty member must name exactly the configuration of the member `source_index` that it joins.
+  void start_etcd(bool is_new_cluster, std::optional<size_t> source_index) {
+    EtcdStartOptions options{directory_.get_etcd_path(), directory_.read_generation(), is_new_cluster};
+    const auto configuration =
+        source_index ? read_configuration(config_, etcd_, *source_index) : std::vector<ConfiguredMember>();
+    for (size_t index = 0; index < config_.metadata_members.size(); ++index) {
+      if (!source_index || configuration[index].id != 0) options.member_indexes.push_back(index);
+    }
+    is_bootstrapping_ = is_new_cluster;
+    run_id_ = is_new_cluster && options.generation == kFirstGeneration ? kFirstRunId : generate_random_bits();
+    process_.emplace(config_, options);
+    has_served_ = false;
+    probe_count_ = 0;
+    promotion_time_.reset();
+    set_state({.is_running = true, .detail = state_.detail});
+  }
+
+  void stop_etcd() {
+    process_.reset();
+    run_id_ = 0;
+    previous_voter_ids_.clear();
+    is_bootstrapping_ = false;
+    exit_time_ = Clock::now();
+    std::ranges::fill(answer_times_, exit_time_);
+    set_state({.detail = "etcd has stopped"});
+  }
+
+  void handle_exit() {
+    stop_etcd();
+    if (!has_served_) is_damaged_ = ++failure_count_ >= kMaxFailureCount;
+    std::this_thread::sleep_for(kIdleInterval);
+  }
+
+  void clear_failures() {
+    failure_count_ = 0;
+    is_damaged_ = false;
+  }
+
+  void reset_if_requested() {
+    const uint64_t generation = requested_generation_;
+    if (generation == 0) return;
+    if (generation > directory_.read_generation()) {
+      stop_etcd();
+      const std::scoped_lock lock(mutex_);
+      directory_.prepare_bootstrap(generation);
+      clear_failures();
+      spdlog::warn("member_reset generation={}", generation);
+    }
+    requested_generation_ = 0;
+  }
+
+  // Returns the status of this member if it has a quorum. etcd refuses every transaction above its quota, but not
+  // these requests. A starting member lets them time out, so the first timeouts are short.
+  std::optional<Json> probe_own_member() {
+    try {
+      etcd_.call_member(config_.index, etcd_.are_reads_suspect() ? "kv/deleterange" : "kv/range",
+                        format_json(make_barrier_request()), std::min<Duration>(100ms * ++probe_count_, kCallTimeout));
+      return etcd_.call_member(config_.index, "maintenance/status", "{}", kCallTimeout);
+    } catch (const Error&) {
+      return {};
+    }
+  }
+
+  void monitor_member() {
+    if (const auto status = probe_own_member()) {
+      set_state({.is_running = true,
+                 .is_serving = true,
+                 .is_raft_leader =
+                     get_integer_field(*status, "leader") == get_integer_field(status->at("header"), "member_id"),
+                 .detail = "serving"});
+      if (!std::exchange(has_served_, true)) {
+        directory_.mark_serving();
+        is_bootstrapping_ = false;
+        clear_failures();
+      }
+      maintain_in_turn();
+      return;
+    }
+    MemberStatus state{.is_running = true,
+                       .next_voter_index = state_.next_voter_index,
+                       .detail = has_served_ ? "etcd has no quorum or does not answer" : state_.detail};
+    set_state(state);
+    const std::vector<MemberView> views = observe_members();
+    const MemberView& own_view = views[config_.index];
+    for (size_t index = 0; index < views.size(); ++index) {
+      if (views[index].status.generation > own_view.status.generation) return stop_etcd();
+      if (views[index].status.is_serving && views[index].status.generation == own_view.status.generation) {
+        return finish_rejoin(index);
+      }
+    }
+    // The configuration changes while etcd replays its log. A choice stands until its member has had time to start.
+    const bool is_settled = std::exchange(previous_voter_ids_, own_view.voter_ids) == own_view.voter_ids;
+    if (!is_settled || (state.next_voter_index && Clock::now() - choice_time_ < kSuspectDuration)) return;
+    state.next_voter_index = choose_next_voter(config_.index, views);
+    choice_time_ = Clock::now();
+    set_state(state);
+  }
+
+  void finish_rejoin(size_t source_index) {
+    if (promote_own_learner(config_, etcd_, source_index)) promotion_time_ = Clock::now();
+    if (has_served_ || !promotion_time_ || Clock::now() - *promotion_time_ < kRegistrationTimeout) return;
+    start_etcd(false, source_index);  // This process has seen all of the directory's history, so it is not old.
+  }
+
+  // Defragmentation blocks a member, so the members take turns by the clock.
+  void maintain_in_turn() {
+    const Duration interval = has_small_limits() ? 500ms : kMaintenanceInterval;
+    const uint64_t slot = get_unix_milliseconds() / interval.count();
+    if (std::exchange(maintenance_slot_, slot) != slot && slot % etcd_.get_member_count() == config_.index) {
+      maintain_own_database(config_, etcd_);
+    }
+  }
+
+  const ProcessConfig& config_;
+  MemberDirectory directory_;
+  EtcdClient etcd_;
+  RpcClient rpc_client_;
+  std::vector<Clock::time_point> answer_times_;
+  std::optional<EtcdProcess> process_;
+  Clock::time_point exit_time_ = Clock::now();
+  bool has_served_ = false;  // Since etcd last started.
+  int64_t probe_count_ = 0;  // Since etcd last started.
+  std::optional<Clock::time_point> promotion_time_;
+  int failure_count_ = 0;
+  Clock::time_point choice_time_;  // When state_.next_voter_index was set.
+  std::vector<uint64_t> previous_voter_ids_;
+  uint64_t maintenance_slot_ = 0;
+  std::string last_error_;
+  std::atomic<bool> is_bootstrapping_ = false;
+  std::atomic<bool> is_damaged_ = false;
+  std::atomic<uint64_t> requested_generation_ = 0;
+  std::atomic<uint64_t> run_id_ = 0;
+  std::mutex mutex_;  // Held to change state_ or the directory, and to read them on another thread than the main one.
+  MemberStatus state_{.detail = "starting"};
+  RpcServer server_;
+};
+
+}  // namespace
+
+void run_metadata_supervisor(const ProcessConfig& config) { Supervisor(config).run_until_killed(); }
+
+}  // namespace tercet

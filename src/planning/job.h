@@ -1,0 +1,60 @@
+#pragma once
+
+#include <set>
+
+#include "base/error.h"
+#include "task/task.h"
+
+namespace tercet {
+
+// One job of a batch, with the common fields validated.
+struct JobSpec {
+  JobIndex index = 0;
+  std::string name;
+  std::string kind;
+  std::string dataset;
+  uint32_t round_budget = 3;
+  std::string where;  // Includes the batch's filter; empty selects every record.
+  uint64_t seed = 0;
+  double deadline_seconds = 0;  // 0 for none.
+  int priority = 0;             // Higher runs first.
+  bool has_parts = false;       // Whether the job has rows to export.
+  Json fields;                  // An object with the fields that are particular to `kind`.
+};
+
+// Reads the members of a JSON object. Every failure throws kInvalidInput naming the field.
+class FieldReader {
+ public:
+  explicit FieldReader(const Json& fields) : fields_(fields) {}
+
+  // Returns `parse(value)`, and prefixes the message of its kInvalidInput with the field's name.
+  template <class Parse>
+  auto read_field(const std::string& name, Parse parse) {
+    check_input(has_field(name), "field \"{}\" is required", name);
+    try {
+      return parse(fields_[name]);
+    } catch (const Error& error) {
+      throw_error(error.get_code(), "field \"{}\": {}", name, error.what());
+    }
+  }
+  // A null value counts as absent.
+  bool has_field(const std::string& name);
+  // Without `default_value`, the field is required.
+  std::string read_string(const std::string& name, std::optional<std::string> default_value = {});
+  double read_number(const std::string& name, std::optional<double> default_value = {});
+  uint64_t read_unsigned(const std::string& name, std::optional<uint64_t> default_value = {});
+  bool read_boolean(const std::string& name, bool default_value);
+  // Reads a number strictly between 0 and 1.
+  double read_fraction(const std::string& name, std::optional<double> default_value = {});
+  // Reads a non-empty array of strings.
+  std::vector<std::string> read_strings(const std::string& name);
+  // Returns the members that no call has asked for.
+  Json get_unread_fields() const;
+  void reject_unread_fields() const;
+
+ private:
+  const Json& fields_;
+  std::set<std::string> read_names_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,120 @@
+#include "planning/manifest.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kMaxJobNameBytes = 200;
+constexpr uint64_t kMaxRoundBudget = 1000;
+constexpr double kDefaultStallTimeoutSeconds = 60;
+constexpr double kDefaultRetentionSeconds = 3 * 24 * 3600;
+
+struct BatchDefaults {
+  uint64_t seed = 0;
+  double deadline_seconds = 0;
+  Json where;  // Null, a filter for every job, or an object with a filter per dataset.
+};
+
+double read_seconds(FieldReader& reader, const std::string& name, double default_seconds = 0) {
+  if (!reader.has_field(name)) return default_seconds;
+  const double seconds = reader.read_number(name);
+  check_input(seconds > 0, "field \"{}\": {} is not positive", name, seconds);
+  return seconds;
+}
+
+std::string combine_filters(const JobSpec& job, const Json& batch_where) {
+  const Json filter = batch_where.is_object() ? batch_where.value(job.dataset, Json()) : batch_where;
+  if (filter.is_null()) return job.where;
+  return job.where.empty() ? filter.get<std::string>()
+                           : std::format("({}) and ({})", job.where, filter.get<std::string>());
+}
+
+// Fills `job` field by field, so that a job which turns out invalid keeps its name and kind.
+void parse_job(const Json& document, const BatchDefaults& defaults, JobSpec& job) {
+  check_input(document.is_object(), "a job must be an object");
+  FieldReader reader(document);
+  const std::string name = reader.read_string("name");
+  check_input(!name.empty() && name.size() <= kMaxJobNameBytes, "field \"name\" must have 1 to {} bytes",
+              kMaxJobNameBytes);
+  job.name = name;
+  job.kind = reader.read_string("kind");
+  job.dataset = reader.read_string("dataset");
+  const uint64_t round_budget = reader.read_unsigned("rounds", job.round_budget);
+  check_input(round_budget <= kMaxRoundBudget, "field \"rounds\": {} is above {}", round_budget, kMaxRoundBudget);
+  job.round_budget = round_budget;
+  job.where = reader.read_string("where", "");
+  job.where = combine_filters(job, defaults.where);
+  job.seed = reader.read_unsigned("seed", defaults.seed);
+  job.deadline_seconds = read_seconds(reader, "deadline_seconds");
+  if (job.deadline_seconds == 0 ||
+      (defaults.deadline_seconds > 0 && defaults.deadline_seconds < job.deadline_seconds)) {
+    job.deadline_seconds = defaults.deadline_seconds;
+  }
+  const double priority = reader.read_number("priority", 0);
+  check_input(std::abs(priority) <= 1000 && priority == std::trunc(priority),
+              "field \"priority\": {} is not an integer from -1000 to 1000", priority);
+  job.priority = static_cast<int>(priority);
+  job.fields = reader.get_unread_fields();
+
+  if (job.kind == "sort" || job.fields.value("membership", Json()) == true) {
+    const auto is_forbidden = [](unsigned char character) { return character == '/' || character < 0x20; };
+    check_input(name != "." && name != ".." && std::ranges::none_of(name, is_forbidden),
+                "field \"name\" names the output directory, so it cannot be . or .. or hold / or a control character");
+    job.has_parts = true;
+  }
+}
+
+bool has_job_on_dataset(const Json& manifest, const std::string& dataset) {
+  return std::ranges::any_of(manifest["jobs"],
+                             [&](const Json& job) { return job.contains("dataset") && job["dataset"] == dataset; });
+}
+
+}  // namespace
+
+void remove_unused_filters(Json& manifest) {
+  if (!manifest.contains("where") || !manifest["where"].is_object()) return;
+  Json filters = Json::object();
+  for (const auto& [dataset, filter] : manifest["where"].items()) {
+    if (has_job_on_dataset(manifest, dataset)) filters[dataset] = filter;
+  }
+  manifest["where"] = filters;
+}
+
+Manifest parse_manifest(const Json& document) {
+  check_input(document.is_object(), "a manifest must be an object with an array \"jobs\"");
+  FieldReader reader(document);
+  BatchDefaults defaults{reader.read_unsigned("seed", 0), read_seconds(reader, "deadline_seconds")};
+  if (reader.has_field("where")) {
+    defaults.where = document["where"];
+    check_input(defaults.where.is_string() ||
+                    (defaults.where.is_object() && std::ranges::all_of(defaults.where, &Json::is_string)),
+                "field \"where\": expected a filter, or an object with a filter per dataset");
+  }
+  Manifest manifest{.stall_timeout_seconds = read_seconds(reader, "stall_timeout_seconds", kDefaultStallTimeoutSeconds),
+                    .retention_seconds = read_seconds(reader, "retention_seconds", kDefaultRetentionSeconds)};
+  check_input(reader.has_field("jobs") && document["jobs"].is_array(), "field \"jobs\" must be an array");
+  check_input(document["jobs"].size() <= kMaxBatchJobCount, "field \"jobs\": {} jobs exceed the limit of {}",
+              document["jobs"].size(), kMaxBatchJobCount);
+  reader.reject_unread_fields();
+
+  if (defaults.where.is_object()) {
+    for (const auto& [dataset, filter] : defaults.where.items()) {
+      check_input(has_job_on_dataset(document, dataset), "field \"where\": no job reads the dataset {:?}", dataset);
+    }
+  }
+
+  std::set<std::string> names;
+  for (const Json& job_document : document["jobs"]) {
+    const auto index = static_cast<JobIndex>(manifest.jobs.size());
+    JobSpec& job = manifest.jobs.emplace_back(index, std::format("jobs[{}]", index));
+    try {
+      parse_job(job_document, defaults, job);
+      check_input(names.insert(job.name).second, "field \"name\" repeats the name of an earlier job");
+    } catch (const Error& error) {
+      manifest.invalid_reasons[index] = error.what();
+      job.has_parts = false;
+    }
+  }
+  return manifest;
+}
+
+}  // namespace tercet

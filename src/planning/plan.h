@@ -1,0 +1,152 @@
+// The coordinator side of a job kind: a planner, and plans that run as straight-line code.
+//
+// A plan is replayed after a leader change: the new leader calls the planner with the stored profiles, runs the
+// plan again, and answers wait_for_round from the stored reports. Planners and plans must therefore be
+// deterministic: no clock, no unseeded randomness, no iteration over unordered containers.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "planning/job.h"
+#include "protocol/part.h"
+#include "record/summary.h"
+
+namespace tercet {
+
+// A real or hypothetical cluster. Per-worker figures are those of the smallest worker.
+struct ClusterProfile {
+  uint32_t worker_count = 0;
+  uint32_t thread_count = 0;
+  uint64_t memory_cap_bytes = 0;
+  // What the concurrent tasks of a worker share, and so the limit of a stage's memory_bytes.
+  uint64_t task_memory_bytes = 0;
+  // Kept free beside that for jobs on small datasets. A stage that asks for no more never waits for a batch.
+  uint64_t interactive_memory_bytes = 0;
+  // The limit on a stage's parameters, and on the sum of a round's reports.
+  uint64_t max_parameter_bytes = 0;
+  uint64_t free_disk_bytes = 0;  // Per worker; workers on one file system divide it.
+  double network_bytes_per_second = 0;
+  bool is_single_host = false;
+  // Whether parts are stored with replicas rather than streamed. free_disk_bytes then excludes the disks' reserve.
+  bool stores_output = false;
+  uint32_t file_system_worker_count = 1;  // The workers that share one file system.
+  // The hardware, for time estimates and for limits that keep scratch files in the page cache.
+  double disk_bytes_per_second = 0;
+  uint32_t machine_count = 0;
+  uint32_t machine_core_count = 0;
+  uint64_t machine_memory_bytes = 0;
+  bool has_tls = false;
+};
+
+struct DatasetProfile {
+  Schema schema;
+  uint64_t record_count = 0;  // Includes retractions.
+  uint64_t retraction_count = 0;
+  uint64_t stored_bytes = 0;  // Of one replica.
+  uint64_t segment_count = 0;
+  RecordSummary summary;  // Empty for a hypothetical dataset.
+};
+
+struct StageSpec {
+  std::string function;  // A name known to find_task_function.
+  Bytes parameters;
+  uint64_t memory_bytes = 0;  // Each task's budget. Ask for no more than needed, so that tasks overlap.
+  uint32_t thread_count = 1;  // Per task; at most ClusterProfile::thread_count.
+};
+
+struct PartOutput {
+  JobIndex job = 0;
+  PartLayout layout;
+};
+
+struct RoundSpec {
+  std::string name;  // Shown in reports, such as "sample".
+  // The jobs that the ledger charges one round. Tasks can read only their partitions and shared ones.
+  std::vector<JobIndex> jobs;
+  std::vector<JobIndex> full_shuffle_jobs;  // Those of `jobs` that move a constant share of their input.
+  std::vector<StageId> inputs;              // Scans, or earlier rounds whose tasks wrote chunks.
+  StageSpec stage;
+  std::vector<Bytes> task_parameters;  // One per task. Tasks are spread evenly over the workers.
+  // If set, task i writes part i. Parts are exported or stored as they finish.
+  std::optional<PartOutput> part_output;
+  std::optional<PrefetchSpec> prefetch;
+};
+
+class PlanContext {
+ public:
+  virtual ~PlanContext() = default;
+
+  // Defines a scan of the snapshot, normally one task per worker. It runs when a round first needs it.
+  virtual StageId define_scan(StageSpec stage) = 0;
+  // Records the round in the ledger and starts it. A round past a job's budget aborts the job and throws.
+  // Rounds that are open together are scheduled in the order of their start.
+  virtual StageId start_round(RoundSpec round) = 0;
+  // Returns the reports in task order, or nullopt if all the round's jobs have ended (cancelled or aborted).
+  virtual std::optional<std::vector<Bytes>> wait_for_round(StageId round) = 0;
+  // Lets the workers delete the chunks of `stage` once the rounds started so far no longer need them.
+  virtual void release_stage(StageId stage) = 0;
+
+  // These three have no effect on a job that has ended. `result` is the job's public result.
+  virtual void finish_job(JobIndex job, Json result) = 0;
+  // The job succeeds when every part of `round` is exported or stored; this call does not wait for that.
+  // `rank_offsets` has one entry per part if the layout has ranks.
+  virtual void finish_job_with_parts(JobIndex job, Json result, StageId round,
+                                     std::vector<RankOffsets> rank_offsets) = 0;
+  virtual void fail_job(JobIndex job, std::string message) = 0;
+};
+
+// Jobs of one dataset that share scans. An exception from `run`, or from a task function, fails those that have
+// not ended; a condition that concerns one job travels in a report instead.
+struct Plan {
+  std::vector<JobIndex> jobs;
+  std::function<void(PlanContext&)> run;
+};
+
+// The worst case of one job, computed before any work.
+struct JobEstimate {
+  std::string invalid_reason;  // If not empty, the job fails alone.
+  std::string refusal_reason;  // If not empty, the job is refused. Names the smallest budget or cap that would do.
+  std::string plan_name;
+  std::string explanation;  // Why this plan, and any exception to the load bound.
+  uint32_t planned_rounds = 0;
+  uint32_t full_shuffle_count = 0;
+  uint64_t memory_bytes = 0;  // Per worker.
+  uint64_t sample_bytes = 0;
+  // Totals over the cluster. Shared work is divided among the jobs that share it.
+  double network_bytes = 0;
+  double request_count = 0;    // One per pair of a reader and a producer.
+  double scanned_bytes = 0;    // Read from stored segments.
+  double temporary_bytes = 0;  // Written to shuffle and spill files, and read once.
+  double disk_bytes = 0;       // The peak size of those files.
+  double output_bytes = 0;
+  double cpu_seconds = 0;     // Spread over all threads.
+  double serial_seconds = 0;  // In one task, which can run beside other jobs' tasks.
+  // A sample round that precedes all other work: the CPU time of its one task, besides a request to every worker.
+  double sample_seconds = 0;
+  // The tasks among which `cpu_seconds` and the requests are divided, or 0 if the division is even.
+  double task_count = 0;
+};
+
+struct PlanningResult {
+  std::map<JobIndex, JobEstimate> estimates;  // One per job.
+  std::vector<Plan> plans;                    // Cover the jobs that are neither invalid nor refused.
+};
+
+// Returns the refusal_reason for `planned_rounds` above the job's budget.
+std::string describe_round_refusal(const JobSpec& job, uint32_t planned_rounds);
+
+// Each family plans all its jobs on one dataset, and names its task functions. Plans copy what they need.
+// The families: sort; statistics (f2, distinct, heavy_hitters); order (ranks, percentiles); components.
+PlanningResult plan_sort_jobs(std::span<const JobSpec> jobs, const DatasetProfile&, const ClusterProfile&);
+PlanningResult plan_statistics_jobs(std::span<const JobSpec> jobs, const DatasetProfile&, const ClusterProfile&);
+PlanningResult plan_order_jobs(std::span<const JobSpec> jobs, const DatasetProfile&, const ClusterProfile&);
+PlanningResult plan_components_jobs(std::span<const JobSpec> jobs, const DatasetProfile&, const ClusterProfile&);
+
+using TaskFunctionTable = std::map<std::string_view, TaskFunction>;
+TaskFunctionTable list_sort_task_functions();
+TaskFunctionTable list_statistics_task_functions();
+TaskFunctionTable list_order_task_functions();
+TaskFunctionTable list_components_task_functions();
+
+}  // namespace tercet
