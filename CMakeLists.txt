@@ -9,6 +9,8 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 set(CMAKE_BUILD_RPATH ${CMAKE_PREFIX_PATH}/lib)
 set(CMAKE_CXX_COMPILER_LAUNCHER ccache base_dir=${CMAKE_SOURCE_DIR} hash_dir=false)
 set(TERCET_SANITIZER "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
+# Off by default, because some failpoints plant wrong results for the tests to detect (journal/fault-harness.md).
+option(TERCET_FAILPOINTS "Compile the fault injection of base/failpoint.h, which the tests need" OFF)
 
 # Results must not depend on the CPU, so floating-point contraction is off.
 add_compile_options(-O2 -g1 -Wall -Wextra -Werror -Wno-missing-field-initializers -ffp-contract=off
@@ -18,6 +20,9 @@ add_compile_definitions(TERCET_VERSION="${PROJECT_VERSION}")
 # conda-forge's libstdc++ is configured for an old glibc. Without this, a condition variable times out by the wall clock,
 # so setting the clock back an hour extends every wait in progress by an hour.
 add_compile_definitions(_GLIBCXX_USE_PTHREAD_COND_CLOCKWAIT=1)
+if(TERCET_FAILPOINTS)
+  add_compile_definitions(TERCET_FAILPOINTS)
+endif()
 if(TERCET_SANITIZER)
   add_compile_options(-O1 -fsanitize=${TERCET_SANITIZER} -fno-sanitize-recover=all -Wno-error)
   add_link_options(-fsanitize=${TERCET_SANITIZER})

@@ -2,13 +2,16 @@
 ENV_DIRECTORY ?= $(CURDIR)/.env
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
+FAILPOINTS := OFF
+# Only test builds have failpoints. They get their own directory, and ccache shares the unaffected objects.
+TEST_BUILD := --no-print-directory FAILPOINTS=ON BUILD_DIRECTORY=$(BUILD_DIRECTORY)-test
 TESTS ?= tests
 JOBS ?= $(shell nproc)
 CONDA ?= $(firstword $(foreach name,micromamba mamba conda,$(shell command -v $(name))))
 ENV_STAMP := $(ENV_DIRECTORY)/.installed-$(firstword $(shell cksum environment.yml))
 export PATH := $(ENV_DIRECTORY)/bin:$(PATH)
 
-.PHONY: build environment configure test soak demo package lint lint-layers sanitize format clean
+.PHONY: build environment configure test run-tests soak demo package lint lint-layers run-linters sanitize format clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
@@ -23,16 +26,21 @@ $(ENV_STAMP):
 
 configure: environment
 	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING -DCMAKE_PREFIX_PATH=$(ENV_DIRECTORY) \
-	  -DCMAKE_CXX_COMPILER=$(ENV_DIRECTORY)/bin/x86_64-conda-linux-gnu-g++ $(CMAKE_OPTIONS)
+	  -DCMAKE_CXX_COMPILER=$(ENV_DIRECTORY)/bin/x86_64-conda-linux-gnu-g++ -DTERCET_FAILPOINTS=$(FAILPOINTS) \
+	  $(CMAKE_OPTIONS)
 
-test: configure
+test: build
+	TERCET_PRODUCT_BUILD_DIRECTORY=$(BUILD_DIRECTORY) $(MAKE) run-tests $(TEST_BUILD)
+
+run-tests: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure
 	TERCET_BUILD_DIRECTORY=$(BUILD_DIRECTORY) python -m pytest -n $$(( ($(JOBS) + 3) / 4 )) $(TESTS)
 
 SOAK_SEEDS ?= 0:200
-soak: build
-	TERCET_BUILD_DIRECTORY=$(BUILD_DIRECTORY) TERCET_FAULT_SEEDS=$(SOAK_SEEDS) \
+soak:
+	$(MAKE) build $(TEST_BUILD)
+	TERCET_BUILD_DIRECTORY=$(BUILD_DIRECTORY)-test TERCET_FAULT_SEEDS=$(SOAK_SEEDS) \
 	  python -m pytest -n $$(( ($(JOBS) + 3) / 4 )) tests/test_faults.py
 
 demo: build
@@ -50,7 +58,10 @@ lint-layers:
 	  grep -rnP "^#include \"(?!($$allowed)/)" src/$$layer; \
 	done | sed 's/$$/ breaks the order of LAYERS/' | (! grep .)
 
-lint: configure lint-layers
+lint:
+	$(MAKE) run-linters $(TEST_BUILD)
+
+run-linters: configure lint-layers
 	git ls-files '*.cpp' '*.h' | xargs clang-format --dry-run --Werror
 	@# Two layers that define one type name would link, and break the one-definition rule.
 	! grep -rhoP '^(class|struct|enum class) \K\w+(?=( final)? [:{])' src --include='*.h' | sort | uniq -d | grep .
@@ -73,7 +84,7 @@ sanitize: export TSAN_OPTIONS := $(ASAN_OPTIONS):suppressions=$(CURDIR)/tests/th
 sanitize: export TERCET_SEED_COUNT := 100
 sanitize:
 	rm -rf $(REPORT_DIRECTORY) && mkdir -p $(REPORT_DIRECTORY)
-	$(MAKE) test BUILD_DIRECTORY=$(SANITIZED_DIRECTORY) CMAKE_OPTIONS=-DTERCET_SANITIZER=$(SANITIZER) \
+	$(MAKE) run-tests FAILPOINTS=ON BUILD_DIRECTORY=$(SANITIZED_DIRECTORY) CMAKE_OPTIONS=-DTERCET_SANITIZER=$(SANITIZER) \
 	  TESTS="$(SANITIZED_TESTS)"; status=$$?; ! grep -r -m 200 '' $(REPORT_DIRECTORY) && exit $$status
 
 format: environment

@@ -1,5 +1,6 @@
 #include "base/failpoint.h"
 
+#ifdef TERCET_FAILPOINTS
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -42,3 +43,4 @@ bool evaluate_failpoint(std::string_view name) {
 }
 
 }  // namespace tercet
+#endif

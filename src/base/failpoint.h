@@ -1,5 +1,5 @@
-// Named fault injection for tests. Failpoints are inert unless the process starts with the environment variable
-// TERCET_FAILPOINT_DIRECTORY. A test then arms one by writing the file DIRECTORY/NAME (every process) or
+// Named fault injection, compiled only with the CMake option TERCET_FAILPOINTS. A test starts the processes with the
+// variable TERCET_FAILPOINT_DIRECTORY, and arms one by writing the file DIRECTORY/NAME (every process) or
 // DIRECTORY/NAME@PID (one process). The file holds an action:
 //   crash      SIGKILL this process
 //   pause      SIGSTOP this process
@@ -14,6 +14,10 @@
 
 namespace tercet {
 
+#ifdef TERCET_FAILPOINTS
 bool evaluate_failpoint(std::string_view name);
+#else
+constexpr bool evaluate_failpoint(std::string_view /*name*/) { return false; }
+#endif
 
 }  // namespace tercet
