@@ -5,6 +5,7 @@ import re
 import threading
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -27,6 +28,7 @@ Source: TypeAlias = pa.Table | Sequence[Path]  # Parquet files or a table, with 
 
 TOKEN_PATTERN = re.compile(r"""'(?:[^']|'')*'|"(?:[^"]|"")*"|<<=|[<>!=]+|[(),]|[^\s<>!=(),']+""")
 RECORDS_PER_THREAD = 500_000
+MAX_LOADED_RECORD_COUNT = 160_000_000  # A larger dataset stays in its files, and is grouped in several passes.
 KEYWORDS = {"and", "or", "not", "in", "between"}
 
 
@@ -67,15 +69,20 @@ class Dataset:
     connection: duckdb.DuckDBPyConnection | None = None
     connection_lock: threading.Lock = field(default_factory=threading.Lock)
 
+    @cached_property
+    def record_count(self) -> int:
+        return count_records(self.source)
+
     def execute_query(self, query: str) -> duckdb.DuckDBPyConnection:
         """Return a new cursor, which has its own temporary tables. Thread-safe."""
         with self.connection_lock:
             if self.connection is None:
-                self.connection = open_database(count_records(self.source))
+                self.connection = open_database(self.record_count)
                 if isinstance(self.source, pa.Table):
                     self.connection.register("source_table", self.source)
                 scan = "source_table" if isinstance(self.source, pa.Table) else build_file_scan(self.source)
-                self.connection.execute(f"create table records as {self.build_selection(list(self.schema), scan)}")
+                kind = "table" if self.record_count <= MAX_LOADED_RECORD_COUNT else "view"
+                self.connection.execute(f"create {kind} records as {self.build_selection(list(self.schema), scan)}")
             cursor = self.connection.cursor()
         return cursor.execute(query)
 
@@ -93,6 +100,13 @@ class Dataset:
     def build_source(self, job: Document) -> str:
         """Return the FROM and WHERE clauses of `job`. DuckDB's parser supplies SQL's precedence."""
         return f"from records where ({' '.join(self.translate_tokens(job.get('where') or 'true'))})"
+
+    def list_sources(self, job: Document, fields: list[str]) -> list[str]:
+        """Divide the source of `job` by `fields`, so that the groups of each share fit in memory."""
+        count = -(-self.record_count // MAX_LOADED_RECORD_COUNT)
+        if count <= 1 or len(fields) == 1:
+            return [self.build_source(job)]
+        return [f"{self.build_source(job)} and hash(hash({', '.join(fields)})) % {count} = {i}" for i in range(count)]
 
     def translate_tokens(self, where: str) -> Iterator[str]:
         tokens = TOKEN_PATTERN.findall(where)

@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from bench.oracle.dataset import Dataset, build_file_scan, choose_thread_count, open_database
+from bench.oracle.dataset import Dataset, build_file_scan, choose_thread_count, count_records, open_database
 from bench.oracle.mismatch import check_condition, check_equal
 from bench.processes import create_process_pool
 from bench.values import Document, get_arrow_type
@@ -45,17 +45,21 @@ def build_fingerprint_query(rows: str) -> str:
 
 
 def compute_sort(dataset: Dataset, job: Document) -> Document:
-    row_hash, source = build_hash(dataset, list_output_columns(dataset, job)), dataset.build_source(job)
-    rows = f"select {row_hash} as row_hash, sign as multiplicity {source}"
+    row_hash = build_hash(dataset, list_output_columns(dataset, job))
     unmatched_policy = job.get("on_unmatched", "fail") if job.get("net") else "keep"
+    queries = [f"select {row_hash} as row_hash, sign as multiplicity {dataset.build_source(job)}"]
     if job.get("net"):
         record_hash = build_hash(dataset, list(dataset.schema))
-        rows = f"select {row_hash} as row_hash, sum(sign) as multiplicity {source} group by 1, {record_hash}"
-        rows += " having multiplicity > 0" if unmatched_policy == "drop" else ""
-    record_count, fingerprint, lowest_multiplicity = dataset.fetch_row(build_fingerprint_query(rows))
-    if lowest_multiplicity < 0 and unmatched_policy == "fail":
+        having = "having multiplicity > 0" if unmatched_policy == "drop" else ""
+        queries = [
+            f"select {row_hash} as row_hash, sum(sign) as multiplicity {source} group by 1, {record_hash} {having}"
+            for source in dataset.list_sources(job, list(map(dataset.get_column, dataset.schema)))
+        ]
+    rows = [dataset.fetch_row(build_fingerprint_query(query)) for query in queries]
+    record_counts, fingerprints, lowest_multiplicities = zip(*rows, strict=True)
+    if min(lowest_multiplicities) < 0 and unmatched_policy == "fail":
         return {"error": "a retraction is unmatched"}
-    return {"record_count": record_count, "fingerprint": fingerprint}
+    return {"record_count": sum(record_counts), "fingerprint": sum(fingerprints)}
 
 
 def check_sort(dataset: Dataset, job: Document, result: Document, expected: Document) -> None:
@@ -106,7 +110,8 @@ def check_row_group(
     return table.take([0, len(table) - 1])
 
 
-def check_part_order(paths: list[Path], key: list[str], tie_breakers: list[str]) -> None:
+def check_part_order(paths: list[Path], key: list[str], tie_breakers: list[str]) -> dict[Path, pa.Table]:
+    """Return the first and last row of each row group, by file."""
     row_groups = [
         (path, index, metadata.row_group(index).num_rows)
         for path, metadata in zip(paths, map(pq.read_metadata, paths), strict=True)
@@ -119,12 +124,17 @@ def check_part_order(paths: list[Path], key: list[str], tie_breakers: list[str])
         end_rows = list(executor.map(partial(check_row_group, key, tie_breakers), row_groups, first_row_indexes))
     for (previous, following), index in zip(itertools.pairwise(end_rows), first_row_indexes[1:], strict=False):
         check_row_order(pa.concat_tables([previous[1:], following[:1]]), index - 1, key, tie_breakers)
+    files = itertools.groupby(zip(row_groups, end_rows, strict=True), lambda pair: pair[0][0])
+    return {path: pa.concat_tables(rows for _, rows in pairs) for path, pairs in files}
 
 
-def check_sorted_output(dataset: Dataset, job: Document, part_count: int, directory: Path, expected: Document) -> None:
-    check_condition((directory / "_manifest.json").is_file(), f"{directory} has no _manifest.json")
-    paths = list_parts(directory)
-    check_equal("the part names", [path.name for path in paths], [f"part-{i:06d}.parquet" for i in range(part_count)])
+def list_tie_breakers(dataset: Dataset, job: Document) -> list[str]:
+    names = list_output_columns(dataset, job)
+    return [*(name for name in dataset.schema if name in names and name not in job["key"]), "sign"]
+
+
+def check_parts(dataset: Dataset, job: Document, paths: list[Path]) -> tuple[int, int, dict[Path, pa.Table]]:
+    """Check the types and order of `paths`. Return their row count, fingerprint, and first and last rows."""
     names = list_output_columns(dataset, job)
     expected_types = [*((name, get_arrow_type(dataset.schema[name])) for name in names), ("sign", pa.int8())]
     for path in paths:
@@ -132,14 +142,29 @@ def check_sorted_output(dataset: Dataset, job: Document, part_count: int, direct
         if job.get("rank_column"):
             check_equal(f"the last column of {path.name}", types.pop()[0], "rank")
         check_equal(f"the schema of {path.name}", types, expected_types)
-    tie_breakers = [name for name in dataset.schema if name in names and name not in job["key"]]
-    check_part_order(paths, job["key"], [*tie_breakers, "sign"])
+    end_rows = check_part_order(paths, job["key"], list_tie_breakers(dataset, job))
 
     record_count = fingerprint = 0
     if paths:
         selection = dataset.build_selection(names, build_file_scan(paths))
         rows = f"select {build_hash(dataset, names)} as row_hash, sign as multiplicity from ({selection})"
-        with open_database(expected["record_count"]) as connection:
+        with open_database(count_records(paths)) as connection:
             record_count, fingerprint, _ = connection.execute(build_fingerprint_query(rows)).fetchall()[0]
+    return record_count, fingerprint, end_rows
+
+
+def check_part_names(names: list[str], part_count: int) -> None:
+    check_equal("the part names", names, [f"part-{index:06d}.parquet" for index in range(part_count)])
+
+
+def check_fingerprint(record_count: int, fingerprint: int, expected: Document) -> None:
     check_equal("the number of exported rows", record_count, expected["record_count"])
     check_condition(fingerprint == expected["fingerprint"], "the exported rows are not the selected records")
+
+
+def check_sorted_output(dataset: Dataset, job: Document, part_count: int, directory: Path, expected: Document) -> None:
+    check_condition((directory / "_manifest.json").is_file(), f"{directory} has no _manifest.json")
+    paths = list_parts(directory)
+    check_part_names([path.name for path in paths], part_count)
+    record_count, fingerprint, _ = check_parts(dataset, job, paths)
+    check_fingerprint(record_count, fingerprint, expected)

@@ -81,21 +81,27 @@ def build_weight(dataset: Dataset, job: Document) -> str:
     return f"sum(case when sign > 0 then {column} else 0 end) - sum(case when sign < 0 then {column} else 0 end)"
 
 
-def build_net_weights(dataset: Dataset, job: Document) -> str:
-    """Return a query for each key's fields and its net `weight`."""
-    fields = ", ".join(map(dataset.build_key_field, job["key"]))
-    return f"select {fields}, {build_weight(dataset, job)} as weight {dataset.build_source(job)} group by {fields}"
+def query_net_weights(dataset: Dataset, job: Document, selection: str) -> list[tuple[Any, ...]]:
+    """Apply `selection` to the keys' fields and net `weight`, in each pass over a share of the keys."""
+    fields = list(map(dataset.build_key_field, job["key"]))
+    key, weight = ", ".join(fields), build_weight(dataset, job)
+    return [
+        row
+        for source in dataset.list_sources(job, fields)
+        for row in dataset.execute_query(
+            f"from (select {key}, {weight} as weight {source} group by {key}) {selection}"
+        ).fetchall()
+    ]
 
 
 def compute_f2(dataset: Dataset, job: Document) -> Document:
     # A square can pass 2^128. The rounding error of a double is far below any epsilon.
-    (total,) = dataset.fetch_row(f"select fsum(weight::double ** 2) from ({build_net_weights(dataset, job)})")
-    return {"estimate": int(total or 0)}
+    rows = query_net_weights(dataset, job, "select fsum(weight::double ** 2)")
+    return {"estimate": sum(int(total or 0) for (total,) in rows)}
 
 
 def compute_distinct(dataset: Dataset, job: Document) -> Document:
-    (count,) = dataset.fetch_row(f"select count(*) from ({build_net_weights(dataset, job)}) where weight != 0")
-    return {"estimate": count}
+    return {"estimate": sum(count for (count,) in query_net_weights(dataset, job, "select count(*) where weight != 0"))}
 
 
 def check_estimate(dataset: Dataset, job: Document, result: Document, expected: Document) -> None:
@@ -120,8 +126,8 @@ def compute_heavy_hitters(dataset: Dataset, job: Document) -> Document:
         return {"error": "the total weight is negative"}
     phi, epsilon = get_heavy_hitter_bounds(job)
     threshold = math.ceil((phi - epsilon) * total_weight)
-    query = f"from ({build_net_weights(dataset, job)}) where weight >= {threshold}"
-    return {"total_weight": total_weight, "keys": dataset.execute_query(query).fetchall() if total_weight else []}
+    keys = query_net_weights(dataset, job, f"where weight >= {threshold}") if total_weight else []
+    return {"total_weight": total_weight, "keys": keys}
 
 
 def parse_printed_key(dataset: Dataset, job: Document, key: list[Any]) -> tuple[Any, ...]:

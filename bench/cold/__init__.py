@@ -1,0 +1,1 @@
+"""The batch on several hosts, with data that exceeds their memory."""
