@@ -4,35 +4,15 @@
 
 #include "base/units.h"
 #include "cli/terminal.h"
+#include "jobs/job_kinds.h"
 
 namespace tercet {
 namespace {
 
 using Rows = std::vector<std::vector<std::string>>;
 
-std::string format_value(const Json& value) {
-  if (value.is_string()) return value;
-  if (!value.is_structured()) return format_json(value);
-  std::vector<std::string> elements;
-  for (const auto& [key, element] : value.items()) {
-    elements.push_back(value.is_array() ? format_value(element) : std::format("{}={}", key, format_value(element)));
-  }
-  return boost::join(elements, value.is_array() ? ", " : " ");
-}
-
 std::string summarize_result(const Json& job) {
-  if (!job.contains("result")) return "";
-  const Json& result = job["result"];
-  const auto get = [&](const char* name) { return format_value(result.at(name)); };
-  const std::string kind = job["kind"];
-  if (kind == "sort") return std::format("{} records in {} parts", get("record_count"), get("part_count"));
-  if (kind == "percentiles") return get("values");
-  if (kind == "ranks") return get("ranks");
-  if (kind == "components")
-    return std::format("{} components of {} devices", get("component_count"), get("device_count"));
-  if (kind != "heavy_hitters") return get("estimate");
-  const Json& items = result["items"];
-  return items.empty() ? "0 keys" : std::format("{} keys, top {}", items.size(), format_value(items[0]["key"]));
+  return job.contains("result") ? get_job_kind(job["kind"].get<std::string>()).summarize_result(job["result"]) : "";
 }
 
 std::string format_errors(const Json& jobs) {
@@ -53,13 +33,13 @@ std::string format_result(const Json& result) {
   std::string tables;
   for (const auto& [name, value] : result.items()) {
     if (!value.is_array() || value.empty() || !value[0].is_object()) {
-      lines += escape_control_characters(std::format("{}: {}", name, format_value(value))) + '\n';
+      lines += escape_control_characters(std::format("{}: {}", name, format_result_value(value))) + '\n';
       continue;
     }
     Rows rows(1);
     for (const auto& [column, cell] : value[0].items()) rows[0].push_back(column);
     for (const Json& element : value)
-      std::ranges::transform(element, std::back_inserter(rows.emplace_back()), format_value);
+      std::ranges::transform(element, std::back_inserter(rows.emplace_back()), format_result_value);
     tables += '\n' + format_table(rows);
   }
   return lines + tables;
@@ -86,7 +66,8 @@ std::string format_batch(const Json& batch) {
     for (const Json& round : job["round_details"]) sent_bytes += round["bytes_sent"].get<double>();
     succeeded_count += job["state"] == "succeeded" ? 1 : 0;
     rows.push_back({job["job_id"], job["name"], job["kind"], job["state"],
-                    std::format("{} of {}", format_value(job["rounds"]["used"]), format_value(job["rounds"]["budget"])),
+                    std::format("{} of {}", format_result_value(job["rounds"]["used"]),
+                                format_result_value(job["rounds"]["budget"])),
                     format_byte_size(sent_bytes), std::format("{:.60}", summarize_result(job))});
   }
   return std::format("{}{}{} of {} jobs succeeded in {}\n", format_table(rows), format_errors(batch["jobs"]),
@@ -94,16 +75,16 @@ std::string format_batch(const Json& batch) {
 }
 
 std::string format_job(const Json& job) {
-  std::string text = escape_control_characters(
-      std::format("Job {} ({}) {}: {} of {} rounds, {} records in snapshot {}", format_value(job["job_id"]),
-                  format_value(job["name"]), format_value(job["state"]), format_value(job["rounds"]["used"]),
-                  format_value(job["rounds"]["budget"]), format_value(job["snapshot"]["record_count"]),
-                  format_value(job["snapshot"]["sequence"])));
+  std::string text = escape_control_characters(std::format(
+      "Job {} ({}) {}: {} of {} rounds, {} records in snapshot {}", format_result_value(job["job_id"]),
+      format_result_value(job["name"]), format_result_value(job["state"]), format_result_value(job["rounds"]["used"]),
+      format_result_value(job["rounds"]["budget"]), format_result_value(job["snapshot"]["record_count"]),
+      format_result_value(job["snapshot"]["sequence"])));
   text += '\n' + format_errors(Json::array({job}));
   if (job.contains("result")) text += format_result(job["result"]);
   Rows rows = {{"ROUND", "TASKS", "SENT", "SPILLED", "RETRIED", "BUSIEST WORKER", "DURATION"}};
   for (const Json& round : job["round_details"]) {
-    rows.push_back({round["name"], format_value(round["task_count"]), format_byte_size(round["bytes_sent"]),
+    rows.push_back({round["name"], format_result_value(round["task_count"]), format_byte_size(round["bytes_sent"]),
                     format_byte_size(round["bytes_spilled"]), format_byte_size(round["retry_bytes"]),
                     std::format("{:.1f}%", 100 * round["busiest_worker_share"].get<double>()),
                     format_seconds(round["duration_seconds"])});
@@ -114,17 +95,18 @@ std::string format_job(const Json& job) {
 std::string format_plan(const Json& plan) {
   Rows rows = {{"NAME", "STATE", "PLAN", "ROUNDS", "MEMORY", "SAMPLE", "SENT", "TIME", "EXPLANATION"}};
   for (const Json& job : plan["jobs"]) {
-    rows.push_back(
-        {job["name"], job["state"], job["plan"],
-         std::format("{} of {}", format_value(job["rounds"]["planned"]), format_value(job["rounds"]["budget"])),
-         format_byte_size(job["memory_bytes"]), format_byte_size(job["sample_bytes"]),
-         format_byte_size(job["network_bytes"]), format_seconds(job["estimated_seconds"]), job["explanation"]});
+    rows.push_back({job["name"], job["state"], job["plan"],
+                    std::format("{} of {}", format_result_value(job["rounds"]["planned"]),
+                                format_result_value(job["rounds"]["budget"])),
+                    format_byte_size(job["memory_bytes"]), format_byte_size(job["sample_bytes"]),
+                    format_byte_size(job["network_bytes"]), format_seconds(job["estimated_seconds"]),
+                    job["explanation"]});
   }
   const Json& cluster = plan["cluster"];
   const Json& seconds = plan["resource_seconds"];
   return std::format("{}{}Estimate for {} workers of {} and {} threads: {} sent in {} (CPU {}, network {}, disk {})\n",
-                     format_table(rows), format_errors(plan["jobs"]), format_value(cluster["worker_count"]),
-                     format_byte_size(cluster["memory_bytes"]), format_value(cluster["thread_count"]),
+                     format_table(rows), format_errors(plan["jobs"]), format_result_value(cluster["worker_count"]),
+                     format_byte_size(cluster["memory_bytes"]), format_result_value(cluster["thread_count"]),
                      format_byte_size(plan["network_bytes"]), format_seconds(plan["estimated_seconds"]),
                      format_seconds(seconds["cpu"]), format_seconds(seconds["network"]),
                      format_seconds(seconds["disk"]));

@@ -11,7 +11,7 @@
 #include "cli/batch_report.h"
 #include "cli/file_support.h"
 #include "cli/terminal.h"
-#include "planning/manifest.h"
+#include "jobs/job_kinds.h"
 #include "rpc/http.h"
 
 namespace tercet {

@@ -7,61 +7,42 @@
 namespace tercet {
 namespace {
 
-struct JobFamily {
-  std::vector<std::string_view> kinds;
-  PlanningResult (*plan_jobs)(std::span<const JobSpec>, const DatasetProfile&, const ClusterProfile&);
-  TaskFunctionTable (*list_task_functions)();
-  bool is_cost_proportional = false;  // To the selected records. Its estimates assume that a filter selects all.
-  bool has_serial_tail = false;       // Its last round is one task per job.
-  double expected_byte_share = 1;     // Of the worst-case bytes that it sends.
-};
-
-// In scheduling order. Sorts come first, so that their transfer and export overlap the other jobs' computation.
-const std::vector<JobFamily>& list_families() {
-  static const std::vector<JobFamily> families = {
-      {{"sort"}, plan_sort_jobs, list_sort_task_functions, true},
-      {{"components"}, plan_components_jobs, list_components_task_functions, true, true},
-      {{"percentiles", "ranks"}, plan_order_jobs, list_order_task_functions},
-      {{"f2", "distinct", "heavy_hitters"},
-       plan_statistics_jobs,
-       list_statistics_task_functions,
-       false,
-       false,
-       kPartialFillShare},
-  };
-  return families;
-}
-
-size_t find_family_index(const std::string& kind) {
-  const auto& families = list_families();
-  const auto family = std::ranges::find_if(
-      families, [&](const JobFamily& candidate) { return std::ranges::contains(candidate.kinds, kind); });
-  check_input(family != families.end(),
-              "field \"kind\": \"{}\" is not one of sort, percentiles, ranks, f2, distinct, heavy_hitters, components",
-              kind);
-  return family - families.begin();
-}
-
-void validate_job_input(const JobSpec& job, const DatasetProfiles& datasets) {
-  const auto dataset = datasets.find(job.dataset);
-  check_input(dataset != datasets.end(), "field \"dataset\": \"{}\" does not exist", job.dataset);
+void validate_field_filter(const Schema& schema, const std::string& where, std::string_view field) {
   try {
-    validate_filter(dataset->second.schema, job.where);
+    validate_filter(schema, where);
   } catch (const Error& error) {
-    throw_error(error.get_code(), "field \"where\": {}", error.what());
+    throw_error(error.get_code(), "{}: {}", field, error.what());
   }
 }
 
-// Across machines a serial tail is limited by one link, so it starts first and overlaps the other jobs.
-int get_schedule_rank(size_t family_index, const ClusterProfile& cluster) {
-  return list_families()[family_index].has_serial_tail && !cluster.is_single_host ? -1 : static_cast<int>(family_index);
+JobSpec resolve_job(JobSpec job, const DatasetProfiles& datasets) {
+  const auto dataset = datasets.find(job.dataset);
+  check_input(dataset != datasets.end(), "field \"dataset\": \"{}\" does not exist", job.dataset);
+  validate_field_filter(dataset->second.schema, job.where, "field \"where\"");
+  validate_field_filter(dataset->second.schema, job.batch_where, "the batch's field \"where\"");
+  if (!job.batch_where.empty()) {
+    job.where = job.where.empty() ? job.batch_where : std::format("({}) and ({})", job.where, job.batch_where);
+    validate_field_filter(dataset->second.schema, job.where, "field \"where\"");
+  }
+  return job;
 }
 
 void add_expected_work(WorkEstimate& work, const JobSpec& job, JobEstimate estimate) {
-  const JobFamily& family = list_families()[find_family_index(job.kind)];
-  estimate.network_bytes *= family.expected_byte_share;
-  estimate.temporary_bytes *= family.expected_byte_share;
-  work.add_job(estimate, !job.where.empty() && family.is_cost_proportional ? kAssumedSelectivity : 1);
+  const JobFamily& family = *get_job_kind(job.kind).family;
+  const double byte_share = family.plan_jobs == plan_statistics_jobs ? kPartialFillShare : 1;
+  estimate.network_bytes *= byte_share;
+  estimate.temporary_bytes *= byte_share;
+  work.add_job(estimate, job.has_filter() && family.is_cost_proportional ? kAssumedSelectivity : 1);
+}
+
+template <class Function>
+Function find_function(std::string_view name) {
+  for (const JobKind& kind : list_job_kinds()) {
+    const auto entry = kind.family->task_functions.find(name);
+    if (entry == kind.family->task_functions.end()) continue;
+    return std::holds_alternative<Function>(entry->second) ? std::get<Function>(entry->second) : nullptr;
+  }
+  throw_error(ErrorCode::kInternal, "unknown task function \"{}\"", name);
 }
 
 }  // namespace
@@ -81,16 +62,16 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
       continue;
     }
     try {
-      const size_t family_index = find_family_index(job.kind);
-      validate_job_input(job, datasets);
-      groups[{-job.priority, get_schedule_rank(family_index, cluster), job.dataset}].push_back(job);
+      const int rank = get_job_kind(job.kind).family->schedule_rank;
+      JobSpec resolved_job = resolve_job(job, datasets);
+      groups[{-job.priority, rank, job.dataset}].push_back(std::move(resolved_job));
     } catch (const Error& error) {
       result.estimates[job.index].invalid_reason = error.what();
     }
   }
   for (const auto& [key, jobs] : groups) {
     PlanningResult family_result =
-        list_families()[find_family_index(jobs[0].kind)].plan_jobs(jobs, datasets.at(jobs[0].dataset), cluster);
+        get_job_kind(jobs[0].kind).family->plan_jobs(jobs, datasets.at(jobs[0].dataset), cluster);
     result.estimates.merge(family_result.estimates);
     std::ranges::move(family_result.plans, std::back_inserter(result.plans));
   }
@@ -178,13 +159,10 @@ void set_machine_rates(ClusterProfile& cluster, const MachineRates& rates) {
   const double share = static_cast<double>(cluster.machine_count) / cluster.worker_count;
   cluster.network_bytes_per_second = share * rates.network_bytes_per_second.value_or(kDefaultNetworkBytesPerSecond);
   cluster.disk_bytes_per_second = share * rates.disk_bytes_per_second.value_or(kDefaultDiskBytesPerSecond);
+  cluster.disk_operations_per_second = share * 20000;
 }
 
-TaskFunction find_task_function(std::string_view name) {
-  for (const JobFamily& family : list_families()) {
-    if (const TaskFunctionTable table = family.list_task_functions(); table.contains(name)) return table.at(name);
-  }
-  throw_error(ErrorCode::kInternal, "unknown task function \"{}\"", name);
-}
+TaskFunction find_task_function(std::string_view name) { return find_function<TaskFunction>(name); }
+ScanConsumerFactory find_scan_consumer(std::string_view name) { return find_function<ScanConsumerFactory>(name); }
 
 }  // namespace tercet

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "planning/manifest.h"
-#include "planning/plan.h"
+#include "jobs/job_kinds.h"
 
 namespace tercet {
 
@@ -25,7 +24,8 @@ struct MachineRates {
 // Divides `rates` among the workers of a machine.
 void set_machine_rates(ClusterProfile& cluster, const MachineRates& rates);
 
-// Throws kInternal for an unknown `name`.
+// Each returns nullptr if `name` is of the other type, and throws kInternal if it is unknown.
 TaskFunction find_task_function(std::string_view name);
+ScanConsumerFactory find_scan_consumer(std::string_view name);
 
 }  // namespace tercet

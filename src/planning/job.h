@@ -16,10 +16,18 @@ struct JobSpec {
   uint32_t round_budget = 3;
   std::string where;  // Includes the batch's filter; empty selects every record.
   uint64_t seed = 0;
-  double deadline_seconds = 0;  // 0 for none.
-  int priority = 0;             // Higher runs first.
-  bool has_parts = false;       // Whether the job has rows to export.
-  Json fields;                  // An object with the fields that are particular to `kind`.
+  double deadline_seconds = 0;    // 0 for none.
+  int priority = 0;               // Higher runs first.
+  bool has_parts = false;         // Whether the job has rows to export.
+  Json fields;                    // An object with the fields that are particular to `kind`.
+  std::string batch_where;        // The batch's filter for `dataset`. Scans apply it before any job's.
+  uint64_t min_record_count = 0;  // If not 0, the plan calls PlanContext::record_selected_count.
+  bool allows_expired = false;    // Whether the filters may start below the dataset's watermark.
+  // The share of the dataset that remains after pruning by time. It depends on the layout, so it may size buffers and
+  // tasks, but must not choose an estimator.
+  double scanned_share = 1;
+
+  bool has_filter() const { return !where.empty() || !batch_where.empty(); }
 };
 
 // Reads the members of a JSON object. Every failure throws kInvalidInput naming the field.

@@ -11,6 +11,8 @@ constexpr double kDefaultRetentionSeconds = 3 * 24 * 3600;
 struct BatchDefaults {
   uint64_t seed = 0;
   double deadline_seconds = 0;
+  uint64_t min_record_count = 0;
+  bool allows_expired = false;
   Json where;  // Null, a filter for every job, or an object with a filter per dataset.
 };
 
@@ -21,15 +23,13 @@ double read_seconds(FieldReader& reader, const std::string& name, double default
   return seconds;
 }
 
-std::string combine_filters(const JobSpec& job, const Json& batch_where) {
-  const Json filter = batch_where.is_object() ? batch_where.value(job.dataset, Json()) : batch_where;
-  if (filter.is_null()) return job.where;
-  return job.where.empty() ? filter.get<std::string>()
-                           : std::format("({}) and ({})", job.where, filter.get<std::string>());
+std::string get_batch_filter(const Json& batch_where, const std::string& dataset) {
+  const Json filter = batch_where.is_object() ? batch_where.value(dataset, Json()) : batch_where;
+  return filter.is_null() ? "" : filter.get<std::string>();
 }
 
 // Fills `job` field by field, so that a job which turns out invalid keeps its name and kind.
-void parse_job(const Json& document, const BatchDefaults& defaults, JobSpec& job) {
+void parse_job(const Json& document, std::span<const JobKind> kinds, const BatchDefaults& defaults, JobSpec& job) {
   check_input(document.is_object(), "a job must be an object");
   FieldReader reader(document);
   const std::string name = reader.read_string("name");
@@ -42,7 +42,9 @@ void parse_job(const Json& document, const BatchDefaults& defaults, JobSpec& job
   check_input(round_budget <= kMaxRoundBudget, "field \"rounds\": {} is above {}", round_budget, kMaxRoundBudget);
   job.round_budget = round_budget;
   job.where = reader.read_string("where", "");
-  job.where = combine_filters(job, defaults.where);
+  job.batch_where = get_batch_filter(defaults.where, job.dataset);
+  job.min_record_count = reader.read_unsigned("min_record_count", defaults.min_record_count);
+  job.allows_expired = reader.read_boolean("allow_expired", defaults.allows_expired);
   job.seed = reader.read_unsigned("seed", defaults.seed);
   job.deadline_seconds = read_seconds(reader, "deadline_seconds");
   if (job.deadline_seconds == 0 ||
@@ -55,7 +57,7 @@ void parse_job(const Json& document, const BatchDefaults& defaults, JobSpec& job
   job.priority = static_cast<int>(priority);
   job.fields = reader.get_unread_fields();
 
-  if (job.kind == "sort" || job.fields.value("membership", Json()) == true) {
+  if (const JobKind& kind = get_job_kind(kinds, job.kind); kind.has_parts != nullptr && kind.has_parts(job.fields)) {
     const auto is_forbidden = [](unsigned char character) { return character == '/' || character < 0x20; };
     check_input(name != "." && name != ".." && std::ranges::none_of(name, is_forbidden),
                 "field \"name\" names the output directory, so it cannot be . or .. or hold / or a control character");
@@ -79,10 +81,13 @@ void remove_unused_filters(Json& manifest) {
   manifest["where"] = filters;
 }
 
-Manifest parse_manifest(const Json& document) {
+Manifest parse_manifest(const Json& document, std::span<const JobKind> kinds, uint64_t default_seed) {
   check_input(document.is_object(), "a manifest must be an object with an array \"jobs\"");
   FieldReader reader(document);
-  BatchDefaults defaults{reader.read_unsigned("seed", 0), read_seconds(reader, "deadline_seconds")};
+  BatchDefaults defaults{.seed = reader.read_unsigned("seed", default_seed),
+                         .deadline_seconds = read_seconds(reader, "deadline_seconds"),
+                         .min_record_count = reader.read_unsigned("min_record_count", 0),
+                         .allows_expired = reader.read_boolean("allow_expired", false)};
   if (reader.has_field("where")) {
     defaults.where = document["where"];
     check_input(defaults.where.is_string() ||
@@ -107,7 +112,7 @@ Manifest parse_manifest(const Json& document) {
     const auto index = static_cast<JobIndex>(manifest.jobs.size());
     JobSpec& job = manifest.jobs.emplace_back(index, std::format("jobs[{}]", index));
     try {
-      parse_job(job_document, defaults, job);
+      parse_job(job_document, kinds, defaults, job);
       check_input(names.insert(job.name).second, "field \"name\" repeats the name of an earlier job");
     } catch (const Error& error) {
       manifest.invalid_reasons[index] = error.what();

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "planning/job.h"
+#include "planning/job_kind.h"
 
 namespace tercet {
 
@@ -16,7 +16,8 @@ struct Manifest {
 };
 
 // Throws kInvalidInput for an error outside the jobs; an invalid job fails alone.
-Manifest parse_manifest(const Json& document);
+// `default_seed` applies if neither a job nor the batch has a seed.
+Manifest parse_manifest(const Json& document, std::span<const JobKind> kinds, uint64_t default_seed);
 // Removes the batch filters of datasets that no job reads, which parse_manifest rejects as misspelled.
 void remove_unused_filters(Json& manifest);
 

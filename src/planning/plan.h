@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <map>
+#include <variant>
 
 #include "planning/job.h"
 #include "protocol/part.h"
@@ -37,6 +38,13 @@ struct ClusterProfile {
   uint32_t machine_core_count = 0;
   uint64_t machine_memory_bytes = 0;
   bool has_tls = false;
+  double disk_operations_per_second = 0;
+};
+
+// The records of the segment groups with these bounds of the time column.
+struct TimeBucketProfile {
+  WordBounds bounds;
+  uint64_t record_count = 0;
 };
 
 struct DatasetProfile {
@@ -46,6 +54,9 @@ struct DatasetProfile {
   uint64_t stored_bytes = 0;  // Of one replica.
   uint64_t segment_count = 0;
   RecordSummary summary;  // Empty for a hypothetical dataset.
+  std::optional<size_t> time_column;
+  std::optional<Word> watermark;  // Records below this time have expired.
+  std::vector<TimeBucketProfile> time_buckets;
 };
 
 struct StageSpec {
@@ -53,11 +64,17 @@ struct StageSpec {
   Bytes parameters;
   uint64_t memory_bytes = 0;  // Each task's budget. Ask for no more than needed, so that tasks overlap.
   uint32_t thread_count = 1;  // Per task; at most ClusterProfile::thread_count.
+  // For a scan: the jobs that it serves, or none for all of the plan's. It skips the times that they all exclude.
+  std::vector<JobIndex> jobs;
+  BlockKind block_kind = BlockKind::kRecords;  // For a scan.
 };
 
+// Task i of a stage writes part `first_part_index` + i of `job`.
 struct PartOutput {
   JobIndex job = 0;
   PartLayout layout;
+  uint32_t first_part_index = 0;
+  uint32_t part_count = 0;  // Of the job's whole output; 0 if this stage writes all of it.
 };
 
 struct RoundSpec {
@@ -70,7 +87,12 @@ struct RoundSpec {
   std::vector<Bytes> task_parameters;  // One per task. Tasks are spread evenly over the workers.
   // If set, task i writes part i. Parts are exported or stored as they finish.
   std::optional<PartOutput> part_output;
+  std::vector<PartOutput> part_outputs;  // A task writes to entry k through open_part(k).
   std::optional<PrefetchSpec> prefetch;
+  // A round can consist of several stages, called windows, none of which depends on another's results. Window 0 opens
+  // the round and fixes their number. The others follow in order, for jobs of window 0, and are not charged.
+  uint32_t window_index = 0;
+  uint32_t window_count = 1;
 };
 
 class PlanContext {
@@ -86,10 +108,17 @@ class PlanContext {
   virtual std::optional<std::vector<Bytes>> wait_for_round(StageId round) = 0;
   // Lets the workers delete the chunks of `stage` once the rounds started so far no longer need them.
   virtual void release_stage(StageId stage) = 0;
+  // Returns when the rounds that read the released `stage` have delivered their parts, so that its chunks are deleted.
+  virtual void wait_for_release(StageId /*stage*/) {}
 
-  // These three have no effect on a job that has ended. `result` is the job's public result.
+  // The remaining methods have no effect on a job that has ended.
+  // Fails the job if `net_record_count`, the sum of the signs that its filters selected, is below min_record_count.
+  virtual void record_selected_count(JobIndex /*job*/, int64_t /*net_record_count*/) {}
+  // Adds a member to the job's report, beside its result.
+  virtual void add_report_field(JobIndex /*job*/, const std::string& /*name*/, const Json& /*value*/) {}
+  // `result` is the job's public result.
   virtual void finish_job(JobIndex job, Json result) = 0;
-  // The job succeeds when every part of `round` is exported or stored; this call does not wait for that.
+  // The job succeeds when every one of its parts is exported or stored; this call does not wait for that.
   // `rank_offsets` has one entry per part if the layout has ranks.
   virtual void finish_job_with_parts(JobIndex job, Json result, StageId round,
                                      std::vector<RankOffsets> rank_offsets) = 0;
@@ -126,6 +155,9 @@ struct JobEstimate {
   double sample_seconds = 0;
   // The tasks among which `cpu_seconds` and the requests are divided, or 0 if the division is even.
   double task_count = 0;
+  uint32_t window_count = 0;        // The key windows of a sort.
+  double disk_operation_count = 0;  // Reads and writes of temporary files.
+  double scan_count = 0;            // The consecutive scans that the job takes part in, shared or not.
 };
 
 struct PlanningResult {
@@ -143,7 +175,9 @@ PlanningResult plan_statistics_jobs(std::span<const JobSpec> jobs, const Dataset
 PlanningResult plan_order_jobs(std::span<const JobSpec> jobs, const DatasetProfile&, const ClusterProfile&);
 PlanningResult plan_components_jobs(std::span<const JobSpec> jobs, const DatasetProfile&, const ClusterProfile&);
 
-using TaskFunctionTable = std::map<std::string_view, TaskFunction>;
+class ScanConsumer;
+using ScanConsumerFactory = std::unique_ptr<ScanConsumer> (*)(TaskContext&);
+using TaskFunctionTable = std::map<std::string_view, std::variant<TaskFunction, ScanConsumerFactory>>;
 TaskFunctionTable list_sort_task_functions();
 TaskFunctionTable list_statistics_task_functions();
 TaskFunctionTable list_order_task_functions();

@@ -24,7 +24,8 @@ struct ReadPartRequest {
   static constexpr std::string_view kMethod = "part.read";
   using Response = FileLocation;
   uint64_t attempt_id = 0;
-  bool has_payload = true;  // False for a reader that tries the location first.
+  bool has_payload = true;    // False for a reader that tries the location first.
+  uint32_t output_index = 0;  // Among the parts that the attempt wrote.
 };
 
 }  // namespace tercet

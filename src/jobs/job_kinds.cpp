@@ -1,0 +1,150 @@
+#include "jobs/job_kinds.h"
+
+#include <boost/algorithm/string/join.hpp>
+
+namespace tercet {
+namespace {
+
+using enum JobFieldType;
+
+// The last round of a components job is one task, so it starts first and overlaps the other jobs. Sorts follow, so
+// that their transfer and export overlap the statistics' computation.
+enum ScheduleRank : uint8_t { kComponentsRank, kSortRank, kQuantilesRank, kSketchesRank };
+
+std::string format_member(const Json& result, const char* name) { return format_result_value(result.at(name)); }
+
+std::vector<JobKind> list_sort_kinds() {
+  static const JobFamily family{.schedule_rank = kSortRank,
+                                .plan_jobs = plan_sort_jobs,
+                                .task_functions = list_sort_task_functions(),
+                                .is_cost_proportional = true};
+  const auto summarize_result = [](const Json& result) {
+    return std::format("{} records in {} parts", format_member(result, "record_count"),
+                       format_member(result, "part_count"));
+  };
+  return {{.name = "sort",
+           .description = "Sort a dataset",
+           .example = "flows --key src_addr,dst_addr --output exports",
+           .fields = {{"key", kTextList, "Key columns"},
+                      {"columns", kTextList, "Output columns; by default all"},
+                      {"net", kBoolean, "Cancel each retraction against an equal record"},
+                      {"on_unmatched", kText, "With --net: fail, drop or keep a retraction that has no record"},
+                      {"rank_column", kBoolean, "Add each record's rank"}},
+           .family = &family,
+           .has_parts = [](const Json&) { return true; },
+           .summarize_result = summarize_result}};
+}
+
+std::vector<JobKind> list_quantile_kinds() {
+  static const JobFamily family{
+      .schedule_rank = kQuantilesRank, .plan_jobs = plan_order_jobs, .task_functions = list_order_task_functions()};
+  const JobField column{"column", kText, "The column"};
+  return {{.name = "percentiles",
+           .description = "Exact percentiles of a column",
+           .example = "flows --column bytes --percentiles 50,99.9",
+           .fields = {column, {"percentiles", kNumberList, "From 0 to 100"}},
+           .family = &family,
+           .summarize_result = [](const Json& result) { return format_member(result, "values"); }},
+          {.name = "ranks",
+           .description = "Exact counts below and at given values",
+           .example = "flows --column bytes --values 64,1500",
+           .fields = {column, {"values", kTextList, "Values of the column"}},
+           .family = &family,
+           .summarize_result = [](const Json& result) { return format_member(result, "ranks"); }}};
+}
+
+std::vector<JobKind> list_sketch_kinds() {
+  static const JobFamily family{.schedule_rank = kSketchesRank,
+                                .plan_jobs = plan_statistics_jobs,
+                                .task_functions = list_statistics_task_functions()};
+  const JobField key{"key", kTextList, "Key columns; an address may be masked, as in src_addr/24/48"};
+  const JobField weight{"weight", kText, "An unsigned column; by default each record weighs 1"};
+  const JobField epsilon{"epsilon", kNumber, "Error bound"};
+  const JobField delta{"delta", kNumber, "Probability of missing the bound"};
+  const auto summarize_estimate = [](const Json& result) { return format_member(result, "estimate"); };
+  const auto summarize_items = [](const Json& result) -> std::string {
+    const Json& items = result.at("items");
+    return items.empty() ? "0 keys" : std::format("{} keys, top {}", items.size(), format_member(items[0], "key"));
+  };
+  return {{.name = "f2",
+           .description = "Estimate the sum of squared key weights",
+           .example = "flows --key src_addr --weight bytes",
+           .fields = {key, weight, epsilon, delta},
+           .family = &family,
+           .summarize_result = summarize_estimate},
+          {.name = "distinct",
+           .description = "Estimate the number of distinct keys",
+           .example = "flows --key dst_addr --where 'protocol = 6'",
+           .fields = {key, epsilon, delta},
+           .family = &family,
+           .summarize_result = summarize_estimate},
+          {.name = "heavy_hitters",
+           .description = "Keys with at least a given share of the weight",
+           .example = "flows --key src_addr/24/48 --weight bytes --phi 0.01",
+           .fields = {key, weight, {"phi", kNumber, "The share"}, epsilon, delta},
+           .family = &family,
+           .summarize_result = summarize_items}};
+}
+
+std::vector<JobKind> list_graph_kinds() {
+  static const JobFamily family{.schedule_rank = kComponentsRank,
+                                .plan_jobs = plan_components_jobs,
+                                .task_functions = list_components_task_functions(),
+                                .is_cost_proportional = true};
+  const auto summarize_result = [](const Json& result) {
+    return std::format("{} components of {} devices", format_member(result, "component_count"),
+                       format_member(result, "device_count"));
+  };
+  return {{.name = "components",
+           .description = "Count the connected components of a link log",
+           .example = "links",
+           .fields = {{"columns", kTextList, "The two device columns; by default src_device and dst_device"},
+                      {"membership", kBoolean, "Also produce each device's component, for export"},
+                      {"plan", kText, "Force a plan"},
+                      {"delta", kNumber, "Probability of a wrong result"}},
+           .family = &family,
+           .has_parts = [](const Json& fields) { return fields.value("membership", Json()) == true; },
+           .summarize_result = summarize_result}};
+}
+
+}  // namespace
+
+const std::vector<JobKind>& list_job_kinds() {
+  static const std::vector<JobKind> kinds = [] {
+    std::vector<JobKind> all_kinds;
+    for (const auto list_kinds : {list_sort_kinds, list_quantile_kinds, list_sketch_kinds, list_graph_kinds})
+      all_kinds.append_range(list_kinds());
+    return all_kinds;
+  }();
+  return kinds;
+}
+
+std::vector<JobField> list_common_job_fields() {
+  return {{"where", kText, "Filter, such as \"protocol = 6 and dst_port in (80, 443)\""},
+          {"rounds", kNumber, "Round budget; by default 3"},
+          {"seed", kNumber, "Seed of the hash functions; by default the cluster's"},
+          {"min_record_count", kNumber, "Fail if the filter selects fewer records"},
+          {"allow_expired", kBoolean, "Accept a filter that starts below the dataset's watermark"},
+          {"deadline_seconds", kNumber, "Abort the job after this time"},
+          {"priority", kNumber, "Higher runs first"},
+          {"name", kText, "The job's name; by default the command's"}};
+}
+
+const JobKind& get_job_kind(std::string_view name) { return get_job_kind(list_job_kinds(), name); }
+
+Manifest parse_manifest(const Json& document, uint64_t default_seed) {
+  return parse_manifest(document, list_job_kinds(), default_seed);
+}
+
+std::string format_result_value(const Json& value) {
+  if (value.is_string()) return value;
+  if (!value.is_structured()) return format_json(value);
+  std::vector<std::string> elements;
+  for (const auto& [key, element] : value.items()) {
+    const std::string text = format_result_value(element);
+    elements.push_back(value.is_array() ? text : std::format("{}={}", key, text));
+  }
+  return boost::join(elements, value.is_array() ? ", " : " ");
+}
+
+}  // namespace tercet

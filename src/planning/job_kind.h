@@ -1,0 +1,43 @@
+// Everything that the rest of the system knows about a kind of job. jobs/job_kinds.cpp lists the kinds.
+#pragma once
+
+#include "planning/plan.h"
+
+namespace tercet {
+
+enum class JobFieldType : uint8_t { kText, kNumber, kBoolean, kTextList, kNumberList };
+
+// A manifest field. The kind's command offers it as the flag with the same name in hyphenated form.
+struct JobField {
+  std::string name;
+  JobFieldType type = JobFieldType::kText;
+  std::string description;
+};
+
+// The kinds whose jobs are planned together, so that they can share rounds.
+struct JobFamily {
+  // Within one priority, the plans of a family with a lower rank are scheduled first.
+  int schedule_rank = 0;
+  // Plans the family's jobs on one dataset. Plans copy what they need.
+  PlanningResult (*plan_jobs)(std::span<const JobSpec>, const DatasetProfile&, const ClusterProfile&) = nullptr;
+  TaskFunctionTable task_functions;
+  // Whether the cost is proportional to the selected records. Estimates assume that a filter selects all of them.
+  bool is_cost_proportional = false;
+};
+
+struct JobKind {
+  std::string name;
+  std::string description;
+  std::string example;  // The arguments of the kind's command.
+  std::vector<JobField> fields;
+  const JobFamily* family = nullptr;
+  // Returns whether a job with these unvalidated fields has rows to export. Null if no job of the kind has.
+  bool (*has_parts)(const Json& fields) = nullptr;
+  // Returns a job's result as one line of text.
+  std::string (*summarize_result)(const Json& result) = nullptr;
+};
+
+// Throws kInvalidInput, listing `kinds`, for an unknown `name`.
+const JobKind& get_job_kind(std::span<const JobKind> kinds, std::string_view name);
+
+}  // namespace tercet
