@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "base/json.h"
 #include "base/parallel.h"
 
@@ -22,16 +23,23 @@ ProcessConfig parse_process_config(const Json& document, const Path& directory) 
   const auto resolve_path = [&](const char* field) {
     return (directory / document.at(field).get<std::string>()).lexically_normal();
   };
+  const Json rates = document.value("rates", Json::object());
   ProcessConfig config{
+      .cluster_id = document.value(
+          "cluster_id", derive_cluster_id(document.at("coordinators").at(0).at("address").get<std::string>())),
       .id = document.at("id"),
       .role = document.at("role"),
       .index = document.at("index"),
       .machine = document.at("machine"),
+      .rack = document.value("rack", ""),
       .address = document.at("address"),
       .http_address = document.value("http_address", ""),
       .data_directory = resolve_path("data_directory"),
       .memory_bytes = document.value("memory_bytes", uint64_t{0}),
       .thread_count = document.value("thread_count", 1U),
+      .rates = {.link_bytes_per_second = rates.value("link_bytes_per_second", uint64_t{0}),
+                .disk_bytes_per_second = rates.value("disk_bytes_per_second", uint64_t{0}),
+                .repair_bytes_per_second = rates.value("repair_bytes_per_second", uint64_t{0})},
       .credentials = read_credentials(resolve_path("credentials_directory"), document.at("tls")),
       .metadata_credentials = read_credentials(resolve_path("credentials_directory"), true),
   };
@@ -50,7 +58,10 @@ ProcessConfig parse_process_config(const Json& document, const Path& directory) 
   }
   for (const auto& [field, endpoints] : {std::pair{"workers", &config.workers}, {"exporters", &config.exporters}}) {
     for (const Json& entry : document.value(field, Json::array())) {
-      endpoints->push_back({entry.at("machine"), entry.at("address")});
+      endpoints->push_back({.machine = entry.at("machine"),
+                            .address = entry.at("address"),
+                            .rack = entry.value("rack", ""),
+                            .id = entry.value("id", entry.at("address"))});
     }
   }
   return config;
@@ -66,11 +77,14 @@ ProcessConfig read_process_config(const Path& path) {
                 version, kConfigVersion);
     ProcessConfig config = parse_process_config(document, std::filesystem::canonical(path).parent_path());
     config.path = std::filesystem::absolute(path);
-    check_input(!config.coordinator_addresses.empty(), "{} lists no coordinators", path.string());
     return config;
   } catch (const Json::exception& exception) {
     throw_error(ErrorCode::kInvalidInput, "{} is not a process configuration: {}", path.string(), exception.what());
   }
+}
+
+std::string derive_cluster_id(std::string_view first_coordinator_address) {
+  return std::format("{:016x}", hash_bytes(view_bytes(first_coordinator_address)));
 }
 
 Credentials read_credentials(const Path& directory, bool is_tls) {

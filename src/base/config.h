@@ -33,18 +33,30 @@ struct MetadataMember {
 struct WorkerEndpoint {
   std::string machine;
   std::string address;
+  std::string rack;  // Empty if the cluster declares no racks.
+  std::string id;    // Such as "worker-3".
+};
+
+// What the operator declared about one machine, in bytes per second. A rate that is not declared is 0.
+struct DeclaredRates {
+  uint64_t link_bytes_per_second = 0;    // In each direction.
+  uint64_t disk_bytes_per_second = 0;    // Sequential.
+  uint64_t repair_bytes_per_second = 0;  // The most that repair may copy to the machine.
 };
 
 struct ProcessConfig {
-  std::string id;       // Such as "worker-3".
-  std::string role;     // "worker", "coordinator", "metadata" or "exporter".
-  uint32_t index = 0;   // Unique within the role; a worker's WorkerId.
-  std::string machine;  // The failure domain. In a local cluster each worker has its own.
-  std::string address;  // host:port of the RPC listener.
+  std::string cluster_id;  // 16 hexadecimal digits, drawn when the cluster is created.
+  std::string id;          // Such as "worker-3".
+  std::string role;        // "worker", "coordinator", "metadata" or "exporter".
+  uint32_t index = 0;      // Unique within the role; a worker's WorkerId.
+  std::string machine;     // The failure domain. In a local cluster each worker has its own.
+  std::string rack;        // The failure domain above the machine. Empty if the cluster declares no racks.
+  std::string address;     // host:port of the RPC listener.
   std::string http_address;
   Path data_directory;
   uint64_t memory_bytes = 0;  // The cap; 0 for none.
   uint32_t thread_count = 1;
+  DeclaredRates rates;
   std::vector<std::string> coordinator_addresses;       // RPC listeners.
   std::vector<std::string> coordinator_http_addresses;  // API listeners.
   std::vector<MetadataMember> metadata_members;         // In index order.
@@ -57,6 +69,9 @@ struct ProcessConfig {
 
 // Relative paths in the file start at its directory. Throws kInvalidInput.
 ProcessConfig read_process_config(const Path& path);
+
+// Returns the ID of a cluster that was created by version 0.1.0, which stored none. Every process derives the same one.
+std::string derive_cluster_id(std::string_view first_coordinator_address);
 
 // Throws kInvalidInput if other users can access the token or the private key.
 Credentials read_credentials(const Path& directory, bool is_tls);

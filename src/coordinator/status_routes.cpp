@@ -32,8 +32,9 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
                        {"total_disk_bytes", worker.load.total_disk_bytes}});
   }
   Json exporters = Json::array();
-  for (const auto& [machine, address] : config.exporters)
-    exporters.push_back({{"machine", machine}, {"address", address}});
+  for (const WorkerEndpoint& exporter : config.exporters) {
+    exporters.push_back({{"machine", exporter.machine}, {"address", exporter.address}});
+  }
   const std::optional<std::string> refusal = services.storage.get_refusal();
   return {{"leader_id", config.id},
           {"refusal", refusal ? Json(*refusal) : Json()},

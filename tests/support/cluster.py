@@ -15,7 +15,7 @@ from bench.cluster import LocalCluster
 from bench.oracle import Oracle
 from support.data import REPOSITORY_DIRECTORY, set_signs
 
-TERCET_PROGRAM = REPOSITORY_DIRECTORY / os.environ.get("TERCET_BUILD_DIRECTORY", "build") / "bin/tercet"
+TERCET_PROGRAM = REPOSITORY_DIRECTORY / os.environ.get("TERCET_BUILD_DIRECTORY", "build-test") / "bin/tercet"
 TIMEOUT_SECONDS = 300
 
 
