@@ -75,6 +75,7 @@ struct PartOutput {
   PartLayout layout;
   uint32_t first_part_index = 0;
   uint32_t part_count = 0;  // Of the job's whole output; 0 if this stage writes all of it.
+  uint64_t part_bytes = 0;  // The expected size of one part, or 0 if it is unknown.
 };
 
 struct RoundSpec {
