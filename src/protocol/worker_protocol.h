@@ -28,6 +28,7 @@ struct WorkerDescription {
   uint64_t file_system_id = 0;  // Equal for workers that share a file system.
   uint32_t machine_core_count = 0;
   uint64_t machine_memory_bytes = 0;
+  std::string rack;  // Empty if the cluster declares no racks.
 };
 
 struct WorkerLoad {
@@ -78,6 +79,7 @@ struct TaskAssignment {
   uint32_t fetch_timeout_ms = 0;
   uint32_t part_word_count = 0;  // 0 if the round has no parts.
   std::optional<SegmentPlacement> part_placement;
+  std::string batch_where;  // The batch's filter, which a scan evaluates once for all its consumers.
 };
 
 // One attempt's measured traffic for one job.
@@ -95,6 +97,25 @@ struct JobTraffic {
     spilled_bytes += other.spilled_bytes;
     unused_bytes += other.unused_bytes;
   }
+};
+
+struct IoCounters {
+  uint64_t storage_read_bytes = 0;  // Counted by only one attempt of a shared scan.
+  uint64_t scratch_written_bytes = 0;
+  uint64_t scratch_read_bytes = 0;
+
+  void add_counters(const IoCounters& other) {
+    storage_read_bytes += other.storage_read_bytes;
+    scratch_written_bytes += other.scratch_written_bytes;
+    scratch_read_bytes += other.scratch_read_bytes;
+  }
+};
+
+// The state of a running attempt's readers. They retry the listed sources until those answer or are replaced.
+struct InputProgress {
+  AttemptId awaited_source = 0;  // The source for whose bytes a reader is blocked, or 0.
+  std::vector<AttemptId> unreachable_sources;
+  std::vector<AttemptId> lost_sources;  // Missing or corrupt on their worker.
 };
 
 enum class AttemptState : uint8_t {
@@ -118,6 +139,7 @@ struct AttemptStatus {
   double run_seconds = 0;
   StoredSegment part;  // Has receipts only if the part was stored.
   bool is_part_exported = false;
+  IoCounters io;
 };
 
 enum class AttemptAction : uint8_t {
@@ -129,6 +151,15 @@ enum class AttemptAction : uint8_t {
 struct AttemptCommand {
   AttemptId id = 0;
   AttemptAction action = AttemptAction::kDiscard;
+};
+
+// Tells the running readers of a stage that `sources` cover exactly the units of attempt `lost_id`. A reader that has
+// read that attempt in full, or does not list it, ignores the command.
+struct SourceReplacement {
+  std::string plan_id;
+  StageId stage = 0;
+  AttemptId lost_id = 0;
+  std::vector<OutputSource> sources;
 };
 
 // Names the tasks of an open round that the worker will probably run.

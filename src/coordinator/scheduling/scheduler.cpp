@@ -57,6 +57,11 @@ void Scheduler::remove_plan(const std::string& plan_id) {
 }
 
 void Scheduler::add_stage(const std::string& plan_id, StageDefinition definition) {
+  for (const PartDefinition& part : definition.parts) {
+    definition.part_word_count = part.word_count;
+    definition.stored_job_id = part.stored_job_id;
+    definition.is_export_deferred = part.is_export_deferred;
+  }
   update_graph([&] { graph_.add_stage(graph_.plans.at(plan_id), std::move(definition)); });
 }
 
@@ -100,6 +105,58 @@ void Scheduler::invalidate_part(const std::string& plan_id, StageId id, uint32_t
     stage.set_part_delivered(index, false);
     graph_.discard_attempt(output);
   });
+}
+
+StageStatus Scheduler::get_stage_status(const std::string& plan_id, StageId id) {
+  return inspect_stage(plan_id, id, [](const Stage& stage) {
+    const size_t task_count = stage.coverage.unit_count;
+    return StageStatus{.failure = stage.failure,
+                       .task_count = task_count,
+                       .reported_count = stage.get_reported_count(),
+                       .has_all_reports = stage.has_all_reports(),
+                       .is_settled = stage.is_settled(),
+                       .is_cancelled = stage.is_cancelled,
+                       .progress = task_count == 0 ? 1 : static_cast<double>(stage.get_reported_count()) / task_count,
+                       .retry_count = stage.usage.retry_count};
+  });
+}
+
+RoundUsage Scheduler::get_stage_usage(const std::string& plan_id, StageId id) {
+  return inspect_stage(plan_id, id, [](const Stage& stage) { return stage.usage; });
+}
+
+std::vector<Bytes> Scheduler::list_reports(const std::string& plan_id, StageId id) {
+  return inspect_stage(plan_id, id, [](const Stage& stage) {
+    std::vector<Bytes> reports;
+    for (const Stage::Task& task : stage.get_tasks()) reports.push_back(task.report);
+    return reports;
+  });
+}
+
+std::vector<ScheduledPart> Scheduler::list_parts(const std::string& plan_id, StageId id, uint32_t) {
+  return inspect_stage(plan_id, id, [](const Stage& stage) {
+    std::vector<ScheduledPart> parts;
+    for (const Stage::Task& task : stage.get_tasks()) {
+      ScheduledPart part{.attempt_id = stage.get_output(parts.size()), .segment = task.part};
+      if (part.attempt_id != 0) {
+        part.state = PartDelivery::kReady;
+        part.worker = stage.get_attempts().at(part.attempt_id).worker;
+      }
+      if (task.is_part_delivered) part.state = PartDelivery::kDelivered;
+      parts.push_back(std::move(part));
+    }
+    return parts;
+  });
+}
+
+BatchUsage Scheduler::get_batch_usage(const std::string& batch_id) {
+  const std::scoped_lock lock(mutex_);
+  return graph_.batch_usages[batch_id];
+}
+
+void Scheduler::remove_batch(const std::string& batch_id) {
+  const std::scoped_lock lock(mutex_);
+  graph_.batch_usages.erase(batch_id);
 }
 
 void Scheduler::serve_poll(PollRequest request, const Responder& responder) {

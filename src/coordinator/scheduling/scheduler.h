@@ -29,6 +29,22 @@ class Scheduler {
   // Computes a part again, unless an attempt other than `attempt_id` has replaced it. 0 matches any attempt.
   void invalidate_part(const std::string& plan_id, StageId id, uint32_t index, AttemptId attempt_id);
 
+  void acknowledge_part(const std::string& plan_id, StageId id, StagePartIndex index) {
+    acknowledge_part(plan_id, id, index.task_index);
+  }
+  void invalidate_part(const std::string& plan_id, StageId id, StagePartIndex index, AttemptId attempt_id) {
+    invalidate_part(plan_id, id, index.task_index, attempt_id);
+  }
+
+  StageStatus get_stage_status(const std::string& plan_id, StageId id);
+  RoundUsage get_stage_usage(const std::string& plan_id, StageId id);
+  // These two return one entry per task.
+  std::vector<Bytes> list_reports(const std::string& plan_id, StageId id);
+  std::vector<ScheduledPart> list_parts(const std::string& plan_id, StageId id, uint32_t output_index);
+  // Includes the batch's removed plans, until remove_batch.
+  BatchUsage get_batch_usage(const std::string& batch_id);
+  void remove_batch(const std::string& batch_id);
+
   // Returns `inspect(stage)`, called under the scheduler's lock.
   auto inspect_stage(const std::string& plan_id, StageId id, auto inspect) {
     const std::scoped_lock lock(mutex_);

@@ -1,52 +1,8 @@
 #pragma once
 
-#include "protocol/worker_protocol.h"
+#include "coordinator/scheduling/definitions.h"
 
 namespace tercet {
-
-// What one round moved for one job, as measured by the readers.
-struct JobUsage {
-  uint64_t input_bytes = 0;  // Written for the job by the round's producers.
-  uint64_t received_bytes = 0;
-  uint64_t network_bytes = 0;
-  uint64_t spilled_bytes = 0;
-  uint64_t retry_bytes = 0;  // Received by attempts other than each task's first accepted one, or prefetched in vain.
-  std::map<WorkerId, uint64_t> worker_bytes;
-};
-
-struct RoundUsage {
-  std::map<JobIndex, JobUsage> jobs;  // Includes kSharedJob.
-  uint64_t parameter_bytes = 0;
-  uint64_t report_bytes = 0;
-  uint64_t retry_count = 0;
-  int64_t start_unix_ms = 0;  // When the first task of the round or of its scans was assigned.
-  int64_t end_unix_ms = 0;
-};
-
-struct StageDefinition {
-  StageId id = 0;
-  uint64_t parameter_hash = 0;
-  std::string function;
-  std::shared_ptr<const Bytes> parameters;
-  uint64_t memory_bytes = 0;
-  uint32_t thread_count = 0;
-  bool is_scan = false;
-
-  std::vector<JobIndex> jobs;  // Sorted.
-  std::vector<StageId> inputs;
-  std::vector<Bytes> task_parameters;
-  std::optional<PrefetchSpec> prefetch;
-  uint32_t part_word_count = 0;
-  std::string stored_job_id;        // Set if the parts are stored rather than streamed.
-  bool is_export_deferred = false;  // No part is exported before all exist, so exports cannot limit the round.
-  bool has_stored_reports = false;  // An earlier leader closed the round.
-  RoundUsage stored_usage;
-};
-
-struct StageFailure {
-  bool is_abort = false;  // Caused by the cluster rather than by the job.
-  std::string message;
-};
 
 // The progress of one scan or round. Its input is a list of units (segments or tasks); each attempt computes some,
 // and the stage accepts only attempts that do not overlap. So a lost or slow scan can be split among other workers,

@@ -192,6 +192,7 @@ void TaskGraph::apply_status(WorkerId worker, AttemptStatus status, bool is_adop
   mark_ended(entry->second);
   const AttemptLocation location = entry->second;
   Stage& stage = *location.stage;
+  batch_usages[location.plan->definition.batch_id].io.add_counters(status.io);
   const bool is_current = stage.get_attempts().contains(id);
   if (is_current && status.state == AttemptState::kSucceeded) {
     const bool had_all_reports = stage.has_all_reports();

@@ -8,22 +8,6 @@ namespace tercet {
 
 class StorageService;
 
-struct PlanDefinition {
-  std::string id;
-  std::string batch_id;
-  int32_t priority = 0;
-  uint32_t order = 0;  // Within its batch.
-  bool is_interactive = false;
-  bool has_streamed_parts = false;
-  // Whether its scans wait for the earlier plans of its batch that feed an exporter. The export then starts early, and
-  // its remainder overlaps this plan's computation. See journal/batch-order.md.
-  bool yields_to_exports = false;
-  uint64_t max_waiting_part_bytes = 0;  // Parts that wait for the exporter occupy disk, so they hold back the plan.
-  double stall_timeout_seconds = 0;
-  std::shared_ptr<const DatasetSnapshot> snapshot;
-  std::shared_ptr<ChangeSignal> signal;  // Notified when a round ends or fails, or a part changes.
-};
-
 struct ScheduledPlan {
   PlanDefinition definition;
   std::map<StageId, Stage> stages;
@@ -59,6 +43,7 @@ class TaskGraph {
   static void record_stall(const ScheduledPlan& plan, Stage& stage, const std::string& cause);
 
   std::map<std::string, ScheduledPlan> plans;
+  std::map<std::string, BatchUsage> batch_usages;
   WorkerSessions sessions;
   Duration heartbeat_timeout{};
 

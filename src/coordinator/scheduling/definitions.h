@@ -1,0 +1,130 @@
+// The values that the scheduler receives from plans, and returns to them.
+#pragma once
+
+#include "base/change_signal.h"
+#include "protocol/worker_protocol.h"
+
+namespace tercet {
+
+struct PlanDefinition {
+  std::string id;
+  std::string batch_id;
+  int32_t priority = 0;
+  uint32_t order = 0;  // Within its batch.
+  bool is_interactive = false;
+  bool has_streamed_parts = false;               // Deprecated.
+  bool yields_to_exports = false;                // Deprecated.
+  uint64_t max_waiting_part_bytes = UINT64_MAX;  // Deprecated.
+  double stall_timeout_seconds = 0;
+  // Plans share scans only if they have the same batch, `snapshot` pointer and `batch_where`.
+  std::shared_ptr<const DatasetSnapshot> snapshot;
+  std::shared_ptr<ChangeSignal> signal;  // Notified when a round ends or fails, or a part changes.
+  std::string batch_where;
+};
+
+// What one round moved for one job, as measured by the readers.
+struct JobUsage {
+  uint64_t input_bytes = 0;     // Written for the job by the round's producers.
+  uint64_t received_bytes = 0;  // By each task's first accepted attempt.
+  uint64_t network_bytes = 0;
+  uint64_t spilled_bytes = 0;
+  uint64_t retry_bytes = 0;  // Received by all other attempts.
+  std::map<WorkerId, uint64_t> worker_bytes;
+  uint64_t adopted_bytes = 0;  // The share of `received_bytes` whose attempts ended before this leader knew them.
+};
+
+struct RoundUsage {
+  std::map<JobIndex, JobUsage> jobs;  // Includes kSharedJob.
+  uint64_t parameter_bytes = 0;
+  uint64_t report_bytes = 0;
+  uint64_t retry_count = 0;
+  int64_t start_unix_ms = 0;  // When the first task of the round or of its scans was assigned.
+  int64_t end_unix_ms = 0;
+};
+
+// Each task of a round writes one part for each of the round's PartDefinitions.
+struct PartDefinition {
+  JobIndex job = 0;
+  uint32_t word_count = 0;
+  std::string stored_job_id;        // Set if the parts are stored rather than streamed.
+  bool is_export_deferred = false;  // No part is exported before all exist, so the parts wait on disk.
+  uint64_t expected_bytes = 0;      // Of one part.
+};
+
+struct StageDefinition {
+  StageId id = 0;
+  uint64_t parameter_hash = 0;
+  std::string function;
+  std::shared_ptr<const Bytes> parameters;
+  uint64_t memory_bytes = 0;
+  uint32_t thread_count = 0;
+  bool is_scan = false;
+
+  BlockKind block_kind = BlockKind::kRecords;
+  // A scan reads the groups that overlap one of these closed intervals, or all groups if there is none.
+  std::vector<std::pair<int64_t, int64_t>> time_intervals;
+
+  std::vector<JobIndex> jobs;  // Sorted.
+  std::vector<StageId> inputs;
+  std::vector<Bytes> task_parameters;
+  std::vector<PartDefinition> parts;
+  bool has_stored_reports = false;  // An earlier leader closed the round.
+  RoundUsage stored_usage;
+
+  std::optional<PrefetchSpec> prefetch;  // Deprecated.
+  uint32_t part_word_count = 0;          // Deprecated.
+  std::string stored_job_id;             // Deprecated.
+  bool is_export_deferred = false;       // Deprecated.
+};
+
+struct StageFailure {
+  bool is_abort = false;  // Caused by the cluster rather than by the job.
+  std::string message;
+};
+
+struct StageStatus {
+  std::optional<StageFailure> failure;
+  size_t task_count = 0;  // A scan counts its units instead.
+  size_t reported_count = 0;
+  bool has_all_reports = false;
+  bool is_settled = false;  // Cancelled, or every task has reported and every part is delivered.
+  bool is_cancelled = false;
+  double progress = 0;  // From 0 to 1.
+  uint64_t retry_count = 0;
+};
+
+enum class PartDelivery : uint8_t {
+  kPending,    // Not computed yet, or lost.
+  kReady,      // On `worker`, waiting for the exporter.
+  kDelivered,  // Exported or stored.
+};
+
+struct ScheduledPart {
+  PartDelivery state = PartDelivery::kPending;
+  AttemptId attempt_id = 0;
+  WorkerId worker = 0;
+  StoredSegment segment;
+};
+
+// Names a part within its stage.
+struct StagePartIndex {
+  uint32_t output_index = 0;  // Into StageDefinition::parts.
+  uint32_t task_index = 0;
+};
+
+// A worker that the scheduler avoided while a batch ran.
+struct SlowWorker {
+  std::string name;
+  std::string machine;
+  std::string resource;       // "cpu", "disk" or "link".
+  double relative_speed = 0;  // Its lowest measured rate, relative to the median worker's.
+  double cost_seconds = 0;    // The working time that it lost, relative to the median worker.
+};
+
+// Totals over all attempts of a batch under this leader.
+struct BatchUsage {
+  IoCounters io;
+  std::vector<SlowWorker> slow_workers;
+};
+
+}  // namespace tercet
