@@ -20,9 +20,21 @@ struct FileExtent {
   uint64_t size = 0;
 };
 
-// A response's payload: `bytes`, then `extents`. Extents are streamed, and may have any size.
+// Bytes that are copied to the socket as it accepts them, so that a stalled client pins no memory.
+class PayloadSource {
+ public:
+  virtual ~PayloadSource() = default;
+  virtual uint64_t get_size() const = 0;
+  // Runs on an I/O thread, and may be asked for the same bytes again. An exception closes the connection.
+  virtual void read_at(uint64_t offset, MutableByteSpan output) const = 0;
+};
+
+// A response's payload: `bytes`, `spans`, `source`, then `extents`. It is streamed, and may have any size.
 struct ResponsePayload {
   std::shared_ptr<const Bytes> bytes;
+  std::vector<ByteSpan> spans;
+  std::shared_ptr<const void> owner;  // Keeps `spans` valid until the response ends.
+  std::shared_ptr<const PayloadSource> source;
   std::vector<FileExtent> extents;
 };
 

@@ -199,8 +199,7 @@ class SortPlanRun {
                                 .inputs = {scan},
                                 .stage = sort->sizing.plan_part_stage(scan, report.counts, report.estimated_row_count),
                                 .task_parameters = std::vector<Bytes>(report.counts.part_count),
-                                .part_output = PartOutput{job, sort->job.layout},
-                                .prefetch = sort->sizing.plan_prefetch(report.counts, report.estimated_row_count)});
+                                .part_output = PartOutput{job, sort->job.layout}});
       open_group.rounds.emplace_back(sort, round);
     }
     context_.release_stage(scan);

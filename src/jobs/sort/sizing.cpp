@@ -29,11 +29,6 @@ constexpr uint64_t kMinBufferRowCount = 128;         // Per sort.
 constexpr uint64_t kMinRowsPerThread = 65536;
 // Rows can be prefetched only after their flush, so such a scan flushes this often unless its slices would be small.
 constexpr uint64_t kPrefetchedFlushRowCount = 1'000'000;
-// Prefetched copies should stay in the page cache, and leave the disk to the shuffle files.
-constexpr uint64_t kMaxPrefetchedBytes = 2 * kGiB;
-constexpr uint64_t kPrefetchDiskDivisor = 10;
-// Below this size per pair of workers, polling the producers costs more than the transfer.
-constexpr double kMinPrefetchedPairBytes = 256 * kKiB;
 // Without a position, a record with just under two ranges' worth of copies still goes to one range.
 constexpr uint32_t kMinNetRangesPerWorker = 8;
 // A request with a TLS handshake takes as much CPU as sorting and exporting about 5,000 rows.
@@ -208,22 +203,6 @@ StageSpec SortSizing::plan_part_stage(StageId route_stage, RangeCounts counts, u
   return {.function = "sort.part",
           .parameters = encode_message(parameters),
           .memory_bytes = get_part_task_bytes(spec_) + parameters.sorter_bytes + parameters.store_bytes};
-}
-
-std::optional<PrefetchSpec> SortSizing::plan_prefetch(RangeCounts counts, uint64_t row_count) const {
-  PrefetchSpec spec{.max_stored_bytes = std::min({kMaxPrefetchedBytes, cluster_.memory_cap_bytes / 2,
-                                                  cluster_.free_disk_bytes / kPrefetchDiskDivisor})};
-  const double shuffle_bytes = estimate_shuffle_bytes(row_count);
-  const double worker_bytes = shuffle_bytes / cluster_.worker_count;
-  const double running_task_bytes =
-      std::min(worker_bytes, 2 * cluster_.thread_count * shuffle_bytes / counts.part_count);
-  const bool is_useful = can_prefetch(cluster_) && worker_bytes / cluster_.worker_count >= kMinPrefetchedPairBytes &&
-                         running_task_bytes <= static_cast<double>(spec.max_stored_bytes) &&
-                         2 * worker_bytes <= static_cast<double>(cluster_.free_disk_bytes);
-  if (!is_useful && !evaluate_failpoint("sort.force_prefetch")) return std::nullopt;
-  for (uint32_t part = 0; part < counts.part_count; ++part)
-    spec.task_ranges.push_back(list_part_ranges(spec_.job, part));
-  return spec;
 }
 
 JobEstimate SortSizing::estimate_job() const {

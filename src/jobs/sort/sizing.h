@@ -21,8 +21,6 @@ class SortSizing {
   size_t get_splitter_stage_bytes() const;
   // Returns the stage of the tasks that sort the parts.
   StageSpec plan_part_stage(StageId route_stage, RangeCounts counts, uint64_t row_count) const;
-  // Returns nullopt if those tasks should fetch their input themselves.
-  std::optional<PrefetchSpec> plan_prefetch(RangeCounts counts, uint64_t row_count) const;
   // Assumes that the filter selects every record.
   JobEstimate estimate_job() const;
 
