@@ -237,7 +237,9 @@ DatasetSnapshot make_snapshot(const Dataset& dataset, uint64_t sequence) {
   };
   for (const auto& segment : dataset.segments | std::views::filter(is_visible)) {
     snapshot.segments.push_back(segment.info);
+    snapshot.groups.push_back(make_single_segment_group(segment.info, segment.time_bounds));
   }
+  snapshot.watermark = dataset.watermark;
   for (const auto& partition : dataset.summaries | std::views::filter(is_visible)) {
     snapshot.summary.merge_summary(partition.summary);
   }

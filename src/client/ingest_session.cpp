@@ -105,6 +105,12 @@ std::optional<Schema> find_dataset_schema(ClusterClient& cluster, const std::str
   }
 }
 
+std::optional<DatasetDefaults> find_dataset_defaults(ClusterClient& cluster, const std::string& dataset) {
+  return find_dataset_schema(cluster, dataset).transform([](Schema schema) {
+    return DatasetDefaults{std::move(schema)};
+  });
+}
+
 IngestSession::IngestSession(ClusterClient& cluster, IngestOptions options) {
   check_input(options.replica_count.value_or(kAcknowledgedCopyCount) >= kAcknowledgedCopyCount,
               "replicas={} is below the minimum of {}", options.replica_count.value_or(0), kAcknowledgedCopyCount);
@@ -129,7 +135,7 @@ void IngestSession::append_block(BlockView& block) {
   if (state_->uploader) encoder.packer.append_unordered(block);
 }
 
-IngestReceipt IngestSession::commit_batch() {
+IngestReceipt IngestSession::commit_batch(const IngestProvenance& /*provenance*/) {
   CommitUploadRequest request{state_->upload.upload, state_->batch, state_->upload.watermark};
   std::vector<State::Encoder*> encoders;
   for (State::Encoder& encoder : state_->encoders | std::views::values) encoders.push_back(&encoder);

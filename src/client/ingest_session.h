@@ -1,5 +1,6 @@
 #pragma once
 
+#include "catalog/ingest_provenance.h"
 #include "client/cluster_client.h"
 #include "record/block.h"
 
@@ -11,6 +12,7 @@ struct IngestOptions {
   Schema schema;
   std::optional<uint32_t> replica_count;
   uint64_t estimated_record_count = 0;  // Sizes the segments; 0 if unknown.
+  bool has_explicit_batch_id = true;    // If not, the leader refuses a file that a live ingest has stored.
 };
 
 struct IngestReceipt {
@@ -23,6 +25,15 @@ struct IngestReceipt {
 // Returns the schema of `dataset`, if it exists.
 std::optional<Schema> find_dataset_schema(ClusterClient& cluster, const std::string& dataset);
 
+// What an ingest takes from its dataset unless the user overrides it.
+struct DatasetDefaults {
+  Schema schema;
+  std::string timezone;  // Empty if no ingest has given one.
+};
+
+// Returns nullopt if `dataset` does not exist.
+std::optional<DatasetDefaults> find_dataset_defaults(ClusterClient& cluster, const std::string& dataset);
+
 // One atomic batch. It rides through worker and leader failures, and stores nothing unless commit_batch is called.
 class IngestSession {
  public:
@@ -32,7 +43,7 @@ class IngestSession {
   // Encodes on the calling thread and uploads in bounded memory. Many threads may call it at once.
   void append_block(BlockView& block);
   // On return the batch is on two machines, in the catalog and in the replicas' commit records.
-  IngestReceipt commit_batch();
+  IngestReceipt commit_batch(const IngestProvenance& provenance = {});
 
  private:
   struct State;

@@ -71,6 +71,7 @@ struct StorageService::State {
 
   std::vector<std::shared_ptr<const uint64_t>> holds;  // A hold is released when this is its only owner.
   std::map<std::string, OutputUpload> output_uploads;  // By job ID.
+  std::atomic<JobGateway*> job_gateway = nullptr;
   std::jthread scheduling_thread;
   std::jthread collection_thread;
 };
@@ -202,6 +203,23 @@ std::shared_ptr<const uint64_t> StorageService::hold_sequence(std::optional<uint
 
 void StorageService::start_collection() {
   state_->collection_thread = std::jthread(std::bind_front(&State::run_collection_loop, state_.get()));
+}
+
+void StorageService::set_job_gateway(JobGateway& gateway) { state_->job_gateway = &gateway; }
+
+uint64_t StorageService::get_cluster_seed() {
+  const Lock lock = state_->context.lock_for_serving();
+  return state_->context.get_catalog().terms.front().hash >> 11;
+}
+
+std::map<std::string, int64_t> StorageService::list_last_ingest_times() const {
+  std::map<std::string, int64_t> times;
+  const Lock lock(state_->context.mutex);
+  for (const auto& [name, dataset] : state_->context.get_catalog().datasets) {
+    if (dataset.dropped_sequence != kNeverRemoved || dataset.batches.empty()) continue;
+    times[name] = dataset.batches.rbegin()->second.commit_time;
+  }
+  return times;
 }
 
 std::vector<std::vector<WorkerId>> StorageService::list_replicas(std::span<const SegmentId> segments) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/membership.h"
+#include "coordinator/storage/job_gateway.h"
 #include "rpc/http.h"
 #include "rpc/server.h"
 #include "storage/stored_segment.h"
@@ -16,19 +17,24 @@ class StorageService {
                  HttpServer& http_server);
   ~StorageService();
 
-  // Pins the dataset as of `sequence`, which must be held. Returns nullptr if it did not exist then.
+  // Pins one dataset as of `sequence`, which a hold or another pin of that dataset must have kept readable. Returns
+  // nullptr if the dataset did not exist then.
   std::shared_ptr<const DatasetSnapshot> pin_snapshot(const std::string& dataset, uint64_t sequence);
   // Keeps every dataset readable as of the pointed-to sequence while the pointer exists. The default is the latest
   // sequence, which includes every acknowledged ingest.
   std::shared_ptr<const uint64_t> hold_sequence(std::optional<uint64_t> sequence = {});
   // Called once, after the resumed batches have taken their holds.
   void start_collection();
+  // Enables the dataset operations that run a sort. `gateway` must outlive every request.
+  void set_job_gateway(JobGateway& gateway);
+  // Returns the default seed of jobs: random, below 2^53, and kept across recovery. It waits as hold_sequence does.
+  uint64_t get_cluster_seed();
 
   // The next four methods never wait for etcd or the network.
-  // Returns, for each segment, the workers believed to hold an intact copy, whether up or down.
-  std::vector<std::vector<WorkerId>> list_replicas(std::span<const SegmentId> segments) const;
+  // Returns, for each group, the workers believed to hold an intact copy, whether up or down.
+  std::vector<std::vector<WorkerId>> list_replicas(std::span<const GroupId> groups) const;
   // Stops offering a copy that a reader found damaged or missing, and schedules its repair.
-  void report_bad_replica(SegmentId segment, WorkerId worker);
+  void report_bad_replica(GroupId group, WorkerId worker);
   // Throttles repair and scrubbing while jobs run.
   void set_jobs_running(bool is_running);
   // Allocates a segment that `writer` will store as job output. It is safe from collection until commit_output or
@@ -43,6 +49,8 @@ class StorageService {
   void delete_output(const std::string& job_id);
 
   size_t count_under_replicated_segments() const;
+  // Returns the Unix milliseconds of each dataset's last ingest, by dataset name.
+  std::map<std::string, int64_t> list_last_ingest_times() const;
   // Returns why the leader refuses to serve, if its catalog disagrees with the workers' commit records.
   std::optional<std::string> get_refusal() const;
 

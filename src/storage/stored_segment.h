@@ -1,11 +1,62 @@
 // Stored segments, as the catalog, the scheduler, the workers and the client describe them to each other.
 #pragma once
 
+#include "base/hash.h"
 #include "record/summary.h"
 #include "storage/file_location.h"
 #include "storage/segment.h"
 
 namespace tercet {
+
+// A *segment group* is the catalog's unit: an immutable list of one dataset's segments, its *members*, which the same
+// workers hold. The leader knows only a group's totals, and its replicas keep the member list. A change of the members
+// makes a new version of the group, with a new ID.
+//
+// Groups and segments share one ID space. A segment that is not yet in a larger group is a group with its own ID.
+using GroupId = uint64_t;
+
+// Returns a member's term of GroupInfo::digest. It equals the segment's term of Coverage::id_hash_sum.
+constexpr uint64_t hash_member_id(SegmentId id) { return mix_bits(~id); }
+
+struct GroupInfo {
+  GroupId id = 0;
+  uint32_t member_count = 0;
+  uint64_t size = 0;  // Of the members' files, in bytes.
+  uint64_t record_count = 0;
+  uint64_t retraction_count = 0;
+  WordBounds time_bounds;  // Of the word that find_time_word returns; meaningless if the schema has none.
+  uint64_t digest = 0;     // The sum of hash_member_id over the members.
+
+  // Returns whether the group is one segment file, without a member list.
+  bool is_single_segment() const { return member_count == 1 && digest == hash_member_id(id); }
+  // Valid if is_single_segment.
+  SegmentInfo get_segment() const { return {id, size, record_count, retraction_count}; }
+};
+
+constexpr GroupInfo make_single_segment_group(const SegmentInfo& info, WordBounds time_bounds = {}) {
+  return {.id = info.id,
+          .member_count = 1,
+          .size = info.size,
+          .record_count = info.record_count,
+          .retraction_count = info.retraction_count,
+          .time_bounds = time_bounds,
+          .digest = hash_member_id(info.id)};
+}
+
+// Consecutive members of a group. Every replica lists the members in the same order.
+struct GroupRange {
+  GroupInfo group;
+  uint32_t first_member = 0;
+  uint32_t member_count = 0;
+};
+
+// A member of a group on this worker's disk.
+struct LocalSegment {
+  SegmentInfo info;
+  WordBounds time_bounds;
+  GroupId group = 0;
+  Path path;
+};
 
 // An immutable view of a dataset. Its segments are not deleted while a shared_ptr to it exists.
 struct DatasetSnapshot {
@@ -13,6 +64,8 @@ struct DatasetSnapshot {
   uint64_t sequence = 0;
   std::vector<SegmentInfo> segments;  // In the same order on every leader.
   RecordSummary summary;
+  std::vector<GroupInfo> groups;  // Ascending by ID, and so in the same order on every leader.
+  Word watermark = 0;             // As of `sequence`; 0 if nothing had expired.
 };
 
 // A worker's statement that it has fsynced a segment.

@@ -258,6 +258,11 @@ StorageNode::~StorageNode() = default;
 
 Path StorageNode::get_segment_path(SegmentId id) const { return state_->store.get_segment_path(id); }
 
+std::vector<LocalSegment> StorageNode::resolve_range(const GroupRange& range) const {
+  const GroupInfo& group = range.group;
+  return {{group.get_segment(), group.time_bounds, group.id, get_segment_path(group.id)}};
+}
+
 StoredSegment StorageNode::store_segment(const Path& path, const SegmentInfo& info, const SegmentPlacement& placement,
                                          const std::stop_token& stop_token) {
   return store_with_peer(state_->local, path, info, placement, false, stop_token);

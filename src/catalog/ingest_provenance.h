@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+namespace tercet {
+
+inline constexpr size_t kMaxInputFileNameBytes = 128;
+inline constexpr size_t kMaxExporterNameBytes = 64;
+
+// Identifies the content of a non-empty input file.
+struct InputFileDigest {
+  std::string name;
+  uint64_t record_count = 0;
+  uint64_t checksum = 0;  // Of compute_multiset_checksum, signs included.
+};
+
+// Where an ingest's records came from.
+struct IngestProvenance {
+  std::vector<InputFileDigest> files;
+  std::string timezone;                            // If not empty, the dataset remembers it for later ingests.
+  std::map<uint32_t, std::string> exporter_names;  // By the exporter_id that was derived from the name.
+};
+
+}  // namespace tercet

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <stop_token>
+
+#include "base/json.h"
+
+namespace tercet {
+
+// What a job read, and what it was asked to compute.
+struct JobOrigin {
+  Json fields;              // The job's object in its manifest.
+  bool has_filter = false;  // The job's own or its batch's.
+  uint64_t sequence = 0;    // Of its snapshot.
+};
+
+// The storage service's access to jobs, for the dataset operations that need a distributed sort. The service calls it
+// without holding a lock.
+class JobGateway {
+ public:
+  virtual ~JobGateway() = default;
+
+  // Submits `manifest`, which has one job, as the batch `batch_id` with stored output, and waits for its end. Returns
+  // the job's ID. Throws kConflict with the job's error unless it succeeds, and kCancelled after a stop request.
+  virtual std::string run_job(const std::string& batch_id, const Json& manifest, const std::stop_token& stop_token) = 0;
+  // Deletes an ended batch and its output. Does nothing if it does not exist.
+  virtual void delete_batch(const std::string& batch_id) = 0;
+  // Throws kNotFound.
+  virtual JobOrigin describe_job(const std::string& job_id) = 0;
+};
+
+}  // namespace tercet
