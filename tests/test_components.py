@@ -179,6 +179,24 @@ def test_failures_name_their_cause(cluster):
         assert job["state"] == state and message in job["error"]
 
 
+def test_default_columns_are_never_guessed(cluster):
+    links = {"src_device": [1, 2, 5], "dst_device": [2, 1, 6]}
+    datasets = {
+        "named": {"epoch": [10, 11, 12]} | links,
+        "pair": {"a": links["src_device"], "b": links["dst_device"]},
+        "ports": {"local_device": [1, 2, 5], "local_port": [10, 11, 12], "remote_device": [2, 1, 6]},
+    }
+    for name, columns in datasets.items():
+        schema = dict.fromkeys(columns, "u64")
+        cluster.ingest_table(name, build_table(schema, columns), schema)
+    jobs = [build_job(name, name) for name in datasets]
+    jobs.append(build_job("ports", "explicit", columns=["local_device", "remote_device"]))
+    named_job, pair_job, ports_job, explicit_job = cluster.run_batch(jobs, expected_status=3)["jobs"]
+    assert ports_job["state"] == "failed" and '"columns"' in ports_job["error"]
+    for job in (named_job, pair_job, explicit_job):
+        assert [job["result"][field] for field in COUNT_FIELDS] == [2, 4, 0]
+
+
 def test_filtered_jobs_share_their_netting(any_cluster):
     any_cluster.ingest_table("links", generate_links(300_000), EDGE_SCHEMA)
     jobs = [job for job in load_nightly_jobs() if job["kind"] == "components"]

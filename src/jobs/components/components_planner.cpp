@@ -22,11 +22,25 @@ constexpr double kExpectedSketchColumnCount = 3;
 constexpr size_t kMaxSharedFilterBytes = 8 * kKiB;
 
 struct ComponentsJob {
-  std::array<size_t, 2> columns{0, 1};
+  std::array<size_t, 2> columns{};
   double delta = 0;
   bool has_membership = false;
   std::optional<ComponentsMethod> forced_method;
 };
+
+std::array<size_t, 2> get_default_columns(const Schema& schema) {
+  const auto has_column = [&](std::string_view name) {
+    return std::ranges::contains(schema.columns, name, &Column::name);
+  };
+  if (has_column("src_device") && has_column("dst_device")) {
+    return {schema.get_column_index("src_device"), schema.get_column_index("dst_device")};
+  }
+  check_input(schema.columns.size() == 2,
+              "field \"columns\" must name the two device columns: the dataset has column_count={}, and lacks "
+              "\"src_device\" or \"dst_device\"",
+              schema.columns.size());
+  return {0, 1};
+}
 
 ComponentsJob parse_components_job(const JobSpec& job, const Schema& schema) {
   FieldReader reader(job.fields);
@@ -38,8 +52,9 @@ ComponentsJob parse_components_job(const JobSpec& job, const Schema& schema) {
       check_input(names.size() == 2 && names[0] != names[1], "expected the names of two different columns");
       return std::array{schema.get_column_index(names[0]), schema.get_column_index(names[1])};
     });
+  } else {
+    parsed.columns = get_default_columns(schema);
   }
-  check_input(schema.columns.size() >= 2, "field \"columns\": the dataset has only one column");
   const Column& first = schema.columns[parsed.columns[0]];
   const Column& second = schema.columns[parsed.columns[1]];
   check_input(first.type == second.type || (first.type.is_unsigned() && second.type.is_unsigned()),
