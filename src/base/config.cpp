@@ -38,8 +38,7 @@ ProcessConfig parse_process_config(const Json& document, const Path& directory) 
       .memory_bytes = document.value("memory_bytes", uint64_t{0}),
       .thread_count = document.value("thread_count", 1U),
       .rates = {.link_bytes_per_second = rates.value("link_bytes_per_second", uint64_t{0}),
-                .disk_bytes_per_second = rates.value("disk_bytes_per_second", uint64_t{0}),
-                .repair_bytes_per_second = rates.value("repair_bytes_per_second", uint64_t{0})},
+                .disk_bytes_per_second = rates.value("disk_bytes_per_second", uint64_t{0})},
       .credentials = read_credentials(resolve_path("credentials_directory"), document.at("tls")),
       .metadata_credentials = read_credentials(resolve_path("credentials_directory"), true),
   };

@@ -39,9 +39,8 @@ struct WorkerEndpoint {
 
 // What the operator declared about one machine, in bytes per second. A rate that is not declared is 0.
 struct DeclaredRates {
-  uint64_t link_bytes_per_second = 0;    // In each direction.
-  uint64_t disk_bytes_per_second = 0;    // Sequential.
-  uint64_t repair_bytes_per_second = 0;  // The most that repair may copy to the machine.
+  uint64_t link_bytes_per_second = 0;  // In each direction.
+  uint64_t disk_bytes_per_second = 0;  // Sequential.
 };
 
 struct ProcessConfig {

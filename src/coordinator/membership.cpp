@@ -9,25 +9,65 @@ namespace {
 
 constexpr std::string_view kKeyPrefix = "workers/v1/";
 
-struct WorkerRecord {
-  WorkerDescription description;
+// The stored record of version 1. Version 2 appends the rack.
+struct StoredWorker {
+  WorkerId id = 0;
+  uint64_t incarnation = 0;
+  std::string name;
+  std::string machine;
+  std::string address;
+  std::string data_directory;
+  int32_t pid = 0;
+  uint32_t thread_count = 0;
+  uint64_t memory_cap_bytes = 0;
+  uint64_t file_system_id = 0;
+  uint32_t machine_core_count = 0;
+  uint64_t machine_memory_bytes = 0;
   bool is_draining = false;
 };
+
+// Converts between StoredWorker and WorkerDescription.
+template <class Output>
+Output copy_stored_fields(const auto& input) {
+  return {.id = input.id,
+          .incarnation = input.incarnation,
+          .name = input.name,
+          .machine = input.machine,
+          .address = input.address,
+          .data_directory = input.data_directory,
+          .pid = input.pid,
+          .thread_count = input.thread_count,
+          .memory_cap_bytes = input.memory_cap_bytes,
+          .file_system_id = input.file_system_id,
+          .machine_core_count = input.machine_core_count,
+          .machine_memory_bytes = input.machine_memory_bytes};
+}
 
 std::string get_key(WorkerId id) { return std::format("{}{:010}", kKeyPrefix, id); }
 
 std::pair<std::string, Bytes> encode_record(const WorkerInfo& info) {
-  return {get_key(info.description.id), encode_message(WorkerRecord{info.description, info.is_draining})};
+  auto worker = copy_stored_fields<StoredWorker>(info.description);
+  worker.is_draining = info.is_draining;
+  return {get_key(worker.id), encode_message(std::pair(worker, info.description.rack))};
+}
+
+WorkerInfo decode_record(ByteSpan value) {
+  MessageReader reader(value);
+  StoredWorker worker;
+  reader(worker);
+  WorkerInfo info{.description = copy_stored_fields<WorkerDescription>(worker),
+                  .state_time = Clock::now(),
+                  .is_draining = worker.is_draining};
+  if (reader.get_remaining_size() > 0) reader(info.description.rack);
+  return info;
 }
 
 }  // namespace
 
 Membership::Membership(MetadataStore& store) : store_(store) {
   store.read_prefix(std::string(kKeyPrefix), [&](const std::string&, const Bytes& value) {
-    const auto record = decode_message<WorkerRecord>(value);
-    entries_[record.description.id] = {
-        .info = {.description = record.description, .state_time = Clock::now(), .is_draining = record.is_draining},
-        .is_persisted = true};
+    const WorkerInfo info = decode_record(value);
+    entries_[info.description.id] = {.info = info, .is_persisted = true};
   });
 }
 

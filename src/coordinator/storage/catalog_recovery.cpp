@@ -42,35 +42,65 @@ void check_complete(StorageContext& context, const DatasetCatalog& recovered, co
   }
 }
 
+// A directory of version 0.1.0 has no identity file, so only its history shows that it comes from another cluster.
+void check_related(StorageContext& context, const DatasetCatalog& recovered, const std::string& source_name) {
+  const auto& terms = context.get_catalog().terms;
+  const auto get_hash = [](const auto& term) { return term.hash; };
+  if (std::ranges::find_first_of(terms, recovered.terms, {}, get_hash, get_hash) != terms.end()) return;
+  const auto count_holders = [&](const DatasetCatalog& catalog) {
+    return std::ranges::count_if(context.replicas.get_workers() | std::views::values, [&](const StorageWorker& worker) {
+      return worker.commit_log.position.sequence > 0 && catalog.shares_history(worker.commit_log.position);
+    });
+  };
+  if (count_holders(context.get_catalog()) < std::max<ptrdiff_t>(count_holders(recovered), 1)) return;
+  throw_error(ErrorCode::kConflict,
+              "{} holds the commit records of another cluster; stop it, and start it with an empty data directory",
+              source_name);
+}
+
 }  // namespace
+
+std::optional<DatasetCatalog> CatalogRecovery::read_catalog(const WorkerDescription& recorder) {
+  try {
+    PendingCall call = client_.start_call(recorder.address, ReadCommitLogRequest{});
+    call.read_response<EmptyMessage>();
+    Bytes stream(call.get_remaining_payload_size());
+    call.read_payload(stream);
+    return replay_history(stream);
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kUnavailable) throw;  // The client repeats its request.
+    spdlog::warn("commit_records_unreadable worker={} error={:?}", recorder.name, std::string_view(error.what()));
+    return {};
+  }
+}
 
 void CatalogRecovery::rebuild_catalog(Lock& lock, size_t worker_count, bool is_forced) {
   // Where the two histories differ, the workers' is the one that was acknowledged.
-  const StorageWorker* source = nullptr;
+  std::vector<std::pair<HistoryPosition, WorkerDescription>> sources;
   HistoryPosition newest_position = context_.position_file.get_position();
   if (context_.get_catalog().includes_position(newest_position)) newest_position = {};
   for (const StorageWorker& worker : context_.replicas.get_workers() | std::views::values) {
     if (!worker.has_reported() || worker.is_agreeing) continue;
     const HistoryPosition& position = worker.commit_log.position;
     newest_position = std::ranges::max({newest_position, position, worker.known_position}, {}, rank_position);
-    if (!worker.is_down_for(0s) && position.sequence > 0 &&
-        (source == nullptr || rank_position(position) > rank_position(source->commit_log.position))) {
-      source = &worker;
+    if (!worker.is_down_for(0s) && position.sequence > 0) sources.emplace_back(position, worker.info.description);
+  }
+  std::ranges::stable_sort(sources, std::greater(), [](const auto& source) { return rank_position(source.first); });
+  std::optional<DatasetCatalog> newest_copy;
+  for (const auto& [reported_position, recorder] : sources) {
+    if (newest_copy && rank_position(newest_copy->position) >= rank_position(reported_position)) break;
+    lock.unlock();
+    std::optional<DatasetCatalog> copy = read_catalog(recorder);
+    lock.lock();
+    if (!copy || copy->position != reported_position) damaged_recorders_.insert(recorder.name);
+    // The intact start of a damaged copy can be shorter than the catalog.
+    if (!copy || context_.get_catalog().includes_position(copy->position)) continue;
+    check_related(context_, *copy, recorder.name);
+    if (!newest_copy || rank_position(copy->position) > rank_position(newest_copy->position)) {
+      newest_copy = std::move(copy);
     }
   }
-  DatasetCatalog catalog = context_.get_catalog();
-  if (source != nullptr) {
-    const std::string address = source->info.description.address;
-    lock.unlock();
-    PendingCall call = client_.start_call(address, ReadCommitLogRequest{});
-    call.read_response<EmptyMessage>();
-    Bytes stream(call.get_remaining_payload_size());
-    call.read_payload(stream);
-    DatasetCatalog recovered = replay_history(stream);
-    lock.lock();
-    // A damaged copy can be shorter than the catalog.
-    if (!catalog.includes_position(recovered.position)) catalog = std::move(recovered);
-  }
+  DatasetCatalog catalog = std::move(newest_copy).value_or(context_.get_catalog());
   if (!is_forced) check_complete(context_, catalog, newest_position, worker_count);
   catalog.position.sequence = std::max(catalog.position.sequence, newest_position.sequence);
   const uint64_t generation =
@@ -130,6 +160,7 @@ Json CatalogRecovery::recover_catalog(size_t worker_count, bool is_forced) {
   const DatasetCatalog& catalog = context_.get_catalog();
   return {{"is_finished", true},
           {"was_rebuilt", std::exchange(was_rebuilt_, false)},
+          {"damaged_recorders", std::exchange(damaged_recorders_, {})},
           {"sequence", catalog.position.sequence},
           {"dataset_count",
            std::ranges::count(catalog.datasets | std::views::values, kNeverRemoved, &Dataset::dropped_sequence)},

@@ -16,6 +16,8 @@ class CatalogRecovery {
   Json recover_catalog(size_t worker_count, bool is_forced);
 
  private:
+  // Returns nothing if the recorder's copy has no intact checkpoint.
+  std::optional<DatasetCatalog> read_catalog(const WorkerDescription& recorder);
   void rebuild_catalog(Lock& lock, size_t worker_count, bool is_forced);
 
   StorageContext& context_;
@@ -23,6 +25,7 @@ class CatalogRecovery {
   std::timed_mutex mutex_;
   std::optional<Clock::time_point> start_time_;
   bool was_rebuilt_ = false;
+  std::set<std::string> damaged_recorders_;  // Since the last report.
 };
 
 }  // namespace tercet

@@ -1,29 +1,50 @@
 #include "coordinator/storage/recorder_set.h"
 
 #include <ranges>
+#include <set>
 
 namespace tercet {
 namespace {
 
 constexpr size_t kRecorderCount = 5;
+constexpr size_t kMaxRackRecorderCount = 2;
 
-// Takes the first available workers. A recorder without a replacement stays, so that a small cluster keeps its set.
+const std::string& get_failure_domain(const StorageWorker& worker) {
+  const WorkerDescription& description = worker.info.description;
+  return description.rack.empty() ? description.machine : description.rack;
+}
+
+// Takes the first available worker of each failure domain, then second ones. A recorder without a replacement stays, so
+// that a small cluster keeps its set.
 std::vector<WorkerId> choose_recorders(const std::vector<WorkerId>& current_ids, ReplicaMap& replicas) {
   std::vector<WorkerId> ids;
-  std::vector<uint32_t> machines;
-  const auto add_candidate = [&](WorkerId id, const StorageWorker& worker) {
+  std::set<std::string_view> machines;
+  std::multiset<std::string_view> domains;
+  const auto add_candidate = [&](WorkerId id, const StorageWorker& worker, size_t domain_limit) {
     if (ids.size() == kRecorderCount || !worker.is_member || worker.info.is_draining) return;
-    if (std::ranges::contains(machines, worker.machine)) return;
+    if (domains.count(get_failure_domain(worker)) >= domain_limit) return;
+    if (!machines.insert(worker.info.description.machine).second) return;
     ids.push_back(id);
-    machines.push_back(worker.machine);
+    domains.insert(get_failure_domain(worker));
   };
-  for (const auto& [id, worker] : replicas.get_workers()) {
-    if (ids.size() == kRecorderCount) break;
-    if (!worker.is_down_for(kRecorderTimeout)) add_candidate(id, worker);
+  for (size_t domain_limit = 1; domain_limit <= kMaxRackRecorderCount; ++domain_limit) {
+    for (const auto& [id, worker] : replicas.get_workers()) {
+      if (ids.size() == kRecorderCount) break;
+      if (!worker.is_down_for(kRecorderTimeout)) add_candidate(id, worker, domain_limit);
+    }
   }
-  for (const WorkerId id : current_ids) add_candidate(id, replicas.get_worker(id));
+  for (const WorkerId id : current_ids) add_candidate(id, replicas.get_worker(id), kMaxRackRecorderCount);
   std::ranges::sort(ids);
   return ids;
+}
+
+size_t count_domains(const std::vector<WorkerId>& ids, ReplicaMap& replicas, auto predicate) {
+  std::set<std::string> domains;
+  for (const WorkerId id : ids) {
+    const StorageWorker& worker = replicas.get_worker(id);
+    if (predicate(worker)) domains.insert(worker.is_member ? get_failure_domain(worker) : std::to_string(id));
+  }
+  return domains.size();
 }
 
 size_t count_members(ReplicaMap& replicas, auto predicate) {
@@ -42,9 +63,8 @@ bool is_change_witnessed(const DatasetCatalog& catalog, ReplicaMap& replicas) {
   const auto is_witness = [&](const StorageWorker& worker) {
     return is_at_change(worker.commit_log.position) || is_at_change(worker.known_position);
   };
-  const auto previous_count = static_cast<size_t>(std::ranges::count_if(
-      catalog.recorders.previous_ids, [&](WorkerId id) { return is_witness(replicas.get_worker(id)); }));
-  return previous_count >= kAcknowledgedCopyCount || 2 * count_members(replicas, is_witness) > count_members(replicas);
+  return count_domains(catalog.recorders.previous_ids, replicas, is_witness) >= kAcknowledgedCopyCount ||
+         2 * count_members(replicas, is_witness) > count_members(replicas);
 }
 
 // Before the first dataset, and until there are two recorders, any worker can hold the next commit record.
@@ -63,6 +83,23 @@ std::optional<SetRecorders> plan_recorder_change(const DatasetCatalog& catalog, 
   return change;
 }
 
+std::optional<HistoryPosition> find_recorded_position(const DatasetCatalog& catalog, ReplicaMap& replicas) {
+  std::vector<const StorageWorker*> recorders;
+  for (const WorkerId id : catalog.recorders.ids) {
+    const StorageWorker& worker = replicas.get_worker(id);
+    if (worker.is_member && worker.is_agreeing && catalog.shares_history(worker.commit_log.position)) {
+      recorders.push_back(&worker);
+    }
+  }
+  std::ranges::sort(recorders, std::greater(), [](const auto* worker) { return worker->commit_log.position.index; });
+  std::set<std::string_view> domains;
+  for (const StorageWorker* worker : recorders) {
+    domains.insert(get_failure_domain(*worker));
+    if (domains.size() == kAcknowledgedCopyCount) return worker->commit_log.position;
+  }
+  return {};
+}
+
 std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap& replicas, size_t worker_count,
                                        size_t spare_count) {
   const size_t reported_count = count_members(replicas, std::mem_fn(&StorageWorker::has_reported));
@@ -72,13 +109,13 @@ std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap
   }
   for (const std::vector<WorkerId>& ids : {catalog.recorders.ids, catalog.recorders.previous_ids}) {
     std::string names;
-    size_t missing_count = 0;
     for (const WorkerId id : ids) {
-      const StorageWorker& worker = replicas.get_worker(id);
-      if (!worker.has_reported()) names += std::format("{}worker-{}", names.empty() ? "" : ", ", id);
-      // A recorder that has lost its copy proves nothing, but waiting for it would not help.
-      if (!worker.has_reported() || worker.commit_log.checkpoint_hash == 0) ++missing_count;
+      if (!replicas.get_worker(id).has_reported()) names += std::format("{}worker-{}", names.empty() ? "" : ", ", id);
     }
+    // A recorder that has lost its copy proves nothing, but waiting for it would not help.
+    const size_t missing_count = count_domains(ids, replicas, [](const StorageWorker& worker) {
+      return !worker.has_reported() || worker.commit_log.checkpoint_hash == 0;
+    });
     if (missing_count > spare_count && !names.empty()) return names;
   }
   return "";

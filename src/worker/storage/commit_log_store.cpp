@@ -13,6 +13,7 @@ namespace {
 
 // The file starts with one record that holds etcd's LogPosition and is overwritten in place.
 constexpr uint64_t kStreamOffset = 4096;
+constexpr Duration kVerificationInterval = 10min;
 
 template <class T>
 Bytes encode_record(const T& value) {
@@ -49,14 +50,7 @@ CommitLogStore::CommitLogStore(const Path& data_directory)
   if (!std::filesystem::exists(log_path_)) return;
   log_.file = std::make_shared<File>(log_path_, O_RDWR);
   log_.status.size = std::max(log_.file->get_size(), kStreamOffset) - kStreamOffset;
-  try {
-    verify_new_records(log_);
-  } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::kInvalidInput) throw;
-    spdlog::warn("commit_records_truncated size={} error={}", log_.complete_size, error.what());
-  }
-  log_.status.size = log_.complete_size;
-  std::filesystem::resize_file(log_path_, kStreamOffset + log_.complete_size);
+  discard_damaged_records();
   // The last process may have died between a write and its fsync.
   log_.file->sync_data();
   sync_directory(data_directory);
@@ -84,8 +78,33 @@ void CommitLogStore::verify_new_records(Copy& copy) {
   }
 }
 
-void CommitLogStore::describe_history(SyncStorageRequest& request) const {
+void CommitLogStore::discard_damaged_records() {
+  verification_time_ = Clock::now();
+  if (!log_.file) return;
+  Copy copy{.file = log_.file, .status = {.size = log_.status.size}};
+  try {
+    verify_new_records(copy);
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::kInvalidInput) throw;
+    spdlog::warn("commit_records_truncated size={} error={}", copy.complete_size, error.what());
+  }
+  // If no other copy has the discarded records, the position makes `cluster recover` report their loss.
+  if (const HistoryPosition& position = log_.status.position;
+      copy.complete_size < log_.complete_size &&
+      std::tie(position.generation, position.index) > std::tie(known_position_.generation, known_position_.index)) {
+    write_file_durably(position_path_, encode_record(position));
+    known_position_ = position;
+  }
+  copy.status.size = copy.complete_size;
+  std::filesystem::resize_file(log_path_, kStreamOffset + copy.complete_size);
+  log_ = std::move(copy);
+}
+
+void CommitLogStore::describe_history(SyncStorageRequest& request) {
   const std::scoped_lock lock(mutex_);
+  if (Clock::now() - verification_time_ >= kVerificationInterval || evaluate_failpoint("commit_record.verify_now")) {
+    discard_damaged_records();
+  }
   request.known_position = known_position_;
   request.commit_log = log_.status;
   request.partial_commit_log = partial_log_.status;
@@ -101,8 +120,9 @@ HistoryPosition CommitLogStore::get_known_position() const {
   return known_position_;
 }
 
-FileExtent CommitLogStore::get_records() const {
+FileExtent CommitLogStore::get_records() {
   const std::scoped_lock lock(mutex_);
+  discard_damaged_records();
   if (log_.complete_size == 0) throw_error(ErrorCode::kNotFound, "{} holds no commit record", log_path_.string());
   return {log_.file, kStreamOffset, log_.complete_size};
 }
@@ -150,8 +170,8 @@ void CommitLogStore::delete_records() {
 }
 
 void CommitLogStore::store_known_position(const HistoryPosition& position) {
-  write_file_durably(position_path_, encode_record(position));
   const std::scoped_lock lock(mutex_);
+  write_file_durably(position_path_, encode_record(position));
   known_position_ = position;
 }
 

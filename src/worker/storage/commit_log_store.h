@@ -13,12 +13,13 @@ class CommitLogStore {
   // Discards a torn or damaged end of the copy.
   explicit CommitLogStore(const Path& data_directory);
 
-  // Sets the request's `known_position`, `commit_log` and `partial_commit_log`.
-  void describe_history(SyncStorageRequest& request) const;
+  // Sets the request's `known_position`, `commit_log` and `partial_commit_log`. Verifies the copy every few minutes,
+  // so that the leader replaces a damaged one before it is needed.
+  void describe_history(SyncStorageRequest& request);
   LogPosition get_log_position() const;
   HistoryPosition get_known_position() const;
-  // Returns the complete records. Throws kNotFound if there is no copy.
-  FileExtent get_records() const;
+  // Returns the records before the first damaged one. Throws kNotFound if there is none.
+  FileExtent get_records();
 
   // The records are durable on return if `chunk.is_last`. After a failure the status is as if nothing was appended.
   void append_chunk(const CommitLogChunk& chunk);
@@ -32,6 +33,8 @@ class CommitLogStore {
     uint64_t complete_size = 0;  // Of the verified records.
   };
   static void verify_new_records(Copy& copy);
+  // Verifies `log_` from its start, and truncates it before the first damaged or incomplete record.
+  void discard_damaged_records();
 
   Path log_path_;
   Path partial_log_path_;
@@ -41,6 +44,7 @@ class CommitLogStore {
   Copy partial_log_;
   LogPosition log_position_;
   HistoryPosition known_position_;
+  Clock::time_point verification_time_ = Clock::now();
 };
 
 }  // namespace tercet
