@@ -191,7 +191,7 @@ def test_default_columns_are_never_guessed(cluster):
         cluster.ingest_table(name, build_table(schema, columns), schema)
     jobs = [build_job(name, name) for name in datasets]
     jobs.append(build_job("ports", "explicit", columns=["local_device", "remote_device"]))
-    named_job, pair_job, ports_job, explicit_job = cluster.run_batch(jobs, expected_status=3)["jobs"]
+    named_job, pair_job, ports_job, explicit_job = cluster.run_batch(jobs, expected_status=1)["jobs"]
     assert ports_job["state"] == "failed" and '"columns"' in ports_job["error"]
     for job in (named_job, pair_job, explicit_job):
         assert [job["result"][field] for field in COUNT_FIELDS] == [2, 4, 0]
