@@ -1,0 +1,51 @@
+#pragma once
+
+#include "task/scan_consumer.h"
+
+namespace tercet {
+
+struct ScanSegment {
+  SegmentInfo info;
+  Path path;
+};
+
+// Supplies the segments of a scan. The driver scans every segment that it claims, and claims at most one per thread
+// ahead of those in progress. Calls never overlap.
+class SegmentSource {
+ public:
+  virtual ~SegmentSource() = default;
+  // After std::nullopt, it is not called again.
+  virtual std::optional<ScanSegment> claim_segment() = 0;
+};
+
+// Other threads may read these while the scan runs.
+struct ScanCounters {
+  std::atomic<uint64_t> scanned_record_count = 0;    // Includes the records of skipped blocks.
+  std::atomic<uint64_t> storage_read_bytes = 0;      // Read from the device, not from the page cache.
+  std::atomic<uint64_t> disk_wait_microseconds = 0;  // Summed over the threads.
+};
+
+// The tasks of one scan have the same schema and block kind.
+struct ScanTask {
+  TaskContext& context;
+  std::function<std::unique_ptr<ScanConsumer>(TaskContext&)> create_consumer;
+};
+
+struct ScanEnvironment {
+  SegmentSource& segments;
+  ScanCounters& counters;
+  // Shared by a worker's scans, and limited to WorkerMemory::scan_bytes. Without it, reads are smaller.
+  MemoryBudget& read_buffer_budget;
+  std::string batch_filter;
+};
+
+struct ScanOutcome {
+  std::vector<std::exception_ptr> errors;  // By task; null if the task has consumed every claimed segment.
+  std::vector<SegmentId> damaged_segments;
+};
+
+// Passes the blocks of the segments to all `tasks`, on as many threads as the task with the most. It ends early once
+// every task has failed or been cancelled. An unreadable segment fails them all. Does not throw.
+ScanOutcome run_scan(std::span<const ScanTask> tasks, const ScanEnvironment& environment);
+
+}  // namespace tercet
