@@ -124,6 +124,7 @@ struct SlowWorker {
 // Totals over all attempts of a batch under this leader.
 struct BatchUsage {
   IoCounters io;
+  uint64_t network_bytes = 0;  // Exchange bytes that left their worker.
   std::vector<SlowWorker> slow_workers;
 };
 
