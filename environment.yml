@@ -31,6 +31,8 @@ dependencies:
   - gmock=1.17
   - etcd=3.4.16
   - python=3.13
+  - pip=26
+  - setuptools=80
   - pytest=9.1
   - pytest-xdist=3
   - python-duckdb=1.5.1

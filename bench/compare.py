@@ -44,6 +44,7 @@ def parse_options(parser: argparse.ArgumentParser) -> argparse.Namespace:
         action="append",
         help="the program; repeat it to compare builds, of which the first is checked",
     )
+    add_option("--subsets", nargs="+", default=["."], metavar="REGEX", help="time each as its own batch")
     add_option("--peers", nargs="*", choices=["duckdb", "spark"], default=["duckdb"])
     add_option("--repeat", type=int, default=3, help="timed runs per engine")
     add_option("--cores", type=int, help="default: all that this process may use")
@@ -51,7 +52,7 @@ def parse_options(parser: argparse.ArgumentParser) -> argparse.Namespace:
     add_option("--worker-memory-mib", type=int, help="default: the caps sum to a quarter of the raw data")
     add_option("--replicas", type=int, help="default: the cluster's")
     add_option("--cluster-options", type=shlex.split, default=[], help="more options for `cluster up`")
-    add_option("--peer-memory-gib", type=float, default=40)
+    add_option("--peer-memory-gib", type=float, default=80)
     add_option("--duckdb-options", type=shlex.split, default=[], help="see python -m bench.peers --help")
     add_option("--spark-options", type=shlex.split, default=[], help="such as --spark-options='--sample 60'")
     add_option("--spark-python", type=Path, default=REPOSITORY_DIRECTORY / ".env-spark/bin/python")
@@ -86,6 +87,10 @@ def load_workload(options: argparse.Namespace) -> Workload:
         sys.exit(f"no job of {options.batch} matches --only and --jobs")
     schemas = {name: load_schema(options.data / name) for name in sorted({job["dataset"] for job in jobs})}
     return Workload(options.data.resolve(), schemas, jobs, manifest.get("seed", 0))
+
+
+def list_subsets(options: argparse.Namespace, workload: Workload) -> list[list[Document]]:
+    return [[job for job in workload.jobs if re.search(regex, job["name"])] for regex in options.subsets]
 
 
 def create_oracle(workload: Workload) -> Oracle:
@@ -137,6 +142,8 @@ def start_runners(
     for name in options.peers:
         python = options.spark_python.absolute() if name == "spark" else Path(sys.executable)
         limits = ["--engine", name, "--cores", options.cores, "--memory", int(options.peer_memory_gib * 2**30)]
+        if all(len(jobs) == 1 for jobs in list_subsets(options, workload)):
+            limits.append("--no-share-work")  # Its preparation costs more than one job.
         runners[name] = peer = PeerRunner(
             python, workload, directory / "peers", limits + vars(options)[f"{name}_options"]
         )
@@ -194,7 +201,7 @@ def measure_round(
         measurement = measure_run(runner, jobs)
         yield title, name, measurement
         if options.statistics:
-            yield "its statistics", name, measurement.phases.get("statistics") or measure_run(runner, statistics_jobs)
+            yield "its statistics", name, measure_run(runner, statistics_jobs)
         if name != "tercet" or not isinstance(runner, TercetRunner):
             continue
         if options.export:
@@ -206,14 +213,13 @@ def measure_round(
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m bench.compare", description=__doc__)
-    parser.add_argument("--subsets", nargs="+", default=["."], metavar="REGEX", help="time each as its own batch")
     parser.add_argument("--statistics", action="store_true", help="also time the batch without its sorts")
     parser.add_argument("--export", action="store_true", help="also time `run` followed by `export`")
     parser.add_argument("--kill-worker", action="store_true", help="also time the batch with a worker killed")
     parser.add_argument("--read-with-spark", action="store_true", help="finally check that Spark reads the output")
     options = parse_options(parser)
     workload = load_workload(options)
-    subsets = [[job for job in workload.jobs if re.search(regex, job["name"])] for regex in options.subsets]
+    subsets = list_subsets(options, workload)
     if not all(subsets):
         parser.error(f"one of --subsets={options.subsets} matches no job")
     measurements: dict[str, dict[str, list[Measurement]]] = {}

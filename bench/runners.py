@@ -40,7 +40,6 @@ class Measurement:
     peak_memory_bytes: int  # Summed over the engine's processes, each since its start.
     output_bytes: int
     details: Document = field(default_factory=dict)
-    phases: dict[str, "Measurement"] = field(default_factory=dict)  # A peer runs its sorts, then its statistics.
 
 
 def read_child_cpu_seconds() -> float:
@@ -203,7 +202,6 @@ class PeerRunner:
             report["peak_memory_bytes"],
             sum(job["result"].get("output_bytes", 0) for job in report["jobs"]),
             {f"{prefix}{name}_seconds": round(phase.elapsed_seconds, 2) for name, phase in phases.items()},
-            phases,
         )
 
     def close_session(self) -> None:

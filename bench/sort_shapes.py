@@ -29,7 +29,7 @@ from bench.workload.flows import build_flow_table
 
 FLOW_KEY = ["src_addr", "dst_addr", "src_port", "dst_port", "protocol"]
 WORKER_COUNT = 16
-PEER_OPTIONS = ["--engine", "duckdb", "--cores", WORKER_COUNT, "--memory", 30 << 30]
+PEER_OPTIONS = ["--engine", "duckdb", "--cores", WORKER_COUNT, "--memory", 30 << 30, "--no-share-work"]
 PEER_OPTIONS += ["--setting", "allocator_background_threads=true"]
 # They differ only in how addresses are represented.
 PEER_CONFIGURATIONS = {"default": [], "halves": ["--address-type", "halves", "--no-sort-prefix"]}

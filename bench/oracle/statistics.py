@@ -13,7 +13,7 @@ from scipy.sparse.csgraph import connected_components
 
 from bench.oracle.dataset import Dataset
 from bench.oracle.mismatch import check_condition, check_equal
-from bench.values import Document, format_literal, get_order_key, parse_value
+from bench.values import EDGE_SCHEMA, Document, format_literal, get_order_key, parse_value
 
 
 def parse_fraction(number: float) -> Fraction:
@@ -162,7 +162,8 @@ def check_heavy_hitters(dataset: Dataset, job: Document, result: Document, expec
 
 
 def compute_components(dataset: Dataset, job: Document) -> Document:
-    first, second = map(dataset.get_column, job.get("columns") or list(dataset.schema)[:2])
+    default_columns = EDGE_SCHEMA if EDGE_SCHEMA.keys() <= dataset.schema.keys() else dataset.schema
+    first, second = map(dataset.get_column, job.get("columns") or default_columns)
     cursor = dataset.execute_query(
         f"create temp table links as select least({first}, {second}) as low, greatest({first}, {second}) as high,"
         f" sum(sign) as net_count {dataset.build_source(job)} group by 1, 2;"

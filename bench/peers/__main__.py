@@ -7,6 +7,8 @@ from pathlib import Path
 
 from bench.peers.batch import run_batch
 from bench.peers.engines import DuckdbEngine, SparkEngine
+from bench.peers.sharing.batch import run_batch as run_shared_batch
+from bench.peers.sharing.engine import SharedEngine
 from bench.peers.staging import stage_dataset
 from bench.processes import read_peak_memory_bytes
 
@@ -24,6 +26,8 @@ def parse_options() -> argparse.Namespace:
     add_option("--batch", type=Path, required=True, help="manifest that names the datasets to load")
     add_option("--cores", type=int, required=True)
     add_option("--memory", type=int, required=True, help="bytes of DuckDB's limit, or of Spark's heap and off-heap")
+    add_option("--share-work", action=switch, default=True, help="let DuckDB share work between the jobs of a batch")
+    add_option("--exact", action="store_true", help="with --share-work, use no sampling and no sketches")
     add_option("--sample", type=int, help="run a stratified sample of about this many job groups and extrapolate")
     add_option("--work-directory", type=Path, required=True, help="keeps staged data between invocations")
     add_option("--keep-output", action="store_true", help="keep sorted files in WORK_DIRECTORY/output")
@@ -62,10 +66,14 @@ def main() -> None:
         name: stage_dataset(options.data / name, options.work_directory, options.cores)
         for name in sorted({job["dataset"] for job in jobs})
     }
-    engine = DuckdbEngine(options, datasets) if options.engine == "duckdb" else SparkEngine(options, datasets)
+    duckdb_class = SharedEngine if options.share_work else DuckdbEngine
+    engine = duckdb_class(options, datasets) if options.engine == "duckdb" else SparkEngine(options, datasets)
     print(json.dumps({"version": engine.version}), flush=True)
     for line in sys.stdin:
-        report = run_batch(engine, datasets, json.loads(line), options)
+        if isinstance(engine, SharedEngine):
+            report = run_shared_batch(engine, datasets, json.loads(line))
+        else:
+            report = run_batch(engine, datasets, json.loads(line), options)
         print(json.dumps(report | {"peak_memory_bytes": read_peak_memory_bytes(engine.process_ids[-1])}), flush=True)
     engine.close_session()
 

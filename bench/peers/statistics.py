@@ -35,6 +35,10 @@ def build_net_sums(dataset: Dataset, jobs: list[Document]) -> tuple[str, str]:
     return ", ".join(aggregates), f"from {dataset.name} where {shared_condition}"
 
 
+def compute_target_ranks(job: Document, count: int) -> list[int]:
+    return [max(1, math.ceil(Fraction(str(percentile)) * count / 100)) for percentile in job["percentiles"]]
+
+
 def run_percentiles(engine: Engine, dataset: Dataset, jobs: list[Document]) -> list[Document]:
     column = jobs[0]["column"]
     encoding = dataset.encodings[column]
@@ -42,9 +46,6 @@ def run_percentiles(engine: Engine, dataset: Dataset, jobs: list[Document]) -> l
 
     def fetch_histogram(expression: str, row_source: str) -> pa.Table:
         return engine.run_query(f"select {expression} as bucket, {aggregates} {row_source} group by 1")
-
-    def compute_target_ranks(job: Document, count: int) -> list[int]:
-        return [max(1, math.ceil(Fraction(str(percentile)) * count / 100)) for percentile in job["percentiles"]]
 
     expression = column
     if encoding == "timestamp":
