@@ -40,6 +40,7 @@ struct NodeState {
   std::optional<uint16_t> row_count;
   FilterNode::Operation operation = kAnd;
   Outcome outcome = Outcome::kUndecided;
+  bool are_words_marked = false;
 };
 
 // Most comparisons of wide values end within their first two words.
@@ -139,6 +140,7 @@ struct FilterSet::State : CompiledFilters {
       state.outcome = compute_outcome(state);
       state.bitmap = std::array<const RowBitmap*, 3>{&no_row, &every_row, nullptr}[std::to_underlying(state.outcome)];
       state.row_count.reset();
+      state.are_words_marked = false;
     }
   }
 
@@ -162,6 +164,16 @@ struct FilterSet::State : CompiledFilters {
       if (nodes[index].outcome == Outcome::kUndecided) outcome = Outcome::kUndecided;
     }
     return outcome;
+  }
+
+  void mark_needed_words(FilterNodeIndex index, std::span<uint8_t> is_needed) {
+    NodeState& state = nodes[index];
+    if (state.outcome != Outcome::kUndecided || state.are_words_marked) return;
+    state.are_words_marked = true;
+    for (const Operand& operand : state.operands) mark_needed_words(operand.index, is_needed);
+    std::ranges::fill(is_needed.subspan(state.word, state.node->word_count), 1);
+    if (state.operation == kLess)
+      std::ranges::fill(is_needed.subspan(state.node->other_word, state.node->word_count), 1);
   }
 
   const RowBitmap& get_bitmap(FilterNodeIndex index) {
@@ -277,6 +289,14 @@ void FilterSet::start_block(BlockView& block) {
   state.every_row = {};
   std::fill_n(state.every_row.begin(), row_count / 64, ~uint64_t{0});
   if (row_count % 64 != 0) state.every_row[row_count / 64] = (uint64_t{1} << (row_count % 64)) - 1;
+}
+
+bool FilterSet::can_select_rows(size_t filter_index) const {
+  return state_->nodes[state_->roots[filter_index]].outcome != Outcome::kNoRow;
+}
+
+void FilterSet::mark_needed_words(size_t filter_index, std::span<uint8_t> is_needed) {
+  state_->mark_needed_words(state_->roots[filter_index], is_needed);
 }
 
 std::span<const uint64_t> FilterSet::get_bitmap(size_t filter_index) {

@@ -17,6 +17,10 @@ using RowBitmap = std::array<uint64_t, kMaxBlockRowCount / 64>;
 // Throws kInvalidInput, with the position and cause, unless `where` is valid for `schema`.
 void validate_filter(const Schema& schema, std::string_view where);
 
+// Returns bounds of word `word` that hold for every row that `where` selects. If no value of the word can be selected,
+// `minimum` exceeds `maximum`.
+WordBounds compute_filter_bounds(const Schema& schema, std::string_view where, size_t word);
+
 // Evaluates many `where` expressions over one block at a time, each distinct subexpression at most once and only
 // on demand. A comparison that the block's bounds decide decodes nothing. An empty expression selects every row.
 // Not thread-safe.
@@ -30,6 +34,10 @@ class FilterSet {
 
   // Discards the previous block's results. `block` must stay valid until the next call.
   void start_block(BlockView& block);
+  // Returns false if the block's bounds show that the filter selects no row. Decodes nothing.
+  bool can_select_rows(size_t filter_index) const;
+  // Sets `is_needed[word]` to 1 for each word that the filter may decode in this block. Decodes nothing.
+  void mark_needed_words(size_t filter_index, std::span<uint8_t> is_needed);
   // Returns one bit per row, least significant first. Bits past the row count are 0. Valid until start_block.
   std::span<const uint64_t> get_bitmap(size_t filter_index);
   // Returns the number of selected rows.

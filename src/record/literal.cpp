@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/number.h"
 #include "record/address.h"
+#include "record/time_notation.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -125,7 +126,15 @@ ValueRange locate_literal(ColumnType type, std::string_view text) {
   using enum TypeKind;
   if (type.kind == kString) return locate_string(type, text);
   if (type.kind <= kI64 || type.kind == kTimestamp) {
-    if (const auto number = parse_decimal(text)) return locate_integer(type, *number);
+    if (const auto number = parse_decimal(text)) {
+      ValueRange range = locate_integer(type, *number);
+      if (type.kind == kTimestamp && range.begin) {
+        const auto notation = find_other_time_notation(static_cast<int64_t>(range.begin->front() ^ Word{1} << 63));
+        check_input(!notation, "the time {:.80} looks like {}; write Unix milliseconds, or ISO 8601 in single quotes",
+                    text, notation.value_or(""));
+      }
+      return range;
+    }
   }
   return type.kind == kTimestamp ? locate_time(type, text) : locate_value(parse_words(type, text), true);
 }

@@ -20,17 +20,25 @@ struct SegmentInfo {
   uint64_t retraction_count = 0;
 };
 
+// Receives a sequence of records. Calls must not overlap, but may come from different threads.
+class BlockWriter {
+ public:
+  virtual ~BlockWriter() = default;
+  // `block` has at most get_block_capacity(word_count) rows, and may be empty.
+  virtual void append_block(BlockView& block) = 0;
+};
+
 // Encodes a segment front to back.
-class SegmentWriter {
+class SegmentWriter final : public BlockWriter {
  public:
   using Sink = std::function<void(ByteSpan)>;
   // `sink` receives the file's bytes in order, in large pieces.
   SegmentWriter(MemoryBudget& budget, SegmentId id, size_t word_count, bool has_sample, Sink sink);
-  ~SegmentWriter();
+  ~SegmentWriter() override;
   static size_t get_memory_bytes(size_t word_count, bool has_sample);
 
   // Stores `block`, of at most get_block_capacity(word_count) rows, as one block. Ignores an empty one.
-  void append_block(BlockView& block);
+  void append_block(BlockView& block) override;
   SegmentInfo finish_segment();
 
  private:

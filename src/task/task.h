@@ -116,8 +116,8 @@ class TaskContext {
   virtual void check_cancelled() const = 0;
 
   // Scan stages only. A task may make any number of passes.
-  virtual std::span<const SegmentInfo> get_segments() const = 0;
-  virtual std::unique_ptr<ScanPass> start_pass(BlockKind kind) = 0;
+  virtual std::span<const SegmentInfo> get_segments() const { return {}; }
+  virtual std::unique_ptr<ScanPass> start_pass(BlockKind /*kind*/) { return nullptr; }
 
   // Rounds only. `stage` is one of the round's inputs. The first requests are sent at once, so opening the next
   // reader early overlaps its transfer with computation. Each reader costs one request per producer.
@@ -125,14 +125,18 @@ class TaskContext {
 
   // The context owns the writer and flushes it when the task function returns.
   virtual ChunkWriter& open_output() = 0;
-  // Returns the writer of this task's part, in a round with a PartOutput. The context finishes it. The part's rows
-  // must be the same in every attempt.
-  virtual SegmentWriter& open_part() = 0;
+  // Returns the writer of this task's part of the round's PartOutput `output_index`. The context finishes it. The
+  // part's rows must be the same in every attempt.
+  virtual BlockWriter& open_part(size_t /*output_index*/) { return open_part(); }
+  virtual SegmentWriter& open_part() { throw Error(ErrorCode::kInternal, "this task has no part output"); }
 
   // Returns an unnamed file on the worker's disk.
   virtual File create_spill_file() = 0;
   virtual void record_spilled_bytes(JobIndex job, uint64_t size) = 0;
 };
+
+// Returns what open_part charges to the task's memory. The worker accounts for the encoded part separately.
+inline size_t get_part_writer_bytes(size_t word_count) { return SegmentWriter::get_memory_bytes(word_count, false); }
 
 // Returns the task's report for the plan. A scan's report must be empty: its data moves only in a round.
 using TaskFunction = Bytes (*)(TaskContext&);

@@ -56,7 +56,8 @@ class PartSource {
       const CallOptions options{kFetchTimeout, stop_token};
       call_ = task.is_stored
                   ? client.start_call(task.worker_address, ReadSegmentRequest{task.source_id, has_payload}, options)
-                  : client.start_call(task.worker_address, ReadPartRequest{task.source_id, has_payload}, options);
+                  : client.start_call(task.worker_address,
+                                      ReadPartRequest{task.source_id, has_payload, task.output_index}, options);
       return call_->read_response<FileLocation>();
     };
     const FileLocation location = request_part(false);

@@ -17,7 +17,8 @@ struct PartTask {
   RankOffsets rank_offsets;
   std::string worker_address;
   bool is_stored = false;
-  uint64_t source_id = 0;  // A segment ID if `is_stored`, and otherwise an attempt ID.
+  uint64_t source_id = 0;     // A segment ID if `is_stored`, and otherwise an attempt ID.
+  uint32_t output_index = 0;  // Among the parts that the attempt wrote.
 };
 
 enum class PartStatus : uint8_t {

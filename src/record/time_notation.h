@@ -1,0 +1,29 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string_view>
+
+#include "base/types.h"
+
+namespace tercet {
+
+// Returns the name of a notation, such as "Unix seconds", in which `value` is far more plausible than as milliseconds.
+inline std::optional<std::string_view> find_other_time_notation(int64_t value) {
+  struct Notation {
+    double minimum, maximum;
+    std::string_view name;
+  };
+  static constexpr auto kNotations = std::to_array<Notation>({{3e4, 6e4, "a spreadsheet's day number"},
+                                                              {1.9e7, 2.1e7, "YYYYMMDD"},
+                                                              {5e8, 4e9, "Unix seconds"},
+                                                              {1.9e13, 2.1e13, "YYYYMMDDhhmmss"},
+                                                              {5e14, 4e15, "Unix microseconds"},
+                                                              {5e17, 4e18, "Unix nanoseconds"}});
+  for (const auto& [minimum, maximum, name] : kNotations) {
+    if (value >= minimum && value < maximum) return name;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tercet
