@@ -69,8 +69,11 @@ void set_bit_range(std::span<uint64_t> bits, size_t first, size_t last) {
 struct CompiledFilters {
   FilterGraph graph;
   std::vector<FilterNodeIndex> roots;
+  std::map<const FilterNode*, LargeSetMatcher> large_sets;
+  size_t word_count;
 
-  CompiledFilters(const Schema& schema, std::span<const std::string> expressions) {
+  CompiledFilters(const Schema& schema, std::span<const std::string> expressions)
+      : word_count(schema.get_word_count()) {
     for (const std::string& expression : expressions) roots.push_back(parse_filter(schema, expression, graph));
   }
 
@@ -85,9 +88,21 @@ struct CompiledFilters {
   }
 };
 
+std::shared_ptr<const CompiledFilters> compile_filters(const Schema& schema, std::span<const std::string> expressions) {
+  auto filters = std::make_shared<CompiledFilters>(schema, expressions);
+  for (size_t index = 0; index < filters->graph.get_node_count(); ++index) {
+    const FilterNode& node = filters->graph.get_node(index);
+    if (is_large_set(node)) filters->large_sets.try_emplace(&node, node.boundaries, node.word_count);
+  }
+  return filters;
+}
+
 }  // namespace
 
-struct FilterSet::State : CompiledFilters {
+struct FilterSet::State {
+  const std::shared_ptr<const CompiledFilters> compiled;
+  const FilterGraph& graph = compiled->graph;
+  const std::span<const FilterNodeIndex> roots = compiled->roots;
   Reservation graph_reservation;
   Array<RowBitmap> bitmaps;
   Array<uint16_t> rows;
@@ -95,7 +110,6 @@ struct FilterSet::State : CompiledFilters {
   std::vector<size_t> narrow_words;  // The word in each of `narrow_columns`.
   std::vector<Operand> operands;
   std::vector<NodeState> nodes;
-  std::map<const FilterNode*, LargeSetMatcher> large_sets;
   std::vector<uint32_t> set_words;  // Those of the sets of one word.
   std::vector<WordBounds> word_bounds;
   RowBitmap no_row{};
@@ -105,14 +119,14 @@ struct FilterSet::State : CompiledFilters {
   const RowBitmap* listed_bitmap = nullptr;  // The one whose rows are in `rows`.
   size_t listed_row_count = 0;
 
-  State(MemoryBudget& budget, const Schema& schema, std::span<const std::string> expressions)
-      : CompiledFilters(schema, expressions),
-        graph_reservation(budget, get_graph_bytes()),
+  State(MemoryBudget& budget, std::shared_ptr<const CompiledFilters> filters)
+      : compiled(std::move(filters)),
+        graph_reservation(budget, compiled->get_graph_bytes()),
         bitmaps(budget, graph.get_node_count()),
         rows(budget, kMaxBlockRowCount),
         narrow_columns(budget, kNarrowColumnCount),
         nodes(graph.get_node_count()),
-        word_bounds(schema.get_word_count()) {
+        word_bounds(compiled->word_count) {
     for (size_t index = 0; index < nodes.size(); ++index) {
       const FilterNode& node = graph.get_node(index);
       nodes[index] = {.node = &node, .word = node.word, .operation = node.operation};
@@ -120,7 +134,6 @@ struct FilterSet::State : CompiledFilters {
         nodes[index].boundaries = node.boundaries;
         if (!std::ranges::contains(set_words, node.word)) set_words.push_back(node.word);
       }
-      if (is_large_set(node)) large_sets.try_emplace(&node, node.boundaries, node.word_count);
       for (const FilterNodeIndex child : node.children) {
         const FilterNode& child_node = graph.get_node(child);
         operands.push_back(child_node.operation == kNot ? Operand{child_node.children[0], true}
@@ -248,7 +261,7 @@ struct FilterSet::State : CompiledFilters {
                           [&](Word first, Word last) { set_bit_range(table, first, last); });
       match_word_table(block->get_words(node.word), group_count, boundaries[0], table.data(), result.data());
     } else if (is_large_set(node)) {
-      large_sets.at(&node).match_rows(*block, node.word, result);
+      compiled->large_sets.at(&node).match_rows(*block, node.word, result);
     } else if (node.word_count == 1) {
       visit_offset_ranges(boundaries, {}, [&](Word first, Word last) {
         match_word_range(block->get_words(node.word), group_count, first, last, result.data());
@@ -268,7 +281,9 @@ void validate_filter(const Schema& schema, std::string_view where) {
 }
 
 FilterSet::FilterSet(MemoryBudget& budget, const Schema& schema, std::span<const std::string> expressions)
-    : state_(std::make_unique<State>(budget, schema, expressions)) {}
+    : state_(std::make_unique<State>(budget, compile_filters(schema, expressions))) {}
+FilterSet::FilterSet(MemoryBudget& budget, const FilterSet& other)
+    : state_(std::make_unique<State>(budget, other.state_->compiled)) {}
 FilterSet::FilterSet(FilterSet&&) noexcept = default;
 FilterSet::~FilterSet() = default;
 

@@ -27,6 +27,8 @@ WordBounds compute_filter_bounds(const Schema& schema, std::string_view where, s
 class FilterSet {
  public:
   FilterSet(MemoryBudget& budget, const Schema& schema, std::span<const std::string> expressions);
+  // Shares the parsed expressions and lookup tables of `other`, which another thread may be using.
+  FilterSet(MemoryBudget& budget, const FilterSet& other);
   FilterSet(FilterSet&&) noexcept;
   ~FilterSet();
   // Returns what the constructor charges to its budget.
@@ -51,7 +53,8 @@ class FilterSet {
   std::unique_ptr<State> state_;
 };
 
-// Copies `words[rows[i]]` to `output[i]`. May write kArrayPaddingBytes past the end.
+// Copies `words[rows[i]]` to `output[i]`. May write kArrayPaddingBytes past the end. `output` may equal
+// `words` if `rows` ascend.
 void gather_words(const Word* words, std::span<const uint16_t> rows, Word* output);
 
 }  // namespace tercet

@@ -13,6 +13,9 @@ namespace tercet {
 // the same probability, so a last, shorter interval may contribute none.
 inline constexpr size_t kSampleInterval = 64;
 
+// A frame stores each word of its blocks contiguously. With its alignment, it fits one device request of 4 MiB.
+inline constexpr size_t kMaxSegmentFrameBytes = 4 * kMiB - 16 * kKiB;
+
 struct SegmentInfo {
   SegmentId id = 0;
   uint64_t size = 0;  // Of the file, in bytes.
@@ -32,10 +35,12 @@ class BlockWriter {
 class SegmentWriter final : public BlockWriter {
  public:
   using Sink = std::function<void(ByteSpan)>;
-  // `sink` receives the file's bytes in order, in large pieces.
-  SegmentWriter(MemoryBudget& budget, SegmentId id, size_t word_count, bool has_sample, Sink sink);
+  // `sink` receives the file's bytes in order, in large pieces. Frames have up to `frame_bytes`, but at least one
+  // block. Scans need large frames, and a segment that is only read whole does not.
+  SegmentWriter(MemoryBudget& budget, SegmentId id, size_t word_count, bool has_sample, Sink sink,
+                size_t frame_bytes = 0);
   ~SegmentWriter() override;
-  static size_t get_memory_bytes(size_t word_count, bool has_sample);
+  static size_t get_memory_bytes(size_t word_count, bool has_sample, size_t frame_bytes = 0);
 
   // Stores `block`, of at most get_block_capacity(word_count) rows, as one block. Ignores an empty one.
   void append_block(BlockView& block) override;
@@ -48,27 +53,67 @@ class SegmentWriter final : public BlockWriter {
 
 enum class BlockKind : uint8_t { kRecords, kSample };
 
-// Reads local segment files, one after another, with one set of buffers. A damaged, truncated or different file
-// throws kCorrupt, from these methods or from the block's get_words.
+struct ScanSegment {
+  SegmentInfo info;  // What the file must contain.
+  Path path;
+};
+
+// A failure to read `segment`. A damaged, truncated or different file has the code kCorrupt.
+struct SegmentError : Error {
+  SegmentError(const Error& cause, ScanSegment segment);
+  ScanSegment segment;
+};
+
+// Other threads may read these while a scan runs.
+struct ScanCounters {
+  std::atomic<uint64_t> scanned_record_count = 0;    // Includes the records of skipped blocks.
+  std::atomic<uint64_t> storage_read_bytes = 0;      // Read from the device, not from the page cache.
+  std::atomic<uint64_t> disk_wait_microseconds = 0;  // Summed over the threads.
+};
+
+// What the readers of one scan share. They call its functions from any thread.
+struct ReadPlan {
+  BlockKind block_kind = BlockKind::kRecords;
+  std::function<std::optional<ScanSegment>()> claim_segment;
+  // Sets `is_needed[word]` to 1 for the words to read of a block, given only its row count and bounds. A block without
+  // any is skipped. By default, every word is read.
+  std::function<void(BlockView& bounds, std::span<uint8_t> is_needed)> select_words;
+  ScanCounters& counters;
+  // Pays for reading ahead, 8 MiB per reader. A reader without that memory waits for each frame.
+  MemoryBudget* read_ahead_budget = nullptr;
+  // After the scan has needed this many bytes, reads from the device bypass the page cache.
+  std::atomic<int64_t> cacheable_bytes = INT64_MAX;
+};
+
+// One thread's reader of local segment files. Its methods and its blocks' get_words throw SegmentError.
 class SegmentReader {
  public:
-  SegmentReader(MemoryBudget& budget, size_t word_count);
+  SegmentReader(MemoryBudget& budget, size_t word_count, ReadPlan& plan);
   ~SegmentReader();
   static size_t get_memory_bytes(size_t word_count);
 
-  void open_segment(const Path& path, const SegmentInfo& expected, BlockKind kind);
-  // Returns the next block of the chosen kind, valid until the next call, or nullptr after the last.
+  // Returns the next block, valid until the next call, or nullptr after the last segment.
   BlockView* read_next_block();
+  // Removes all but the ascending `rows` from the current block. They must stay valid as long as the block.
+  void keep_rows(std::span<const uint16_t> rows);
+  SegmentId get_segment_id() const;
+  // Returns the index of the current block's first row among the segment's rows of its kind.
+  uint64_t get_first_row() const;
 
  private:
   struct State;
   std::unique_ptr<State> state_;
 };
 
+// Passes each record block of a local segment to `consume`, in order, in SegmentReader::get_memory_bytes.
+void read_segment_file(MemoryBudget& budget, size_t word_count, const ScanSegment& segment,
+                       const std::function<void(BlockView&)>& consume);
+
 // Fills its argument with the next bytes of a stream, or throws.
 using ByteSource = std::function<void(MutableByteSpan)>;
 
-// Decodes a whole segment from `source` and passes each record block to `consume`. Throws kCorrupt.
+// Decodes a whole segment from `source` and passes each record block to `consume`. Buffers one frame, so
+// `budget` needs kMaxSegmentFrameBytes for a dataset's segment. Throws kCorrupt.
 SegmentInfo read_segment_stream(MemoryBudget& budget, size_t word_count, const ByteSource& source,
                                 const std::function<void(BlockView&)>& consume);
 

@@ -1,5 +1,3 @@
-#include <cstring>
-
 #include "base/error.h"
 #include "base/write_buffer.h"
 #include "storage/segment_format.h"
@@ -11,54 +9,105 @@ using namespace segment_format;
 namespace {
 
 constexpr size_t kWriteAlignment = 256 * kKiB;
+constexpr size_t kMaxAppendBytes = std::max(kMaxDirectoryBytes, get_max_encoded_size(kMaxBlockRowCount));
 
-size_t get_max_frame_size(size_t word_count) {
-  return get_prefix_size(word_count) + word_count * get_max_encoded_size(get_block_capacity(word_count));
+size_t get_frame_buffer_size(size_t word_count, size_t frame_bytes) {
+  return std::clamp(frame_bytes, get_max_block_size(word_count),
+                    kMaxSegmentFrameBytes - get_prefix_size(kMaxFrameEntryCount));
 }
 
-size_t get_sample_capacity(size_t word_count) { return get_block_capacity(word_count) / 4; }
+// Returns the number of sampled rows that are collected, not yet encoded, for one sample frame.
+size_t get_sample_capacity(size_t word_count, size_t frame_bytes) {
+  return std::max(get_block_capacity(word_count),
+                  std::min(frame_bytes, kMaxSegmentFrameBytes) / sizeof(Word) / word_count) /
+         4;
+}
 
 }  // namespace
 
 struct SegmentWriter::State {
   FileHeader file;
-  WriteBuffer buffer;
-  Array<Word> sample;  // One array of get_sample_capacity words per word; empty without a sample.
-  size_t sample_row_count = 0;
-  uint64_t last_sample_offset = 0;
+  WriteBuffer output;
   SegmentInfo info;
 
-  template <class GetWords>
-  void append_frame(FrameKind kind, size_t row_count, GetWords get_words) {
-    const size_t word_count = kind == FrameKind::kEnd ? 0 : file.word_count;
-    uint8_t* const start = buffer.start_append();
-    uint8_t* const entries = start + sizeof(FrameHeader);
-    size_t size = get_prefix_size(word_count);
-    for (size_t word = 0; word < word_count; ++word) {
-      WordEntry entry{.offset = static_cast<uint32_t>(size)};
-      entry.size = encode_words({get_words(word), row_count}, start + size, entry.bounds);
-      entry.checksum = hash_bytes({start + size, entry.size});
-      std::memcpy(entries + word * sizeof(entry), &entry, sizeof(entry));
-      size += entry.size;
+  // The open frame, in the order of its blocks. The entries' offsets refer to `encoded`.
+  FrameHeader frame;
+  std::vector<WordEntry> entries;
+  Array<uint8_t> encoded;
+  size_t encoded_size = 0;
+
+  size_t sample_capacity = 0;  // 0 without a sample.
+  Array<Word> sample;          // One array of `sample_capacity` words per word.
+  size_t sample_row_count = 0;
+  uint64_t last_sample_offset = 0;
+
+  void write_bytes(ByteSpan bytes) {
+    std::ranges::copy(bytes, output.start_append());
+    output.finish_append(bytes.size());
+  }
+
+  void start_frame(FrameKind kind) {
+    frame = {.kind = kind,
+             .previous_sample_offset = last_sample_offset,
+             .record_count = info.record_count,
+             .retraction_count = info.retraction_count};
+  }
+
+  void encode_block(FrameKind kind, size_t row_count, auto get_words) {
+    if (entries.empty()) start_frame(kind);
+    for (size_t word = 0; word < file.word_count; ++word) {
+      uint8_t* const start = encoded.data() + encoded_size;
+      WordEntry entry{.offset = static_cast<uint32_t>(encoded_size)};
+      entry.size = encode_words({get_words(word), row_count}, start, entry.bounds);
+      entry.checksum = hash_bytes({start, entry.size});
+      entries.push_back(entry);
+      encoded_size += entry.size;
     }
-    FrameHeader frame{.kind = kind,
-                      .row_count = static_cast<uint32_t>(row_count),
-                      .entries_checksum = hash_bytes({entries, word_count * sizeof(WordEntry)}),
-                      .previous_sample_offset = last_sample_offset,
-                      .record_count = info.record_count,
-                      .retraction_count = info.retraction_count};
-    const uint64_t offset = buffer.get_file_size();
-    frame.checksum = compute_frame_checksum(file, offset, frame);
-    std::memcpy(start, &frame, sizeof(frame));
-    if (kind == FrameKind::kSample) last_sample_offset = offset;
-    buffer.finish_append(size);
+    frame.row_count += row_count;
+    if (row_count < get_block_capacity(file.word_count) || entries.size() + file.word_count > kMaxFrameEntryCount ||
+        encoded_size + get_max_block_size(file.word_count) > encoded.size()) {
+      write_frame();
+    }
+  }
+
+  // Transposes the open frame from the order of blocks to that of words.
+  void write_frame() {
+    const auto visit_entries = [&](auto visit) {
+      for (size_t word = 0; word < file.word_count; ++word) {
+        for (size_t index = word; index < entries.size(); index += file.word_count) visit(entries[index]);
+      }
+    };
+    std::vector<WordEntry> directory;
+    directory.reserve(entries.size());
+    size_t frame_size = get_prefix_size(entries.size());
+    visit_entries([&](const WordEntry& entry) {
+      directory.emplace_back(entry).offset = frame_size;
+      frame_size += entry.size;
+    });
+    frame.entries_checksum = hash_bytes(view_bytes(directory));
+    frame.checksum = compute_frame_checksum(file, output.get_file_size(), frame);
+    if (frame.kind == FrameKind::kSample) last_sample_offset = output.get_file_size();
+
+    write_bytes(view_bytes(std::span(&frame, 1)));
+    write_bytes(view_bytes(directory));
+    visit_entries([&](const WordEntry& entry) { write_bytes({encoded.data() + entry.offset, entry.size}); });
+    entries.clear();
+    encoded_size = 0;
+  }
+
+  void flush_frame() {
+    if (!entries.empty()) write_frame();
   }
 
   void flush_sample() {
-    if (sample_row_count == 0) return;
-    const size_t capacity = get_sample_capacity(file.word_count);
-    append_frame(FrameKind::kSample, std::exchange(sample_row_count, 0),
-                 [&](size_t word) { return sample.data() + word * capacity; });
+    flush_frame();
+    const size_t capacity = get_block_capacity(file.word_count);
+    for (size_t first_row = 0; first_row < sample_row_count; first_row += capacity) {
+      encode_block(FrameKind::kSample, std::min(capacity, sample_row_count - first_row),
+                   [&](size_t word) { return sample.data() + word * sample_capacity + first_row; });
+    }
+    flush_frame();
+    sample_row_count = 0;
   }
 
   // `block` starts at record `info.record_count`.
@@ -70,32 +119,33 @@ struct SegmentWriter::State {
       const uint64_t position = interval * kSampleInterval + mix_bits(mix_bits(file.id) + interval) % kSampleInterval;
       if (position >= info.record_count && position < end) rows[count++] = position - info.record_count;
     }
-    const size_t capacity = get_sample_capacity(file.word_count);
-    if (sample_row_count + count > capacity) flush_sample();
+    if (sample_row_count + count > sample_capacity) flush_sample();
     for (size_t word = 0; word < file.word_count; ++word) {
       const Word* words = block.get_words(word);
-      Word* output = sample.data() + word * capacity + sample_row_count;
-      for (size_t index = 0; index < count; ++index) output[index] = words[rows[index]];
+      Word* sampled_words = sample.data() + word * sample_capacity + sample_row_count;
+      for (size_t index = 0; index < count; ++index) sampled_words[index] = words[rows[index]];
     }
     sample_row_count += count;
   }
 };
 
-SegmentWriter::SegmentWriter(MemoryBudget& budget, SegmentId id, size_t word_count, bool has_sample, Sink sink)
+SegmentWriter::SegmentWriter(MemoryBudget& budget, SegmentId id, size_t word_count, bool has_sample, Sink sink,
+                             size_t frame_bytes)
     : state_(new State{.file = {.word_count = static_cast<uint32_t>(word_count), .id = id},
-                       .buffer = {budget, kWriteAlignment, get_max_frame_size(word_count),
+                       .output = {budget, kWriteAlignment, kMaxAppendBytes,
                                   [sink = std::move(sink)](uint64_t, ByteSpan bytes) { sink(bytes); }},
-                       .sample = {budget, has_sample ? word_count * get_sample_capacity(word_count) : 0},
-                       .info = {.id = id}}) {
-  std::memcpy(state_->buffer.start_append(), &state_->file, sizeof(FileHeader));
-  state_->buffer.finish_append(sizeof(FileHeader));
+                       .info = {.id = id},
+                       .encoded = {budget, get_frame_buffer_size(word_count, frame_bytes)},
+                       .sample_capacity = has_sample ? get_sample_capacity(word_count, frame_bytes) : 0}) {
+  state_->sample = {budget, word_count * state_->sample_capacity};
+  state_->write_bytes(view_bytes(std::span(&state_->file, 1)));
 }
 
 SegmentWriter::~SegmentWriter() = default;
 
-size_t SegmentWriter::get_memory_bytes(size_t word_count, bool has_sample) {
-  return kWriteAlignment + get_max_frame_size(word_count) +
-         (has_sample ? word_count * get_sample_capacity(word_count) * sizeof(Word) : 0);
+size_t SegmentWriter::get_memory_bytes(size_t word_count, bool has_sample, size_t frame_bytes) {
+  return kWriteAlignment + kMaxAppendBytes + get_frame_buffer_size(word_count, frame_bytes) +
+         (has_sample ? word_count * get_sample_capacity(word_count, frame_bytes) * sizeof(Word) : 0);
 }
 
 void SegmentWriter::append_block(BlockView& block) {
@@ -104,8 +154,8 @@ void SegmentWriter::append_block(BlockView& block) {
   if (row_count == 0) return;
   check_invariant(row_count <= get_block_capacity(state.file.word_count), "row_count={} exceeds the block capacity",
                   row_count);
-  if (state.sample.size() > 0) state.sample_block(block);
-  state.append_frame(FrameKind::kRecords, row_count, [&](size_t word) { return block.get_words(word); });
+  if (state.sample_capacity > 0) state.sample_block(block);
+  state.encode_block(FrameKind::kRecords, row_count, [&](size_t word) { return block.get_words(word); });
   const Word* signs = block.get_words(state.file.word_count - 1);
   state.info.record_count += row_count;
   state.info.retraction_count += count_zero_words({signs, row_count});
@@ -113,9 +163,10 @@ void SegmentWriter::append_block(BlockView& block) {
 
 SegmentInfo SegmentWriter::finish_segment() {
   state_->flush_sample();
-  state_->append_frame(FrameKind::kEnd, 0, [](size_t) -> const Word* { return nullptr; });
-  state_->buffer.flush_bytes();
-  state_->info.size = state_->buffer.get_file_size();
+  state_->start_frame(FrameKind::kEnd);
+  state_->write_frame();
+  state_->output.flush_bytes();
+  state_->info.size = state_->output.get_file_size();
   return state_->info;
 }
 

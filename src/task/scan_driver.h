@@ -4,11 +4,6 @@
 
 namespace tercet {
 
-struct ScanSegment {
-  SegmentInfo info;
-  Path path;
-};
-
 // Supplies the segments of a scan. The driver scans every segment that it claims, and claims at most one per thread
 // ahead of those in progress. Calls never overlap.
 class SegmentSource {
@@ -16,13 +11,6 @@ class SegmentSource {
   virtual ~SegmentSource() = default;
   // After std::nullopt, it is not called again.
   virtual std::optional<ScanSegment> claim_segment() = 0;
-};
-
-// Other threads may read these while the scan runs.
-struct ScanCounters {
-  std::atomic<uint64_t> scanned_record_count = 0;    // Includes the records of skipped blocks.
-  std::atomic<uint64_t> storage_read_bytes = 0;      // Read from the device, not from the page cache.
-  std::atomic<uint64_t> disk_wait_microseconds = 0;  // Summed over the threads.
 };
 
 // The tasks of one scan have the same schema and block kind.

@@ -6,43 +6,35 @@ namespace {
 class SegmentCursor final : public ScanCursor {
  public:
   explicit SegmentCursor(std::shared_ptr<SegmentScan::State> scan)
-      : scan_(std::move(scan)), reader_(scan_->task.get_memory(), scan_->task.get_schema().get_word_count()) {}
+      : scan_(std::move(scan)),
+        plan_{.block_kind = scan_->kind, .claim_segment = [this] { return claim_segment(); }, .counters = counters_},
+        reader_(scan_->task.get_memory(), scan_->task.get_schema().get_word_count(), plan_) {}
   ~SegmentCursor() override {
     if (segment_ != nullptr) scan_->record_interruption(*segment_);
   }
 
   const ScannedBlock* read_next_block() override {
     scan_->task.check_cancelled();
-    while (segment_ != nullptr || open_next_segment()) {
-      if (BlockView* block = reader_.read_next_block()) {
-        block_ = {block, segment_->id, row_count_};
-        row_count_ += block->get_row_count();
-        return &block_;
-      }
-      if (scan_->kind == BlockKind::kRecords && row_count_ != segment_->record_count) {
-        throw_error(ErrorCode::kCorrupt, "segment {:016x} has {} records; expected {}", segment_->id, row_count_,
-                    segment_->record_count);
-      }
-      segment_ = nullptr;
-    }
-    return nullptr;
+    BlockView* block = reader_.read_next_block();
+    if (block == nullptr) return nullptr;
+    block_ = {block, reader_.get_segment_id(), reader_.get_first_row()};
+    return &block_;
   }
 
  private:
-  bool open_next_segment() {
+  std::optional<ScanSegment> claim_segment() {
     const auto segments = scan_->task.get_segments();
     const size_t index = scan_->next_segment_index++;
-    if (index >= segments.size()) return false;
-    segment_ = &segments[index];
-    row_count_ = 0;
-    reader_.open_segment(scan_->storage.get_segment_path(segment_->id), *segment_, scan_->kind);
-    return true;
+    segment_ = index < segments.size() ? &segments[index] : nullptr;
+    if (segment_ == nullptr) return std::nullopt;
+    return ScanSegment{*segment_, scan_->storage.get_segment_path(segment_->id)};
   }
 
   std::shared_ptr<SegmentScan::State> scan_;
+  ScanCounters counters_;
+  ReadPlan plan_;
   SegmentReader reader_;
   const SegmentInfo* segment_ = nullptr;
-  uint64_t row_count_ = 0;
   ScannedBlock block_;
 };
 

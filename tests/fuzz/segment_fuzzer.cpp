@@ -91,8 +91,12 @@ void run_input(FuzzedDataProvider& input) {
     verify_segment_file(path);
     return;
   }
-  static SegmentReader reader(get_unlimited_budget(), kWordCount);
-  reader.open_segment(path, kSegment.second, reader_index == 2 ? BlockKind::kRecords : BlockKind::kSample);
+  std::optional<ScanSegment> segment{{kSegment.second, path}};
+  ScanCounters counters;
+  ReadPlan plan{.block_kind = reader_index == 2 ? BlockKind::kRecords : BlockKind::kSample,
+                .claim_segment = [&] { return std::exchange(segment, std::nullopt); },
+                .counters = counters};
+  SegmentReader reader(get_unlimited_budget(), kWordCount, plan);
   while (BlockView* block = reader.read_next_block()) decode_block(*block);
 }
 

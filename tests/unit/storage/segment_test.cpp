@@ -1,8 +1,10 @@
 #include "storage/segment.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <cstring>
+#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -19,7 +21,7 @@ class SegmentTest : public testing::Test {
   void TearDown() override { std::filesystem::remove(path); }
 
   // Word 0 is the row's index, and the last word its sign.
-  void write_segment(size_t word_count, size_t row_count) {
+  void write_segment(size_t word_count, size_t row_count, size_t frame_bytes = 0) {
     columns.clear();
     for (size_t word = 0; word < word_count; ++word) {
       columns.push_back(generate_words(word % kPatternCount, row_count, random));
@@ -27,11 +29,13 @@ class SegmentTest : public testing::Test {
     std::iota(columns[0].begin(), columns[0].end(), 0);
     for (Word& sign : columns.back()) sign = random() % 8 != 0 ? 1 : 0;
     content.clear();
-    MemoryBudget budget(SegmentWriter::get_memory_bytes(word_count, true));
-    SegmentWriter writer(budget, 77, word_count, true, [&](ByteSpan bytes) { content.append_range(bytes); });
+    MemoryBudget budget(SegmentWriter::get_memory_bytes(word_count, true, frame_bytes));
+    SegmentWriter writer(
+        budget, 77, word_count, true, [&](ByteSpan bytes) { content.append_range(bytes); }, frame_bytes);
     Block block(get_unlimited_budget(), word_count);
     for (size_t row = 0; row < row_count; row += block.get_row_count()) {
-      block.set_row_count(std::min(row_count - row, block.get_capacity() - random() % 2 * random() % 128));
+      block.set_row_count(std::min(
+          row_count - row, block.get_capacity() - (random() % (frame_bytes == 0 ? 2 : 40) == 0 ? random() % 128 : 0)));
       for (size_t word = 0; word < word_count; ++word) {
         std::copy_n(&columns[word][row], block.get_row_count(), block.get_mutable_words(word));
       }
@@ -56,10 +60,22 @@ class SegmentTest : public testing::Test {
     }
   }
 
-  Columns read_blocks(BlockKind kind) {
+  void evict_file() const {
+    File file = File::open_for_reading(path);
+    file.sync_data();
+    posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+
+  Columns read_blocks(BlockKind kind, int64_t cacheable_bytes = INT64_MAX) {
     MemoryBudget budget(SegmentReader::get_memory_bytes(columns.size()));
-    SegmentReader reader(budget, columns.size());
-    reader.open_segment(path, info, kind);
+    std::optional<ScanSegment> segment{{info, path}};
+    ScanCounters counters;
+    ReadPlan plan{.block_kind = kind,
+                  .claim_segment = [&] { return std::exchange(segment, std::nullopt); },
+                  .counters = counters,
+                  .read_ahead_budget = &get_unlimited_budget(),
+                  .cacheable_bytes = cacheable_bytes};
+    SegmentReader reader(budget, columns.size(), plan);
     Columns output(columns.size());
     while (BlockView* block = reader.read_next_block()) append_words(*block, output);
     return output;
@@ -87,15 +103,22 @@ class SegmentTest : public testing::Test {
 };
 
 TEST_F(SegmentTest, RoundTripsRecordsAndSamplesEachInterval) {
-  for (const auto& [word_count, row_count] :
-       {std::pair<size_t, size_t>{2, 0}, {2, 1}, {3, 200'000}, {14, 70'001}, {kMaxRecordWordCount, 5000}}) {
-    write_segment(word_count, row_count);
+  const std::vector<std::pair<size_t, size_t>> shapes{
+      {2, 0}, {2, 1}, {3, 200'000}, {14, 400'001}, {kMaxRecordWordCount, 5000}};
+  const std::vector<size_t> frame_sizes{0, kMaxSegmentFrameBytes};
+  for (const auto& [shape, frame_bytes] : std::views::cartesian_product(shapes, frame_sizes)) {
+    const auto [word_count, row_count] = shape;
+    write_segment(word_count, row_count, frame_bytes);
     EXPECT_EQ(info.size, content.size());
     EXPECT_EQ(info.record_count, row_count);
     EXPECT_EQ(info.retraction_count, std::ranges::count(columns.back(), 0));
     EXPECT_EQ(verify_segment_file(path).retraction_count, info.retraction_count);
     EXPECT_EQ(read_blocks(BlockKind::kRecords), columns);
     EXPECT_EQ(read_stream(), columns);
+    for (const int64_t cacheable_bytes : {int64_t{0}, INT64_MAX}) {
+      evict_file();
+      EXPECT_EQ(read_blocks(BlockKind::kRecords, cacheable_bytes), columns);
+    }
 
     const Columns sample = read_blocks(BlockKind::kSample);
     std::set<size_t> intervals;

@@ -1,0 +1,262 @@
+#include "task/scan_driver.h"
+
+#include <deque>
+#include <mutex>
+#include <ranges>
+
+#include "base/parallel.h"
+#include "storage/scan_file.h"
+
+namespace tercet {
+namespace {
+
+// A scan that is larger than the page cache would evict each page before the next scan needs it. So only its start, up
+// to this share of the available memory, is cached. See journal/segment-format.md.
+constexpr double kCacheableMemoryShare = 0.25;
+
+bool is_segment_intact(const ScanSegment& segment) {
+  try {
+    const SegmentInfo info = verify_segment_file(segment.path);
+    return info.id == segment.info.id && info.size == segment.info.size &&
+           info.record_count == segment.info.record_count;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+// One task of a scan. Its first exception ends it alone, except that a SegmentError propagates.
+class Participant {
+ public:
+  // Appends the consumer's filters to `scan_filters`.
+  Participant(const ScanTask& task, size_t scan_thread_count, std::vector<std::string>& scan_filters)
+      : context_(task.context), slots_(context_.get_thread_count()) {
+    for (size_t index = 0; index < scan_thread_count; ++index) ++slots_[index % slots_.size()].user_count;
+    run_step([&] {
+      consumer_ = task.create_consumer(context_);
+      declaration_ = consumer_->declare_scan();
+      check_invariant(!declaration_.filters.empty(), "a scan declares no filter");
+      driver_memory_ = {context_.get_memory(),
+                        slots_.size() * get_scan_driver_thread_bytes(context_.get_schema(), declaration_.filters)};
+      first_filter_index_ = scan_filters.size();
+      scan_filters.append_range(declaration_.filters);
+    });
+  }
+
+  bool is_active() const { return is_active_; }
+  std::exception_ptr get_error() const { return error_; }
+  const ScanDeclaration& get_declaration() const { return declaration_; }
+  auto list_filter_indexes() const {
+    return std::views::iota(first_filter_index_, first_filter_index_ + declaration_.filters.size());
+  }
+  bool can_select_rows(const FilterSet& filters) const {
+    return is_active() &&
+           std::ranges::any_of(list_filter_indexes(), [&](size_t index) { return filters.can_select_rows(index); });
+  }
+
+  void add_block(size_t thread_index, const ScannedBlock& block, FilterSet& filters) {
+    use_slot(thread_index, [&](Slot& slot) {
+      ScanFilters own_filters(filters, first_filter_index_);
+      slot.thread->add_block(block, own_filters);
+    });
+  }
+
+  void finish_thread(size_t thread_index) {
+    use_slot(thread_index, [](Slot& slot) {
+      if (--slot.user_count > 0) return;
+      slot.thread->finish_scan();
+      slot.thread.reset();
+    });
+  }
+
+  void finish_scan() {
+    driver_memory_ = {};
+    run_step([&] { consumer_->finish_scan(); });
+  }
+
+  void poll_cancellation() {
+    run_step([] {});
+  }
+
+  void record_failure(std::exception_ptr error) {
+    if (is_active_.exchange(false)) error_ = std::move(error);
+  }
+
+ private:
+  // A task with fewer threads than the scan shares each ScanThread among several of the scan's.
+  struct Slot {
+    std::mutex mutex;
+    std::unique_ptr<ScanThread> thread;
+    size_t user_count = 0;
+  };
+
+  template <class Step>
+  void run_step(Step step) {
+    if (!is_active()) return;
+    try {
+      context_.check_cancelled();
+      step();
+    } catch (const SegmentError&) {
+      record_failure(std::current_exception());
+      throw;
+    } catch (...) {
+      record_failure(std::current_exception());
+    }
+  }
+
+  template <class Use>
+  void use_slot(size_t thread_index, Use use) {
+    Slot& slot = slots_[thread_index % slots_.size()];
+    const std::scoped_lock lock(slot.mutex);
+    run_step([&] {
+      if (!slot.thread) slot.thread = consumer_->open_thread(thread_index % slots_.size());
+      use(slot);
+    });
+  }
+
+  TaskContext& context_;
+  std::unique_ptr<ScanConsumer> consumer_;
+  ScanDeclaration declaration_;
+  size_t first_filter_index_ = 0;
+  Reservation driver_memory_;
+  std::vector<Slot> slots_;
+  std::atomic<bool> is_active_ = true;
+  std::exception_ptr error_;
+};
+
+class SharedScan {
+ public:
+  SharedScan(const Schema& schema, std::deque<Participant>& participants, std::span<const std::string> filters,
+             BlockKind block_kind, const ScanEnvironment& environment)
+      : word_count_(schema.get_word_count()),
+        participants_(participants),
+        segments_(environment.segments),
+        batch_filter_(budget_, schema, {&environment.batch_filter, 1}),
+        filters_(budget_, schema, filters),
+        plan_{.block_kind = block_kind,
+              .claim_segment = std::bind_front(&SharedScan::claim_segment, this),
+              .select_words = std::bind_front(&SharedScan::select_words, this),
+              .counters = environment.counters,
+              .read_ahead_budget = &environment.read_buffer_budget,
+              .cacheable_bytes = static_cast<int64_t>(kCacheableMemoryShare * read_available_memory_bytes())} {}
+
+  void scan_on_thread(size_t thread_index) {
+    try {
+      pass_blocks(thread_index);
+    } catch (const SegmentError& error) {
+      fail_participants();
+      if (!is_segment_intact(error.segment)) {
+        const std::scoped_lock lock(segment_mutex_);
+        damaged_segments_.push_back(error.segment.info.id);
+      }
+    } catch (...) {
+      fail_participants();
+    }
+    for (Participant& participant : participants_) participant.finish_thread(thread_index);
+  }
+
+  const std::vector<SegmentId>& get_damaged_segments() const { return damaged_segments_; }
+
+ private:
+  void fail_participants() {
+    for (Participant& participant : participants_) participant.record_failure(std::current_exception());
+  }
+
+  bool has_active_participant() const { return std::ranges::any_of(participants_, &Participant::is_active); }
+
+  std::optional<ScanSegment> claim_segment() {
+    std::ranges::for_each(participants_, &Participant::poll_cancellation);
+    const std::scoped_lock lock(segment_mutex_);
+    if (is_exhausted_ || !has_active_participant()) return std::nullopt;
+    std::optional<ScanSegment> segment = segments_.claim_segment();
+    is_exhausted_ = !segment;
+    return segment;
+  }
+
+  void select_words(BlockView& bounds, std::span<uint8_t> is_needed) {
+    const std::scoped_lock lock(filter_mutex_);
+    batch_filter_.start_block(bounds);
+    if (!batch_filter_.can_select_rows(0)) return;
+    filters_.start_block(bounds);
+    for (const Participant& participant : participants_) {
+      if (!participant.can_select_rows(filters_)) continue;
+      for (const size_t index : participant.list_filter_indexes()) filters_.mark_needed_words(index, is_needed);
+      for (const uint32_t word : participant.get_declaration().words) is_needed[word] = 1;
+      batch_filter_.mark_needed_words(0, is_needed);
+      is_needed.back() = 1;  // The sign.
+    }
+  }
+
+  void pass_blocks(size_t thread_index) {
+    FilterSet batch_filter(budget_, batch_filter_);
+    FilterSet filters(budget_, filters_);
+    SegmentReader reader(budget_, word_count_, plan_);
+    while (has_active_participant()) {
+      BlockView* const block = reader.read_next_block();
+      if (block == nullptr) return;
+      batch_filter.start_block(*block);
+      const size_t selected_count = batch_filter.count_rows(0);
+      if (selected_count == 0) continue;
+      if (selected_count < block->get_row_count()) reader.keep_rows(batch_filter.select_rows(0));
+
+      const ScannedBlock scanned{
+          .block = block, .segment_id = reader.get_segment_id(), .first_row = reader.get_first_row()};
+      filters.start_block(*block);
+      for (Participant& participant : participants_) {
+        if (participant.can_select_rows(filters)) participant.add_block(thread_index, scanned, filters);
+      }
+    }
+  }
+
+  MemoryBudget budget_;  // Unlimited, since the participants have reserved the driver's memory.
+  size_t word_count_;
+  std::deque<Participant>& participants_;
+
+  std::mutex segment_mutex_;  // Guards the next three members.
+  SegmentSource& segments_;
+  bool is_exhausted_ = false;
+  std::vector<SegmentId> damaged_segments_;
+
+  std::mutex filter_mutex_;  // Guards the next two, which see only bounds. Each thread evaluates its own copies.
+  FilterSet batch_filter_;
+  FilterSet filters_;
+
+  ReadPlan plan_;
+};
+
+}  // namespace
+
+size_t get_scan_driver_thread_bytes(const Schema& schema, std::span<const std::string> filters) {
+  return SegmentReader::get_memory_bytes(schema.get_word_count()) + FilterSet::get_memory_bytes(schema, filters);
+}
+
+ScanOutcome run_scan(std::span<const ScanTask> tasks, const ScanEnvironment& environment) {
+  size_t thread_count = 0;
+  for (const ScanTask& task : tasks) thread_count = std::max(thread_count, task.context.get_thread_count());
+  std::vector<std::string> filters;
+  std::deque<Participant> participants;
+  for (const ScanTask& task : tasks) participants.emplace_back(task, thread_count, filters);
+
+  ScanOutcome outcome;
+  try {
+    const auto first = std::ranges::find_if(participants, &Participant::is_active);
+    if (first != participants.end()) {
+      const BlockKind block_kind = first->get_declaration().block_kind;
+      for (const Participant& participant : participants) {
+        check_invariant(!participant.is_active() || participant.get_declaration().block_kind == block_kind,
+                        "the tasks of a shared scan declare different block kinds");
+      }
+      SharedScan scan(tasks[0].context.get_schema(), participants, filters, block_kind, environment);
+      run_in_parallel(thread_count, std::bind_front(&SharedScan::scan_on_thread, &scan));
+      outcome.damaged_segments = scan.get_damaged_segments();
+    }
+  } catch (...) {
+    for (Participant& participant : participants) participant.record_failure(std::current_exception());
+  }
+  for (Participant& participant : participants) {
+    participant.finish_scan();
+    outcome.errors.push_back(participant.get_error());
+  }
+  return outcome;
+}
+
+}  // namespace tercet
