@@ -8,7 +8,7 @@ from pathlib import Path
 import pyarrow as pa
 
 from bench.cold.hosts import HostGroup
-from bench.oracle import sorted_output
+from bench.oracle import Oracle, sorted_output
 from bench.oracle.checker import JOB_KINDS
 from bench.oracle.dataset import Dataset
 from bench.oracle.mismatch import check_condition, check_equal
@@ -19,14 +19,14 @@ SCHEMAS = {"flows": FLOW_SCHEMA, "links": EDGE_SCHEMA}
 
 def compute_expected(hosts: HostGroup, jobs: list[Document], shards_directory: Path) -> Document:
     """Every host has all shards. Return the expected value of each job's name, on the first host."""
-    datasets = {
-        name: Dataset(schema, sorted(shards_directory.glob(f"*/{name}/*.parquet"))) for name, schema in SCHEMAS.items()
-    }
+    oracle = Oracle(shards_directory / "expected")  # An interrupted step resumes from this cache.
+    for name, schema in SCHEMAS.items():
+        oracle.set_dataset(name, schema, sorted(shards_directory.glob(f"*/{name}/*.parquet")))
     jobs = sorted(jobs, key=lambda job: (job["dataset"], len(job.get("key", [])), "where" in job))  # By cost.
-    values = {
-        job["name"]: JOB_KINDS[job["kind"]][0](datasets[job["dataset"]], job)
-        for job in jobs[hosts.index :: len(hosts.names)]
-    }
+    values = {}
+    for job in jobs[hosts.index :: len(hosts.names)]:
+        values[job["name"]] = oracle.compute_expected(job)
+        oracle.unload_datasets()
     return {name: value for host_values in hosts.gather_values(values) for name, value in host_values.items()}
 
 

@@ -12,10 +12,14 @@ FLOWS_PER_LINK_EVENT = 10
 
 
 def generate_shard(program: Path, directory: Path, record_count: int, seed: int) -> None:
+    marker_path = directory / f"{record_count}-{seed}.generated"
+    if marker_path.exists():
+        return
     shutil.rmtree(directory, ignore_errors=True)
     sizes = [f"--records={record_count}", f"--links={record_count // FLOWS_PER_LINK_EVENT}"]
     command = [str(program), "generate", *sizes, f"--seed={seed}", f"--output={directory}"]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    marker_path.touch()
 
 
 def start_cluster(hosts: HostGroup, cluster: LocalCluster, init_options: list[object]) -> None:

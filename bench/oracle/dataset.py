@@ -104,7 +104,7 @@ class Dataset:
     def list_sources(self, job: Document, fields: list[str]) -> list[str]:
         """Divide the source of `job` by `fields`, so that the groups of each share fit in memory."""
         count = -(-self.record_count // MAX_LOADED_RECORD_COUNT)
-        if count <= 1 or len(fields) == 1:
+        if count <= 1:
             return [self.build_source(job)]
         return [f"{self.build_source(job)} and hash(hash({', '.join(fields)})) % {count} = {i}" for i in range(count)]
 

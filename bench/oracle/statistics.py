@@ -41,10 +41,14 @@ def compute_percentiles(dataset: Dataset, job: Document) -> Document:
     targets = (max(1, math.ceil(parse_fraction(percentile) * count / 100)) for percentile in job["percentiles"])
     # The memory of FILTER clauses grows with the square of their number.
     minimums = (f"min(case when cumulative_count >= {target} then value end)" for target in targets)
+    column = dataset.get_column(job["column"])
+    histograms = (
+        f"select {column} as value, sum(sign)::bigint as net_count {share} group by 1"
+        for share in dataset.list_sources(job, [column])
+    )
     values = dataset.fetch_row(
-        f"select {', '.join(minimums)} from ("
-        "select value, sum(net_count) over (order by value rows unbounded preceding) as cumulative_count from ("
-        f"select {dataset.get_column(job['column'])} as value, sum(sign)::bigint as net_count {source} group by 1))"
+        f"create temp table counts as {'; insert into counts '.join(histograms)}; select {', '.join(minimums)} from ("
+        "select value, sum(net_count) over (order by value rows unbounded preceding) as cumulative_count from counts)"
     )
     return {"count": count, "values": list(values)}
 
