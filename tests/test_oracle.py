@@ -139,3 +139,23 @@ def test_sorted_output(tmp_path, corrupt_rows, message):
     else:
         with pytest.raises(MismatchError, match=message):
             oracle.check_result(job, {"record_count": 300, "part_count": 3}, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        HEAVY_HITTERS,
+        {"kind": "f2", "key": ["address", "name"]},
+        {"kind": "distinct", "key": ["name"]},
+        {"kind": "percentiles", "column": "time", "percentiles": [10, 50, 100]},
+        {"kind": "sort", "key": ["size"], "net": True},
+    ],
+)
+def test_passes_over_a_large_dataset_give_the_same_values(oracle, monkeypatch, tmp_path, job):
+    job = job | {"dataset": "records"}
+    expected = oracle.compute_expected(job)
+    monkeypatch.setattr("bench.oracle.dataset.MAX_LOADED_RECORD_COUNT", 2)
+    pq.write_table(oracle.datasets["records"].source, tmp_path / "records.parquet")
+    file_oracle = Oracle()
+    file_oracle.set_dataset("records", SCHEMA, [tmp_path / "records.parquet"])
+    assert file_oracle.compute_expected(job) == expected
