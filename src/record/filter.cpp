@@ -158,7 +158,7 @@ struct FilterSet::State {
   }
 
   Outcome compute_outcome(const NodeState& state) const {
-    if (state.operation == kLess) return Outcome::kUndecided;
+    if (state.operation == kLess || state.operation == kMask) return Outcome::kUndecided;
     if (state.operation == kSet) {
       const auto count_below = [&](Word WordBounds::* bound) {
         if (!state.boundaries.empty()) {
@@ -215,6 +215,9 @@ struct FilterSet::State {
     const FilterNode& node = *state.node;
     if (node.operation == kSet) {
       if (!match_narrow_set(state, result)) match_set(node, result);
+    } else if (node.operation == kMask) {
+      match_masked_words(block->get_words(node.word), group_count, node.boundaries[0], node.boundaries[1],
+                         result.data());
     } else {
       for (size_t offset = node.word_count; offset-- > 0;) {
         match_less_words(block->get_words(node.word + offset), block->get_words(node.other_word + offset), group_count,

@@ -62,6 +62,10 @@ FilterNodeIndex FilterGraph::add_less(uint32_t word, uint32_t other_word, uint32
   return add_node({.operation = kLess, .word = word, .other_word = other_word, .word_count = word_count});
 }
 
+FilterNodeIndex FilterGraph::add_mask(uint32_t word, Word mask, Word value) {
+  return add_node({.operation = kMask, .word = word, .word_count = 1, .boundaries = {mask, value}});
+}
+
 FilterNodeIndex FilterGraph::add_ranges(uint32_t word, uint32_t word_count, std::vector<ValueRange> ranges) {
   std::vector<Word> boundaries = merge_ranges(std::move(ranges));
   if (word_count == 1 || boundaries.empty()) return add_word_set(word, std::move(boundaries));

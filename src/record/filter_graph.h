@@ -15,6 +15,7 @@ struct FilterNode {
     kNot,   // The only child does not hold.
     kSet,   // An odd number of `boundaries` are at or below the value in words [word, word + word_count).
     kLess,  // The value at `word` is below the value at `other_word`.
+    kMask,  // The bits of `word` that are set in `boundaries[0]` equal `boundaries[1]`.
   };
   Operation operation = Operation::kAnd;
   uint32_t word = 0;
@@ -34,6 +35,7 @@ class FilterGraph {
   // `ranges` may overlap or be empty.
   FilterNodeIndex add_ranges(uint32_t word, uint32_t word_count, std::vector<ValueRange> ranges);
   FilterNodeIndex add_less(uint32_t word, uint32_t other_word, uint32_t word_count);
+  FilterNodeIndex add_mask(uint32_t word, Word mask, Word value);
 
   size_t get_node_count() const { return nodes_.size(); }
   const FilterNode& get_node(FilterNodeIndex index) const { return *nodes_[index]; }

@@ -54,6 +54,14 @@ void match_word_range(const Word* words, size_t group_count, Word first, Word la
   match_range(kWords, words, group_count, first, last, bitmap);
 }
 
+void match_masked_words(const Word* words, size_t group_count, Word mask, Word value, uint64_t* bitmap) {
+  for (size_t group = 0; group < group_count; ++group) {
+    bitmap[group] = collect_group_bits(kWords, group, [&](size_t row) HWY_ATTR {
+      return hn::Eq(hn::And(hn::Load(kWords, words + row), hn::Set(kWords, mask)), hn::Set(kWords, value));
+    });
+  }
+}
+
 void match_word_table(const Word* words, size_t group_count, Word base, const uint64_t* table, uint64_t* bitmap) {
   [[maybe_unused]] const auto table_vector = hn::LoadU(kWords, table);
   for (size_t group = 0; group < group_count; ++group) {
@@ -243,6 +251,10 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace tercet {
+
+void match_masked_words(const Word* words, size_t group_count, Word mask, Word value, uint64_t* bitmap) {
+  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(match_masked_words)(words, group_count, mask, value, bitmap);
+}
 
 void match_word_range(const Word* words, size_t group_count, Word first, Word last, uint64_t* bitmap) {
   HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(match_word_range)(words, group_count, first, last, bitmap);

@@ -10,6 +10,8 @@ inline constexpr size_t kMatchTableBitCount = 64 * kMatchTableWordCount;
 
 // Sets the bits of rows in [first, last], and keeps the other bits.
 void match_word_range(const Word* words, size_t group_count, Word first, Word last, uint64_t* bitmap);
+// Stores the bits of the rows with `(word & mask) == value`.
+void match_masked_words(const Word* words, size_t group_count, Word mask, Word value, uint64_t* bitmap);
 // Copies bit min(word - base, kMatchTableBitCount - 1) of `table` for each row.
 void match_word_table(const Word* words, size_t group_count, Word base, const uint64_t* table, uint64_t* bitmap);
 // Sets the bits of rows with left < right, clears those with left > right, and keeps the others.

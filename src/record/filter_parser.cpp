@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "base/error.h"
+#include "base/number.h"
 #include "record/digit_scanner.h"
 #include "record/filter.h"
 #include "record/filter_graph.h"
@@ -37,6 +38,14 @@ constexpr auto kComparisons = std::to_array<Comparison>({{"=", false, true, fals
 
 bool is_name_character(char character) {
   return std::isalnum(static_cast<unsigned char>(character)) || character == '_';
+}
+
+// Parses a number such as 0x1F.
+std::optional<Word> parse_hexadecimal(std::string_view text) {
+  if (!boost::istarts_with(text, "0x")) return std::nullopt;
+  Word value = 0;
+  const auto [end, error] = std::from_chars(text.begin() + 2, text.end(), value, 16);
+  return error == std::errc{} && end == text.end() ? std::optional(value) : std::nullopt;
 }
 
 class FilterParser {
@@ -148,6 +157,7 @@ class FilterParser {
       return compare_with_literal(parse_column(), comparison, literal);
     }
     const size_t column = parse_column();
+    if (accept_token("&")) return parse_mask_test(column);
     if (accept_token("not")) {
       const auto ranges = parse_membership(column);
       check_token(ranges.has_value(), "\"in\", \"between\" or \"<<=\"");
@@ -157,6 +167,24 @@ class FilterParser {
     const Comparison comparison = parse_comparison();
     if (find_column()) return compare_columns(column, comparison, parse_column());
     return compare_with_literal(column, comparison, parse_literal());
+  }
+
+  FilterNodeIndex parse_mask_test(size_t column) {
+    const auto& [name, type] = schema_.columns[column];
+    check_input(type.is_unsigned(), "a mask needs an unsigned column, but \"{}\" has type {}", name,
+                format_column_type(type));
+    const Word mask = parse_bits();
+    const bool is_negated = accept_token("!=") || accept_token("<>");
+    check_token(is_negated || accept_token("="), "= or != after a mask");
+    const FilterNodeIndex node = graph_.add_mask(schema_.get_first_word(column), mask, parse_bits());
+    return is_negated ? graph_.add_not(node) : node;
+  }
+
+  Word parse_bits() {
+    const auto bits = parse_hexadecimal(token_.text).or_else([&] { return try_parse_number<Word>(token_.text); });
+    check_token(token_.kind == TokenKind::kNumber && bits, "an unsigned integer below 2^64, such as 18 or 0x12");
+    read_token();
+    return bits.value_or(0);
   }
 
   std::optional<std::vector<ValueRange>> parse_membership(size_t column) {
@@ -229,6 +257,9 @@ class FilterParser {
     const auto& [name, type] = schema_.columns[column];
     if (type.is_unsigned() && boost::icontains(name, "proto")) {
       if (const auto number = find_protocol_number(literal.text)) return locate_literal(type, std::to_string(*number));
+    }
+    if (const auto number = parse_hexadecimal(literal.text); number && type.is_unsigned()) {
+      return locate_literal(type, std::to_string(*number));
     }
     check_quoting(column, literal);
     const bool is_integer_address = type.kind == TypeKind::kIpv4 && literal.kind == TokenKind::kNumber;

@@ -78,6 +78,29 @@ TEST(FilterTest, ComparesEveryType) {
   EXPECT_EQ(select_values("u8", {"1", "6", "17"}, "protocol in ('TCP', udp)", "protocol"), (Rows{1, 2}));
 }
 
+TEST(FilterTest, TestsMaskedBits) {
+  const std::vector<std::string> flags = {"0", "2", "18", "19", "194"};
+  EXPECT_EQ(select_values("u8", flags, "x & 0x12 = 0x02"), (Rows{1, 4}));
+  EXPECT_EQ(select_values("u8", flags, "x&16!=0 and not x = 0X13"), Rows{2});
+  EXPECT_EQ(select_values("u8", flags, "x & 2 = 3"), Rows{});
+}
+
+TEST(FilterTest, DerivesBoundsOfOneWord) {
+  constexpr Word kMax = ~Word{0};
+  const std::vector<std::tuple<std::string, Word, Word>> cases = {
+      {"", 0, kMax},
+      {"src_device >= 5 and dst_device = 1 and src_device < 9", 5, 8},
+      {"src_device >= 5 or dst_device = 1", 0, kMax},
+      {"not (src_device < 5 or dst_device = 1)", 5, kMax},
+      {"not (src_device < 5 and dst_device = 1)", 0, kMax},
+      {"src_device in (3, 7) or src_device = 20 and dst_device < src_device", 3, 20},
+      {"src_device < 5 and src_device > 7", kMax, 0}};
+  for (const auto& [where, minimum, maximum] : cases) {
+    const WordBounds bounds = compute_filter_bounds(*find_builtin_schema("edge"), where, 0);
+    EXPECT_EQ(std::pair(bounds.minimum, bounds.maximum), std::pair(minimum, maximum)) << where;
+  }
+}
+
 TEST(FilterTest, PrefixMatchesOnlyItsFamily) {
   const std::vector<std::string> addresses = {"::", "0.0.0.0", "10.255.255.255", "11.0.0.0", "::1:0:0:0", "ffff::1"};
   EXPECT_EQ(select_values("ip", addresses, "x <<= '::/0'"), (Rows{0, 4, 5}));
@@ -103,6 +126,15 @@ TEST(FilterTest, RejectsInvalidExpressionsWithPositionAndCause) {
       {"src_addr <<= '10.0.0.0/33'", "length from 0 to 32"},
       {"bytes <<= '10.0.0.0/8'", "ip or ipv4"},
       {"start_time > 'noon'", "noon"},
+      {"start_time >= 1767571200", "1767571200 looks like Unix seconds"},
+      {"start_time between 0 and '1.7675712005e9'", "looks like Unix seconds"},
+      {"20260105 < start_time", "looks like YYYYMMDD"},
+      {"start_time in (1767571200000000)", "looks like Unix microseconds"},
+      {"start_time & 1 = 1", "needs an unsigned column"},
+      {"tcp_flags & 2 > 0", "= or != after a mask"},
+      {"tcp_flags & 2", "found the end"},
+      {"tcp_flags & -2 = 0", "an unsigned integer"},
+      {"bytes & 0x10000000000000000 = 0", "below 2^64"},
       {"src_addr = 'x", "closing '"},
       {"src_addr = bytes", "cannot compare"},
       {std::string(10000, '('), "nested deeper"},
@@ -171,6 +203,12 @@ class RandomFilter {
   Expression generate_predicate() {
     const size_t column = random_() % 3;
     const char name = "abc"[column];
+    if (column < 2 && random_() % 6 == 0) {
+      const auto mask = static_cast<Word>(generate_value(column));
+      const auto value = static_cast<Word>(generate_value(column) & mask);
+      return {std::format("{} & {:#x} = {}", name, mask, value),
+              [=](const Record& record) { return (record[column] & mask) == value; }};
+    }
     if (random_() % 3 == 0) {
       std::vector<Uint128> values(size_t{1} << random_() % 9);
       std::string list;
@@ -217,6 +255,11 @@ TEST(FilterTest, MatchesReferenceOnEveryTarget) {
         if (expression.is_match(record)) expected_rows.push_back(row);
       }
       ASSERT_EQ(select_rows(schema, block, expression.text), expected_rows) << expression.text;
+      const auto [minimum, maximum] = compute_filter_bounds(schema, expression.text, 0);
+      for (const uint16_t row : expected_rows) {
+        const Word value = block.get_words(0)[row];
+        ASSERT_TRUE(value >= minimum && value <= maximum) << expression.text;
+      }
     }
   }
   hwy::SetSupportedTargetsForTest(0);
