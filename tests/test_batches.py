@@ -169,7 +169,7 @@ def test_parameters_and_batch_filter(cluster):
 
 def test_run_id_reattaches_and_rejects_another_manifest(cluster):
     first = run_manifest(cluster, {"jobs": [RANKS]}, "--run-id", "night-1")
-    assert run_manifest(cluster, {"jobs": [RANKS]}, "--run-id", "night-1") == first
+    assert run_manifest(cluster, {"jobs": [RANKS]}, "--run-id", "night-1") == first | {"is_replayed": True}
     assert cluster.run_json("batch", "show", "night-1") == first
     assert cluster.run_json("job", "show", first["jobs"][0]["job_id"]) == first["jobs"][0]
     assert "night-1" in [batch["batch_id"] for batch in cluster.run_json("batch", "list")["batches"]]

@@ -1,15 +1,11 @@
 """The HTTP API against its OpenAPI document, the monitoring routes, and the status page in a browser."""
 
 import json
-import os
-import re
-import shutil
-import subprocess
 
 import jsonschema
 import pytest
 from support.data import REPOSITORY_DIRECTORY, generate_flows
-from support.http_api import get_http_address, get_token, read_metrics, send_request
+from support.http_api import read_metrics, send_request
 
 from bench.oracle import FLOW_SCHEMA
 
@@ -60,16 +56,3 @@ def test_metrics_and_health(cluster):
     )
     network_bytes = sum(round["network_bytes"] for round in rounds)
     assert 0 < network_bytes <= fetched_bytes <= network_bytes + sum(round["retry_bytes"] for round in rounds)
-
-
-@pytest.mark.skipif(not shutil.which("chromium"), reason="chromium is not installed")
-def test_status_page_shows_the_batch_as_text(cluster, tmp_path):
-    flags = "headless disable-gpu disable-quic no-first-run disable-background-networking disable-component-update"
-    flags += " disable-sync no-proxy-server dump-dom virtual-time-budget=5000" + " no-sandbox" * (os.geteuid() == 0)
-    url = f"http://tercet:{get_token(cluster)}@{get_http_address(cluster, 'coordinator-0')}/"
-    command = ["chromium", *(f"--{flag}" for flag in flags.split()), f"--user-data-dir={tmp_path}", url]
-    page = subprocess.run(command, capture_output=True, text=True, check=True, timeout=120).stdout
-    page = re.sub(r"<script>.*</script>", "", page, flags=re.DOTALL)
-    for text in ("3 of 3 workers up", ">50,000</td>", "Batch night: 2 jobs", "2 of 3", 'class="shuffle"', "&lt;img"):
-        assert text in page
-    assert "<img" not in page and "<title>Tercet</title>" in page

@@ -2,7 +2,9 @@
 #include <boost/algorithm/string/join.hpp>
 
 #include "cli/batch_report.h"
+#include "cli/batch_results.h"
 #include "cli/batch_runner.h"
+#include "cli/file_support.h"
 #include "cli/terminal.h"
 #include "rpc/http.h"
 
@@ -26,16 +28,81 @@ void list_batches(CommandContext& context, size_t limit) {
     std::vector<std::string> counts;
     for (const auto& [state, count] : batch["state_counts"].items())
       counts.push_back(std::format("{} {}", count.get<int>(), state));
-    const std::chrono::sys_seconds submit_time{std::chrono::seconds(batch["submit_unix_ms"].get<int64_t>() / 1000)};
-    rows.push_back({batch["batch_id"], std::format("{:%FT%TZ}", submit_time),
+    rows.push_back({batch["batch_id"], format_unix_time(batch["submit_unix_ms"]),
                     std::format("{:.1f}", batch["elapsed_seconds"].get<double>()), boost::join(counts, ", ")});
   }
   context.print_result(response, format_table(rows));
 }
 
+void add_show_command(CLI::App& batch, CommandContext& context) {
+  const auto is_filtered = std::make_shared<bool>();
+  const auto show_batch = [&context, is_filtered](const std::string& id) {
+    Json document = context.get_cluster().call_api("GET", get_batch_target(id));
+    if (*is_filtered) {
+      std::erase_if(document["jobs"].get_ref<Json::array_t&>(), [](const Json& job) {
+        return job["state"] == "running" || (job["state"] == "succeeded" && !job.contains("lost_parts"));
+      });
+    }
+    for (const std::string& warning : list_batch_warnings(document)) print_warning(warning);
+    context.print_result(document, format_batch(document, *is_filtered));
+  };
+  add_id_command(batch, "show", "Show a batch's jobs, with the results so far", show_batch)
+      .add_flag("--failed", *is_filtered, "Show only the jobs that did not succeed, or that have lost parts");
+}
+
+void add_results_command(CLI::App& batch, CommandContext& context) {
+  const auto options = std::make_shared<ResultOptions>();
+  CLI::App& command =
+      add_id_command(batch, "results", "Write a batch's results as one table",
+                     [&context, options](const std::string& id) { write_batch_results(context, id, *options); });
+  command.add_option("--format", options->format, "By default csv, or json with --json")
+      ->check(CLI::IsMember({"csv", "json", "parquet"}));
+  command.add_option("--output", options->output_path, "Write to this file instead of stdout")->type_name("FILE");
+}
+
+void add_rerun_command(CLI::App& batch, CommandContext& context) {
+  struct Arguments {
+    RunOptions options;
+    std::vector<std::string> job_names;
+    bool has_all_jobs = false;
+    bool reads_current_data = false;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  const auto rerun_batch = [&context, arguments](const std::string& id) {
+    Json request = {
+        {"rerun_of", id}, {"all", arguments->has_all_jobs}, {"current_data", arguments->reads_current_data}};
+    if (!arguments->job_names.empty()) request["only"] = arguments->job_names;
+    run_batch(context, std::move(request), arguments->options);
+  };
+  CLI::App& command =
+      add_id_command(batch, "rerun", "Run a batch's unsuccessful jobs again, on the same snapshot", rerun_batch);
+  command.add_option("--only", arguments->job_names, "Run this job instead, whatever its outcome; can be repeated")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
+  command.add_flag("--all", arguments->has_all_jobs, "Run every job")->excludes("--only");
+  command.add_flag("--current-data", arguments->reads_current_data, "Read a new snapshot");
+  add_run_options(command, arguments->options);
+}
+
+void add_repair_command(CLI::App& batch, CommandContext& context) {
+  const auto options = std::make_shared<RunOptions>();
+  const auto repair_batch = [&context, options](const std::string& id) {
+    const FileSupport& files = load_file_support();
+    const Json original = context.get_cluster().call_api("GET", get_batch_target(id) + "?details=0");
+    check_input(original["is_finished"] == true, "batch \"{}\" is still running", id);
+    const ExportProblems problems = files.export_batch(context.get_cluster(), id, options->output);
+    if (problems.incomplete_job_names.empty()) return context.print_result(original, "No exported part is missing\n");
+    run_batch(context, {{"repair_of", id}, {"only", problems.incomplete_job_names}}, *options);
+  };
+  CLI::App& command =
+      add_id_command(batch, "repair", "Compute the parts that are missing from a batch's exports", repair_batch);
+  add_output_options(command, options->output);
+  command.get_option("--output")->required();
+}
+
 void add_batch_commands(CLI::App& app, CommandContext& context) {
-  CLI::App& batch =
-      *app.add_subcommand("batch", "List, show, reattach to, cancel, rerun or delete batches")->require_subcommand(1);
+  CLI::App& batch = *app.add_subcommand("batch", "List, show, reattach to, cancel, rerun, repair or delete batches")
+                         ->require_subcommand(1);
   const auto limit = std::make_shared<size_t>(20);
   CLI::App* list = batch.add_subcommand("list", "List the newest batches");
   list->add_option("--limit", *limit, "Number of batches")->capture_default_str();
@@ -47,22 +114,20 @@ void add_batch_commands(CLI::App& app, CommandContext& context) {
       context.print_result(document, document.empty() ? "" : format_batch(document));
     };
   };
-  add_id_command(batch, "show", "Show a batch's jobs, with the results so far", call_and_print("GET", ""));
+  add_show_command(batch, context);
+  add_results_command(batch, context);
   add_id_command(batch, "cancel", "Abort a batch's unfinished jobs", call_and_print("POST", "/cancel"));
   add_id_command(batch, "delete", "Delete a finished batch's results and stored output", call_and_print("DELETE", ""));
 
-  const auto options = std::make_shared<RunOptions>();
-  add_output_options(
-      add_id_command(batch, "wait", "Reattach to a batch and wait for it",
-                     [&context, options](const std::string& id) {
-                       follow_batch(context, context.get_cluster().call_api("GET", get_batch_target(id) + "?details=0"),
-                                    options->output);
-                     }),
-      options->output);
-  add_run_options(
-      add_id_command(batch, "rerun", "Run a batch's unsuccessful jobs again, on the same snapshot",
-                     [&context, options](const std::string& id) { run_batch(context, {{"rerun_of", id}}, *options); }),
-      *options);
+  const auto options = std::make_shared<ExportOptions>();
+  const auto wait_for_batch = [&context, options](const std::string& id) {
+    Json document = context.get_cluster().call_api("GET", get_batch_target(id) + "?details=0");
+    document["is_replayed"] = document["is_finished"];
+    follow_batch(context, std::move(document), *options);
+  };
+  add_output_options(add_id_command(batch, "wait", "Reattach to a batch and wait for it", wait_for_batch), *options);
+  add_rerun_command(batch, context);
+  add_repair_command(batch, context);
 }
 
 void add_job_commands(CLI::App& app, CommandContext& context) {

@@ -19,12 +19,31 @@ std::string format_errors(const Json& jobs) {
   std::string text;
   for (const Json& job : jobs) {
     if (job["error"].is_string()) text += escape_control_characters(job["error"].get<std::string>()) + '\n';
+    for (const Json& lost : job.value("lost_parts", Json::array())) {
+      text += escape_control_characters(
+          std::format("job {}: {} exported parts are only on the lost machine {}; `tercet batch repair` computes them "
+                      "again: {:.200}",
+                      format_json(job["name"]), lost["indexes"].size(), format_result_value(lost["machine"]),
+                      format_result_value(lost["indexes"])));
+      text += '\n';
+    }
   }
   return text;
 }
 
 std::string format_seconds(double seconds) {
   return seconds < 7200 ? std::format("{:.2f} s", seconds) : std::format("{:.1f} h", seconds / 3600);
+}
+
+std::string format_slow_machines(const Json& machines) {
+  std::string text;
+  for (const Json& machine : machines) {
+    text += std::format("Slow machine {} ({}): its {} ran at {:.0f}% of the median rate, which cost it {}\n",
+                        format_result_value(machine["machine"]), format_result_value(machine["worker"]),
+                        format_result_value(machine["resource"]), 100 * machine["relative_speed"].get<double>(),
+                        format_seconds(machine["cost_seconds"]));
+  }
+  return text;
 }
 
 // An array of objects becomes a table; any other member becomes a line.
@@ -58,7 +77,29 @@ int get_exit_status(const Json& jobs) {
   return status;
 }
 
-std::string format_batch(const Json& batch) {
+std::string format_unix_time(int64_t unix_ms) {
+  return std::format("{:%FT%TZ}", std::chrono::sys_seconds(std::chrono::seconds(unix_ms / 1000)));
+}
+
+std::vector<std::string> list_batch_warnings(const Json& batch) {
+  std::vector<std::string> warnings;
+  const Json& jobs = batch["jobs"];
+  if (batch["is_replayed"] == true && !jobs.empty()) {
+    warnings.push_back(std::format(
+        "batch {0} had already finished, and these are its results for the data of {1} (snapshot {2}); `tercet batch "
+        "rerun {0} --all --current-data` runs it on the current data",
+        format_result_value(batch["batch_id"]), format_unix_time(batch["submit_unix_ms"]),
+        format_result_value(jobs[0]["snapshot"]["sequence"])));
+  }
+  for (const Json& job : jobs) {
+    if (job.value("has_negative_keys", Json()) != true) continue;
+    warnings.push_back(std::format("job {} has keys with a negative net weight, so some retractions match no record",
+                                   format_json(job["name"])));
+  }
+  return warnings;
+}
+
+std::string format_batch(const Json& batch, bool is_filtered) {
   Rows rows = {{"JOB", "NAME", "KIND", "STATE", "ROUNDS", "SENT", "RESULT"}};
   size_t succeeded_count = 0;
   for (const Json& job : batch["jobs"]) {
@@ -70,8 +111,11 @@ std::string format_batch(const Json& batch) {
                                 format_result_value(job["rounds"]["budget"])),
                     format_byte_size(sent_bytes), std::format("{:.60}", summarize_result(job))});
   }
-  return std::format("{}{}{} of {} jobs succeeded in {}\n", format_table(rows), format_errors(batch["jobs"]),
-                     succeeded_count, batch["jobs"].size(), format_seconds(batch["elapsed_seconds"]));
+  const std::string text =
+      format_table(rows) + format_errors(batch["jobs"]) + format_slow_machines(batch["slow_machines"]);
+  if (is_filtered) return text;
+  return std::format("{}{} of {} jobs succeeded in {}\n", text, succeeded_count, batch["jobs"].size(),
+                     format_seconds(batch["elapsed_seconds"]));
 }
 
 std::string format_job(const Json& job) {

@@ -8,8 +8,13 @@ namespace tercet {
 // Returns the highest exit status of `jobs`, or 2 if all of them are invalid.
 int get_exit_status(const Json& jobs);
 
-// Returns one row per job, then the errors.
-std::string format_batch(const Json& batch);
+// Returns what a reader of the results could otherwise misinterpret.
+std::vector<std::string> list_batch_warnings(const Json& batch);
+std::string format_unix_time(int64_t unix_ms);
+
+// Returns one row per job, then the errors, the slow machines and the lost parts. With `is_filtered`, the batch lists
+// only its unsuccessful jobs.
+std::string format_batch(const Json& batch, bool is_filtered = false);
 // Returns a job's whole result and its rounds.
 std::string format_job(const Json& job);
 std::string format_plan(const Json& plan);

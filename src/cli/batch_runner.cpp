@@ -19,21 +19,24 @@ namespace {
 
 // With the default response timeout of 3 s, a paused leader is noticed soon.
 constexpr int kWaitMilliseconds = 500;
+// Without a terminal, progress lines are a tenth of the elapsed time apart, within these bounds.
+constexpr double kMinLogIntervalSeconds = 5;
+constexpr double kMaxLogIntervalSeconds = 60;
 
 bool is_running(const Json& job) { return job["state"] == "running"; }
 
 // Returns a random ID, and the same one after load_file_support has replaced the program.
-std::string generate_batch_id() {
-  constexpr const char* kVariableName = "TERCET_GENERATED_BATCH_ID";
+std::string generate_invocation_id() {
+  constexpr const char* kVariableName = "TERCET_INVOCATION_ID";
   const std::string prefix = std::format("{}:", getpid());
   const char* value = std::getenv(kVariableName);
   if (value != nullptr && std::string_view(value).starts_with(prefix)) return value + prefix.size();
-  std::string batch_id = generate_random_id();
-  if (setenv(kVariableName, (prefix + batch_id).c_str(), 1) != 0) throw std::bad_alloc();
-  return batch_id;
+  std::string id = generate_random_id();
+  if (setenv(kVariableName, (prefix + id).c_str(), 1) != 0) throw std::bad_alloc();
+  return id;
 }
 
-// Reports each job of a long batch on stderr as it ends.
+// Reports on stderr: to a terminal a status line and each job as it ends, and to a log a periodic line.
 class BatchProgress {
  public:
   void show_batch(const Json& batch) {
@@ -48,18 +51,56 @@ class BatchProgress {
       std::println(stderr, "{} {}", jobs[index]["state"].get<std::string>(),
                    escape_control_characters(jobs[index]["name"].get<std::string>()));
     }
-    line_.show_text(std::format("{:.0f} s: {} of {} jobs ended, {} records exported",
-                                batch["elapsed_seconds"].get<double>(), ended_count_, jobs.size(),
-                                exported_record_count.load()));
+    const double elapsed_seconds = batch["elapsed_seconds"];
+    const Json& remaining_seconds = batch["remaining_seconds"];
+    const std::string text = std::format(
+        "{:.0f} s: {} of {} jobs ended, {} records exported, {:.0f}% done, {} left", elapsed_seconds, ended_count_,
+        jobs.size(), exported_record_count.load(), 100 * batch["progress"].get<double>(),
+        remaining_seconds.is_null() ? "unknown time" : std::format("about {:.0f} s", remaining_seconds.get<double>()));
+    line_.show_text(text);
+    const double interval_seconds = std::clamp(elapsed_seconds / 10, kMinLogIntervalSeconds, kMaxLogIntervalSeconds);
+    if (isatty(STDERR_FILENO) != 0 || get_seconds_since(log_time_) < interval_seconds) return;
+    log_time_ = Clock::now();
+    std::println(stderr, "{}", text);
   }
 
   std::atomic<uint64_t> exported_record_count = 0;
 
  private:
   ProgressLine line_;
+  Clock::time_point log_time_ = Clock::now();
   size_t ended_count_ = 0;
   std::vector<bool> is_reported_;
 };
+
+ExportProblems wait_for_batch(ClusterClient& cluster, Json& batch, ExportOptions output) {
+  const std::string batch_id = batch["batch_id"];
+  BatchProgress progress;
+  output.report_progress = [&](uint64_t record_count) { progress.exported_record_count = record_count; };
+  std::shared_future<ExportProblems> exporter;
+  if (!output.output_directory.empty()) {
+    check_input(batch["is_streaming"] == true, "batch {} stores its output; use `tercet export`", batch_id);
+    exporter = std::async(std::launch::async, load_file_support().export_batch, std::ref(cluster), batch_id, output);
+  }
+  while (batch["is_finished"] == false) {
+    progress.show_batch(batch);
+    if (exporter.valid() && exporter.wait_for(0s) == std::future_status::ready) exporter.get();
+    batch =
+        cluster.call_api("GET", std::format("{}?details=0&wait_ms={}", get_batch_target(batch_id), kWaitMilliseconds));
+  }
+  return exporter.valid() ? exporter.get() : ExportProblems();
+}
+
+void report_export_problems(const ExportProblems& problems, const std::string& batch_id, const Path& directory) {
+  for (const auto& [name, job_id] : problems.stale_job_ids)
+    print_warning(std::format("{} still holds the earlier export of job {}", (directory / name).string(), job_id));
+  for (const std::string& name : problems.incomplete_job_names) {
+    print_error(
+        std::format("job \"{0}\" succeeded earlier, but {1} does not hold its whole export in this format; "
+                    "`tercet batch repair {2} --output DIR` computes the missing parts",
+                    name, (directory / name).string(), batch_id));
+  }
+}
 
 }  // namespace
 
@@ -82,7 +123,8 @@ void add_run_options(CLI::App& command, RunOptions& options) {
 std::string get_batch_target(const std::string& batch_id) { return "/v1/batches/" + encode_url_component(batch_id); }
 
 void run_batch(CommandContext& context, Json request, RunOptions options) {
-  if (options.batch_id.empty()) options.batch_id = generate_batch_id();
+  request["request_id"] = generate_invocation_id();
+  if (options.batch_id.empty()) options.batch_id = request["request_id"];
   const bool is_streaming = !options.output.output_directory.empty();
   const bool has_export =
       is_streaming && (!request.contains("manifest") ||
@@ -90,6 +132,9 @@ void run_batch(CommandContext& context, Json request, RunOptions options) {
   if (has_export && options.output.format != ExportOptions().format) {
     load_file_support().validate_output_format(options.output.format);
   }
+  if (is_streaming && !has_export)
+    options.warnings.emplace_back(
+        "--output writes nothing, since no job has rows to export; `tercet batch results` writes the results");
   if (is_streaming && !options.output.is_distributed) create_directories_durably(options.output.output_directory);
   // Fails before a batch exists that nothing could export.
   if (has_export && options.output.is_distributed) list_exporters(context.get_cluster());
@@ -99,38 +144,21 @@ void run_batch(CommandContext& context, Json request, RunOptions options) {
       "PUT", std::format("{}?details=0&wait_ms={}", get_batch_target(options.batch_id), wait_milliseconds), request);
   // The cluster works while the libraries load. The repeated command line reattaches to the batch.
   if (has_export) load_file_support();
+  for (const std::string& warning : options.warnings) print_warning(warning);
   if (options.is_detached) return context.print_result(batch, options.batch_id + '\n');
   if (batch["is_finished"] == false && !context.is_json) std::println(stderr, "Running batch {}", options.batch_id);
   follow_batch(context, std::move(batch), has_export ? std::move(options.output) : ExportOptions());
 }
 
-void follow_batch(CommandContext& context, Json batch, ExportOptions output) {
-  ClusterClient& cluster = context.get_cluster();
-  const std::string batch_id = batch["batch_id"];
-  {
-    BatchProgress progress;
-    output.report_progress = [&](uint64_t record_count) { progress.exported_record_count = record_count; };
-    std::future<void> exporter;
-    if (!output.output_directory.empty()) {
-      check_input(batch["is_streaming"] == true, "batch {} stores its output; use `tercet export`", batch_id);
-      exporter = std::async(std::launch::async, load_file_support().export_batch, std::ref(cluster), batch_id, output);
-    }
-    while (batch["is_finished"] == false) {
-      progress.show_batch(batch);
-      if (exporter.valid() && exporter.wait_for(0s) == std::future_status::ready) exporter.get();
-      batch = cluster.call_api("GET",
-                               std::format("{}?details=0&wait_ms={}", get_batch_target(batch_id), kWaitMilliseconds));
-    }
-    if (exporter.valid()) exporter.get();
-  }
+void follow_batch(CommandContext& context, Json batch, const ExportOptions& output) {
+  const ExportProblems problems = wait_for_batch(context.get_cluster(), batch, output);
   const Json& jobs = batch["jobs"];
-  context.exit_status = get_exit_status(jobs);
-  if (context.is_json) {
-    for (const Json& job : jobs) {
-      if (job["error"].is_string())
-        std::println(stderr, "tercet: {}", escape_control_characters(job["error"].get<std::string>()));
-    }
+  context.exit_status = std::max(get_exit_status(jobs), problems.incomplete_job_names.empty() ? 0 : 1);
+  for (const Json& job : jobs) {
+    if (context.is_json && job["error"].is_string()) print_error(job["error"].get<std::string>());
   }
+  for (const std::string& warning : list_batch_warnings(batch)) print_warning(warning);
+  report_export_problems(problems, batch["batch_id"], output.output_directory);
   context.print_result(batch, context.is_json ? "" : jobs.size() == 1 ? format_job(jobs[0]) : format_batch(batch));
 }
 

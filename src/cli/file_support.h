@@ -9,6 +9,8 @@ namespace tercet {
 struct FileSupport {
   void (*validate_output_format)(std::string_view name);
   decltype(tercet::export_batch)* export_batch;
+  // `rows` is an array of objects that all have the members `columns`.
+  std::string (*encode_parquet_table)(const std::vector<std::string>& columns, const Json& rows);
 };
 
 // In `tercet-core` this runs the command line again in `tercet-files`, so what precedes it must be idempotent.

@@ -8,10 +8,14 @@
 namespace tercet {
 namespace {
 
-using Parameters = std::map<std::string, std::string, std::less<>>;
+struct Parameter {
+  std::string value;
+  bool is_used = false;
+};
+using Parameters = std::map<std::string, Parameter, std::less<>>;
 
 // Inside a quoted literal of a filter, a value's quotes are doubled, so that it stays one literal.
-std::string fill_text(std::string_view text, bool is_filter, const Parameters& parameters) {
+std::string fill_text(std::string_view text, bool is_filter, Parameters& parameters) {
   std::string output;
   for (size_t begin = 0; (begin = text.find("${")) != std::string_view::npos;) {
     if (text.substr(0, begin).ends_with('$')) {  // "$${" is a literal "${".
@@ -26,14 +30,15 @@ std::string fill_text(std::string_view text, bool is_filter, const Parameters& p
     check_input(parameter != parameters.end(), "the manifest uses ${{{}}}; pass --param {}=VALUE", name, name);
     output += text.substr(0, begin);
     const bool is_quoted = is_filter && std::ranges::count(output, '\'') % 2 == 1;
-    output += is_quoted ? boost::replace_all_copy(parameter->second, "'", "''") : parameter->second;
+    output += is_quoted ? boost::replace_all_copy(parameter->second.value, "'", "''") : parameter->second.value;
+    parameter->second.is_used = true;
     text.remove_prefix(end + 1);
   }
   return output += text;
 }
 
 // `field` is the name of the nearest enclosing manifest field.
-void fill_parameters(Json& value, std::string_view field, const Parameters& parameters) {
+void fill_parameters(Json& value, std::string_view field, Parameters& parameters) {
   if (value.is_structured()) {
     for (const auto& [key, child] : value.items()) {
       fill_parameters(child, value.is_array() || field == "where" ? field : key, parameters);
@@ -49,12 +54,13 @@ void fill_parameters(Json& value, std::string_view field, const Parameters& para
 
 }  // namespace
 
-Json read_manifest_file(const Path& path, const std::vector<std::string>& parameters) {
+Json read_manifest_file(const Path& path, const std::vector<std::string>& parameters,
+                        std::vector<std::string>& warnings) {
   Parameters values;
   for (const std::string& parameter : parameters) {
     const size_t separator = parameter.find('=');
     check_input(separator != std::string::npos, "--param \"{}\" is not of the form NAME=VALUE", parameter);
-    values[parameter.substr(0, separator)] = parameter.substr(separator + 1);
+    values[parameter.substr(0, separator)].value = parameter.substr(separator + 1);
   }
   std::string text;
   try {
@@ -64,6 +70,10 @@ Json read_manifest_file(const Path& path, const std::vector<std::string>& parame
   }
   Json manifest = parse_json(text, path.string());
   fill_parameters(manifest, "", values);
+  for (const auto& [name, parameter] : values) {
+    if (!parameter.is_used)
+      warnings.push_back(std::format("--param {0} is unused: the manifest has no ${{{0}}}", name));
+  }
   return manifest;
 }
 

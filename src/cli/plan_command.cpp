@@ -5,6 +5,7 @@
 #include "cli/batch_report.h"
 #include "cli/command.h"
 #include "cli/manifest_file.h"
+#include "cli/terminal.h"
 #include "jobs/planner.h"
 #include "task/worker_memory.h"
 
@@ -165,7 +166,9 @@ void add_plan_command(CLI::App& app, CommandContext& context) {
   add_dataset_option("--devices", arguments->device_counts, "Distinct devices of a link log; by default 2 per record");
   add_dataset_option("--links", arguments->link_counts, "Distinct links of a link log; by default 1 per record");
   command->callback([&context, arguments] {
-    const Json manifest = read_manifest_file(arguments->manifest_path, arguments->parameters);
+    std::vector<std::string> warnings;
+    const Json manifest = read_manifest_file(arguments->manifest_path, arguments->parameters, warnings);
+    for (const std::string& warning : warnings) print_warning(warning);
     const Json plan = arguments->worker_count > 0 ? plan_hypothetically(*arguments, manifest)
                                                   : plan_on_cluster(context, *arguments, manifest);
     context.exit_status = get_exit_status(plan["jobs"]);

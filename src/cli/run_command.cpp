@@ -49,8 +49,11 @@ void add_job_command(CLI::App& app, CommandContext& context, const JobKind& kind
   for (const JobField& field : kind.fields) add_field_flag(*command, field, job);
   for (const JobField& field : list_common_job_fields()) add_field_flag(*command, field, job);
   add_run_options(*command, *options);
-  command->callback(
-      [&context, job, options] { run_batch(context, {{"manifest", {{"jobs", Json::array({*job})}}}}, *options); });
+  command->callback([&context, &kind, job, options] {
+    check_input(options->output.output_directory.empty() || (kind.has_parts != nullptr && kind.has_parts(*job)),
+                "--output: this job has no rows to export; `tercet batch results` writes its result to a file");
+    run_batch(context, {{"manifest", {{"jobs", Json::array({*job})}}}}, *options);
+  });
 }
 
 void add_run_commands(CLI::App& app, CommandContext& context) {
@@ -73,8 +76,9 @@ void add_run_commands(CLI::App& app, CommandContext& context) {
     if (!arguments->options.output.output_directory.empty() &&
         !std::filesystem::is_regular_file(arguments->manifest_path))
       load_file_support();
-    run_batch(context, {{"manifest", read_manifest_file(arguments->manifest_path, arguments->parameters)}},
-              arguments->options);
+    RunOptions& options = arguments->options;
+    const Json manifest = read_manifest_file(arguments->manifest_path, arguments->parameters, options.warnings);
+    run_batch(context, {{"manifest", manifest}}, options);
   });
   for (const JobKind& kind : list_job_kinds()) add_job_command(app, context, kind);
 }

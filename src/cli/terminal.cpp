@@ -16,6 +16,9 @@ std::string escape_control_characters(std::string_view text) {
   return output;
 }
 
+void print_error(std::string_view message) { std::println(stderr, "tercet: {}", escape_control_characters(message)); }
+void print_warning(std::string_view message) { print_error(std::format("warning: {}", message)); }
+
 std::string format_table(const std::vector<std::vector<std::string>>& rows) {
   std::vector<size_t> widths;
   for (const auto& row : rows) {

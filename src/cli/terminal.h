@@ -10,6 +10,10 @@ namespace tercet {
 // Replaces control characters, so that users' text cannot act as a terminal command.
 std::string escape_control_characters(std::string_view text);
 
+// Each prints one line on stderr.
+void print_error(std::string_view message);
+void print_warning(std::string_view message);
+
 // Aligns `rows`, of which the first is the header, in columns.
 std::string format_table(const std::vector<std::vector<std::string>>& rows);
 

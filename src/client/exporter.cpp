@@ -13,9 +13,21 @@ constexpr Duration kLeaderWait = 200ms;
 // How often a stored job's replicas are listed again.
 constexpr Duration kReplicaRefreshInterval = 1s;
 
-ExportTarget make_target(const Path& directory, const std::string& job_id, const ExportOptions& options) {
+ExportTarget make_target(const Path& directory, const PartListing& job, const ExportOptions& options) {
   check_input(!options.output_directory.empty(), "the output directory is empty");
-  return {std::filesystem::absolute(directory), job_id, parse_output_format(options.format)};
+  return {.directory = std::filesystem::absolute(directory),
+          .export_id = job.export_id,
+          .format = parse_output_format(options.format)};
+}
+
+PublishRequest make_publish_request(const Json& manifest) {
+  PublishRequest request;
+  for (uint32_t index = 0; const Json& part : manifest.at("parts")) {
+    request.export_bytes += part.at("size_bytes").get<uint64_t>();
+    if (part.contains("machine")) request.placement[part["machine"]].push_back(index);
+    ++index;
+  }
+  return request;
 }
 
 std::string get_job_target(const std::string& job_id, std::string_view action) {
@@ -27,96 +39,122 @@ class BatchExport {
   BatchExport(ClusterClient& cluster, const ExportOptions& options)
       : cluster_(cluster), options_(options), dispatcher_(cluster, options.is_distributed) {}
 
-  void export_jobs(const std::string& batch_id) {
+  ExportProblems export_jobs(const std::string& batch_id) {
     const std::string target = std::format("/v1/batches/{}/parts", encode_url_component(batch_id));
-    Json request = make_request(0);
-    while (true) {
-      const bool is_busy = dispatcher_.has_running_tasks() || !request["exported"].empty();
-      request["wait_ms"] = is_busy ? 0 : kLeaderWait.count();
-      const Json response = cluster_.call_api("POST", target, request);
-      if (!request["exported"].empty()) evaluate_failpoint("export.after_acknowledge");
-      if (std::ranges::none_of(response.at("jobs"), [](const Json& job) { return job.at("state") == "running"; })) {
-        dispatcher_.release_pool();
+    for (PartExchangeRequest request;;) {
+      const auto response =
+          parse_export_message<PartExchangeResponse>(cluster_.call_api("POST", target, format_export_message(request)));
+      if (!request.exported.empty()) evaluate_failpoint("export.after_acknowledge");
+      if (!std::ranges::contains(response.jobs, ExportState::kRunning, &PartListing::state)) dispatcher_.release_pool();
+      is_repair_ = response.is_repair;
+      for (const PartListing& job : response.jobs) {
+        if (job.state <= ExportState::kPublishing) {
+          advance_job(job);
+        } else if (ended_job_ids_.insert(job.job_id).second) {
+          end_job(job);
+        }
       }
-      bool is_finished = true;
-      for (const Json& job : response.at("jobs")) is_finished &= advance_job(job);
-      if (is_finished) return;
-
-      request = make_request(response.at("version"));
-      const std::vector<PartOutcome> outcomes =
-          dispatcher_.wait_for_outcomes(dispatcher_.has_running_tasks() ? kOutcomeWait : 0ms);
-      uint64_t record_count = published_record_count_;
-      for (const auto& [job_id, job] : jobs_) {
-        for (const PartOutcome& outcome : outcomes) job->handle_outcome(outcome);
-        job->append_acknowledgements(request);
-        record_count += job->get_staged_record_count();
-      }
-      if (options_.report_progress) options_.report_progress(record_count);
+      if (ended_job_ids_.size() == response.jobs.size()) return problems_;
+      request = collect_outcomes(response);
     }
   }
 
  private:
-  static Json make_request(const Json& version) {
-    return {{"exported", Json::array()}, {"unreadable", Json::array()}, {"version", version}};
+  ExportTarget make_job_target(const PartListing& job) const {
+    return make_target(options_.output_directory / job.name, job, options_);
   }
 
-  // Returns true if the job has ended.
-  bool advance_job(const Json& job) {
-    const std::string job_id = job.at("job_id");
-    const Json& state = job.at("state");
-    if (state != "running" && state != "publishing") {
-      if (const auto entry = jobs_.extract(job_id); entry && state != "succeeded") entry.mapped()->discard_parts();
-      return true;
-    }
-    if (!verdicts_.contains(job_id) && !job.at("layout").is_null()) export_parts(job_id, job);
-    // A new leader may not have the verdict, so it is repeated until the state is final.
-    if (const auto verdict = verdicts_.find(job_id);
-        verdict != verdicts_.end() && (state == "publishing" || !verdict->second.empty())) {
-      cluster_.call_api("POST", get_job_target(job_id, "publish"), verdict->second);
-    } else if (verdict != verdicts_.end()) {
-      export_parts(job_id, job);
-    }
-    return false;
+  JobExport& get_export(const PartListing& job) {
+    return exports_.try_emplace(job.job_id, dispatcher_, make_job_target(job), false).first->second;
   }
 
-  void export_parts(const std::string& job_id, const Json& job) {
-    std::unique_ptr<JobExport>& entry = jobs_[job_id];
-    if (entry == nullptr) {
-      const Path directory = options_.output_directory / job.at("name").get<std::string>();
-      entry = std::make_unique<JobExport>(dispatcher_, make_target(directory, job_id, options_), false);
-      verdicts_.erase(job_id);
+  PartExchangeRequest collect_outcomes(const PartExchangeResponse& response) {
+    PartExchangeRequest request{.version = response.version};
+    const std::vector<PartOutcome> outcomes =
+        dispatcher_.wait_for_outcomes(dispatcher_.has_running_tasks() ? kOutcomeWait : 0ms);
+    uint64_t record_count = published_record_count_;
+    bool is_busy = dispatcher_.has_running_tasks();
+    for (auto& [job_id, job_export] : exports_) {
+      for (const PartOutcome& outcome : outcomes) job_export.handle_outcome(outcome);
+      job_export.append_reports(job_id, response.epoch, request);
+      record_count += job_export.get_staged_record_count();
     }
+    for (const PartListing& job : response.jobs) is_busy |= job.state == ExportState::kPublishing;
+    if (options_.report_progress) options_.report_progress(record_count);
+    if (!is_busy && request.exported.empty()) request.wait_ms = kLeaderWait.count();
+    return request;
+  }
+
+  void advance_job(const PartListing& job) {
+    if (job.layout) export_parts(job);
+    // A new leader may not have the request, so it is repeated until the job has ended.
+    const auto request = publish_requests_.find(job.job_id);
+    if (request != publish_requests_.end() && (job.state == ExportState::kPublishing || !request->second.error.empty()))
+      cluster_.call_api("POST", get_job_target(job.job_id, "publish"), format_export_message(request->second));
+  }
+
+  void export_parts(const PartListing& job) {
+    const bool is_decided = publish_requests_.contains(job.job_id);
+    if (is_decided && !publish_requests_.at(job.job_id).error.empty()) return;
+    JobExport& job_export = get_export(job);
     try {
-      entry->update_job(job);
-      if (job.at("state") != "publishing") return;
-      const Json manifest = entry->publish_manifest(job);
-      if (manifest.is_null()) return;
-      published_record_count_ += manifest.at("record_count").get<uint64_t>();
-      verdicts_[job_id] = Json::object();
+      job_export.update_job(job);
+      if (job.state != ExportState::kPublishing || is_decided) return;
+      const Json manifest = job_export.publish_manifest(job, dispatcher_.has_running_tasks() ? 0ms : kOutcomeWait);
+      if (!manifest.is_null()) publish_requests_[job.job_id] = make_publish_request(manifest);
     } catch (const std::exception& exception) {
       // The holder of the lock may be another client of this batch, whose job must not fail.
       if (convert_exception(exception).get_code() == ErrorCode::kConflict) throw;
-      entry->discard_parts();
-      verdicts_[job_id] = {{"error", exception.what()}};
+      job_export.discard_parts(!is_repair_);
+      exports_.erase(job.job_id);
+      publish_requests_[job.job_id] = {.error = exception.what()};
     }
-    jobs_.erase(job_id);
+  }
+
+  void end_job(const PartListing& job) {
+    if (job.state != ExportState::kSucceeded) {
+      get_export(job).discard_parts(!is_repair_);
+      const Json manifest = ExportDirectory(make_job_target(job)).read_manifest();
+      if (!is_repair_ && manifest.contains("job_id"))
+        problems_.stale_job_ids[job.name] = format_json(manifest["job_id"]);
+    } else if (publish_requests_.contains(job.job_id)) {
+      published_record_count_ += get_export(job).get_staged_record_count();
+    } else if (!is_export_complete(job)) {
+      problems_.incomplete_job_names.push_back(job.name);
+    }
+    exports_.erase(job.job_id);
+  }
+
+  bool is_export_complete(const PartListing& job) {
+    const ExportTarget target = make_job_target(job);
+    Json manifest = ExportDirectory(target).read_manifest();
+    if (manifest["export_id"] != job.export_id) return false;
+    std::map<uint32_t, PartFile> parts;
+    for (DirectorySite& site : dispatcher_.list_sites(target, DirectoryAction::kListPublishedParts))
+      parts.merge(site.inventory.parts);
+    return parts.size() == job.part_count;
   }
 
   ClusterClient& cluster_;
   const ExportOptions& options_;
   ExportDispatcher dispatcher_;
-  std::map<std::string, std::unique_ptr<JobExport>> jobs_;  // Those being exported.
-  std::map<std::string, Json> verdicts_;                    // The body of each exported job's publish request.
+  bool is_repair_ = false;  // A repair that fails leaves the original export as it is.
+  // All three by job ID.
+  std::map<std::string, JobExport> exports_;
+  std::map<std::string, PublishRequest> publish_requests_;
+  std::set<std::string> ended_job_ids_;
   uint64_t published_record_count_ = 0;
+  ExportProblems problems_;
 };
 
 }  // namespace
 
 Json export_job(ClusterClient& cluster, const std::string& job_id, const ExportOptions& options) {
-  const ExportTarget target = make_target(options.output_directory, job_id, options);
-  Json job = cluster.call_api("GET", get_job_target(job_id, "parts"));
-  check_input(job.at("state") == "succeeded" && !job.at("layout").is_null(),
-              "job {} is in state {} and has no output to export", job_id, format_json(job.at("state")));
+  const auto list_parts = [&] {
+    return parse_export_message<PartListing>(cluster.call_api("GET", get_job_target(job_id, "parts")));
+  };
+  PartListing job = list_parts();
+  const ExportTarget target = make_target(options.output_directory, job, options);
   ExportDispatcher dispatcher(cluster, options.is_distributed);
   JobExport job_export(dispatcher, target, true);
   try {
@@ -124,23 +162,25 @@ Json export_job(ClusterClient& cluster, const std::string& job_id, const ExportO
       job_export.update_job(job);
       if (job_export.are_all_parts_staged()) {
         dispatcher.release_pool();
-        if (Json manifest = job_export.publish_manifest(job); !manifest.is_null()) return manifest;
+        if (Json manifest = job_export.publish_manifest(job, kLeaderWait); !manifest.is_null()) return manifest;
+        if (job_export.is_publishing()) continue;
       }
       for (const PartOutcome& outcome : dispatcher.wait_for_outcomes(kLeaderWait)) job_export.handle_outcome(outcome);
       if (options.report_progress) options.report_progress(job_export.get_staged_record_count());
       if (Clock::now() - list_time > kReplicaRefreshInterval) {
-        job = cluster.call_api("GET", get_job_target(job_id, "parts"));
+        job = list_parts();
         list_time = Clock::now();
       }
     }
   } catch (const std::exception&) {
-    job_export.discard_parts();
+    // The client's manifest is published last, so the machines' manifests are valid only if it exists.
+    job_export.discard_parts(ExportDirectory(target).read_manifest()["export_id"] != target.export_id);
     throw;
   }
 }
 
-void export_batch(ClusterClient& cluster, const std::string& batch_id, const ExportOptions& options) {
-  BatchExport(cluster, options).export_jobs(batch_id);
+ExportProblems export_batch(ClusterClient& cluster, const std::string& batch_id, const ExportOptions& options) {
+  return BatchExport(cluster, options).export_jobs(batch_id);
 }
 
 }  // namespace tercet

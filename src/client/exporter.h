@@ -18,8 +18,15 @@ struct ExportOptions {
 // Exports the stored output of a finished job into `output_directory`. Returns the manifest.
 Json export_job(ClusterClient& cluster, const std::string& job_id, const ExportOptions& options);
 
+struct ExportProblems {
+  // The jobs that had succeeded before, and whose export is absent from `output_directory` or incomplete.
+  std::vector<std::string> incomplete_job_names;
+  // For each unsuccessful job whose directory still holds an earlier export, that export's job ID.
+  std::map<std::string, std::string> stale_job_ids;
+};
+
 // Exports each job of a streaming batch into `output_directory`/JOB_NAME as its parts finish, and returns when
 // every job that has parts has ended.
-void export_batch(ClusterClient& cluster, const std::string& batch_id, const ExportOptions& options);
+ExportProblems export_batch(ClusterClient& cluster, const std::string& batch_id, const ExportOptions& options);
 
 }  // namespace tercet

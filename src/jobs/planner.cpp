@@ -1,29 +1,28 @@
 #include "jobs/planner.h"
 
 #include "planning/time_estimate.h"
-#include "record/filter.h"
+#include "planning/time_pruning.h"
+#include "record/value.h"
 #include "task/worker_memory.h"
 
 namespace tercet {
 namespace {
 
-void validate_field_filter(const Schema& schema, const std::string& where, std::string_view field) {
-  try {
-    validate_filter(schema, where);
-  } catch (const Error& error) {
-    throw_error(error.get_code(), "{}: {}", field, error.what());
+// Validates the job against its dataset, and sets its scanned_share.
+JobSpec resolve_job(JobSpec job, const DatasetProfile& dataset, TimePruner& pruner) {
+  const WordBounds bounds = pruner.get_job_bounds(job);
+  if (!job.allows_expired && dataset.watermark && bounds.minimum > 0 && bounds.minimum < *dataset.watermark) {
+    const auto format_time = [](Word time) {
+      return format_json(format_json_value({TypeKind::kTimestamp}, {&time, 1}));
+    };
+    throw_error(ErrorCode::kInvalidInput,
+                "field \"where\" starts at {}, but the records below the watermark {} have expired; set "
+                "\"allow_expired\" to accept the partial window",
+                format_time(bounds.minimum), format_time(*dataset.watermark));
   }
-}
-
-JobSpec resolve_job(JobSpec job, const DatasetProfiles& datasets) {
-  const auto dataset = datasets.find(job.dataset);
-  check_input(dataset != datasets.end(), "field \"dataset\": \"{}\" does not exist", job.dataset);
-  validate_field_filter(dataset->second.schema, job.where, "field \"where\"");
-  validate_field_filter(dataset->second.schema, job.batch_where, "the batch's field \"where\"");
-  if (!job.batch_where.empty()) {
+  job.scanned_share = pruner.estimate_scanned_share(bounds);
+  if (!job.batch_where.empty())
     job.where = job.where.empty() ? job.batch_where : std::format("({}) and ({})", job.where, job.batch_where);
-    validate_field_filter(dataset->second.schema, job.where, "field \"where\"");
-  }
   return job;
 }
 
@@ -56,6 +55,7 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
   PlanningResult result;
   // Jobs share a plan only within one priority, so that an urgent job does not wait for the others' work.
   std::map<std::tuple<int, int, std::string>, std::vector<JobSpec>> groups;
+  std::map<std::string, TimePruner> pruners;
   for (const JobSpec& job : manifest.jobs) {
     if (manifest.invalid_reasons.contains(job.index)) {
       result.estimates[job.index].invalid_reason = manifest.invalid_reasons.at(job.index);
@@ -63,7 +63,9 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
     }
     try {
       const int rank = get_job_kind(job.kind).family->schedule_rank;
-      JobSpec resolved_job = resolve_job(job, datasets);
+      check_input(datasets.contains(job.dataset), "field \"dataset\": \"{}\" does not exist", job.dataset);
+      const DatasetProfile& dataset = datasets.at(job.dataset);
+      JobSpec resolved_job = resolve_job(job, dataset, pruners.try_emplace(job.dataset, dataset).first->second);
       groups[{-job.priority, rank, job.dataset}].push_back(std::move(resolved_job));
     } catch (const Error& error) {
       result.estimates[job.index].invalid_reason = error.what();
@@ -81,6 +83,12 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
     }
   }
   return result;
+}
+
+double estimate_work_seconds(const JobSpec& job, const JobEstimate& estimate, const ClusterProfile& cluster) {
+  WorkEstimate work(cluster, estimate.scanned_bytes);
+  add_expected_work(work, job, estimate);
+  return work.estimate_resources().estimate_wall_seconds();
 }
 
 Json describe_plan(const Manifest& manifest, const DatasetProfiles& datasets, const ClusterProfile& cluster) {

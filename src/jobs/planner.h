@@ -9,6 +9,9 @@ using DatasetProfiles = std::map<std::string, DatasetProfile>;
 // Plans every job of `manifest`. Error messages name their job. Deterministic.
 PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datasets, const ClusterProfile& cluster);
 
+// Returns the time that the job adds to its batch.
+double estimate_work_seconds(const JobSpec& job, const JobEstimate& estimate, const ClusterProfile& cluster);
+
 // Plans `manifest` and returns the document that `tercet plan --json` prints.
 Json describe_plan(const Manifest& manifest, const DatasetProfiles& datasets, const ClusterProfile& cluster);
 

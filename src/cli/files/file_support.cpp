@@ -1,11 +1,13 @@
 #include "cli/file_support.h"
 
+#include "cli/files/result_table.h"
 #include "formats/output/record_writer.h"
 
 namespace tercet {
 
 const FileSupport& load_file_support() {
-  static const FileSupport support{[](std::string_view name) { parse_output_format(name); }, export_batch};
+  static const FileSupport support{[](std::string_view name) { parse_output_format(name); }, export_batch,
+                                   encode_parquet_table};
   return support;
 }
 

@@ -1,9 +1,14 @@
 #include "client/export/directory.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <regex>
+#include <thread>
 
 #include "base/directory.h"
 #include "base/error.h"
@@ -18,6 +23,11 @@ namespace fs = std::filesystem;
 constexpr std::string_view kManifestName = "_manifest.json";
 // Readers of a Parquet directory skip names that start with an underscore.
 constexpr std::string_view kStagingPrefix = "_staging-";
+constexpr std::string_view kLockName = "_export.lock";
+// While files are replaced one by one, this invalid file fails a reader of *.parquet that ignores the manifest.
+constexpr std::string_view kIncompleteMarkerName = "part-incomplete.parquet";
+// A reader that has just opened the replaced directory needs it to stay complete until its listing ends.
+constexpr Duration kListingGracePeriod = 100ms;
 
 struct StagedPart {
   Path path;
@@ -48,7 +58,93 @@ void remove_staging_tree(const Path& staging) {
   for (int attempt = 0; attempt < 3 && (attempt == 0 || error); ++attempt) fs::remove_all(staging, error);
 }
 
+bool is_part_name(const std::string& name) {
+  static const std::regex pattern(R"(part-\d{6}\.(parquet|csv|raw))");
+  return std::regex_match(name, pattern);
+}
+
+bool is_staging_name(const std::string& name) {
+  static const std::regex pattern(std::string(kStagingPrefix) + "[0-9a-f]{16}");
+  return std::regex_match(name, pattern);
+}
+
+// Returns the entries that outlast an export. They include the lock.
+std::vector<std::string> list_kept_names(const Path& directory) {
+  std::vector<std::string> names = list_names(directory);
+  std::erase_if(names, [](const std::string& name) {
+    return name == kManifestName || name == kIncompleteMarkerName || is_part_name(name) || is_staging_name(name);
+  });
+  return names;
+}
+
+void remove_parts_except(const Path& directory, const std::set<std::string>& kept_names) {
+  for (const std::string& name : list_names(directory)) {
+    if (is_part_name(name) && !kept_names.contains(name)) fs::remove(directory / name);
+  }
+}
+
+void remove_manifest(const Path& directory) {
+  if (fs::remove(directory / kManifestName)) sync_directory(directory);
+}
+
+Json read_manifest_in(const Path& directory) {
+  if (!fs::is_regular_file(directory / kManifestName)) return nullptr;
+  const Json manifest = Json::parse(read_file(directory / kManifestName), nullptr, false);
+  return manifest.is_object() ? manifest : Json();
+}
+
+// Returns where the directory's other version is during an exchange. The second level hides it from */*.parquet.
+Path get_exchange_path(const Path& directory) {
+  const Path canonical = fs::canonical(directory);
+  const uint64_t name_hash = hash_bytes(view_bytes(canonical.filename().string()));
+  return canonical.parent_path() / std::format(".exchange-{:016x}", name_hash) / "directory";
+}
+
+// Deletes the version that an exchange has replaced, but first returns the files that were added to it meanwhile.
+void remove_replaced_version(const Path& directory) {
+  const Path replaced = get_exchange_path(directory);
+  if (std::error_code error; fs::exists(replaced, error)) {
+    for (const std::string& name : list_kept_names(replaced)) {
+      // An absent file has the earliest time.
+      if (fs::last_write_time(replaced / name, error) > fs::last_write_time(directory / name, error))
+        fs::rename(replaced / name, directory / name);
+    }
+  }
+  remove_staging_tree(replaced.parent_path());
+}
+
+// Gives `copy` the owner and mode of `directory`, and a hard link to each of its kept entries. A subdirectory has none.
+bool try_copy_kept_entries(const Path& directory, const Path& copy) {
+  struct stat status{};
+  return stat(directory.c_str(), &status) == 0 && chown(copy.c_str(), status.st_uid, status.st_gid) == 0 &&
+         chmod(copy.c_str(), status.st_mode) == 0 &&
+         std::ranges::all_of(list_kept_names(directory), [&](const std::string& name) {
+           fs::remove(copy / name);
+           return link((directory / name).c_str(), (copy / name).c_str()) == 0;
+         });
+}
+
+bool is_linked(const File& file) {
+  struct stat file_status{};
+  struct stat path_status{};
+  return fstat(file.get_descriptor(), &file_status) == 0 && stat(file.get_path().c_str(), &path_status) == 0 &&
+         file_status.st_ino == path_status.st_ino;
+}
+
 }  // namespace
+
+ExportLock::ExportLock(const Path& directory) {
+  create_directories_durably(directory);
+  // The previous holder removes the file before it releases the lock.
+  while (!is_linked(file_)) {
+    file_ = File(directory / kLockName, O_RDWR | O_CREAT | O_NOFOLLOW, 0666);
+    // Other errors mean that the file system has no locks.
+    if (flock(file_.get_descriptor(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
+      throw_error(ErrorCode::kConflict, "another export is writing to {}", directory.string());
+  }
+}
+
+ExportLock::~ExportLock() { unlink(file_.get_path().c_str()); }
 
 std::string format_part_name(uint32_t index, OutputFormat format) {
   return std::format("part-{:06}.{}", index, get_format_name(format));
@@ -57,18 +153,9 @@ std::string format_part_name(uint32_t index, OutputFormat format) {
 ExportDirectory::ExportDirectory(ExportTarget target) : target_(std::move(target)), directory_(target_.directory) {
   check_input(directory_.is_absolute(), "output directory \"{}\" is not absolute", target_.directory);
   check_input(target_.format <= OutputFormat::kRaw, "unknown output format {}", std::to_underlying(target_.format));
-  const std::string key = std::format("{}.{}", target_.job_id, get_format_name(target_.format));
+  const std::string key = std::format("{}.{}", target_.export_id, get_format_name(target_.format));
   staging_ = directory_ / std::format("{}{:016x}", kStagingPrefix, hash_bytes(view_bytes(key)));
-}
-
-File ExportDirectory::lock_directory() const {
-  create_directories_durably(directory_);
-  File lock(directory_, O_RDONLY | O_DIRECTORY);
-  // Other errors mean that the file system has no locks.
-  if (flock(lock.get_descriptor(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
-    throw_error(ErrorCode::kConflict, "another export is writing to {}", target_.directory);
-  }
-  return lock;
+  assembly_ = staging_ / "assembly";
 }
 
 std::string ExportDirectory::prepare_staging() const {
@@ -87,31 +174,37 @@ std::string ExportDirectory::prepare_staging() const {
   return names.front();
 }
 
-Json ExportDirectory::read_own_manifest() const {
-  for (const Path& path : {staging_ / kManifestName, directory_ / kManifestName}) {
-    if (!fs::is_regular_file(path)) continue;
-    Json manifest = Json::parse(read_file(path), nullptr, false);
-    if (manifest.is_object() && manifest["format_version"] == kExportManifestVersion &&
-        manifest["job_id"] == target_.job_id && manifest["format"] == get_format_name(target_.format)) {
-      return manifest;
-    }
-  }
-  return nullptr;
+Json ExportDirectory::read_manifest() const { return read_manifest_in(directory_); }
+
+bool ExportDirectory::has_own_manifest(const Path& directory) const {
+  Json manifest = read_manifest_in(directory);
+  return manifest["format_version"] == kExportManifestVersion && manifest["export_id"] == target_.export_id &&
+         manifest["format"] == get_format_name(target_.format);
 }
 
-DirectoryInventory ExportDirectory::read_inventory() const {
-  DirectoryInventory inventory{prepare_staging()};
-  uint32_t index = 0;
-  Json manifest = read_own_manifest();
-  for (const Json& part : manifest["parts"]) {
+bool ExportDirectory::has_own_files() const { return fs::exists(staging_) || has_own_manifest(directory_); }
+
+std::map<uint32_t, PartFile> ExportDirectory::list_manifest_parts(const Path& directory) const {
+  std::map<uint32_t, PartFile> parts;
+  if (!has_own_manifest(directory)) return parts;
+  const Json manifest = read_manifest_in(directory);
+  for (uint32_t index = 0; const Json& part : manifest.at("parts")) {
     std::error_code error;
-    const uint64_t size = fs::file_size(directory_ / format_part_name(index, target_.format), error);
-    if (!error && part.at("size_bytes") == size) inventory.parts[index] = {part.at("record_count"), size};
+    const uint64_t size = fs::file_size(directory / format_part_name(index, target_.format), error);
+    if (!error && part.at("size_bytes") == size) parts[index] = {part.at("record_count"), size};
     ++index;
   }
-  for (const auto& [staged_index, part] : list_staged_parts(staging_)) {
-    inventory.parts[staged_index] = {part.record_count, fs::file_size(part.path)};
-  }
+  return parts;
+}
+
+std::map<uint32_t, PartFile> ExportDirectory::list_published_parts() const { return list_manifest_parts(directory_); }
+
+DirectoryInventory ExportDirectory::read_inventory() const {
+  DirectoryInventory inventory{.directory_id = prepare_staging()};
+  for (const auto& [index, part] : list_staged_parts(staging_))
+    inventory.parts[index] = {part.record_count, fs::file_size(part.path)};
+  inventory.parts.merge(list_manifest_parts(assembly_));
+  inventory.parts.merge(list_published_parts());
   return inventory;
 }
 
@@ -123,53 +216,92 @@ void ExportDirectory::stage_part(uint64_t task_id, uint32_t index, uint64_t reco
   fs::rename(get_temporary_path(task_id), staging_ / std::format("{}-{}", index, record_count));
 }
 
-void ExportDirectory::remove_parts_except(const std::set<std::string>& kept_names) const {
-  static const std::regex pattern(R"(part-\d{6}\.(parquet|csv|raw))");
-  if (fs::remove(directory_ / kManifestName)) sync_directory(directory_);
-  bool has_removed_part = false;
-  for (const std::string& name : list_names(directory_)) {
-    if (std::regex_match(name, pattern) && !kept_names.contains(name))
-      has_removed_part |= fs::remove(directory_ / name);
-  }
-  if (has_removed_part) sync_directory(directory_);
-}
-
-void ExportDirectory::install_parts(const Json& manifest, const std::set<uint32_t>& indexes) const {
-  // A staged manifest asserts that the installed parts are this job's, so another job's parts go first.
-  if (read_own_manifest().is_null()) remove_parts_except({});
-  evaluate_failpoint("export.after_clear");
-  write_file_durably(staging_ / kManifestName, view_bytes(format_json(manifest, 1) + '\n'), 0666);
+std::set<std::string> ExportDirectory::list_part_names(const std::set<uint32_t>& indexes) const {
   std::set<std::string> names;
   for (const uint32_t index : indexes) names.insert(format_part_name(index, target_.format));
-  remove_parts_except(names);
+  return names;
+}
+
+void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint32_t>& indexes) const {
+  const std::set<std::string> names = list_part_names(indexes);
+  fs::create_directory(assembly_);
+  remove_parts_except(assembly_, names);
+  evaluate_failpoint("export.after_clear");
+  write_file_durably(assembly_ / kManifestName, view_bytes(format_json(manifest, 1) + '\n'), 0666);
   for (const auto& [index, part] : list_staged_parts(staging_)) {
     if (!indexes.contains(index)) continue;
-    fs::rename(part.path, directory_ / format_part_name(index, target_.format));
+    fs::rename(part.path, assembly_ / format_part_name(index, target_.format));
     evaluate_failpoint("export.after_install");
   }
+  const bool is_published = has_own_manifest(directory_);
   for (const std::string& name : names) {
-    if (!fs::exists(directory_ / name)) throw_error(ErrorCode::kIo, "{} is missing", (directory_ / name).string());
+    if (!fs::exists(assembly_ / name) && !(is_published && fs::exists(directory_ / name)))
+      throw_error(ErrorCode::kIo, "{} is missing", (assembly_ / name).string());
   }
+  sync_directory(assembly_);
+}
+
+bool ExportDirectory::try_exchange_directory() const {
+  // The caller's shell would be left in the deleted version of its working directory.
+  std::error_code error;
+  if (target_.is_export_root || fs::equivalent(directory_, ".", error)) return false;
+  const Path canonical = fs::canonical(directory_);
+  const Path other_version = get_exchange_path(canonical);
+  if (!try_copy_kept_entries(canonical, assembly_) || !fs::create_directory(other_version.parent_path(), error))
+    return false;
+  fs::rename(assembly_, other_version, error);
+  if (!error &&
+      syscall(SYS_renameat2, AT_FDCWD, other_version.c_str(), AT_FDCWD, canonical.c_str(), RENAME_EXCHANGE) == 0) {
+    sync_directory(canonical.parent_path());
+    if (fs::exists(other_version / kManifestName)) std::this_thread::sleep_for(kListingGracePeriod);
+    return true;
+  }
+  if (!error) fs::rename(other_version, assembly_);
+  return false;
+}
+
+void ExportDirectory::replace_files_in_place(const std::set<uint32_t>& indexes) const {
+  File::create_file(directory_ / kIncompleteMarkerName, 0666);
+  // The manifest of this same export stays true while its missing parts are added.
+  if (!has_own_manifest(directory_)) remove_manifest(directory_);
+  const std::set<std::string> names = list_part_names(indexes);
+  remove_parts_except(directory_, names);
+  for (const std::string& name : names) {
+    if (fs::exists(assembly_ / name)) fs::rename(assembly_ / name, directory_ / name);
+  }
+  fs::remove(directory_ / kIncompleteMarkerName);
+  sync_directory(directory_);
+  fs::rename(assembly_ / kManifestName, directory_ / kManifestName);
   sync_directory(directory_);
 }
 
-void ExportDirectory::commit_manifest() const {
+void ExportDirectory::publish_export(const std::set<uint32_t>& indexes) const {
   evaluate_failpoint("export.before_manifest");
-  if (fs::exists(staging_ / kManifestName) || read_own_manifest().is_null()) {
-    fs::rename(staging_ / kManifestName, directory_ / kManifestName);
+  remove_other_staging();
+  const bool is_published = has_own_manifest(directory_);
+  if (has_own_manifest(assembly_)) {
+    fs::last_write_time(assembly_ / kManifestName, fs::file_time_type::clock::now());  // The time of publication.
+    if (is_published || !try_exchange_directory()) replace_files_in_place(indexes);
+  } else if (!is_published) {
+    throw_error(ErrorCode::kIo, "{} is missing", (assembly_ / kManifestName).string());
   }
-  sync_directory(directory_);
   evaluate_failpoint("export.after_manifest");
   remove_staging();
-  remove_other_staging();
+  remove_replaced_version(directory_);
+}
+
+void ExportDirectory::withdraw_export() const {
+  if (!has_own_manifest(directory_)) return;
+  remove_manifest(directory_);
+  remove_parts_except(directory_, {});
 }
 
 void ExportDirectory::remove_staging() const { remove_staging_tree(staging_); }
 
 void ExportDirectory::remove_other_staging() const {
-  static const std::regex pattern(std::string(kStagingPrefix) + "[0-9a-f]{16}");
+  remove_replaced_version(directory_);
   for (const std::string& name : list_names(directory_)) {
-    if (std::regex_match(name, pattern) && directory_ / name != staging_) remove_staging_tree(directory_ / name);
+    if (is_staging_name(name) && directory_ / name != staging_) remove_staging_tree(directory_ / name);
   }
 }
 

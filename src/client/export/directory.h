@@ -1,6 +1,6 @@
-// An export's directory. Parts collect in a staging subdirectory, so an earlier export stays intact until the new
-// one is complete. Publishing is idempotent, and at every step `_manifest.json` is absent or describes the parts
-// beside it. Of the directory's files, only `_manifest.json`, part-NNNNNN.FORMAT and `_staging-*` are ever changed.
+// An export's directory. Parts collect in a staging subdirectory, so an earlier export stays intact until the new one
+// is complete. The two directories are then exchanged in one step. Publishing is idempotent, and at every step
+// `_manifest.json` is absent or describes the parts beside it. Files that no export wrote are kept.
 #pragma once
 
 #include <map>
@@ -16,8 +16,9 @@ inline constexpr int kExportManifestVersion = 1;
 
 struct ExportTarget {
   std::string directory;  // Absolute.
-  std::string job_id;
+  std::string export_id;
   OutputFormat format = OutputFormat::kParquet;
+  bool is_export_root = false;  // If so, nothing may be written beside the directory.
 };
 
 struct PartFile {
@@ -28,42 +29,66 @@ struct PartFile {
 struct DirectoryInventory {
   // Equal for two processes exactly when they see the same directory, such as through a shared mount.
   std::string directory_id;
-  std::map<uint32_t, PartFile> parts;  // The job's complete parts, staged or installed, by index.
+  std::map<uint32_t, PartFile> parts;  // The export's complete parts, by index.
 };
 
 std::string format_part_name(uint32_t index, OutputFormat format);
+
+// Excludes other exports from a directory. It locks a regular file, since NFS locks a directory only on one client.
+class ExportLock {
+ public:
+  // Creates `directory`. Throws kConflict if another export holds the lock.
+  explicit ExportLock(const Path& directory);
+  ExportLock(const ExportLock&) = delete;
+  ExportLock& operator=(const ExportLock&) = delete;
+  ~ExportLock();
+
+ private:
+  File file_;
+};
 
 class ExportDirectory {
  public:
   explicit ExportDirectory(ExportTarget target);
 
-  // Creates the directory and returns a lock on it. Throws kConflict if another export holds the lock.
-  File lock_directory() const;
   // Creates the staging directory if it is absent, and returns its directory_id.
   std::string prepare_staging() const;
+  // Lists the staged, assembled and published parts.
   DirectoryInventory read_inventory() const;
+  // These three change nothing.
+  std::map<uint32_t, PartFile> list_published_parts() const;
+  // Returns the published manifest, of whichever export, or null.
+  Json read_manifest() const;
+  // Returns whether this export has staged or published anything.
+  bool has_own_files() const;
 
   Path get_temporary_path(uint64_t task_id) const;
   // Makes the complete, fsynced file get_temporary_path(task_id) a staged part.
   void stage_part(uint64_t task_id, uint32_t index, uint64_t record_count) const;
 
-  // Replaces the directory's manifest and parts by the parts `indexes`, and stages `manifest`.
-  void install_parts(const Json& manifest, const std::set<uint32_t>& indexes) const;
-  // Publishes the staged manifest. Call it after install_parts has succeeded on every directory of the export.
-  void commit_manifest() const;
+  // Builds the directory's next version, of `manifest` and the parts `indexes`, within the staging directory.
+  void assemble_export(const Json& manifest, const std::set<uint32_t>& indexes) const;
+  // Call it after assemble_export has succeeded on every directory of the export.
+  void publish_export(const std::set<uint32_t>& indexes) const;
+  // Removes the manifest and the parts if this export has published them.
+  void withdraw_export() const;
 
   void remove_staging() const;
   // Removes what interrupted exports of other jobs or formats left.
   void remove_other_staging() const;
 
  private:
-  // Returns the staged or else the published manifest if it belongs to this job and format, and otherwise null.
-  Json read_own_manifest() const;
-  void remove_parts_except(const std::set<std::string>& kept_names) const;
+  bool has_own_manifest(const Path& directory) const;
+  std::map<uint32_t, PartFile> list_manifest_parts(const Path& directory) const;
+  std::set<std::string> list_part_names(const std::set<uint32_t>& indexes) const;
+  // Returns false, having changed nothing, if the directory or its file system does not allow the exchange.
+  bool try_exchange_directory() const;
+  void replace_files_in_place(const std::set<uint32_t>& indexes) const;
 
   ExportTarget target_;
   Path directory_;
   Path staging_;
+  Path assembly_;
 };
 
 }  // namespace tercet

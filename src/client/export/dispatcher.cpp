@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kClientMemoryBytes = 448 * kMiB;
 constexpr Duration kExporterTimeout = 3s;
-// Installing removes an earlier export, which can be large.
+// Publishing removes an earlier export, which can be large.
 constexpr Duration kDirectoryActionTimeout = 60s;
 constexpr Duration kPingInterval = 1s;
 // After a failure, an exporter is used during this time only if every exporter has failed.
@@ -25,16 +25,18 @@ void run_for_each_index(size_t count, const std::function<void(size_t)>& functio
 }
 
 // A machine that hangs or loses power closes no connection, so a slow action is told from a lost one by pings.
-void call_directory_action(RpcClient& client, const std::string& address, const ExportDirectoryRequest& request) {
-  std::packaged_task task(
-      [&](const std::stop_token& token) { client.call_method(address, request, {kDirectoryActionTimeout, token}); });
-  std::future<void> response = task.get_future();
+DirectoryInventory call_directory_action(RpcClient& client, const std::string& address,
+                                         const ExportDirectoryRequest& request) {
+  std::packaged_task task([&](const std::stop_token& token) {
+    return client.call_method(address, request, {kDirectoryActionTimeout, token});
+  });
+  std::future<DirectoryInventory> response = task.get_future();
   const std::jthread thread(std::move(task));
   for (bool is_in_progress = true; response.wait_for(kPingInterval) == std::future_status::timeout;) {
     if (!is_in_progress) throw_error(ErrorCode::kUnavailable, "the exporter at {} has lost a request", address);
     is_in_progress = client.call_method(address, PingExporterRequest{}, {kExporterTimeout}).has_directory_request;
   }
-  response.get();
+  return response.get();
 }
 
 }  // namespace
@@ -42,7 +44,7 @@ void call_directory_action(RpcClient& client, const std::string& address, const 
 struct ExportDispatcher::Exporter {
   std::string address;
   size_t running_task_count = 0;
-  std::set<std::string> job_ids;                              // The jobs that have parts staged there.
+  std::set<std::string> export_ids;                           // The exports that have parts staged there.
   Clock::time_point timeout_time = Clock::time_point::min();  // Of the last inventory request, if that failed.
   std::vector<PartTask> tasks;                                // Without an outcome.
   std::condition_variable_any condition;
@@ -80,10 +82,10 @@ ExportDispatcher::Exporter* ExportDispatcher::choose_exporter(const std::string&
       ->second.get();
 }
 
-bool ExportDispatcher::try_submit_task(PartTask& task, const std::vector<Replica>& replicas,
+bool ExportDispatcher::try_submit_task(PartTask& task, const std::vector<PartReplica>& replicas,
                                        std::stop_token stop_token) {
   // Prefer the worker that failed least recently, then the one that has been given the fewest parts.
-  const auto replica = std::ranges::min_element(replicas, {}, [&](const Replica& candidate) {
+  const auto replica = std::ranges::min_element(replicas, {}, [&](const PartReplica& candidate) {
     return std::pair(get_failure_time(candidate.address), submitted_counts_[candidate.address]);
   });
   if (replica == replicas.end()) return false;
@@ -109,7 +111,7 @@ bool ExportDispatcher::try_submit_task(PartTask& task, const std::vector<Replica
     exporter->condition.notify_one();
   }
   ++submitted_counts_[replica->address];
-  running_tasks_[task.task_id] = {replica->address, exporter, task.target.job_id};
+  running_tasks_[task.task_id] = {replica->address, exporter, task.target.export_id};
   return true;
 }
 
@@ -157,7 +159,7 @@ std::vector<PartOutcome> ExportDispatcher::wait_for_outcomes(Duration timeout) {
     const RunningTask task = running_tasks_.extract(outcome.task_id).mapped();
     if (task.exporter != nullptr) {
       --task.exporter->running_task_count;
-      if (outcome.status == PartStatus::kStaged) task.exporter->job_ids.insert(task.job_id);
+      if (outcome.status == PartStatus::kStaged) task.exporter->export_ids.insert(task.export_id);
     }
     if (outcome.status == PartStatus::kExporterFailed) failure_times_[task.exporter->address] = Clock::now();
     if (outcome.status == PartStatus::kSourceFailed) failure_times_[task.worker_address] = Clock::now();
@@ -165,23 +167,24 @@ std::vector<PartOutcome> ExportDispatcher::wait_for_outcomes(Duration timeout) {
   return std::exchange(outcomes_, {});
 }
 
-std::vector<DirectorySite> ExportDispatcher::list_sites(const ExportTarget& target) {
-  std::vector<DirectorySite> sites = {{"", ExportDirectory(target).read_inventory()}};
+std::vector<DirectorySite> ExportDispatcher::list_sites(const ExportTarget& target, DirectoryAction action) {
+  const ExportDirectoryRequest request{.target = target, .action = action};
+  std::vector<DirectorySite> sites = {{"", apply_directory_action(request)}};
   // Otherwise a silent machine would cost every job of a batch several timeouts.
   const Clock::time_point horizon = Clock::now() - kExporterAvoidanceTime;
   for (const auto& [machine, exporter] : exporters_) {
-    if (exporter->timeout_time < horizon || exporter->job_ids.contains(target.job_id)) sites.push_back({machine});
+    if (exporter->timeout_time < horizon || exporter->export_ids.contains(target.export_id)) sites.push_back({machine});
   }
   run_for_each_index(sites.size() - 1, [&](size_t index) {
     DirectorySite& site = sites[index + 1];
     Exporter& exporter = *exporters_.at(site.machine);
     try {
-      site.inventory = rpc_client_.call_method(exporter.address, ExportDirectoryRequest{target}, {kExporterTimeout});
+      site.inventory = call_directory_action(rpc_client_, exporter.address, request);
       exporter.timeout_time = Clock::time_point::min();
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kUnavailable) throw;
       exporter.timeout_time = Clock::now();
-      exporter.job_ids.erase(target.job_id);
+      exporter.export_ids.erase(target.export_id);
     }
   });
   std::set<std::string> seen_ids = {""};
@@ -189,13 +192,13 @@ std::vector<DirectorySite> ExportDispatcher::list_sites(const ExportTarget& targ
   return sites;
 }
 
-void ExportDispatcher::apply_actions(const std::vector<DirectorySite>& sites,
-                                     const std::vector<ExportDirectoryRequest>& requests) {
+void ExportDispatcher::apply_actions(std::span<const DirectorySite> sites,
+                                     const std::function<ExportDirectoryRequest(const DirectorySite&)>& make_request) {
   run_for_each_index(sites.size(), [&](size_t index) {
     if (sites[index].machine.empty()) {
-      apply_directory_action(requests[index]);
+      apply_directory_action(make_request(sites[index]));
     } else {
-      call_directory_action(rpc_client_, exporters_.at(sites[index].machine)->address, requests[index]);
+      call_directory_action(rpc_client_, exporters_.at(sites[index].machine)->address, make_request(sites[index]));
     }
   });
 }

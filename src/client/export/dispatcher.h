@@ -3,13 +3,9 @@
 
 #include "client/cluster_client.h"
 #include "client/export/service.h"
+#include "protocol/export_protocol.h"
 
 namespace tercet {
-
-struct Replica {
-  std::string address;
-  std::string machine;
-};
 
 // One of the distinct directories that an export's path names on the client and the exporters.
 struct DirectorySite {
@@ -17,14 +13,14 @@ struct DirectorySite {
   DirectoryInventory inventory;
 };
 
-// All methods must be called on one thread.
+// All methods but apply_actions must be called on one thread.
 class ExportDispatcher {
  public:
   ExportDispatcher(ClusterClient& cluster, bool is_distributed);
   ~ExportDispatcher();
 
   // Chooses the task's worker from `replicas`, and its exporter. Returns false if they have no capacity for it now.
-  bool try_submit_task(PartTask& task, const std::vector<Replica>& replicas, std::stop_token stop_token);
+  bool try_submit_task(PartTask& task, const std::vector<PartReplica>& replicas, std::stop_token stop_token);
   // Returns the outcomes since the last call, waiting up to `timeout` for the first.
   std::vector<PartOutcome> wait_for_outcomes(Duration timeout);
   bool has_running_tasks() const { return !running_tasks_.empty(); }
@@ -33,16 +29,18 @@ class ExportDispatcher {
   void release_pool();
 
   // Returns the client's directory, then the other directories of the exporters that answer.
-  std::vector<DirectorySite> list_sites(const ExportTarget& target);
-  // Applies `requests[i]` to `sites[i]`, in parallel. Throws kUnavailable if an exporter does not answer.
-  void apply_actions(const std::vector<DirectorySite>& sites, const std::vector<ExportDirectoryRequest>& requests);
+  std::vector<DirectorySite> list_sites(const ExportTarget& target,
+                                        DirectoryAction action = DirectoryAction::kReadInventory);
+  // Applies one request to each site, in parallel. Throws kUnavailable if an exporter does not answer.
+  void apply_actions(std::span<const DirectorySite> sites,
+                     const std::function<ExportDirectoryRequest(const DirectorySite&)>& make_request);
 
  private:
   struct Exporter;
   struct RunningTask {
     std::string worker_address;
     Exporter* exporter = nullptr;
-    std::string job_id;
+    std::string export_id;
   };
 
   Clock::time_point get_failure_time(const std::string& address) const;

@@ -1,6 +1,6 @@
 #include "client/export/job_export.h"
 
-#include <ranges>
+#include <spdlog/spdlog.h>
 
 #include "base/failpoint.h"
 #include "base/hash.h"
@@ -8,24 +8,64 @@
 namespace tercet {
 namespace {
 
-constexpr Duration kRetryDelay = 200ms;
 // The export fails after this long with failures and without a staged part.
 constexpr Duration kStallTimeout = 60s;
-// A worker that fails this often to answer has its part recomputed, even if the leader still reaches it.
-constexpr size_t kMaxFetchFailureCount = 2;
 // Six digits keep the order of names equal to the order of indexes.
 constexpr size_t kMaxPartCount = 1'000'000;
 
-// Accepts a number or, since 64-bit IDs exceed some JSON parsers' range, a decimal string.
-uint64_t parse_id(const Json& id) { return id.is_string() ? std::stoull(id.get<std::string>()) : id.get<uint64_t>(); }
-
-PartLayout parse_layout(const Json& document) {
-  PartLayout layout{.has_sign = document.at("has_sign"), .has_rank = document.at("has_rank")};
-  // parse_schema's limits apply to datasets, and a rank column can exceed them.
-  for (const Json& column : document.at("schema").at("columns")) {
-    layout.schema.columns.push_back({column.at("name"), parse_column_type(column.at("type").get<std::string>())});
+// Returns, for each part that a site has, the index of the first such site.
+std::map<uint32_t, size_t> locate_parts(const std::vector<DirectorySite>& sites) {
+  std::map<uint32_t, size_t> site_indexes;
+  for (size_t site_index = 0; site_index < sites.size(); ++site_index) {
+    for (const auto& [index, file] : sites[site_index].inventory.parts) site_indexes.try_emplace(index, site_index);
   }
-  return layout;
+  return site_indexes;
+}
+
+Json build_manifest(const PartListing& job, OutputFormat format, const std::vector<DirectorySite>& sites) {
+  Json parts = Json::array();
+  uint64_t record_count = 0;
+  for (const auto& [index, site_index] : locate_parts(sites)) {
+    const DirectorySite& site = sites[site_index];
+    const PartFile& file = site.inventory.parts.at(index);
+    parts.push_back(
+        {{"file", format_part_name(index, format)}, {"record_count", file.record_count}, {"size_bytes", file.size}});
+    if (!site.machine.empty()) parts.back()["machine"] = site.machine;
+    record_count += file.record_count;
+  }
+  check_invariant(job.result.value("record_count", record_count) == record_count && parts.size() == job.part_count,
+                  "the {} exported parts hold {} records, but the job's result is {}", parts.size(), record_count,
+                  format_json(job.result));
+  Json manifest = {{"format_version", kExportManifestVersion}, {"export_id", job.export_id}};
+  manifest.update(job.provenance);
+  manifest.update({{"format", get_format_name(format)},
+                   {"schema", format_schema(job.layout->schema)},
+                   {"has_sign", job.layout->has_sign},
+                   {"record_count", record_count},
+                   {"retraction_count", job.layout->has_sign ? job.result.value("retraction_count", Json()) : Json(0)},
+                   {"part_count", job.part_count},
+                   {"checksum", job.result.value("checksum", Json())},
+                   {"parts", std::move(parts)}});
+  return manifest;
+}
+
+Json publish_on_sites(ExportDispatcher& dispatcher, const ExportTarget& target, std::span<const DirectorySite> sites,
+                      Json manifest) {
+  const std::string manifest_text = format_json(manifest);
+  std::map<std::string, std::vector<uint32_t>> indexes;
+  for (const DirectorySite& site : sites) indexes.try_emplace(site.machine);
+  for (uint32_t index = 0; const Json& part : manifest["parts"]) indexes[part.value("machine", "")].push_back(index++);
+  const auto make_publish_request = [&](const DirectorySite& site) {
+    return ExportDirectoryRequest{
+        .target = target, .action = DirectoryAction::kPublish, .indexes = indexes.at(site.machine)};
+  };
+  dispatcher.apply_actions(sites, [&](const DirectorySite& site) {
+    return ExportDirectoryRequest{target, DirectoryAction::kAssemble, manifest_text, indexes.at(site.machine)};
+  });
+  // The first site is the client's. Its manifest comes last, and so shows that every machine has one.
+  dispatcher.apply_actions(sites.subspan(1), make_publish_request);
+  dispatcher.apply_actions(sites.first(1), make_publish_request);
+  return manifest;
 }
 
 }  // namespace
@@ -33,99 +73,60 @@ PartLayout parse_layout(const Json& document) {
 JobExport::JobExport(ExportDispatcher& dispatcher, ExportTarget target, bool is_stored)
     : dispatcher_(dispatcher), target_(std::move(target)), is_stored_(is_stored) {}
 
-void JobExport::open_directory() {
-  if (lock_) return;
-  create_record_writer(target_.format, layout_->schema, layout_->has_sign);  // Validates the format.
+void JobExport::open_directory(const PartLayout& layout) {
+  create_record_writer(target_.format, layout.schema, layout.has_sign);  // Validates the format.
   const ExportDirectory directory(target_);
-  lock_ = directory.lock_directory();
+  lock_.emplace(target_.directory);
   directory.remove_other_staging();
-  initial_inventory_ = directory.read_inventory();
+  const DirectoryInventory inventory = directory.read_inventory();
+  directory_id_ = inventory.directory_id;
   // The workers no longer have the streamed parts that an earlier client acknowledged.
   if (is_stored_) return;
-  for (const auto& [index, file] : initial_inventory_.parts) {
-    parts_[index].record_count = file.record_count;
-    set_part_state(parts_[index], PartState::kStaged);
-  }
+  for (const auto& [index, file] : inventory.parts) parts_.add_staged_part(index, file.record_count);
 }
 
-void JobExport::set_part_state(Part& part, PartState state) {
-  const int change = (state == PartState::kStaged ? 1 : 0) - (part.state == PartState::kStaged ? 1 : 0);
-  staged_part_count_ += change;
-  staged_record_count_ += change * part.record_count;
-  part.state = state;
-}
-
-void JobExport::update_job(const Json& job) {
+void JobExport::update_job(const PartListing& job) {
   if (output_error_) throw Error(*output_error_);
-  if (job.at("layout").is_null()) return;
-  if (!layout_) layout_ = parse_layout(job.at("layout"));
-  if (!job.at("part_count").is_null()) part_count_ = job.at("part_count");
-  check_input(part_count_ <= kMaxPartCount, "part_count={} exceeds the limit of {}", part_count_.value_or(0),
-              kMaxPartCount);
-  open_directory();
-  for (auto& [index, part] : parts_) part.is_listed = false;
+  part_count_ = job.part_count;
+  check_input(part_count_ <= kMaxPartCount, "part_count={} exceeds the limit of {}", part_count_, kMaxPartCount);
+  if (!lock_) open_directory(*job.layout);
+  const std::vector<const ReadyPart*> startable_parts = parts_.update_listing(job, Clock::now());
   // After the timeout no part starts, but a long one that is running can still end the stall.
-  if (!stall_time_ || Clock::now() - *stall_time_ < kStallTimeout) {
-    for (const Json& description : job.at("parts")) update_part(description);
-  } else if (indexes_by_task_id_.empty()) {
+  if (stall_time_ && Clock::now() - *stall_time_ >= kStallTimeout) {
+    if (parts_.has_tasks() || is_publishing()) return;
     throw_error(ErrorCode::kUnavailable, "the export made no progress for {} s; {}", kStallTimeout / 1s, stall_reason_);
   }
-}
-
-void JobExport::update_part(const Json& description) {
-  const uint32_t index = description.at("index");
-  const uint64_t source_id = parse_id(description.at(is_stored_ ? "segment_id" : "attempt_id"));
-  const uint64_t record_count = description.at("record_count");
-  Part& part = parts_[index];
-  // Every attempt yields the same rows, so a staged part stays valid.
-  if (part.record_count != record_count || (part.source_id != source_id && part.state != PartState::kStaged)) {
-    set_part_state(part, PartState::kWaiting);
-    part = {.record_count = record_count};
+  for (const ReadyPart* part : startable_parts) {
+    if (part->replicas.empty())
+      record_stall(std::format("part {}: every replica of segment {} is down", part->index, part->segment_id));
+    PartTask task{.task_id = generate_random_bits(),
+                  .target = target_,
+                  .layout = *job.layout,
+                  .index = part->index,
+                  .record_count = part->record_count,
+                  .rank_offsets = {part->first_rank, part->record_offset},
+                  .is_stored = is_stored_,
+                  .source_id = is_stored_ ? part->segment_id : part->attempt_id,
+                  .output_index = part->output_index};
+    if (dispatcher_.try_submit_task(task, part->replicas, stop_source_.get_token()))
+      parts_.start_task(part->index, task.task_id);
   }
-  part.source_id = source_id;
-  part.is_listed = true;
-  if (part.state != PartState::kWaiting || Clock::now() < part.retry_time) return;
-
-  std::vector<Replica> replicas;
-  for (const Json& replica : description.at("replicas"))
-    replicas.push_back({replica.at("address"), replica.at("machine")});
-  if (replicas.empty() && is_stored_) {
-    record_stall(std::format("part {}: every replica of segment {} is down", index, source_id));
-  }
-  PartTask task{generate_random_bits(), target_, *layout_, index, record_count, {}, "", is_stored_, source_id};
-  if (layout_->has_rank) {
-    // The offsets are known only when every part has been computed.
-    if (description.value("first_rank", Json()).is_null()) return;
-    task.rank_offsets = {description.at("first_rank"), description.at("record_offset")};
-  }
-  if (!dispatcher_.try_submit_task(task, replicas, stop_source_.get_token())) return;
-  part.state = PartState::kRunning;
-  part.task_id = task.task_id;
-  indexes_by_task_id_[task.task_id] = index;
 }
 
 void JobExport::handle_outcome(const PartOutcome& outcome) {
-  const auto entry = indexes_by_task_id_.extract(outcome.task_id);
-  if (entry.empty()) return;
-  Part& part = parts_.at(entry.mapped());
-  if (part.task_id != outcome.task_id) return;
+  const std::optional<uint32_t> index = parts_.take_task(outcome.task_id);
+  if (!index) return;
   if (outcome.status == PartStatus::kStaged) {
-    set_part_state(part, PartState::kStaged);
-    part.is_remote = !outcome.directory_id.empty() && outcome.directory_id != initial_inventory_.directory_id;
-    has_remote_parts_ |= part.is_remote;
+    parts_.record_success(*index);
+    has_remote_parts_ |= !outcome.directory_id.empty() && outcome.directory_id != directory_id_;
     stall_time_.reset();
-    return;
-  }
-  const std::string message = std::format("part {}: {}", entry.mapped(), outcome.error_message);
-  if (outcome.status == PartStatus::kOutputFailed) output_error_.emplace(outcome.error_code, message);
-  part.state = PartState::kWaiting;
-  part.retry_time = Clock::now() + kRetryDelay;
-  if (is_stored_ || outcome.status == PartStatus::kExporterFailed) {
-    record_stall(message);
-  } else if (outcome.status == PartStatus::kSourceFailed &&
-             (outcome.error_code != ErrorCode::kUnavailable || ++part.failure_count >= kMaxFetchFailureCount)) {
+  } else if (outcome.status == PartStatus::kSourceFailed && !is_stored_) {
     // From here the leader's retry budget bounds the wait.
-    part.state = PartState::kUnreadable;
+    parts_.record_source_failure(*index, outcome.error_code != ErrorCode::kUnavailable, Clock::now());
+  } else {
+    parts_.record_failure(*index, Clock::now());
+    record_stall(std::format("part {}: {}", *index, outcome.error_message));
+    if (outcome.status == PartStatus::kOutputFailed) output_error_.emplace(outcome.error_code, stall_reason_);
   }
 }
 
@@ -134,99 +135,66 @@ void JobExport::record_stall(std::string reason) {
   stall_reason_ = std::move(reason);
 }
 
-bool JobExport::are_all_parts_staged() const { return part_count_ && staged_part_count_ >= *part_count_; }
-
 std::vector<DirectorySite> JobExport::verify_staged_parts() {
   std::vector<DirectorySite> sites = dispatcher_.list_sites(target_);
-  std::set<uint32_t> indexes;
-  for (const DirectorySite& site : sites) indexes.insert_range(std::views::keys(site.inventory.parts));
-  for (auto& [index, part] : parts_) {
-    if (part.state == PartState::kStaged && !indexes.contains(index)) set_part_state(part, PartState::kWaiting);
+  const std::map<uint32_t, size_t> site_indexes = locate_parts(sites);
+  for (uint32_t index = 0; index < part_count_; ++index) {
+    if (site_indexes.contains(index)) {
+      parts_.add_staged_part(index, sites[site_indexes.at(index)].inventory.parts.at(index).record_count);
+    } else {
+      parts_.record_missing_file(index);
+    }
   }
   return sites;
 }
 
-void JobExport::append_acknowledgements(Json& request) {
-  // A part on a machine's own disk is lost with that machine, so it stays with the leader, which can recompute it,
-  // until the job is published.
-  if (has_remote_parts_) {
-    std::string mask(parts_.rbegin()->first + 1, '0');
-    for (const auto& [index, part] : parts_) mask[index] += part.state == PartState::kStaged && part.is_remote ? 1 : 0;
-    request["held"].push_back({{"job_id", target_.job_id}, {"mask", mask}, {"is_complete", are_all_parts_staged()}});
-  }
-  for (auto& [index, part] : parts_) {
-    if (!part.is_listed) continue;
-    if (part.state == PartState::kStaged && !part.is_remote) {
-      request["exported"].push_back({{"job_id", target_.job_id}, {"index", index}});
-    } else if (part.state == PartState::kUnreadable) {
-      request["unreadable"].push_back({{"job_id", target_.job_id}, {"index", index}, {"attempt_id", part.source_id}});
-      part = {.source_id = part.source_id, .record_count = part.record_count, .retry_time = Clock::now() + kRetryDelay};
-    }
-  }
+void JobExport::append_reports(const std::string& job_id, uint64_t epoch, PartExchangeRequest& request) {
+  // The last acknowledgement lets the workers delete the shuffle, after which a lost part costs another scan.
+  if (has_remote_parts_ && !is_publishing() && are_all_parts_staged() && parts_.has_unacknowledged_parts())
+    verify_staged_parts();
+  parts_.append_reports(job_id, epoch, request);
 }
 
-Json JobExport::publish_manifest(const Json& job) {
-  if (has_remote_parts_ && !are_all_parts_staged()) return nullptr;
-  evaluate_failpoint("export.before_publish");
-  const std::vector<DirectorySite> sites = verify_staged_parts();
-  std::vector<ExportDirectoryRequest> requests(sites.size(), {target_, DirectoryAction::kInstallParts});
-  Json parts = Json::array();
-  uint64_t record_count = 0;
-  for (uint32_t index = 0; index < part_count_.value(); ++index) {
-    const auto site =
-        std::ranges::find_if(sites, [&](const auto& other) { return other.inventory.parts.contains(index); });
-    if (site == sites.end()) {
-      // Only an acknowledged part cannot be exported again.
-      if (is_stored_ || parts_[index].is_remote) continue;
-      throw_error(ErrorCode::kNotFound, "part {} was exported but is no longer in {}; run the job again", index,
-                  target_.directory);
-    }
-    const PartFile& file = site->inventory.parts.at(index);
-    parts.push_back({{"file", format_part_name(index, target_.format)},
-                     {"record_count", file.record_count},
-                     {"size_bytes", file.size}});
-    if (!site->machine.empty()) parts.back()["machine"] = site->machine;
-    requests[site - sites.begin()].indexes.push_back(index);
-    record_count += file.record_count;
+Json JobExport::publish_manifest(const PartListing& job, Duration timeout) {
+  if (!is_publishing()) {
+    evaluate_failpoint("export.before_publish");
+    std::vector<DirectorySite> sites = verify_staged_parts();
+    if (!are_all_parts_staged()) return nullptr;
+    Json manifest = build_manifest(job, target_.format, sites);
+    publication_ = std::async(std::launch::async, publish_on_sites, std::ref(dispatcher_), target_, std::move(sites),
+                              std::move(manifest));
   }
-  if (parts.size() < part_count_) return nullptr;
-  const Json& result = job.at("result");
-  check_invariant(result.value("record_count", record_count) == record_count,
-                  "the exported parts hold {} records, but the job's result is {}", record_count, format_json(result));
-  Json manifest = {{"format_version", kExportManifestVersion},
-                   {"job_id", target_.job_id},
-                   {"name", job.at("name")},
-                   {"format", get_format_name(target_.format)},
-                   {"schema", format_schema(layout_->schema)},
-                   {"has_sign", layout_->has_sign},
-                   {"record_count", record_count},
-                   {"part_count", parts.size()},
-                   {"checksum", result.value("checksum", Json())},
-                   {"parts", parts}};
+  if (publication_.wait_for(timeout) == std::future_status::timeout) return nullptr;
   try {
-    for (ExportDirectoryRequest& request : requests) request.manifest = format_json(manifest);
-    dispatcher_.apply_actions(sites, requests);
-    // The first site is the client's. Its manifest comes last, and so shows that every machine has one.
-    const std::vector<DirectorySite> machine_sites(sites.begin() + 1, sites.end());
-    dispatcher_.apply_actions(machine_sites, {machine_sites.size(), {target_, DirectoryAction::kCommitManifest}});
-    ExportDirectory(target_).commit_manifest();
+    Json manifest = publication_.get();
+    has_remote_parts_ = false;
+    return manifest;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kUnavailable) throw;
     record_stall(error.what());
     return nullptr;
   }
-  return manifest;
 }
 
-void JobExport::discard_parts() {
+void JobExport::discard_parts(bool withdraws) {
   stop_source_.request_stop();
-  if (!lock_) return;
+  if (is_publishing()) publication_.wait();
+  const ExportDirectoryRequest request{
+      .target = target_, .action = withdraws ? DirectoryAction::kWithdraw : DirectoryAction::kRemoveStaging};
   try {
-    const std::vector<DirectorySite> sites = dispatcher_.list_sites(target_);
-    dispatcher_.apply_actions(sites, {sites.size(), {target_, DirectoryAction::kRemoveStaging}});
-  } catch (const std::exception&) {
-    // The next export to an exporter's directory removes what remains there.
-    ExportDirectory(target_).remove_staging();
+    if (!lock_ && !(withdraws && ExportDirectory(target_).has_own_files())) return;
+    if (!lock_) lock_.emplace(target_.directory);
+    // Each site is tried alone, so that one which fails does not keep the others' manifests.
+    for (const DirectorySite& site : dispatcher_.list_sites(target_, DirectoryAction::kListPublishedParts)) {
+      try {
+        dispatcher_.apply_actions({&site, 1}, [&](const DirectorySite&) { return request; });
+      } catch (const std::exception& exception) {
+        spdlog::warn("export_not_removed machine={} error={:?}", site.machine, std::string_view(exception.what()));
+      }
+    }
+  } catch (const std::exception& exception) {
+    spdlog::warn("export_not_removed directory={:?} error={:?}", target_.directory, std::string_view(exception.what()));
+    if (lock_) ExportDirectory(target_).remove_staging();
   }
 }
 

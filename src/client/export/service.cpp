@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/directory.h"
+#include "base/hash.h"
 #include "rpc/socket.h"
 
 namespace tercet {
@@ -27,8 +28,7 @@ class ExportService {
             config.address, config.credentials,
             {.blocking_thread_count = 8, .memory_bytes = 4 * kMaxRequestBytes, .max_request_bytes = kMaxRequestBytes}) {
     server_.add_handler<PingExporterRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
-      const bool is_idle = std::unique_lock(directory_mutex_, std::try_to_lock).owns_lock();
-      responder.send_response(PingExporterRequest::Response{!is_idle});
+      responder.send_response(PingExporterRequest::Response{has_directory_request()});
     });
     server_.add_handler<ExportPartsRequest>(HandlerKind::kBlocking,
                                             [this](auto request, ByteSpan, Responder responder) {
@@ -38,7 +38,8 @@ class ExportService {
     server_.add_handler<ExportDirectoryRequest>(HandlerKind::kBlocking,
                                                 [this](auto request, ByteSpan, Responder responder) {
                                                   confine_target(request.target);
-                                                  const std::lock_guard lock(directory_mutex_);
+                                                  const auto mutex = get_directory_mutex(request.target.directory);
+                                                  const std::lock_guard lock(*mutex);
                                                   responder.send_response(apply_directory_action(request));
                                                 });
   }
@@ -57,6 +58,21 @@ class ExportService {
     check_input(Path(target.directory).is_absolute() && std::ranges::mismatch(root_, directory).in1 == root_.end(),
                 "output directory {} is outside the export root {}", target.directory, root_.string());
     target.directory = directory;
+    target.is_export_root = directory / "" == root_ / "";
+  }
+
+  // Keeps a repeated request from overlapping its first delivery.
+  std::shared_ptr<std::mutex> get_directory_mutex(const std::string& directory) {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(directory_mutexes_, [](const auto& entry) { return entry.second.expired(); });
+    std::shared_ptr<std::mutex> mutex = directory_mutexes_[directory].lock();
+    if (!mutex) directory_mutexes_[directory] = mutex = std::make_shared<std::mutex>();
+    return mutex;
+  }
+
+  bool has_directory_request() {
+    const std::lock_guard lock(mutex_);
+    return std::ranges::any_of(directory_mutexes_, [](const auto& entry) { return !entry.second.expired(); });
   }
 
   void start_task(PartTask task) {
@@ -100,8 +116,8 @@ class ExportService {
   }
 
   Path root_;
-  std::mutex directory_mutex_;  // Keeps a repeated request from overlapping its first delivery.
   std::mutex mutex_;
+  std::map<std::string, std::weak_ptr<std::mutex>> directory_mutexes_;  // Of the requests in progress.
   std::condition_variable condition_;
   std::map<uint64_t, TaskState> tasks_;
   std::stop_source stop_source_;
@@ -117,12 +133,17 @@ DirectoryInventory apply_directory_action(const ExportDirectoryRequest& request)
   switch (request.action) {
     case DirectoryAction::kReadInventory:
       return directory.read_inventory();
-    case DirectoryAction::kInstallParts:
-      directory.install_parts(parse_json(request.manifest, "the manifest"), {std::from_range, request.indexes});
+    case DirectoryAction::kListPublishedParts:
+      return {.directory_id = generate_random_id(), .parts = directory.list_published_parts()};
+    case DirectoryAction::kAssemble:
+      directory.assemble_export(parse_json(request.manifest, "the manifest"), {std::from_range, request.indexes});
       break;
-    case DirectoryAction::kCommitManifest:
-      directory.commit_manifest();
+    case DirectoryAction::kPublish:
+      directory.publish_export({std::from_range, request.indexes});
       break;
+    case DirectoryAction::kWithdraw:
+      directory.withdraw_export();
+      [[fallthrough]];
     case DirectoryAction::kRemoveStaging:
       directory.remove_staging();
       break;

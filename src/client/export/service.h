@@ -24,16 +24,23 @@ struct ExportPartsRequest {
 // Bounds the size of an ExportPartsRequest.
 inline constexpr size_t kMaxExporterTaskCount = 32;
 
-enum class DirectoryAction : uint8_t { kReadInventory, kInstallParts, kCommitManifest, kRemoveStaging };
+enum class DirectoryAction : uint8_t {
+  kReadInventory,
+  kListPublishedParts,
+  kAssemble,
+  kPublish,
+  kWithdraw,
+  kRemoveStaging
+};
 
 // Calls a method of ExportDirectory.
 struct ExportDirectoryRequest {
   static constexpr std::string_view kMethod = "export.directory";
-  using Response = DirectoryInventory;  // Empty except for kReadInventory.
+  using Response = DirectoryInventory;  // Empty except for the first two actions.
   ExportTarget target;
   DirectoryAction action = DirectoryAction::kReadInventory;
-  std::string manifest;           // For kInstallParts.
-  std::vector<uint32_t> indexes;  // For kInstallParts.
+  std::string manifest;           // For kAssemble.
+  std::vector<uint32_t> indexes;  // For kAssemble and kPublish.
 };
 
 DirectoryInventory apply_directory_action(const ExportDirectoryRequest& request);

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
+#include "base/hash.h"
 #include "coordinator/jobs/profiles.h"
 #include "coordinator/storage_service.h"
 
@@ -10,9 +13,18 @@ namespace {
 
 constexpr size_t kMaxBatchIdBytes = 128;
 constexpr size_t kMaxRunningBatchCount = 1000;
+// These two apply to the evictable batches, and separately to all others.
 constexpr size_t kMaxKeptBatchCount = 20'000;
 constexpr uint64_t kMaxKeptBytes = 256 * kMiB;
-constexpr double kRerunWindowSeconds = 24 * 3600;
+constexpr double kSnapshotHoldSeconds = 24 * 3600;
+constexpr Duration kStopPollInterval = 200ms;
+
+struct KeptTotals {
+  size_t batch_count = 0;
+  uint64_t byte_count = 0;
+
+  bool is_past_limits() const { return batch_count > kMaxKeptBatchCount || byte_count > kMaxKeptBytes; }
+};
 
 double get_age_seconds(const BatchSummary& summary) {
   return summary.end_unix_ms == 0 ? 0 : (get_unix_milliseconds() - summary.end_unix_ms) / 1e3;
@@ -26,138 +38,238 @@ void validate_batch_id(const std::string& id) {
               "batch ID \"{:.200}\" must have 1 to {} letters, digits or characters of ._:-", id, kMaxBatchIdBytes);
 }
 
+// Omits the datasets that did not exist at `sequence`, or can no longer be read as of it.
+DatasetSnapshots pin_readable_snapshots(StorageService& storage, const BatchSummary& summary) {
+  DatasetSnapshots snapshots;
+  for (const std::string& dataset : summary.held_datasets) {
+    try {
+      if (auto snapshot = storage.pin_snapshot(dataset, summary.sequence)) snapshots[dataset] = std::move(snapshot);
+    } catch (const Error& error) {  // A batch from a rolled-back etcd must not stop the leader.
+      spdlog::warn("snapshot_lost batch={} error={:?}", summary.id, std::string_view(error.what()));
+    }
+  }
+  return snapshots;
+}
+
+// A rerun repeats invalid jobs too, whose snapshots were not held. It fails only if no snapshot is readable.
+DatasetSnapshots pin_manifest_snapshots(StorageService& storage, const Manifest& manifest, uint64_t sequence) {
+  DatasetSnapshots snapshots;
+  std::optional<Error> conflict;
+  for (const std::string& dataset :
+       std::ranges::to<std::set>(std::views::transform(manifest.jobs, &JobSpec::dataset))) {
+    try {
+      if (auto snapshot = storage.pin_snapshot(dataset, sequence)) snapshots[dataset] = std::move(snapshot);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kConflict) throw;
+      conflict = error;
+    }
+  }
+  if (conflict && snapshots.empty()) {
+    throw_error(ErrorCode::kConflict, "{}; `tercet batch rerun --current-data` reads a new snapshot", conflict->what());
+  }
+  return snapshots;
+}
+
 }  // namespace
 
-bool can_rerun(const BatchSummary& summary) {
-  return get_age_seconds(summary) < kRerunWindowSeconds &&
-         std::ranges::any_of(summary.state_counts, [](const auto& entry) { return entry.first != "succeeded"; });
+bool holds_snapshot(const BatchSummary& summary) {
+  return !summary.held_datasets.empty() && get_age_seconds(summary) < kSnapshotHoldSeconds;
 }
 
 BatchService::BatchService(const LeaderServices& services) : services_(services), store_(services.store) {
-  const std::vector<BatchSummary> summaries = store_.read_summaries();
-  for (const BatchSummary& summary : summaries) {
-    std::shared_ptr<const uint64_t> sequence_hold;
-    try {
-      if (can_rerun(summary)) sequence_hold = services_.storage.hold_sequence(summary.sequence);
-    } catch (const Error& error) {
-      spdlog::warn("snapshot_lost batch={} error={:?}", summary.id, std::string_view(error.what()));
-    }
-    if (summary.end_unix_ms == 0) {
-      spdlog::info("batch_resumed batch={}", summary.id);
-      start_batch(std::make_shared<BatchRun>(services_, store_.read_batch(summary.id), store_.read_jobs(summary.id), 0),
-                  sequence_hold, true);
-    } else {
-      const std::scoped_lock lock(mutex_);
-      entries_[summary.id] = {summary, nullptr, sequence_hold};
-    }
-  }
+  for (BatchSummary& summary : store_.read_summaries()) restore_batch(std::move(summary));
+  services_.storage.set_job_gateway(*this);
 }
 
-void BatchService::start_batch(const std::shared_ptr<BatchRun>& run, std::shared_ptr<const uint64_t> sequence_hold,
-                               bool is_resumed) {
-  run->start_plans(is_resumed);
+std::mutex& BatchService::get_batch_mutex(const std::string& id) {
+  return batch_mutexes_[hash_bytes(view_bytes(id)) % batch_mutexes_.size()];
+}
+
+std::shared_ptr<BatchRun> BatchService::load_batch(const BatchSummary& summary) {
+  return std::make_shared<BatchRun>(services_, store_.read_batch(summary.id), store_.read_jobs(summary.id), summary);
+}
+
+void BatchService::restore_batch(BatchSummary summary) {
+  if (summary.end_unix_ms == 0) {
+    spdlog::info("batch_resumed batch={}", summary.id);
+    const auto run = load_batch(summary);
+    return start_batch(run, pin_readable_snapshots(services_.storage, run->get_summary()), true);
+  }
+  // A summary of version 2 has neither counters nor held_datasets.
+  if (summary.io_bytes.empty() && get_age_seconds(summary) < kSnapshotHoldSeconds &&
+      summary.state_counts.size() > summary.state_counts.count(get_outcome_name(OutcomeKind::kSucceeded))) {
+    summary = load_batch(summary)->get_summary();
+  }
+  Entry entry{.summary = summary};
+  if (holds_snapshot(summary)) entry.snapshots = pin_readable_snapshots(services_.storage, summary);
   const std::scoped_lock lock(mutex_);
-  entries_[run->get_record().id] = {run->get_summary(), run, std::move(sequence_hold)};
+  entries_[summary.id] = std::move(entry);
+}
+
+void BatchService::start_batch(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots, bool is_resumed) {
+  run->add_plans(snapshots, is_resumed);
+  const std::string& id = run->get_table().get_submission().id;
+  const std::scoped_lock lock(mutex_);
+  entries_[id] = {.summary = run->get_summary(), .run = run, .snapshots = std::move(snapshots)};
   ++running_count_;
-  std::thread([this, run] {
+  std::thread([this, run, id] {
     run->supervise_jobs();
+    DatasetSnapshots released_snapshots;  // Destroyed after the lock is released.
     const std::scoped_lock end_lock(mutex_);
     --running_count_;
-    const auto entry = entries_.find(run->get_record().id);
-    if (entry == entries_.end() || entry->second.run != run) return;
-    entry->second.summary = run->get_summary();
-    entry->second.run.reset();
-    if (!can_rerun(entry->second.summary)) entry->second.sequence_hold.reset();
+    if (!entries_.contains(id) || entries_.at(id).run != run) return;
+    Entry& entry = entries_.at(id);
+    released_snapshots = std::move(entry.snapshots);
+    entry = {.summary = run->get_summary()};
+    for (const std::string& dataset : entry.summary.held_datasets)
+      entry.snapshots.insert(released_snapshots.extract(dataset));
   }).detach();
 }
 
-std::shared_ptr<BatchRun> BatchService::submit_batch(const std::string& id, const Json& manifest, bool is_streaming,
-                                                     std::optional<uint64_t> sequence) {
-  validate_batch_id(id);
-  const Manifest parsed_manifest = parse_manifest(manifest);
-  BatchSubmission record{id, format_json(manifest), is_streaming};
-  const std::scoped_lock batch_lock(get_batch_mutex(id));
-  std::unique_lock lock(mutex_);
-  const bool is_known = entries_.contains(id);
-  if (!is_known && running_count_ >= kMaxRunningBatchCount) {
+void BatchService::check_capacity(const BatchSummary& summary) {
+  const std::scoped_lock lock(mutex_);
+  if (running_count_ >= kMaxRunningBatchCount)
     throw_error(ErrorCode::kResourceExhausted, "{} batches are running, which is the limit", running_count_);
+  if (is_retention_full_ && !summary.is_evictable) {
+    throw_error(ErrorCode::kResourceExhausted,
+                "the retained results exceed {} batches or {} MiB; delete some with `tercet batch delete`, and set a "
+                "shorter retention_seconds",
+                kMaxKeptBatchCount, kMaxKeptBytes / kMiB);
   }
-  lock.unlock();
-  if (is_known) {
-    auto run = get_batch(id);
-    if (run->get_record().manifest_text != record.manifest_text || run->get_record().is_streaming != is_streaming) {
-      throw_error(ErrorCode::kConflict, "batch \"{}\" exists with another manifest or output mode", id);
-    }
-    return run;
+}
+
+std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
+  const Manifest manifest = parse_manifest(request.manifest);
+  StorageService& storage = services_.storage;
+  const auto latest_sequence = storage.hold_sequence();
+  BatchSubmission submission{.id = request.id,
+                             .manifest_text = format_json(request.manifest),
+                             .is_streaming = request.is_streaming,
+                             .sequence = request.sequence.value_or(*latest_sequence),
+                             .submit_unix_ms = get_unix_milliseconds(),
+                             .request_id = request.request_id,
+                             .instance_id = generate_random_id(),
+                             .default_seed = request.default_seed ? *request.default_seed : storage.get_cluster_seed()};
+  DatasetSnapshots snapshots = pin_manifest_snapshots(storage, manifest, submission.sequence);
+  if (request.repaired_submission) {
+    submission.instance_id = request.repaired_submission->instance_id;
+    submission.planning_inputs = std::move(request.repaired_submission->planning_inputs);
+    submission.repair = std::move(request.repaired_submission->repair);
+  } else {
+    submission.planning_inputs =
+        encode_planning_inputs({.cluster = measure_cluster_profile(services_, !request.is_streaming),
+                                .datasets = measure_dataset_profiles(snapshots)});
   }
-  auto sequence_hold = services_.storage.hold_sequence(sequence);
-  record.sequence = *sequence_hold;
-  record.submit_unix_ms = get_unix_milliseconds();
-  record.cluster = measure_cluster_profile(services_.membership, services_.has_tls, !is_streaming);
-  record.datasets = measure_dataset_profiles(services_.storage, parsed_manifest, record.sequence);
-  auto run = std::make_shared<BatchRun>(services_, std::move(record), std::vector<JobRecord>(), 0);
-  start_batch(run, std::move(sequence_hold), false);
+  auto run = std::make_shared<BatchRun>(services_, std::move(submission));
+  check_capacity(run->get_summary());
+  start_batch(run, std::move(snapshots), false);
   return run;
 }
 
-std::shared_ptr<BatchRun> BatchService::get_batch(const std::string& id) {
-  std::unique_lock lock(mutex_);
-  const auto entry = entries_.find(id);
-  if (entry != entries_.end() && entry->second.run) return entry->second.run;
-  const int64_t end_unix_ms = entry == entries_.end() ? 0 : entry->second.summary.end_unix_ms;
-  lock.unlock();
-  if (end_unix_ms == 0) {
-    services_.store.confirm_leadership();
-    throw_error(ErrorCode::kNotFound, "batch \"{}\" does not exist or has expired", id);
+BatchService::SubmitResult BatchService::submit_batch(BatchRequest request) {
+  validate_batch_id(request.id);
+  const std::scoped_lock batch_lock(get_batch_mutex(request.id));
+  if (!has_batch(request.id)) return {.batch = create_batch(std::move(request))};
+  auto run = get_batch(request.id);
+  const BatchSubmission& submission = run->get_table().get_submission();
+  if (submission.manifest_text != format_json(request.manifest) || submission.is_streaming != request.is_streaming ||
+      submission.repair.has_value() != request.repaired_submission.has_value()) {
+    throw_error(ErrorCode::kConflict, "batch \"{}\" exists with another manifest or output mode", request.id);
   }
-  return std::make_shared<BatchRun>(services_, store_.read_batch(id), store_.read_jobs(id), end_unix_ms);
+  const bool is_retry = !request.request_id.empty() && request.request_id == submission.request_id;
+  const bool is_replayed = !is_retry && run->get_summary().end_unix_ms != 0;
+  return {.batch = std::move(run), .is_replayed = is_replayed};
+}
+
+bool BatchService::has_batch(const std::string& id) {
+  const std::scoped_lock lock(mutex_);
+  return entries_.contains(id);
+}
+
+std::shared_ptr<BatchRun> BatchService::get_batch(const std::string& id) {
+  std::optional<BatchSummary> summary;
+  if (const std::scoped_lock lock(mutex_); entries_.contains(id)) {
+    if (entries_.at(id).run) return entries_.at(id).run;
+    summary = entries_.at(id).summary;
+  }
+  if (summary) return load_batch(*summary);
+  throw_error(ErrorCode::kNotFound, "batch \"{}\" does not exist or has expired", id);
 }
 
 std::vector<BatchSummary> BatchService::list_batches() {
   const std::scoped_lock lock(mutex_);
   std::vector<BatchSummary> summaries;
   summaries.reserve(entries_.size());
-  for (const auto& [id, entry] : entries_) summaries.push_back(entry.run ? entry.run->get_summary() : entry.summary);
+  for (const auto& [id, entry] : entries_) summaries.push_back(entry.get_summary());
   std::ranges::sort(summaries, std::greater(), &BatchSummary::submit_unix_ms);
   return summaries;
 }
 
 void BatchService::delete_batch(const std::string& id) {
   const std::scoped_lock batch_lock(get_batch_mutex(id));
-  std::unique_lock lock(mutex_);
-  const auto entry = entries_.find(id);
-  if (entry == entries_.end()) return;
-  const BatchSummary summary = entry->second.run ? entry->second.run->get_summary() : entry->second.summary;
+  Entry entry;  // Keeps the snapshots until the lock is released.
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!entries_.contains(id)) return;
+    entry = entries_.at(id);
+  }
+  const BatchSummary summary = entry.get_summary();
   if (summary.end_unix_ms == 0) throw_error(ErrorCode::kConflict, "batch \"{}\" is running; cancel it first", id);
-  lock.unlock();
   for (const JobIndex index : summary.output_jobs) services_.storage.delete_output(get_job_id(id, index));
   store_.delete_batch(id);
-  lock.lock();
+  const std::scoped_lock lock(mutex_);
   entries_.erase(id);
 }
 
 void BatchService::expire_batches() {
-  size_t kept_count = 0;
-  uint64_t kept_bytes = 0;
+  KeptTotals evictable_totals;
+  KeptTotals retained_totals;
   for (const BatchSummary& summary : list_batches()) {
     if (summary.end_unix_ms == 0) continue;
-    ++kept_count;
-    kept_bytes += summary.stored_bytes;
-    // Stored output always lasts its whole retention.
-    const bool is_past_limits =
-        (kept_count > kMaxKeptBatchCount || kept_bytes > kMaxKeptBytes) && summary.output_jobs.empty();
-    if (is_past_limits || get_age_seconds(summary) > summary.retention_seconds) {
+    KeptTotals& totals = summary.is_evictable ? evictable_totals : retained_totals;
+    ++totals.batch_count;
+    totals.byte_count += summary.stored_bytes;
+    if ((summary.is_evictable && totals.is_past_limits()) || get_age_seconds(summary) > summary.retention_seconds) {
       try {
         delete_batch(summary.id);
       } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
         spdlog::debug("expiry_postponed batch={} error={:?}", summary.id, std::string_view(error.what()));
       }
-    } else if (!can_rerun(summary)) {
+    } else if (!summary.held_datasets.empty() && !holds_snapshot(summary)) {
+      DatasetSnapshots released_snapshots;
       const std::scoped_lock lock(mutex_);
       const auto entry = entries_.find(summary.id);
-      if (entry != entries_.end() && !entry->second.run) entry->second.sequence_hold.reset();
+      if (entry != entries_.end() && !entry->second.run) released_snapshots.swap(entry->second.snapshots);
     }
   }
+  const std::scoped_lock lock(mutex_);
+  is_retention_full_ = retained_totals.is_past_limits();
+}
+
+std::string BatchService::run_job(const std::string& batch_id, const Json& manifest,
+                                  const std::stop_token& stop_token) {
+  const auto run = submit_batch({.id = batch_id, .manifest = manifest}).batch;
+  while (run->get_summary().end_unix_ms == 0) {
+    if (stop_token.stop_requested()) {
+      run->cancel_jobs(std::nullopt);
+      throw_error(ErrorCode::kCancelled, "batch \"{}\" was cancelled", batch_id);
+    }
+    run->wait_for_jobs(0, kStopPollInterval);
+  }
+  const auto lock = run->get_table().lock_jobs();
+  const JobEntry& job = run->get_table().get_job(0);
+  if (!job.lifecycle.has_succeeded()) throw Error(ErrorCode::kConflict, job.report.at("error"));
+  return get_job_id(batch_id, 0);
+}
+
+JobOrigin BatchService::describe_job(const std::string& job_id) {
+  const auto [batch_id, index] = parse_job_id(job_id);
+  const auto run = get_batch(batch_id);
+  JobTable& table = run->get_table();
+  const bool has_filter = table.get_job(index).spec.has_filter();
+  return {.fields = table.get_manifest_document()["jobs"][index],
+          .has_filter = has_filter,
+          .sequence = table.get_submission().sequence};
 }
 
 }  // namespace tercet

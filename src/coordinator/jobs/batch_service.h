@@ -3,52 +3,74 @@
 #include <array>
 
 #include "coordinator/jobs/batch_run.h"
+#include "coordinator/storage/job_gateway.h"
 #include "rpc/http.h"
 
 namespace tercet {
 
-// Whether the batch has a job that has not succeeded, and is recent enough to still hold its snapshot.
-bool can_rerun(const BatchSummary& summary);
+struct BatchRequest {
+  std::string id;
+  std::string request_id;
+  Json manifest;
+  bool is_streaming = false;
+  // A rerun or a repair takes these from the original batch.
+  std::optional<uint64_t> sequence;
+  std::optional<uint64_t> default_seed;
+  std::optional<BatchSubmission> repaired_submission;  // With `repair` set.
+};
+
+// Returns whether the batch keeps a snapshot readable: it runs, or has recently ended and may be rerun or repaired.
+bool holds_snapshot(const BatchSummary& summary);
 
 // The leader's batches: submission, lookup, resumption after a leader change, and expiry. Thread-safe; it lives as
 // long as the process.
-class BatchService {
+class BatchService final : public JobGateway {
  public:
   // Resumes the batches that an earlier leader left unfinished.
   explicit BatchService(const LeaderServices& services);
 
   const LeaderServices& get_services() const { return services_; }
-  // Idempotent: an existing batch with the same content is returned. `sequence` selects an earlier snapshot.
-  std::shared_ptr<BatchRun> submit_batch(const std::string& id, const Json& manifest, bool is_streaming,
-                                         std::optional<uint64_t> sequence);
+  struct SubmitResult {
+    std::shared_ptr<BatchRun> batch;
+    bool is_replayed = false;  // Another request had submitted the batch, and it had finished.
+  };
+  // Idempotent: an existing batch with the same content is returned.
+  SubmitResult submit_batch(BatchRequest request);
+  bool has_batch(const std::string& id);
   // Throws kNotFound.
   std::shared_ptr<BatchRun> get_batch(const std::string& id);
   // Returns the newest first.
   std::vector<BatchSummary> list_batches();
-  // Deletes a finished batch's results and stored output.
-  void delete_batch(const std::string& id);
-  // Deletes the batches past their retention, and the oldest beyond the limits on count and size.
+  // Deletes the batches past their retention, and the oldest evictable ones beyond the limits on count and size.
   void expire_batches();
+
+  std::string run_job(const std::string& batch_id, const Json& manifest, const std::stop_token& stop_token) override;
+  void delete_batch(const std::string& id) override;
+  JobOrigin describe_job(const std::string& job_id) override;
 
  private:
   struct Entry {
     BatchSummary summary;
     std::shared_ptr<BatchRun> run;  // While it runs.
-    // Kept after the end if a job did not succeed, so that a rerun can read the same snapshot.
-    std::shared_ptr<const uint64_t> sequence_hold;
+    DatasetSnapshots snapshots;     // Those of summary.held_datasets.
+
+    BatchSummary get_summary() const { return run ? run->get_summary() : summary; }
   };
-  std::mutex& get_batch_mutex(const std::string& id) {
-    return batch_mutexes_[hash_bytes(view_bytes(id)) % batch_mutexes_.size()];
-  }
-  void start_batch(const std::shared_ptr<BatchRun>& run, std::shared_ptr<const uint64_t> sequence_hold,
-                   bool is_resumed);
+  std::mutex& get_batch_mutex(const std::string& id);
+  void restore_batch(BatchSummary summary);
+  std::shared_ptr<BatchRun> load_batch(const BatchSummary& summary);
+  std::shared_ptr<BatchRun> create_batch(BatchRequest request);
+  void start_batch(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots, bool is_resumed);
+  // Throws kResourceExhausted if the leader has no room for `summary`'s batch.
+  void check_capacity(const BatchSummary& summary);
 
   LeaderServices services_;
   BatchStore store_;
   std::array<std::mutex, 251> batch_mutexes_;  // Serialize the creation and deletion of one ID.
-  std::mutex mutex_;
+  std::mutex mutex_;                           // Taken after those, and before a JobTable's.
   std::map<std::string, Entry> entries_;
   size_t running_count_ = 0;
+  bool is_retention_full_ = false;  // Whether the batches that are not evictable reach a limit by themselves.
 };
 
 // Adds the routes under /v1/batches, /v1/jobs and /v1/plan.

@@ -1,22 +1,40 @@
 #include "coordinator/jobs/batch_store.h"
 
-#include "base/message.h"
+#include "base/number.h"
 
 namespace tercet {
 namespace {
 
+constexpr size_t kMinGeneratedIdLength = 16;
+
 std::string get_index_key(const std::string& id) { return "batches/v2/index/" + id; }
 std::string get_data_prefix(const std::string& id) { return std::format("batches/v2/data/{}/", id); }
+std::string get_placement_prefix(const std::string& id) { return get_data_prefix(id) + "placements/"; }
 
 }  // namespace
 
 std::string get_job_id(const std::string& batch_id, JobIndex index) { return std::format("{}.{}", batch_id, index); }
+
+std::pair<std::string, JobIndex> parse_job_id(const std::string& job_id) {
+  const size_t separator = job_id.rfind('.');
+  const auto index = try_parse_number<JobIndex>(job_id.substr(separator + 1));
+  if (separator == std::string::npos || !index) {
+    throw_error(ErrorCode::kNotFound, "\"{}\" is not a job ID of the form BATCH_ID.INDEX", job_id);
+  }
+  return {job_id.substr(0, separator), *index};
+}
+
+bool is_generated_batch_id(std::string_view batch_id) {
+  return batch_id.size() >= kMinGeneratedIdLength &&
+         batch_id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
 std::string get_ledger_prefix(const std::string& batch_id) { return get_data_prefix(batch_id) + "ledger/"; }
 
 std::vector<BatchSummary> BatchStore::read_summaries() {
   std::vector<BatchSummary> summaries;
   store_.read_prefix(get_index_key(""), [&](const std::string&, const Bytes& value) {
-    summaries.push_back(decode_message<BatchSummary>(value));
+    summaries.push_back(decode_record<BatchSummary>(value));
   });
   return summaries;
 }
@@ -24,30 +42,43 @@ std::vector<BatchSummary> BatchStore::read_summaries() {
 BatchSubmission BatchStore::read_batch(const std::string& id) {
   const std::optional<Bytes> value = store_.read_value(get_data_prefix(id) + "spec");
   if (!value) throw_error(ErrorCode::kNotFound, "batch \"{}\" does not exist or has expired", id);
-  return decode_message<BatchSubmission>(*value);
+  return decode_record<BatchSubmission>(*value);
 }
 
 std::vector<JobRecord> BatchStore::read_jobs(const std::string& id) {
   std::vector<JobRecord> jobs;
   store_.read_prefix(get_data_prefix(id) + "results/", [&](const std::string&, const Bytes& value) {
-    jobs.append_range(decode_message<std::vector<JobRecord>>(value));
+    jobs.append_range(decode_record<std::vector<JobRecord>>(value));
   });
   return jobs;
 }
 
+std::map<JobIndex, PartPlacement> BatchStore::read_placements(const std::string& id) {
+  const std::string prefix = get_placement_prefix(id);
+  std::map<JobIndex, PartPlacement> placements;
+  store_.read_prefix(prefix, [&](const std::string& key, const Bytes& value) {
+    placements[std::stoul(key.substr(prefix.size()))] = decode_record<PartPlacement>(value);
+  });
+  return placements;
+}
+
 void BatchStore::write_batch(const BatchSubmission& record, const BatchSummary& summary) {
-  store_.commit_writes({.puts = {{get_data_prefix(record.id) + "spec", encode_message(record)},
-                                 {get_index_key(record.id), encode_message(summary)}}});
+  store_.commit_writes({.puts = {{get_data_prefix(record.id) + "spec", encode_record(record)},
+                                 {get_index_key(record.id), encode_record(summary)}}});
 }
 
 void BatchStore::write_jobs(const std::vector<JobRecord>& jobs, const BatchSummary& summary) {
-  WriteBatch batch{.puts = {{get_index_key(summary.id), encode_message(summary)}}};
+  WriteBatch batch{.puts = {{get_index_key(summary.id), encode_record(summary)}}};
   if (!jobs.empty()) {
     batch.puts.emplace_back(std::format("{}results/{}", get_data_prefix(summary.id), jobs[0].index),
-                            encode_message(jobs));
+                            encode_record(jobs));
   }
   if (summary.end_unix_ms != 0) batch.deleted_prefixes.push_back(get_ledger_prefix(summary.id));
   store_.commit_writes(batch);
+}
+
+void BatchStore::write_placement(const std::string& id, JobIndex job, const PartPlacement& placement) {
+  store_.commit_writes({.puts = {{get_placement_prefix(id) + std::to_string(job), encode_record(placement)}}});
 }
 
 void BatchStore::delete_batch(const std::string& id) {

@@ -1,45 +1,21 @@
 // The durable state of batches. Keys, under batches/v2/:
-//   index/BATCH                    BatchSummary
-//   data/BATCH/spec                BatchSubmission
-//   data/BATCH/results/JOB         the JobRecords that ended together, named by the first
-//   data/BATCH/ledger/...          the round ledger, deleted when the batch ends
+//   index/BATCH                  BatchSummary
+//   data/BATCH/spec              BatchSubmission
+//   data/BATCH/results/JOB       the JobRecords that ended together, named by the first
+//   data/BATCH/placements/JOB    the PartPlacement of an export to the machines' own disks
+//   data/BATCH/ledger/...        the round ledger, deleted when the batch ends
 #pragma once
 
-#include "jobs/planner.h"
+#include "coordinator/jobs/batch_records.h"
 #include "metadata/metadata_store.h"
 
 namespace tercet {
 
-// Everything that planning depends on, so that a new leader derives the same plans.
-struct BatchSubmission {
-  std::string id;
-  std::string manifest_text;
-  bool is_streaming = false;
-  uint64_t sequence = 0;
-  int64_t submit_unix_ms = 0;
-  ClusterProfile cluster;
-  DatasetProfiles datasets;
-};
-
-struct JobRecord {
-  JobIndex index = 0;
-  std::string document_text;
-  std::optional<PartLayout> part_layout;
-  std::vector<RankOffsets> rank_offsets;
-};
-
-struct BatchSummary {
-  std::string id;
-  uint64_t sequence = 0;
-  int64_t submit_unix_ms = 0;
-  int64_t end_unix_ms = 0;  // 0 while the batch runs.
-  double retention_seconds = 0;
-  uint64_t stored_bytes = 0;
-  std::map<std::string, uint32_t> state_counts;
-  std::vector<JobIndex> output_jobs;  // The jobs that may have stored output.
-};
-
 std::string get_job_id(const std::string& batch_id, JobIndex index);
+// Splits a job ID into its batch ID and index. Throws kNotFound.
+std::pair<std::string, JobIndex> parse_job_id(const std::string& job_id);
+// Returns whether `batch_id` has the form that a client generates for a batch that its user did not name.
+bool is_generated_batch_id(std::string_view batch_id);
 std::string get_ledger_prefix(const std::string& batch_id);
 
 class BatchStore {
@@ -50,10 +26,12 @@ class BatchStore {
   // Throws kNotFound.
   BatchSubmission read_batch(const std::string& id);
   std::vector<JobRecord> read_jobs(const std::string& id);
+  std::map<JobIndex, PartPlacement> read_placements(const std::string& id);
 
   void write_batch(const BatchSubmission& record, const BatchSummary& summary);
   // Stores `jobs` and `summary` together. A summary that has ended also deletes the ledger.
   void write_jobs(const std::vector<JobRecord>& jobs, const BatchSummary& summary);
+  void write_placement(const std::string& id, JobIndex job, const PartPlacement& placement);
   void delete_batch(const std::string& id);
 
  private:

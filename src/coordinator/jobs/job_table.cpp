@@ -1,21 +1,68 @@
 #include "coordinator/jobs/job_table.h"
 
+#include "base/hash.h"
+
 namespace tercet {
+namespace {
 
-JobTable::JobTable(BatchSubmission batch_record)
-    : record(std::move(batch_record)),
-      manifest(parse_manifest(parse_json(record.manifest_text, "the manifest"))),
-      jobs(manifest.jobs.size()) {}
+constexpr uint64_t kMaxInitialVersion = uint64_t{1} << 52;  // Versions stay exact in every JSON parser.
+// A scan or a delivered part can change a stage without a signal.
+constexpr Duration kRecheckInterval = 200ms;
 
-void JobTable::end_job(JobIndex index, JobOutcome outcome) {
-  JobProgress& job = jobs.at(index);
-  if (job.outcome) return;
-  job.outcome = std::move(outcome);
-  signal->notify_change();
+}  // namespace
+
+void JobEntry::poll_shuffles(Scheduler& scheduler) {
+  for (const auto& round : rounds) {
+    if (!round->is_full_shuffle(spec.index)) continue;
+    for (RoundStage& stage : round->stages) stage.poll_usage(scheduler);
+  }
 }
 
-void JobTable::end_job_with_error(JobIndex index, std::string state, std::string_view message) {
-  end_job(index, {std::move(state), std::format("job \"{}\": {}", manifest.jobs.at(index).name, message)});
+void JobEntry::charge_retries() {
+  uint64_t repeated_shuffle_count = 0;
+  for (const auto& round : rounds) repeated_shuffle_count += round->count_repeated_shuffles(spec.index);
+  lifecycle.charge_retries(repeated_shuffle_count);
+}
+
+JobTable::JobTable(BatchSubmission submission, const std::vector<JobRecord>& ended_jobs)
+    : submission_(std::move(submission)),
+      manifest_document_(parse_json(submission_.manifest_text, "the manifest")),
+      manifest_(parse_manifest(manifest_document_, submission_.default_seed)),
+      planning_inputs_(try_decode_planning_inputs(submission_.planning_inputs)),
+      signal_(std::make_shared<ChangeSignal>(generate_random_bits() % kMaxInitialVersion)) {
+  for (const JobSpec& spec : manifest_.jobs) {
+    if (!submission_.repair || submission_.repair->jobs.contains(spec.index)) jobs_.emplace(spec.index, JobEntry{spec});
+  }
+  for (const JobRecord& record : ended_jobs) {
+    JobEntry& job = get_job(record.index);
+    job.report = Json::parse(record.report_text);
+    job.lifecycle.end_job({.kind = parse_outcome_name(job.report.at("state").get<std::string>()),
+                           .result = job.report.value("result", Json())});
+    job.lifecycle.apply_event(JobEvent::kOutcomeStored);
+    if (record.output) job.parts.emplace(*record.output, job.lifecycle.get_outcome().result);
+  }
+}
+
+JobEntry& JobTable::get_job(JobIndex index) {
+  const auto entry = jobs_.find(index);
+  if (entry == jobs_.end())
+    throw_error(ErrorCode::kNotFound, "job {} does not exist", get_job_id(submission_.id, index));
+  return entry->second;
+}
+
+JobEntry* JobTable::find_active_job(JobIndex index) {
+  const auto entry = jobs_.find(index);
+  return entry == jobs_.end() || entry->second.lifecycle.has_outcome() ? nullptr : &entry->second;
+}
+
+bool JobTable::wait_until(const std::function<bool()>& is_done, Clock::time_point deadline) const {
+  while (true) {
+    const uint64_t version = signal_->get_version();
+    if (const auto lock = lock_jobs(); is_done()) return true;
+    const auto timeout = std::chrono::ceil<Duration>(deadline - Clock::now());
+    if (timeout <= 0ms) return false;
+    signal_->wait_for_change(version, std::min(timeout, kRecheckInterval));
+  }
 }
 
 }  // namespace tercet

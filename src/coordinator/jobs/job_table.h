@@ -1,65 +1,65 @@
 #pragma once
 
 #include <mutex>
+#include <ranges>
 
 #include "base/change_signal.h"
 #include "coordinator/jobs/batch_store.h"
-#include "coordinator/scheduling/scheduler.h"
+#include "coordinator/jobs/job_lifecycle.h"
+#include "coordinator/jobs/round.h"
+#include "coordinator/output/part_table.h"
 
 namespace tercet {
 
-class RoundLedger;
-
-struct RoundReference {
-  std::string plan_id;
-  StageId stage = 0;
-  std::string name;
-  size_t job_count = 0;  // The jobs that divide the round's shared bytes.
-  bool is_full_shuffle = false;
-};
-
-struct JobOutcome {
-  std::string state;  // succeeded, failed, refused or aborted.
-  std::string error;
-  Json result;
-};
-
-struct JobParts {
-  RoundReference round;
-  PartLayout layout;
-  size_t part_count = 0;
-  Json result;  // Null until the plan has verified the parts.
-  std::vector<RankOffsets> rank_offsets;
-  bool is_staged = false;      // Every part is exported, but some are not acknowledged, since their machine can fail.
-  bool is_publishing = false;  // Every part is exported, and the client writes the manifest.
-};
-
-struct JobProgress {
+struct JobEntry {
+  const JobSpec& spec;
+  JobLifecycle lifecycle{spec};
   JobEstimate estimate;
-  RoundLedger* ledger = nullptr;  // Valid while the job has no outcome.
-  std::vector<RoundReference> rounds;
-  uint32_t charged_round_count = 0;
-  std::optional<JobParts> parts;
-  std::optional<JobOutcome> outcome;
-  Json document;  // Null until the outcome is durable. Clients see an outcome only then.
+  std::vector<std::shared_ptr<BudgetRound>> rounds;
+  std::optional<PartTable> parts;
+  bool has_selected_count = false;
+  Json report_fields = Json::object();  // What the plan and the exporter add to the report.
+  Json report;                          // The final report. Clients see it once the job has ended.
 
-  uint32_t get_used_round_count() const { return rounds.size() + charged_round_count; }
+  // Brings the measurements of the full shuffles up to date.
+  void poll_shuffles(Scheduler& scheduler);
+  // Charges the retries that the rounds have measured to the round budget.
+  void charge_retries();
 };
 
-// The state of a batch's jobs, shared by its plans, its supervisor and the API. Lock `mutex` before the scheduler's.
-struct JobTable {
-  explicit JobTable(BatchSubmission batch_record);
+// The jobs of one batch, shared by its plans, its supervisor and the API.
+class JobTable {
+ public:
+  JobTable(BatchSubmission submission, const std::vector<JobRecord>& ended_jobs);
 
-  // The first outcome of a job is final. The caller holds `mutex`.
-  void end_job(JobIndex index, JobOutcome outcome);
-  void end_job_with_error(JobIndex index, std::string state, std::string_view message);
+  // These need no lock.
+  const BatchSubmission& get_submission() const { return submission_; }
+  const Json& get_manifest_document() const { return manifest_document_; }
+  const Manifest& get_manifest() const { return manifest_; }
+  // Absent if another version of the program planned the batch.
+  const std::optional<PlanningInputs>& get_planning_inputs() const { return planning_inputs_; }
+  // Notified when a job or one of its stages changes. Its version is unique across leaders, since clients wait on it.
+  const std::shared_ptr<ChangeSignal>& get_signal() const { return signal_; }
 
-  const BatchSubmission record;
-  const Manifest manifest;
-  // Its version is unique across leaders, since clients wait on it.
-  const std::shared_ptr<ChangeSignal> signal = std::make_shared<ChangeSignal>(generate_random_bits() >> 12);
-  std::mutex mutex;
-  std::vector<JobProgress> jobs;
+  // Guards the entries and their rounds. It is taken before the scheduler's lock, and never held across I/O.
+  [[nodiscard]] std::unique_lock<std::mutex> lock_jobs() const { return std::unique_lock(mutex_); }
+  auto list_jobs() { return std::views::values(jobs_); }
+  // Throws kNotFound.
+  JobEntry& get_job(JobIndex index);
+  // Returns nullptr if the job has an outcome, or is not part of this repair.
+  JobEntry* find_active_job(JobIndex index);
+
+  // Returns whether `is_done` became true before `deadline`. It runs under the lock, which the caller must not hold.
+  bool wait_until(const std::function<bool()>& is_done, Clock::time_point deadline = Clock::time_point::max()) const;
+
+ private:
+  BatchSubmission submission_;
+  Json manifest_document_;
+  Manifest manifest_;
+  std::optional<PlanningInputs> planning_inputs_;
+  std::shared_ptr<ChangeSignal> signal_;
+  mutable std::mutex mutex_;
+  std::map<JobIndex, JobEntry> jobs_;  // A repair has only some of the manifest's jobs.
 };
 
 }  // namespace tercet

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "base/failpoint.h"
 #include "base/message.h"
+#include "planning/time_pruning.h"
+#include "record/value.h"
 
 namespace tercet {
 namespace {
@@ -13,228 +13,327 @@ namespace {
 // A plan that reads at most this much per worker may use the workers' interactive memory.
 constexpr uint64_t kMaxInteractiveBytesPerWorker = 8 * kMiB;
 
-// Waiting parts, and the shuffle files that they keep, are dirty pages. Past a tenth of a host's memory the kernel
-// writes those to the disk, which slows the export that they wait for; see journal/sort-kernel-time.md.
-uint64_t choose_max_waiting_part_bytes(const ClusterProfile& cluster) {
-  const uint64_t disk_bytes =
-      cluster.worker_count * std::min(cluster.free_disk_bytes / 5, 8 * cluster.memory_cap_bytes);
-  if (!cluster.is_single_host) return disk_bytes;
-  return std::min<uint64_t>(disk_bytes, std::max<uint64_t>(cluster.machine_memory_bytes / 128, 256 * kMiB));
-}
-
 }  // namespace
 
-PlanRun::PlanRun(std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
-                 std::shared_ptr<const DatasetSnapshot> snapshot, Scheduler& scheduler, MetadataStore& store,
-                 bool is_resumed)
+PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
+                 std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed)
     : table_(std::move(table)),
+      submission_(table_->get_submission()),
+      cluster_(table_->get_planning_inputs()->cluster),
+      dataset_(table_->get_planning_inputs()->datasets.at(table_->get_manifest().jobs.at(plan.jobs.at(0)).dataset)),
       plan_(std::move(plan)),
       // The submission time tells apart two batches that reuse an expired ID.
-      id_(std::format("{}/{}/{}", table_->record.id, table_->record.submit_unix_ms, plan_index)),
-      scheduler_(scheduler),
-      ledger_(store, std::format("{}{}/", get_ledger_prefix(table_->record.id), plan_index), is_resumed) {
-  const BatchSubmission& record = table_->record;
-  const JobSpec& first_job = table_->manifest.jobs.at(plan_.jobs.at(0));
-  const uint64_t stored_bytes = record.datasets.at(first_job.dataset).stored_bytes;
-  const ClusterProfile& cluster = record.cluster;
-  const auto jobs =
-      std::views::transform(plan_.jobs, [&](JobIndex index) -> auto& { return table_->manifest.jobs[index]; });
-  const bool is_interactive = stored_bytes <= kMaxInteractiveBytesPerWorker * cluster.worker_count;
-  const bool has_streamed_parts = record.is_streaming && std::ranges::any_of(jobs, &JobSpec::has_parts);
-  scheduler.add_plan({.id = id_,
-                      .batch_id = record.id,
-                      .priority = first_job.priority,
-                      .order = plan_index,
-                      .is_interactive = is_interactive,
-                      .has_streamed_parts = has_streamed_parts,
-                      // Across machines a sort waits for the network, and other plans should use that time.
-                      .yields_to_exports = cluster.is_single_host && !has_streamed_parts &&
-                                           std::ranges::none_of(jobs, &JobSpec::deadline_seconds),
-                      .max_waiting_part_bytes = choose_max_waiting_part_bytes(cluster),
-                      .stall_timeout_seconds = table_->manifest.stall_timeout_seconds,
-                      .snapshot = std::move(snapshot),
-                      .signal = table_->signal});
-  const std::scoped_lock lock(table_->mutex);
-  for (const JobIndex index : plan_.jobs) {
-    table_->jobs[index].ledger = &ledger_;
-    table_->jobs[index].charged_round_count = ledger_.get_charge(index);
-  }
+      id_(std::format("{}/{}/{}", submission_.id, submission_.submit_unix_ms, plan_index)),
+      scheduler_(services.scheduler),
+      ledger_(services.store, std::format("{}{}/", get_ledger_prefix(submission_.id), plan_index), is_resumed) {
+  const Manifest& manifest = table_->get_manifest();
+  TimePruner pruner(dataset_);
+  for (const JobIndex index : plan_.jobs) time_bounds_[index] = pruner.get_job_bounds(manifest.jobs[index]);
+  const JobSpec& first_job = manifest.jobs[plan_.jobs[0]];
+  scheduler_.add_plan({.id = id_,
+                       .batch_id = submission_.id,
+                       .priority = first_job.priority,
+                       .order = plan_index,
+                       .is_interactive = dataset_.stored_bytes <= kMaxInteractiveBytesPerWorker * cluster_.worker_count,
+                       .stall_timeout_seconds = manifest.stall_timeout_seconds,
+                       .snapshot = std::move(snapshot),
+                       .signal = table_->get_signal(),
+                       .batch_where = first_job.batch_where});
 }
 
 void PlanRun::run_plan() {
-  std::optional<Error> error;
+  Error error(ErrorCode::kInternal, "the plan ended without a result");
   try {
     plan_.run(*this);
   } catch (const std::exception& exception) {
     error = convert_exception(exception);
   }
   scheduler_.close_plan(id_);
-  {
-    const std::scoped_lock lock(table_->mutex);
-    for (const JobIndex index : plan_.jobs) {
-      const auto& parts = table_->jobs[index].parts;
-      if (parts && !parts->result.is_null()) continue;
-      table_->end_job_with_error(index, error && error->get_code() == ErrorCode::kConflict ? "aborted" : "failed",
-                                 error ? error->what() : "the plan ended without a result");
-    }
+  const OutcomeKind kind = error.get_code() == ErrorCode::kConflict ? OutcomeKind::kAborted : OutcomeKind::kFailed;
+  for (const JobIndex index : plan_.jobs) {
+    update_job(index, [&](JobEntry& job) {
+      if (submission_.repair && job.parts) finish_repair(job);
+      if (job.lifecycle.get_state() == JobState::kRunning) job.lifecycle.end_with_error(kind, error.what());
+    });
   }
-  wait_until([&] {
-    return std::ranges::none_of(plan_.jobs, [&](JobIndex index) { return table_->jobs[index].document.is_null(); });
-  });
+  table_->wait_until([&] { return have_all_jobs_ended(); });
   scheduler_.remove_plan(id_);
 }
 
-void PlanRun::wait_until(const std::function<bool()>& is_done) {
-  while (true) {
-    const uint64_t version = table_->signal->get_version();
-    {
-      const std::scoped_lock lock(table_->mutex);
-      for (auto& [id, round] : rounds_) {
-        if (round.is_cancelled ||
-            std::ranges::any_of(round.jobs, [&](JobIndex job) { return !table_->jobs[job].outcome; }))
-          continue;
-        round.is_cancelled = true;
-        scheduler_.cancel_stage(id_, id);
-      }
-      if (is_done()) return;
+bool PlanRun::have_all_jobs_ended() {
+  return std::ranges::all_of(plan_.jobs, [&](JobIndex index) {
+    return (submission_.repair && !submission_.repair->jobs.contains(index)) ||
+           table_->get_job(index).lifecycle.has_ended();
+  });
+}
+
+bool PlanRun::is_stage_needed(const RoundStage& stage) {
+  // A repair derives the original parameters only if the plan sees the reports of the other jobs' earlier rounds too.
+  const bool serves_whole_plan = submission_.repair && !part_stages_.contains(stage.get_id());
+  return std::ranges::any_of(serves_whole_plan ? plan_.jobs : stage.get_jobs(),
+                             [&](JobIndex index) { return table_->find_active_job(index) != nullptr; });
+}
+
+void PlanRun::check_stages() {
+  const auto lock = table_->lock_jobs();
+  if (have_all_jobs_ended()) return;
+  for (const auto& [id, stage] : stages_) {
+    if (stage->get_status().is_cancelled) continue;
+    if (!is_stage_needed(*stage)) scheduler_.cancel_stage(id_, id);
+    stage->poll_status(scheduler_);
+    const std::optional<StageFailure>& failure = stage->get_status().failure;
+    if (!failure) continue;
+    for (const JobIndex index : stage->get_jobs()) {
+      if (JobEntry* job = table_->find_active_job(index))
+        job->lifecycle.end_with_error(failure->is_abort ? OutcomeKind::kAborted : OutcomeKind::kFailed,
+                                      failure->message);
     }
-    table_->signal->wait_for_change(version, 1s);
+  }
+  // A stage that goes on for other jobs must not wait for the export of a job that has an outcome.
+  for (auto& [id, outputs] : part_stages_) {
+    for (auto output = outputs.begin(); output != outputs.end() && !stages_.at(id)->get_status().is_cancelled;) {
+      if (table_->find_active_job(output->first) != nullptr) {
+        ++output;
+      } else {
+        output->second.acknowledge_all_parts(scheduler_);
+        output = outputs.erase(output);
+      }
+    }
   }
 }
 
-StageDefinition PlanRun::define_stage(StageSpec stage) {
-  const ClusterProfile& cluster = table_->record.cluster;
-  check_invariant(stage.memory_bytes <= cluster.task_memory_bytes,
+void PlanRun::write_checkpoints() {
+  std::vector<LedgerCheckpoint> checkpoints;
+  for (const auto lock = table_->lock_jobs(); const auto& [id, stage] : stages_) {
+    if (auto checkpoint = stage->take_checkpoint()) checkpoints.push_back(std::move(*checkpoint));
+  }
+  ledger_.write_checkpoints(checkpoints);
+}
+
+StageDefinition PlanRun::define_stage(StageSpec stage) const {
+  check_invariant(stage.memory_bytes <= cluster_.task_memory_bytes,
                   "{} asks for memory_bytes={}, above task_memory_bytes={}", stage.function, stage.memory_bytes,
-                  cluster.task_memory_bytes);
-  check_invariant(stage.parameters.size() <= cluster.max_parameter_bytes,
+                  cluster_.task_memory_bytes);
+  check_invariant(stage.parameters.size() <= cluster_.max_parameter_bytes,
                   "{} has {} bytes of parameters, above max_parameter_bytes={}", stage.function,
-                  stage.parameters.size(), cluster.max_parameter_bytes);
+                  stage.parameters.size(), cluster_.max_parameter_bytes);
   const uint64_t parameter_hash = hash_bytes(stage.parameters, hash_bytes(view_bytes(stage.function)));
   return {.id = static_cast<StageId>(parameter_hashes_.size()),
           .parameter_hash = parameter_hash,
           .function = std::move(stage.function),
           .parameters = std::make_shared<Bytes>(std::move(stage.parameters)),
           .memory_bytes = stage.memory_bytes,
-          .thread_count = std::clamp(stage.thread_count, 1U, cluster.thread_count)};
+          .thread_count = std::clamp(stage.thread_count, 1U, cluster_.thread_count),
+          .block_kind = stage.block_kind};
 }
 
 StageId PlanRun::define_scan(StageSpec stage) {
+  std::vector<WordBounds> job_bounds;
+  for (const JobIndex job : stage.jobs.empty() ? plan_.jobs : stage.jobs) job_bounds.push_back(time_bounds_.at(job));
   StageDefinition definition = define_stage(std::move(stage));
   definition.is_scan = true;
+  for (const WordBounds bounds : merge_time_bounds(std::move(job_bounds)))
+    definition.time_intervals.push_back({decode_i64(bounds.minimum), decode_i64(bounds.maximum)});
   parameter_hashes_.push_back(definition.parameter_hash);
   scheduler_.add_stage(id_, std::move(definition));
   return parameter_hashes_.size() - 1;
 }
 
+StageDefinition PlanRun::define_round_stage(RoundSpec& round) const {
+  StageDefinition definition = define_stage(std::move(round.stage));
+  definition.parameter_hash = hash_bytes(encode_message(round.task_parameters), definition.parameter_hash);
+  for (const StageId input : round.inputs)
+    definition.parameter_hash = mix_bits(definition.parameter_hash ^ parameter_hashes_.at(input));
+  definition.jobs = round.jobs;
+  definition.inputs = round.inputs;
+  definition.task_parameters = std::move(round.task_parameters);
+  definition.has_stored_reports =
+      ledger_.find_result(definition.id) != nullptr || (submission_.repair && !round.part_outputs.empty());
+  for (const PartOutput& output : round.part_outputs) {
+    definition.parts.push_back({.job = output.job,
+                                .word_count = static_cast<uint32_t>(output.layout.schema.get_word_count()),
+                                .stored_job_id = submission_.is_streaming ? "" : get_job_id(submission_.id, output.job),
+                                .is_export_deferred = output.layout.has_rank,
+                                .expected_bytes = output.part_bytes});
+  }
+  return definition;
+}
+
 void PlanRun::check_budgets(const RoundSpec& round) {
   bool is_refused = false;
   for (const JobIndex index : round.jobs) {
-    JobProgress& job = table_->jobs.at(index);
-    const uint32_t budget = table_->manifest.jobs[index].round_budget;
-    if (job.outcome || job.get_used_round_count() < budget) continue;
-    table_->end_job_with_error(index, "aborted",
-                               std::format("round \"{}\" would be round {}, past the budget of rounds={}", round.name,
-                                           job.get_used_round_count() + 1, budget));
+    JobEntry* job = table_->find_active_job(index);
+    if (job == nullptr) continue;
+    job->lifecycle.check_round_budget(round.name);
     // Retries can use up a correct plan's budget; the round then goes on for its other jobs.
-    is_refused |= job.charged_round_count == 0;
+    is_refused |= job->lifecycle.has_outcome() && !job->lifecycle.has_retry_charge();
   }
   if (is_refused) throw_error(ErrorCode::kConflict, "the ledger refused round \"{}\" of a shared plan", round.name);
 }
 
 StageId PlanRun::start_round(RoundSpec round) {
   // Stands for job code that opens more rounds than it planned.
-  if (!is_opening_extra_round_ && evaluate_failpoint("plan.extra_round")) {
+  if (!is_opening_extra_round_ && round.window_index == 0 && evaluate_failpoint("plan.extra_round")) {
     is_opening_extra_round_ = true;
     start_round({.name = "extra", .jobs = round.jobs, .stage = round.stage});
     is_opening_extra_round_ = false;
   }
+  if (round.part_output) round.part_outputs = {*round.part_output};
   std::ranges::sort(round.jobs);
-  std::unique_lock lock(table_->mutex);
-  check_budgets(round);
-  lock.unlock();
-  StageDefinition definition = define_stage(std::move(round.stage));
+  if (const auto lock = table_->lock_jobs(); round.window_index == 0) check_budgets(round);
+  StageDefinition definition = define_round_stage(round);
   const StageId id = definition.id;
-  definition.parameter_hash = hash_bytes(encode_message(round.task_parameters), definition.parameter_hash);
-  for (const StageId input : round.inputs)
-    definition.parameter_hash = mix_bits(definition.parameter_hash ^ parameter_hashes_.at(input));
   parameter_hashes_.push_back(definition.parameter_hash);
+  for (const StageId input : round.inputs) consumers_[input].push_back(id);
   evaluate_failpoint("round.before_open");
-  ledger_.open_round(id, definition.parameter_hash);
+  ledger_.open_stage(id, definition.parameter_hash);
   evaluate_failpoint("round.after_open");
 
-  const size_t task_count = round.task_parameters.size();
-  definition.jobs = round.jobs;
-  definition.inputs = std::move(round.inputs);
-  definition.prefetch = std::move(round.prefetch);
-  definition.task_parameters = std::move(round.task_parameters);
-  if (const auto* result = ledger_.find_result(id)) {
-    definition.has_stored_reports = true;
-    definition.stored_usage = result->usage;
-  }
-  if (round.part_output) {
-    definition.part_word_count = round.part_output->layout.schema.get_word_count();
-    definition.is_export_deferred = round.part_output->layout.has_rank;
-    if (!table_->record.is_streaming) definition.stored_job_id = get_job_id(table_->record.id, round.part_output->job);
-  }
-  // Retries may have been charged while the ledger entry was written.
-  lock.lock();
-  check_budgets(round);
+  const auto lock = table_->lock_jobs();
+  track_stage(round, definition);
   scheduler_.add_stage(id_, std::move(definition));
-  rounds_[id] = {round.name, round.jobs};
-  for (const JobIndex index : round.jobs) {
-    JobProgress& job = table_->jobs[index];
-    if (job.outcome) continue;
-    job.rounds.push_back(
-        {id_, id, round.name, round.jobs.size(), std::ranges::contains(round.full_shuffle_jobs, index)});
-    if (round.part_output && round.part_output->job == index)
-      job.parts = {job.rounds.back(), round.part_output->layout, task_count};
+  // A repair computes a part only once the client reports that its file is missing.
+  if (submission_.repair && part_stages_.contains(id)) {
+    for (const auto& [job, output] : part_stages_.at(id)) output.acknowledge_all_parts(scheduler_);
   }
-  table_->signal->notify_change();
+  table_->get_signal()->notify_change();
   return id;
 }
 
+void PlanRun::track_stage(const RoundSpec& round, const StageDefinition& definition) {
+  const StageId id = definition.id;
+  if (round.window_index == 0) {
+    rounds_.push_back(std::make_shared<BudgetRound>(round.name, round.window_count));
+    for (const JobIndex index : round.jobs) latest_rounds_[index] = rounds_.back();
+  }
+  const std::shared_ptr<BudgetRound> budget_round = latest_rounds_[round.jobs.at(0)];
+  check_invariant(budget_round && budget_round->stages.size() == round.window_index &&
+                      round.window_index < budget_round->window_count &&
+                      std::ranges::all_of(
+                          round.jobs, [&](JobIndex job) { return latest_rounds_[job] == budget_round; }),
+                  "window_index={} of round \"{}\" does not continue its jobs' latest round", round.window_index,
+                  round.name);
+  stages_[id] = &budget_round->stages.emplace_back(
+      id_, id, round, StageMeter(round, ledger_.get_checkpoint(id), ledger_.find_result(id)));
+  for (const JobIndex index : round.jobs) {
+    JobEntry* job = table_->find_active_job(index);
+    if (job == nullptr || round.window_index > 0) continue;
+    // This checks the budget again, since retries may have been charged while the ledger entry was written.
+    job->lifecycle.open_round(round.name);
+    if (!job->lifecycle.has_outcome()) job->rounds.push_back(budget_round);
+  }
+  for (const auto [output_index, output] : std::views::enumerate(round.part_outputs)) {
+    const PartStage stage{.plan_id = id_,
+                          .stage = id,
+                          .parameter_hash = definition.parameter_hash,
+                          .output_index = static_cast<uint32_t>(output_index),
+                          .first_part_index = output.first_part_index,
+                          .part_count = static_cast<uint32_t>(definition.task_parameters.size())};
+    part_stages_[id][output.job] = stage;
+    JobEntry* job = table_->find_active_job(output.job);
+    if (job == nullptr) continue;
+    if (!job->parts) job->parts.emplace(output.layout, output.part_count > 0 ? output.part_count : stage.part_count);
+    job->parts->add_stage(stage);
+  }
+}
+
 std::optional<std::vector<Bytes>> PlanRun::wait_for_round(StageId round) {
-  if (const auto* result = ledger_.find_result(round)) return result->reports;
-  RoundLedger::RoundResult result;
-  wait_until([&] {
-    return rounds_.at(round).is_cancelled || scheduler_.inspect_stage(id_, round, [&](const Stage& stage) {
-      if (!stage.has_all_reports()) return false;
-      result = {std::ranges::to<std::vector>(std::views::transform(stage.get_tasks(), &Stage::Task::report)),
-                stage.usage};
-      return true;
-    });
-  });
+  if (const StageResult* result = ledger_.find_result(round)) return result->reports;
+  if (const auto lock = table_->lock_jobs(); submission_.repair && part_stages_.contains(round)) return std::nullopt;
+  table_->wait_until(
+      [&] { return !is_stage_needed(*stages_.at(round)) || scheduler_.get_stage_status(id_, round).has_all_reports; });
+  StageResult result;
+  if (const auto lock = table_->lock_jobs(); is_stage_needed(*stages_.at(round))) {
+    stages_.at(round)->poll_usage(scheduler_);
+    result = {.reports = scheduler_.list_reports(id_, round),
+              .measurement = stages_.at(round)->get_meter().get_measurement()};
+  }
+  const StageMeasurement& measurement = result.measurement;
   uint64_t byte_count = 0;
-  for (const auto& [job, usage] : result.usage.jobs) byte_count += usage.received_bytes;
-  spdlog::info("round_closed plan={} round={:?} job_count={} bytes={} report_bytes={} milliseconds={}", id_,
-               rounds_.at(round).name, rounds_.at(round).jobs.size(), byte_count, result.usage.report_bytes,
-               result.usage.end_unix_ms - result.usage.start_unix_ms);
+  for (const auto& [job, job_measurement] : measurement.jobs) byte_count += job_measurement.received_bytes;
+  spdlog::info("round_closed plan={} stage={} job_count={} bytes={} report_bytes={} milliseconds={}", id_, round,
+               measurement.jobs.size(), byte_count, measurement.report_bytes,
+               measurement.end_unix_ms - measurement.start_unix_ms);
   evaluate_failpoint("round.after_barrier");
-  ledger_.close_round(round, result);
+  ledger_.close_stage(round, result);
   return std::move(result.reports);
 }
 
+void PlanRun::wait_for_release(StageId stage) {
+  const auto is_export_deferred = [&](JobIndex index) {
+    const JobEntry* job = table_->find_active_job(index);
+    return submission_.is_streaming && job != nullptr && job->parts && job->parts->get_layout().has_rank;
+  };
+  table_->wait_until([&] {
+    return std::ranges::all_of(consumers_.at(stage), [&](StageId consumer) {
+      const StageStatus status = scheduler_.get_stage_status(id_, consumer);
+      // Parts with ranks are exported only after the plan's last window.
+      return status.is_settled || !is_stage_needed(*stages_.at(consumer)) ||
+             (status.has_all_reports && std::ranges::any_of(stages_.at(consumer)->get_jobs(), is_export_deferred));
+    });
+  });
+}
+
+void PlanRun::update_job(JobIndex index, const std::function<void(JobEntry&)>& update) {
+  const auto lock = table_->lock_jobs();
+  if (JobEntry* job = table_->find_active_job(index)) {
+    update(*job);
+    table_->get_signal()->notify_change();
+  }
+}
+
+void PlanRun::record_selected_count(JobIndex job, int64_t net_record_count) {
+  update_job(job, [&](JobEntry& entry) {
+    entry.has_selected_count = true;
+    const uint64_t min_count = entry.spec.min_record_count;
+    if (min_count == 0 || std::cmp_greater_equal(net_record_count, min_count)) return;
+    entry.lifecycle.end_with_error(
+        OutcomeKind::kFailed,
+        std::format("it selected {} records, net of retractions, which is below min_record_count={}", net_record_count,
+                    min_count));
+  });
+}
+
+void PlanRun::add_report_field(JobIndex job, const std::string& name, const Json& value) {
+  update_job(job, [&](JobEntry& entry) { entry.report_fields[name] = value; });
+}
+
+void PlanRun::verify_completion(JobEntry& job) {
+  check_invariant(job.spec.min_record_count == 0 || job.has_selected_count,
+                  "the plan did not count the records for min_record_count={}", job.spec.min_record_count);
+  job.poll_shuffles(scheduler_);
+  job.charge_retries();
+}
+
 void PlanRun::finish_job(JobIndex job, Json result) {
-  const std::scoped_lock lock(table_->mutex);
-  table_->end_job(job, {.state = "succeeded", .result = std::move(result)});
+  update_job(job, [&](JobEntry& entry) {
+    verify_completion(entry);
+    entry.lifecycle.end_job({.result = std::move(result)});
+  });
 }
 
 void PlanRun::finish_job_with_parts(JobIndex job, Json result, StageId round, std::vector<RankOffsets> rank_offsets) {
-  const std::scoped_lock lock(table_->mutex);
-  JobProgress& progress = table_->jobs.at(job);
-  if (progress.outcome) return;
-  check_invariant(progress.parts && progress.parts->round.stage == round, "stage {} did not write the parts of job {}",
-                  round, job);
-  result["part_count"] = progress.parts->part_count;
-  progress.parts->result = std::move(result);
-  progress.parts->rank_offsets = std::move(rank_offsets);
-  table_->signal->notify_change();
+  update_job(job, [&](JobEntry& entry) {
+    check_invariant(entry.parts && part_stages_.contains(round), "stage {} wrote no parts of job {}", round, job);
+    verify_completion(entry);
+    entry.parts->set_result(std::move(result), std::move(rank_offsets));
+    entry.lifecycle.apply_event(JobEvent::kPartsVerified);
+  });
+}
+
+void PlanRun::finish_repair(JobEntry& job) {
+  const JobRecord& original = submission_.repair->jobs.at(job.spec.index);
+  if (job.parts->try_restore_result(*original.output, Json::parse(original.report_text).at("result"))) {
+    job.lifecycle.apply_event(JobEvent::kPartsVerified);
+  } else {
+    job.lifecycle.end_with_error(OutcomeKind::kAborted,
+                                 "its parts can no longer be computed with their original boundaries; "
+                                 "`tercet batch rerun --only NAME` computes all of them");
+  }
 }
 
 void PlanRun::fail_job(JobIndex job, std::string message) {
-  const std::scoped_lock lock(table_->mutex);
-  table_->end_job_with_error(job, "failed", message);
+  update_job(job, [&](JobEntry& entry) { entry.lifecycle.end_with_error(OutcomeKind::kFailed, message); });
 }
 
 }  // namespace tercet

@@ -1,48 +1,69 @@
 #pragma once
 
 #include "coordinator/jobs/job_table.h"
+#include "coordinator/jobs/leader_services.h"
 #include "coordinator/jobs/round_ledger.h"
 
 namespace tercet {
 
-// Runs one plan: it checks each round against the jobs' budgets, records it in the ledger and hands it to the
+// Runs one plan: it checks each round against the jobs' budgets, records its stages in the ledger and hands them to the
 // scheduler.
 class PlanRun final : public PlanContext {
  public:
   // Adds the plan to the scheduler.
-  PlanRun(std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
-          std::shared_ptr<const DatasetSnapshot> snapshot, Scheduler& scheduler, MetadataStore& store, bool is_resumed);
+  PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
+          std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed);
   // Returns when the outcomes of the plan's jobs are durable, and the scheduler has forgotten the plan.
   void run_plan();
+  // These two are for the batch's supervisor, which does not hold the table's lock.
+  // Ends the jobs of failed stages, and cancels the work that only jobs with an outcome need.
+  void check_stages();
+  void write_checkpoints();
 
   StageId define_scan(StageSpec stage) override;
   StageId start_round(RoundSpec round) override;
   std::optional<std::vector<Bytes>> wait_for_round(StageId round) override;
   void release_stage(StageId stage) override { scheduler_.release_stage(id_, stage); }
+  void wait_for_release(StageId stage) override;
+  void record_selected_count(JobIndex job, int64_t net_record_count) override;
+  void add_report_field(JobIndex job, const std::string& name, const Json& value) override;
   void finish_job(JobIndex job, Json result) override;
   void finish_job_with_parts(JobIndex job, Json result, StageId round, std::vector<RankOffsets> rank_offsets) override;
   void fail_job(JobIndex job, std::string message) override;
 
  private:
-  struct OpenRound {
-    std::string name;
-    std::vector<JobIndex> jobs;
-    bool is_cancelled = false;
-  };
-  StageDefinition define_stage(StageSpec stage);
-  // The caller holds the table's lock.
+  StageDefinition define_stage(StageSpec stage) const;
+  // Takes the stage and the task parameters from `round`.
+  StageDefinition define_round_stage(RoundSpec& round) const;
+  // Calls `update` under the table's lock, unless the job has an outcome.
+  void update_job(JobIndex index, const std::function<void(JobEntry&)>& update);
+
+  // The caller of these holds the table's lock.
   void check_budgets(const RoundSpec& round);
-  // Cancels the rounds whose jobs have all ended, then waits until `is_done`, which runs under the table's lock.
-  void wait_until(const std::function<bool()>& is_done);
+  void track_stage(const RoundSpec& round, const StageDefinition& definition);
+  // Makes the checks that precede a job's success.
+  void verify_completion(JobEntry& job);
+  void finish_repair(JobEntry& job);
+  bool is_stage_needed(const RoundStage& stage);
+  bool have_all_jobs_ended();
 
   std::shared_ptr<JobTable> table_;
+  const BatchSubmission& submission_;
+  const ClusterProfile& cluster_;
+  const DatasetProfile& dataset_;
   Plan plan_;
   std::string id_;
   Scheduler& scheduler_;
   RoundLedger ledger_;
+  std::map<JobIndex, WordBounds> time_bounds_;
   std::vector<uint64_t> parameter_hashes_;  // By StageId.
-  std::map<StageId, OpenRound> rounds_;
+  std::map<StageId, std::vector<StageId>> consumers_;
   bool is_opening_extra_round_ = false;
+  // The table's lock guards the remaining members.
+  std::vector<std::shared_ptr<BudgetRound>> rounds_;
+  std::map<StageId, RoundStage*> stages_;
+  std::map<JobIndex, std::shared_ptr<BudgetRound>> latest_rounds_;
+  std::map<StageId, std::map<JobIndex, PartStage>> part_stages_;  // The outputs that have not been discarded.
 };
 
 }  // namespace tercet

@@ -1,13 +1,43 @@
 #include "coordinator/jobs/profiles.h"
 
+#include <ranges>
+
 #include "coordinator/storage_service.h"
 #include "storage/segment_store.h"
 #include "task/worker_memory.h"
 
 namespace tercet {
 
-ClusterProfile measure_cluster_profile(const Membership& membership, bool has_tls, bool stores_output) {
-  const std::vector<WorkerInfo> workers = membership.list_workers();
+namespace {
+
+// Bounds the size of a stored profile. Neighboring buckets are merged beyond it.
+constexpr size_t kMaxTimeBucketCount = 256;
+
+std::vector<TimeBucketProfile> summarize_times(const DatasetSnapshot& snapshot) {
+  std::vector<TimeBucketProfile> groups;
+  groups.reserve(snapshot.groups.size());
+  for (const GroupInfo& group : snapshot.groups) groups.push_back({group.time_bounds, group.record_count});
+  std::ranges::sort(groups, {}, [](const TimeBucketProfile& group) { return group.bounds.minimum; });
+  std::vector<TimeBucketProfile> buckets;
+  for (const auto neighbors : std::views::chunk(groups, groups.size() / kMaxTimeBucketCount + 1)) {
+    TimeBucketProfile& bucket = buckets.emplace_back(neighbors.front().bounds);
+    for (const TimeBucketProfile& group : neighbors) {
+      bucket.bounds.maximum = std::max(bucket.bounds.maximum, group.bounds.maximum);
+      bucket.record_count += group.record_count;
+    }
+  }
+  return buckets;
+}
+
+void apply_declared_rate(std::optional<double>& rate, uint64_t declared_rate) {
+  if (!rate && declared_rate > 0) rate = declared_rate;
+}
+
+}  // namespace
+
+ClusterProfile measure_cluster_profile(const LeaderServices& services, bool stores_output, MachineRates rates) {
+  const bool has_tls = services.has_tls;
+  const std::vector<WorkerInfo> workers = services.membership.list_workers();
   uint32_t thread_count = UINT32_MAX;
   uint64_t memory_cap_bytes = UINT64_MAX;
   uint32_t core_count = UINT32_MAX;
@@ -36,7 +66,9 @@ ClusterProfile measure_cluster_profile(const Membership& membership, bool has_tl
   profile.machine_core_count = core_count;
   profile.machine_memory_bytes = machine_memory_bytes;
   profile.has_tls = has_tls;
-  set_machine_rates(profile, {});
+  apply_declared_rate(rates.network_bytes_per_second, services.rates.link_bytes_per_second);
+  apply_declared_rate(rates.disk_bytes_per_second, services.rates.disk_bytes_per_second);
+  set_machine_rates(profile, rates);
   // The median, because the scheduler moves tasks away from a single full disk.
   std::vector<std::pair<uint64_t, uint32_t>> free_bytes;  // Per worker, with the number that share its file system.
   for (const auto& [file_system, sizes] : free_bytes_by_file_system)
@@ -46,17 +78,17 @@ ClusterProfile measure_cluster_profile(const Membership& membership, bool has_tl
   return profile;
 }
 
-DatasetProfiles measure_dataset_profiles(StorageService& storage, const Manifest& manifest, uint64_t sequence) {
+DatasetProfiles measure_dataset_profiles(const DatasetSnapshots& snapshots) {
   DatasetProfiles profiles;
-  for (const JobSpec& job : manifest.jobs) {
-    const auto snapshot = profiles.contains(job.dataset) ? nullptr : storage.pin_snapshot(job.dataset, sequence);
-    if (!snapshot) continue;
-    DatasetProfile& profile = profiles[job.dataset] = {
-        .schema = snapshot->schema, .segment_count = snapshot->segments.size(), .summary = snapshot->summary};
-    for (const SegmentInfo& segment : snapshot->segments) {
-      profile.record_count += segment.record_count;
-      profile.retraction_count += segment.retraction_count;
-      profile.stored_bytes += segment.size;
+  for (const auto& [name, snapshot] : snapshots) {
+    DatasetProfile& profile = profiles[name] = {
+        .schema = snapshot->schema, .summary = snapshot->summary, .time_buckets = summarize_times(*snapshot)};
+    if (snapshot->watermark != 0) profile.watermark = snapshot->watermark;
+    for (const GroupInfo& group : snapshot->groups) {
+      profile.record_count += group.record_count;
+      profile.retraction_count += group.retraction_count;
+      profile.stored_bytes += group.size;
+      profile.segment_count += group.member_count;
     }
   }
   return profiles;

@@ -1,17 +1,15 @@
 // The planner's inputs, from the live cluster.
 #pragma once
 
-#include "coordinator/membership.h"
+#include "coordinator/jobs/leader_services.h"
 #include "jobs/planner.h"
 
 namespace tercet {
 
-class StorageService;
+// Counts workers that are down too, since they may return. A rate that `rates` lacks is the one that the cluster's
+// configuration declares. Throws kUnavailable if no worker has reported.
+ClusterProfile measure_cluster_profile(const LeaderServices& services, bool stores_output, MachineRates rates = {});
 
-// Counts workers that are down too, since they may return. Throws kUnavailable if none has reported.
-ClusterProfile measure_cluster_profile(const Membership& membership, bool has_tls, bool stores_output);
-
-// Returns the profile of each dataset of `manifest` that exists at `sequence`, which the caller holds.
-DatasetProfiles measure_dataset_profiles(StorageService& storage, const Manifest& manifest, uint64_t sequence);
+DatasetProfiles measure_dataset_profiles(const DatasetSnapshots& snapshots);
 
 }  // namespace tercet

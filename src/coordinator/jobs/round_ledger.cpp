@@ -1,17 +1,12 @@
 #include "coordinator/jobs/round_ledger.h"
 
-#include "base/message.h"
+#include <ranges>
 
 namespace tercet {
 namespace {
 
-constexpr std::string_view kChargesKey = "charges";
-
-struct LedgerEntry {
-  StageId round = 0;
-  uint64_t parameter_hash = 0;
-  std::map<StageId, RoundLedger::RoundResult> earlier_results;
-};
+constexpr std::string_view kCheckpointSuffix = "/checkpoint";
+constexpr size_t kMaxCheckpointsPerWrite = 32;
 
 }  // namespace
 
@@ -19,35 +14,44 @@ RoundLedger::RoundLedger(MetadataStore& store, std::string key_prefix, bool is_r
     : store_(store), key_prefix_(std::move(key_prefix)) {
   if (!is_resumed) return;
   store.read_prefix(key_prefix_, [&](const std::string& key, const Bytes& value) {
-    if (key.ends_with(kChargesKey)) {
-      charges_ = decode_message<decltype(charges_)>(value);
-      return;
+    if (key.ends_with(kCheckpointSuffix)) {
+      auto checkpoint = decode_record<LedgerCheckpoint>(value);
+      stored_checkpoints_[checkpoint.stage] = std::move(checkpoint.measurement);
+    } else {
+      auto entry = decode_record<LedgerEntry>(value);
+      parameter_hashes_[entry.stage] = entry.parameter_hash;
+      stored_results_.merge(entry.earlier_results);
     }
-    auto entry = decode_message<LedgerEntry>(value);
-    parameter_hashes_[entry.round] = entry.parameter_hash;
-    stored_results_.merge(entry.earlier_results);
   });
 }
 
-void RoundLedger::open_round(StageId round, uint64_t parameter_hash) {
-  if (const auto stored = parameter_hashes_.find(round); stored != parameter_hashes_.end()) {
+void RoundLedger::open_stage(StageId stage, uint64_t parameter_hash) {
+  if (const auto stored = parameter_hashes_.find(stage); stored != parameter_hashes_.end()) {
     if (stored->second == parameter_hash) return;
-    throw_error(ErrorCode::kConflict, "stage {} has parameter_hash={:016x}, but the ledger has {:016x}", round,
+    throw_error(ErrorCode::kConflict, "stage {} has parameter_hash={:016x}, but the ledger has {:016x}", stage,
                 parameter_hash, stored->second);
   }
-  const LedgerEntry entry{round, parameter_hash, std::exchange(unwritten_results_, {})};
-  store_.commit_writes({.puts = {{std::format("{}{}", key_prefix_, round), encode_message(entry)}}});
+  const LedgerEntry entry{stage, parameter_hash, std::exchange(unwritten_results_, {})};
+  store_.commit_writes({.puts = {{std::format("{}{}", key_prefix_, stage), encode_record(entry)}}});
 }
 
-void RoundLedger::close_round(StageId round, const RoundResult& result) { unwritten_results_[round] = result; }
-
-const RoundLedger::RoundResult* RoundLedger::find_result(StageId round) const {
-  return stored_results_.contains(round) ? &stored_results_.at(round) : nullptr;
+void RoundLedger::write_checkpoints(std::span<const LedgerCheckpoint> checkpoints) const {
+  for (const auto chunk : std::views::chunk(checkpoints, kMaxCheckpointsPerWrite)) {
+    WriteBatch writes;
+    for (const LedgerCheckpoint& checkpoint : chunk) {
+      writes.puts.emplace_back(std::format("{}{}{}", key_prefix_, checkpoint.stage, kCheckpointSuffix),
+                               encode_record(checkpoint));
+    }
+    store_.commit_writes(writes);
+  }
 }
 
-void RoundLedger::raise_charge(JobIndex job, uint32_t round_count) {
-  charges_[job] = round_count;
-  store_.commit_writes({.puts = {{key_prefix_ + std::string(kChargesKey), encode_message(charges_)}}});
+const StageResult* RoundLedger::find_result(StageId stage) const {
+  return stored_results_.contains(stage) ? &stored_results_.at(stage) : nullptr;
+}
+
+StageMeasurement RoundLedger::get_checkpoint(StageId stage) const {
+  return stored_checkpoints_.contains(stage) ? stored_checkpoints_.at(stage) : StageMeasurement();
 }
 
 }  // namespace tercet

@@ -1,42 +1,38 @@
 #pragma once
 
-#include "coordinator/scheduling/stage.h"
+#include "coordinator/jobs/batch_records.h"
 #include "metadata/metadata_store.h"
 
 namespace tercet {
 
-// The durable record of one plan's rounds. A round's tasks are assigned only after its entry is committed, together
+// The durable record of one plan's rounds. A stage's tasks are assigned only after its entry is committed, together
 // with the reports from which the plan derived its parameters. So a new leader's replay derives the same
 // parameters, and can never mix the outputs of two parameter sets.
 class RoundLedger {
  public:
-  struct RoundResult {
-    std::optional<std::vector<Bytes>> reports;  // Absent if the round was cancelled.
-    RoundUsage usage;
-  };
-
   // With `is_resumed`, reads the entries that an earlier leader wrote under `key_prefix`.
   RoundLedger(MetadataStore& store, std::string key_prefix, bool is_resumed);
 
-  // The next three methods are for the plan's own thread.
-  // Durable on return. Throws kConflict if the round was opened before with another `parameter_hash`.
-  void open_round(StageId round, uint64_t parameter_hash);
-  // The result becomes durable with the next open_round; until then nothing depends on it.
-  void close_round(StageId round, const RoundResult& result);
-  // Returns the result that an earlier leader stored.
-  const RoundResult* find_result(StageId round) const;
+  // These two are for the plan's own thread.
+  // Durable on return. Throws kConflict if the stage was opened before with another `parameter_hash`.
+  void open_stage(StageId stage, uint64_t parameter_hash);
+  // The result becomes durable with the next open_stage; until then nothing depends on it.
+  void close_stage(StageId stage, const StageResult& result) { unwritten_results_[stage] = result; }
 
-  // These two are for one other thread. A charge counts the rounds that a job's retries have used.
-  uint32_t get_charge(JobIndex job) const { return charges_.contains(job) ? charges_.at(job) : 0; }
-  void raise_charge(JobIndex job, uint32_t round_count);
+  // The remaining methods are thread-safe.
+  // Stores what stages have transferred so far, so that no restart resets a retry charge.
+  void write_checkpoints(std::span<const LedgerCheckpoint> checkpoints) const;
+  // These two return what earlier leaders stored.
+  const StageResult* find_result(StageId stage) const;
+  StageMeasurement get_checkpoint(StageId stage) const;
 
  private:
   MetadataStore& store_;
   std::string key_prefix_;
   std::map<StageId, uint64_t> parameter_hashes_;
-  std::map<StageId, RoundResult> stored_results_;
-  std::map<StageId, RoundResult> unwritten_results_;
-  std::map<JobIndex, uint32_t> charges_;
+  std::map<StageId, StageResult> stored_results_;
+  std::map<StageId, StageMeasurement> stored_checkpoints_;
+  std::map<StageId, StageResult> unwritten_results_;
 };
 
 }  // namespace tercet

@@ -1,12 +1,15 @@
-#include <ranges>
+#include "coordinator/api/batch_routes.h"
 
 #include "base/number.h"
-#include "coordinator/jobs/batch_service.h"
+#include "coordinator/api/batch_documents.h"
+#include "coordinator/api/batch_request.h"
 #include "coordinator/jobs/profiles.h"
 #include "coordinator/storage_service.h"
 
 namespace tercet {
 namespace {
+
+constexpr uint64_t kMaxWaitMilliseconds = 30'000;
 
 uint64_t get_number_parameter(const HttpRequest& request, const std::string& name, uint64_t default_value) {
   if (!request.parameters.contains(name)) return default_value;
@@ -18,40 +21,38 @@ uint64_t get_number_parameter(const HttpRequest& request, const std::string& nam
 
 Json wait_and_describe(BatchRun& batch, const HttpRequest& request) {
   batch.wait_for_jobs(get_number_parameter(request, "ended_count", UINT32_MAX),
-                      Duration(std::min<uint64_t>(get_number_parameter(request, "wait_ms", 0), INT32_MAX)));
-  return batch.describe_batch(get_number_parameter(request, "details", 1) != 0);
+                      Duration(std::min<uint64_t>(get_number_parameter(request, "wait_ms", 0), kMaxWaitMilliseconds)));
+  return describe_batch(batch, get_number_parameter(request, "details", 1) != 0);
 }
 
 Json submit_batch(BatchService& batches, const HttpRequest& request, const Json& body) {
-  check_input(body.is_object(), "the body must be an object with \"manifest\" or \"rerun_of\"");
-  FieldReader reader(body);
-  const bool is_streaming = reader.read_boolean("is_streaming", false);
-  Json manifest;
-  std::optional<uint64_t> sequence;
-  if (reader.has_field("rerun_of")) {
-    const auto original = batches.get_batch(reader.read_string("rerun_of"));
-    manifest = original->build_rerun_manifest();
-    if (!manifest["jobs"].empty()) sequence = original->get_record().sequence;
-  } else {
-    manifest = reader.read_field("manifest", std::identity());
+  const auto [batch, is_replayed] =
+      batches.submit_batch(parse_batch_request(batches, request.parameters.at("batch_id"), body));
+  Json document = wait_and_describe(*batch, request);
+  document["is_replayed"] = is_replayed;
+  return document;
+}
+
+// A job is named by BATCH_ID.INDEX or by BATCH_ID.JOB_NAME. Both a batch ID and a job name can contain dots.
+std::pair<std::shared_ptr<BatchRun>, JobIndex> find_job(BatchService& batches, const std::string& job_id) {
+  for (size_t separator = job_id.size(); separator-- > 0;) {
+    if (job_id[separator] != '.' || !batches.has_batch(job_id.substr(0, separator))) continue;
+    auto batch = batches.get_batch(job_id.substr(0, separator));
+    const std::string suffix = job_id.substr(separator + 1);
+    if (const auto index = try_parse_number<JobIndex>(suffix)) return {batch, *index};
+    const std::vector<JobSpec>& jobs = batch->get_table().get_manifest().jobs;
+    if (const auto job = std::ranges::find(jobs, suffix, &JobSpec::name); job != jobs.end()) return {batch, job->index};
   }
-  reader.reject_unread_fields();
-  return wait_and_describe(*batches.submit_batch(request.parameters.at("batch_id"), manifest, is_streaming, sequence),
-                           request);
+  throw_error(ErrorCode::kNotFound,
+              "job \"{}\" does not exist or has expired; a job ID has the form BATCH_ID.INDEX or BATCH_ID.JOB_NAME",
+              job_id);
 }
 
 Json list_batches(BatchService& batches, const HttpRequest& request) {
   Json documents = Json::array();
   for (const BatchSummary& summary : batches.list_batches()) {
     if (documents.size() >= get_number_parameter(request, "limit", 100)) break;
-    const int64_t end_unix_ms = summary.end_unix_ms != 0 ? summary.end_unix_ms : get_unix_milliseconds();
-    documents.push_back({{"batch_id", summary.id},
-                         {"sequence", summary.sequence},
-                         {"is_finished", summary.end_unix_ms != 0},
-                         {"holds_snapshot", can_rerun(summary)},
-                         {"submit_unix_ms", summary.submit_unix_ms},
-                         {"elapsed_seconds", (end_unix_ms - summary.submit_unix_ms) / 1e3},
-                         {"state_counts", summary.state_counts}});
+    documents.push_back(describe_batch_summary(summary));
   }
   return {{"batches", documents}};
 }
@@ -67,9 +68,14 @@ Json plan_manifest(const LeaderServices& services, const Json& body) {
     check_input(rate >= 1, "field \"{}\": {} is below 1", name, rate);
     return rate;
   };
-  ClusterProfile cluster = measure_cluster_profile(services.membership, services.has_tls, false);
-  set_machine_rates(cluster, {read_rate("network_bytes_per_second"), read_rate("disk_bytes_per_second")});
-  return describe_plan(manifest, measure_dataset_profiles(services.storage, manifest, *sequence), cluster);
+  const MachineRates rates{.network_bytes_per_second = read_rate("network_bytes_per_second"),
+                           .disk_bytes_per_second = read_rate("disk_bytes_per_second")};
+  DatasetSnapshots snapshots;
+  for (const JobSpec& job : manifest.jobs) {
+    if (snapshots.contains(job.dataset)) continue;
+    if (auto snapshot = services.storage.pin_snapshot(job.dataset, *sequence)) snapshots[job.dataset] = snapshot;
+  }
+  return describe_plan(manifest, measure_dataset_profiles(snapshots), measure_cluster_profile(services, false, rates));
 }
 
 }  // namespace
@@ -86,8 +92,8 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
   const auto add_job_route = [&](std::string_view method, std::string_view suffix, auto handle) {
     server.add_json_route(method, std::format("/v1/jobs/{{job_id}}{}", suffix),
                           [&batches, handle](Request request, const Json& body) -> Json {
-                            const auto [batch_id, index] = parse_job_id(request.parameters.at("job_id"));
-                            return handle(*batches.get_batch(batch_id), index, body);
+                            const auto [batch, index] = find_job(batches, request.parameters.at("job_id"));
+                            return handle(*batch, index, body);
                           });
   };
 
@@ -105,25 +111,30 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
                   [](BatchRun& batch, Request request, const Json&) { return wait_and_describe(batch, request); });
   add_batch_route("POST", "/cancel", [](BatchRun& batch, Request, const Json&) {
     batch.cancel_jobs(std::nullopt);
-    return batch.describe_batch(true);
+    return describe_batch(batch, true);
   });
-  add_batch_route("POST", "/parts",
-                  [](BatchRun& batch, Request, const Json& body) { return batch.exchange_parts(body); });
+  add_batch_route("POST", "/parts", [](BatchRun& batch, Request, const Json& body) {
+    return format_export_message(
+        batch.get_export_session().exchange_parts(parse_export_message<PartExchangeRequest>(body)));
+  });
+  add_batch_route("GET", "/results",
+                  [](BatchRun& batch, Request, const Json&) { return Json{{"rows", list_result_rows(batch)}}; });
 
-  add_job_route("GET", "", [](BatchRun& batch, JobIndex index, const Json&) { return batch.describe_job(index); });
-  add_job_route("GET", "/parts",
-                [](BatchRun& batch, JobIndex index, const Json&) { return batch.describe_output(index); });
+  add_job_route("GET", "", [](BatchRun& batch, JobIndex index, const Json&) { return describe_job(batch, index); });
+  add_job_route("GET", "/parts", [](BatchRun& batch, JobIndex index, const Json&) {
+    return format_export_message(batch.get_export_session().list_stored_parts(index));
+  });
   add_job_route("POST", "/cancel", [](BatchRun& batch, JobIndex index, const Json&) {
     batch.cancel_jobs(index);
-    return batch.describe_job(index);
+    return describe_job(batch, index);
   });
   add_job_route("POST", "/publish", [](BatchRun& batch, JobIndex index, const Json& body) {
-    batch.publish_job(index, body.is_object() ? FieldReader(body).read_string("error", "") : "");
-    return batch.describe_job(index);
+    batch.get_export_session().publish_job(index, parse_export_message<PublishRequest>(body));
+    return describe_job(batch, index);
   });
   add_job_route("DELETE", "/output", [services](BatchRun& batch, JobIndex index, const Json&) {
-    const Json job = batch.describe_job(index);
-    if (job["state"] == "running")
+    const Json job = describe_job(batch, index);
+    if (job["state"] == kRunningStateName)
       throw_error(ErrorCode::kConflict, "job {} is running; cancel it first", job["job_id"].get<std::string>());
     services.storage.delete_output(job["job_id"]);
     return Json::object();

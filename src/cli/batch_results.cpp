@@ -1,0 +1,67 @@
+#include "cli/batch_results.h"
+
+#include <unistd.h>
+
+#include <boost/algorithm/string.hpp>
+
+#include "base/number.h"
+#include "cli/batch_runner.h"
+#include "cli/file_support.h"
+
+namespace tercet {
+namespace {
+
+// As in a sort's CSV export, text that a spreadsheet would evaluate gains an apostrophe. A decimal string is a number.
+std::string format_csv_cell(const Json& value) {
+  if (value.is_null()) return "";
+  std::string text = value.is_string() ? value.get<std::string>() : format_json(value);
+  if (value.is_boolean() || try_parse_number<double>(text)) return text;
+  const size_t start = text.find_first_not_of('\'');
+  if (start != std::string::npos && std::string_view("=+-@\t\r").contains(text[start])) text.insert(0, 1, '\'');
+  return '"' + boost::replace_all_copy(text, "\"", "\"\"") + '"';
+}
+
+std::string encode_csv_table(const std::vector<std::string>& columns, const Json& rows) {
+  std::string text;
+  const auto append_row = [&](const Json& values) {
+    std::vector<std::string> cells;
+    for (const Json& value : values) cells.push_back(format_csv_cell(value));
+    text += boost::join(cells, ",") + '\n';
+  };
+  append_row(columns);
+  for (const Json& row : rows) append_row(row);
+  return text;
+}
+
+std::string encode_table(const std::string& format, const Json& rows) {
+  if (format == "json") return format_json(rows, 1) + '\n';
+  std::vector<std::string> columns = {"job", "parameters"};
+  if (!rows.empty()) {
+    columns.clear();
+    for (const auto& [name, value] : rows[0].items()) columns.push_back(name);
+  }
+  return format == "csv" ? encode_csv_table(columns, rows) : load_file_support().encode_parquet_table(columns, rows);
+}
+
+}  // namespace
+
+void write_batch_results(CommandContext& context, const std::string& batch_id, const ResultOptions& options) {
+  const std::string default_format = context.is_json ? "json" : "csv";
+  const std::string& format = options.format.empty() ? default_format : options.format;
+  check_input(format != "parquet" || !options.output_path.empty() || isatty(STDOUT_FILENO) == 0,
+              "--format parquet writes binary data; pass --output FILE or redirect stdout");
+  if (format == "parquet") load_file_support();
+  const Json rows = context.get_cluster().call_api("GET", get_batch_target(batch_id) + "/results").at("rows");
+  const std::string content = encode_table(format, rows);
+  if (options.output_path.empty()) {
+    std::fwrite(content.data(), 1, content.size(), stdout);
+    return;
+  }
+  const Path path = std::filesystem::weakly_canonical(std::filesystem::absolute(options.output_path));
+  check_input(!std::filesystem::exists(path) || std::filesystem::is_regular_file(path),
+              "--output {} is not a regular file", options.output_path.string());
+  write_file_durably(path, view_bytes(content), 0666);
+  context.print_result({{"row_count", rows.size()}}, std::format("Wrote {} rows\n", rows.size()));
+}
+
+}  // namespace tercet

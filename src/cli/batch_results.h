@@ -1,0 +1,15 @@
+// `tercet batch results`.
+#pragma once
+
+#include "cli/command.h"
+
+namespace tercet {
+
+struct ResultOptions {
+  std::string format;  // csv, json or parquet; empty for the default.
+  Path output_path;    // Empty for stdout.
+};
+
+void write_batch_results(CommandContext& context, const std::string& batch_id, const ResultOptions& options);
+
+}  // namespace tercet

@@ -1,0 +1,49 @@
+#include "coordinator/api/batch_metrics.h"
+
+#include <regex>
+
+namespace tercet {
+namespace {
+
+// Bounds the number of time series if run IDs have no common prefix.
+constexpr size_t kMaxSeriesCount = 100;
+
+std::string get_series_name(const std::string& batch_id) {
+  static const std::regex suffix("[._:-][0-9][0-9._:TZ-]*$");
+  return std::regex_replace(batch_id, suffix, "");
+}
+
+}  // namespace
+
+void add_batch_metrics(MetricsPage& page, BatchService& batches) {
+  using Samples = std::map<std::string, double>;
+  Samples job_counts = {{kRunningStateName, 0}};
+  using enum OutcomeKind;
+  for (const OutcomeKind kind : {kSucceeded, kFailed, kRefused, kAborted}) job_counts[get_outcome_name(kind)] = 0;
+  Samples success_times;
+  Samples durations;
+  Samples unsuccessful_counts;
+  for (const BatchSummary& summary : batches.list_batches()) {
+    double unsuccessful_count = 0;
+    for (const auto& [state, count] : summary.state_counts) {
+      job_counts[state] += count;
+      if (state != get_outcome_name(kSucceeded)) unsuccessful_count += count;
+    }
+    if (summary.end_unix_ms == 0 || is_generated_batch_id(summary.id)) continue;
+    const std::string series = get_series_name(summary.id);
+    if (durations.size() == kMaxSeriesCount && !durations.contains(series)) continue;
+    durations.try_emplace(series, (summary.end_unix_ms - summary.submit_unix_ms) / 1e3);
+    unsuccessful_counts.try_emplace(series, unsuccessful_count);
+    success_times[series] = std::max(success_times[series], unsuccessful_count == 0 ? summary.end_unix_ms / 1e3 : 0);
+  }
+  page.add_metric("jobs", "Jobs of the retained batches by state.", "state", job_counts);
+  page.add_metric("batch_last_success_timestamp_seconds",
+                  "When a retained batch of the series last ended with every job succeeded, or 0.", "batch",
+                  success_times);
+  page.add_metric("batch_last_duration_seconds", "The duration of the series' newest finished batch.", "batch",
+                  durations);
+  page.add_metric("batch_last_unsuccessful_jobs", "The unsuccessful jobs of the series' newest finished batch.",
+                  "batch", unsuccessful_counts);
+}
+
+}  // namespace tercet

@@ -1,0 +1,78 @@
+#include "coordinator/api/batch_request.h"
+
+namespace tercet {
+namespace {
+
+// Returns the jobs that the field `only` or `all` selects, or else those that have or have not `succeeded`.
+std::vector<JobIndex> select_jobs(BatchRun& original, FieldReader& reader, bool has_succeeded) {
+  JobTable& table = original.get_table();
+  const std::string& id = table.get_submission().id;
+  check_input(original.get_summary().end_unix_ms != 0, "batch \"{}\" is still running", id);
+  const bool has_names = reader.has_field("only");
+  const bool has_all_jobs = reader.read_boolean("all", false);
+  std::set<std::string> names;
+  if (has_names) names.insert_range(reader.read_strings("only"));
+  std::vector<JobIndex> indexes;
+  for (const auto lock = table.lock_jobs(); const JobEntry& job : table.list_jobs()) {
+    if (has_names ? names.erase(job.spec.name) > 0 : has_all_jobs || job.lifecycle.has_succeeded() == has_succeeded)
+      indexes.push_back(job.spec.index);
+  }
+  if (!names.empty()) throw_error(ErrorCode::kInvalidInput, "batch \"{}\" has no job named {:?}", id, *names.begin());
+  return indexes;
+}
+
+void read_rerun(BatchRun& original, FieldReader& reader, BatchRequest& request) {
+  const JobTable& table = original.get_table();
+  request.manifest = table.get_manifest_document();
+  request.manifest["jobs"] = Json::array();
+  for (const JobIndex index : select_jobs(original, reader, false))
+    request.manifest["jobs"].push_back(table.get_manifest_document()["jobs"][index]);
+  remove_unused_filters(request.manifest);
+  if (reader.read_boolean("current_data", false) || request.manifest["jobs"].empty()) return;
+  request.sequence = table.get_submission().sequence;
+  request.default_seed = table.get_submission().default_seed;
+}
+
+void read_repair(BatchRun& original, MetadataStore& store, FieldReader& reader, BatchRequest& request) {
+  const JobTable& table = original.get_table();
+  BatchSubmission submission = table.get_submission();
+  check_input(submission.is_streaming, "batch \"{}\" stores its output; use `tercet export`", submission.id);
+  check_input(!submission.repair, "batch \"{}\" is itself a repair; repair the original batch", submission.id);
+  check_input(table.get_planning_inputs().has_value(),
+              "batch \"{}\" ran before an upgrade; use `tercet batch rerun --only NAME`", submission.id);
+  submission.repair = {.batch_id = submission.id, .submit_unix_ms = submission.submit_unix_ms};
+  const std::vector<JobIndex> indexes = select_jobs(original, reader, true);
+  for (JobRecord& record : BatchStore(store).read_jobs(submission.id)) {
+    if (!std::ranges::contains(indexes, record.index)) continue;
+    const bool has_export = record.output && original.get_table().get_job(record.index).lifecycle.has_succeeded();
+    check_input(has_export || !reader.has_field("only"), "job {} has no export",
+                get_job_id(submission.id, record.index));
+    if (has_export) submission.repair->jobs.emplace(record.index, std::move(record));
+  }
+  request.manifest = table.get_manifest_document();
+  request.is_streaming = true;
+  request.sequence = submission.sequence;
+  request.default_seed = submission.default_seed;
+  request.repaired_submission = std::move(submission);
+}
+
+}  // namespace
+
+BatchRequest parse_batch_request(BatchService& batches, const std::string& batch_id, const Json& body) {
+  check_input(body.is_object(), "the body must be an object with \"manifest\", \"rerun_of\" or \"repair_of\"");
+  FieldReader reader(body);
+  BatchRequest request{.id = batch_id,
+                       .request_id = reader.read_string("request_id", ""),
+                       .is_streaming = reader.read_boolean("is_streaming", false)};
+  if (reader.has_field("rerun_of")) {
+    read_rerun(*batches.get_batch(reader.read_string("rerun_of")), reader, request);
+  } else if (reader.has_field("repair_of")) {
+    read_repair(*batches.get_batch(reader.read_string("repair_of")), batches.get_services().store, reader, request);
+  } else {
+    request.manifest = reader.read_field("manifest", std::identity());
+  }
+  reader.reject_unread_fields();
+  return request;
+}
+
+}  // namespace tercet

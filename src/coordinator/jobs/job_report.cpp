@@ -1,0 +1,116 @@
+#include "coordinator/jobs/job_report.h"
+
+namespace tercet {
+namespace {
+
+Json describe_round(const BudgetRound& round, JobIndex job, int64_t submit_unix_ms, size_t planned_worker_count) {
+  const int64_t now_unix_ms = get_unix_milliseconds();
+  StageMeasurement total{.start_unix_ms = now_unix_ms};
+  size_t task_count = 0;
+  size_t reported_count = 0;
+  for (const RoundStage& stage : round.stages) {
+    const StageMeasurement& measurement = stage.get_meter().get_measurement();
+    task_count += stage.get_status().task_count;
+    reported_count += stage.get_status().reported_count;
+    total.parameter_bytes += measurement.parameter_bytes / stage.get_jobs().size();
+    total.report_bytes += measurement.report_bytes / stage.get_jobs().size();
+    total.retry_count += measurement.retry_count;
+    const int64_t end_unix_ms = measurement.end_unix_ms != 0 ? measurement.end_unix_ms : now_unix_ms;
+    total.end_unix_ms = std::max(total.end_unix_ms, end_unix_ms);
+    total.start_unix_ms =
+        std::min(total.start_unix_ms, measurement.start_unix_ms != 0 ? measurement.start_unix_ms : end_unix_ms);
+  }
+  const JobMeasurement usage = round.measure_job(job);
+  const double busiest_share = usage.busiest_worker_bytes / std::max<double>(1, usage.received_bytes);
+  // Workers that joined after the submission can have taken part.
+  const size_t worker_count = std::max<size_t>(
+      planned_worker_count, std::ranges::count_if(usage.worker_bytes, [](uint64_t size) { return size > 0; }));
+  Json document = {{"name", round.name},
+                   {"is_full_shuffle", round.is_full_shuffle(job)},
+                   {"job_count", round.stages.front().get_jobs().size()},
+                   {"task_count", task_count},
+                   {"finished_task_count", reported_count},
+                   {"start_seconds", (total.start_unix_ms - submit_unix_ms) / 1e3},
+                   {"duration_seconds", (total.end_unix_ms - total.start_unix_ms) / 1e3},
+                   {"bytes_sent", usage.received_bytes},
+                   {"network_bytes", usage.network_bytes},
+                   {"bytes_spilled", usage.spilled_bytes},
+                   {"busiest_worker_bytes", usage.busiest_worker_bytes},
+                   {"busiest_worker_share", busiest_share},
+                   {"worker_count", worker_count},
+                   {"skew", busiest_share * worker_count},
+                   {"parameter_bytes", total.parameter_bytes},
+                   {"report_bytes", total.report_bytes},
+                   {"retry_bytes", usage.retry_bytes},
+                   {"retry_count", total.retry_count}};
+  if (round.is_full_shuffle(job)) document["worker_bytes"] = usage.worker_bytes;
+  return document;
+}
+
+}  // namespace
+
+Json build_job_report(const JobTable& table, JobEntry& job, bool has_outcome, Scheduler& scheduler) {
+  const JobSpec& spec = job.spec;
+  const BatchSubmission& submission = table.get_submission();
+  const std::optional<PlanningInputs>& inputs = table.get_planning_inputs();
+  Json round_details = Json::array();
+  uint64_t retry_bytes = 0;
+  uint32_t full_shuffle_count = 0;
+  uint32_t window_count = job.estimate.window_count;
+  for (const auto& round : job.rounds) {
+    for (RoundStage& stage : round->stages) stage.poll_usage(scheduler);
+    round_details.push_back(
+        describe_round(*round, spec.index, submission.submit_unix_ms, inputs->cluster.worker_count));
+    retry_bytes += round_details.back()["retry_bytes"].get<uint64_t>();
+    if (!round->is_full_shuffle(spec.index)) continue;
+    ++full_shuffle_count;
+    window_count = round->window_count;
+  }
+  const JobOutcome& outcome = job.lifecycle.get_outcome();
+  const bool has_dataset = inputs && inputs->datasets.contains(spec.dataset);
+  Json report = {{"name", spec.name},
+                 {"job_id", get_job_id(submission.id, spec.index)},
+                 {"kind", spec.kind},
+                 {"dataset", spec.dataset},
+                 {"state", has_outcome ? get_outcome_name(outcome.kind) : kRunningStateName},
+                 {"error", has_outcome && !outcome.error.empty() ? Json(outcome.error) : Json()},
+                 {"is_invalid", !job.estimate.invalid_reason.empty()},
+                 {"seed", spec.seed},
+                 {"snapshot",
+                  {{"sequence", submission.sequence},
+                   {"record_count", has_dataset ? inputs->datasets.at(spec.dataset).record_count : 0}}},
+                 {"rounds",
+                  {{"budget", spec.round_budget},
+                   {"planned", job.estimate.planned_rounds},
+                   {"used", job.lifecycle.get_used_round_count()},
+                   {"full_shuffles", full_shuffle_count}}},
+                 {"plan", job.estimate.plan_name},
+                 {"elapsed_seconds", (get_unix_milliseconds() - submission.submit_unix_ms) / 1e3},
+                 {"retry_bytes", retry_bytes},
+                 {"round_details", std::move(round_details)}};
+  if (job.estimate.window_count > 0) report["window_count"] = window_count;
+  if (job.parts) {
+    uint64_t output_bytes = 0;
+    for (const StoredSegment& segment : job.parts->list_segments(scheduler)) output_bytes += segment.info.size;
+    report["output_bytes"] = output_bytes;
+  }
+  report.update(job.report_fields);
+  if (has_outcome && job.lifecycle.has_succeeded()) report["result"] = outcome.result;
+  return report;
+}
+
+double measure_job_progress(const JobEntry& job, Scheduler& scheduler) {
+  if (job.lifecycle.get_state() != JobState::kRunning) return 1;
+  // Beside the full shuffle of a job with parts, its other rounds are negligible.
+  const bool counts_only_shuffles = job.spec.has_parts && job.estimate.full_shuffle_count > 0;
+  double completed_round_count = 0;
+  for (const auto& round : job.rounds) {
+    if (counts_only_shuffles && !round->is_full_shuffle(job.spec.index)) continue;
+    for (const RoundStage& stage : round->stages)
+      completed_round_count += stage.measure_progress(scheduler) / round->window_count;
+  }
+  const uint32_t round_count = counts_only_shuffles ? job.estimate.full_shuffle_count : job.estimate.planned_rounds;
+  return std::min(1.0, completed_round_count / std::max(round_count, 1U));
+}
+
+}  // namespace tercet

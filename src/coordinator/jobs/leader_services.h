@@ -1,0 +1,22 @@
+#pragma once
+
+#include "base/config.h"
+#include "coordinator/membership.h"
+#include "coordinator/scheduling/scheduler.h"
+
+namespace tercet {
+
+class StorageService;
+
+struct LeaderServices {
+  MetadataStore& store;
+  Membership& membership;
+  StorageService& storage;
+  Scheduler& scheduler;
+  bool has_tls = false;
+  DeclaredRates rates;
+};
+
+using DatasetSnapshots = std::map<std::string, std::shared_ptr<const DatasetSnapshot>>;
+
+}  // namespace tercet

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "coordinator/jobs/batch_records.h"
+#include "coordinator/scheduling/definitions.h"
+
+namespace tercet {
+
+// Divides a stage's traffic among its jobs, and adds what earlier leaders measured. It performs no I/O.
+class StageMeter {
+ public:
+  // `checkpoint` is the latest measurement that an earlier leader stored. `result` is not null if that leader closed
+  // the stage.
+  StageMeter(const RoundSpec& round, StageMeasurement checkpoint, const StageResult* result);
+
+  // `usage` covers the attempts that this leader has started or adopted.
+  void update_usage(const RoundUsage& usage);
+  const StageMeasurement& get_measurement() const { return measurement_; }
+  bool is_full_shuffle(JobIndex job) const { return std::ranges::contains(full_shuffle_jobs_, job); }
+  bool has_full_shuffle() const { return !full_shuffle_jobs_.empty(); }
+
+ private:
+  JobMeasurement measure_job(const RoundUsage& usage, JobIndex job) const;
+
+  std::vector<JobIndex> jobs_;
+  std::vector<JobIndex> full_shuffle_jobs_;
+  bool is_all_traffic_shared_;  // Sorts of one order read the same partitions.
+  StageMeasurement checkpoint_;
+  std::optional<StageMeasurement> closed_measurement_;
+  StageMeasurement measurement_;
+};
+
+// Adds `stage` to `total`, for a round of several stages.
+void add_measurement(JobMeasurement& total, const JobMeasurement& stage);
+
+}  // namespace tercet

@@ -1,0 +1,164 @@
+#include "coordinator/output/export_session.h"
+
+#include "coordinator/storage_service.h"
+
+namespace tercet {
+namespace {
+
+constexpr Duration kMaxExchangeWait = 30s;
+constexpr Duration kPublicationTimeout = 2s;
+// A new leader regards each worker as down until its first heartbeat.
+constexpr Duration kMinLostDuration = 3s;
+
+ExportState get_export_state(const JobLifecycle& lifecycle) {
+  if (lifecycle.get_state() == JobState::kPublishing) return ExportState::kPublishing;
+  if (!lifecycle.has_ended()) return ExportState::kRunning;
+  switch (lifecycle.get_outcome().kind) {
+    case OutcomeKind::kSucceeded:
+      return ExportState::kSucceeded;
+    case OutcomeKind::kFailed:
+      return ExportState::kFailed;
+    case OutcomeKind::kRefused:
+      return ExportState::kRefused;
+    case OutcomeKind::kAborted:
+      return ExportState::kAborted;
+  }
+  std::unreachable();
+}
+
+}  // namespace
+
+const std::string& ExportSession::get_exported_batch_id() const {
+  const BatchSubmission& submission = table_.get_submission();
+  return submission.repair ? submission.repair->batch_id : submission.id;
+}
+
+Json ExportSession::describe_provenance(const JobSpec& job) const {
+  const BatchSubmission& submission = table_.get_submission();
+  return {{"job_id", get_job_id(get_exported_batch_id(), job.index)},
+          {"name", job.name},
+          {"batch_id", get_exported_batch_id()},
+          {"submit_unix_ms", submission.repair ? submission.repair->submit_unix_ms : submission.submit_unix_ms},
+          {"sequence", submission.sequence},
+          {"parameters", table_.get_manifest_document()["jobs"][job.index]},
+          {"batch_where", job.batch_where.empty() ? Json() : Json(job.batch_where)}};
+}
+
+PartListing ExportSession::describe_job(const JobEntry& job) const {
+  const BatchSubmission& submission = table_.get_submission();
+  PartListing listing{.job_id = get_job_id(submission.id, job.spec.index),
+                      .name = job.spec.name,
+                      .export_id = get_job_id(submission.instance_id, job.spec.index),
+                      .state = get_export_state(job.lifecycle)};
+  if (!job.parts) return listing;
+  listing.layout = job.parts->get_layout();
+  listing.part_count = job.parts->get_part_count();
+  listing.scheduled_part_count = job.parts->count_scheduled_parts();
+  listing.result = job.parts->get_result();
+  if (listing.state == ExportState::kPublishing || !submission.is_streaming)
+    listing.provenance = describe_provenance(job.spec);
+  return listing;
+}
+
+PartExchangeResponse ExportSession::exchange_parts(const PartExchangeRequest& request) {
+  const BatchSubmission& submission = table_.get_submission();
+  check_input(submission.is_streaming, "batch \"{}\" stores its output; use `tercet export`", submission.id);
+  request_time_ = Clock::now();
+  const auto find_job = [&](const PartReference& part) {
+    JobEntry& job = table_.get_job(parse_job_id(part.job_id).second);
+    return job.parts && !job.lifecycle.has_outcome() ? &job : nullptr;
+  };
+  if (const auto lock = table_.lock_jobs(); !request.unreadable.empty() || !request.exported.empty()) {
+    // Lost parts come first, since the last acknowledgement of a stage lets the workers delete its input.
+    for (const PartReference& part : request.unreadable) {
+      if (JobEntry* job = find_job(part)) {
+        job->parts->invalidate_part(services_.scheduler, part.index, part.attempt_id);
+        job->lifecycle.apply_event(JobEvent::kPartLost);
+      }
+    }
+    for (const PartReference& part : request.exported) {
+      if (const JobEntry* job = find_job(part)) job->parts->acknowledge_part(services_.scheduler, part.index);
+    }
+    table_.get_signal()->notify_change();
+  }
+  table_.get_signal()->wait_for_change(request.version, std::min(Duration(request.wait_ms), kMaxExchangeWait));
+
+  PartExchangeResponse response{.version = table_.get_signal()->get_version(),
+                                .epoch = services_.store.get_epoch(),
+                                .is_repair = submission.repair.has_value()};
+  for (const auto lock = table_.lock_jobs(); const JobEntry& job : table_.list_jobs()) {
+    if (!job.spec.has_parts) continue;
+    PartListing& listing = response.jobs.emplace_back(describe_job(job));
+    if (job.parts && !job.lifecycle.has_outcome())
+      listing.parts = job.parts->list_ready_parts(services_.scheduler, services_.membership);
+  }
+  return response;
+}
+
+void ExportSession::publish_job(JobIndex index, const PublishRequest& request) {
+  JobEntry& job = table_.get_job(index);
+  check_input(table_.get_submission().is_streaming && job.spec.has_parts, "job {} streams no parts",
+              get_job_id(table_.get_submission().id, index));
+  const auto wait_for_state = [&, deadline = Clock::now() + kPublicationTimeout](JobState state) {
+    if (!table_.wait_until([&] { return job.lifecycle.get_state() >= state; }, deadline))
+      throw Error(ErrorCode::kUnavailable, "the job is not ready to be published");
+  };
+  if (request.error.empty()) {
+    // After a leader change the replay must verify the parts again, but need not see them exported again.
+    wait_for_state(JobState::kDelivering);
+    if (!request.placement.empty() || table_.get_submission().repair)
+      BatchStore(services_.store).write_placement(get_exported_batch_id(), index, request.placement);
+    if (const auto lock = table_.lock_jobs(); !job.lifecycle.has_outcome()) {
+      job.report_fields[kExportBytesField] = request.export_bytes;
+      if (!request.placement.empty()) job.report_fields[kExportMachineCountField] = request.placement.size();
+      job.lifecycle.end_job({.result = job.parts->get_result()});
+    }
+  } else {
+    const auto lock = table_.lock_jobs();
+    job.lifecycle.end_with_error(OutcomeKind::kFailed, "export failed: " + request.error);
+  }
+  table_.get_signal()->notify_change();
+  wait_for_state(JobState::kEnded);
+}
+
+PartListing ExportSession::list_stored_parts(JobIndex index) const {
+  const JobEntry& job = table_.get_job(index);
+  PartListing listing;
+  {
+    const auto lock = table_.lock_jobs();
+    listing = describe_job(job);
+    check_input(listing.state == ExportState::kSucceeded, "job {} has state={}; only a job that succeeded has output",
+                listing.job_id,
+                job.lifecycle.has_ended() ? get_outcome_name(job.lifecycle.get_outcome().kind) : kRunningStateName);
+  }
+  const std::string& job_id = listing.job_id;
+  check_input(job.parts.has_value(), "job {} has no parts; its result is in its report", job_id);
+  check_input(!table_.get_submission().is_streaming,
+              "job {} was exported by `run --output`, which stores no second copy", job_id);
+  const auto segments = services_.storage.find_output(job_id);
+  if (!segments) throw_error(ErrorCode::kNotFound, "the output of job {} was deleted or has expired", job_id);
+  const auto replicas =
+      services_.storage.list_replicas(std::ranges::to<std::vector>(std::views::transform(*segments, &SegmentInfo::id)));
+  for (const auto [part_index, segment] : std::views::enumerate(*segments)) {
+    listing.parts.push_back(job.parts->describe_part(part_index, segment, replicas[part_index], services_.membership));
+    listing.parts.back().segment_id = segment.id;
+  }
+  return listing;
+}
+
+std::map<JobIndex, PartPlacement> ExportSession::list_lost_parts() const {
+  const auto has_remote_parts = [](const JobEntry& job) { return job.report.contains(kExportMachineCountField); };
+  if (const auto lock = table_.lock_jobs(); std::ranges::none_of(table_.list_jobs(), has_remote_parts)) return {};
+  std::set<std::string> live_machines;
+  for (const WorkerInfo& worker : services_.membership.list_workers()) {
+    if (worker.state != WorkerState::kDown || Clock::now() - worker.state_time < kMinLostDuration)
+      live_machines.insert(worker.description.machine);
+  }
+  std::map<JobIndex, PartPlacement> placements = BatchStore(services_.store).read_placements(get_exported_batch_id());
+  for (auto& [job, placement] : placements)
+    std::erase_if(placement, [&](const auto& entry) { return live_machines.contains(entry.first); });
+  std::erase_if(placements, [](const auto& entry) { return entry.second.empty(); });
+  return placements;
+}
+
+}  // namespace tercet

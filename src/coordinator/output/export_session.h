@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+
+#include "coordinator/jobs/job_table.h"
+#include "coordinator/jobs/leader_services.h"
+
+namespace tercet {
+
+// Members of the report of an exported job. The second is present if parts are on the machines' own disks.
+inline constexpr const char* kExportBytesField = "export_bytes";
+inline constexpr const char* kExportMachineCountField = "export_machine_count";
+
+// The leader's side of the export protocol for one batch. Thread-safe.
+class ExportSession {
+ public:
+  ExportSession(const LeaderServices& services, JobTable& table) : services_(services), table_(table) {}
+
+  // Applies the client's acknowledgements, and returns the streamed parts that are ready.
+  PartExchangeResponse exchange_parts(const PartExchangeRequest& request);
+  // Ends a streaming job, and returns once its outcome is durable.
+  void publish_job(JobIndex index, const PublishRequest& request);
+  // Returns the time since the client's last exchange_parts.
+  double get_silence_seconds() const { return get_seconds_since(request_time_); }
+
+  PartListing list_stored_parts(JobIndex index) const;
+  // Returns, for each job that has any, the exported parts on machines whose workers are all down or removed.
+  std::map<JobIndex, PartPlacement> list_lost_parts() const;
+
+ private:
+  // Returns the listing without its parts. The caller holds the table's lock.
+  PartListing describe_job(const JobEntry& job) const;
+  Json describe_provenance(const JobSpec& job) const;
+  // Returns the ID of the batch whose export this one writes.
+  const std::string& get_exported_batch_id() const;
+
+  LeaderServices services_;
+  JobTable& table_;
+  std::atomic<Clock::time_point> request_time_ = Clock::now();
+};
+
+}  // namespace tercet

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "coordinator/jobs/batch_records.h"
+#include "coordinator/scheduling/definitions.h"
+
+namespace tercet {
+
+class Membership;
+class Scheduler;
+
+// The consecutive parts of one job that one stage writes.
+struct PartStage {
+  std::string plan_id;
+  StageId stage = 0;
+  uint64_t parameter_hash = 0;
+  uint32_t output_index = 0;
+  uint32_t first_part_index = 0;
+  uint32_t part_count = 0;
+
+  void acknowledge_all_parts(Scheduler& scheduler) const;
+};
+
+// A job's output: the list of its parts, which any number of stages write. Not thread-safe.
+class PartTable {
+ public:
+  PartTable(PartLayout layout, uint32_t part_count) : layout_(std::move(layout)), part_count_(part_count) {}
+  // For a job that has ended.
+  PartTable(const JobOutputRecord& record, Json result);
+  JobOutputRecord build_record() const;
+
+  const PartLayout& get_layout() const { return layout_; }
+  uint32_t get_part_count() const { return part_count_; }
+  // Returns the number of parts whose stages have been added.
+  uint32_t count_scheduled_parts() const;
+  // Null until the plan has verified the parts.
+  const Json& get_result() const { return result_; }
+
+  // Stages are added in the order of their parts.
+  void add_stage(PartStage stage);
+  void set_result(Json result, std::vector<RankOffsets> rank_offsets);
+  // Takes the result of an earlier run of the job. Returns false unless that run's stages had the same parameters.
+  bool try_restore_result(const JobOutputRecord& record, Json result);
+  // Describes a part that is stored on `workers`, of which it lists those that are not down.
+  ReadyPart describe_part(uint32_t index, const SegmentInfo& info, std::span<const WorkerId> workers,
+                          const Membership& membership) const;
+
+  // The remaining methods need the job's plan to be in `scheduler`.
+  // These two ignore a part whose stage has not been added, as during a new leader's replay.
+  void acknowledge_part(Scheduler& scheduler, uint32_t index) const;
+  void invalidate_part(Scheduler& scheduler, uint32_t index, AttemptId attempt_id) const;
+  bool are_all_parts_delivered(Scheduler& scheduler) const;
+  std::vector<StoredSegment> list_segments(Scheduler& scheduler) const;
+  // Returns the streamed parts that wait for the exporter.
+  std::vector<ReadyPart> list_ready_parts(Scheduler& scheduler, const Membership& membership) const;
+
+ private:
+  const PartStage* find_stage(uint32_t part_index) const;
+
+  PartLayout layout_;
+  uint32_t part_count_;
+  std::vector<PartStage> stages_;
+  Json result_;
+  std::vector<RankOffsets> rank_offsets_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,66 @@
+#include "protocol/export_protocol.h"
+
+namespace tercet {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(ExportState, {{ExportState::kRunning, "running"},
+                                           {ExportState::kPublishing, "publishing"},
+                                           {ExportState::kSucceeded, "succeeded"},
+                                           {ExportState::kFailed, "failed"},
+                                           {ExportState::kRefused, "refused"},
+                                           {ExportState::kAborted, "aborted"}})
+
+static void to_json(Json& document, const std::optional<PartLayout>& layout) {
+  document = layout ? format_part_layout(*layout) : Json();
+}
+
+static void from_json(const Json& document, std::optional<PartLayout>& layout) {
+  layout = document.is_null() ? std::nullopt : std::optional(parse_part_layout(document));
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartReplica, address, machine)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReadyPart, index, size, record_count, first_rank, record_offset,
+                                                replicas, segment_id, attempt_id, output_index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartListing, job_id, name, export_id, state, layout, part_count,
+                                                scheduled_part_count, result, provenance, parts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartReference, job_id, index, attempt_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeRequest, exported, unreadable, version, wait_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeResponse, version, epoch, is_repair, jobs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PublishRequest, error, export_bytes, placement)
+
+Json format_part_layout(const PartLayout& layout) {
+  return {{"schema", format_schema(layout.schema)}, {"has_sign", layout.has_sign}, {"has_rank", layout.has_rank}};
+}
+
+PartLayout parse_part_layout(const Json& document) {
+  PartLayout layout{.has_sign = document.at("has_sign"), .has_rank = document.at("has_rank")};
+  // parse_schema's limits apply to datasets, and a rank column can exceed them.
+  for (const Json& column : document.at("schema").at("columns")) {
+    layout.schema.columns.push_back({column.at("name"), parse_column_type(column.at("type").get<std::string>())});
+  }
+  return layout;
+}
+
+template <class Message>
+Json format_export_message(const Message& message) {
+  return message;
+}
+
+template <class Message>
+Message parse_export_message(const Json& document) {
+  try {
+    return document.get<Message>();
+  } catch (const Json::exception& exception) {
+    throw_error(ErrorCode::kInvalidInput, "malformed export message: {}", exception.what());
+  }
+}
+
+template Json format_export_message(const PartListing&);
+template Json format_export_message(const PartExchangeRequest&);
+template Json format_export_message(const PartExchangeResponse&);
+template Json format_export_message(const PublishRequest&);
+template PartListing parse_export_message(const Json&);
+template PartExchangeRequest parse_export_message(const Json&);
+template PartExchangeResponse parse_export_message(const Json&);
+template PublishRequest parse_export_message(const Json&);
+
+}  // namespace tercet

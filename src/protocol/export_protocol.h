@@ -1,0 +1,91 @@
+// The messages between an exporting client and the leader. They travel as JSON, as docs/openapi.json describes.
+#pragma once
+
+#include <map>
+
+#include "base/error.h"
+#include "protocol/part.h"
+
+namespace tercet {
+
+enum class ExportState : uint8_t {
+  kRunning,
+  kPublishing,  // Every part is exported and verified, so the client writes the manifest.
+  kSucceeded,
+  kFailed,
+  kRefused,
+  kAborted,
+};
+
+struct PartReplica {
+  std::string address;
+  std::string machine;
+};
+
+// A part that can be read from a worker.
+struct ReadyPart {
+  uint32_t index = 0;
+  uint64_t size = 0;
+  uint64_t record_count = 0;
+  uint64_t first_rank = 1;
+  uint64_t record_offset = 0;
+  std::vector<PartReplica> replicas;
+  SegmentId segment_id = 0;   // Of a stored part.
+  uint64_t attempt_id = 0;    // Of a streamed part.
+  uint32_t output_index = 0;  // Among the parts of that attempt.
+};
+
+struct PartListing {
+  std::string job_id;
+  std::string name;
+  std::string export_id;  // Identifies the rows. Unlike a job ID, it is never reused for other rows.
+  ExportState state = ExportState::kRunning;
+  std::optional<PartLayout> layout;  // Absent until the job's first part is scheduled.
+  uint32_t part_count = 0;
+  uint32_t scheduled_part_count = 0;  // The leader ignores what a client reports about the parts from this index on.
+  Json result;                        // Null until the parts are verified.
+  Json provenance;                    // Members of _manifest.json; null until the export can be published.
+  std::vector<ReadyPart> parts;
+};
+
+struct PartReference {
+  std::string job_id;
+  uint32_t index = 0;
+  uint64_t attempt_id = 0;  // Of an unreadable part; 0 for a part that was exported, and whose file is lost.
+};
+
+struct PartExchangeRequest {
+  std::vector<PartReference> exported;
+  std::vector<PartReference> unreadable;  // The leader computes these again.
+  // The leader waits up to `wait_ms` for a state other than that of the response with `version`.
+  uint64_t version = 0;
+  uint32_t wait_ms = 0;
+};
+
+struct PartExchangeResponse {
+  uint64_t version = 0;
+  uint64_t epoch = 0;      // The leader of a new epoch may not know which parts are exported.
+  bool is_repair = false;  // Whether the batch completes the exports of another.
+  std::vector<PartListing> jobs;
+};
+
+// The indexes of the exported parts on each machine's own disk.
+using PartPlacement = std::map<std::string, std::vector<uint32_t>>;
+
+struct PublishRequest {
+  std::string error;  // If not empty, the job fails.
+  uint64_t export_bytes = 0;
+  PartPlacement placement;
+};
+
+Json format_part_layout(const PartLayout& layout);
+PartLayout parse_part_layout(const Json& document);
+
+// Defined for PartListing, PartExchangeRequest, PartExchangeResponse and PublishRequest.
+template <class Message>
+Json format_export_message(const Message& message);
+// Absent members have their defaults. Throws kInvalidInput.
+template <class Message>
+Message parse_export_message(const Json& document);
+
+}  // namespace tercet
