@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from faults.network import IsolatedCluster, has_network_namespaces
-from support.cluster import read_process_state, wait_until
+from support.cluster import Cluster, read_process_state, wait_until
 from support.data import generate_links
 from support.etcd import MEMBER_IDS, EtcdHistory, encode_text
 
@@ -248,17 +248,24 @@ def test_recover_after_every_etcd_directory_is_deleted(start_cluster, coordinato
     assert ingest_batch(cluster)["sequence"] > last_sequence
 
 
-def test_an_exceeded_quota_clears_itself(start_cluster):
-    cluster = start_cluster()
-    cluster.set_failpoint("metadata.small_limits", "enable")  # A quota of 32 MiB.
-    kill_members(cluster, [FIRST])
-    start_members(cluster, [FIRST])
-    history = EtcdHistory(cluster)
-    request = {"key": encode_text("filler"), "value": encode_text("x" * 2**20)}
-    wait_until(lambda: history.call_member(FIRST, "kv/put", request) is None, "etcd refuses a write")
-    history.write_keys(FIRST)
-    assert int(history.call_until_answered(FIRST, "maintenance/status", {})["dbSize"]) < 16 * 2**20
-    ingest_batch(cluster)
+def test_the_database_reuses_its_space_without_defragmentation(tmp_path):
+    cluster = Cluster(tmp_path)
+    try:
+        cluster.set_failpoint("metadata.maintain_often", "enable")
+        cluster.start_cluster(3, "64MiB", 1)
+        history = EtcdHistory(cluster)
+        database_path = get_etcd_path(cluster, FIRST, "snap/db")
+        inode = database_path.stat().st_ino
+        request = {"key": encode_text("filler"), "value": encode_text("x" * 2**20)}
+        for _ in range(32):
+            revision = int(history.call_until_answered(FIRST, "kv/put", request)["header"]["revision"])
+            old_read = {"key": request["key"], "revision": revision - 1}
+            wait_until(lambda read=old_read: not history.call_member(FIRST, "kv/range", read), "the leader compacts")
+        assert int(history.call_until_answered(FIRST, "maintenance/status", {})["dbSize"]) < 16 * 2**20
+        assert database_path.stat().st_ino == inode  # Defragmentation replaces the file.
+        ingest_batch(cluster)
+    finally:
+        cluster.close_cluster()
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])

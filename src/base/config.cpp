@@ -83,7 +83,7 @@ ProcessConfig read_process_config(const Path& path) {
 }
 
 std::string derive_cluster_id(std::string_view first_coordinator_address) {
-  return std::format("{:016x}", hash_bytes(view_bytes(first_coordinator_address)));
+  return std::format("{:08x}", hash_bytes(view_bytes(first_coordinator_address)) >> 32);
 }
 
 Credentials read_credentials(const Path& directory, bool is_tls) {

@@ -14,10 +14,7 @@ void run_init(CommandContext& context, const Path& host_list_path, const Deploym
   create_private_directory(directory);
   const File lock = lock_cluster_directory(directory);
   const ClusterLayout layout = provision_deployment(directory, hosts, options);
-  std::string url;
-  for (const ProcessEntry& process : layout.list_role(kCoordinatorRole)) {
-    url += std::format("{}{}://{}", url.empty() ? "" : ",", layout.is_tls ? "https" : "http", process.http_address);
-  }
+  const std::string url = format_url(layout);
   const std::string hosts_directory = layout.directory / "hosts";
   const size_t worker_count = layout.count_role(kWorkerRole);
   context.print_result(
@@ -33,9 +30,9 @@ void run_init(CommandContext& context, const Path& host_list_path, const Deploym
 
 void run_decommission(CommandContext& context, const std::vector<std::string>& worker_ids) {
   get_cluster_directory(context);
-  ProgressLine progress;
+  WaitReporter progress;
   const std::vector<std::string> running_ids =
-      decommission_workers(context.get_cluster(), worker_ids, std::bind_front(&ProgressLine::show_text, &progress));
+      decommission_workers(context.get_cluster(), worker_ids, progress.get_callback());
   progress.erase_line();
   context.print_result(
       {{"is_removed", running_ids.empty()}, {"running_workers", running_ids}},
@@ -47,11 +44,10 @@ void run_decommission(CommandContext& context, const std::vector<std::string>& w
 void run_recover(CommandContext& context, bool is_forced) {
   if (const auto layout = ClusterLayout::read_layout(get_cluster_directory(context)); layout.is_stopped()) {
     const File lock = lock_cluster_directory(layout.directory);
-    spawn_stopped_processes(layout);
+    spawn_stopped_processes(provision_local_cluster(layout.directory, {}));
   }
-  ProgressLine progress;
-  const Json report =
-      recover_cluster(context.get_cluster(), is_forced, std::bind_front(&ProgressLine::show_text, &progress));
+  WaitReporter progress;
+  const Json report = recover_cluster(context.get_cluster(), is_forced, progress.get_callback());
   progress.erase_line();
   std::vector<std::vector<std::string>> rows;
   for (const auto& [name, value] : report.items()) rows.push_back({name, format_json(value)});
@@ -64,13 +60,15 @@ void add_administration_commands(CLI::App& cluster, CommandContext& context) {
   const auto options = std::make_shared<DeploymentOptions>();
   const auto host_list_path = std::make_shared<std::string>();
   CLI::App* init = cluster.add_subcommand("init", "Write each host's configuration and credentials, or add workers");
-  init->add_option("hosts", *host_list_path, "File with one \"HOST [workers=N]\" per line")
+  init->add_option("hosts", *host_list_path, "File with one \"HOST [workers=N] [rack=NAME]\" per line")
       ->required()
       ->check(CLI::ExistingFile);
   add_provisioning_options(*init, options->provisioning, "Workers per host (default 1)", "required for a new cluster");
   init->add_option("--base-port", options->base_port,
                    std::format("First port on each host (default {})", kDefaultBasePort))
       ->check(CLI::Range(1, UINT16_MAX));
+  init->add_option("--move-control", options->control_move, "Move one coordinator and etcd member to another host")
+      ->type_name("OLD_HOST NEW_HOST");
   init->add_flag_callback(
       "--plaintext", [options] { options->provisioning.is_tls = false; },
       "Send records and the token unencrypted, instead of using mutual TLS");

@@ -1,25 +1,31 @@
 // tercet cluster up|status|start|stop|down|restart|wait
+#include <unistd.h>
+
+#include <print>
+
 #include "base/units.h"
 #include "cli/cluster_options.h"
 #include "cli/terminal.h"
 #include "client/cluster_processes.h"
-#include "deployment/lifecycle.h"
 
 namespace tercet {
 namespace {
 
 constexpr uint32_t kDefaultWaitSeconds = 600;
+constexpr Duration kFirstReportDelay = 2s;
+constexpr Duration kReportInterval = 10s;
+constexpr Duration kRepeatInterval = 60s;
 
 std::string format_status(const ClusterStatus& cluster) {
-  std::vector<std::vector<std::string>> rows = {{"ID", "STATE", "PID", "ADDRESS", "PEAK MEMORY", "NOTE"}};
+  std::vector<std::vector<std::string>> rows = {{"ID", "STATE", "PID", "ADDRESS", "RACK", "PEAK MEMORY", "NOTE"}};
   for (const ProcessStatus& status : cluster.processes) {
     const ProcessEntry& process = status.process;
+    const std::string role = status.is_leader ? "leader" : status.is_draining ? "draining" : "";
     rows.push_back({process.id, std::string(get_state_name(status.state)),
                     status.pid ? std::to_string(*status.pid) : "-", get_public_address(process),
+                    process.rack.empty() ? "-" : process.rack,
                     status.peak_memory_bytes > 0 ? format_byte_size(status.peak_memory_bytes) : "-",
-                    status.is_leader     ? "leader"
-                    : status.is_draining ? "draining"
-                                         : status.detail});
+                    role + (role.empty() || status.detail.empty() ? "" : "; ") + status.detail});
   }
   if (!cluster.refusal.empty()) return format_table(rows) + escape_control_characters(cluster.refusal) + '\n';
   if (cluster.leader_view.is_null()) return format_table(rows) + "No coordinator leads.\n";
@@ -39,14 +45,19 @@ void run_up(CommandContext& context, const ProvisioningOptions& options) {
               "{} comes from `tercet cluster init`, which sets its options", directory.string());
   const ClusterLayout layout =
       is_local ? provision_local_cluster(directory, options) : ClusterLayout::read_layout(directory);
-  ProgressLine progress;
-  const ClusterStatus status = start_cluster(layout, std::bind_front(&ProgressLine::show_text, &progress));
+  WaitReporter progress;
+  const ClusterStatus status = start_cluster(layout, progress.get_callback());
   progress.erase_line();
   const std::string name = escape_control_characters(layout.directory.string());
-  context.print_result(describe_status(layout, status),
-                       is_local ? std::format("Cluster {} is up: workers={} coordinators={}\n", name,
-                                              layout.count_role(kWorkerRole), layout.count_role(kCoordinatorRole))
-                                : std::format("The processes of host {} are running.\n", layout.host));
+  const std::string url = format_url(layout);
+  Json document = describe_status(layout, status);
+  document["url"] = url;
+  context.print_result(
+      document, is_local
+                    ? std::format("Cluster {} is up: workers={} coordinators={}\nURL: {}\n"
+                                  "A browser shows the status page there; the password is in {}/credentials/token.\n",
+                                  name, layout.count_role(kWorkerRole), layout.count_role(kCoordinatorRole), url, name)
+                    : std::format("The processes of host {} are running.\nURL: {}\n", layout.host, url));
 }
 
 void run_status(CommandContext& context) {
@@ -82,8 +93,8 @@ void run_stop(CommandContext& context, const std::string& process_id) {
 
 void run_wait(CommandContext& context, Duration timeout, bool is_restart) {
   const ClusterLayout layout = ClusterLayout::read_layout(get_cluster_directory(context));
-  ProgressLine progress;
-  const ProgressCallback show_progress = std::bind_front(&ProgressLine::show_text, &progress);
+  WaitReporter progress;
+  const ProgressCallback show_progress = progress.get_callback();
   if (is_restart) restart_cluster(layout, timeout, show_progress);
   const ClusterStatus status = wait_until_healthy(layout, timeout, show_progress);
   progress.erase_line();
@@ -96,6 +107,7 @@ void add_cluster_commands(CLI::App& app, CommandContext& context) {
   const auto options = std::make_shared<ProvisioningOptions>();
   CLI::App* up = cluster->add_subcommand("up", "Create or reopen a local cluster, or start a host's processes");
   add_provisioning_options(*up, *options, "Number of workers; a larger number adds workers", "default 256MiB");
+  up->add_option("--racks", options->rack_count, "Divide the workers into this many racks, at least 3");
   up->add_flag_callback("--tls", [options] { options->is_tls = true; }, "Use mutual TLS on loopback too");
   up->callback([&context, options] { run_up(context, *options); });
 
@@ -129,6 +141,23 @@ const CommandRegistration kRegistration(0, add_cluster_commands);
 
 }  // namespace
 
+ProgressCallback WaitReporter::get_callback() {
+  return [this](const std::string& reason) {
+    line_.show_text(reason);
+    const Duration interval = reason == printed_reason_ ? kRepeatInterval
+                              : printed_reason_.empty() ? kFirstReportDelay
+                                                        : kReportInterval;
+    if (isatty(STDERR_FILENO) != 0 || Clock::now() - print_time_ < interval) return;
+    print_time_ = Clock::now();
+    printed_reason_ = reason;
+    std::println(stderr, "Waiting: {}", escape_control_characters(reason));
+  };
+}
+
+std::string format_url(const ClusterLayout& layout) {
+  return layout.list_urls() | std::views::join_with(',') | std::ranges::to<std::string>();
+}
+
 Path get_cluster_directory(const CommandContext& context) {
   const std::string& location = context.get_cluster_location();
   check_input(!location.contains("://"), "this command needs a cluster directory, not the URL {}", location);
@@ -155,6 +184,8 @@ void add_provisioning_options(CLI::App& command, ProvisioningOptions& options, c
   command.add_option("--coordinators", options.coordinator_count, "1 or 3 coordinators, with as many etcd members");
   add_size_option("--coordinator-memory", options.coordinator_memory_bytes,
                   "Each coordinator's memory cap (default none)");
+  add_size_option("--link-rate", options.link_bytes_per_second, "Bytes per second of each machine's network link");
+  add_size_option("--disk-rate", options.disk_bytes_per_second, "Bytes per second of each machine's disks");
 }
 
 }  // namespace tercet

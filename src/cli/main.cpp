@@ -55,6 +55,7 @@ std::string describe_usage_error(const CLI::App& app, const CLI::ParseError& err
     path += ' ' + command->get_name();
   }
   std::string cause = error.what();
+  if (const std::string prefix = app.get_name() + ": "; cause.starts_with(prefix)) cause.erase(0, prefix.size());
   if (command->get_require_subcommand_min() > 0 && dynamic_cast<const CLI::RequiredError*>(&error) != nullptr) {
     const std::vector<std::string> arguments = app.remaining(true);
     std::vector<std::string> names;

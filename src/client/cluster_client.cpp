@@ -48,7 +48,7 @@ Credentials load_credentials(const ClusterLayout& layout) {
 }
 
 // Returns why an etcd member refuses to start, which the coordinators cannot report.
-std::optional<std::string> find_metadata_obstacle(const ClusterLayout& layout, const Credentials& credentials) {
+std::optional<std::string> find_blocked_member(const ClusterLayout& layout, const Credentials& credentials) {
   if (layout.directory.empty()) return std::nullopt;
   const ClusterStatus status = read_cluster_status(layout, credentials);
   const auto member = std::ranges::find_if(status.processes, &ProcessStatus::is_blocked);
@@ -137,14 +137,14 @@ Json ClusterClient::call_api(std::string_view method, const std::string& target,
     }
     if (attempt_count % coordinator_count != 0) continue;
     if (Clock::now() >= deadline - kLeaderTimeout + kDiagnosisDelay && std::exchange(is_diagnosis_pending, false)) {
-      if (const auto obstacle = find_metadata_obstacle(state_->layout, state_->credentials)) {
-        throw Error(ErrorCode::kConflict, *obstacle);
+      if (const auto reason = find_blocked_member(state_->layout, state_->credentials)) {
+        throw Error(ErrorCode::kConflict, *reason);
       }
     }
     if (Clock::now() >= deadline) {
       throw_error(ErrorCode::kUnavailable, "no coordinator served {} {} within {} s: {}", method, target,
                   kLeaderTimeout.count() / 1000,
-                  find_metadata_obstacle(state_->layout, state_->credentials).value_or(last_error));
+                  find_blocked_member(state_->layout, state_->credentials).value_or(last_error));
     }
     std::this_thread::sleep_for(std::min<Duration>(5ms * attempt_count, 100ms));
   }

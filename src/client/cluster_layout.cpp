@@ -5,12 +5,15 @@
 #include "base/directory.h"
 #include "base/error.h"
 #include "base/json.h"
+#include "client/cluster_processes.h"
 
 namespace tercet {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessEntry, id, role, index, machine, address, http_address, peer_address,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessEntry, id, role, index, machine, rack, address, http_address, peer_address,
                                    memory_bytes, thread_count, data_directory)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, is_local, host, is_tls, next_worker_index, processes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeclaredRates, link_bytes_per_second, disk_bytes_per_second)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, cluster_id, home_directory, is_local, host, is_tls, rates,
+                                   next_worker_index, processes)
 
 namespace {
 
@@ -31,7 +34,10 @@ Json make_process_config(const ClusterLayout& layout, const ProcessEntry& proces
   Json config = {{"version", kLayoutVersion}};
   config.update(process);
   config["data_directory"] = (Path("..") / process.data_directory).string();
-  config["credentials_directory"] = "../credentials";
+  config["credentials_directory"] =
+      (".." / layout.get_credentials_directory(process).lexically_relative(layout.directory)).string();
+  config["cluster_id"] = layout.cluster_id;
+  config["rates"] = layout.rates;
   config["tls"] = layout.is_tls;
   config["coordinators"] = coordinators;
   if (process.role == kWorkerRole && process.thread_count == 0) {
@@ -41,7 +47,7 @@ Json make_process_config(const ClusterLayout& layout, const ProcessEntry& proces
   if (process.role == kCoordinatorRole || process.role == kMetadataRole) {
     config["metadata_members"] =
         list_endpoints(layout, kMetadataRole, {"id", "address", "http_address", "peer_address"});
-    config["workers"] = list_endpoints(layout, kWorkerRole, {"machine", "address"});
+    config["workers"] = list_endpoints(layout, kWorkerRole, {"id", "machine", "rack", "address"});
   }
   if (process.role == kCoordinatorRole) {
     config["exporters"] = list_endpoints(layout, kExporterRole, {"machine", "address"});
@@ -58,6 +64,20 @@ void write_if_changed(const Path& path, const Json& document, bool is_durable) {
   File::create_file(path).write_at(0, view_bytes(text));
 }
 
+// Adds the fields that version 0.1.0 did not write.
+Json add_missing_fields(Json document) {
+  document.emplace("home_directory", "");
+  document.emplace("rates", DeclaredRates());
+  std::string coordinator_address;
+  for (Json& process : document.at("processes")) {
+    process.emplace("rack", "");
+    if (coordinator_address.empty() && process.at("role") == kCoordinatorRole)
+      process.at("address").get_to(coordinator_address);
+  }
+  document.emplace("cluster_id", derive_cluster_id(coordinator_address));
+  return document;
+}
+
 }  // namespace
 
 bool ClusterLayout::has_layout(const Path& directory) { return std::filesystem::exists(directory / kLayoutName); }
@@ -71,7 +91,7 @@ ClusterLayout ClusterLayout::read_layout(const Path& directory) {
     const int version = document.at("version");
     check_input(version == kLayoutVersion, "{} has version={}, but this program reads version={}", path.string(),
                 version, kLayoutVersion);
-    ClusterLayout layout = document;
+    ClusterLayout layout = add_missing_fields(document);
     layout.directory = std::filesystem::canonical(directory);
     check_input(layout.count_role(kCoordinatorRole) > 0, "{} lists no coordinator", path.string());
     return layout;
@@ -90,6 +110,29 @@ void ClusterLayout::write_layout() const {
   Json document = {{"version", kLayoutVersion}};
   document.update(*this);
   write_if_changed(directory / kLayoutName, document, true);
+}
+
+bool ClusterLayout::is_stopped() const {
+  if (!is_local) return false;
+  return !std::filesystem::exists(get_run_directory()) || (home_directory != directory && !has_live_process());
+}
+
+bool ClusterLayout::has_live_process() const {
+  return std::ranges::any_of(processes,
+                             [&](const auto& process) { return find_live_process(*this, process).has_value(); });
+}
+
+std::vector<std::string> ClusterLayout::list_urls() const {
+  std::vector<std::string> urls;
+  for (const ProcessEntry& process : list_role(kCoordinatorRole)) {
+    urls.push_back(std::format("{}://{}", is_tls ? "https" : "http", process.http_address));
+  }
+  return urls;
+}
+
+Path ClusterLayout::get_credentials_directory(const ProcessEntry& process) const {
+  const bool has_own_certificate = is_local && is_tls && process.role == kWorkerRole;
+  return has_own_certificate ? get_credentials_directory() / process.id : get_credentials_directory();
 }
 
 const ProcessEntry& ClusterLayout::get_process(std::string_view id) const {

@@ -21,6 +21,7 @@ struct ProcessEntry {
   std::string role;
   uint32_t index = 0;
   std::string machine;
+  std::string rack;          // Empty if the cluster declares no racks.
   std::string address;       // The RPC listener.
   std::string http_address;  // A coordinator's API, a worker's metrics or etcd's client listener.
   std::string peer_address;  // etcd's peer listener.
@@ -47,19 +48,28 @@ struct ClusterLayout {
   // Whether `process` runs from this directory.
   bool is_managed(const ProcessEntry& process) const { return is_local || process.machine == host; }
 
-  // Whether this is a local cluster after `cluster down`, which removes the run directory.
-  bool is_stopped() const { return is_local && !std::filesystem::exists(get_run_directory()); }
+  // Whether this is a local cluster after `cluster down`, or a copy of one that has not been started. Another cluster
+  // may then be listening on its addresses.
+  bool is_stopped() const;
+  bool has_live_process() const;
+  // Returns the URL of each coordinator.
+  std::vector<std::string> list_urls() const;
 
   Path get_credentials_directory() const { return directory / "credentials"; }
+  // In a local TLS cluster, each worker has a certificate for its own address.
+  Path get_credentials_directory(const ProcessEntry& process) const;
   Path get_run_directory() const { return directory / "run"; }
   Path get_config_path(const ProcessEntry& process) const { return directory / "config" / (process.id + ".json"); }
   Path get_log_path(const ProcessEntry& process) const { return directory / "logs" / (process.id + ".log"); }
   Path get_data_directory(const ProcessEntry& process) const { return directory / process.data_directory; }
 
-  Path directory;         // Absolute.
-  bool is_local = false;  // Made by `cluster up`: every process runs on this machine.
-  std::string host;       // In a host's directory made by `cluster init`: that host.
+  Path directory;  // Absolute.
+  std::string cluster_id;
+  std::string home_directory;  // Where a local cluster was last started. It differs from `directory` in a copy.
+  bool is_local = false;       // Made by `cluster up`: every process runs on this machine.
+  std::string host;            // In a host's directory made by `cluster init`: that host.
   bool is_tls = false;
+  DeclaredRates rates;
   uint32_t next_worker_index = 0;  // The index of a decommissioned worker is not used again.
   std::vector<ProcessEntry> processes;
 };

@@ -137,7 +137,12 @@ std::optional<LiveProcess> find_live_process(const ClusterLayout& layout, const 
   std::string boot_id;
   record >> pid >> start_ticks >> boot_id;
   const auto live_process = pid > 0 && boot_id == get_boot_id() ? read_live_process(pid) : std::nullopt;
-  return live_process && live_process->start_ticks == start_ticks ? live_process : std::nullopt;
+  if (!live_process || live_process->start_ticks != start_ticks) return {};
+  std::error_code error;  // Set for a process that is exiting or belongs to another user.
+  const Path working_directory = std::filesystem::read_symlink(std::format("/proc/{}/cwd", pid), error);
+  const bool is_from_other_directory = !error && working_directory != layout.directory &&
+                                       !std::filesystem::equivalent(working_directory, layout.directory, error);
+  return is_from_other_directory ? std::nullopt : live_process;
 }
 
 std::optional<LiveProcess> find_child_process(const LiveProcess& parent) {

@@ -1,5 +1,6 @@
 // The operating-system processes of a cluster directory. run/ID.pid records a pid with its start time and the boot ID,
-// so a reused pid is never mistaken for a cluster process.
+// so a reused pid is never mistaken for a cluster process. A process belongs to its working directory, so a copy of
+// the pid files controls nothing.
 #pragma once
 
 #include <optional>

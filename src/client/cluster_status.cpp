@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "client/cluster_processes.h"
 #include "client/export/service.h"
+#include "metadata/data_directory.h"
 #include "metadata/supervisor/protocol.h"
 #include "rpc/client.h"
 #include "rpc/http.h"
@@ -20,6 +21,11 @@ constexpr size_t kProbeThreadCount = 32;
 // Returns false if the process is known not to run, or to be paused.
 bool inspect_local_process(const ClusterLayout& layout, ProcessStatus& status) {
   if (!layout.is_managed(status.process)) return true;
+  if (status.process.role != kExporterRole) {
+    for (const Path& path : list_foreign_directories(layout.get_data_directory(status.process))) {
+      status.detail = std::format("the files of another cluster were moved to {}", path.string());
+    }
+  }
   auto live_process = find_live_process(layout, status.process);
   // A host's processes may be run by a service manager, which leaves no pid file.
   if (!live_process) return !layout.is_local && !has_pid_file(layout, status.process);
@@ -45,9 +51,10 @@ void probe_supervisor(RpcClient& client, ProcessStatus& status) {
   status.is_leader = member.is_raft_leader;
   status.is_waiting = member.is_waiting;
   status.is_blocked = member.is_blocked;
+  status.has_host_problem = member.has_host_problem;
   status.is_answering = true;
   status.generation = member.generation;
-  if (!member.is_serving) status.detail = member.detail;
+  if (!member.detail.empty()) status.detail = member.detail;
 }
 
 void probe_exporter(RpcClient& client, ProcessStatus& status) {
@@ -59,7 +66,9 @@ Json probe_coordinator(HttpClient& client, ProcessStatus& status) {
   try {
     Json view =
         parse_json_response(client.send_request(status.process.http_address, "GET", "/v1/cluster", "", kProbeTimeout));
-    status.state = ProcessState::kUp;
+    const bool is_confirmed = view.value("is_lease_confirmed", true);
+    status.state = is_confirmed ? ProcessState::kUp : ProcessState::kRecovering;
+    if (!is_confirmed) status.detail = "etcd does not confirm its lease";
     return view;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kNotLeader) throw;
@@ -137,6 +146,7 @@ ClusterStatus read_cluster_status(const ClusterLayout& layout, const Credentials
       const ProcessEntry process{.id = worker.at("id"),
                                  .role = std::string(kWorkerRole),
                                  .machine = worker.at("machine"),
+                                 .rack = worker.value("rack", Json()).is_string() ? worker["rack"] : "",
                                  .address = worker.at("address"),
                                  .data_directory = worker.at("data_directory")};
       apply_leader_view(worker, cluster.processes.emplace_back(process));
@@ -172,6 +182,7 @@ Json describe_process(const ClusterLayout& layout, const ProcessStatus& status) 
           {"is_leader", status.is_leader},
           {"peak_memory_bytes", status.peak_memory_bytes},
           {"machine", process.machine},
+          {"rack", process.rack.empty() ? Json() : Json(process.rack)},
           {"addresses", std::move(addresses)},
           {"supervisor_pid", describe_optional(status.supervisor_pid)},
           {"is_paused", status.is_paused},
@@ -182,6 +193,7 @@ Json describe_process(const ClusterLayout& layout, const ProcessStatus& status) 
 Json describe_status(const ClusterLayout& layout, const ClusterStatus& cluster) {
   Json document =
       cluster.leader_view.is_null() ? Json{{"under_replicated_segment_count", nullptr}} : cluster.leader_view;
+  if (!layout.cluster_id.empty()) document["cluster_id"] = layout.cluster_id;
   document.erase("workers");
   document.erase("exporters");
   document["refusal"] = cluster.refusal.empty() ? Json() : Json(cluster.refusal);

@@ -19,8 +19,9 @@ struct ProcessStatus {
   bool is_draining = false;
   uint64_t generation = 0;  // Of an etcd member's state.
   bool is_answering = false;
-  bool is_waiting = false;  // These two are those of MemberStatus.
+  bool is_waiting = false;  // These three are those of MemberStatus.
   bool is_blocked = false;
+  bool has_host_problem = false;
   uint64_t peak_memory_bytes = 0;
   std::string detail;
 };

@@ -2,6 +2,8 @@
 
 #include <malloc.h>
 
+#include "coordinator/api_fence.h"
+#include "coordinator/control_view.h"
 #include "coordinator/isolation_detector.h"
 #include "coordinator/status_routes.h"
 #include "coordinator/storage_service.h"
@@ -29,10 +31,14 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   HttpServer http_server(config.http_address, config.credentials, {.unknown_route_code = ErrorCode::kNotLeader});
   std::atomic<BatchService*> leader_batches = nullptr;
   add_standby_routes(http_server, leader_batches);
+  ControlView control_view(config, rpc_server, http_server);
 
   IsolationDetector detector(rpc_server);
   MetadataStore store(config, restart_process, [&](uint64_t epoch) { return detector.is_leader_isolated(epoch); });
+  control_view.set_leader_epoch(store.get_epoch());
   Membership membership(store);
+  add_api_fence(http_server, store, membership, config.workers.size());
+  store.seal_old_entries();
   StorageService storage(config, store, membership, rpc_server, http_server);
   Scheduler scheduler(store.get_epoch(), membership, storage);
   const LeaderServices services{store, membership, storage, scheduler, !config.credentials.certificate_path.empty()};

@@ -13,13 +13,17 @@ constexpr unsigned char kOpenApiDocument[] = {
 #embed "../../docs/openapi.json"
 };
 
+constexpr Duration kConfirmationTimeout = 500ms;  // Below the timeout of `cluster status`.
+
 Json describe_cluster(const ProcessConfig& config, const LeaderServices& services) {
+  const auto start_time = Clock::now();
   Json workers = Json::array();
   for (const WorkerInfo& worker : services.membership.list_workers()) {
     const WorkerDescription& description = worker.description;
     workers.push_back({{"id", description.name},
                        {"index", description.id},
                        {"machine", description.machine},
+                       {"rack", description.rack.empty() ? Json() : Json(description.rack)},
                        {"address", description.address},
                        {"pid", description.pid},
                        {"data_directory", description.data_directory},
@@ -37,6 +41,8 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
   }
   const std::optional<std::string> refusal = services.storage.get_refusal();
   return {{"leader_id", config.id},
+          {"cluster_id", config.cluster_id},
+          {"is_lease_confirmed", services.store.wait_for_confirmation(start_time, kConfirmationTimeout)},
           {"refusal", refusal ? Json(*refusal) : Json()},
           {"epoch", services.store.get_epoch()},
           {"under_replicated_segment_count", services.storage.count_under_replicated_segments()},

@@ -25,6 +25,14 @@ bool has_quorum(const ClusterStatus& status) {
   return std::ranges::contains(list_members(status), ProcessState::kUp, &ProcessStatus::state);
 }
 
+// etcd may have exited for a cause that has passed, so each log gets another start before it is replaced.
+void retry_members(ClusterClient& cluster) {
+  const ClusterStatus status = read_cluster_status(cluster.get_layout(), cluster.get_credentials());
+  for (const ProcessStatus& member : list_members(status)) {
+    if (member.is_answering) cluster.get_rpc_client().call_method(member.process.address, RetryMemberRequest{});
+  }
+}
+
 ClusterStatus wait_until_serving_or_blocked(const ClusterLayout& layout, const ProgressCallback& show_progress) {
   const auto start_time = Clock::now();
   auto unblocked_time = start_time;
@@ -43,6 +51,11 @@ ClusterStatus wait_until_serving_or_blocked(const ClusterLayout& layout, const P
 }
 
 void replace_metadata(ClusterClient& cluster, const ClusterStatus& before, const ProgressCallback& show_progress) {
+  for (const ProcessStatus& member : list_members(before)) {
+    if (!member.has_host_problem) continue;
+    throw_error(ErrorCode::kConflict, "{} cannot start: {}; its state is kept, and needs no recovery",
+                member.process.id, member.detail);
+  }
   // The clock exceeds the generations of directories that are lost or out of reach.
   uint64_t generation = get_unix_milliseconds();
   for (const ProcessStatus& member : list_members(before)) generation = std::max(generation, member.generation + 1);
@@ -73,6 +86,7 @@ std::vector<ProcessEntry> remove_workers(ClusterLayout& layout, std::span<const 
   };
   const auto removed = layout.processes | std::views::filter(is_removed) | std::ranges::to<std::vector>();
   std::erase_if(layout.processes, is_removed);
+  check_worker_racks(layout);
   return removed;
 }
 
@@ -145,6 +159,7 @@ std::vector<std::string> decommission_workers(ClusterClient& cluster, std::span<
 }
 
 Json recover_cluster(ClusterClient& cluster, bool is_forced, const ProgressCallback& show_progress) {
+  retry_members(cluster);
   const ClusterStatus status = wait_until_serving_or_blocked(cluster.get_layout(), show_progress);
   const bool is_replaced = !has_quorum(status);
   if (is_replaced) replace_metadata(cluster, status, show_progress);

@@ -39,10 +39,47 @@ void add_control_processes(ClusterLayout& layout, std::span<const HostEntry> hos
   const size_t count = options.provisioning.coordinator_count.value_or(hosts.size() >= 3 ? 3 : 1);
   check_input(hosts.size() >= count, "--coordinators={} needs as many hosts, but the list has {}", count, hosts.size());
   const uint32_t base_port = options.base_port.value_or(kDefaultBasePort);
+  std::vector<HostEntry> control_hosts;
+  for (const HostEntry& host : hosts) {
+    const bool is_rack_used = !host.rack.empty() && std::ranges::contains(control_hosts, host.rack, &HostEntry::rack);
+    if (control_hosts.size() < count && !is_rack_used) control_hosts.push_back(host);
+  }
   for (const auto& [role, offset] :
        {std::pair(kMetadataRole, kMetadataPortOffset), {kCoordinatorRole, kCoordinatorPortOffset}}) {
-    for (const HostEntry& host : hosts.first(count))
+    for (const HostEntry& host : control_hosts) {
       assign_addresses(layout.add_process(role, host.name), base_port + offset);
+    }
+  }
+}
+
+// The etcd member starts empty on `new_host`, and its supervisor replaces the previous one in etcd's configuration.
+void move_control_processes(ClusterLayout& layout, const std::string& old_host, const std::string& new_host) {
+  const auto is_control_host = [&](const std::string& host) {
+    return std::ranges::contains(layout.list_role(kCoordinatorRole), host, &ProcessEntry::machine);
+  };
+  check_input(layout.count_role(kCoordinatorRole) > 1, "--move-control needs a cluster with 3 coordinators");
+  check_input(is_control_host(old_host), "{} runs no coordinator", old_host);
+  check_input(!is_control_host(new_host), "{} runs a coordinator already", new_host);
+  for (ProcessEntry& process : layout.processes) {
+    if (process.machine != old_host || (process.role != kCoordinatorRole && process.role != kMetadataRole)) continue;
+    process.machine = new_host;
+    assign_addresses(process, get_port(process.http_address));
+  }
+}
+
+void assign_racks(ClusterLayout& layout, std::span<const HostEntry> hosts, bool is_control_moved) {
+  for (ProcessEntry& process : layout.processes) {
+    const std::string& rack = std::ranges::find(hosts, process.machine, &HostEntry::name)->rack;
+    check_input(!rack.empty() || process.rack.empty(), "the host list lacks rack={} for {}", process.rack,
+                process.machine);
+    process.rack = rack;
+  }
+  check_worker_racks(layout);
+  for (const auto& [rack, count] : count_by_rack(layout, kCoordinatorRole)) {
+    check_input(count == 1 || is_control_moved,
+                "{} coordinators and etcd members are in rack={}: move them to different racks, one at a time, with "
+                "--move-control OLD_HOST NEW_HOST",
+                count, rack);
   }
 }
 
@@ -71,7 +108,10 @@ void add_host_workers(ClusterLayout& layout, const HostEntry& host, bool is_new_
 }  // namespace
 
 std::vector<HostEntry> parse_host_list(std::string_view text) {
-  const std::regex line_pattern(R"(\s*(?:([\w:][\w.:-]*)(?:\s+workers=(\d{1,4}))?)?\s*)");
+  const std::string rack_pattern = R"((?:\s+rack=([\w./-]+))?)";
+  const std::regex line_pattern(R"(\s*(?:([\w:][\w.:-]*))" + rack_pattern + R"((?:\s+workers=(\d{1,4}))?)" +
+                                rack_pattern + R"()?\s*)");
+  constexpr size_t kName = 1, kEarlyRack = 2, kWorkerCount = 3, kLateRack = 4;
   std::vector<HostEntry> hosts;
   std::set<std::string> names;
   for (const auto [index, part] : std::views::split(text, '\n') | std::views::enumerate) {
@@ -79,11 +119,16 @@ std::vector<HostEntry> parse_host_list(std::string_view text) {
     std::smatch match;
     // One colon would be a port, not an IPv6 address.
     check_input(line.size() <= kMaxHostLineSize && std::regex_match(line, match, line_pattern) &&
-                    std::ranges::count(line, ':') != 1,
-                "line {} of the host list is not \"HOST [workers=N]\": {:?}", index + 1, line.substr(0, 80));
-    if (!match[1].matched) continue;
-    check_input(names.insert(match[1]).second, "line {} of the host list repeats {}", index + 1, match.str(1));
-    hosts.push_back({match[1], match[2].matched ? std::optional<uint32_t>(std::stoul(match[2])) : std::nullopt});
+                    std::ranges::count(line, ':') != 1 && !(match[kEarlyRack].matched && match[kLateRack].matched),
+                "line {} of the host list is not \"HOST [workers=N] [rack=NAME]\": {:?}", index + 1,
+                line.substr(0, 80));
+    if (!match[kName].matched) continue;
+    HostEntry& host =
+        hosts.emplace_back(HostEntry{.name = match[kName], .rack = match.str(kEarlyRack) + match.str(kLateRack)});
+    if (match[kWorkerCount].matched) host.worker_count = std::stoul(match[kWorkerCount]);
+    check_input(names.insert(host.name).second, "line {} of the host list repeats {}", index + 1, host.name);
+    check_input(host.rack.empty() == hosts.front().rack.empty(),
+                "line {} of the host list: either every host has rack=NAME, or none", index + 1);
   }
   check_input(!hosts.empty(), "the host list is empty");
   return hosts;
@@ -101,6 +146,7 @@ ClusterLayout provision_deployment(const Path& directory, std::span<const HostEn
     add_control_processes(layout, hosts, options);
   }
   check_fixed_options(layout, options.provisioning);
+  if (options.control_move) move_control_processes(layout, options.control_move->first, options.control_move->second);
   const uint32_t base_port = get_port(layout.list_role(kCoordinatorRole).front().http_address);
   check_input(options.base_port.value_or(base_port) == base_port, "the cluster has --base-port={}, which cannot change",
               base_port);
@@ -115,6 +161,7 @@ ClusterLayout provision_deployment(const Path& directory, std::span<const HostEn
   add_missing_exporters(layout,
                         [&](ProcessEntry& exporter) { assign_addresses(exporter, base_port + kExporterPortOffset); });
   check_input(layout.count_role(kWorkerRole) > 0, "the host list gives no host a worker");
+  assign_racks(layout, hosts, options.control_move.has_value());
   apply_process_options(layout, options.provisioning, 0);
   for (ProcessEntry& process : layout.processes) {
     if (process.role == kWorkerRole && options.provisioning.thread_count) {

@@ -47,6 +47,7 @@ bool is_running(const ClusterLayout& layout, const ProcessEntry& process) {
 std::string describe_unavailable_processes(const ClusterStatus& cluster) {
   auto pending = cluster.processes |
                  std::views::filter([](const ProcessStatus& status) { return status.state != ProcessState::kUp; });
+  if (!cluster.refusal.empty()) return cluster.refusal;
   if (pending.empty()) return cluster.leader_view.is_null() ? "no coordinator leads" : "";
   const ProcessStatus& first = pending.front();
   return std::format("{} of {} processes are not up; {} is {}{}{}", std::ranges::distance(pending),
@@ -65,18 +66,18 @@ std::vector<ProcessEntry> list_managed_processes(const ClusterLayout& layout) {
 }  // namespace
 
 ClusterStatus wait_for_status(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress,
-                              const std::function<std::string(const ClusterStatus&)>& find_obstacle) {
+                              const std::function<std::string(const ClusterStatus&)>& get_unready_reason) {
   const Credentials credentials = read_credentials(layout.get_credentials_directory(), layout.is_tls);
   const auto start_time = Clock::now();
   while (true) {
     ClusterStatus status = read_cluster_status(layout, credentials);
-    const std::string obstacle = find_obstacle(status);
-    if (obstacle.empty()) return status;
+    const std::string reason = get_unready_reason(status);
+    if (reason.empty()) return status;
     const auto elapsed = std::chrono::duration_cast<Duration>(Clock::now() - start_time);
     if (elapsed >= timeout) {
-      throw_error(ErrorCode::kUnavailable, "timed out after {} s: {}", timeout.count() / 1000, obstacle);
+      throw_error(ErrorCode::kUnavailable, "timed out after {} s: {}", timeout.count() / 1000, reason);
     }
-    if (show_progress) show_progress(obstacle);
+    if (show_progress) show_progress(reason);
     std::this_thread::sleep_for(std::clamp(elapsed / 20, 15ms, 250ms));
   }
 }
@@ -113,6 +114,7 @@ ClusterStatus start_cluster(const ClusterLayout& layout, const ProgressCallback&
     if (blocked_reason.empty()) return result;
   } catch (const Error&) {
     stop_processes(layout, started);
+    if (!layout.has_live_process()) std::filesystem::remove_all(layout.get_run_directory());
     throw;
   }
   // The processes stay, because `cluster recover` needs them.
@@ -121,11 +123,14 @@ ClusterStatus start_cluster(const ClusterLayout& layout, const ProgressCallback&
 
 ProcessStatus start_process(const ClusterLayout& layout, const ProcessEntry& process) {
   check_input(layout.is_managed(process), "{} runs on the host {}: start it there", process.id, process.machine);
+  check_input(!layout.is_stopped() || layout.home_directory.empty() || layout.home_directory == layout.directory,
+              "{} was moved or copied from {}: run `tercet cluster up` first", layout.directory.string(),
+              layout.home_directory);
   if (const File lock = lock_cluster_directory(layout.directory); !is_running(layout, process)) {
     spawn_processes(layout, {&process, 1});
   }
   const auto start_time = Clock::now();
-  const auto find_obstacle = [&](const ClusterStatus& cluster) {
+  const auto get_unready_reason = [&](const ClusterStatus& cluster) {
     const ProcessStatus& status = cluster.get_process(process.id);
     check_running(layout, process);
     const bool is_waiting =
@@ -134,7 +139,7 @@ ProcessStatus start_process(const ClusterLayout& layout, const ProcessEntry& pro
                           Clock::now() - start_time >= (is_waiting ? kDependencyTimeout : kProcessStartTimeout);
     return is_final ? "" : process.id + " is not up";
   };
-  return wait_for_status(layout, kClusterStartTimeout, nullptr, find_obstacle).get_process(process.id);
+  return wait_for_status(layout, kClusterStartTimeout, nullptr, get_unready_reason).get_process(process.id);
 }
 
 size_t stop_cluster(const ClusterLayout& layout) {
@@ -163,8 +168,8 @@ void restart_cluster(const ClusterLayout& layout, Duration timeout, const Progre
 
 ClusterStatus wait_until_healthy(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress) {
   return wait_for_status(layout, timeout, show_progress, [](const ClusterStatus& cluster) {
-    std::string obstacle = describe_unavailable_processes(cluster);
-    if (!obstacle.empty()) return obstacle;
+    std::string reason = describe_unavailable_processes(cluster);
+    if (!reason.empty()) return reason;
     const Json& segment_count = cluster.leader_view.at("under_replicated_segment_count");
     return segment_count == 0 ? "" : format_json(segment_count) + " segments are under-replicated";
   });

@@ -25,8 +25,8 @@ void restart_cluster(const ClusterLayout& layout, Duration timeout, const Progre
 
 // Waits until a leader serves, every process is up and every segment has all its replicas.
 ClusterStatus wait_until_healthy(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress);
-// Polls the status until `find_obstacle` returns "". After `timeout`, throws kUnavailable with its last result.
+// Polls the status until `get_unready_reason` returns "". After `timeout`, throws kUnavailable with its last result.
 ClusterStatus wait_for_status(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress,
-                              const std::function<std::string(const ClusterStatus&)>& find_obstacle);
+                              const std::function<std::string(const ClusterStatus&)>& get_unready_reason);
 
 }  // namespace tercet

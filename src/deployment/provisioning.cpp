@@ -1,9 +1,7 @@
 #include "deployment/provisioning.h"
 
-#include <arpa/inet.h>
 #include <fcntl.h>
 #include <sys/file.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <set>
@@ -13,6 +11,7 @@
 #include "base/parallel.h"
 #include "base/units.h"
 #include "deployment/credentials.h"
+#include "deployment/relocation.h"
 #include "metadata/supervisor/member_directory.h"
 
 namespace tercet {
@@ -20,54 +19,48 @@ namespace {
 
 constexpr uint64_t kMinWorkerBytes = 32 * kMiB;
 constexpr uint64_t kMinCoordinatorBytes = 32 * kMiB;
+constexpr uint64_t kMinBytesPerSecond = 512 * kKiB;
 constexpr uint64_t kDefaultLocalWorkerBytes = 256 * kMiB;
 constexpr uint32_t kMaxThreadCount = 1024;
 constexpr uint32_t kMaxLocalWorkerCount = 2000;
-constexpr uint32_t kMinLocalPort = 10000;  // Below the ephemeral range.
-constexpr uint32_t kLocalPortCount = 6000;
-
-bool can_bind(uint32_t host, uint16_t port) {
-  const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(host)}};
-  const bool is_free = bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
-  close(descriptor);
-  return is_free;
-}
-
-// Gives `process` a random address of 127.0.0.0/8 for itself, with random ports. Two processes, also of clusters that
-// are stopped or start concurrently, then collide with a probability near 1e-11, and packet filters can tell them
-// apart.
-void assign_loopback_addresses(ProcessEntry& process) {
-  const uint32_t port_count = process.role == kMetadataRole ? 3 : 2;
-  for (int attempt = 0; attempt < 100; ++attempt) {
-    const uint64_t bits = generate_random_bits();
-    const std::array<uint32_t, 3> octets = {uint32_t(1 + bits % 254), uint32_t((bits >> 16) % 256),
-                                            uint32_t(1 + (bits >> 24) % 254)};
-    const uint32_t host = uint32_t{IN_LOOPBACKNET} << 24 | octets[0] << 16 | octets[1] << 8 | octets[2];
-    const uint32_t first_port = kMinLocalPort + (bits >> 40) % kLocalPortCount;
-    if (!std::ranges::all_of(std::views::iota(first_port, first_port + port_count), std::bind_front(can_bind, host)))
-      continue;
-    const std::array addresses = {&process.address, &process.http_address, &process.peer_address};
-    for (uint32_t index = 0; index < port_count; ++index) {
-      *addresses[index] = std::format("127.{}.{}.{}:{}", octets[0], octets[1], octets[2], first_port + index);
-    }
-    return;
-  }
-  throw_error(ErrorCode::kIo, "cannot bind to any address of 127.0.0.0/8: is the loopback interface up?");
-}
 
 ClusterLayout create_local_layout(const Path& directory, const ProvisioningOptions& options) {
   ClusterLayout layout = create_empty_layout(directory);
   layout.is_local = true;
+  layout.home_directory = layout.directory;
   layout.is_tls = options.is_tls.value_or(false);
   for (const std::string_view role : {kMetadataRole, kCoordinatorRole}) {
-    for (uint32_t index = 0; index < options.coordinator_count.value_or(1); ++index) {
+    for (uint32_t index = 0; index < options.coordinator_count.value_or(options.rack_count ? 3 : 1); ++index) {
       ProcessEntry& process = layout.add_process(role, "");
       assign_loopback_addresses(process);
       if (role == kMetadataRole) MemberDirectory(layout.get_data_directory(process)).prepare_first_bootstrap();
     }
   }
   return layout;
+}
+
+// A new `rack_count` divides the workers into consecutive racks. Otherwise each new worker joins the smallest rack.
+void assign_local_racks(ClusterLayout& layout, std::optional<uint32_t> rack_count) {
+  std::map<std::string, size_t> rack_sizes = count_by_rack(layout, kWorkerRole);
+  const bool is_divided_again = rack_count && *rack_count != rack_sizes.size();
+  if (!is_divided_again && rack_sizes.empty()) return;
+  const size_t worker_count = layout.count_role(kWorkerRole);
+  check_input(rack_count.value_or(0) <= worker_count, "--racks={} exceeds the {} workers", rack_count.value_or(0),
+              worker_count);
+  const auto format_rack = [](size_t index) { return std::format("rack-{}", index); };
+  std::map<std::string, std::string> racks_by_machine;
+  for (ProcessEntry& process : layout.processes) {
+    if (process.role == kWorkerRole) {
+      if (is_divided_again) process.rack = format_rack(racks_by_machine.size() * *rack_count / worker_count);
+      if (process.rack.empty()) {
+        process.rack = std::ranges::min_element(rack_sizes, {}, [](const auto& entry) { return entry.second; })->first;
+        ++rack_sizes[process.rack];
+      }
+      racks_by_machine[process.machine] = process.rack;
+    } else {  // An exporter is listed after its worker.
+      process.rack = process.role == kExporterRole ? racks_by_machine[process.machine] : format_rack(process.index);
+    }
+  }
 }
 
 }  // namespace
@@ -85,12 +78,18 @@ void check_provisioning_options(const ProvisioningOptions& options) {
   const uint32_t worker_count = options.worker_count.value_or(1);
   check_input(worker_count >= 1 && worker_count <= kMaxLocalWorkerCount, "--workers={} is not between 1 and {}",
               worker_count, kMaxLocalWorkerCount);
+  const uint32_t rack_count = options.rack_count.value_or(kMinRackCount);
+  check_input(rack_count >= kMinRackCount, "--racks={} is below the minimum of {}", rack_count, kMinRackCount);
+  check_input(!options.rack_count || rack_count <= options.worker_count.value_or(rack_count),
+              "--racks={} exceeds --workers={}", rack_count, worker_count);
   const uint32_t thread_count = options.thread_count.value_or(1);
   check_input(thread_count >= 1 && thread_count <= kMaxThreadCount, "--threads={} is not between 1 and {}",
               thread_count, kMaxThreadCount);
   for (const auto& [name, size, min_size] :
        {std::tuple("--memory", options.memory_bytes, kMinWorkerBytes),
-        std::tuple("--coordinator-memory", options.coordinator_memory_bytes, kMinCoordinatorBytes)}) {
+        std::tuple("--coordinator-memory", options.coordinator_memory_bytes, kMinCoordinatorBytes),
+        std::tuple("--link-rate", options.link_bytes_per_second, kMinBytesPerSecond),
+        std::tuple("--disk-rate", options.disk_bytes_per_second, kMinBytesPerSecond)}) {
     check_input(size.value_or(min_size) >= min_size, "{}={} is below the minimum of {}", name,
                 format_byte_size(size.value_or(0)), format_byte_size(min_size));
   }
@@ -101,7 +100,7 @@ ClusterLayout create_empty_layout(const Path& directory) {
     check_input(!std::filesystem::exists(directory / name) || std::filesystem::is_empty(directory / name),
                 "{} contains {}/ but no cluster.json: choose another directory", directory.string(), name);
   }
-  return {.directory = std::filesystem::canonical(directory)};
+  return {.directory = std::filesystem::canonical(directory), .cluster_id = generate_random_id()};
 }
 
 void check_fixed_options(const ClusterLayout& layout, const ProvisioningOptions& options) {
@@ -112,7 +111,23 @@ void check_fixed_options(const ClusterLayout& layout, const ProvisioningOptions&
               layout.is_tls ? "TLS" : "plaintext");
 }
 
+std::map<std::string, size_t> count_by_rack(const ClusterLayout& layout, std::string_view role) {
+  std::map<std::string, size_t> counts;
+  for (const ProcessEntry& process : layout.list_role(role)) {
+    if (!process.rack.empty()) ++counts[process.rack];
+  }
+  return counts;
+}
+
+void check_worker_racks(const ClusterLayout& layout) {
+  const size_t rack_count = count_by_rack(layout, kWorkerRole).size();
+  check_input(rack_count == 0 || rack_count >= kMinRackCount, "the workers would be in {} racks, but the minimum is {}",
+              rack_count, kMinRackCount);
+}
+
 void apply_process_options(ClusterLayout& layout, const ProvisioningOptions& options, uint64_t default_worker_bytes) {
+  layout.rates = {.link_bytes_per_second = options.link_bytes_per_second.value_or(layout.rates.link_bytes_per_second),
+                  .disk_bytes_per_second = options.disk_bytes_per_second.value_or(layout.rates.disk_bytes_per_second)};
   for (ProcessEntry& process : layout.processes) {
     if (process.role == kCoordinatorRole) {
       process.memory_bytes = options.coordinator_memory_bytes.value_or(process.memory_bytes);
@@ -150,12 +165,14 @@ ClusterLayout provision_local_cluster(const Path& directory, const ProvisioningO
   check_input(worker_count >= previous_count,
               "the cluster has {} workers, which hold data: use `tercet cluster decommission` to reach --workers={}",
               previous_count, worker_count);
+  if (layout.home_directory != layout.directory) adopt_directory(layout);
   for (size_t count = previous_count; count < worker_count; ++count) {
     assign_loopback_addresses(layout.add_process(kWorkerRole, ""));
   }
   if (options.export_root || layout.count_role(kExporterRole) > 0) {
     add_missing_exporters(layout, assign_loopback_addresses);
   }
+  assign_local_racks(layout, options.rack_count);
   apply_process_options(layout, options, kDefaultLocalWorkerBytes);
   if (options.thread_count || options.memory_bytes || worker_count != previous_count) {
     for (ProcessEntry& process : layout.processes) {
@@ -170,6 +187,11 @@ ClusterLayout provision_local_cluster(const Path& directory, const ProvisioningO
       control_hosts.push_back(get_address_host(process.address));
   }
   create_missing_credentials(layout.get_credentials_directory(), control_hosts);
+  for (const ProcessEntry& worker : layout.list_role(kWorkerRole)) {
+    if (!layout.is_tls) break;
+    update_host_credentials(layout.get_credentials_directory(), layout.get_credentials_directory(worker),
+                            get_address_host(worker.address));
+  }
   layout.write_layout();
   return layout;
 }

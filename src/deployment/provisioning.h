@@ -2,11 +2,15 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "client/cluster_layout.h"
 
 namespace tercet {
+
+// With fewer, the loss of one rack would leave too few for an acknowledgement.
+inline constexpr size_t kMinRackCount = 3;
 
 // An option that is not set keeps its value in an existing cluster, and has a default in a new one.
 struct ProvisioningOptions {
@@ -15,6 +19,9 @@ struct ProvisioningOptions {
   std::optional<uint64_t> memory_bytes;
   std::optional<uint64_t> coordinator_memory_bytes;
   std::optional<uint32_t> thread_count;
+  std::optional<uint32_t> rack_count;  // For a local cluster.
+  std::optional<uint64_t> link_bytes_per_second;
+  std::optional<uint64_t> disk_bytes_per_second;
   std::optional<bool> is_tls;
   std::optional<std::string> export_root;  // The directory under which the exporter processes write.
 
@@ -35,7 +42,11 @@ ClusterLayout create_empty_layout(const Path& directory);
 void check_fixed_options(const ClusterLayout& layout, const ProvisioningOptions& options);
 // Gives each machine that has a worker an exporter.
 void add_missing_exporters(ClusterLayout& layout, const std::function<void(ProcessEntry&)>& assign_addresses);
-// Sets the memory caps and the export root.
+// Throws kInvalidInput if the cluster has racks, but its workers are in too few.
+void check_worker_racks(const ClusterLayout& layout);
+// Returns the racks of the processes of `role`, each with the number of them.
+std::map<std::string, size_t> count_by_rack(const ClusterLayout& layout, std::string_view role);
+// Sets the memory caps, the rates and the export root.
 void apply_process_options(ClusterLayout& layout, const ProvisioningOptions& options, uint64_t default_worker_bytes);
 
 }  // namespace tercet

@@ -1,6 +1,9 @@
 #include "metadata/etcd_client.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/base64.h"
+#include "metadata/supervisor/protocol.h"
 
 namespace tercet {
 namespace {
@@ -9,6 +12,7 @@ constexpr int kGrpcInvalidArgument = 3;
 constexpr int kGrpcResourceExhausted = 8;
 constexpr int kGrpcOutOfRange = 11;
 constexpr Duration kBlockedReadDuration = 7s;
+constexpr Duration kSupervisorTimeout = 500ms;
 
 Json parse_etcd_response(const HttpResponse& response, std::string_view address, std::string_view method) {
   Json document = Json::parse(response.body, nullptr, false);
@@ -24,7 +28,9 @@ Json parse_etcd_response(const HttpResponse& response, std::string_view address,
 }  // namespace
 
 EtcdClient::EtcdClient(const ProcessConfig& config)
-    : members_(config.metadata_members), http_client_(config.metadata_credentials) {
+    : members_(config.metadata_members),
+      http_client_(config.metadata_credentials),
+      supervisor_client_(config.credentials, kMiB) {
   check_input(!members_.empty(), "the configuration of {} lists no metadata_members", config.id);
   preferred_index_ = config.index % members_.size();
 }
@@ -56,6 +62,28 @@ Json EtcdClient::read_local_membership(size_t member_index, Duration timeout) {
   const std::string& address = members_[member_index].peer_address;
   return parse_etcd_response(http_client_.send_request(address, "GET", "/members", "", timeout), address, "members");
 }
+
+// The member of a silent supervisor is used, since each read verifies its entries too.
+bool EtcdClient::call_supervisor(bool is_damage_suspected) {
+  try {
+    return supervisor_client_
+        .call_method(members_[preferred_index_].supervisor_address, VerifyMemberRequest{is_damage_suspected},
+                     {.timeout = kSupervisorTimeout})
+        .is_verified;
+  } catch (const Error&) {
+    return true;
+  }
+}
+
+bool EtcdClient::is_member_verified() { return call_supervisor(false); }
+
+void EtcdClient::report_damage(const Error& error) {
+  spdlog::error("metadata_damaged member={} error={:?}", members_[preferred_index_].id, std::string_view(error.what()));
+  call_supervisor(true);
+  switch_member();
+}
+
+KeyRange make_full_range() { return {std::string(1, '\0'), std::string(1, '\0')}; }
 
 KeyRange make_key_range(const std::string& key) { return {key, key + '\0'}; }
 

@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "rpc/client.h"
 #include "rpc/http.h"
 
 namespace tercet {
@@ -12,8 +13,8 @@ class EtcdClient {
  public:
   explicit EtcdClient(const ProcessConfig& config);
 
-  // Posts `body` to /v3/`method` on member `member_index`, once. Throws kResourceExhausted if a size limit or the
-  // quota is exceeded, kInternal for a malformed request, and otherwise kUnavailable: the request may yet apply.
+  // Posts `body` to /v3/`method` on member `member_index`, once. Throws kResourceExhausted if a size limit is
+  // exceeded, kInternal for a malformed request, and otherwise kUnavailable: the request may yet apply.
   Json call_member(size_t member_index, std::string_view method, std::string_view body, Duration timeout);
   // The same on the member that answered last. After kUnavailable, the next call uses another member.
   Json call_cluster(std::string_view method, std::string_view body, Duration timeout);
@@ -23,10 +24,19 @@ class EtcdClient {
   // proceed. True for that long after a failed call: a read should then be accompanied by make_barrier_request.
   bool are_reads_suspect() const { return Clock::now() < blocked_read_deadline_.load(); }
   size_t get_member_count() const { return members_.size(); }
+  // Makes call_cluster use the next member.
+  void switch_member() { preferred_index_ = (preferred_index_ + 1) % members_.size(); }
+  // Returns false if the supervisor of call_cluster's member has yet to verify that member's entries.
+  bool is_member_verified();
+  // Asks the supervisor of call_cluster's member to verify it, which replaces a damaged one. Then switches the member.
+  void report_damage(const Error& error);
 
  private:
+  bool call_supervisor(bool is_damage_suspected);
+
   std::vector<MetadataMember> members_;
   HttpClient http_client_;
+  RpcClient supervisor_client_;
   std::atomic<size_t> preferred_index_;
   std::atomic<Clock::time_point> blocked_read_deadline_;
 };
@@ -38,6 +48,7 @@ struct KeyRange {
 };
 
 KeyRange make_key_range(const std::string& key);
+KeyRange make_full_range();
 // `prefix` must have a byte below 0xFF.
 KeyRange make_prefix_range(const std::string& prefix);
 

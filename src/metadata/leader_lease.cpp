@@ -9,14 +9,15 @@
 #include "base/failpoint.h"
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "metadata/value_reader.h"
 #include "rpc/socket.h"
 
 namespace tercet {
 namespace {
 
 // Increment on any incompatible change to a value in etcd.
-constexpr int kFormatVersion = 2;
-constexpr const char* kLeaderKey = "leader";
+constexpr int kFormatVersion = 3;
+constexpr int kUnsealedFormatVersion = 2;  // That of version 0.1.0.
 constexpr const char* kRenewalKey = "renewal";
 constexpr Duration kRenewalInterval = 250ms;
 constexpr Duration kPollInterval = 100ms;
@@ -48,15 +49,30 @@ bool is_connection_refused(const std::string& address) {
   }
 }
 
+Json make_renewal() { return make_sealed_put(kRenewalKey, generate_random_id()); }
+
+// Each member evaluates a comparison by itself, so it uses the value, which unlike the stored revision has a checksum.
+Json compare_renewal(const Json& renewal_entry) {
+  if (!renewal_entry.contains("value")) {
+    return make_comparison(kRenewalKey, "MOD", "EQUAL", get_integer_field(renewal_entry, "mod_revision"));
+  }
+  return {
+      {"key", renewal_entry.at("key")}, {"target", "VALUE"}, {"result", "EQUAL"}, {"value", renewal_entry.at("value")}};
+}
+
 Json make_lease_reads() { return Json::array({make_read_operation(kLeaderKey), make_read_operation(kRenewalKey)}); }
 
-Json parse_leader_record(const Json& entry) {
-  if (entry.empty()) return Json::object();
-  Json record = parse_json(get_bytes_field(entry, "value"), "the leader record");
-  const int version = record.value("format_version", 0);
-  check_input(version == kFormatVersion, "the catalog has format_version={}, but this program reads format_version={}",
-              version, kFormatVersion);
-  return record;
+// The record is JSON in every format, so that any version can read its `format_version`.
+std::string compute_record_checksum(Json record) {
+  record.erase("checksum");
+  return std::format("{:016x}", hash_bytes(view_bytes(format_json(record))));
+}
+
+void check_format_version(const Json& record) {
+  const int version = record.value("format_version", kFormatVersion);
+  check_input(version >= kUnsealedFormatVersion && version <= kFormatVersion,
+              "the catalog has format_version={}, but this program reads format_version={} to {}", version,
+              kUnsealedFormatVersion, kFormatVersion);
 }
 
 // etcd's own record is lost with a rollback or `cluster recover`, so the coordinator's disk and the clock are lower
@@ -77,12 +93,24 @@ void record_epoch(uint64_t epoch, const Path& epoch_path) {
 
 }  // namespace
 
+Json parse_leader_record(const Json& entry) {
+  if (entry.empty()) return Json::object();
+  Json record = Json::parse(get_bytes_field(entry, "value"), nullptr, false);
+  const bool is_intact = record.is_object() && (record.contains("checksum")
+                                                    ? record.at("checksum") == compute_record_checksum(record)
+                                                    : record.value("format_version", Json()) == kUnsealedFormatVersion);
+  if (!is_intact) throw Error(ErrorCode::kCorrupt, "the leader record in etcd fails its checksum");
+  return record;
+}
+
 LeaderLease::LeaderLease(const ProcessConfig& config, EtcdClient& etcd, std::function<void()> on_leadership_lost,
                          const TakeoverCondition& should_take_over)
     : etcd_(etcd), on_leadership_lost_(std::move(on_leadership_lost)), epoch_path_(config.data_directory / "epoch") {
+  confirmed_time_ = Clock::now();
   acquire_lease(config, should_take_over);
   spdlog::info("leadership_acquired epoch={}", epoch_);
   contact_time_ = Clock::now();
+  confirmation_thread_ = std::jthread(std::bind_front(&LeaderLease::confirm_on_request, this));
   renewal_thread_ = std::jthread(std::bind_front(&LeaderLease::renew_periodically, this));
   // Without a standby nobody can take over, so a lone coordinator waits for etcd indefinitely.
   if (config.coordinator_addresses.size() > 1) {
@@ -94,7 +122,8 @@ void LeaderLease::acquire_lease(const ProcessConfig& config, const TakeoverCondi
   uint64_t observed_revision = 0;
   uint64_t recorded_epoch = 0;
   int unchanged_poll_count = 0;
-  while (true) {
+  for (Duration delay{};; std::this_thread::sleep_for(delay)) {
+    delay = kPollInterval;
     const auto poll_time = Clock::now();
     const Json response = call_until_answered("kv/txn", {{"success", make_lease_reads()}});
     const Json& leader_entry = get_read_entry(response, 0);
@@ -103,34 +132,49 @@ void LeaderLease::acquire_lease(const ProcessConfig& config, const TakeoverCondi
     // After an etcd outage the holder needs time to renew, so half of the lease starts again.
     if (Clock::now() - poll_time >= kFirstTimeout) unchanged_poll_count /= 2;
     unchanged_poll_count = std::exchange(observed_revision, revision) == revision ? unchanged_poll_count + 1 : 0;
+    Json leader;
+    try {
+      leader = parse_leader_record(leader_entry);
+    } catch (const Error& error) {
+      etcd_.report_damage(error);
+      continue;
+    }
+    check_format_version(leader);
     // The data directory's lock proves that an earlier process with this ID has exited.
-    const Json leader = parse_leader_record(leader_entry);
     const bool is_vacant =
         leader.value("id", config.id) == config.id || unchanged_poll_count >= kLeasePollCount ||
         (unchanged_poll_count >= kExitedLeasePollCount && is_connection_refused(leader.value("address", "")));
     const bool is_isolated = should_take_over && should_take_over(leader.value("epoch", uint64_t{0}));
-    if ((is_vacant || is_isolated) && take_over(config, leader_entry, renewal_entry)) return;
+    if (is_vacant || is_isolated) {
+      // A checksum cannot reveal a missing entry; only the supervisor's comparison of the members does.
+      if (!etcd_.is_member_verified()) {
+        etcd_.switch_member();
+        delay = kRetryDelay;
+      } else if (take_over(config, leader_entry, renewal_entry)) {
+        return;
+      }
+    }
     if (const uint64_t epoch = leader.value("epoch", uint64_t{0}); epoch > recorded_epoch) {
       record_epoch(recorded_epoch = epoch, epoch_path_);
     }
-    std::this_thread::sleep_for(kPollInterval);
   }
 }
 
 bool LeaderLease::take_over(const ProcessConfig& config, const Json& leader_entry, const Json& renewal_entry) {
   epoch_ = choose_epoch(parse_leader_record(leader_entry).value("epoch", uint64_t{0}), epoch_path_);
-  const std::string record = format_json({{"format_version", kFormatVersion},
-                                          {"epoch", epoch_},
-                                          {"id", config.id},
-                                          {"address", config.address},
-                                          {"nonce", generate_random_id()}});
-  const uint64_t observed_revision = get_integer_field(renewal_entry, "mod_revision");
-  const Json response = call_until_answered(
-      "kv/txn", {{"compare", Json::array({make_comparison(kRenewalKey, "MOD", "EQUAL", observed_revision)})},
-                 {"success",
-                  {make_put_operation(kLeaderKey, record), make_put_operation(kRenewalKey, ""),
-                   make_delete_operation(make_prefix_range(std::string(kEpochScopedPrefix)))}},
-                 {"failure", make_lease_reads()}});
+  Json fields = {{"format_version", kFormatVersion},
+                 {"epoch", epoch_},
+                 {"id", config.id},
+                 {"address", config.address},
+                 {"nonce", generate_random_id()}};
+  fields["checksum"] = compute_record_checksum(fields);
+  const std::string record = format_json(fields);
+  const Json response =
+      call_until_answered("kv/txn", {{"compare", Json::array({compare_renewal(renewal_entry)})},
+                                     {"success",
+                                      {make_put_operation(kLeaderKey, record), make_renewal(),
+                                       make_delete_operation(make_prefix_range(std::string(kEpochScopedPrefix)))}},
+                                     {"failure", make_lease_reads()}});
   if (response.value("succeeded", false)) {
     leader_revision_ = get_revision(response);
   } else if (const Json& entry = get_read_entry(response, 0); get_bytes_field(entry, "value") == record) {
@@ -167,7 +211,7 @@ Json LeaderLease::call_until_answered(std::string_view method, Json request) {
       if (evaluate_failpoint("metadata.lose_reply")) continue;
       return response;
     } catch (const Error& error) {
-      // The supervisors clear an exceeded quota, and "too many requests" passes by itself.
+      // "Too many requests" passes by itself.
       const bool is_transient = error.get_code() != ErrorCode::kInternal &&
                                 !std::string_view(error.what()).contains("message larger than max");
       if (!is_transient) throw;
@@ -209,21 +253,47 @@ void LeaderLease::check_fence(const Json& response, uint64_t min_renewal_revisio
 
 Json LeaderLease::run_fenced_transaction(Json conditions, Json operations, Json failure_operations) {
   const uint64_t min_renewal_revision = renewal_revision_;
+  const auto send_time = Clock::now();
   Json response = call_until_answered(
       "kv/txn", make_fenced_transaction(std::move(conditions), std::move(operations), std::move(failure_operations)));
   check_fence(response, min_renewal_revision);
+  record_confirmation(send_time);
   return response;
+}
+
+void LeaderLease::record_confirmation(Clock::time_point send_time) {
+  const std::scoped_lock lock(confirmation_mutex_);
+  confirmed_time_ = std::max(confirmed_time_, send_time);
+  confirmation_condition_.notify_all();
+}
+
+// The clock only orders events within this process, so a pause of any length cannot make an answer stale.
+bool LeaderLease::wait_for_confirmation(Clock::time_point start_time, Duration timeout) {
+  std::unique_lock lock(confirmation_mutex_);
+  awaited_time_ = std::max(awaited_time_, start_time);
+  request_condition_.notify_one();
+  return confirmation_condition_.wait_for(lock, timeout, [&] { return confirmed_time_ > start_time; });
+}
+
+void LeaderLease::confirm_on_request(const std::stop_token& stop_token) {
+  const auto wait_for_request = [&] {
+    std::unique_lock lock(confirmation_mutex_);
+    return request_condition_.wait(lock, stop_token, [&] { return confirmed_time_ <= awaited_time_; });
+  };
+  while (wait_for_request()) run_fenced_transaction({}, {}, {});
 }
 
 void LeaderLease::renew_periodically(const std::stop_token& stop_token) {
   size_t failure_count = 0;
   while (sleep_unless_stopped(failure_count > 0 ? kRetryDelay : kRenewalInterval, stop_token)) {
-    const Json request = make_fenced_transaction({}, Json::array({make_put_operation(kRenewalKey, "")}), {});
+    const Json request = make_fenced_transaction({}, Json::array({make_renewal()}), {});
+    const auto send_time = Clock::now();
     try {
       // A renewal that times out still applies, so the timeout need not grow.
       const Json response = etcd_.call_cluster("kv/txn", format_json(request), kFirstTimeout);
       check_fence(response, renewal_revision_);
       renewal_revision_ = get_revision(response);
+      record_confirmation(send_time);
       failure_count = 0;
     } catch (const Error& error) {
       if (++failure_count == 1) spdlog::warn("renewal_failed error={:?}", std::string_view(error.what()));

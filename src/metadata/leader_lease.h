@@ -3,6 +3,7 @@
 // Safety does not depend on time: every transaction of the holder compares the revision of "leader".
 #pragma once
 
+#include <condition_variable>
 #include <mutex>
 #include <thread>
 
@@ -11,8 +12,12 @@
 
 namespace tercet {
 
+inline constexpr const char* kLeaderKey = "leader";
 // Keys under this prefix belong to one epoch; a takeover deletes them.
 inline constexpr std::string_view kEpochScopedPrefix = "epoch/";
+
+// Throws kCorrupt if `entry`, which is that of the key "leader", is damaged. Returns {} for an empty one.
+Json parse_leader_record(const Json& entry);
 
 // Thread-safe.
 class LeaderLease {
@@ -22,8 +27,9 @@ class LeaderLease {
               const TakeoverCondition& should_take_over);
 
   uint64_t get_epoch() const { return epoch_; }
-  // See MetadataStore.
+  // See MetadataStore for these two.
   void check_epoch(uint64_t seen_epoch);
+  bool wait_for_confirmation(Clock::time_point start_time, Duration timeout);
   // Runs `operations` atomically if this process is the leader and every comparison of `conditions` holds, and
   // otherwise `failure_operations`. Retries until etcd answers. Does not return if the leadership is lost.
   Json run_fenced_transaction(Json conditions, Json operations, Json failure_operations);
@@ -37,6 +43,8 @@ class LeaderLease {
   Json make_fenced_transaction(Json conditions, Json operations, Json failure_operations) const;
   void check_fence(const Json& response, uint64_t min_renewal_revision);
   void renew_periodically(const std::stop_token& stop_token);
+  void record_confirmation(Clock::time_point send_time);
+  void confirm_on_request(const std::stop_token& stop_token);
   void monitor_connectivity(const std::stop_token& stop_token);
 
   EtcdClient& etcd_;
@@ -47,6 +55,12 @@ class LeaderLease {
   std::atomic<uint64_t> renewal_revision_ = 0;
   std::atomic<Clock::time_point> contact_time_;  // When etcd last confirmed the leadership.
   std::recursive_mutex abandon_mutex_;
+  std::mutex confirmation_mutex_;     // Guards the next two times.
+  Clock::time_point confirmed_time_;  // When the latest request that passed the fence was sent.
+  Clock::time_point awaited_time_;    // A caller waits until `confirmed_time_` is after it.
+  std::condition_variable_any request_condition_;
+  std::condition_variable_any confirmation_condition_;
+  std::jthread confirmation_thread_;
   std::jthread renewal_thread_;
   std::jthread monitor_thread_;
 };

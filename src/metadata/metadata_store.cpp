@@ -1,7 +1,4 @@
-// The layout in etcd, beside the keys of leader_lease.h:
-//   value/KEY                   'i' and the value; or 'c' and a ChunkedValue
-//   chunk/BLOB_ID INDEX KEY     one chunk of a large value, written before the value/ entry that refers to it
-//   epoch/lane/N                a key whose version counts the transactions of one writer lane
+// See value_reader.h for the layout in etcd. The version of a key epoch/lane/N counts the transactions of one writer.
 #include "metadata/metadata_store.h"
 
 #include <spdlog/spdlog.h>
@@ -17,39 +14,18 @@
 #include "base/message.h"
 #include "base/parallel.h"
 #include "metadata/leader_lease.h"
+#include "metadata/value_reader.h"
 
 namespace tercet {
 namespace {
 
-const std::string kValuePrefix = "value/";
-const std::string kChunkPrefix = "chunk/";
-constexpr char kInlineTag = 'i';
-constexpr char kChunkedTag = 'c';
-constexpr size_t kBlobIdSize = 16;
-constexpr size_t kChunkIndexSize = 8;
 constexpr size_t kMaxBatchEntryCount = 100;
-constexpr size_t kChunkBytes = 512 * kKiB;  // Also the most value bytes in one transaction.
-constexpr size_t kPageBytes = 2 * kMiB;     // etcd's gateway refuses a response above 4 MiB.
-constexpr size_t kMaxPageEntryCount = 10000;
 constexpr size_t kLaneCount = 32;
-constexpr size_t kChunkThreadCount = 4;
 constexpr Duration kMaintenanceInterval = 10s;
 constexpr size_t kSweepThresholdBytes = 32 * kMiB;
-
-struct ChunkedValue {
-  std::string blob_id;
-  uint64_t size = 0;
-  uint64_t checksum = 0;
-};
-
-std::string make_chunk_key(const std::string& blob_id, size_t index, const std::string& key) {
-  return std::format("{}{}{:0{}x}{}", kChunkPrefix, blob_id, index, kChunkIndexSize, key);
-}
-
-std::optional<ChunkedValue> parse_chunked_value(const std::string& stored_value) {
-  if (!stored_value.starts_with(kChunkedTag)) return {};
-  return decode_message<ChunkedValue>(view_bytes(stored_value).subspan(1));
-}
+// Gives the supervisors time to stop damaged members. A read then waits for an intact one, or for `cluster recover`.
+constexpr Duration kDamageRetryDelay = 1s;
+constexpr size_t kDamageRetryCount = 2;
 
 // etcd refuses a transaction that puts a key inside a deleted range, so the range is split around `puts`.
 void append_deletion(KeyRange range, const std::map<std::string, const Bytes*>& puts, Json& operations) {
@@ -60,18 +36,42 @@ void append_deletion(KeyRange range, const std::map<std::string, const Bytes*>& 
   if (range.begin < range.end) operations.push_back(make_delete_operation(range));
 }
 
-void run_for_each_chunk(size_t value_size, const std::function<void(size_t index, size_t offset)>& function) {
-  const size_t chunk_count = divide_rounding_up(value_size, kChunkBytes);
-  run_in_parallel(std::min(chunk_count, kChunkThreadCount), [&](size_t thread_index) {
-    for (size_t index = thread_index; index < chunk_count; index += kChunkThreadCount) {
-      function(index, index * kChunkBytes);
-    }
-  });
-}
-
 using ScopeExit = boost::scope::scope_exit<std::function<void()>>;
 
+class StandbyReader final : public MetadataReader {
+ public:
+  explicit StandbyReader(const ProcessConfig& config) : etcd_(config) {}
+
+ private:
+  static constexpr Duration kTimeout = 1s;
+
+  void read_range(const KeyRange& range, const Visitor& visit) override {
+    KeyRange remaining_range = range;
+    ValueReader([&](const Json& request) {
+      return etcd_.call_cluster("kv/range", format_json(request), kTimeout);
+    }).visit_values(remaining_range, visit);
+  }
+
+  EtcdClient etcd_;
+};
+
 }  // namespace
+
+std::optional<Bytes> MetadataReader::read_value(const std::string& key) {
+  std::optional<Bytes> result;
+  read_range(make_key_range(kValuePrefix + key), [&](const std::string&, Bytes value) { result = std::move(value); });
+  return result;
+}
+
+void MetadataReader::read_prefix(const std::string& prefix, const Visitor& visit, const std::string& last_read_key) {
+  KeyRange range = make_prefix_range(kValuePrefix + prefix);
+  if (!last_read_key.empty()) range.begin = std::max(range.begin, make_key_range(kValuePrefix + last_read_key).end);
+  read_range(range, visit);
+}
+
+std::unique_ptr<MetadataReader> open_standby_reader(const ProcessConfig& config) {
+  return std::make_unique<StandbyReader>(config);
+}
 
 struct MetadataStore::State {
   State(const ProcessConfig& config, std::function<void()> on_leadership_lost,
@@ -96,7 +96,7 @@ struct MetadataStore::State {
     });
     const std::string key = std::format("{}lane/{}", kEpochScopedPrefix, lane);
     uint64_t& version = lane_versions[lane];
-    operations.push_back(make_put_operation(key, ""));
+    operations.push_back(make_sealed_put(key, ""));
     Json response;
     try {
       response = lease.run_fenced_transaction(Json::array({make_comparison(key, "VERSION", "EQUAL", version)}),
@@ -112,12 +112,13 @@ struct MetadataStore::State {
     written_revision = std::max(written_revision, get_revision(response));
   }
 
-  // Runs a range request at `revision`; if that is 0, at the current revision, which it stores.
-  Json read_range(Json request, uint64_t& revision) {
-    request["revision"] = std::to_string(revision);
-    Json response = lease.run_fenced_transaction({}, Json::array({{{"request_range", std::move(request)}}}), {});
-    if (revision == 0) revision = get_revision(response);
-    return std::move(response.at("responses").at(0).at("response_range"));
+  ValueReader open_reader() {
+    return ValueReader([this](Json request) {
+      Json response = lease.run_fenced_transaction({}, Json::array({{{"request_range", std::move(request)}}}), {});
+      Json page = std::move(response.at("responses").at(0).at("response_range"));
+      page["header"] = response.at("header");
+      return page;
+    });
   }
 
   // Keeps the history from being compacted while the returned object exists.
@@ -126,61 +127,34 @@ struct MetadataStore::State {
     return ScopeExit([this] { --reader_count; });
   }
 
-  // Visits the entries of `range` at one revision, in pages whose entry count adapts to the entries' sizes.
-  void scan_range(KeyRange range, bool is_keys_only,
-                  const std::function<void(const std::string& key, const std::string& value, uint64_t)>& visit) {
+  void visit_values(KeyRange range, const Visitor& visit) {
     const auto hold = hold_history();
-    uint64_t revision = 0;
-    size_t entry_limit = 64;
-    for (bool has_more = true; has_more;) {
-      Json request = make_range_request(range);
-      request["limit"] = entry_limit;
-      request["keys_only"] = is_keys_only;
-      Json page;
+    ValueReader reader = open_reader();
+    bool is_visiting = false;
+    const auto visit_value = [&](const std::string& key, Bytes value) {
+      is_visiting = true;
+      visit(key, std::move(value));
+      is_visiting = false;
+    };
+    for (size_t failure_count = 1;; ++failure_count) {
       try {
-        page = read_range(std::move(request), revision);
+        return reader.visit_values(range, visit_value);
       } catch (const Error& error) {
-        if (error.get_code() != ErrorCode::kResourceExhausted || entry_limit == 1) throw;
-        entry_limit = divide_rounding_up(entry_limit, 8);
-        continue;
+        if (error.get_code() != ErrorCode::kCorrupt || is_visiting) throw;
+        if (failure_count > kDamageRetryCount * etcd.get_member_count()) throw;
+        etcd.report_damage(error);
+        if (failure_count % etcd.get_member_count() == 0) std::this_thread::sleep_for(kDamageRetryDelay);
       }
-      size_t page_bytes = 1;
-      for (const Json& entry : get_array_field(page, "kvs")) {
-        const std::string key = get_bytes_field(entry, "key");
-        const std::string value = get_bytes_field(entry, "value");
-        page_bytes += key.size() + value.size() + 32;
-        visit(key, value, revision);
-        range.begin = make_key_range(key).end;
-      }
-      has_more = page.value("more", false);
-      entry_limit = std::clamp<size_t>(entry_limit * kPageBytes / page_bytes, 1, kMaxPageEntryCount);
     }
   }
 
-  std::string read_stored_value(const std::string& stored_key, uint64_t revision) {
-    const Json page = read_range(make_range_request(make_key_range(stored_key)), revision);
-    return page.contains("kvs") ? get_bytes_field(page["kvs"].front(), "value") : "";
-  }
-
-  void visit_values(const KeyRange& range, const std::function<void(const std::string&, Bytes)>& visit) {
-    scan_range(range, false, [&](const std::string& stored_key, const std::string& stored_value, uint64_t revision) {
-      const std::string key = stored_key.substr(kValuePrefix.size());
-      const auto chunked_value = parse_chunked_value(stored_value);
-      visit(key, chunked_value ? read_chunks(key, *chunked_value, revision)
-                               : Bytes(stored_value.begin() + 1, stored_value.end()));
+  // Visits each entry's content, which for a large value is only the reference to its chunks.
+  void visit_contents(KeyRange range, const std::function<void(const std::string&, const std::string&)>& visit) {
+    const auto hold = hold_history();
+    ValueReader reader = open_reader();
+    reader.scan_entries(range, false, [&](const std::string& stored_key, const Json& entry) {
+      visit(stored_key, reader.unseal_entry(stored_key, entry));
     });
-  }
-
-  Bytes read_chunks(const std::string& key, const ChunkedValue& reference, uint64_t revision) {
-    Bytes value(reference.size);
-    run_for_each_chunk(value.size(), [&](size_t index, size_t offset) {
-      const std::string chunk = read_stored_value(make_chunk_key(reference.blob_id, index, key), revision);
-      std::memcpy(&value[offset], chunk.data(), std::min(chunk.size(), value.size() - offset));
-    });
-    if (hash_bytes(value) != reference.checksum) {
-      throw_error(ErrorCode::kCorrupt, "the catalog value of key={:?} fails its checksum", key);
-    }
-    return value;
   }
 
   // Returns the stored value that refers to the chunks. They are safe from the sweep while `pins` exists.
@@ -197,7 +171,7 @@ struct MetadataStore::State {
     unswept_bytes += value.size();
     run_for_each_chunk(value.size(), [&](size_t index, size_t offset) {
       commit_operations(Json::array({make_put_operation(make_chunk_key(reference.blob_id, index, key),
-                                                        view_text(value).substr(offset, kChunkBytes))}));
+                                                        view_text(value).substr(offset, kValueChunkBytes))}));
     });
     return kChunkedTag + std::string(view_text(encode_message(reference)));
   }
@@ -205,13 +179,15 @@ struct MetadataStore::State {
   // Deletes the chunks of values that were replaced, deleted or never committed.
   void sweep_chunks() {
     std::map<std::string, std::string> keys_by_blob_id;
-    scan_range(make_prefix_range(kChunkPrefix), true, [&](const std::string& chunk_key, const std::string&, uint64_t) {
-      keys_by_blob_id[chunk_key.substr(kChunkPrefix.size(), kBlobIdSize)] =
-          chunk_key.substr(kChunkPrefix.size() + kBlobIdSize + kChunkIndexSize);
+    KeyRange range = make_prefix_range(kChunkPrefix);
+    open_reader().scan_entries(range, true, [&](const std::string& chunk_key, const Json&) {
+      keys_by_blob_id.insert(parse_chunk_key(chunk_key));
     });
     for (const auto& [blob_id, key] : keys_by_blob_id) {
       if (const std::scoped_lock lock(mutex); staged_blob_ids.contains(blob_id)) continue;
-      const auto reference = parse_chunked_value(read_stored_value(kValuePrefix + key, 0));
+      std::optional<ChunkedValue> reference;
+      visit_contents(make_key_range(kValuePrefix + key),
+                     [&](const std::string&, const std::string& content) { reference = parse_chunked_value(content); });
       if (reference && reference->blob_id == blob_id) continue;
       commit_operations(Json::array({make_delete_operation(make_prefix_range(kChunkPrefix + blob_id))}));
     }
@@ -260,6 +236,10 @@ void MetadataStore::check_epoch(uint64_t seen_epoch) { state_->lease.check_epoch
 
 void MetadataStore::confirm_leadership() { state_->lease.run_fenced_transaction({}, {}, {}); }
 
+bool MetadataStore::wait_for_confirmation(Clock::time_point start_time, Duration timeout) {
+  return state_->lease.wait_for_confirmation(start_time, timeout);
+}
+
 LogPosition MetadataStore::get_log_position() {
   std::unique_lock lock(state_->mutex);
   const uint64_t revision = state_->written_revision;
@@ -274,16 +254,29 @@ LogPosition MetadataStore::get_log_position() {
   }
 }
 
-std::optional<Bytes> MetadataStore::read_value(const std::string& key) {
-  std::optional<Bytes> result;
-  state_->visit_values(make_key_range(kValuePrefix + key),
-                       [&](const std::string&, Bytes value) { result = std::move(value); });
-  return result;
-}
+void MetadataStore::read_range(const KeyRange& range, const Visitor& visit) { state_->visit_values(range, visit); }
 
-void MetadataStore::read_prefix(const std::string& prefix,
-                                const std::function<void(const std::string& key, Bytes value)>& visit) {
-  state_->visit_values(make_prefix_range(kValuePrefix + prefix), visit);
+void MetadataStore::seal_old_entries() {
+  bool is_sealed = false;
+  state_->visit_contents(make_key_range(kSealedMarkerKey), [&](const auto&, const auto&) { is_sealed = true; });
+  if (is_sealed) return;
+  Json operations = Json::array();
+  size_t content_bytes = 0;
+  const auto commit_operations = [&] {
+    if (operations.empty()) return;
+    state_->commit_operations(std::exchange(operations, Json::array()));
+    content_bytes = 0;
+    evaluate_failpoint("migration.after_seal");
+  };
+  state_->visit_contents(
+      make_prefix_range(kValuePrefix), [&](const std::string& stored_key, const std::string& content) {
+        if (operations.size() == kMaxBatchEntryCount || content_bytes + content.size() > kValueChunkBytes)
+          commit_operations();
+        operations.push_back(make_sealed_put(stored_key, content));
+        content_bytes += content.size();
+      });
+  commit_operations();
+  state_->commit_operations(Json::array({make_sealed_put(kSealedMarkerKey, "")}));
 }
 
 void MetadataStore::commit_writes(const WriteBatch& batch) {
@@ -300,9 +293,9 @@ void MetadataStore::commit_writes(const WriteBatch& batch) {
   std::vector<ScopeExit> pins;
   size_t inline_bytes = 0;
   for (const auto& [stored_key, value] : puts) {
-    const bool is_inline = inline_bytes + value->size() <= kChunkBytes;
+    const bool is_inline = inline_bytes + value->size() <= kValueChunkBytes;
     inline_bytes += is_inline ? value->size() : 0;
-    operations.push_back(make_put_operation(
+    operations.push_back(make_sealed_put(
         stored_key, is_inline ? kInlineTag + std::string(view_text(*value))
                               : state_->write_chunks(stored_key.substr(kValuePrefix.size()), *value, pins)));
   }

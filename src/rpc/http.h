@@ -24,6 +24,10 @@ struct HttpResponse {
   std::string body;
 };
 
+// Returns the response to a request for `path`, or throws. `run_handler` returns its route's response or error.
+using HttpInterceptor =
+    std::function<HttpResponse(std::string_view path, const std::function<HttpResponse()>& run_handler)>;
+
 struct HttpServerOptions {
   size_t max_thread_count = 512;  // Handlers may block; threads start on demand.
   size_t max_body_bytes = 64 * kMiB;
@@ -44,6 +48,8 @@ class HttpServer {
   void add_json_route(std::string_view method, std::string_view pattern,
                       std::function<Json(const HttpRequest&, const Json& body)> handler);
   void set_unknown_route_code(ErrorCode code);
+  // Passes every later request through `interceptor`.
+  void set_interceptor(HttpInterceptor interceptor);
 
  private:
   struct State;

@@ -51,6 +51,16 @@ std::string decode_url_component(std::string_view text) {
 
 bool is_placeholder(std::string_view segment) { return segment.starts_with('{'); }
 
+HttpResponse convert_errors(const std::function<HttpResponse()>& create_response) {
+  try {
+    return create_response();
+  } catch (const Json::exception& exception) {
+    return create_error_response({ErrorCode::kInvalidInput, std::format("invalid request body: {}", exception.what())});
+  } catch (const std::exception& exception) {
+    return create_error_response(convert_exception(exception));
+  }
+}
+
 }  // namespace
 
 HttpResponse create_error_response(const Error& error) {
@@ -64,6 +74,16 @@ void HttpRouter::add_route(std::string_view method, std::string_view pattern, Ha
   std::erase_if(routes_,
                 [&](const Route& other) { return other.method == method && other.segments == route.segments; });
   routes_.push_back(std::move(route));
+}
+
+void HttpRouter::set_interceptor(HttpInterceptor interceptor) {
+  const std::scoped_lock lock(mutex_);
+  interceptor_ = std::make_shared<HttpInterceptor>(std::move(interceptor));
+}
+
+std::shared_ptr<HttpInterceptor> HttpRouter::get_interceptor() {
+  const std::shared_lock lock(mutex_);
+  return interceptor_;
 }
 
 std::shared_ptr<HttpRouter::Handler> HttpRouter::match_route(std::string_view method, std::string_view path,
@@ -87,7 +107,7 @@ std::shared_ptr<HttpRouter::Handler> HttpRouter::match_route(std::string_view me
 }
 
 HttpResponse HttpRouter::handle_request(std::string_view method, std::string_view target, std::string body) {
-  try {
+  return convert_errors([&] {
     HttpRequest request{.body = std::move(body)};
     const std::string_view path = target.substr(0, target.find('?'));
     for (std::string& field : split_text(target.substr(std::min(path.size() + 1, target.size())), '&')) {
@@ -95,12 +115,12 @@ HttpResponse HttpRouter::handle_request(std::string_view method, std::string_vie
       const std::string name = field.substr(0, field.find('='));
       request.parameters[decode_url_component(name)] = decode_url_component(field.erase(0, name.size() + 1));
     }
-    return (*match_route(method, path, request))(request);
-  } catch (const Json::exception& exception) {
-    return create_error_response({ErrorCode::kInvalidInput, std::format("invalid request body: {}", exception.what())});
-  } catch (const std::exception& exception) {
-    return create_error_response(convert_exception(exception));
-  }
+    // The route comes first: an interceptor then applies to every route that was added after it.
+    const std::shared_ptr<Handler> handler = match_route(method, path, request);
+    const auto run_handler = [&] { return convert_errors([&] { return (*handler)(request); }); };
+    const std::shared_ptr<HttpInterceptor> interceptor = get_interceptor();
+    return interceptor ? (*interceptor)(path, run_handler) : run_handler();
+  });
 }
 
 }  // namespace tercet

@@ -17,6 +17,7 @@ class HttpRouter {
   // Replaces an earlier route with the same method and pattern. Otherwise the first matching route is used.
   void add_route(std::string_view method, std::string_view pattern, Handler handler);
   void set_unknown_route_code(ErrorCode code) { unknown_route_code_ = code; }
+  void set_interceptor(HttpInterceptor interceptor);
   // Runs the matching handler, and converts any exception to an error response.
   HttpResponse handle_request(std::string_view method, std::string_view target, std::string body);
 
@@ -27,11 +28,13 @@ class HttpRouter {
     std::shared_ptr<Handler> handler;
   };
 
+  std::shared_ptr<HttpInterceptor> get_interceptor();
   std::shared_ptr<Handler> match_route(std::string_view method, std::string_view path, HttpRequest& request);
 
   std::atomic<ErrorCode> unknown_route_code_;
   std::shared_mutex mutex_;
   std::vector<Route> routes_;
+  std::shared_ptr<HttpInterceptor> interceptor_;
 };
 
 HttpResponse create_error_response(const Error& error);

@@ -182,6 +182,10 @@ void HttpServer::add_json_route(std::string_view method, std::string_view patter
   });
 }
 
+void HttpServer::set_interceptor(HttpInterceptor interceptor) {
+  state_->router.set_interceptor(std::move(interceptor));
+}
+
 void HttpServer::set_unknown_route_code(ErrorCode code) { state_->router.set_unknown_route_code(code); }
 
 }  // namespace tercet

@@ -2,18 +2,16 @@
 #include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <print>
-#include <thread>
 
-#include "base/directory.h"
 #include "base/error.h"
 #include "base/memory.h"
 #include "coordinator/coordinator.h"
+#include "metadata/data_directory.h"
 #include "metadata/supervisor/supervisor.h"
 #include "record/vector_target.h"
 #include "rpc/socket.h"
@@ -28,19 +26,6 @@ void configure_logging(const std::string& process_id) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(process_id));
   spdlog::set_pattern("time=%Y-%m-%dT%H:%M:%S.%eZ level=%l process=%n event=%v", spdlog::pattern_time_type::utc);
   if (const char* level = std::getenv("TERCET_LOG_LEVEL")) spdlog::set_level(spdlog::level::from_str(level));
-}
-
-// Locks the directory itself, so that no file in it has to survive. A killed predecessor may still be exiting.
-File lock_data_directory(const Path& path) {
-  create_directories_durably(path);
-  File directory(path, O_RDONLY | O_DIRECTORY);
-  for (const auto deadline = Clock::now() + 3s; flock(directory.get_descriptor(), LOCK_EX | LOCK_NB) != 0;) {
-    if (Clock::now() >= deadline) {
-      throw_error(ErrorCode::kConflict, "data_directory={} is locked by another process", path.string());
-    }
-    std::this_thread::sleep_for(10ms);
-  }
-  return directory;
 }
 
 // Replaces this process by a new run of `program`, with the same pid and no open socket or lock.
@@ -64,6 +49,7 @@ File lock_data_directory(const Path& path) {
   configure_logging(config.id);
   umask(S_IRWXG | S_IRWXO);
   const File lock = lock_data_directory(config.data_directory);
+  claim_data_directory(config.data_directory, config.cluster_id);
   if (config.memory_bytes > 0) limit_process_memory(config.memory_bytes);
   if (const std::string host = get_address_host(config.address); host.starts_with("127.")) set_source_host(host);
   spdlog::info("started version={} pid={} address={} vector_target={}", TERCET_VERSION, getpid(), config.address,

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import http.client
 import json
+import re
 import ssl
 
 from support.cluster import wait_until
@@ -20,6 +21,21 @@ def create_tls_context(credentials_directory):
 
 def encode_text(text):
     return base64.b64encode(text.encode()).decode()
+
+
+def damage_database(data_directory, pattern, offset=0, replacement=None):
+    """In a stopped member's database, flip a bit, or write `replacement`, at `offset` from each match of `pattern`.
+
+    Return the number of matches.
+    """
+    path = data_directory / "etcd/member/snap/db"
+    content = bytearray(path.read_bytes())
+    offsets = [match.start() + offset for match in re.finditer(pattern, content, re.DOTALL)]
+    for damaged_offset in offsets:
+        damaged_bytes = replacement or bytes([content[damaged_offset] ^ 1])
+        content[damaged_offset : damaged_offset + len(damaged_bytes)] = damaged_bytes
+    path.write_bytes(content)
+    return len(offsets)
 
 
 class EtcdHistory:

@@ -45,7 +45,6 @@ std::vector<std::string> list_arguments(const ProcessConfig& config, const EtcdS
   // A single member has no rival, but waits for one election timeout when it starts.
   const int heartbeat_milliseconds = config.metadata_members.size() == 1 ? 20 : 70;
   const int election_milliseconds = config.metadata_members.size() == 1 ? 100 : 700;
-  const bool is_small = has_small_limits();
   std::vector<std::string> arguments = {
       std::filesystem::read_symlink("/proc/self/exe").parent_path() / "etcd",
       "--name=" + member.id,
@@ -59,9 +58,12 @@ std::vector<std::string> list_arguments(const ProcessConfig& config, const EtcdS
       std::format("--initial-cluster-token=tercet-{}", options.generation),
       std::format("--heartbeat-interval={}", heartbeat_milliseconds),
       std::format("--election-timeout={}", election_milliseconds),
-      std::format("--quota-backend-bytes={}", is_small ? 32 * kMiB : kEtcdQuotaBytes),
+      std::format("--force-new-cluster={}", options.is_sole_member_forced),
+      // No quota: only defragmentation ends an exceeded one, and that can corrupt a running etcd before 3.4.38.
+      // Compaction frees pages for reuse, so the file stays at its largest size.
+      "--quota-backend-bytes=-1",
       // etcd keeps in memory the raft entries since its last snapshot, and a fixed 5,000 before it.
-      std::format("--snapshot-count={}", is_small ? 20 : 500),
+      std::format("--snapshot-count={}", has_small_limits() ? 20 : 500),
       "--max-txn-ops=4096",
       "--pre-vote=true",
       // The supervisor proves a quorum with a write; etcd's own check would delay each rejoin by 5 seconds.

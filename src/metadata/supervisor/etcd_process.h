@@ -6,13 +6,12 @@
 
 namespace tercet {
 
-inline constexpr uint64_t kEtcdQuotaBytes = 8 * kGiB;
-
 struct EtcdStartOptions {
   Path directory;
   uint64_t generation = 0;
   bool is_new_cluster = false;
   std::vector<size_t> member_indexes;  // The configuration that an empty member expects to join.
+  bool is_sole_member_forced = false;  // Removes the other members from the stored configuration.
 };
 
 // A child process that runs the etcd program beside this executable. It is killed when this object is destroyed, or
@@ -33,7 +32,7 @@ class EtcdProcess {
   std::optional<int> exit_status_;
 };
 
-// For tests: a small quota, frequent snapshots and maintenance, and a short wait for a missing member.
+// For tests: frequent snapshots, and a short wait for a missing member.
 bool has_small_limits();
 std::string get_peer_url(const MetadataMember& member);
 

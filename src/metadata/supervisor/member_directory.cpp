@@ -11,6 +11,7 @@ namespace {
 constexpr const char* kGenerationName = "generation";
 constexpr const char* kBootstrapName = "bootstrap";
 constexpr const char* kReplacedName = "replaced";
+constexpr const char* kRelocatedName = "relocated";
 
 }  // namespace
 
@@ -26,6 +27,7 @@ bool MemberDirectory::has_bootstrap_marker() const { return std::filesystem::exi
 void MemberDirectory::replace_state(const std::string& backup_name, uint64_t generation) const {
   create_directories_durably(path_);
   std::filesystem::remove(path_ / kBootstrapName);
+  std::filesystem::remove(path_ / kRelocatedName);
   if (std::filesystem::exists(get_etcd_path())) {
     std::filesystem::remove_all(path_ / backup_name);
     std::filesystem::rename(get_etcd_path(), path_ / backup_name);
@@ -40,6 +42,13 @@ void MemberDirectory::prepare_first_bootstrap() const {
   write_file_durably(path_ / kBootstrapName, {});
 }
 
+void MemberDirectory::prepare_relocation() const {
+  commit_raft_log(get_etcd_path());
+  write_file_durably(path_ / kRelocatedName, {});
+}
+
+bool MemberDirectory::is_relocated() const { return std::filesystem::exists(path_ / kRelocatedName); }
+
 void MemberDirectory::prepare_bootstrap(uint64_t generation) const {
   replace_state(std::format("before-{}", generation), generation);
   write_file_durably(path_ / kBootstrapName, {});
@@ -53,6 +62,7 @@ void MemberDirectory::mark_serving() const {
     std::filesystem::remove(path_ / kBootstrapName);
     sync_directory(path_);
   }
+  if (std::filesystem::remove(path_ / kRelocatedName)) sync_directory(path_);
   std::filesystem::remove_all(path_ / kReplacedName);
 }
 

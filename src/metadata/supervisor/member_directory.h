@@ -8,6 +8,7 @@ namespace tercet {
 //   etcd/         etcd's own directory
 //   generation    the generation that etcd/ belongs to
 //   bootstrap     exists from the creation of a generation until the member first serves
+//   relocated     exists from a change of every member's address until the member first serves
 //   replaced/     the previous etcd/, until the member serves again
 //   before-N/     the etcd/ that `cluster recover` set aside when it began generation N
 class MemberDirectory {
@@ -18,6 +19,8 @@ class MemberDirectory {
   uint64_t read_generation() const;
   bool has_bootstrap_marker() const;
   void prepare_first_bootstrap() const;
+  void prepare_relocation() const;
+  bool is_relocated() const;
   // These two leave no etcd/. etcd must be stopped.
   void prepare_bootstrap(uint64_t generation) const;
   void prepare_join(uint64_t generation) const;

@@ -13,8 +13,6 @@ namespace {
 
 constexpr Duration kReadTimeout = 1s;
 constexpr Duration kWriteTimeout = 3s;
-constexpr Duration kDefragmentationTimeout = 120s;
-constexpr uint64_t kMinDefragmentedBytes = 256 * kMiB;
 
 Json read_status(EtcdClient& etcd, size_t index) {
   return etcd.call_member(index, "maintenance/status", "{}", kReadTimeout);
@@ -38,8 +36,11 @@ std::vector<ConfiguredMember> read_configuration(const ProcessConfig& config, Et
 
 void remove_own_member(const ProcessConfig& config, EtcdClient& etcd, size_t source_index) {
   etcd.call_member(source_index, "kv/deleterange", format_json(make_barrier_request()), kWriteTimeout);
-  if (const uint64_t id = read_configuration(config, etcd, source_index)[config.index].id; id != 0) {
-    etcd.call_member(source_index, "cluster/member/remove", format_member_request(id), kWriteTimeout);
+  // After `cluster init --move-control`, the previous member has this name but another address.
+  const MetadataMember& own_member = config.metadata_members[config.index];
+  for (const Json& entry : etcd.read_local_membership(source_index, kReadTimeout)) {
+    if (entry.at("peerURLs").at(0) != get_peer_url(own_member) && entry.value("name", "") != own_member.id) continue;
+    etcd.call_member(source_index, "cluster/member/remove", format_member_request(entry.at("id")), kWriteTimeout);
   }
 }
 
@@ -65,24 +66,16 @@ bool promote_own_learner(const ProcessConfig& config, EtcdClient& etcd, size_t s
   return true;
 }
 
-void maintain_own_database(const ProcessConfig& config, EtcdClient& etcd) {
+void update_own_address(const ProcessConfig& config, EtcdClient& etcd) {
+  const Json request = {{"ID", read_status(etcd, config.index).at("header").at("member_id")},
+                        {"peerURLs", {get_peer_url(config.metadata_members[config.index])}}};
+  etcd.call_member(config.index, "cluster/member/update", format_json(request), kWriteTimeout);
+}
+
+void clear_quota_alarms(const ProcessConfig& config, EtcdClient& etcd) {
   const auto call_own_member = [&](std::string_view method, const Json& request) {
-    return etcd.call_member(config.index, method, format_json(request), kDefragmentationTimeout);
+    return etcd.call_member(config.index, method, format_json(request), kWriteTimeout);
   };
-  const Json status = read_status(etcd, config.index);
-  const bool has_alarm = format_json(get_array_field(status, "errors")).contains("NOSPACE");
-  const uint64_t size = get_integer_field(status, "dbSize");
-  if (!has_alarm && (size < kMinDefragmentedBytes || get_integer_field(status, "dbSizeInUse") > size / 4)) return;
-  if (has_alarm) {
-    try {
-      call_own_member("kv/compaction", {{"revision", get_revision(status)}, {"physical", true}});
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kInternal) throw;  // Otherwise the revision is compacted already.
-    }
-  }
-  call_own_member("maintenance/defragment", Json::object());
-  spdlog::info("database_defragmented previous_bytes={} quota_exceeded={}", size, has_alarm);
-  if (!has_alarm) return;
   const Json response = call_own_member("maintenance/alarm", {{"action", "GET"}});
   for (const Json& alarm : get_array_field(response, "alarms")) {
     if (alarm.at("alarm") != "NOSPACE") continue;

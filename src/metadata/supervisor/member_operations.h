@@ -20,8 +20,9 @@ void add_own_learner(const ProcessConfig& config, EtcdClient& etcd, size_t sourc
 // true.
 bool promote_own_learner(const ProcessConfig& config, EtcdClient& etcd, size_t source_index);
 
-// Returns free space in this member's database to the file system if most of it is free, and clears an exceeded
-// quota.
-void maintain_own_database(const ProcessConfig& config, EtcdClient& etcd);
+// Stores this member's address in the configuration of a cluster that has no other member.
+void update_own_address(const ProcessConfig& config, EtcdClient& etcd);
+// Ends the alarm of a quota that was exceeded under version 0.1.0, which had one.
+void clear_quota_alarms(const ProcessConfig& config, EtcdClient& etcd);
 
 }  // namespace tercet

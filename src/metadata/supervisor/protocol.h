@@ -17,8 +17,9 @@ struct MemberStatus {
   bool is_running = false;
   bool is_serving = false;  // The member is a voter, and has just answered a linearizable read.
   bool is_raft_leader = false;
-  bool is_waiting = false;  // The member waits for a process that does not answer, or is blocked.
-  bool is_blocked = false;  // No timeout ends the wait.
+  bool is_waiting = false;        // The member waits for a process that does not answer, or is blocked.
+  bool is_blocked = false;        // No timeout ends the wait.
+  bool has_host_problem = false;  // etcd cannot start for a cause other than its directory, such as a full disk.
   // Without a quorum, the running member with the most recent log names the one member that may start.
   std::optional<uint32_t> next_voter_index;
   RaftLogSummary log;  // Empty while the member serves, and for a directory on which etcd cannot start.
@@ -39,6 +40,21 @@ struct ReadRunIdRequest {
   struct Response {
     uint64_t run_id = 0;
   };
+};
+
+// Asks whether the member's entries have been verified since etcd started, and since the last suspicion.
+struct VerifyMemberRequest {
+  static constexpr std::string_view kMethod = "metadata.verify";
+  struct Response {
+    bool is_verified = false;
+  };
+  bool is_damage_suspected = false;
+};
+
+// Lets etcd start again on a directory on which it has repeatedly exited.
+struct RetryMemberRequest {
+  static constexpr std::string_view kMethod = "metadata.retry";
+  struct Response {};
 };
 
 // Sets the member's state aside and permits a new, empty etcd cluster. Idempotent for one `generation`.

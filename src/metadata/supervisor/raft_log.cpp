@@ -2,6 +2,7 @@
 // 56 to 58, then a protobuf record {1: type, 2: CRC-32C of all data so far, 3: data}.
 #include "metadata/supervisor/raft_log.h"
 
+#include <fcntl.h>
 #include <nmmintrin.h>
 
 #include <array>
@@ -15,7 +16,13 @@
 namespace tercet {
 namespace {
 
-enum RecordType : uint8_t { kMetadataRecord = 1, kEntryRecord = 2, kChecksumRecord = 4, kSnapshotRecord = 5 };
+enum RecordType : uint8_t {
+  kMetadataRecord = 1,
+  kEntryRecord = 2,
+  kStateRecord = 3,
+  kChecksumRecord = 4,
+  kSnapshotRecord = 5
+};
 
 // The integer fields 1 to 4 of a protobuf message, and its last bytes field.
 struct ProtobufFields {
@@ -69,46 +76,91 @@ void apply_record(uint64_t type, const ProtobufFields& data, RaftLogSummary& sum
     end.cluster_id = data.integers[2];
   } else if (type == kEntryRecord) {
     end = {end.cluster_id, data.integers[2], data.integers[3]};  // An entry truncates those with a higher index.
+  } else if (type == kStateRecord) {
+    summary.current_term = data.integers[1];
   } else if (type == kSnapshotRecord && std::tie(data.integers[2], data.integers[1]) > std::tie(end.term, end.index)) {
     end = {end.cluster_id, data.integers[2], data.integers[1]};
   }
 }
 
-void scan_log_file(const Path& path, RaftLogSummary& summary) {
+// Where the intact records of a file end.
+struct LogTail {
+  uint64_t offset = 0;
+  uint32_t checksum = 0;
+};
+
+LogTail scan_log_file(const Path& path, RaftLogSummary& summary) {
   const File file = File::open_for_reading(path);
   const uint64_t file_size = file.get_size();
-  uint32_t checksum = 0;
+  LogTail tail;
   Bytes buffer;
-  std::array<uint64_t, 1> header{};
-  for (uint64_t offset = 0; offset + sizeof(header) <= file_size;) {
-    file.read_at(offset, view_mutable_bytes(header));
-    offset += sizeof(header);
+  for (std::array<uint64_t, 1> header{}; tail.offset + sizeof(header) <= file_size;) {
+    file.read_at(tail.offset, view_mutable_bytes(header));
+    const uint64_t offset = tail.offset + sizeof(header);
     const uint64_t size = header[0] & ((uint64_t{1} << 56) - 1);
-    if (size == 0 || size > file_size - offset) return;
+    if (size == 0 || size > file_size - offset) break;
     buffer.resize(size);
     file.read_at(offset, buffer);
-    offset += size + (header[0] >> 56 & 7);
     const auto record = parse_protobuf(buffer);
-    if (!record) return;
-    checksum = record->integers[1] == kChecksumRecord ? record->integers[2] : extend_crc32c(checksum, record->bytes);
+    if (!record) break;
+    const uint32_t checksum =
+        record->integers[1] == kChecksumRecord ? record->integers[2] : extend_crc32c(tail.checksum, record->bytes);
     const auto data = parse_protobuf(record->bytes);
-    if (checksum != record->integers[2] || !data) return;
+    if (checksum != record->integers[2] || !data) break;
     apply_record(record->integers[1], *data, summary);
+    tail = {.offset = offset + size + (header[0] >> 56 & 7), .checksum = checksum};
   }
+  return tail;
 }
 
-}  // namespace
-
-RaftLogSummary read_raft_log(const Path& etcd_directory) {
+std::set<Path> list_log_files(const Path& etcd_directory) {
   std::set<Path> paths;
   std::error_code missing_directory;
   for (const auto& entry : std::filesystem::directory_iterator(etcd_directory / "member/wal", missing_directory)) {
     if (entry.path().extension() == ".wal") paths.insert(entry.path());
   }
+  return paths;
+}
+
+// Encodes `values` as the fields 1, 2 and so on.
+Bytes encode_integer_fields(std::initializer_list<uint64_t> values) {
+  Bytes output;
+  for (uint8_t field = 1; uint64_t value : values) {
+    output.push_back(field++ << 3);
+    for (; value >= 0x80; value >>= 7) output.push_back(value | 0x80);
+    output.push_back(value);
+  }
+  return output;
+}
+
+}  // namespace
+
+RaftLogSummary read_raft_log(const Path& etcd_directory) {
+  const std::set<Path> paths = list_log_files(etcd_directory);
   // The last file can hold no entry, or only the record of an older snapshot.
   RaftLogSummary summary;
   for (const Path& path : paths | std::views::drop(std::max<size_t>(paths.size(), 2) - 2)) scan_log_file(path, summary);
   return summary;
+}
+
+void commit_raft_log(const Path& etcd_directory) {
+  RaftLogSummary summary = read_raft_log(etcd_directory);
+  if (summary.end.index == 0) return;
+  const Bytes state = encode_integer_fields({std::max(summary.current_term, summary.end.term), 0, summary.end.index});
+  const Path path = *list_log_files(etcd_directory).rbegin();
+  const LogTail tail = scan_log_file(path, summary);
+  Bytes record = encode_integer_fields({kStateRecord, extend_crc32c(tail.checksum, state)});
+  record.push_back(3 << 3 | 2);
+  record.push_back(state.size());
+  record.append_range(state);
+  const uint64_t padding_size = -record.size() % sizeof(uint64_t);
+  const std::array header = {record.size() | (padding_size == 0 ? 0 : (0x80 | padding_size) << 56)};
+  record.resize(record.size() + padding_size);
+  File file(path, O_RDWR);
+  file.set_size(tail.offset);
+  file.write_at(tail.offset + sizeof(header), record);
+  file.write_at(tail.offset, view_bytes(header));
+  file.sync_data();
 }
 
 }  // namespace tercet

@@ -67,6 +67,9 @@ StartDecision decide_start(size_t own_index, std::span<const MemberView> members
   if (ranking.size() < majority) return {StartAction::kBlock, "no other member answers"};
   const size_t best_index = ranking[0];
   const MemberView& best = members[best_index];
+  // The log of a member with a host problem is hidden, but intact.
+  const auto hindered = std::ranges::find_if(members, [](const auto& view) { return view.status.has_host_problem; });
+  if (!has_log(best) && hindered != members.end()) return {StartAction::kBlock, hindered->status.detail};
   if (!has_log(best)) {
     return {StartAction::kBlock, own_status.can_bootstrap
                                      ? "a new cluster starts once all of its members answer"

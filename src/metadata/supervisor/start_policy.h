@@ -2,8 +2,7 @@
 // entries if a member that has forgotten them votes for one that never had them. So:
 //  - With a quorum elsewhere, the member is replaced: it is removed, emptied, added as a learner and promoted.
 //  - Without one, the most recent log starts first, and names exactly one other voter, which can elect only that log.
-//  With
-//    at most one damaged directory of three, the most recent log holds every committed entry.
+//    With at most one damaged directory of three, the most recent log holds every committed entry.
 //  - With fewer logs to compare, the workers' commit records must confirm the most recent one.
 #pragma once
 

@@ -11,6 +11,8 @@
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "metadata/supervisor/etcd_process.h"
+#include "metadata/supervisor/host_problem.h"
+#include "metadata/supervisor/member_audit.h"
 #include "metadata/supervisor/member_directory.h"
 #include "metadata/supervisor/member_operations.h"
 #include "metadata/supervisor/start_policy.h"
@@ -32,7 +34,7 @@ constexpr Duration kRegistrationTimeout = 700ms;
 // After this many exits without serving, the directory counts as empty, until kDamageRetryDelay has passed.
 constexpr int kMaxFailureCount = 3;
 constexpr Duration kDamageRetryDelay = 30s;
-constexpr Duration kMaintenanceInterval = 10s;
+constexpr Duration kAuditInterval = 10min;
 constexpr size_t kWorkerCallThreadCount = 32;
 
 class Supervisor {
@@ -49,6 +51,14 @@ class Supervisor {
     });
     server_.add_handler<ReadRunIdRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
       responder.send_response(ReadRunIdRequest::Response{run_id_});
+    });
+    server_.add_handler<VerifyMemberRequest>(HandlerKind::kInline, [this](auto request, ByteSpan, Responder responder) {
+      if (request.is_damage_suspected) ++suspicion_count_;
+      responder.send_response(VerifyMemberRequest::Response{verified_suspicion_count_ == suspicion_count_});
+    });
+    server_.add_handler<RetryMemberRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
+      is_retry_requested_ = true;
+      responder.send_response(RetryMemberRequest::Response{});
     });
     server_.add_handler<ResetMemberRequest>(HandlerKind::kInline, [this](auto request, ByteSpan, Responder responder) {
       requested_generation_ = request.generation;
@@ -85,7 +95,7 @@ class Supervisor {
     MemberStatus status = state_;
     status.generation = directory_.read_generation();
     if (status.is_serving) return status;
-    if (!is_damaged_) status.log = read_raft_log(directory_.get_etcd_path());
+    if (!is_log_hidden_) status.log = read_raft_log(directory_.get_etcd_path());
     status.can_bootstrap = directory_.has_bootstrap_marker() &&
                            (is_bootstrapping_ || !std::filesystem::exists(directory_.get_etcd_path() / "member/wal"));
     return status;
@@ -93,7 +103,8 @@ class Supervisor {
 
   void set_state(MemberStatus state) {
     const std::scoped_lock lock(mutex_);
-    if (state.detail != state_.detail) spdlog::info("member_state detail={:?}", state.detail);
+    if (state.detail != state_.detail)
+      spdlog::info("member_state is_serving={} detail={:?}", state.is_serving, state.detail);
     state_ = std::move(state);
   }
 
@@ -127,12 +138,12 @@ class Supervisor {
     return views;
   }
 
-  // Every commit record is on two machines, so the workers of one machine may be silent.
+  // Every commit record is in two racks, or without racks on two machines, so the workers of one may be silent.
   CommitEvidence collect_evidence(const LogPosition& end) {
     // The list is read again, because workers can be added while this process runs.
     const std::vector<WorkerEndpoint> workers = read_process_config(config_.path).workers;
     std::mutex mutex;
-    std::set<std::string> silent_machines;
+    std::set<std::string> silent_domains;
     std::atomic<bool> is_contradicted = false;
     std::atomic<size_t> next_index = 0;
     run_in_parallel(std::min(workers.size(), kWorkerCallThreadCount), [&](size_t) {
@@ -145,15 +156,27 @@ class Supervisor {
           }
         } catch (const Error&) {
           const std::scoped_lock lock(mutex);
-          silent_machines.insert(workers[index].machine);
+          silent_domains.insert(workers[index].rack.empty() ? workers[index].machine : workers[index].rack);
         }
       }
     });
-    return {.is_contradicted = is_contradicted, .is_complete = silent_machines.size() <= 1};
+    return {.is_contradicted = is_contradicted, .is_complete = silent_domains.size() <= 1};
+  }
+
+  void retry_hidden_log() {
+    const bool is_due = is_retry_requested_.exchange(false) || Clock::now() - exit_time_ >= kDamageRetryDelay;
+    if (!is_log_hidden_ || !damage_.empty()) return;
+    if (is_due || (!host_problem_.empty() && describe_host_problem(config_).empty())) clear_failures();
+  }
+
+  std::string describe_wait(const StartDecision& decision) const {
+    if (!host_problem_.empty()) return host_problem_;
+    if (!damage_.empty()) return std::format("its database is damaged: {}; {}", damage_, decision.reason);
+    return is_log_hidden_ ? "etcd exits on its directory; " + decision.reason : decision.reason;
   }
 
   void try_start() {
-    if (is_damaged_ && Clock::now() - exit_time_ >= kDamageRetryDelay) clear_failures();
+    retry_hidden_log();
     const std::vector<MemberView> views = observe_members();
     if (views[config_.index].reachability != Reachability::kAvailable)
       throw_error(ErrorCode::kIo, "cannot read {}", config_.data_directory.string());
@@ -162,7 +185,8 @@ class Supervisor {
     const bool is_blocked = decision.action == StartAction::kBlock;
     set_state({.is_waiting = is_blocked || decision.action == StartAction::kDefer,
                .is_blocked = is_blocked,
-               .detail = decision.reason});
+               .has_host_problem = !host_problem_.empty(),
+               .detail = describe_wait(decision)});
     const size_t source_index = decision.source_index;
     switch (decision.action) {
       case StartAction::kWait:
@@ -204,7 +228,10 @@ class Supervisor {
     for (size_t index = 0; index < config_.metadata_members.size(); ++index) {
       if (!source_index || configuration[index].id != 0) options.member_indexes.push_back(index);
     }
+    options.is_sole_member_forced = directory_.is_relocated() && config_.metadata_members.size() > 1;
     is_bootstrapping_ = is_new_cluster;
+    is_rebuilt_ = source_index.has_value();
+    ++suspicion_count_;
     run_id_ = is_new_cluster && options.generation == kFirstGeneration ? kFirstRunId : generate_random_bits();
     process_.emplace(config_, options);
     has_served_ = false;
@@ -225,13 +252,16 @@ class Supervisor {
 
   void handle_exit() {
     stop_etcd();
-    if (!has_served_) is_damaged_ = ++failure_count_ >= kMaxFailureCount;
+    host_problem_ = describe_host_problem(config_);
+    if (!has_served_) is_log_hidden_ = ++failure_count_ >= kMaxFailureCount;
     std::this_thread::sleep_for(kIdleInterval);
   }
 
   void clear_failures() {
     failure_count_ = 0;
-    is_damaged_ = false;
+    is_log_hidden_ = false;
+    host_problem_.clear();
+    damage_.clear();
   }
 
   void reset_if_requested() {
@@ -247,8 +277,8 @@ class Supervisor {
     requested_generation_ = 0;
   }
 
-  // Returns the status of this member if it has a quorum. etcd refuses every transaction above its quota, but not
-  // these requests. A starting member lets them time out, so the first timeouts are short.
+  // Returns the status of this member if it has a quorum. A starting member lets requests time out,
+  // so the first timeouts are short.
   std::optional<Json> probe_own_member() {
     try {
       etcd_.call_member(config_.index, etcd_.are_reads_suspect() ? "kv/deleterange" : "kv/range",
@@ -259,20 +289,47 @@ class Supervisor {
     }
   }
 
+  // Returns false after stopping a damaged member, whose log then counts as empty.
+  bool verify_member() {
+    const uint64_t suspicion_count = suspicion_count_;
+    if (verified_suspicion_count_ == suspicion_count && Clock::now() - audit_time_ < kAuditInterval) return true;
+    try {
+      if (const std::optional<size_t> outvoted_index = audit_own_member(config_, is_rebuilt_)) {
+        rpc_client_.call_method(config_.metadata_members[*outvoted_index].supervisor_address,
+                                VerifyMemberRequest{.is_damage_suspected = true}, {.timeout = kCallTimeout});
+      }
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kCorrupt) throw;
+      spdlog::error("member_damaged error={:?}", std::string_view(error.what()));
+      is_log_hidden_ = true;
+      damage_ = error.what();
+      serving_detail_ = "replaced a damaged database: " + damage_;
+      stop_etcd();
+      return false;
+    }
+    audit_time_ = Clock::now();
+    verified_suspicion_count_ = suspicion_count;
+    return true;
+  }
+
+  void monitor_serving_member(const Json& status) {
+    const bool is_raft_leader =
+        get_integer_field(status, "leader") == get_integer_field(status.at("header"), "member_id");
+    if (!verify_member()) return;
+    if (!has_served_) {
+      if (status.contains("errors")) clear_quota_alarms(config_, etcd_);
+      if (directory_.is_relocated()) update_own_address(config_, etcd_);
+      directory_.mark_serving();
+      has_served_ = true;
+      is_bootstrapping_ = false;
+      clear_failures();
+    }
+    set_state({.is_running = true, .is_serving = true, .is_raft_leader = is_raft_leader, .detail = serving_detail_});
+  }
+
   void monitor_member() {
     if (const auto status = probe_own_member()) {
-      set_state({.is_running = true,
-                 .is_serving = true,
-                 .is_raft_leader =
-                     get_integer_field(*status, "leader") == get_integer_field(status->at("header"), "member_id"),
-                 .detail = "serving"});
-      if (!std::exchange(has_served_, true)) {
-        directory_.mark_serving();
-        is_bootstrapping_ = false;
-        clear_failures();
-      }
-      maintain_in_turn();
-      return;
+      return monitor_serving_member(*status);
     }
     MemberStatus state{.is_running = true,
                        .next_voter_index = state_.next_voter_index,
@@ -300,15 +357,6 @@ class Supervisor {
     start_etcd(false, source_index);  // This process has seen all of the directory's history, so it is not old.
   }
 
-  // Defragmentation blocks a member, so the members take turns by the clock.
-  void maintain_in_turn() {
-    const Duration interval = has_small_limits() ? 500ms : kMaintenanceInterval;
-    const uint64_t slot = get_unix_milliseconds() / interval.count();
-    if (std::exchange(maintenance_slot_, slot) != slot && slot % etcd_.get_member_count() == config_.index) {
-      maintain_own_database(config_, etcd_);
-    }
-  }
-
   const ProcessConfig& config_;
   MemberDirectory directory_;
   EtcdClient etcd_;
@@ -317,15 +365,23 @@ class Supervisor {
   std::optional<EtcdProcess> process_;
   Clock::time_point exit_time_ = Clock::now();
   bool has_served_ = false;  // Since etcd last started.
+  bool is_rebuilt_ = false;
   int64_t probe_count_ = 0;  // Since etcd last started.
   std::optional<Clock::time_point> promotion_time_;
   int failure_count_ = 0;
   Clock::time_point choice_time_;  // When state_.next_voter_index was set.
   std::vector<uint64_t> previous_voter_ids_;
-  uint64_t maintenance_slot_ = 0;
+  Clock::time_point audit_time_;
+  std::string host_problem_;  // Found when etcd last exited.
+  std::string damage_;        // Found by an audit of the current directory.
+  std::string serving_detail_;
   std::string last_error_;
   std::atomic<bool> is_bootstrapping_ = false;
-  std::atomic<bool> is_damaged_ = false;
+  std::atomic<bool> is_log_hidden_ = false;  // The directory counts as empty.
+  std::atomic<bool> is_retry_requested_ = false;
+  // Counts etcd's starts and the coordinators' reports of damage, and how many of them preceded the last audit.
+  std::atomic<uint64_t> suspicion_count_ = 0;
+  std::atomic<uint64_t> verified_suspicion_count_ = 0;
   std::atomic<uint64_t> requested_generation_ = 0;
   std::atomic<uint64_t> run_id_ = 0;
   std::mutex mutex_;  // Held to change state_ or the directory, and to read them on another thread than the main one.

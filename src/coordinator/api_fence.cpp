@@ -1,0 +1,33 @@
+#include "coordinator/api_fence.h"
+
+#include <thread>
+
+namespace tercet {
+namespace {
+
+// Both are below a client's timeout, so that it learns the reason.
+constexpr Duration kConfirmationTimeout = 2s;
+constexpr Duration kJoinTimeout = 2s;
+constexpr Duration kJoinPollInterval = 10ms;
+
+}  // namespace
+
+void add_api_fence(HttpServer& server, MetadataStore& store, const Membership& membership,
+                   size_t configured_worker_count) {
+  server.set_interceptor([&store, &membership, configured_worker_count, join_deadline = Clock::now() + kJoinTimeout](
+                             std::string_view path, const std::function<HttpResponse()>& run_handler) {
+    // /v1/cluster has to describe an outage of etcd too, so it reports the confirmation in a field.
+    if (!path.starts_with("/v1/") || path == "/v1/cluster") return run_handler();
+    const auto start_time = Clock::now();
+    while (Clock::now() < join_deadline && membership.list_workers().size() < configured_worker_count) {
+      std::this_thread::sleep_for(kJoinPollInterval);
+    }
+    HttpResponse response = run_handler();
+    if (!store.wait_for_confirmation(start_time, kConfirmationTimeout)) {
+      throw Error(ErrorCode::kUnavailable, "etcd does not confirm that this coordinator still leads");
+    }
+    return response;
+  });
+}
+
+}  // namespace tercet

@@ -1,0 +1,18 @@
+// The addresses of a local cluster, and what becomes of them when its directory is moved or copied.
+#pragma once
+
+#include "client/cluster_layout.h"
+
+namespace tercet {
+
+// Gives `process` a random address of 127.0.0.0/8 for itself, with random ports. Two processes, also of clusters that
+// are stopped or start concurrently, then collide with a probability near 1e-11, and packet filters can tell them
+// apart.
+void assign_loopback_addresses(ProcessEntry& process);
+
+// Makes the current directory the home of a local cluster. While the original still exists, the copy becomes a cluster
+// of its own: it gets a new ID and new addresses, and loses its credentials. The caller creates those and writes the
+// layout; until then, the call can be repeated.
+void adopt_directory(ClusterLayout& layout);
+
+}  // namespace tercet

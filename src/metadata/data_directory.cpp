@@ -1,0 +1,102 @@
+#include "metadata/data_directory.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <optional>
+#include <thread>
+
+#include "base/directory.h"
+#include "base/error.h"
+#include "base/failpoint.h"
+#include "base/hash.h"
+
+namespace tercet {
+namespace {
+
+constexpr std::string_view kIdentityName = "identity";
+constexpr std::string_view kForeignPrefix = "foreign-";
+// The ID of derive_cluster_id is shorter than a drawn one.
+constexpr size_t kDrawnIdSize = 16;
+// These are written only after the identity, so without one they come from version 0.1.0.
+constexpr std::array kStateNames = {"commit_records", "catalog_position", "acknowledged_position", "etcd"};
+constexpr Duration kLockTimeout = 3s;
+
+std::string format_identity(std::string_view cluster_id) {
+  return std::format("{} {:016x}\n", cluster_id, hash_bytes(view_bytes(cluster_id)));
+}
+
+// Returns "" if the file is missing or damaged.
+std::string read_identity(const Path& directory) {
+  if (!std::filesystem::exists(directory / kIdentityName)) return "";
+  const std::string text = read_file(directory / kIdentityName);
+  const std::string cluster_id = text.substr(0, text.find(' '));
+  return text == format_identity(cluster_id) ? cluster_id : "";
+}
+
+void write_identity(const Path& directory, const std::string& cluster_id) {
+  write_file_durably(directory / kIdentityName, view_bytes(format_identity(cluster_id)));
+}
+
+std::optional<std::string> find_foreign_owner(const Path& directory, const std::string& cluster_id) {
+  if (std::filesystem::exists(directory / kIdentityName)) {
+    const std::string owner_id = read_identity(directory);
+    return owner_id.empty() || owner_id == cluster_id ? std::nullopt : std::optional(owner_id);
+  }
+  const bool has_state =
+      std::ranges::any_of(kStateNames, [&](const char* name) { return std::filesystem::exists(directory / name); });
+  return has_state && cluster_id.size() == kDrawnIdSize ? std::optional<std::string>("unknown") : std::nullopt;
+}
+
+bool is_foreign_directory(const Path& path) { return path.filename().string().starts_with(kForeignPrefix); }
+
+// The identity stays, so that a process that is killed meanwhile moves the rest at its next start.
+void move_foreign_files(const Path& directory, const std::string& owner_id) {
+  const std::vector<Path> paths(std::filesystem::directory_iterator(directory), {});
+  const Path destination = directory / std::format("{}{}-{}", kForeignPrefix, owner_id, get_unix_milliseconds());
+  create_directories_durably(destination);
+  for (const Path& path : paths) {
+    if (is_foreign_directory(path) || path.filename() == kIdentityName || path.filename() == "lost+found") continue;
+    std::filesystem::rename(path, destination / path.filename());
+  }
+  sync_directory(destination);
+  sync_directory(directory);
+  spdlog::error("foreign_files_moved owner_cluster_id={} destination={:?}", owner_id, destination.string());
+}
+
+}  // namespace
+
+// Locks the directory itself, so that no file in it has to survive. A killed predecessor may still be exiting.
+File lock_data_directory(const Path& directory) {
+  create_directories_durably(directory);
+  File lock(directory, O_RDONLY | O_DIRECTORY);
+  for (const auto deadline = Clock::now() + kLockTimeout; flock(lock.get_descriptor(), LOCK_EX | LOCK_NB) != 0;) {
+    if (Clock::now() >= deadline) {
+      throw_error(ErrorCode::kConflict, "data_directory={} is locked by another process", directory.string());
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+  return lock;
+}
+
+void claim_data_directory(const Path& directory, const std::string& cluster_id) {
+  if (read_identity(directory) == cluster_id) return;
+  if (const auto owner_id = find_foreign_owner(directory, cluster_id)) move_foreign_files(directory, *owner_id);
+  evaluate_failpoint("migration.before_identity");
+  write_identity(directory, cluster_id);
+}
+
+void transfer_data_directory(const Path& directory, const std::string& previous_id, const std::string& new_id) {
+  if (!find_foreign_owner(directory, previous_id)) write_identity(directory, new_id);
+}
+
+std::vector<Path> list_foreign_directories(const Path& directory) {
+  std::error_code unreadable_directory;
+  std::vector<Path> paths(std::filesystem::directory_iterator(directory, unreadable_directory), {});
+  std::erase_if(paths, std::not_fn(is_foreign_directory));
+  return paths;
+}
+
+}  // namespace tercet

@@ -1,0 +1,52 @@
+#include "metadata/supervisor/host_problem.h"
+
+#include <fcntl.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include "base/error.h"
+#include "base/units.h"
+
+namespace tercet {
+namespace {
+
+// etcd allocates two log files of 64 MB in advance, and grows its database in steps of 16 MiB.
+constexpr uint64_t kRequiredFreeBytes = 144 * kMiB;
+
+}  // namespace
+
+std::error_code try_bind(const std::string& address) {
+  using boost::asio::ip::tcp;
+  boost::system::error_code error;
+  const tcp::endpoint endpoint(boost::asio::ip::make_address(get_address_host(address), error),
+                               std::stoul(address.substr(address.rfind(':') + 1)));
+  if (error) return {};
+  boost::asio::io_context context;
+  tcp::acceptor acceptor(context, endpoint.protocol());
+  acceptor.set_option(tcp::acceptor::reuse_address(true));
+  return acceptor.bind(endpoint, error);
+}
+
+std::string describe_host_problem(const ProcessConfig& config) {
+  try {
+    // An allocation also observes quotas, which the file system's free space does not.
+    const File file = File::create_temporary(config.data_directory);
+    if (fallocate(file.get_descriptor(), 0, 0, kRequiredFreeBytes) != 0 && (errno == ENOSPC || errno == EDQUOT)) {
+      throw Error(ErrorCode::kResourceExhausted, "");
+    }
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kResourceExhausted) return error.what();
+    return std::format("the disk of {} is full: etcd needs {} of free space", config.data_directory.string(),
+                       format_byte_size(kRequiredFreeBytes));
+  }
+  const MetadataMember& member = config.metadata_members.at(config.index);
+  for (const std::string& address : {member.client_address, member.peer_address}) {
+    if (const std::error_code error = try_bind(address)) {
+      return std::format("etcd cannot listen on {}: {}", address, error.message());
+    }
+  }
+  return "";
+}
+
+}  // namespace tercet

@@ -1,0 +1,47 @@
+"""A leader that has been replaced gives no answer, and one that is still loading is not replaced."""
+
+import contextlib
+import http.client
+import json
+
+from support.cluster import read_process_state, wait_until
+from support.http_api import get_http_address, get_token, send_request
+from support.storage import generate_rows, ingest_rows
+
+
+def test_a_resumed_leader_gives_no_stale_answer(start_cluster):
+    cluster = start_cluster(coordinator_count=3)
+    ingest_rows(cluster, "events", generate_rows(1000, seed=1))
+    old_id = cluster.wait_for_leader()
+    paths = ["/v1/datasets/events", "/v1/datasets/later", "/v1/datasets", "/v1/batches", "/v1/storage"]
+    headers = {"Authorization": f"Bearer {get_token(cluster)}"}
+    connections = [http.client.HTTPConnection(get_http_address(cluster, old_id), timeout=60) for _ in paths]
+    for connection in connections:
+        connection.request("GET", "/health", headers=headers)
+        connection.getresponse().read()
+    cluster.pause_process(old_id)
+    wait_until(lambda: read_process_state(cluster.get_pid(old_id)) == "T", "the leader pauses")
+    for name in ("events", "later"):
+        ingest_rows(cluster, name, generate_rows(1000, seed=2))
+    for connection, path in zip(connections, paths, strict=True):
+        connection.request("GET", path, headers=headers)
+    cluster.resume_process(old_id)
+    for connection, path in zip(connections, paths, strict=True):
+        with contextlib.closing(connection), contextlib.suppress(ConnectionError):
+            assert connection.getresponse().status == 503, path
+
+
+def test_a_leader_without_etcd_acknowledges_no_repeated_ingest(start_cluster):
+    """It cannot tell an outage of etcd from a successor that has dropped the dataset."""
+    cluster = start_cluster()
+    path = cluster.write_table(generate_rows(1000, seed=1))
+    cluster.ingest_files("events", [path], "--batch-id", "b")
+    cluster.pause_process("metadata-0")
+    wait_until(lambda: read_process_state(cluster.get_pid("metadata-0")) == "T", "etcd pauses")
+    ingest = cluster.start_command("ingest", "events", path, "--batch-id", "b", "--json")
+    status, body = send_request(cluster, "get", "/v1/datasets/events")
+    assert (status, "etcd does not confirm" in body) == (503, True)
+    assert cluster.get_process("coordinator-0")["state"] == "recovering"
+    assert ingest.poll() is None
+    cluster.resume_process("metadata-0")
+    assert json.loads(cluster.finish_command(ingest).stdout)["duplicate"]
