@@ -44,6 +44,19 @@ void configure_logging(const std::string& process_id) {
   _exit(EXIT_FAILURE);
 }
 
+// No handler unwinds the stack first: a destructor could wait for a thread forever, while another renews the lease.
+[[noreturn]] void exit_on_exception() {
+  try {
+    if (const std::exception_ptr exception = std::current_exception()) std::rethrow_exception(exception);
+  } catch (const std::exception& exception) {
+    const Error error = convert_exception(exception);
+    spdlog::critical("failed error={:?}", std::string_view(error.what()));
+    const bool is_main_thread = gettid() == getpid();
+    _exit(is_main_thread && error.get_code() == ErrorCode::kInvalidInput ? kUsageExitStatus : EXIT_FAILURE);
+  }
+  std::abort();
+}
+
 [[noreturn]] void run_server(char** arguments) {
   const ProcessConfig config = read_process_config(arguments[1]);
   configure_logging(config.id);
@@ -74,11 +87,6 @@ int main(int argument_count, char** arguments) {
   }
   std::signal(SIGPIPE, SIG_IGN);
   configure_logging("server");
-  try {
-    run_server(arguments);
-  } catch (const std::exception& exception) {
-    const Error error = convert_exception(exception);
-    spdlog::critical("failed error={:?}", std::string_view(error.what()));
-    return error.get_code() == ErrorCode::kInvalidInput ? kUsageExitStatus : EXIT_FAILURE;
-  }
+  std::set_terminate(exit_on_exception);
+  run_server(arguments);
 }
