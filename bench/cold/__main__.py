@@ -42,7 +42,7 @@ def parse_options() -> argparse.Namespace:
     add_option("--shards", type=int, help="lets `expect` run on other hosts than the batch; default: one per host")
     add_option("--check", choices=["all", "results", "none"], default="all", help="`results` omits the exported rows")
     add_option("--worker-memory", default="512MiB")
-    add_option("--free-memory-mib", type=int, default=1536, help="for worker, exporter and page cache; 0 for no limit")
+    add_option("--free-memory-mib", type=int, default=1280, help="for worker, exporter and page cache; 0 for no limit")
     add_option("--init-options", type=shlex.split, default=[], help="more options for `cluster init`")
     add_option("--repeat", type=int, default=3, help="timed runs per build")
     add_option("--port", type=int, default=7300, help="the benchmark's own; the builds use higher ones")
@@ -84,7 +84,8 @@ def describe_run(elapsed_seconds: float, totals: list[Counters], record_count: i
     sizes = (f"{name} {mean[f'{name}_bytes'] / record_count:.0f}" for name in ("read", "written", "sent"))
     return (
         f"{elapsed_seconds:.1f} s. Per host: CPU s {', '.join(seconds)}; B/record {', '.join(sizes)}; "
-        f"{mean['read_count']:.0f} reads, {mean['write_count']:.0f} writes. "
+        f"{mean['read_count']:.0f} reads, {mean['write_count']:.0f} writes; "
+        f"page cache {mean['page_cache_bytes'] / 1e6:.0f} MB. "
         f"Busiest CPU {busiest_seconds / elapsed_seconds / len(os.sched_getaffinity(0)):.0%}."
     )
 

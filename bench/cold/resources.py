@@ -45,7 +45,8 @@ def record_counters(directory: Path, pids: dict[str, list[int]]) -> Iterator[lis
         is_stopped = False
         while not is_stopped:
             is_stopped = stop_event.wait(SAMPLE_INTERVAL_SECONDS)
-            samples.append({name: value - start[name] for name, value in read_counters(directory, pids).items()})
+            growth = {name: value - start[name] for name, value in read_counters(directory, pids).items()}
+            samples.append(growth | {"page_cache_bytes": read_size_field(Path("/proc/meminfo"), "Cached")})
 
     thread = threading.Thread(target=take_samples)
     thread.start()
