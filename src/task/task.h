@@ -11,70 +11,16 @@
 #include "base/file.h"
 #include "record/block.h"
 #include "storage/segment.h"
+#include "task/chunk.h"
 
 namespace tercet {
 
-using JobIndex = uint32_t;  // The job's position in its batch.
 using StageId = uint32_t;
-
-// Marks data that serves several jobs of a round. Its bytes are divided evenly among them.
-inline constexpr JobIndex kSharedJob = 0xFFFFFFFF;
-inline constexpr size_t kMaxChunkBytes = 256 * kKiB;
-
-// The address of data in a stage's output. Indexes need not be dense.
-struct Partition {
-  JobIndex job = 0;
-  uint32_t index = 0;
-  auto operator<=>(const Partition&) const = default;
-};
-
-// The partitions of `job` with an index in [begin, end).
-struct PartitionRange {
-  JobIndex job = 0;
-  uint32_t begin = 0;
-  uint32_t end = 0;
-  bool operator==(const PartitionRange&) const = default;
-};
 
 // Lets the workers copy a round's first input ahead of its tasks, while the producers still run.
 struct PrefetchSpec {
   std::vector<std::vector<PartitionRange>> task_ranges;  // What each task passes to open_input, all of one job.
   uint64_t max_stored_bytes = 0;                         // Per worker, apart from the input of running tasks.
-};
-
-// Appends chunks, in any partition order, to the task's output on local disk. Chunks that are written
-// consecutively and read by one request are sent as one extent. Not thread-safe: open one per thread.
-class ChunkWriter {
- public:
-  static constexpr size_t kMemoryBytes = 640 * kKiB;  // Charged to the task's budget until the task ends.
-  virtual ~ChunkWriter() = default;
-  // Returns an 8-byte-aligned, padded buffer of `max_size` <= kMaxChunkBytes bytes to fill.
-  virtual uint8_t* start_chunk(size_t max_size) = 0;
-  virtual void finish_chunk(Partition partition, size_t size) = 0;
-  // Lets workers prefetch the finished chunks now. Each call adds one index read to every later request.
-  virtual void publish_chunks() {}
-  // Returns whether prefetching readers are waiting for chunks, so that fewer bytes would not arrive sooner.
-  virtual bool has_idle_readers() const { return false; }
-  void write_chunk(Partition partition, ByteSpan bytes) {
-    std::ranges::copy(bytes, start_chunk(bytes.size()));
-    finish_chunk(partition, bytes.size());
-  }
-};
-
-struct Chunk {
-  Partition partition;
-  uint32_t producer_index = 0;  // Equal for all chunks of one producer within one reader.
-  ByteSpan bytes;               // Verified, 8-byte aligned and padded; valid until the next read.
-};
-
-// Reads partitions from exactly one attempt of every producer, one producer after another. A producer's chunks
-// come in no particular partition order, but those of one partition and writer keep their order.
-class ChunkReader {
- public:
-  static constexpr size_t kMemoryBytes = 384 * kKiB;  // Charged from the first read until destruction.
-  virtual ~ChunkReader() = default;
-  // Returns nullptr at the end, after checking that the producers cover the stage's input exactly once.
-  virtual const Chunk* read_next_chunk() = 0;
 };
 
 struct ScannedBlock {

@@ -15,20 +15,23 @@ struct WorkerMemory {
   uint64_t storage_bytes = 0;
   uint64_t parameter_bytes = 0;
   uint64_t interactive_bytes = 0;
+  uint64_t scan_bytes = 0;  // The read buffers of all scans.
   uint64_t task_bytes = 0;
 };
 
 constexpr WorkerMemory divide_worker_memory(uint64_t cap_bytes, uint32_t thread_count, bool has_tls = false) {
-  WorkerMemory memory{.server_bytes = std::clamp(cap_bytes / 24, 2 * kMiB, 256 * kMiB),
-                      .client_bytes = std::clamp(cap_bytes / 64, 512 * kKiB, 64 * kMiB),
-                      .storage_bytes = std::clamp(cap_bytes / 64, kMiB, 64 * kMiB),
-                      .parameter_bytes = std::clamp(cap_bytes / 64, kMiB, 16 * kMiB),
-                      .interactive_bytes = cap_bytes / 12};
+  WorkerMemory memory{
+      .server_bytes = std::clamp(cap_bytes / 24, 2 * kMiB, 256 * kMiB),
+      .client_bytes = std::clamp(cap_bytes / 64, 512 * kKiB, 64 * kMiB),
+      .storage_bytes = std::clamp(cap_bytes / 64, kMiB, 64 * kMiB),
+      .parameter_bytes = std::clamp(cap_bytes / 64, kMiB, 16 * kMiB),
+      .interactive_bytes = cap_bytes / 12,
+      .scan_bytes = std::min((cap_bytes - std::min(cap_bytes, 64 * kMiB)) / 16, thread_count * (16 * kMiB))};
   // The resident part of OpenSSL.
   const uint64_t tls_bytes = has_tls ? 3 * kMiB : 0;
   const uint64_t overhead_bytes = 9 * kMiB + tls_bytes + cap_bytes / 32 + thread_count * (512 * kKiB);
   const uint64_t fixed_bytes = overhead_bytes + memory.server_bytes + memory.client_bytes + memory.storage_bytes +
-                               memory.parameter_bytes + memory.interactive_bytes;
+                               memory.parameter_bytes + memory.interactive_bytes + memory.scan_bytes;
   memory.task_bytes = cap_bytes - std::min(cap_bytes, fixed_bytes);
   return memory;
 }

@@ -1,0 +1,171 @@
+#include "exchange/attempt_output.h"
+
+#include <fcntl.h>
+
+#include <map>
+
+#include "exchange/scratch_file.h"
+#include "rpc/wire.h"
+
+namespace tercet {
+namespace {
+
+// Bounds what waits in the page cache for one reader.
+constexpr uint64_t kMaxResponseBytes = 16 * kMiB;
+// Bounds the time between two signs of progress on a slow disk.
+constexpr uint64_t kMaxDiskReadBytes = 2 * kMiB;
+
+struct SavedRun {
+  std::string file_name;
+  std::vector<RunIndexPage> pages;
+};
+
+struct OutputManifest {
+  Coverage coverage;
+  std::vector<SavedRun> runs;
+  Bytes status;
+};
+
+struct ManifestFile {
+  uint64_t checksum = 0;
+  Bytes manifest;
+};
+
+// The seed rejects the outputs of a program with other messages.
+uint64_t compute_manifest_checksum(ByteSpan manifest) { return hash_bytes(manifest, kProtocolVersion); }
+
+}  // namespace
+
+// Fails once the run has left memory. The reader then asks for the same stream again, and gets it from the file.
+class AttemptOutput::ResidentChunks final : public PayloadSource {
+ public:
+  ResidentChunks(std::shared_ptr<const AttemptOutput> output, std::vector<PageChainReader> chains)
+      : output_(std::move(output)) {
+    for (PageChainReader& chain : chains) {
+      while (chain.get_remaining_size() > 0) {
+        pages_.push_back(chain.read_some(chain.get_remaining_size()));
+        offsets_.push_back(offsets_.back() + pages_.back().size());
+      }
+    }
+  }
+
+  uint64_t get_size() const override { return offsets_.back(); }
+
+  void read_at(uint64_t offset, MutableByteSpan output) const override {
+    const std::shared_lock lock(output_->mutex_);
+    if (!output_->buffer_) throw Error(ErrorCode::kUnavailable, "the output has left memory during the response");
+    for (size_t page = std::ranges::upper_bound(offsets_, offset) - offsets_.begin() - 1; !output.empty(); ++page) {
+      ByteSpan bytes = pages_[page].subspan(offset - offsets_[page]);
+      const size_t size = move_bytes(bytes, output);
+      output = output.subspan(size);
+      offset += size;
+    }
+  }
+
+ private:
+  std::shared_ptr<const AttemptOutput> output_;
+  std::vector<ByteSpan> pages_;
+  std::vector<uint64_t> offsets_ = {0};  // Of each page, and of the end.
+};
+
+Path AttemptOutput::get_file_path(size_t file_index) const {
+  return Path(path_prefix_).concat(std::format("-{}.chunks", file_index));
+}
+
+void AttemptOutput::publish_output(const Coverage& coverage, std::vector<StoredRun> runs,
+                                   std::unique_ptr<RunBuffer> buffer) {
+  const std::scoped_lock lock(mutex_);
+  coverage_ = coverage;
+  runs_ = std::move(runs);
+  buffer_ = std::move(buffer);
+  resident_bytes_ = buffer_ ? buffer_->get_resident_bytes() : 0;
+}
+
+LoadedChunks AttemptOutput::load_chunks(const ReadChunksRequest& request,
+                                        const std::function<bool()>& should_continue) const {
+  const std::shared_lock lock(mutex_);
+  if (!coverage_) throw_error(ErrorCode::kNotFound, "attempt {:016x} has no finished output", request.attempt_id);
+  LoadedChunks chunks{.response = {.is_last = true, .is_from_file = !buffer_, .coverage = *coverage_}};
+  if (buffer_) {
+    chunks.payload.source = std::make_shared<ResidentChunks>(shared_from_this(), buffer_->open_chains(request.ranges));
+    return chunks;
+  }
+  uint64_t payload_size = 0;
+  uint64_t skipped_size = request.position.offset;
+  for (uint32_t run_index = request.position.run_index; run_index < runs_.size(); ++run_index) {
+    uint64_t run_offset = 0;
+    for (const FileExtent& extent : runs_[run_index].find_extents(request.ranges)) {
+      uint64_t offset = std::min(skipped_size, extent.size);
+      skipped_size -= offset;
+      while (offset < extent.size) {
+        if (payload_size >= kMaxResponseBytes || (payload_size > 0 && !should_continue())) {
+          chunks.response.is_last = false;
+          chunks.response.next_position = {.run_index = run_index, .offset = run_offset + offset};
+          return chunks;
+        }
+        const uint64_t size = std::min(extent.size - offset, kMaxDiskReadBytes);
+        load_into_page_cache(*extent.file, extent.offset + offset, size);
+        chunks.payload.extents.push_back({extent.file, extent.offset + offset, size});
+        offset += size;
+        payload_size += size;
+      }
+      run_offset += extent.size;
+    }
+  }
+  return chunks;
+}
+
+uint64_t AttemptOutput::evict_resident_run() {
+  if (resident_bytes_ == 0) return 0;
+  std::vector<StoredRun> runs = buffer_->write_remaining_runs();
+  const uint64_t size = runs.empty() ? 0 : runs.front().get_file().get_size();
+  publish_output(coverage_.value(), std::move(runs), nullptr);
+  return size;
+}
+
+void AttemptOutput::drop_resident_run() {
+  if (resident_bytes_ == 0) return;
+  const std::scoped_lock lock(mutex_);
+  coverage_.reset();
+  buffer_.reset();
+  resident_bytes_ = 0;
+}
+
+void AttemptOutput::save_manifest(Bytes status) {
+  OutputManifest manifest{.status = std::move(status)};
+  {
+    const std::shared_lock lock(mutex_);
+    if (buffer_ || !coverage_) return;
+    manifest.coverage = *coverage_;
+    for (const StoredRun& run : runs_) manifest.runs.push_back({run.get_file().get_path().filename(), run.get_pages()});
+  }
+  Bytes bytes = encode_message(manifest);
+  const uint64_t checksum = compute_manifest_checksum(bytes);
+  if (!manifest_file_) manifest_file_ = share_scratch_file(File::create_file(get_manifest_path()));
+  bytes = encode_message(ManifestFile{checksum, std::move(bytes)});
+  manifest_file_->write_at(0, bytes);
+}
+
+Bytes AttemptOutput::load_manifest() {
+  manifest_file_ = share_scratch_file(File(get_manifest_path(), O_RDWR));
+  const auto [checksum, bytes] = decode_message<ManifestFile>(view_bytes(read_file(get_manifest_path())));
+  if (checksum != compute_manifest_checksum(bytes)) {
+    throw_error(ErrorCode::kCorrupt, "{} has a wrong checksum", get_manifest_path().string());
+  }
+  auto manifest = decode_message<OutputManifest>(bytes);
+  std::map<std::string, std::shared_ptr<const File>> files;
+  std::vector<StoredRun> runs;
+  for (auto& [file_name, pages] : manifest.runs) {
+    std::shared_ptr<const File>& file = files[file_name];
+    if (!file) {
+      file = share_scratch_file(File(path_prefix_.parent_path() / file_name, O_RDWR));
+      disable_read_ahead(*file);
+    }
+    StoredRun& run = runs.emplace_back(file, std::move(pages));
+    run.cache_index(index_budget_, run.read_index());
+  }
+  publish_output(manifest.coverage, std::move(runs), nullptr);
+  return std::move(manifest.status);
+}
+
+}  // namespace tercet

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <shared_mutex>
+
+#include "exchange/fetch_protocol.h"
+#include "exchange/run_buffer.h"
+
+namespace tercet {
+
+struct LoadedChunks {
+  ReadChunksRequest::Response response;
+  ResponsePayload payload;
+};
+
+// The chunks of one attempt: runs in files, or one run in memory. Its files are deleted with it. Thread-safe.
+class AttemptOutput : public std::enable_shared_from_this<AttemptOutput> {
+ public:
+  static constexpr std::string_view kManifestExtension = ".output";
+
+  // The names of the output's files begin with `path_prefix`.
+  AttemptOutput(Path path_prefix, uint64_t parameter_hash, MemoryBudget& index_budget)
+      : path_prefix_(std::move(path_prefix)), parameter_hash_(parameter_hash), index_budget_(index_budget) {}
+
+  uint64_t get_parameter_hash() const { return parameter_hash_; }
+  MemoryBudget& get_index_budget() const { return index_budget_; }
+  Path get_file_path(size_t file_index) const;
+  // Makes the output readable. It consists of `runs`, or else of `buffer`.
+  void publish_output(const Coverage& coverage, std::vector<StoredRun> runs, std::unique_ptr<RunBuffer> buffer);
+
+  // Returns the next piece of the request's stream, which is then in memory or in the page cache. Calls
+  // `should_continue` after each disk read. Throws kNotFound before publish_output, and kCorrupt.
+  LoadedChunks load_chunks(const ReadChunksRequest& request, const std::function<bool()>& should_continue) const;
+
+  size_t get_resident_bytes() const { return resident_bytes_; }
+  // Moves a run from memory to a file, and returns the file's size. Not concurrently with itself or drop_resident_run.
+  uint64_t evict_resident_run();
+  // Frees a run in memory. Later reads of it fail.
+  void drop_resident_run();
+
+  // Writes what load_manifest needs, with `status`, unless the output is in memory. Nothing is synced.
+  void save_manifest(Bytes status);
+  // Publishes the saved output, and returns its status. Throws unless the manifest and the runs' indexes verify.
+  Bytes load_manifest();
+
+ private:
+  class ResidentChunks;
+  Path get_manifest_path() const { return Path(path_prefix_).concat(kManifestExtension); }
+
+  const Path path_prefix_;
+  const uint64_t parameter_hash_;
+  MemoryBudget& index_budget_;
+  std::atomic<size_t> resident_bytes_ = 0;
+
+  mutable std::shared_mutex mutex_;
+  std::optional<Coverage> coverage_;  // Set while the output is readable.
+  std::vector<StoredRun> runs_;
+  std::unique_ptr<RunBuffer> buffer_;
+  std::shared_ptr<File> manifest_file_;
+};
+
+}  // namespace tercet

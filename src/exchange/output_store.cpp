@@ -1,0 +1,120 @@
+#include "exchange/output_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+#include <ranges>
+
+namespace tercet {
+namespace {
+
+// The cached indexes and the stacks of the disk threads fit the worker's allowance for overhead.
+constexpr uint64_t kIndexMemoryDivisor = 128;
+constexpr uint64_t kCapBytesPerDiskThread = 64 * kMiB;
+constexpr size_t kMinDiskThreadCount = 2;
+constexpr size_t kMaxDiskThreadCount = 16;
+
+// Returns 0 unless the file's name begins with an attempt's ID.
+uint64_t parse_attempt_id(const Path& path) {
+  const std::string name = path.filename();
+  uint64_t attempt_id = 0;
+  std::from_chars(name.data(), name.data() + name.size(), attempt_id, 16);
+  return attempt_id;
+}
+
+}  // namespace
+
+OutputStore::OutputStore(RpcServer& server, OutputStoreOptions options)
+    : options_(std::move(options)),
+      index_budget_(options_.memory_cap_bytes / kIndexMemoryDivisor),
+      fetch_queue_(std::clamp<size_t>(options_.memory_cap_bytes / kCapBytesPerDiskThread, kMinDiskThreadCount,
+                                      kMaxDiskThreadCount)) {
+  load_outputs();
+  server.add_handler<ReadChunksRequest>(
+      HandlerKind::kInline, [this](ReadChunksRequest request, ByteSpan, Responder responder) {
+        std::shared_ptr<const AttemptOutput> output = find_output(request.attempt_id);
+        if (!output) throw_error(ErrorCode::kNotFound, "attempt {:016x} has no output here", request.attempt_id);
+        fetch_queue_.add_request(std::move(output), std::move(request), std::move(responder));
+      });
+}
+
+void OutputStore::load_outputs() {
+  std::filesystem::create_directories(options_.directory);
+  const std::vector<Path> paths(std::filesystem::directory_iterator(options_.directory), {});
+  for (const Path& path : paths) {
+    if (path.extension() != AttemptOutput::kManifestExtension) continue;
+    try {
+      // Only a writer needs the parameter hash.
+      loaded_statuses_.push_back(create_output(parse_attempt_id(path), 0)->load_manifest());
+    } catch (const Error& error) {
+      spdlog::warn("saved_output_rejected path={} error={:?}", path.string(), std::string_view(error.what()));
+      outputs_.erase(parse_attempt_id(path));
+    }
+  }
+  for (const Path& path : paths) {
+    if (!outputs_.contains(parse_attempt_id(path))) std::filesystem::remove_all(path);
+  }
+}
+
+std::shared_ptr<AttemptOutput> OutputStore::create_output(uint64_t attempt_id, uint64_t parameter_hash) {
+  const std::scoped_lock lock(mutex_);
+  return outputs_[attempt_id] = std::make_shared<AttemptOutput>(options_.directory / std::format("{:016x}", attempt_id),
+                                                                parameter_hash, index_budget_);
+}
+
+std::shared_ptr<AttemptOutput> OutputStore::find_output(uint64_t attempt_id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = outputs_.find(attempt_id);
+  return entry == outputs_.end() ? nullptr : entry->second;
+}
+
+void OutputStore::discard_output(uint64_t attempt_id) {
+  {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = outputs_.extract(attempt_id);
+    if (entry.empty()) return;
+    discarded_outputs_.push_back(std::move(entry.mapped()));
+  }
+  deletion_pool_.submit_task([this] {
+    std::shared_ptr<AttemptOutput> output;  // Its files are deleted after the locks are released.
+    const std::scoped_lock eviction_lock(eviction_mutex_);
+    {
+      const std::scoped_lock lock(mutex_);
+      output = std::move(discarded_outputs_.front());
+      discarded_outputs_.pop_front();
+    }
+    output->drop_resident_run();
+  });
+}
+
+void OutputStore::save_output(uint64_t attempt_id, Bytes status) const {
+  try {
+    if (const auto output = find_output(attempt_id)) output->save_manifest(std::move(status));
+  } catch (const Error& error) {
+    spdlog::warn("output_not_saved id={:016x} error={:?}", attempt_id, std::string_view(error.what()));
+  }
+}
+
+uint64_t OutputStore::evict_outputs() {
+  const std::scoped_lock eviction_lock(eviction_mutex_);
+  const auto is_resident = [](const auto& output) { return output->get_resident_bytes() > 0; };
+  std::unique_lock lock(mutex_);
+  const auto discarded_outputs = discarded_outputs_ | std::views::filter(is_resident) | std::ranges::to<std::vector>();
+  const auto outputs = outputs_ | std::views::values | std::views::filter(is_resident) | std::ranges::to<std::vector>();
+  lock.unlock();
+  for (const auto& output : discarded_outputs) output->drop_resident_run();
+  // The oldest outputs are read first, so they keep their memory.
+  int64_t kept_bytes = 0;
+  uint64_t written_bytes = 0;
+  for (const auto& output : outputs) {
+    const auto size = static_cast<int64_t>(output->get_resident_bytes());
+    if (kept_bytes + size <= options_.get_idle_bytes()) {
+      kept_bytes += size;
+    } else {
+      written_bytes += output->evict_resident_run();
+    }
+  }
+  return written_bytes;
+}
+
+}  // namespace tercet

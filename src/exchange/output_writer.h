@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "exchange/attempt_output.h"
+
+namespace tercet {
+
+struct WrittenOutput {
+  std::map<JobIndex, uint64_t> written_bytes;  // Of framed chunks.
+  uint64_t scratch_written_bytes = 0;          // Of files.
+};
+
+// The chunk writers of one attempt. Thread-safe. Its destruction releases their memory.
+class OutputWriter {
+ public:
+  OutputWriter(std::shared_ptr<AttemptOutput> output, MemoryBudget& budget);
+  ~OutputWriter();
+
+  ChunkWriter& open_writer();
+  // Flushes the writers, and makes the output readable.
+  WrittenOutput finish_output(const Coverage& coverage);
+
+ private:
+  class Writer;
+  RunBuffer& open_run_buffer(const RunBufferOptions& options);
+
+  const std::shared_ptr<AttemptOutput> output_;
+  MemoryBudget& budget_;
+  std::mutex mutex_;
+  std::unique_ptr<RunBuffer> run_buffer_;
+  bool may_stay_in_memory_ = false;
+  std::vector<std::unique_ptr<Writer>> writers_;
+};
+
+}  // namespace tercet

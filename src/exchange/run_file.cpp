@@ -1,0 +1,142 @@
+#include "exchange/run_file.h"
+
+#include <array>
+#include <ranges>
+
+#include "exchange/scratch_file.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kDirectIoAlignment = 4 * kKiB;
+
+uint32_t compute_page_checksum(std::span<const RunIndexEntry> entries) { return hash_bytes(view_bytes(entries)); }
+
+std::span<const RunIndexEntry> select_entries(std::span<const RunIndexEntry> entries, Partition begin, Partition end) {
+  return {std::ranges::lower_bound(entries, begin, {}, &RunIndexEntry::partition),
+          std::ranges::lower_bound(entries, std::max(begin, end), {}, &RunIndexEntry::partition)};
+}
+
+}  // namespace
+
+void StoredRun::cache_index(MemoryBudget& budget, std::span<const RunIndexEntry> entries) {
+  try {
+    reservation_ = Reservation(budget, entries.size_bytes());
+  } catch (const MemoryLimitError&) {
+    return;
+  }
+  cached_entries_.assign_range(entries);
+}
+
+void StoredRun::read_page(const RunIndexPage& page, std::span<RunIndexEntry> entries) const {
+  file_->read_at(page.offset, view_mutable_bytes(entries));
+  if (compute_page_checksum(entries) != page.checksum) {
+    throw_error(ErrorCode::kCorrupt, "{} has a corrupt index page at offset={}", file_->get_path().string(),
+                page.offset);
+  }
+}
+
+std::vector<RunIndexEntry> StoredRun::read_index() const {
+  size_t entry_count = 0;
+  for (const RunIndexPage& page : pages_) entry_count += page.entry_count;
+  std::vector<RunIndexEntry> entries(entry_count);
+  load_into_page_cache(*file_, pages_.at(0).offset, view_bytes(entries).size());
+  std::span<RunIndexEntry> unread = entries;
+  for (const RunIndexPage& page : pages_) {
+    read_page(page, unread.first(page.entry_count));
+    unread = unread.subspan(page.entry_count);
+  }
+  return entries;
+}
+
+std::vector<FileExtent> StoredRun::find_extents(std::span<const PartitionRange> ranges) const {
+  std::vector<RunIndexEntry> matches;
+  std::array<RunIndexEntry, RunIndexPage::kMaxEntryCount> page_buffer;
+  const RunIndexPage* buffered_page = nullptr;
+  for (const PartitionRange& range : ranges) {
+    const Partition begin{range.job, range.begin};
+    const Partition end{range.job, range.end};
+    if (!cached_entries_.empty()) {
+      matches.append_range(select_entries(cached_entries_, begin, end));
+      continue;
+    }
+    for (auto page = std::ranges::lower_bound(pages_, begin, {}, &RunIndexPage::last_partition);
+         page != pages_.end() && page->first_partition < end; ++page) {
+      const std::span entries(page_buffer.data(), page->entry_count);
+      if (buffered_page != &*page) read_page(*page, entries);
+      buffered_page = &*page;
+      matches.append_range(select_entries(entries, begin, end));
+    }
+  }
+  std::ranges::sort(matches, {}, &RunIndexEntry::offset);
+  std::vector<FileExtent> extents;
+  for (const RunIndexEntry& entry : matches) {
+    if (extents.empty() || extents.back().offset + extents.back().size != entry.offset) {
+      extents.push_back({.file = file_, .offset = entry.offset});
+    }
+    extents.back().size += entry.size;
+  }
+  return extents;
+}
+
+RunFileWriter::RunFileWriter(MemoryBudget& budget, MemoryBudget& index_budget, Path path, const RunFileOptions& options)
+    : index_budget_(index_budget),
+      path_(std::move(path)),
+      is_direct_(options.is_direct),
+      buffer_(budget, options.write_bytes, options.max_append_bytes,
+              std::bind_front(&RunFileWriter::write_bytes, this)),
+      entries_(budget, options.max_entry_count) {}
+
+const std::shared_ptr<File>& RunFileWriter::open_file() {
+  if (!file_) {
+    file_ = share_scratch_file(File::create_file(path_));
+    disable_read_ahead(*file_);
+    if (is_direct_) set_direct_io(*file_, true);
+  }
+  return file_;
+}
+
+void RunFileWriter::write_bytes(uint64_t offset, ByteSpan bytes) {
+  File& file = *open_file();
+  if (is_direct_ && (reinterpret_cast<uintptr_t>(bytes.data()) | bytes.size()) % kDirectIoAlignment != 0) {
+    set_direct_io(file, false);
+  }
+  file.write_at(offset, bytes);
+}
+
+void RunFileWriter::finish_append(Partition partition, size_t size) {
+  if (entry_count_ == 0 || entries_[entry_count_ - 1].partition != partition) {
+    check_invariant(!is_run_full(), "a run exceeds max_entry_count={}", entries_.size());
+    entries_[entry_count_++] = {.partition = partition, .offset = buffer_.get_file_size()};
+  }
+  entries_[entry_count_ - 1].size += size;
+  buffer_.finish_append(size);
+}
+
+void RunFileWriter::finish_run() {
+  const std::span entries(entries_.data(), entry_count_);
+  if (entries.empty()) return;
+  entry_count_ = 0;
+  std::ranges::sort(entries, {}, &RunIndexEntry::partition);
+  std::vector<RunIndexPage> pages;
+  for (const std::span<const RunIndexEntry> page : std::views::chunk(entries, RunIndexPage::kMaxEntryCount)) {
+    pages.push_back({.first_partition = page.front().partition,
+                     .last_partition = page.back().partition,
+                     .offset = buffer_.get_file_size(),
+                     .entry_count = static_cast<uint32_t>(page.size()),
+                     .checksum = compute_page_checksum(page)});
+    std::ranges::copy(view_bytes(page), buffer_.start_append());
+    buffer_.finish_append(page.size_bytes());
+  }
+  runs_.emplace_back(open_file(), std::move(pages)).cache_index(index_budget_, entries);
+}
+
+std::vector<StoredRun> RunFileWriter::finish_file() {
+  finish_run();
+  buffer_.flush_bytes();
+  if (is_direct_ && file_) set_direct_io(*file_, false);
+  file_.reset();
+  return std::move(runs_);
+}
+
+}  // namespace tercet

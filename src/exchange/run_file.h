@@ -1,0 +1,90 @@
+// A file of runs. A run is a sequence of framed chunks, followed by an index of them that is sorted by partition.
+#pragma once
+
+#include "base/write_buffer.h"
+#include "exchange/chunk_format.h"
+#include "rpc/server.h"
+
+namespace tercet {
+
+// Consecutive chunks of one partition.
+struct RunIndexEntry {
+  Partition partition;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+struct RunIndexPage {
+  static constexpr size_t kMaxEntryCount = 128;
+  Partition first_partition;
+  Partition last_partition;
+  uint64_t offset = 0;
+  uint32_t entry_count = 0;
+  uint32_t checksum = 0;
+};
+
+class StoredRun {
+ public:
+  StoredRun(std::shared_ptr<const File> file, std::vector<RunIndexPage> pages)
+      : file_(std::move(file)), pages_(std::move(pages)) {}
+
+  const File& get_file() const { return *file_; }
+  const std::vector<RunIndexPage>& get_pages() const { return pages_; }
+  // Keeps `entries`, the whole index, in memory if `budget` has room. Otherwise every lookup reads an index page.
+  void cache_index(MemoryBudget& budget, std::span<const RunIndexEntry> entries);
+  // These two throw kCorrupt.
+  std::vector<RunIndexEntry> read_index() const;
+  // Returns the extents that hold `ranges`, in file order.
+  std::vector<FileExtent> find_extents(std::span<const PartitionRange> ranges) const;
+
+ private:
+  void read_page(const RunIndexPage& page, std::span<RunIndexEntry> entries) const;
+
+  std::shared_ptr<const File> file_;
+  std::vector<RunIndexPage> pages_;
+  Reservation reservation_;
+  std::vector<RunIndexEntry> cached_entries_;
+};
+
+struct RunFileOptions {
+  size_t write_bytes = 0;  // The size and alignment of writes.
+  size_t max_append_bytes = 0;
+  size_t max_entry_count = 0;  // Per run.
+  bool is_direct = false;      // Whether writes bypass the page cache.
+
+  constexpr size_t get_memory_bytes() const {
+    return write_bytes + max_append_bytes + max_entry_count * sizeof(RunIndexEntry);
+  }
+};
+
+// Not thread-safe. The file is created with the first write, and deleted with the last of its runs.
+class RunFileWriter {
+ public:
+  // Charges its buffers to `budget`, and the cached indexes of its runs to `index_budget`.
+  RunFileWriter(MemoryBudget& budget, MemoryBudget& index_budget, Path path, const RunFileOptions& options);
+  RunFileWriter(const RunFileWriter&) = delete;
+
+  // Returns a padded buffer of max_append_bytes.
+  uint8_t* start_append() { return buffer_.start_append(); }
+  // The run must not be full, unless `partition` is that of the last call.
+  void finish_append(Partition partition, size_t size);
+  bool is_run_full() const { return entry_count_ == entries_.size(); }
+  void finish_run();
+  std::vector<StoredRun> finish_file();
+  uint64_t get_file_size() const { return buffer_.get_file_size(); }
+
+ private:
+  const std::shared_ptr<File>& open_file();
+  void write_bytes(uint64_t offset, ByteSpan bytes);
+
+  MemoryBudget& index_budget_;
+  Path path_;
+  bool is_direct_;
+  std::shared_ptr<File> file_;
+  WriteBuffer buffer_;
+  Array<RunIndexEntry> entries_;  // Of the open run.
+  size_t entry_count_ = 0;
+  std::vector<StoredRun> runs_;
+};
+
+}  // namespace tercet
