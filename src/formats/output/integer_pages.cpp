@@ -92,7 +92,7 @@ HWY_INLINE uint8_t* pack_miniblock(const uint32_t* values, NarrowVector base, si
 
 // Encodes the differences between the kDeltaBlockSize + 1 `values`, of which the first `count` are real.
 template <class Value>
-HWY_INLINE uint8_t* encode_delta_block(const Value* values, size_t count, uint8_t* output) {
+HWY_INLINE uint8_t* encode_delta_block(const Value* values, size_t count, size_t& max_width, uint8_t* output) {
   const hn::CappedTag<Value, 8> tag;
   const hn::RebindToSigned<decltype(tag)> signed_tag;
   using Difference = std::make_signed_t<Value>;
@@ -127,11 +127,12 @@ HWY_INLINE uint8_t* encode_delta_block(const Value* values, size_t count, uint8_
     }
     widths[miniblock] = static_cast<uint8_t>(width);
   }
+  max_width = std::max<size_t>(max_width, *std::max_element(widths, widths + kMiniblockCount));
   return output;
 }
 
 template <class Value>
-uint8_t* encode_deltas(std::span<const Value> values, int64_t first_value, uint8_t* output) {
+uint8_t* encode_deltas(std::span<const Value> values, int64_t first_value, size_t& max_width, uint8_t* output) {
   output = write_varint(kDeltaBlockSize, output);
   output = write_varint(kMiniblockCount, output);
   output = write_varint(values.size(), output);
@@ -144,7 +145,7 @@ uint8_t* encode_deltas(std::span<const Value> values, int64_t first_value, uint8
       // Repeating the last difference widens no miniblock.
       for (size_t next = count + 1; next < tail.size(); ++next) tail[next] = 2 * tail[next - 1] - tail[next - 2];
     }
-    output = encode_delta_block(count < kDeltaBlockSize ? tail.data() : &values[index], count, output);
+    output = encode_delta_block(count < kDeltaBlockSize ? tail.data() : &values[index], count, max_width, output);
   }
   return output;
 }
@@ -164,11 +165,12 @@ WordBounds find_narrow_bounds(std::span<const uint32_t> values) {
 }  // namespace
 
 uint8_t* encode_integers(std::span<const Word> words, WordBounds bounds, Word sign_bit, size_t bit_count,
-                         uint8_t* output) {
+                         size_t& max_width, uint8_t* output) {
   // Inverting the top bit adds a constant, which leaves the differences unchanged.
   const Word first_word = words[0] ^ sign_bit;
   const int64_t first_value = bit_count == 32 ? static_cast<int32_t>(first_word) : static_cast<int64_t>(first_word);
-  if (bit_count == 64 && bounds.maximum - bounds.minimum > INT32_MAX) return encode_deltas(words, first_value, output);
+  if (bit_count == 64 && bounds.maximum - bounds.minimum > INT32_MAX)
+    return encode_deltas(words, first_value, max_width, output);
   alignas(64) std::array<uint32_t, kMaxBlockRowCount> values;
   const auto* const halves = reinterpret_cast<const uint32_t*>(words.data());
   TERCET_UNROLL(4)
@@ -177,7 +179,7 @@ uint8_t* encode_integers(std::span<const Word> words, WordBounds bounds, Word si
                              hn::LoadU(kNarrowTag, halves + 2 * row)),
               kNarrowTag, &values[row]);
   }
-  return encode_deltas<uint32_t>({values.data(), words.size()}, first_value, output);
+  return encode_deltas<uint32_t>({values.data(), words.size()}, first_value, max_width, output);
 }
 
 // Writes one repeated run or one bit-packed run.
@@ -225,8 +227,8 @@ HWY_EXPORT(encode_integers);
 HWY_EXPORT(encode_indexes);
 
 uint8_t* encode_delta_page(std::span<const Word> words, WordBounds bounds, Word sign_bit, size_t bit_count,
-                           uint8_t* output) {
-  return HWY_DYNAMIC_DISPATCH(encode_integers)(words, bounds, sign_bit, bit_count, output);
+                           size_t& max_width, uint8_t* output) {
+  return HWY_DYNAMIC_DISPATCH(encode_integers)(words, bounds, sign_bit, bit_count, max_width, output);
 }
 
 uint8_t* encode_dictionary_page(std::span<const Word> words, ByteDictionary& dictionary, uint8_t* output) {

@@ -75,6 +75,15 @@ uint8_t* interleave_bytes(std::span<const size_t> column_sizes, ColumnWords word
   return output;
 }
 
+uint8_t* encode_plain_integers(std::span<const Word> words, Word sign_bit, size_t bit_count, uint8_t* output) {
+  for (const Word word : words) {
+    const Word value = word ^ sign_bit;
+    std::memcpy(output, &value, sizeof(value));
+    output += bit_count / 8;
+  }
+  return output;
+}
+
 uint8_t* encode_plain_page(ColumnType type, ColumnWords words, size_t row_count, uint8_t* output) {
   if (type.kind == TypeKind::kF64) {
     for (size_t row = 0; row < row_count; ++row, output += sizeof(double)) {

@@ -10,9 +10,11 @@ namespace tercet {
 using ColumnWords = std::span<const Word* const>;
 
 // Writes `words[i] ^ sign_bit`, as integers of `bit_count` (32 or 64) bits, in DELTA_BINARY_PACKED. `words` is a
-// block's array, and lies within `bounds`.
+// block's array, and lies within `bounds`. Raises `max_width` to the bits per value of the widest miniblock.
 uint8_t* encode_delta_page(std::span<const Word> words, WordBounds bounds, Word sign_bit, size_t bit_count,
-                           uint8_t* output);
+                           size_t& max_width, uint8_t* output);
+// Writes the same integers in PLAIN.
+uint8_t* encode_plain_integers(std::span<const Word> words, Word sign_bit, size_t bit_count, uint8_t* output);
 
 // The distinct words of a column whose low byte identifies its value.
 struct ByteDictionary {

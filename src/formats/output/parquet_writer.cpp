@@ -28,6 +28,11 @@ constexpr size_t kMaxEncodedBlockBytes = kMiB;
 constexpr size_t kMaxStatisticsValueBytes = 128;
 // After a page that Snappy shrinks by less than a third, this many pages of the column skip it.
 constexpr size_t kUncompressedPageCount = 15;
+// fastparquet silently misreads wider deltas. Such a page is PLAIN instead, as long as that has added at most 5% to the
+// file (1/21 of its new size), or kMinPlainOverheadBytes. See journal/export-encoders.md.
+constexpr size_t kMaxPortableDeltaWidth = 28;
+constexpr uint64_t kPlainOverheadDivisor = 21;
+constexpr uint64_t kMinPlainOverheadBytes = 256 * kKiB;
 
 struct Page {
   ByteSpan bytes;
@@ -62,10 +67,20 @@ struct ChunkSummary {
   int64_t size = 0;
   int64_t uncompressed_size = 0;
   int32_t row_count = 0;
-  int32_t page_count = 0;
-  parquet::Encoding::type encoding = parquet::Encoding::PLAIN;
-  std::vector<Word> bounds;  // The minimum's words, then the maximum's; empty without statistics.
+  int32_t plain_page_count = 0;
+  int32_t encoded_page_count = 0;  // Data pages of dictionary indexes or deltas.
+  std::vector<Word> bounds;        // The minimum's words, then the maximum's; empty without statistics.
 };
+
+std::map<parquet::Encoding::type, int32_t> count_data_pages(const ColumnState& column, const ChunkSummary& chunk) {
+  using enum parquet::Encoding::type;
+  std::map<parquet::Encoding::type, int32_t> counts;
+  if (chunk.plain_page_count > 0) counts[PLAIN] = chunk.plain_page_count;
+  if (chunk.encoded_page_count > 0) {
+    counts[column.has_dictionary() ? RLE_DICTIONARY : DELTA_BINARY_PACKED] = chunk.encoded_page_count;
+  }
+  return counts;
+}
 
 parquet::schema::NodePtr make_schema_node(const ColumnState& column) {
   using parquet::LogicalType;
@@ -157,6 +172,7 @@ class ParquetWriter final : public RecordWriter {
   void open_file(const Path& path) override {
     reset_row_group();
     chunks_.clear();
+    plain_overhead_bytes_ = 0;
     file_.open_file(path);
     file_.append_bytes(view_bytes(std::string_view("PAR1")));
   }
@@ -221,6 +237,23 @@ class ParquetWriter final : public RecordWriter {
     return {{start, encode_rows(words_, row_count, scratch_.data(), start)}, 16 * row_count, row_count};
   }
 
+  Page encode_integers(const ColumnState& column, BlockView& block, uint8_t* start) {
+    const std::span words(words_[0], block.get_row_count());
+    const size_t bit_count = column.get_integer_bit_count();
+    size_t max_width = 0;
+    const ByteSpan deltas(start, encode_delta_page(words, block.get_bounds(column.first_word), column.get_sign_bit(),
+                                                   bit_count, max_width, start));
+    const size_t added_size = std::max(words.size() * bit_count / 8, deltas.size()) - deltas.size();
+    const uint64_t size_limit =
+        std::max(kMinPlainOverheadBytes, (file_.get_size() + pages_size_) / kPlainOverheadDivisor);
+    if (max_width <= kMaxPortableDeltaWidth || plain_overhead_bytes_ + added_size > size_limit) {
+      return {deltas, deltas.size(), words.size(), parquet::Encoding::DELTA_BINARY_PACKED};
+    }
+    plain_overhead_bytes_ += added_size;
+    const ByteSpan plain(start, encode_plain_integers(words, column.get_sign_bit(), bit_count, start));
+    return {plain, plain.size(), words.size()};
+  }
+
   Page encode_page(ColumnState& column, BlockView& block) {
     const size_t row_count = block.get_row_count();
     uint8_t* const start = pages_.data() + pages_size_;
@@ -228,11 +261,7 @@ class ParquetWriter final : public RecordWriter {
       const ByteSpan bytes(start, encode_dictionary_page({words_[0], row_count}, column.dictionary, start));
       return {bytes, bytes.size(), row_count, parquet::Encoding::RLE_DICTIONARY};
     }
-    if (column.is_integer()) {
-      const ByteSpan bytes(start, encode_delta_page({words_[0], row_count}, block.get_bounds(column.first_word),
-                                                    column.get_sign_bit(), column.get_integer_bit_count(), start));
-      return {bytes, bytes.size(), row_count, parquet::Encoding::DELTA_BINARY_PACKED};
-    }
+    if (column.is_integer()) return encode_integers(column, block, start);
     if (column.type.kind == TypeKind::kIp) return encode_addresses(column, row_count, start);
     const std::string_view plain =
         view_text({scratch_.data(), encode_plain_page(column.type, words_, row_count, scratch_.data())});
@@ -276,8 +305,8 @@ class ParquetWriter final : public RecordWriter {
       if (column.has_dictionary()) write_dictionary(column, chunk);
       chunk.data_offset = file_.get_size();
       for (const Page& page : column.pages) write_page(page, parquet::PageType::DATA_PAGE, chunk);
-      chunk.page_count = column.pages.size();
-      chunk.encoding = column.pages[0].encoding;
+      chunk.plain_page_count = std::ranges::count(column.pages, parquet::Encoding::PLAIN, &Page::encoding);
+      chunk.encoded_page_count = column.pages.size() - chunk.plain_page_count;
       chunk.row_count = row_count_;
       chunk.bounds = column.minimum;
       chunk.bounds.append_range(column.maximum);
@@ -308,7 +337,7 @@ class ParquetWriter final : public RecordWriter {
         builder->SetStatistics(encode_statistics(column, chunk->bounds));
         builder->Finish(chunk->row_count, column.has_dictionary() ? chunk->offset : 0, -1, chunk->data_offset,
                         chunk->size, chunk->uncompressed_size, column.has_dictionary(), false, dictionary_page_counts,
-                        {{chunk->encoding, chunk->page_count}});
+                        count_data_pages(column, *chunk));
         total_size += chunk++->uncompressed_size;
       }
       row_group->Finish(total_size);
@@ -338,7 +367,8 @@ class ParquetWriter final : public RecordWriter {
   Array<uint8_t> scratch_{get_unlimited_budget(), kMaxEncodedBlockBytes};
   size_t pages_size_ = 0;
   size_t row_count_ = 0;
-  std::vector<const Word*> words_;  // Of the column being encoded.
+  uint64_t plain_overhead_bytes_ = 0;  // What PLAIN pages in place of delta pages have added to the file.
+  std::vector<const Word*> words_;     // Of the column being encoded.
   std::vector<Word> value_;
 };
 

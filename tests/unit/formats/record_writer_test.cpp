@@ -197,6 +197,27 @@ TEST_F(RecordWriterTest, ParquetPacksDifferencesOfEveryWidthOnEveryTarget) {
   hwy::SetSupportedTargetsForTest(0);
 }
 
+// fastparquet misreads deltas of more than 28 bits.
+TEST_F(RecordWriterTest, ParquetAvoidsWideDeltasUnlessThatEnlargesTheFile) {
+  std::mt19937_64 random(4);
+  const auto count_delta_pages = [&](const std::string& type, size_t value_width, size_t page_count) {
+    const Schema schema = make_schema({type});
+    std::vector<Values> columns(2, Values(page_count * kMaxBlockRowCount, {1}));
+    for (Value& value : columns[0]) value = {random() >> (64 - value_width)};
+    write_columns(*create_record_writer(OutputFormat::kParquet, schema, false), schema, columns);
+    verify_parquet_column(0, schema.columns[0].type, columns[0]);
+    const auto metadata = parquet::ParquetFileReader::OpenFile(path)->metadata();
+    const auto chunk = metadata->RowGroup(0)->ColumnChunk(0);
+    const auto& counts = chunk->encoding_stats().back();
+    return counts.encoding == parquet::Encoding::DELTA_BINARY_PACKED ? counts.count : 0;
+  };
+  EXPECT_GE(count_delta_pages("u32", 27, 3), 3);
+  EXPECT_EQ(count_delta_pages("u32", 28, 1), 0);
+  EXPECT_EQ(count_delta_pages("u64", 33, 1), 0);
+  EXPECT_EQ(count_delta_pages("u64", 64, 1), 0);
+  EXPECT_GE(count_delta_pages("u64", 33, 60), 40);
+}
+
 // Polars and others cannot read DELTA_BYTE_ARRAY for this type, so every page must be PLAIN.
 TEST_F(RecordWriterTest, ParquetChoosesTheAddressCodecByFile) {
   const Schema schema = make_schema({"ip"});
