@@ -83,7 +83,8 @@ add_layer(catalog tercet_storage tercet_metadata)
 add_layer(worker tercet_jobs tercet_catalog)
 add_layer(coordinator tercet_jobs tercet_catalog)
 add_layer(simulation tercet_coordinator)
-add_layer(formats tercet_record Arrow::arrow_shared Parquet::parquet_shared simdjson::simdjson snappy lz4 zstd)
+add_layer(formats tercet_record Arrow::arrow_shared Parquet::parquet_shared simdjson::simdjson utf8proc
+          snappy lz4 zstd)
 # At -O2, GCC leaves the conversion loops scalar.
 set_source_files_properties(src/formats/input/arrow_column.cpp src/formats/input/parquet_column.cpp
                             PROPERTIES COMPILE_OPTIONS -O3)

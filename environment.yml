@@ -26,6 +26,7 @@ dependencies:
   - spdlog=1.17
   - nlohmann_json=3.12
   - simdjson=4.6
+  - libutf8proc=2
   - cereal=1.3
   - gtest=1.17
   - gmock=1.17
