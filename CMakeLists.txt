@@ -72,8 +72,9 @@ add_layer(sketch tercet_record)
 add_layer(sort tercet_record hwy::hwy_contrib lz4 zstd)
 add_layer(graph tercet_sketch tercet_sort)
 add_layer(storage tercet_record)
+add_layer(pages tercet_storage snappy)
 add_layer(rpc tercet_base OpenSSL::SSL)
-add_layer(task tercet_storage)
+add_layer(task tercet_pages)
 add_layer(protocol tercet_task)
 add_layer(exchange tercet_protocol tercet_rpc)
 add_layer(planning tercet_protocol)
@@ -83,7 +84,7 @@ add_layer(catalog tercet_storage tercet_metadata)
 add_layer(worker tercet_jobs tercet_catalog)
 add_layer(coordinator tercet_jobs tercet_catalog)
 add_layer(simulation tercet_coordinator)
-add_layer(formats tercet_record Arrow::arrow_shared Parquet::parquet_shared simdjson::simdjson utf8proc
+add_layer(formats tercet_pages Arrow::arrow_shared Parquet::parquet_shared simdjson::simdjson utf8proc
           snappy lz4 zstd)
 # At -O2, GCC leaves the conversion loops scalar.
 set_source_files_properties(src/formats/input/arrow_column.cpp src/formats/input/parquet_column.cpp
