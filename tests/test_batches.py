@@ -226,7 +226,7 @@ def test_time_estimate_overlaps_serial_merges_and_discounts_filters(cluster):
     def estimate_seconds(jobs):
         manifest_path = cluster.write_json({"jobs": [job | {"name": f"job-{i}"} for i, job in enumerate(jobs)]})
         plan = cluster.run_json("plan", manifest_path, "--workers", 128, "--records", "1e9")
-        return plan["resource_seconds"] | {"total": plan["estimated_seconds"]}
+        return plan["resource_seconds"] | plan["io"] | {"total": plan["estimated_seconds"]}
 
     components = {"kind": "components", "dataset": "links"}
     assert estimate_seconds([components] * 8)["total"] < 2 * estimate_seconds([components])["total"]
@@ -235,8 +235,9 @@ def test_time_estimate_overlaps_serial_merges_and_discounts_filters(cluster):
     # Sorts share their sample round, and a filter shrinks neither that nor the requests in proportion.
     assert eight["sample"] == one["sample"] == filtered["sample"] > 0
     assert eight["total"] - one["sample"] == pytest.approx(8 * (one["total"] - one["sample"]))
-    assert (filtered["network"], filtered["disk"]) == pytest.approx((0.2 * one["network"], 0.2 * one["disk"]))
-    assert 0.2 * one["cpu"] < filtered["cpu"] < one["cpu"]
+    assert filtered["network"] == pytest.approx(0.2 * one["network"]) and filtered["disk"] < one["disk"]
+    assert filtered["export_bytes"] == pytest.approx(0.2 * one["export_bytes"]) and filtered["cpu"] < one["cpu"]
+    assert filtered["storage_read_bytes"] == one["storage_read_bytes"]
 
 
 @pytest.mark.parametrize("size", [("--records", "3e13"), ("--bytes", "60TB")])

@@ -219,6 +219,50 @@ def test_the_client_publishes_its_manifest_after_every_machine(cluster, export_r
     assert (tmp_path / "output/sorted" / MANIFEST_NAME).stat().st_ctime_ns >= max(rename_times)
 
 
+def test_an_aborted_distributed_export_leaves_no_manifest(cluster, export_root, tmp_path, monkeypatch):
+    machines_directory = Path(tempfile.mkdtemp(dir=export_root))
+    monkeypatch.chdir(tmp_path)
+    with run_exporters_in(cluster, machines_directory):
+        cluster.set_failpoint("task.round.before_start", "sleep 200")
+        failpoint_path = cluster.set_failpoint("export.before_manifest", "once pause", "exporter-0")
+        process, _ = start_export(cluster, False, MACHINE_LOCAL_PATH, "--distributed", "--run-id", "aborted")
+        cluster.wait_for_failpoint(failpoint_path)
+        # The silent machine's parts cannot be computed again, so the job leaves its publication and can be cancelled.
+        cluster.set_failpoint("task.round.before_start", "sleep 5000")
+        wait_until(lambda: list(machines_directory.glob(f"*/output/sorted/{MANIFEST_NAME}")), "a machine publishes")
+        cluster.run_command("batch", "cancel", "aborted")
+        cluster.finish_batch(process, expected_status=4)
+
+    assert not [*machines_directory.rglob(f"sorted/{MANIFEST_NAME}"), *tmp_path.rglob(MANIFEST_NAME)]
+
+
+def test_parts_on_a_lost_machine_are_named_and_repaired(cluster, export_root, tmp_path, monkeypatch):
+    machines_directory = Path(tempfile.mkdtemp(dir=export_root))
+    monkeypatch.chdir(tmp_path)
+    processes = cluster.list_processes()
+    with run_exporters_in(cluster, machines_directory):
+        report = start_distributed_export(cluster, False, MACHINE_LOCAL_PATH, False)()
+        parts = read_manifest(tmp_path / "output/sorted")["parts"]
+        machine = parts[0]["machine"]
+        for entry in processes:
+            if entry["machine"] == machine:
+                cluster.kill_process(entry["id"])
+        shutil.rmtree(machines_directory / machine)
+        inodes = {path: path.stat().st_ino for path in machines_directory.rglob("part-*")}
+
+        def get_lost_parts():
+            return cluster.run_json("job", "show", report["job_id"]).get("lost_parts")
+
+        expected_indexes = [index for index, part in enumerate(parts) if part["machine"] == machine]
+        assert wait_until(get_lost_parts, "the machine is lost") == [{"machine": machine, "indexes": expected_indexes}]
+        batch_id = report["job_id"].rpartition(".")[0]
+        cluster.run_command("batch", "repair", batch_id, "--output", MACHINE_LOCAL_PATH, "--distributed")
+        assert get_lost_parts() is None
+
+    assert inodes == {path: path.stat().st_ino for path in inodes}
+    check_local_export(cluster, JOB, report, machines_directory, tmp_path / "output/sorted")
+
+
 def test_exporters_write_only_under_the_export_root(cluster, export_root, tmp_path):
     job_id = store_sort(cluster, JOB)["job_id"]
     (export_root / "link").symlink_to(tmp_path)

@@ -1,10 +1,14 @@
-"""The round budget under a fixed interleaving of the leader's threads."""
+"""The round budget across restarts, and under a fixed interleaving of the leader's threads."""
+
+import shutil
+import time
 
 from support.cluster import wait_until
-from support.data import generate_links
+from support.data import generate_flows, generate_links
 from support.failpoint_gate import FailpointGate
+from support.http_api import send_request
 
-from bench.oracle import EDGE_SCHEMA
+from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA
 
 
 def test_retries_charged_during_a_ledger_write_abort_the_job(start_cluster):
@@ -38,3 +42,29 @@ def test_retries_charged_during_a_ledger_write_abort_the_job(start_cluster):
     report = cluster.finish_batch(process, expected_status=None)["jobs"][0]
     assert (report["state"], report["rounds"]["used"]) == ("aborted", 2)
     assert "past the budget of rounds=2" in report["error"]
+
+
+def test_restarts_do_not_reset_the_retry_charge(start_cluster):
+    cluster = start_cluster(worker_count=2)
+    cluster.ingest_table("flows", generate_flows(100_000), FLOW_SCHEMA)
+    job = {"name": "sorted", "kind": "sort", "dataset": "flows", "key": ["bytes"], "rank_column": True, "rounds": 2}
+    # Without an exporter, the job waits after its shuffle.
+    send_request(cluster, "put", "/v1/batches/restarted", {"manifest": {"jobs": [job]}, "is_streaming": True})
+
+    def get_report_after_shuffle():
+        report = cluster.run_json("job", "show", "restarted.0")
+        shuffles = [entry for entry in report["round_details"] if entry["is_full_shuffle"]]
+        has_shuffled = shuffles and shuffles[0]["finished_task_count"] == shuffles[0]["task_count"]
+        return report if has_shuffled or report["state"] != "running" else None
+
+    for restart_count in range(2):
+        report = wait_until(get_report_after_shuffle, "the shuffle ends")
+        assert report["retry_bytes"] >= 0.9 * restart_count * report["round_details"][-1]["bytes_sent"]
+        time.sleep(1)  # Ten checkpoint intervals.
+        cluster.run_command("cluster", "down")
+        for directory in list(cluster.cluster_directory.rglob("scratch")):
+            shutil.rmtree(directory)
+        cluster.run_command("cluster", "up")
+
+    wait_until(lambda: cluster.run_json("job", "show", "restarted.0")["state"] == "aborted", "the job aborts", 30)
+    assert "repeated its full shuffle" in cluster.run_json("job", "show", "restarted.0")["error"]

@@ -25,6 +25,8 @@ struct PlanArguments {
   uint32_t worker_count = 0;
   uint32_t thread_count = 16;
   std::string memory = "64GB";
+  std::string free_disk = "4TB";
+  std::optional<double> disk_operations;
   std::optional<uint32_t> machine_count;
   std::optional<uint32_t> core_count;
   std::optional<std::string> machine_memory;
@@ -96,10 +98,13 @@ ClusterProfile build_hypothetical_cluster(const PlanArguments& arguments) {
   cluster.machine_memory_bytes =
       arguments.machine_memory.transform(parse_byte_size).value_or(machine_worker_count * memory_bytes);
   cluster.is_single_host = cluster.machine_count == 1;
-  cluster.has_tls = !cluster.is_single_host;
+  cluster.has_tls = cluster.machine_count > 1;
+  cluster.free_disk_bytes = parse_byte_size(arguments.free_disk) / machine_worker_count;
+  cluster.file_system_worker_count = machine_worker_count;
   cluster.task_memory_bytes = divide_worker_memory(memory_bytes, cluster.thread_count, cluster.has_tls).task_bytes;
   set_machine_rates(cluster, {parse_rate(arguments.bandwidth).value_or(kHypotheticalNetworkBytesPerSecond),
-                              parse_rate(arguments.disk_bandwidth).value_or(kHypotheticalDiskBytesPerSecond)});
+                              parse_rate(arguments.disk_bandwidth).value_or(kHypotheticalDiskBytesPerSecond),
+                              arguments.disk_operations});
   return cluster;
 }
 
@@ -107,6 +112,7 @@ Json plan_on_cluster(CommandContext& context, const PlanArguments& arguments, co
   Json request = {{"manifest", manifest}};
   if (const auto rate = parse_rate(arguments.bandwidth)) request["network_bytes_per_second"] = *rate;
   if (const auto rate = parse_rate(arguments.disk_bandwidth)) request["disk_bytes_per_second"] = *rate;
+  if (arguments.disk_operations) request["disk_operations_per_second"] = *arguments.disk_operations;
   return context.get_cluster().call_api("POST", "/v1/plan", request);
 }
 
@@ -139,6 +145,9 @@ void add_plan_command(CLI::App& app, CommandContext& context) {
       ->capture_default_str()
       ->needs(workers);
   command->add_option("--memory", arguments->memory, "Memory per worker")->capture_default_str()->needs(workers);
+  command->add_option("--disk", arguments->free_disk, "Free disk space per machine")
+      ->capture_default_str()
+      ->needs(workers);
   command->add_option("--machines", arguments->machine_count, "Machines; by default one per worker")
       ->check(CLI::Range(1, 100'000))
       ->needs(workers);
@@ -150,9 +159,13 @@ void add_plan_command(CLI::App& app, CommandContext& context) {
       ->needs(workers);
   command->add_option(
       "--bandwidth", arguments->bandwidth,
-      "Bytes per second that a machine sends in an all-to-all; by default 150MB, or 1.25GB with --workers");
+      "Bytes per second that a machine sends in an all-to-all; by default the cluster's, or 1.25GB with --workers");
   command->add_option("--disk-bandwidth", arguments->disk_bandwidth,
-                      "Bytes per second of a machine's disks; by default 500MB, or 2GB with --workers");
+                      "Bytes per second of a machine's disks; by default the cluster's, or 2GB with --workers");
+  command
+      ->add_option("--disk-operations", arguments->disk_operations,
+                   "Operations per second of a machine's disks; by default 20000")
+      ->check(CLI::Range(1.0, 1e9));
   const auto add_dataset_option = [&](const std::string& name, std::vector<std::string>& values,
                                       const std::string& description) {
     command->add_option(name, values, description)

@@ -2,6 +2,8 @@
 
 #include <boost/algorithm/string/join.hpp>
 
+#include "planning/time_estimate.h"
+
 namespace tercet {
 namespace {
 
@@ -56,7 +58,8 @@ std::vector<JobKind> list_quantile_kinds() {
 std::vector<JobKind> list_sketch_kinds() {
   static const JobFamily family{.schedule_rank = kSketchesRank,
                                 .plan_jobs = plan_statistics_jobs,
-                                .task_functions = list_statistics_task_functions()};
+                                .task_functions = list_statistics_task_functions(),
+                                .expected_byte_share = kPartialFillShare};
   const JobField key{"key", kTextList, "Key columns; an address may be masked, as in src_addr/24/48"};
   const JobField weight{"weight", kText, "An unsigned column; by default each record weighs 1"};
   const JobField epsilon{"epsilon", kNumber, "Error bound"};

@@ -1,6 +1,5 @@
 #include "jobs/planner.h"
 
-#include "planning/time_estimate.h"
 #include "planning/time_pruning.h"
 #include "record/value.h"
 #include "task/worker_memory.h"
@@ -24,14 +23,6 @@ JobSpec resolve_job(JobSpec job, const DatasetProfile& dataset, TimePruner& prun
   if (!job.batch_where.empty())
     job.where = job.where.empty() ? job.batch_where : std::format("({}) and ({})", job.where, job.batch_where);
   return job;
-}
-
-void add_expected_work(WorkEstimate& work, const JobSpec& job, JobEstimate estimate) {
-  const JobFamily& family = *get_job_kind(job.kind).family;
-  const double byte_share = family.plan_jobs == plan_statistics_jobs ? kPartialFillShare : 1;
-  estimate.network_bytes *= byte_share;
-  estimate.temporary_bytes *= byte_share;
-  work.add_job(estimate, job.has_filter() && family.is_cost_proportional ? kAssumedSelectivity : 1);
 }
 
 template <class Function>
@@ -85,56 +76,67 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
   return result;
 }
 
-double estimate_work_seconds(const JobSpec& job, const JobEstimate& estimate, const ClusterProfile& cluster) {
-  WorkEstimate work(cluster, estimate.scanned_bytes);
-  add_expected_work(work, job, estimate);
+double estimate_work_seconds(const JobSpec& job, const JobEstimate& estimate, const DatasetProfiles& datasets,
+                             const ClusterProfile& cluster) {
+  WorkEstimate work(cluster, datasets);
+  work.add_job(job, *get_job_kind(job.kind).family, estimate);
   return work.estimate_resources().estimate_wall_seconds();
 }
 
 Json describe_plan(const Manifest& manifest, const DatasetProfiles& datasets, const ClusterProfile& cluster) {
   const PlanningResult result = plan_batch(manifest, datasets, cluster);
-  double stored_bytes = 0;
-  for (const auto& [name, dataset] : datasets) stored_bytes += dataset.stored_bytes;
   Json jobs = Json::array();
   double cpu_seconds = 0;
   double network_bytes = 0;
-  WorkEstimate batch_work(cluster, stored_bytes);
+  WorkEstimate batch_work(cluster, datasets);
   for (const auto& [index, estimate] : result.estimates) {
     const JobSpec& job = manifest.jobs[index];
     const bool is_invalid = !estimate.invalid_reason.empty();
     const std::string& error = is_invalid ? estimate.invalid_reason : estimate.refusal_reason;
-    WorkEstimate job_work(cluster, error.empty() ? datasets.at(job.dataset).stored_bytes : 0);
     if (error.empty()) {
-      add_expected_work(job_work, job, estimate);
-      add_expected_work(batch_work, job, estimate);
+      batch_work.add_job(job, *get_job_kind(job.kind).family, estimate);
       cpu_seconds += estimate.cpu_seconds + estimate.serial_seconds;
       network_bytes += estimate.network_bytes;
     }
-    jobs.push_back({{"name", job.name},
-                    {"kind", job.kind},
-                    {"state", error.empty() ? "planned"
-                              : is_invalid  ? "failed"
-                                            : "refused"},
-                    {"error", error.empty() ? Json() : Json(error)},
-                    {"is_invalid", is_invalid},
-                    {"rounds",
-                     {{"budget", job.round_budget},
-                      {"planned", estimate.planned_rounds},
-                      {"full_shuffles", estimate.full_shuffle_count}}},
-                    {"plan", estimate.plan_name},
-                    {"explanation", estimate.explanation},
-                    {"memory_bytes", estimate.memory_bytes},
-                    {"sample_bytes", estimate.sample_bytes},
-                    {"network_bytes", std::round(estimate.network_bytes)},
-                    {"disk_bytes", std::round(estimate.disk_bytes)},
-                    {"estimated_seconds", job_work.estimate_resources().estimate_wall_seconds()}});
+    jobs.push_back(
+        {{"name", job.name},
+         {"kind", job.kind},
+         {"state", error.empty() ? "planned"
+                   : is_invalid  ? "failed"
+                                 : "refused"},
+         {"error", error.empty() ? Json() : Json(error)},
+         {"is_invalid", is_invalid},
+         {"rounds",
+          {{"budget", job.round_budget},
+           {"planned", estimate.planned_rounds},
+           {"full_shuffles", estimate.full_shuffle_count}}},
+         {"plan", estimate.plan_name},
+         {"explanation", estimate.explanation},
+         {"memory_bytes", estimate.memory_bytes},
+         {"sample_bytes", estimate.sample_bytes},
+         {"network_bytes", std::round(estimate.network_bytes)},
+         {"disk_bytes", std::round(estimate.disk_bytes)},
+         {"estimated_seconds", error.empty() ? estimate_work_seconds(job, estimate, datasets, cluster) : 0}});
+    if (estimate.window_count > 0) jobs.back()["window_count"] = estimate.window_count;
   }
   const ResourceSeconds seconds = batch_work.estimate_resources();
+  const IoEstimate io = batch_work.estimate_io();
+  const double workers_per_machine = static_cast<double>(cluster.worker_count) / cluster.machine_count;
   return {{"cluster",
            {{"worker_count", cluster.worker_count},
             {"machine_count", cluster.machine_count},
             {"thread_count", cluster.thread_count},
-            {"memory_bytes", cluster.memory_cap_bytes}}},
+            {"memory_bytes", cluster.memory_cap_bytes},
+            {"free_disk_bytes", cluster.free_disk_bytes},
+            {"network_bytes_per_second", workers_per_machine * cluster.network_bytes_per_second},
+            {"disk_bytes_per_second", workers_per_machine * cluster.disk_bytes_per_second},
+            {"disk_operations_per_second", workers_per_machine * cluster.disk_operations_per_second}}},
+          {"io",
+           {{"storage_read_bytes", std::round(io.storage_read_bytes)},
+            {"scratch_written_bytes", std::round(io.scratch_bytes)},
+            {"scratch_read_bytes", std::round(io.scratch_bytes)},
+            {"network_bytes", std::round(io.network_bytes)},
+            {"export_bytes", std::round(io.export_bytes)}}},
           {"cpu_seconds", cpu_seconds},
           {"network_bytes", std::round(network_bytes)},
           {"estimated_seconds", seconds.estimate_wall_seconds()},
@@ -161,13 +163,6 @@ ClusterProfile build_cluster_profile(uint32_t worker_count, uint32_t thread_coun
                          .machine_memory_bytes = memory_cap_bytes};
   set_machine_rates(cluster, {});
   return cluster;
-}
-
-void set_machine_rates(ClusterProfile& cluster, const MachineRates& rates) {
-  const double share = static_cast<double>(cluster.machine_count) / cluster.worker_count;
-  cluster.network_bytes_per_second = share * rates.network_bytes_per_second.value_or(kDefaultNetworkBytesPerSecond);
-  cluster.disk_bytes_per_second = share * rates.disk_bytes_per_second.value_or(kDefaultDiskBytesPerSecond);
-  cluster.disk_operations_per_second = share * 20000;
 }
 
 TaskFunction find_task_function(std::string_view name) { return find_function<TaskFunction>(name); }

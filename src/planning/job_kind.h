@@ -23,6 +23,7 @@ struct JobFamily {
   TaskFunctionTable task_functions;
   // Whether the cost is proportional to the selected records. Estimates assume that a filter selects all of them.
   bool is_cost_proportional = false;
+  double expected_byte_share = 1;  // Of the worst-case bytes that a job sends.
 };
 
 struct JobKind {

@@ -1,8 +1,8 @@
-// The model behind every time estimate, with all its constants. journal/time-estimate.md has the runs that they are
-// fitted to.
+// The expected work of a batch, and the time that each resource needs for it. See journal/time-estimate.md.
 #pragma once
 
-#include "planning/plan.h"
+#include "planning/hardware_cost.h"
+#include "planning/job_kind.h"
 
 namespace tercet {
 
@@ -42,12 +42,7 @@ inline constexpr double kPartialFillShare = 0.25;
 // The catalog has no histograms, so a filter is assumed to select this share of the records.
 inline constexpr double kAssumedSelectivity = 0.2;
 
-// Per machine, unless the user states them. The first is an all-to-all rate.
-inline constexpr double kDefaultNetworkBytesPerSecond = 150e6;
-inline constexpr double kDefaultDiskBytesPerSecond = 500e6;
-
-// Returns whether most requests between workers open a TLS connection, since too few stay open.
-bool needs_handshakes(const ClusterProfile& cluster);
+using DatasetProfiles = std::map<std::string, DatasetProfile>;
 
 // How long each resource would take if it were the only one.
 struct ResourceSeconds {
@@ -57,27 +52,43 @@ struct ResourceSeconds {
   double serial = 0;  // The longest single task.
   double sample = 0;  // The sample round, for which everything else waits.
 
+  // Assumes that the resources work at the same time, so the busiest one decides.
   double estimate_wall_seconds() const;
+};
+
+// Totals over the cluster, before the page cache.
+struct IoEstimate {
+  double storage_read_bytes = 0;
+  double scratch_bytes = 0;  // Written once, and read once.
+  double network_bytes = 0;
+  double export_bytes = 0;
 };
 
 // The expected work of jobs that run together.
 class WorkEstimate {
  public:
-  // `stored_bytes` is the size of the datasets that the jobs read. `cluster` must outlive this object.
-  WorkEstimate(const ClusterProfile& cluster, double stored_bytes) : cluster_(cluster), stored_bytes_(stored_bytes) {}
+  // Both must outlive this object.
+  WorkEstimate(const ClusterProfile& cluster, const DatasetProfiles& datasets)
+      : cluster_(cluster), datasets_(datasets) {}
 
-  // Adds `share` of the job's worst case. Its requests and its sample do not shrink with the share.
-  void add_job(const JobEstimate& estimate, double share);
+  // Adds the expected share of the job's worst case.
+  void add_job(const JobSpec& job, const JobFamily& family, const JobEstimate& estimate);
+  IoEstimate estimate_io() const;
   ResourceSeconds estimate_resources() const;
 
  private:
-  double estimate_disk_traffic_bytes() const;
+  // The families share their scans, so a dataset is read as often as the family with the most scans needs it.
+  struct DatasetScans {
+    double unshared_bytes = 0;
+    double scan_count = 0;
+    std::map<const JobFamily*, double> family_scan_counts;
+  };
+  WorkerIo estimate_worker_io() const;
 
   const ClusterProfile& cluster_;
-  double stored_bytes_;
-  // Sums, but the maximum of disk_bytes, serial_seconds and sample_seconds. cpu_seconds includes requests, transfers
-  // and idle cores.
-  JobEstimate total_;
+  const DatasetProfiles& datasets_;
+  std::map<std::string, DatasetScans> scans_;
+  JobEstimate total_;  // Sums, but the maximum of disk_bytes, serial_seconds and sample_seconds.
 };
 
 }  // namespace tercet

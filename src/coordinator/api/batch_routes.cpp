@@ -69,7 +69,8 @@ Json plan_manifest(const LeaderServices& services, const Json& body) {
     return rate;
   };
   const MachineRates rates{.network_bytes_per_second = read_rate("network_bytes_per_second"),
-                           .disk_bytes_per_second = read_rate("disk_bytes_per_second")};
+                           .disk_bytes_per_second = read_rate("disk_bytes_per_second"),
+                           .disk_operations_per_second = read_rate("disk_operations_per_second")};
   DatasetSnapshots snapshots;
   for (const JobSpec& job : manifest.jobs) {
     if (snapshots.contains(job.dataset)) continue;

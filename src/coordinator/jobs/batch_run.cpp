@@ -90,7 +90,8 @@ void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
             OutcomeKind::kAborted,
             "its snapshot no longer exists; `tercet batch rerun --current-data` reads a new one");
       } else {
-        estimated_seconds_[job.spec.index] = estimate_work_seconds(job.spec, job.estimate, inputs->cluster);
+        estimated_seconds_[job.spec.index] =
+            estimate_work_seconds(job.spec, job.estimate, inputs->datasets, inputs->cluster);
       }
     }
     for (Plan& plan : planning.plans) {

@@ -1,5 +1,6 @@
 #include "coordinator/jobs/profiles.h"
 
+#include <fstream>
 #include <ranges>
 
 #include "coordinator/storage_service.h"
@@ -27,6 +28,20 @@ std::vector<TimeBucketProfile> summarize_times(const DatasetSnapshot& snapshot) 
     }
   }
   return buckets;
+}
+
+// Returns the rate that this machine's fastest network adapter has negotiated, or 0 if none states one.
+uint64_t read_link_rate() {
+  constexpr uint64_t kBytesPerMegabit = 125'000;
+  uint64_t rate = 0;
+  std::error_code error;
+  for (const auto& interface : std::filesystem::directory_iterator("/sys/class/net", error)) {
+    int64_t megabits_per_second = 0;
+    if (std::filesystem::exists(interface.path() / "device", error))
+      std::ifstream(interface.path() / "speed") >> megabits_per_second;
+    if (megabits_per_second > 0) rate = std::max(rate, megabits_per_second * kBytesPerMegabit);
+  }
+  return rate;
 }
 
 void apply_declared_rate(std::optional<double>& rate, uint64_t declared_rate) {
@@ -68,6 +83,8 @@ ClusterProfile measure_cluster_profile(const LeaderServices& services, bool stor
   profile.has_tls = has_tls;
   apply_declared_rate(rates.network_bytes_per_second, services.rates.link_bytes_per_second);
   apply_declared_rate(rates.disk_bytes_per_second, services.rates.disk_bytes_per_second);
+  static const uint64_t link_rate = read_link_rate();
+  if (hosts.size() > 1) apply_declared_rate(rates.network_bytes_per_second, link_rate);
   set_machine_rates(profile, rates);
   // The median, because the scheduler moves tasks away from a single full disk.
   std::vector<std::pair<uint64_t, uint32_t>> free_bytes;  // Per worker, with the number that share its file system.

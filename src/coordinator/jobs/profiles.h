@@ -7,7 +7,7 @@
 namespace tercet {
 
 // Counts workers that are down too, since they may return. A rate that `rates` lacks is the one that the cluster's
-// configuration declares. Throws kUnavailable if no worker has reported.
+// configuration declares, or else the leader's own link rate. Throws kUnavailable if no worker has reported.
 ClusterProfile measure_cluster_profile(const LeaderServices& services, bool stores_output, MachineRates rates = {});
 
 DatasetProfiles measure_dataset_profiles(const DatasetSnapshots& snapshots);

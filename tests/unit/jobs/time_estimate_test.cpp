@@ -8,8 +8,10 @@ namespace tercet {
 namespace {
 
 ResourceSeconds estimate_resources(const JobEstimate& job, double stored_bytes, const ClusterProfile& cluster) {
-  WorkEstimate work(cluster, stored_bytes);
-  work.add_job(job, 1);
+  const DatasetProfiles datasets = {{"", {.stored_bytes = static_cast<uint64_t>(stored_bytes)}}};
+  const JobFamily family;
+  WorkEstimate work(cluster, datasets);
+  work.add_job({}, family, job);
   return work.estimate_resources();
 }
 
@@ -36,14 +38,26 @@ TEST(TimeEstimateTest, OnlySmallWorkersPayForHandshakes) {
   EXPECT_GT(get_tls_ratio(32 * kMiB), 2);
 }
 
-TEST(TimeEstimateTest, OnlySingleTasksWaitForTheSlowestMachine) {
-  const auto get_cpu_seconds = [](uint32_t machine_count, double tasks_per_machine) {
-    const JobEstimate job{.cpu_seconds = 1.0 * machine_count, .task_count = tasks_per_machine * machine_count};
-    return estimate_resources(job, 0, build_cluster_profile(machine_count, 1, kGiB)).cpu;
-  };
-  EXPECT_DOUBLE_EQ(get_cpu_seconds(128, 10), get_cpu_seconds(1, 1));
-  EXPECT_GT(get_cpu_seconds(128, 1), get_cpu_seconds(16, 1));
-  EXPECT_GT(get_cpu_seconds(16, 1), get_cpu_seconds(16, 10));
+TEST(TimeEstimateTest, FamiliesShareScansButFullShufflesDoNot) {
+  const ClusterProfile cluster = build_cluster_profile(10, 1, kGiB);
+  const DatasetProfiles datasets = {{"", {.stored_bytes = 1000}}};
+  const JobFamily statistics;
+  const JobFamily sorts{.is_cost_proportional = true};
+  WorkEstimate work(cluster, datasets);
+  work.add_job({}, statistics, {.scanned_bytes = 600, .scan_count = 2});
+  for (const double expected_bytes : {600, 1600, 2000, 3000}) {
+    EXPECT_EQ(work.estimate_io().storage_read_bytes, expected_bytes);
+    work.add_job({}, sorts, {.scanned_bytes = 1000, .scan_count = 1});
+  }
+}
+
+TEST(TimeEstimateTest, SmallReadsAreLimitedByTheOperationRate) {
+  ClusterProfile cluster = build_cluster_profile(10, 1, kGiB);
+  set_machine_rates(cluster, {.disk_bytes_per_second = 1e8, .disk_operations_per_second = 1000});
+  JobEstimate job{.temporary_bytes = 1e11, .disk_bytes = 1e11, .disk_operation_count = 1e5};
+  EXPECT_DOUBLE_EQ(estimate_resources(job, 0, cluster).disk, 200);
+  job.disk_operation_count = 1e8;
+  EXPECT_DOUBLE_EQ(estimate_resources(job, 0, cluster).disk, 10'000);
 }
 
 TEST(TimeEstimateTest, ThePageCacheAbsorbsAllButTheOutput) {

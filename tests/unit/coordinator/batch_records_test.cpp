@@ -1,0 +1,43 @@
+#include "coordinator/jobs/batch_records.h"
+
+#include <gtest/gtest.h>
+
+#include "base/message.h"
+
+namespace tercet {
+namespace {
+
+using namespace std::string_literals;
+
+// A failure means that a stored type has changed, which needs a new version and a migration.
+TEST(BatchRecordsTest, Version3KeepsItsLayout) {
+  ASSERT_EQ(kBatchRecordVersion, 3);
+  EXPECT_EQ(encode_record(BatchSubmission{.repair = ExportRepair()}).size(), 70);
+  EXPECT_EQ(encode_record(BatchSummary{.slow_machines = {{}}}).size(), 101);
+  EXPECT_EQ(encode_record(std::vector{JobRecord{.output = JobOutputRecord()}}).size(), 33);
+  EXPECT_EQ(encode_record(LedgerEntry{.earlier_results = {{0, {}}}}).size(), 73);
+  EXPECT_EQ(encode_record(LedgerCheckpoint{.measurement = {.jobs = {{0, {}}}}}).size(), 120);
+}
+
+TEST(BatchRecordsTest, MigratesTheRankedOutputOfVersion2) {
+  Bytes bytes;
+  MessageWriter writer(bytes);
+  writer(1U, 7U, "{}"s, false);                      // One job: its index, its report, and a layout that is present.
+  writer(1U, "text"s, uint8_t{11}, 9U, true, true);  // One column, has_sign and has_rank.
+  writer(1U, uint64_t{5}, uint64_t{6});
+  const auto records = decode_record<std::vector<JobRecord>>(bytes);
+  ASSERT_EQ(records.size(), 1);
+  EXPECT_EQ(records[0].index, 7);
+  EXPECT_EQ(records[0].output.value().layout_text,
+            R"json({"schema":{"columns":[{"name":"text","type":"string(9)"}]},"has_sign":true,"has_rank":true})json");
+  EXPECT_EQ(records[0].output.value().rank_offsets.at(0), (std::array<uint64_t, 2>{5, 6}));
+}
+
+TEST(BatchRecordsTest, RefusesANewerVersion) {
+  Bytes bytes = encode_record(BatchSummary());
+  ++bytes[sizeof(uint32_t)];
+  EXPECT_THROW(decode_record<BatchSummary>(bytes), Error);
+}
+
+}  // namespace
+}  // namespace tercet
