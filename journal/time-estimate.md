@@ -120,3 +120,17 @@ handshakes. The model has neither.
 Every estimate is below its median, although the sort and the statistics have become faster since their CPU constants were fitted on one host.
 On these machines the kernel and stolen time were 1.4 to 1.7 times the user time of a batch. Every job succeeded, and repeated runs had
 equal results, but only the last two rows' clusters had an export checked. Nothing was validated above 16 machines.
+
+## From a fit to a roofline
+
+The fits above describe an engine with a scan per job family and three writes per shuffled record. They say nothing about shared
+scans, and their test compared the model only with the runs to which it was fitted.
+
+The fitted factors are now gone: the CPU utilization, the slowest machine, and the partial overlap of resources. The estimate is the
+sample round plus the busiest resource. It counts disk operations beside bytes, and reads a dataset as often as the family with the
+most scans needs it. The prices of I/O are in `src/planning/hardware_cost.cpp`. The CPU times per record and per request, and the
+assumed selectivity, remain from the earlier measurements. **This model has not been validated on real machines.**
+
+The link rate is the declared one, or else the speed of the leader's adapter. Two ways to measure it were considered and not built. The
+peak rate of past shuffles is only a lower bound, and is far too low after small jobs. A probe at start-up would load every link of a
+running cluster during a rolling restart. Virtual adapters state no speed, and then get 1 Gbit/s.
