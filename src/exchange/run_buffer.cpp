@@ -3,7 +3,7 @@
 #include <cstring>
 
 #include "base/parallel.h"
-#include "exchange/scratch_file.h"
+#include "storage/scan_file.h"
 
 namespace tercet {
 namespace {

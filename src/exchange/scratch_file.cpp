@@ -6,7 +6,6 @@
 
 #include <array>
 #include <cstring>
-#include <fstream>
 
 #include "base/error.h"
 #include "base/write_pacing.h"
@@ -57,15 +56,6 @@ void disable_read_ahead(const File& file) { posix_fadvise(file.get_descriptor(),
 
 void set_direct_io(const File& file, bool is_direct) {
   fcntl(file.get_descriptor(), F_SETFL, is_direct ? O_DIRECT : 0);
-}
-
-uint64_t read_available_memory_bytes() {
-  std::ifstream counters("/proc/meminfo");
-  uint64_t kibibytes = 0;
-  for (std::string token; kibibytes == 0 && counters >> token;) {
-    if (token == "MemAvailable:") counters >> kibibytes;
-  }
-  return kibibytes * kKiB;
 }
 
 }  // namespace tercet

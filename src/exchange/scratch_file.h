@@ -15,7 +15,5 @@ void disable_read_ahead(const File& file);
 
 // Makes aligned writes bypass the page cache, or ends that. Has no effect where the file system lacks direct I/O.
 void set_direct_io(const File& file, bool is_direct);
-// Returns the size to which the machine's page cache can grow.
-uint64_t read_available_memory_bytes();
 
 }  // namespace tercet
