@@ -11,6 +11,7 @@
 #include <snappy.h>
 
 #include <mutex>
+#include <ranges>
 
 #include "formats/output/output_file.h"
 #include "formats/output/page_encoders.h"
@@ -28,9 +29,11 @@ constexpr size_t kMaxEncodedBlockBytes = kMiB;
 constexpr size_t kMaxStatisticsValueBytes = 128;
 // After a page that Snappy shrinks by less than a third, this many pages of the column skip it.
 constexpr size_t kUncompressedPageCount = 15;
-// fastparquet silently misreads wider deltas. Such a page is PLAIN instead, as long as that has added at most 5% to the
-// file (1/21 of its new size), or kMinPlainOverheadBytes. See journal/export-encoders.md.
+// fastparquet silently misreads wider deltas. A few of them each start a new page. With more, the page is PLAIN, as
+// long as that has added at most 5% to the file (1/21 of its new size), or kMinPlainOverheadBytes. See
+// journal/export-encoders.md.
 constexpr size_t kMaxPortableDeltaWidth = 28;
+constexpr size_t kDeltaPageOverheadBytes = 160;  // The headers, and the padding of the last miniblock.
 constexpr uint64_t kPlainOverheadDivisor = 21;
 constexpr uint64_t kMinPlainOverheadBytes = 256 * kKiB;
 
@@ -160,6 +163,18 @@ uint8_t* write_snappy_literal(std::string_view bytes, uint8_t* output) {
   return std::ranges::copy(view_bytes(bytes), std::ranges::copy(view_bytes(length), output).out).out;
 }
 
+// Returns runs of `words` whose deltas fit kMaxPortableDeltaWidth, or none if there are more than `max_run_count`.
+std::vector<std::span<const Word>> split_at_wide_deltas(std::span<const Word> words, size_t max_run_count) {
+  constexpr Word kDeltaLimit = Word{1} << (kMaxPortableDeltaWidth - 1);
+  const auto is_narrow = [](Word previous, Word next) { return next - previous + kDeltaLimit < 2 * kDeltaLimit; };
+  std::vector<std::span<const Word>> runs;
+  for (const auto run : std::views::chunk_by(words, is_narrow)) {
+    if (runs.size() == max_run_count) return {};
+    runs.emplace_back(run);
+  }
+  return runs;
+}
+
 class ParquetWriter final : public RecordWriter {
  public:
   explicit ParquetWriter(const std::vector<OutputColumn>& columns) {
@@ -186,8 +201,11 @@ class ParquetWriter final : public RecordWriter {
         words_.push_back(block.get_words(column.first_word + word));
       }
       if (column.has_statistics() && !column.has_dictionary()) update_statistics(column, block);
-      column.pages.push_back(encode_page(column, block));
-      pages_size_ += column.pages.back().bytes.size();
+      if (column.is_integer() && !column.has_dictionary()) {
+        add_integer_pages(column, block);
+      } else {
+        add_page(column, encode_page(column, block));
+      }
     }
     row_count_ += row_count;
     if (pages_size_ >= kRowGroupBytes || row_count_ >= kMaxRowGroupRowCount) write_row_group();
@@ -237,31 +255,48 @@ class ParquetWriter final : public RecordWriter {
     return {{start, encode_rows(words_, row_count, scratch_.data(), start)}, 16 * row_count, row_count};
   }
 
-  Page encode_integers(const ColumnState& column, BlockView& block, uint8_t* start) {
+  uint8_t* get_page_buffer() { return pages_.data() + pages_size_; }
+
+  void add_page(ColumnState& column, const Page& page) {
+    column.pages.push_back(page);
+    pages_size_ += page.bytes.size();
+  }
+
+  void add_integer_pages(ColumnState& column, BlockView& block) {
     const std::span words(words_[0], block.get_row_count());
     const size_t bit_count = column.get_integer_bit_count();
     size_t max_width = 0;
-    const ByteSpan deltas(start, encode_delta_page(words, block.get_bounds(column.first_word), column.get_sign_bit(),
-                                                   bit_count, max_width, start));
-    const size_t added_size = std::max(words.size() * bit_count / 8, deltas.size()) - deltas.size();
-    const uint64_t size_limit =
-        std::max(kMinPlainOverheadBytes, (file_.get_size() + pages_size_) / kPlainOverheadDivisor);
-    if (max_width <= kMaxPortableDeltaWidth || plain_overhead_bytes_ + added_size > size_limit) {
-      return {deltas, deltas.size(), words.size(), parquet::Encoding::DELTA_BINARY_PACKED};
+    const auto encode_deltas = [&](std::span<const Word> values) {
+      const ByteSpan bytes(get_page_buffer(),
+                           encode_delta_page(values, block.get_bounds(column.first_word), column.get_sign_bit(),
+                                             bit_count, max_width, get_page_buffer()));
+      return Page{bytes, bytes.size(), values.size(), parquet::Encoding::DELTA_BINARY_PACKED};
+    };
+    const Page page = encode_deltas(words);
+    if (max_width <= kMaxPortableDeltaWidth) return add_page(column, page);
+
+    const size_t added_size = std::max(words.size() * bit_count / 8, page.bytes.size()) - page.bytes.size();
+    const auto runs = split_at_wide_deltas(words, added_size / kDeltaPageOverheadBytes);
+    for (const std::span<const Word> run : runs) add_page(column, encode_deltas(run));
+    if (!runs.empty()) return;
+
+    const uint64_t file_size = file_.get_size() + pages_size_;
+    if (plain_overhead_bytes_ + added_size > std::max(kMinPlainOverheadBytes, file_size / kPlainOverheadDivisor)) {
+      return add_page(column, page);
     }
     plain_overhead_bytes_ += added_size;
-    const ByteSpan plain(start, encode_plain_integers(words, column.get_sign_bit(), bit_count, start));
-    return {plain, plain.size(), words.size()};
+    const ByteSpan plain(get_page_buffer(),
+                         encode_plain_integers(words, column.get_sign_bit(), bit_count, get_page_buffer()));
+    add_page(column, {plain, plain.size(), words.size()});
   }
 
   Page encode_page(ColumnState& column, BlockView& block) {
     const size_t row_count = block.get_row_count();
-    uint8_t* const start = pages_.data() + pages_size_;
+    uint8_t* const start = get_page_buffer();
     if (column.has_dictionary()) {
       const ByteSpan bytes(start, encode_dictionary_page({words_[0], row_count}, column.dictionary, start));
       return {bytes, bytes.size(), row_count, parquet::Encoding::RLE_DICTIONARY};
     }
-    if (column.is_integer()) return encode_integers(column, block, start);
     if (column.type.kind == TypeKind::kIp) return encode_addresses(column, row_count, start);
     const std::string_view plain =
         view_text({scratch_.data(), encode_plain_page(column.type, words_, row_count, scratch_.data())});
