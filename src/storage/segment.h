@@ -31,10 +31,15 @@ class BlockWriter {
   virtual void append_block(BlockView& block) = 0;
 };
 
-// Encodes a segment front to back.
-class SegmentWriter final : public BlockWriter {
+// Encodes records front to back, as a segment or as a page stream.
+class SegmentEncoder : public BlockWriter {
  public:
   using Sink = std::function<void(ByteSpan)>;
+  virtual SegmentInfo finish_segment() = 0;
+};
+
+class SegmentWriter final : public SegmentEncoder {
+ public:
   // `sink` receives the file's bytes in order, in large pieces. Frames have up to `frame_bytes`, but at least one
   // block. Scans need large frames, and a segment that is only read whole does not.
   SegmentWriter(MemoryBudget& budget, SegmentId id, size_t word_count, bool has_sample, Sink sink,
@@ -44,7 +49,7 @@ class SegmentWriter final : public BlockWriter {
 
   // Stores `block`, of at most get_block_capacity(word_count) rows, as one block. Ignores an empty one.
   void append_block(BlockView& block) override;
-  SegmentInfo finish_segment();
+  SegmentInfo finish_segment() override;
 
  private:
   struct State;

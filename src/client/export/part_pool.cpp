@@ -4,7 +4,7 @@
 #include "base/page_pool.h"
 #include "base/parallel.h"
 #include "base/write_pacing.h"
-#include "storage/segment.h"
+#include "pages/page_stream.h"
 #include "storage/stored_segment.h"
 
 namespace tercet {
@@ -65,9 +65,20 @@ class PartSource {
     if (!evaluate_failpoint("export.force_remote_read")) file_ = try_open_location(location);
     if (file_) set_write_pacing(location.is_disk_paced);
     if (!file_) request_part(true);
+    const MutableByteSpan magic_bytes = view_mutable_bytes(std::span(&magic_, 1));
+    read_bytes(magic_bytes);
+    unread_bytes_ = magic_bytes;
   }
 
+  // Returns the first 8 bytes, without consuming them.
+  uint64_t get_magic() const { return magic_; }
+
   void read_bytes(MutableByteSpan output) {
+    const size_t copied_size = std::min(output.size(), unread_bytes_.size());
+    std::ranges::copy(unread_bytes_.first(copied_size), output.begin());
+    unread_bytes_ = unread_bytes_.subspan(copied_size);
+    output = output.subspan(copied_size);
+    if (output.empty()) return;
     file_ ? file_->read_at(offset_, output) : call_.value().read_payload(output);
     offset_ += output.size();
   }
@@ -76,40 +87,51 @@ class PartSource {
   std::optional<PendingCall> call_;
   std::optional<File> file_;
   uint64_t offset_ = 0;
+  uint64_t magic_ = 0;
+  ByteSpan unread_bytes_;  // Of `magic_`.
 };
 
-// Keeps `failure_status` equal to the status that an exception would mean.
-void export_part(RpcClient& client, const PartTask& task, const std::stop_token& stop_token,
-                 PartStatus& failure_status) {
-  failure_status = PartStatus::kOutputFailed;
-  const ExportDirectory directory(task.target);
-  RecordWriter& writer = get_thread_writer(task);
-  writer.open_file(directory.get_temporary_path(task.task_id));
-
-  failure_status = PartStatus::kSourceFailed;
-  evaluate_failpoint("export.before_fetch");
-  PartSource source(client, task, stop_token);
-  const auto read_bytes = [&](MutableByteSpan output) {
-    if (stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the export was cancelled");
-    source.read_bytes(output);
-  };
+// Returns the number of records.
+uint64_t copy_segment(const PartTask& task, const ByteSource& source, RecordWriter& writer) {
   const size_t word_count = task.layout.schema.get_word_count();
-  const SegmentInfo info = read_segment_stream(get_unlimited_budget(), word_count, read_bytes, [&](BlockView& block) {
-    failure_status = PartStatus::kOutputFailed;
+  const SegmentInfo info = read_segment_stream(get_unlimited_budget(), word_count, source, [&](BlockView& block) {
     if (task.layout.has_rank) {
       RankedBlock ranked(block, word_count - 2, task.rank_offsets);
       writer.append_block(ranked);
     } else {
       writer.append_block(block);
     }
-    failure_status = PartStatus::kSourceFailed;
   });
-  if (info.record_count != task.record_count || info.id != task.source_id) {
-    throw_error(ErrorCode::kCorrupt, "received segment {} with {} records; expected source_id={} with record_count={}",
-                info.id, info.record_count, task.source_id, task.record_count);
+  if (info.id != task.source_id) {
+    throw_error(ErrorCode::kCorrupt, "received segment {}; expected source_id={}", info.id, task.source_id);
+  }
+  return info.record_count;
+}
+
+// Sets `is_fetching` while an exception would be the worker's failure.
+void export_part(RpcClient& client, const PartTask& task, const std::stop_token& stop_token, bool& is_fetching) {
+  is_fetching = false;
+  const ExportDirectory directory(task.target);
+  RecordWriter& writer = get_thread_writer(task);
+  writer.open_file(directory.get_temporary_path(task.task_id));
+
+  is_fetching = true;
+  evaluate_failpoint("export.before_fetch");
+  PartSource source(client, task, stop_token);
+  const ByteSource read_bytes = [&](MutableByteSpan output) {
+    is_fetching = true;
+    if (stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the export was cancelled");
+    source.read_bytes(output);
+    is_fetching = false;
+  };
+  const uint64_t record_count = source.get_magic() == kPageStreamMagic
+                                    ? read_page_stream(task.source_id, read_bytes, writer.get_page_consumer())
+                                    : copy_segment(task, read_bytes, writer);
+  if (record_count != task.record_count) {
+    throw_error(ErrorCode::kCorrupt, "received {} records of source_id={}; expected record_count={}", record_count,
+                task.source_id, task.record_count);
   }
 
-  failure_status = PartStatus::kOutputFailed;
   evaluate_failpoint("export.before_part");
   writer.finish_file();
   directory.stage_part(task.task_id, task.index, task.record_count);
@@ -135,13 +157,15 @@ void PartPool::submit_task(PartTask task, std::stop_token stop_token, OutcomeHan
   threads_.submit_task(
       [this, task = std::move(task), stop_token = std::move(stop_token), handle_outcome = std::move(handle_outcome)] {
         set_writer_priority();
-        PartOutcome outcome{task.task_id, PartStatus::kSourceFailed};
+        PartOutcome outcome{.task_id = task.task_id, .status = PartStatus::kStaged};
+        bool is_fetching = true;
         try {
           if (stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the export was cancelled");
-          export_part(rpc_client_, task, stop_token, outcome.status);
-          outcome.status = PartStatus::kStaged;
+          export_part(rpc_client_, task, stop_token, is_fetching);
         } catch (const std::exception& exception) {
           outcome.error_code = convert_exception(exception).get_code();
+          outcome.status = is_fetching || outcome.error_code == ErrorCode::kCorrupt ? PartStatus::kSourceFailed
+                                                                                    : PartStatus::kOutputFailed;
           outcome.error_message = exception.what();
           std::error_code ignored;
           std::filesystem::remove(ExportDirectory(task.target).get_temporary_path(task.task_id), ignored);

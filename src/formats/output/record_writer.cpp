@@ -2,8 +2,9 @@
 
 #include "base/error.h"
 #include "formats/output/output_file.h"
-#include "formats/output/page_encoders.h"
+#include "formats/output/page_decoder.h"
 #include "formats/output/parquet_writer.h"
+#include "pages/page_encoders.h"
 #include "record/codec.h"
 #include "record/decimal.h"
 #include "record/value.h"
@@ -67,6 +68,7 @@ class CsvWriter final : public RecordWriter {
     }
   }
 
+  PageConsumer& get_page_consumer() override { return decoder_; }
   uint64_t finish_file() override { return file_.finish_file(); }
 
  private:
@@ -93,6 +95,7 @@ class CsvWriter final : public RecordWriter {
   OutputFile file_;
   std::string text_;
   std::string value_;
+  PageDecoder decoder_{columns_, record_.size(), [this](BlockView& block) { append_block(block); }};
 };
 
 class RawWriter final : public RecordWriter {
@@ -116,6 +119,9 @@ class RawWriter final : public RecordWriter {
     file_.append_bytes({rows_.data(), interleave_bytes(column_sizes_, words, block.get_row_count(), rows_.data())});
   }
 
+  PageConsumer& get_page_consumer() override {
+    throw Error(ErrorCode::kInternal, "a page stream has no bytes(N) columns");
+  }
   uint64_t finish_file() override { return file_.finish_file(); }
 
  private:
@@ -141,13 +147,8 @@ std::string_view get_format_name(OutputFormat format) {
 std::unique_ptr<RecordWriter> create_record_writer(OutputFormat format, const Schema& schema, bool has_sign,
                                                    size_t trailing_column_count) {
   if (format == OutputFormat::kRaw) return std::make_unique<RawWriter>(schema);
-  std::vector<OutputColumn> columns;
-  columns.reserve(schema.columns.size() + 1);
-  for (const Column& column : schema.columns)
-    columns.push_back({column.name, column.type, schema.get_first_word(columns.size())});
-  if (has_sign)
-    columns.insert(columns.end() - trailing_column_count, {"sign", {TypeKind::kI32}, schema.get_sign_word(), true});
-  if (format == OutputFormat::kParquet) return create_parquet_writer(columns);
+  std::vector<OutputColumn> columns = list_output_columns(schema, has_sign, trailing_column_count);
+  if (format == OutputFormat::kParquet) return create_parquet_writer(columns, schema.get_word_count());
   return std::make_unique<CsvWriter>(std::move(columns), schema.get_word_count());
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/file.h"
+#include "pages/page.h"
 #include "record/block.h"
 
 namespace tercet {
@@ -27,6 +28,8 @@ class RecordWriter {
   virtual void open_file(const Path& path) = 0;
   // `block` has the schema's words and the sign word.
   virtual void append_block(BlockView& block) = 0;
+  // Returns the receiver of blocks that are already encoded as Parquet pages. A file has those or append_block's.
+  virtual PageConsumer& get_page_consumer() = 0;
   // Completes, fsyncs and closes the file. Returns its size.
   virtual uint64_t finish_file() = 0;
 };

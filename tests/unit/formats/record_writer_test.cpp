@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "pages/page_stream.h"
 #include "record/codec.h"
 #include "record/value.h"
 #include "record/word_patterns.h"
@@ -15,6 +16,8 @@ namespace {
 
 using Value = std::vector<Word>;
 using Values = std::vector<Value>;
+
+constexpr SegmentId kStreamId = 7;
 
 Schema make_schema(const std::vector<std::string>& types) {
   Schema schema;
@@ -84,29 +87,14 @@ Values read_values(ColumnType type, parquet::ColumnReader& reader) {
   return read_typed_values<parquet::FLBAType>(type, reader);
 }
 
-// Has tight bounds, as a stored block does.
-class BoundedBlock final : public BlockView {
- public:
-  explicit BoundedBlock(Block& block) : block_(block) {}
-  size_t get_row_count() const override { return block_.get_row_count(); }
-  const Word* get_words(size_t word) override { return block_.get_words(word); }
-  WordBounds get_bounds(size_t word) const override {
-    return compute_bounds({block_.get_words(word), get_row_count()});
-  }
-
- private:
-  Block& block_;
-};
-
 class RecordWriterTest : public testing::Test {
  protected:
   void TearDown() override { std::filesystem::remove(path); }
 
   // `columns` ends with the signs.
-  std::string write_columns(RecordWriter& writer, const Schema& schema, const std::vector<Values>& columns) {
+  static void append_columns(auto& writer, const Schema& schema, const std::vector<Values>& columns) {
     std::mt19937_64 random(columns[0].size());
     Block block(get_unlimited_budget(), schema.get_word_count());
-    writer.open_file(path);
     for (size_t first_row = 0; first_row < columns[0].size(); first_row += block.get_row_count()) {
       const size_t row_count = random() % 2 == 0 || first_row == 0 ? block.get_capacity() : random() % 129;
       block.set_row_count(std::min(row_count, columns[0].size() - first_row));
@@ -116,9 +104,34 @@ class RecordWriterTest : public testing::Test {
           for (const Word value : column[first_row + row]) block.get_mutable_words(word++)[row] = value;
         }
       }
-      BoundedBlock bounded_block(block);
-      writer.append_block(random() % 4 == 0 ? static_cast<BlockView&>(block) : bounded_block);
+      writer.append_block(block);
     }
+  }
+
+  static Bytes encode_page_stream(const Schema& schema, const std::vector<Values>& columns, bool has_sign) {
+    Bytes stream;
+    MemoryBudget budget(PageStreamWriter::get_memory_bytes(schema.get_word_count()));
+    PageStreamWriter writer(budget, kStreamId, schema, has_sign, [&](ByteSpan bytes) { stream.append_range(bytes); });
+    append_columns(writer, schema, columns);
+    EXPECT_EQ(writer.finish_segment().record_count, columns[0].size());
+    return stream;
+  }
+
+  std::string write_page_stream(RecordWriter& writer, ByteSpan stream, SegmentId id = kStreamId) {
+    const auto read_bytes = [&](MutableByteSpan output) {
+      if (output.size() > stream.size()) throw Error(ErrorCode::kCorrupt, "end of stream");
+      std::ranges::copy(stream.first(output.size()), output.begin());
+      stream = stream.subspan(output.size());
+    };
+    writer.open_file(path);
+    read_page_stream(id, read_bytes, writer.get_page_consumer());
+    writer.finish_file();
+    return read_file(path);
+  }
+
+  std::string write_columns(RecordWriter& writer, const Schema& schema, const std::vector<Values>& columns) {
+    writer.open_file(path);
+    append_columns(writer, schema, columns);
     const uint64_t size = writer.finish_file();
     EXPECT_EQ(size, std::filesystem::file_size(path));
     return read_file(path);
@@ -195,6 +208,38 @@ TEST_F(RecordWriterTest, ParquetPacksDifferencesOfEveryWidthOnEveryTarget) {
     }
   }
   hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST_F(RecordWriterTest, APageStreamGivesTheSameFileAsItsBlocks) {
+  const Schema schema = make_schema({"u8", "u16", "u32", "u64", "i32", "i64", "timestamp", "ipv4", "ip", "ip"});
+  ASSERT_TRUE(is_page_stream_supported(schema));
+  std::mt19937_64 random(5);
+  for (size_t trial = 0; trial < 20; ++trial) {
+    const size_t row_count = trial < 3 ? trial : (trial == 3 ? 200'000 : random() % 9000);
+    const bool has_sign = trial % 4 != 0;
+    std::vector<Values> columns;
+    columns.reserve(schema.columns.size() + 1);
+    for (const Column& column : schema.columns) columns.push_back(generate_values(column.type, row_count, random));
+    for (Value& sign : columns.emplace_back(row_count)) sign = {random() % 2};
+    const Bytes stream = encode_page_stream(schema, columns, has_sign);
+    for (const OutputFormat format : {OutputFormat::kParquet, OutputFormat::kCsv}) {
+      const auto writer = create_record_writer(format, schema, has_sign);
+      const std::string expected = write_columns(*writer, schema, columns);
+      EXPECT_TRUE(write_page_stream(*writer, stream) == expected) << "trial " << trial;
+    }
+  }
+}
+
+TEST_F(RecordWriterTest, APageStreamDetectsAChangeOfAnyByteAndAnotherStream) {
+  const Schema schema = make_schema({"u16"});
+  const auto writer = create_record_writer(OutputFormat::kParquet, schema, true);
+  Bytes stream = encode_page_stream(schema, {{{3}, {900}}, {{1}, {0}}}, true);
+  EXPECT_THROW(write_page_stream(*writer, stream, kStreamId + 1), Error);
+  for (uint8_t& byte : stream) {
+    byte ^= 0x10;
+    ASSERT_THROW(write_page_stream(*writer, stream), Error);
+    byte ^= 0x10;
+  }
 }
 
 // fastparquet misreads deltas of more than 28 bits.

@@ -1,9 +1,9 @@
 // Delta and dictionary pages. Values are processed in 32-bit lanes unless their differences need more: that doubles the
 // lanes, and AVX2 has no 64-bit minimum or maximum.
-#include "formats/output/page_encoders.h"
+#include "pages/page_encoders.h"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "formats/output/integer_pages.cpp"
+#define HWY_TARGET_INCLUDE "pages/integer_pages.cpp"
 #include <hwy/foreach_target.h>
 
 #include "record/vector-inl.h"

@@ -1,11 +1,11 @@
 // The two compressors of addresses. The first emits Snappy elements for whole addresses, which is several times faster
 // than a general compressor. Each address is a copy of leading bytes of an earlier address, then a literal with the
 // rest; either can be absent.
-#include "formats/output/page_encoders.h"
-#include "formats/output/zstd_frame.h"
+#include "pages/page_encoders.h"
+#include "pages/zstd_frame.h"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "formats/output/address_page.cpp"
+#define HWY_TARGET_INCLUDE "pages/address_page.cpp"
 #include <hwy/foreach_target.h>
 
 #include "record/vector-inl.h"

@@ -1,4 +1,4 @@
-#include "formats/output/zstd_frame.h"
+#include "pages/zstd_frame.h"
 
 #include <algorithm>
 #include <array>

@@ -1,9 +1,9 @@
-#include "formats/output/page_encoders.h"
+#include "pages/page_encoders.h"
 
 #include "record/value.h"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "formats/output/page_encoders.cpp"
+#define HWY_TARGET_INCLUDE "pages/page_encoders.cpp"
 #include <hwy/foreach_target.h>
 
 #include "record/vector-inl.h"
