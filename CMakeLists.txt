@@ -83,7 +83,7 @@ add_layer(metadata tercet_rpc)
 add_layer(catalog tercet_storage tercet_metadata)
 add_layer(worker tercet_jobs tercet_catalog)
 add_layer(coordinator tercet_jobs tercet_catalog)
-add_layer(simulation tercet_coordinator)
+add_layer(simulation tercet_coordinator tercet_worker)
 add_layer(formats tercet_pages Arrow::arrow_shared Parquet::parquet_shared simdjson::simdjson utf8proc
           snappy lz4 zstd)
 # At -O2, GCC leaves the conversion loops scalar.
