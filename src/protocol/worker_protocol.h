@@ -1,6 +1,7 @@
 // Messages between the leader and the workers. Workers call the leader, never the reverse.
 #pragma once
 
+#include <cereal/types/memory.hpp>
 #include <map>
 #include <string>
 #include <variant>
@@ -13,6 +14,9 @@ namespace tercet {
 
 // The leader's epoch in the high 32 bits and a counter in the low ones, so unique across leaders.
 using AttemptId = uint64_t;
+// A task is what a worker admits and runs: one attempt of a round, or one attempt of each stage that shares a scan. It
+// has the ID of its first attempt.
+using TaskId = AttemptId;
 
 // Constant for one run of a worker process.
 struct WorkerDescription {
@@ -35,6 +39,7 @@ struct WorkerLoad {
   uint64_t peak_memory_bytes = 0;
   uint64_t free_disk_bytes = 0;
   uint64_t total_disk_bytes = 0;
+  uint64_t served_bytes = 0;  // Exchange bytes sent to other workers since the process started.
 };
 
 // Names an attempt and its output. A new leader adopts an attempt whose `parameter_hash` matches its ledger.
@@ -43,7 +48,7 @@ struct AttemptName {
   std::string plan_id;
   StageId stage = 0;
   uint64_t parameter_hash = 0;
-  std::vector<uint32_t> units;  // A scan's indexes into the snapshot's segments, or a round's one task index.
+  std::vector<uint32_t> units;  // A scan's unit indexes, or a round's one task index.
 };
 
 struct OutputSource {
@@ -58,28 +63,47 @@ struct StageInput {
   std::vector<OutputSource> sources;
 };
 
+struct AttemptAssignment {
+  AttemptName name;  // A scan's `units` are empty here, since they can change until it ends.
+  std::string function;
+  uint64_t memory_bytes = 0;
+  std::optional<Bytes> stage_parameters;  // If absent, fetched with ReadParametersRequest.
+};
+
+struct ScanUnit {
+  uint32_t index = 0;
+  GroupRange range;
+};
+
+struct PartAssignment {
+  uint32_t word_count = 0;
+  uint64_t expected_bytes = 0;
+  bool is_in_memory = false;                  // Whether the part waits for its export in memory.
+  std::optional<SegmentPlacement> placement;  // Set if the part is stored.
+};
+
 struct TaskAssignment {
-  AttemptName name;
+  std::vector<AttemptAssignment> attempts;
   std::string batch_id;
   int32_t priority = 0;
   uint64_t order = 0;  // Within a batch and priority, lower runs first.
   bool is_interactive = false;
-
-  std::string function;
-  uint64_t memory_bytes = 0;
+  bool is_recovery = false;  // It replaces a lost output, for which running tasks may be waiting.
   uint32_t thread_count = 0;
   Schema schema;
-  std::optional<Bytes> stage_parameters;  // If absent, fetched with ReadParametersRequest.
+
+  std::vector<ScanUnit> scan_units;  // In the order of scanning. Empty in a round.
+  std::string batch_where;           // The batch's filter, which a scan evaluates once for all its consumers.
+
   Bytes task_parameters;
-
-  std::vector<SegmentInfo> segments;
-
   std::vector<JobIndex> ledger_jobs;  // The jobs for which the ledger has opened this round.
-  std::vector<StageInput> inputs;
+  // Its size grows with the cluster, so a round's tasks share it, also within one encoded message.
+  std::shared_ptr<const std::vector<StageInput>> inputs;
   uint32_t fetch_timeout_ms = 0;
-  uint32_t part_word_count = 0;  // 0 if the round has no parts.
-  std::optional<SegmentPlacement> part_placement;
-  std::string batch_where;  // The batch's filter, which a scan evaluates once for all its consumers.
+  std::vector<PartAssignment> parts;
+
+  TaskId get_id() const { return attempts.at(0).name.id; }
+  bool is_scan() const { return !scan_units.empty(); }
 };
 
 // One attempt's measured traffic for one job.
@@ -88,14 +112,12 @@ struct JobTraffic {
   uint64_t received_bytes = 0;  // Includes what the worker read from its own outputs.
   uint64_t network_bytes = 0;
   uint64_t spilled_bytes = 0;
-  uint64_t unused_bytes = 0;  // Prefetched by the worker for this round, and deleted unread.
 
   void add_traffic(const JobTraffic& other) {
     written_bytes += other.written_bytes;
     received_bytes += other.received_bytes;
     network_bytes += other.network_bytes;
     spilled_bytes += other.spilled_bytes;
-    unused_bytes += other.unused_bytes;
   }
 };
 
@@ -128,29 +150,61 @@ enum class AttemptState : uint8_t {
   kFailed,             // A fault that another worker would repeat.
 };
 
+struct AttemptPart {
+  StoredSegment segment;  // Has receipts only if the part was stored.
+  bool is_exported = false;
+
+  bool is_delivered() const { return is_exported || !segment.receipts.empty(); }
+};
+
 struct AttemptStatus {
-  AttemptName name;
+  AttemptName name;  // A scan that has succeeded lists the units that it really scanned.
   AttemptState state = AttemptState::kRunning;
   std::string error_message;
+  TaskId task_id = 0;
   AttemptId failed_source = 0;
-  std::vector<SegmentId> bad_segments;
+  std::vector<GroupId> bad_groups;
   Bytes report;
   std::map<JobIndex, JobTraffic> traffic;
-  double run_seconds = 0;
-  StoredSegment part;  // Has receipts only if the part was stored.
-  bool is_part_exported = false;
   IoCounters io;
+  double run_seconds = 0;
+  uint64_t work_count = 0;  // The final value of TaskProgress::work_count.
+  std::vector<AttemptPart> parts;
+};
+
+// Describes a queued or running task. Every counter is cumulative, so a lost heartbeat loses nothing.
+struct TaskProgress {
+  TaskId id = 0;
+  double run_seconds = 0;   // 0 while it is queued.
+  uint64_t work_count = 0;  // Increases whenever the task reads, computes or writes.
+  InputProgress input;
+
+  uint32_t claimed_unit_count = 0;  // A scan can no longer give up this prefix of its units.
+  uint64_t scanned_record_count = 0;
+  double disk_wait_seconds = 0;  // The mean over the scan's threads.
+  // The last ScanUpdate that asked to remove units, and those that were still unclaimed.
+  uint64_t removal_id = 0;
+  std::vector<uint32_t> removed_units;
 };
 
 enum class AttemptAction : uint8_t {
   kDiscard,     // Cancel the attempt and delete its output.
-  kStopInput,   // An input is lost: cancel the attempt unless it has finished reading.
-  kDeletePart,  // Its part is exported.
+  kRecall,      // Cancel the attempt unless it has started.
+  kDeletePart,  // Its part `output_index` is exported.
 };
 
 struct AttemptCommand {
   AttemptId id = 0;
   AttemptAction action = AttemptAction::kDiscard;
+  uint32_t output_index = 0;
+};
+
+// Changes the unclaimed units of a scan, so that work moves between replicas without a further attempt.
+struct ScanUpdate {
+  TaskId task_id = 0;
+  std::vector<ScanUnit> added_units;
+  uint64_t removal_id = 0;              // 0 if `removed_units` is empty.
+  std::vector<uint32_t> removed_units;  // Ascending.
 };
 
 // Tells the running readers of a stage that `sources` cover exactly the units of attempt `lost_id`. A reader that has
@@ -162,26 +216,10 @@ struct SourceReplacement {
   std::vector<OutputSource> sources;
 };
 
-// Names the tasks of an open round that the worker will probably run.
-struct PrefetchAssignment {
-  std::string plan_id;
-  StageId stage = 0;
-  StageId input = 0;
-  std::vector<OutputSource> sources;  // The running and finished attempts of `input` on other workers.
-  std::map<uint32_t, std::vector<PartitionRange>> tasks;  // By task index.
-  uint64_t max_stored_bytes = 0;
-  uint32_t fetch_timeout_ms = 0;
-};
+// Tells the worker to start a new session, and so to offer the outputs that the leader has taken for lost.
+struct SessionRestart {};
 
-// Removes tasks and sources from a PrefetchAssignment.
-struct PrefetchCancellation {
-  std::string plan_id;
-  StageId stage = 0;
-  std::vector<uint32_t> task_indexes;
-  std::vector<AttemptId> source_ids;
-};
-
-using WorkerCommand = std::variant<TaskAssignment, AttemptCommand, PrefetchAssignment, PrefetchCancellation>;
+using WorkerCommand = std::variant<TaskAssignment, AttemptCommand, ScanUpdate, SourceReplacement, SessionRestart>;
 
 inline constexpr Duration kHeartbeatInterval = 500ms;
 
@@ -211,6 +249,7 @@ struct PollRequest {
   uint64_t session_id = 0;  // 0 starts a session.
   uint64_t received_command_count = 0;
   std::vector<AttemptStatus> attempts;  // At the start of a session: every attempt that the worker holds.
+  std::vector<TaskProgress> progress;
 };
 
 struct ReportAttemptsRequest {

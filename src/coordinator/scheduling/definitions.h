@@ -6,15 +6,18 @@
 
 namespace tercet {
 
+using TimePoint = Clock::time_point;
+
+constexpr double convert_to_seconds(Clock::duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
 struct PlanDefinition {
   std::string id;
   std::string batch_id;
   int32_t priority = 0;
   uint32_t order = 0;  // Within its batch.
   bool is_interactive = false;
-  bool has_streamed_parts = false;               // Deprecated.
-  bool yields_to_exports = false;                // Deprecated.
-  uint64_t max_waiting_part_bytes = UINT64_MAX;  // Deprecated.
   double stall_timeout_seconds = 0;
   // Plans share scans only if they have the same batch, `snapshot` pointer and `batch_where`.
   std::shared_ptr<const DatasetSnapshot> snapshot;
@@ -61,7 +64,8 @@ struct StageDefinition {
   bool is_scan = false;
 
   BlockKind block_kind = BlockKind::kRecords;
-  // A scan reads the groups that overlap one of these closed intervals, or all groups if there is none.
+  // A scan reads the groups that overlap one of these closed intervals of Unix milliseconds, or all groups if there is
+  // none.
   std::vector<std::pair<int64_t, int64_t>> time_intervals;
 
   std::vector<JobIndex> jobs;  // Sorted.
@@ -69,12 +73,6 @@ struct StageDefinition {
   std::vector<Bytes> task_parameters;
   std::vector<PartDefinition> parts;
   bool has_stored_reports = false;  // An earlier leader closed the round.
-  RoundUsage stored_usage;
-
-  std::optional<PrefetchSpec> prefetch;  // Deprecated.
-  uint32_t part_word_count = 0;          // Deprecated.
-  std::string stored_job_id;             // Deprecated.
-  bool is_export_deferred = false;       // Deprecated.
 };
 
 struct StageFailure {
@@ -91,6 +89,7 @@ struct StageStatus {
   bool is_cancelled = false;
   double progress = 0;  // From 0 to 1.
   uint64_t retry_count = 0;
+  std::string stall_reason;  // What keeps the stage or its inputs from advancing; empty while they do.
 };
 
 enum class PartDelivery : uint8_t {
@@ -117,7 +116,7 @@ struct SlowWorker {
   std::string name;
   std::string machine;
   std::string resource;       // "cpu", "disk" or "link".
-  double relative_speed = 0;  // Its lowest measured rate, relative to the median worker's.
+  double relative_speed = 0;  // Its last measured rate, relative to the median worker's.
   double cost_seconds = 0;    // The working time that it lost, relative to the median worker.
 };
 

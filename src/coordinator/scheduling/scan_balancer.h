@@ -1,18 +1,27 @@
 #pragma once
 
-#include <map>
-
 #include "base/types.h"
 
 namespace tercet {
 
-// Removes workers from `candidates` until `worker_count` different ones remain, or each is the only candidate of some
-// item. Those with the fewest items go first.
-void limit_scan_workers(std::span<std::vector<WorkerId>> candidates, size_t worker_count);
+struct ScanLoad {
+  double seconds = 0;  // Until the worker has scanned what it has.
+  double records_per_second = 1;
 
-// Chooses one of `candidates[i]`, which is not empty, for each item i, so that the workers' sums of `sizes` are
-// nearly equal after division by their `speeds`. A worker that is not listed there has speed 1.
-std::vector<WorkerId> balance_scan(std::span<const std::vector<WorkerId>> candidates, std::span<const uint64_t> sizes,
-                                   const std::map<WorkerId, double>& speeds = {});
+  double estimate_end_seconds(double added_record_count) const {
+    return seconds + added_record_count / records_per_second;
+  }
+};
+
+struct ScanItem {
+  double record_count = 0;
+  std::vector<uint32_t> candidates;  // Indexes of ScanLoads. Not empty.
+};
+
+// Returns the candidate that would finish `item` first.
+uint32_t find_earliest_candidate(const ScanItem& item, std::span<const ScanLoad> loads);
+
+// Chooses a candidate for each item so that the workers end at nearly the same time, and adds the items to `loads`.
+std::vector<uint32_t> balance_scan(std::span<const ScanItem> items, std::span<ScanLoad> loads);
 
 }  // namespace tercet

@@ -1,40 +1,36 @@
 #pragma once
 
-#include <thread>
-
-#include "coordinator/scheduling/session_expiry.h"
-#include "coordinator/scheduling/task_graph.h"
+#include "coordinator/scheduling/definitions.h"
+#include "coordinator/scheduling/worker_sessions.h"
 
 namespace tercet {
 
-// Runs stages on the workers: it serves their polls and reports, and places tasks on a background thread. It knows
-// nothing of jobs or etcd. Thread-safe; it lives as long as the process.
+class ReplicaDirectory;
+class SchedulerCore;
+class StorageService;
+
+// Runs stages on the workers, by driving a SchedulerCore with the real clock and sessions on a background thread. It
+// knows nothing of jobs or etcd. Thread-safe; it lives as long as the process.
 class Scheduler {
  public:
-  Scheduler(uint64_t epoch, Membership& membership, StorageService& storage);
+  Scheduler(WorkerSessions& sessions, Membership& membership, StorageService& storage);
+  ~Scheduler();
   // Call it after adding the plans that an earlier leader left; attempts of any other plan are discarded.
   void start_serving(RpcServer& server);
 
+  // Add all plans of a batch before their first stage, so that their first scans can be shared.
   void add_plan(PlanDefinition definition);
-  // The plan starts no further round. Lost parts are still recomputed until remove_plan.
+  // The plan adds no further stage. Lost parts are still recomputed until remove_plan.
   void close_plan(const std::string& plan_id);
   void remove_plan(const std::string& plan_id);
   void add_stage(const std::string& plan_id, StageDefinition definition);
+  // Lets the workers delete the stage's chunks once its present consumers are settled.
   void release_stage(const std::string& plan_id, StageId id);
   void cancel_stage(const std::string& plan_id, StageId id);
-  // For an exporter that acknowledges no part before it has them all.
-  void lift_part_limit(const std::string& plan_id, StageId id);
-  // Deletes the part on its worker.
-  void acknowledge_part(const std::string& plan_id, StageId id, uint32_t index);
-  // Computes a part again, unless an attempt other than `attempt_id` has replaced it. 0 matches any attempt.
-  void invalidate_part(const std::string& plan_id, StageId id, uint32_t index, AttemptId attempt_id);
-
-  void acknowledge_part(const std::string& plan_id, StageId id, StagePartIndex index) {
-    acknowledge_part(plan_id, id, index.task_index);
-  }
-  void invalidate_part(const std::string& plan_id, StageId id, StagePartIndex index, AttemptId attempt_id) {
-    invalidate_part(plan_id, id, index.task_index, attempt_id);
-  }
+  // Marks a part as delivered, even before it is computed, and deletes it on its worker.
+  void acknowledge_part(const std::string& plan_id, StageId id, StagePartIndex index);
+  // Computes a part again if `attempt_id` still holds it, or, with an `attempt_id` of 0, if it is delivered.
+  void invalidate_part(const std::string& plan_id, StageId id, StagePartIndex index, AttemptId attempt_id);
 
   StageStatus get_stage_status(const std::string& plan_id, StageId id);
   RoundUsage get_stage_usage(const std::string& plan_id, StageId id);
@@ -45,32 +41,18 @@ class Scheduler {
   BatchUsage get_batch_usage(const std::string& batch_id);
   void remove_batch(const std::string& batch_id);
 
-  // Returns `inspect(stage)`, called under the scheduler's lock.
-  auto inspect_stage(const std::string& plan_id, StageId id, auto inspect) {
-    const std::scoped_lock lock(mutex_);
-    return inspect(std::as_const(get_stage(plan_id, id)));
-  }
-
  private:
-  Stage& get_stage(const std::string& plan_id, StageId id) { return graph_.plans.at(plan_id).stages.at(id); }
-  // Calls `update` under the lock, then wakes the placement thread.
-  void update_graph(const std::function<void()>& update);
-  void serve_poll(PollRequest request, const Responder& responder);
-  void serve_report(ReportAttemptsRequest request, const Responder& responder);
+  // Calls `update(graph)` under the lock, then wakes the scheduling thread.
+  void update_graph(auto update);
   void serve_parameters(const ReadParametersRequest& request, const Responder& responder);
-  [[noreturn]] void run_placement();
-  // Returns whether every known worker is up.
-  bool apply_membership();
-  void end_silent_sessions(Clock::time_point now);
+  [[noreturn]] void run_passes();
 
-  uint64_t epoch_;
+  WorkerSessions& sessions_;
   Membership& membership_;
   StorageService& storage_;
-  ChangeSignal signal_;
-  std::mutex mutex_;
-  TaskGraph graph_;
-  SessionExpiry session_expiry_;
-  bool has_new_session_ = false;
+  const std::unique_ptr<ReplicaDirectory> replicas_;
+  std::mutex mutex_;  // Guards `core_`. Locked before the storage service's mutex.
+  const std::unique_ptr<SchedulerCore> core_;
 };
 
 }  // namespace tercet

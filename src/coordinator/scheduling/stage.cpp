@@ -3,202 +3,119 @@
 namespace tercet {
 namespace {
 
-constexpr Clock::duration kMinStragglerLatency = 2s;
+constexpr size_t kMaxSampleCount = 256;
 
 }  // namespace
 
-Stage::Stage(StageDefinition stage_definition, std::span<const SegmentInfo> segments)
-    : definition(std::move(stage_definition)),
-      usage(definition.stored_usage),
-      has_metered_inputs(definition.has_stored_reports),
-      has_part_limit(!definition.is_export_deferred),
-      units_(definition.is_scan ? segments.size() : definition.task_parameters.size(),
-             Unit{.is_reported = definition.has_stored_reports}),
-      tasks_(definition.task_parameters.size()),
-      reported_count_(definition.has_stored_reports ? units_.size() : 0) {
-  for (size_t unit = 0; unit < units_.size(); ++unit) {
-    coverage.add_unit(definition.is_scan ? segments[unit].id : unit,
-                      definition.is_scan ? segments[unit].record_count : 0);
+Stage::Stage(const PlanDefinition& plan, StageDefinition definition, std::vector<const Stage*> inputs,
+             std::shared_ptr<const ScanInput> scan_input)
+    : plan_(plan),
+      definition_(std::move(definition)),
+      inputs_(std::move(inputs)),
+      scan_input_(std::move(scan_input)),
+      units_(scan_input_ ? scan_input_->get_unit_count() : definition_.task_parameters.size()),
+      parts_(definition_.parts, definition_.task_parameters.size()),
+      retry_policy_(plan.stall_timeout_seconds),
+      reports_(definition_.task_parameters.size()),
+      is_reported_(units_.get_unit_count(), definition_.has_stored_reports),
+      reported_count_(definition_.has_stored_reports ? units_.get_unit_count() : 0) {
+  if (scan_input_) coverage_ = scan_input_->get_coverage();
+  for (size_t task_index = 0; task_index < reports_.size(); ++task_index) {
+    coverage_.add_unit(task_index, 0);
+    update_requirement(task_index);
   }
 }
 
-bool Stage::is_unit_needed(uint32_t unit) const {
-  if (units_[unit].output != 0 || is_cancelled || failure) return false;
-  return are_chunks_needed_ || (!definition.is_scan && !units_[unit].is_reported) ||
-         (definition.part_word_count > 0 && !tasks_[unit].is_part_delivered);
+void Stage::update_requirement(uint32_t task_index) {
+  units_.set_unit_required(task_index, !is_reported_[task_index] || !parts_.is_task_delivered(task_index));
 }
 
-std::vector<uint32_t>& Stage::get_pending_units() {
-  if (std::exchange(are_pending_units_stale_, false) || is_cancelled || failure) {
-    pending_units_.clear();
-    // Descending, so that taking from the back runs tasks in index order.
-    for (size_t unit = is_cancelled || failure ? 0 : units_.size(); unit-- > 0;) {
-      if (units_[unit].running_count == 0 && is_unit_needed(unit)) pending_units_.push_back(unit);
-    }
-  }
-  return pending_units_;
+void Stage::start_attempt(AttemptId id, WorkerId worker, std::vector<uint32_t> units, int64_t unix_ms) {
+  const size_t task_parameter_bytes = is_scan() ? 0 : definition_.task_parameters[units[0]].size();
+  meter_.record_start(definition_.parameters->size() + task_parameter_bytes, unix_ms);
+  units_.add_running_attempt(id, worker, std::move(units));
+  ++attempt_counts_[worker];
+  has_started_ = true;
 }
 
-void Stage::set_chunks_needed(bool are_needed) {
-  if (std::exchange(are_chunks_needed_, are_needed) != are_needed && !has_all_outputs())
-    are_pending_units_stale_ = true;
-}
-
-bool Stage::is_settled() const {
-  if (is_cancelled || definition.is_scan) return true;
-  return has_all_reports() && (definition.part_word_count == 0 || delivered_count_ == units_.size());
-}
-
-uint64_t Stage::count_waiting_part_bytes() const {
-  if (definition.part_word_count == 0 || !has_part_limit || is_settled()) return 0;
-  uint64_t size = 0;
-  for (size_t unit = 0; unit < tasks_.size(); ++unit) {
-    if (units_[unit].output != 0 && !tasks_[unit].is_part_delivered) size += tasks_[unit].part.info.size;
-  }
-  return size;
-}
-
-std::map<WorkerId, double> Stage::measure_task_rates() const {
-  std::map<WorkerId, double> rates;
-  std::map<WorkerId, int64_t> durations_ms;
-  for (const auto& [id, attempt] : attempts_) {
-    if (!attempt.is_accepted) continue;
-    ++rates[attempt.worker];
-    int64_t& duration_ms = durations_ms[attempt.worker];
-    duration_ms = std::max({duration_ms, attempt.accept_unix_ms - usage.start_unix_ms, int64_t{1}});
-  }
-  for (auto& [worker, rate] : rates) rate /= static_cast<double>(durations_ms[worker]);
-  return rates;
-}
-
-std::vector<AttemptId> Stage::take_stragglers(Clock::time_point now) {
-  std::vector<AttemptId> stragglers;
-  if (get_running_count() == 0 || latencies_.size() < get_running_count()) return stragglers;
-  const auto median = latencies_.begin() + latencies_.size() / 2;
-  std::ranges::nth_element(latencies_, median);
-  const auto max_latency = std::max(kMinStragglerLatency, 2 * *median);
-  for (auto& [id, attempt] : attempts_) {
-    if (!attempt.is_accepted && now - attempt.start_time > max_latency && !std::exchange(attempt.has_backup, true)) {
-      stragglers.push_back(id);
-    }
-  }
-  return stragglers;
-}
-
-bool Stage::add_attempt(AttemptId id, WorkerId worker, std::vector<uint32_t> units) {
-  if (units.empty() || std::ranges::max(units) >= units_.size()) return false;
-  for (const uint32_t unit : units) ++units_[unit].running_count;
-  // The scheduler removes the units that it assigns from the list; an adopted attempt can name any unit.
-  if (std::ranges::contains(pending_units_, units[0])) are_pending_units_stale_ = true;
-  attempts_[id] = {worker, std::move(units), Clock::now()};
-  ++worker_attempt_counts[worker];
-  if (usage.start_unix_ms == 0) usage.start_unix_ms = get_unix_milliseconds();
-  return true;
-}
-
-std::vector<AttemptId> Stage::accept_attempt(AttemptStatus& status, bool is_adopted) {
+UnitTable::Acceptance Stage::accept_attempt(const AttemptStatus& status, bool is_adopted, int64_t unix_ms) {
   const AttemptId id = status.name.id;
-  Attempt& attempt = attempts_.at(id);
-  const bool is_first_result =
-      std::ranges::none_of(attempt.units, [&](uint32_t unit) { return units_[unit].is_reported; });
-  if (is_first_result) {
-    record_first_result(attempt.worker, status);
-  } else if (!is_adopted) {
-    record_retry(status);
+  const WorkerId worker = units_.get_running_attempts().at(id).worker;
+  units_.set_running_units(id, status.name.units);
+  UnitTable::Acceptance acceptance = units_.accept_attempt(id, status.run_seconds);
+  for (const auto& [other_id, other_worker] : acceptance.displaced_outputs) --attempt_counts_[other_worker];
+  if (!acceptance.is_accepted) {
+    --attempt_counts_[worker];
+    if (!is_adopted) meter_.record_retry(status.traffic);
+    return acceptance;
   }
-
-  // A straggler that finishes before all its backups replaces the finished ones; any other overlap rejects it.
-  std::map<AttemptId, size_t> overlap_counts;
-  for (const uint32_t unit : attempt.units) {
-    if (units_[unit].output != 0) ++overlap_counts[units_[unit].output];
+  has_completed_ |= units_.has_all_outputs();
+  retry_policy_.record_success();
+  record_result(worker, status, is_adopted, unix_ms);
+  samples_.push_back({.run_seconds = status.run_seconds,
+                      .work_count = is_scan() ? scan_input_->estimate_record_count(status.name.units)
+                                              : static_cast<double>(status.work_count)});
+  if (samples_.size() > kMaxSampleCount) samples_.pop_front();
+  if (!is_scan()) {
+    parts_.add_parts(status.name.units[0], worker, status);
+    update_requirement(status.name.units[0]);
   }
-  if (std::ranges::all_of(attempt.units, [&](uint32_t unit) { return units_[unit].output != 0; })) return {id};
-  std::vector<AttemptId> redundant_ids;
-  for (const auto& [other_id, overlap_count] : overlap_counts) {
-    if (overlap_count != attempts_.at(other_id).units.size()) return {id};
-    redundant_ids.push_back(other_id);
-  }
-
-  bool has_rival = false;
-  for (const uint32_t index : attempt.units) {
-    Unit& unit = units_[index];
-    if (std::exchange(unit.output, id) == 0) ++output_count_;
-    if (!std::exchange(unit.is_reported, true)) ++reported_count_;
-    has_rival |= --unit.running_count > 0;
-  }
-  attempt.is_accepted = true;
-  attempt.accept_unix_ms = get_unix_milliseconds();
-  ++accepted_count_;
-  failure_count = 0;
-  if (!is_adopted) total_latency_ += latencies_.emplace_back(Clock::now() - attempt.start_time);
-  if (definition.part_word_count > 0) {
-    tasks_[attempt.units[0]].part = status.part;
-    if (status.is_part_exported || !status.part.receipts.empty()) set_part_delivered(attempt.units[0], true);
-  }
-  if (has_all_reports() && usage.end_unix_ms == 0) usage.end_unix_ms = get_unix_milliseconds();
-  if (!has_rival) return redundant_ids;
-  for (const auto& [other_id, other] : attempts_) {
-    if (!other.is_accepted &&
-        std::ranges::all_of(other.units, [&](uint32_t unit) { return units_[unit].output != 0; })) {
-      redundant_ids.push_back(other_id);
-    }
-  }
-  return redundant_ids;
+  return acceptance;
 }
 
-void Stage::record_first_result(WorkerId worker, AttemptStatus& status) {
-  for (const auto& [job, traffic] : status.traffic) {
-    JobUsage& job_usage = usage.jobs[job];
-    job_usage.received_bytes += traffic.received_bytes;
-    job_usage.network_bytes += traffic.network_bytes;
-    job_usage.spilled_bytes += traffic.spilled_bytes;
-    job_usage.retry_bytes += traffic.unused_bytes;
-    if (traffic.received_bytes > 0) job_usage.worker_bytes[worker] += traffic.received_bytes;
-    written_bytes[job] += traffic.written_bytes;
+void Stage::record_result(WorkerId worker, const AttemptStatus& status, bool is_adopted, int64_t unix_ms) {
+  const std::vector<uint32_t>& units = status.name.units;
+  const size_t new_unit_count = std::ranges::count_if(units, [&](uint32_t unit) { return !is_reported_[unit]; });
+  if (new_unit_count == 0) {
+    if (!is_adopted) meter_.record_retry(status.traffic);
+    return;
   }
-  usage.report_bytes += status.report.size();
-  if (!definition.is_scan) tasks_[attempts_.at(status.name.id).units[0]].report = std::move(status.report);
-}
-
-void Stage::add_producer_usage(const Stage& producer) {
-  for (const auto& [job, size] : producer.written_bytes) {
-    if (job != kSharedJob && !std::ranges::binary_search(definition.jobs, job)) continue;
-    usage.jobs[job].input_bytes += size;
-    if (producer.definition.is_scan) usage.jobs[job].spilled_bytes += producer.usage.jobs.at(job).spilled_bytes;
-  }
-  if (!producer.definition.is_scan || producer.usage.start_unix_ms == 0) return;
-  usage.parameter_bytes += producer.usage.parameter_bytes;
-  usage.retry_count += producer.usage.retry_count;
-  usage.start_unix_ms =
-      std::min(usage.start_unix_ms > 0 ? usage.start_unix_ms : INT64_MAX, producer.usage.start_unix_ms);
-}
-
-void Stage::record_retry(const AttemptStatus& status) {
-  ++usage.retry_count;
-  for (const auto& [job, traffic] : status.traffic)
-    usage.jobs[job].retry_bytes += traffic.received_bytes + traffic.unused_bytes;
+  for (const uint32_t unit : units) is_reported_[unit] = true;
+  reported_count_ += new_unit_count;
+  meter_.record_first_result(worker, status, static_cast<double>(new_unit_count) / units.size(), is_adopted);
+  if (!is_scan()) reports_[units[0]] = status.report;
+  if (!has_all_reports()) return;
+  meter_inputs();
+  meter_.record_end(unix_ms);
 }
 
 void Stage::remove_attempt(AttemptId id) {
-  const auto node = attempts_.extract(id);
-  const Attempt& attempt = node.mapped();
-  for (const uint32_t index : attempt.units) {
-    Unit& unit = units_[index];
-    if (!attempt.is_accepted) --unit.running_count;
-    if (unit.output == id) {
-      unit.output = 0;
-      --output_count_;
-    }
-  }
-  if (attempt.is_accepted) --accepted_count_;
-  if (--worker_attempt_counts[attempt.worker] == 0) worker_attempt_counts.erase(attempt.worker);
-  are_pending_units_stale_ = true;
+  const bool is_output = units_.get_outputs().contains(id);
+  const UnitTable::Attempt& attempt = (is_output ? units_.get_outputs() : units_.get_running_attempts()).at(id);
+  if (is_output && has_parts()) parts_.remove_parts(attempt.units[0]);
+  --attempt_counts_[attempt.worker];
+  units_.remove_attempt(id);
 }
 
-void Stage::set_part_delivered(uint32_t unit, bool is_delivered) {
-  if (std::exchange(tasks_[unit].is_part_delivered, is_delivered) == is_delivered) return;
-  delivered_count_ += is_delivered ? 1 : -1;
-  if (units_[unit].output == 0) are_pending_units_stale_ = true;
+void Stage::set_part_state(StagePartIndex index, PartDelivery state) {
+  parts_.set_state(index, state);
+  update_requirement(index.task_index);
+}
+
+void Stage::meter_inputs() {
+  if (has_metered_inputs_ || !(has_all_inputs() || has_all_reports())) return;
+  has_metered_inputs_ = true;
+  for (const Stage* input : inputs_) meter_.add_producer_usage(input->meter_, input->is_scan(), definition_.jobs);
+}
+
+size_t Stage::count_attempts(WorkerId worker) const {
+  const auto entry = attempt_counts_.find(worker);
+  return entry == attempt_counts_.end() ? 0 : entry->second;
+}
+
+bool Stage::has_all_inputs() const {
+  return std::ranges::all_of(inputs_, [](const Stage* input) { return input->units_.has_all_outputs(); });
+}
+
+StageStatus Stage::get_status() const {
+  return {.failure = retry_policy_.get_failure(),
+          .task_count = units_.get_unit_count(),
+          .reported_count = reported_count_,
+          .has_all_reports = has_all_reports(),
+          .is_settled = is_settled(),
+          .is_cancelled = is_cancelled_,
+          .progress = has_all_reports() ? 1 : static_cast<double>(reported_count_) / units_.get_unit_count(),
+          .retry_count = get_usage().retry_count};
 }
 
 }  // namespace tercet

@@ -1,106 +1,106 @@
 #pragma once
 
-#include "coordinator/scheduling/definitions.h"
+#include <deque>
+
+#include "coordinator/scheduling/part_tracker.h"
+#include "coordinator/scheduling/retry_policy.h"
+#include "coordinator/scheduling/scan_input.h"
+#include "coordinator/scheduling/unit_table.h"
+#include "coordinator/scheduling/usage_meter.h"
 
 namespace tercet {
 
-// The progress of one scan or round. Its input is a list of units (segments or tasks); each attempt computes some,
-// and the stage accepts only attempts that do not overlap. So a lost or slow scan can be split among other workers,
-// and consumers still see every unit once. Performs no I/O and is not thread-safe.
+// The measurements of an accepted attempt, against which the running ones are compared.
+struct AttemptSample {
+  double run_seconds = 0;
+  double work_count = 0;  // A scan's records, or a round task's TaskProgress::work_count.
+};
+
+// One scan or round. Its transitions keep its units, parts, reports and usage consistent with each other. Only the
+// TaskGraph calls them; the placement policies see a const Stage.
 class Stage {
  public:
-  struct Attempt {
-    WorkerId worker = 0;
-    std::vector<uint32_t> units;
-    Clock::time_point start_time;
-    bool is_accepted = false;
-    bool has_backup = false;
-    int64_t accept_unix_ms = 0;
-  };
-  struct Task {
-    Bytes report;
-    StoredSegment part;
-    bool is_part_delivered = false;  // Exported or stored.
-  };
+  // `scan_input` is null for a round. `plan` and `inputs` outlive the stage.
+  Stage(const PlanDefinition& plan, StageDefinition definition, std::vector<const Stage*> inputs,
+        std::shared_ptr<const ScanInput> scan_input);
 
-  Stage(StageDefinition definition, std::span<const SegmentInfo> segments);
-
-  // Returns the units to assign: those whose output is needed and that no attempt is computing.
-  std::vector<uint32_t>& get_pending_units();
-  // Whether a consumer is waiting for this stage's chunks.
-  void set_chunks_needed(bool are_needed);
-  bool has_all_outputs() const { return output_count_ == units_.size(); }
-  bool has_all_reports() const { return reported_count_ == units_.size(); }
-  // Whether nothing but a consumer could make the stage run again.
-  bool is_settled() const;
-  size_t get_running_count() const { return attempts_.size() - accepted_count_; }
-  size_t get_reported_count() const { return reported_count_; }
-  uint64_t count_waiting_part_bytes() const;
-  // Returns 0 if the unit has no accepted output.
-  AttemptId get_output(uint32_t unit) const { return units_[unit].output; }
-  const std::map<AttemptId, Attempt>& get_attempts() const { return attempts_; }
-  const std::vector<Task>& get_tasks() const { return tasks_; }
-  // Returns each worker's accepted attempts per millisecond, from the stage's start to its last one.
-  std::map<WorkerId, double> measure_task_rates() const;
-  // Returns the mean time from assignment to acceptance, or 0 before the first.
-  Clock::duration get_mean_latency() const { return total_latency_ / std::max<int64_t>(std::ssize(latencies_), 1); }
-  // Returns the running attempts that have taken far longer than the finished ones, each only once.
-  std::vector<AttemptId> take_stragglers(Clock::time_point now);
-
-  // Returns false if a unit is out of range.
-  bool add_attempt(AttemptId id, WorkerId worker, std::vector<uint32_t> units);
-  // Takes the result of a running attempt. Returns the attempts that are now redundant, which may be `status`'s own.
-  std::vector<AttemptId> accept_attempt(AttemptStatus& status, bool is_adopted);
+  void start_attempt(AttemptId id, WorkerId worker, std::vector<uint32_t> units, int64_t unix_ms);
+  void set_attempt_units(AttemptId id, std::vector<uint32_t> units) { units_.set_running_units(id, std::move(units)); }
+  // Takes the result of a running attempt. `is_adopted` means that it ended outside the worker's current session.
+  UnitTable::Acceptance accept_attempt(const AttemptStatus& status, bool is_adopted, int64_t unix_ms);
+  // Removes a running attempt or an output.
   void remove_attempt(AttemptId id);
-  // Charges what `producer` wrote, and a scan's parameters, spills and time, to this round.
-  void add_producer_usage(const Stage& producer);
-  // Holds back new attempts until a worker that has just failed to answer is known to be dead, if it is. An earlier one
-  // would fail on that worker's chunks, and be charged to the round budget.
-  void delay_retries() { retry_time = Clock::now() + 500ms; }
-  void record_retry(const AttemptStatus& status);
-  void set_part_delivered(uint32_t unit, bool is_delivered);
+  void record_retry(const std::map<JobIndex, JobTraffic>& traffic = {}) { meter_.record_retry(traffic); }
+  void record_backup() { ++backup_count_; }
+  void record_recall() { ++recall_count_; }
+  void set_part_state(StagePartIndex index, PartDelivery state);
+  // Sets whether a consumer is reading or waiting for this stage's chunks.
+  void set_outputs_required(bool are_required) { units_.set_outputs_required(are_required); }
+  void clear_sources() { units_.clear_sources(); }
+  // Charges the producers' usage to this round, once they are complete or the round is. Later calls have no effect.
+  void meter_inputs();
+  void release_outputs() { is_released_ = true; }
+  void cancel_stage() { is_cancelled_ = true; }
+  RetryPolicy& get_retry_policy() { return retry_policy_; }
 
-  const StageDefinition definition;
-  Coverage coverage;  // Of the whole input.
-  RoundUsage usage;
-  bool has_metered_inputs = false;
-  bool has_part_limit = true;  // Whether unacknowledged parts hold back further tasks.
-  std::map<JobIndex, uint64_t> written_bytes;
-  std::map<WorkerId, uint32_t> worker_attempt_counts;
-  bool has_started_prefetch = false;
-  std::map<WorkerId, std::vector<uint32_t>> prefetched_tasks;  // Ascending. Each worker gets its own tasks first.
-  std::map<WorkerId, Clock::time_point> last_start_times;      // Of each worker's latest task, if prefetched.
-  std::optional<StageFailure> failure;
-  bool has_failed_attempt = false;
-  bool is_released = false;
-  bool is_cancelled = false;
-  uint32_t failure_count = 0;            // Since the last accepted attempt.
-  uint32_t permanent_failure_count = 0;  // Of attempts that ended with kFailed.
-  uint32_t backup_count = 0;
-  Clock::time_point blocked_time;  // Of the first failure since the last accepted attempt.
-  Clock::time_point retry_time;
+  const PlanDefinition& get_plan() const { return plan_; }
+  const StageDefinition& get_definition() const { return definition_; }
+  const std::vector<const Stage*>& get_inputs() const { return inputs_; }
+  const std::shared_ptr<const ScanInput>& get_scan_input() const { return scan_input_; }
+  const Coverage& get_coverage() const { return coverage_; }
+  const UnitTable& get_units() const { return units_; }
+  const PartTracker& get_parts() const { return parts_; }
+  const RetryPolicy& get_retry_policy() const { return retry_policy_; }
+  const RoundUsage& get_usage() const { return meter_.get_usage(); }
+  const std::vector<Bytes>& get_reports() const { return reports_; }
+  const std::deque<AttemptSample>& get_recent_samples() const { return samples_; }
+  // Counts running attempts and outputs.
+  size_t count_attempts(WorkerId worker) const;
+  size_t get_backup_count() const { return backup_count_; }
+  size_t get_reassignment_count() const { return backup_count_ + recall_count_; }
+  StageStatus get_status() const;
+
+  bool is_scan() const { return definition_.is_scan; }
+  bool has_parts() const { return !definition_.parts.empty(); }
+  bool has_stored_parts() const { return has_parts() && !definition_.parts[0].stored_job_id.empty(); }
+  bool is_released() const { return is_released_; }
+  bool is_stopped() const { return is_cancelled_ || retry_policy_.get_failure(); }
+  bool has_started() const { return has_started_; }
+  // Returns whether the stage has ever had all its outputs, so that further attempts replace lost ones.
+  bool has_completed() const { return has_completed_; }
+  bool has_pending_units() const { return !is_stopped() && !units_.get_pending_units().empty(); }
+  bool has_running_attempts() const { return !units_.get_running_attempts().empty(); }
+  bool is_active() const { return has_pending_units() || has_running_attempts(); }
+  bool has_all_inputs() const;
+  bool has_all_reports() const { return reported_count_ == units_.get_unit_count(); }
+  // Returns whether only a consumer or a lost part could make the stage run again.
+  bool is_settled() const { return is_cancelled_ || is_scan() || (has_all_reports() && parts_.are_all_delivered()); }
 
  private:
-  struct Unit {
-    AttemptId output = 0;
-    uint16_t running_count = 0;
-    bool is_reported = false;
-  };
-  bool is_unit_needed(uint32_t unit) const;
-  void record_first_result(WorkerId worker, AttemptStatus& status);
+  void record_result(WorkerId worker, const AttemptStatus& status, bool is_adopted, int64_t unix_ms);
+  void update_requirement(uint32_t task_index);
 
-  std::vector<Unit> units_;
-  std::vector<Task> tasks_;  // Empty for a scan.
-  std::map<AttemptId, Attempt> attempts_;
-  std::vector<uint32_t> pending_units_;
-  std::vector<Clock::duration> latencies_;
-  Clock::duration total_latency_{};
-  bool are_pending_units_stale_ = true;
-  bool are_chunks_needed_ = false;
-  size_t output_count_ = 0;
-  size_t reported_count_ = 0;
-  size_t delivered_count_ = 0;
-  size_t accepted_count_ = 0;
+  const PlanDefinition& plan_;
+  const StageDefinition definition_;
+  const std::vector<const Stage*> inputs_;
+  const std::shared_ptr<const ScanInput> scan_input_;
+  Coverage coverage_;
+  UnitTable units_;
+  PartTracker parts_;
+  RetryPolicy retry_policy_;
+  UsageMeter meter_;
+  std::vector<Bytes> reports_;
+  std::vector<bool> is_reported_;  // By unit: whether an attempt has ever been accepted.
+  size_t reported_count_;
+  std::map<WorkerId, size_t> attempt_counts_;
+  std::deque<AttemptSample> samples_;
+  size_t backup_count_ = 0;
+  size_t recall_count_ = 0;
+  bool has_started_ = false;
+  bool has_completed_ = false;
+  bool has_metered_inputs_ = false;
+  bool is_released_ = false;
+  bool is_cancelled_ = false;
 };
 
 }  // namespace tercet

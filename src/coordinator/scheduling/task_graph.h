@@ -1,73 +1,121 @@
 #pragma once
 
-#include "base/change_signal.h"
-#include "coordinator/scheduling/stage.h"
-#include "coordinator/scheduling/worker_session.h"
+#include "coordinator/scheduling/replica_directory.h"
+#include "coordinator/scheduling/task_table.h"
+#include "coordinator/scheduling/worker_event.h"
+#include "coordinator/scheduling/worker_table.h"
 
 namespace tercet {
-
-class StorageService;
 
 struct ScheduledPlan {
   PlanDefinition definition;
   std::map<StageId, Stage> stages;
-  bool is_feeding_exporter = false;  // Until the plan has computed all its parts.
+  bool is_closed = false;  // It adds no further stage.
   // Attempts of an earlier leader, for stages that the replay has not reached.
-  std::map<AttemptId, std::pair<WorkerId, AttemptStatus>> unclaimed_attempts;
+  std::map<AttemptId, std::pair<WorkerId, AttemptStatus>> offered_attempts;
 };
 
-// The plans, the worker sessions and the attempts that connect them. It applies what workers report, and turns
-// every failure into lost attempts, which makes their units pending again. Not thread-safe.
+struct AttemptLocation {
+  const Stage* stage = nullptr;
+  WorkerId worker = 0;
+};
+
+// The injected clock.
+struct SchedulerTime {
+  TimePoint now;
+  int64_t unix_ms = 0;
+  Duration heartbeat_timeout{};  // Grows with the cluster and with the load of the leader's host.
+};
+
+// The plans, their stages, and the attempts that connect those to workers. It applies events and decisions, and queues
+// the commands that tell the workers about them. It makes no placement decision.
 class TaskGraph {
  public:
-  TaskGraph(uint64_t epoch, StorageService& storage) : epoch_(epoch), storage_(storage) {}
+  TaskGraph(uint64_t epoch, WorkerTable& workers, ReplicaDirectory& replicas, const SchedulerTime& time)
+      : workers_(workers), replicas_(replicas), time_(time), last_id_(epoch << 32) {}
 
-  void add_stage(ScheduledPlan& plan, StageDefinition definition);
-  // Also cancels the stage's prefetches.
-  void discard_stage_attempts(const ScheduledPlan& plan, Stage& stage);
+  // Events from plans. See Scheduler for their meaning.
+  void add_plan(PlanDefinition definition);
+  void close_plan(const std::string& plan_id) { plans_.at(plan_id).is_closed = true; }
   void remove_plan(const std::string& plan_id);
+  void remove_batch(const std::string& batch_id) { batch_usages_.erase(batch_id); }
+  void add_stage(const std::string& plan_id, StageDefinition definition);
+  void release_stage(const Stage& stage) { get_mutable(stage).release_outputs(); }
+  void cancel_stage(const Stage& stage);
+  void acknowledge_part(const Stage& stage, StagePartIndex index);
+  void invalidate_part(const Stage& stage, StagePartIndex index, AttemptId attempt_id);
 
-  // Starts a session, and adopts those of `attempts` that a plan can still use.
-  WorkerSession& start_session(const WorkerDescription& worker, std::vector<AttemptStatus> attempts);
-  void end_session(WorkerId worker);
+  // Events from workers. A new session lists all of a worker's attempts: others are lost, and new ones are adopted.
+  void reconcile_attempts(WorkerId worker, std::vector<AttemptStatus> attempts);
+  void apply_status(WorkerId worker, const AttemptStatus& status, bool is_adopted = false);
+  // Returns whether the task is still running.
+  bool apply_progress(WorkerId worker, const TaskProgress& progress);
 
-  // Sets the assignment's attempt ID and sends it.
-  void start_attempt(ScheduledPlan& plan, Stage& stage, WorkerSession& session, TaskAssignment assignment);
-  void apply_status(WorkerId worker, AttemptStatus status, bool is_adopted = false);
-  // Cancels a running attempt, or deletes a finished one's output and stops its readers.
+  // Decisions. A task has one attempt of each of `stages`.
+  void start_task(std::span<const Stage* const> stages, WorkerId worker, const std::vector<uint32_t>& units,
+                  TaskRole role, std::shared_ptr<const std::vector<StageInput>> inputs = nullptr);
+  void add_scan_units(const AssignedTask& task, std::span<const uint32_t> units);
+  // The units become pending when the worker confirms that it has not claimed them.
+  void request_unit_removal(const AssignedTask& task, std::vector<uint32_t> units);
+  void recall_task(const AssignedTask& task);
+  void mark_straggler(const AssignedTask& task);
+  // Cancels a running attempt, or deletes an output. Ignores an unknown ID.
   void discard_attempt(AttemptId id);
-  // Cancels the prefetch of a task that runs on `worker`, unless it is that worker's.
-  void cancel_other_prefetch(const ScheduledPlan& plan, Stage& stage, uint32_t unit, WorkerId worker);
-  void send_action(WorkerId worker, AttemptId id, AttemptAction action);
-  // Delays the stage's next attempt, and aborts the stage if it has made no progress within the stall timeout.
-  static void record_stall(const ScheduledPlan& plan, Stage& stage, const std::string& cause);
+  // Computes an attempt's units again. An output stays on its worker, for its readers and for a later adoption.
+  void abandon_attempt(AttemptId id);
+  // See RetryPolicy for these two.
+  void record_blockage(const Stage& stage, const std::string& cause);
+  void record_failure(const Stage& stage, const std::string& cause, TimePoint assign_time);
+  void send_command(WorkerId worker, WorkerCommand command);
+  // Follows each plan's lineage: requires the outputs that active stages read, deletes those that nothing can read,
+  // and passes failures on to the consumers.
+  void propagate_requirements();
 
-  std::map<std::string, ScheduledPlan> plans;
-  std::map<std::string, BatchUsage> batch_usages;
-  WorkerSessions sessions;
-  Duration heartbeat_timeout{};
+  std::vector<AddressedCommand> take_commands() { return std::exchange(commands_, {}); }
+  const std::map<std::string, ScheduledPlan>& get_plans() const { return plans_; }
+  const Stage& get_stage(const std::string& plan_id, StageId id) const { return plans_.at(plan_id).stages.at(id); }
+  // Returns the stages with pending units or running attempts, by priority, plan order and ID.
+  std::vector<const Stage*> list_active_stages() const;
+  const TaskTable& get_tasks() const { return tasks_; }
+  const WorkerTable& get_workers() const { return workers_; }
+  const ReplicaDirectory& get_replicas() const { return replicas_; }
+  const SchedulerTime& get_time() const { return time_; }
+  // These two cover running attempts and outputs.
+  const AttemptLocation* find_attempt(AttemptId id) const;
+  std::vector<AttemptId> list_worker_attempts(WorkerId worker) const;
+  // Returns whether the readers of `source` will get, or have been sent, a replacement for it.
+  bool has_replacement(const Stage& consumer, AttemptId source) const;
+  BatchUsage get_batch_usage(const std::string& batch_id) const;
 
  private:
-  struct AttemptLocation {
-    ScheduledPlan* plan = nullptr;
-    Stage* stage = nullptr;
-    WorkerId worker = 0;
-    bool is_running = true;
-  };
-  void adopt_attempt(WorkerId worker, AttemptStatus status);
-  void track_attempt(AttemptId id, const AttemptLocation& location);
-  void mark_ended(AttemptLocation& location);
-  void forget_attempt(AttemptId id);
-  void update_relative_speeds(const Stage& stage);
-  void cancel_prefetch_source(const ScheduledPlan& plan, StageId producer, AttemptId id);
-  void send_cancellation(WorkerId worker, PrefetchCancellation cancellation);
-  void apply_failure(const AttemptLocation& location, const AttemptStatus& status);
-  void blame_unreachable_source(WorkerSession& reader, Stage& reader_stage, AttemptId source);
+  Stage& get_mutable(const Stage& stage) { return plans_.at(stage.get_plan().id).stages.at(stage.get_definition().id); }
+  std::shared_ptr<const ScanInput> share_scan_input(const PlanDefinition& plan, const StageDefinition& stage) const;
+  void propagate_requirements(ScheduledPlan& plan);
+  void discard_stage_attempts(Stage& stage);
 
-  uint64_t epoch_;
-  StorageService& storage_;
-  uint32_t attempt_count_ = 0;
-  std::map<AttemptId, AttemptLocation> attempts_;
+  AssignedTask& add_attempt(const Stage& stage, WorkerId worker, TaskId task_id, const AttemptName& name);
+  AttemptLocation remove_attempt(AttemptId id);
+  void adopt_attempt(WorkerId worker, AttemptStatus status);
+  void set_task_units(const AssignedTask& task, const std::vector<uint32_t>& units);
+  void apply_success(Stage& stage, WorkerId worker, const AttemptStatus& status, bool is_adopted);
+  void apply_failure(Stage& stage, WorkerId worker, const AttemptStatus& status);
+  void record_io(const Stage& stage, const AttemptStatus& status);
+  void publish_replacement(const Stage& stage, const UnitTable::Acceptance& acceptance);
+
+  WorkerTable& workers_;
+  ReplicaDirectory& replicas_;
+  const SchedulerTime& time_;
+  uint64_t last_id_;
+  std::map<std::string, ScheduledPlan> plans_;
+  std::map<std::string, BatchUsage> batch_usages_;
+  TaskTable tasks_;
+  std::unordered_map<AttemptId, AttemptLocation> attempts_;
+  std::map<WorkerId, std::set<AttemptId>> worker_attempts_;
+  // Discarded while running. Their final status is awaited for the traffic that they caused.
+  std::map<AttemptId, AttemptLocation> cancelled_attempts_;
+  std::map<AttemptId, AttemptLocation> abandoned_outputs_;
+  std::vector<SourceReplacement> replacements_;  // In the order of publication, since they can nest.
+  std::vector<AddressedCommand> commands_;
 };
 
 }  // namespace tercet

@@ -1,0 +1,17 @@
+// Translates the scheduler's decisions into the messages that workers receive.
+#pragma once
+
+#include "coordinator/scheduling/replica_directory.h"
+#include "coordinator/scheduling/stage.h"
+#include "coordinator/scheduling/worker_table.h"
+
+namespace tercet {
+
+// Returns a task with one attempt of each of `stages`, whose IDs count up from `id`. The caller adds a round's inputs.
+TaskAssignment build_assignment(TaskId id, std::span<const Stage* const> stages, WorkerId worker,
+                                const std::vector<uint32_t>& units, ReplicaDirectory& replicas);
+
+// Lists the sources of a round whose inputs are complete.
+std::shared_ptr<const std::vector<StageInput>> list_stage_inputs(const Stage& stage, const WorkerTable& workers);
+
+}  // namespace tercet

@@ -1,0 +1,217 @@
+#include "coordinator/scheduling/round_placement.h"
+
+#include <cmath>
+#include <ranges>
+
+#include "coordinator/scheduling/assignment_builder.h"
+#include "coordinator/scheduling/median.h"
+
+namespace tercet {
+namespace {
+
+// A worker holds this many round tasks of one batch per thread, so the next is there when one ends.
+constexpr size_t kTasksPerThread = 2;
+// No worker runs more than this multiple of its share of a round's tasks, which keeps the load bound.
+constexpr double kMaxTaskShare = 1.25;
+// A worker gets no task with parts while the batch's parts that wait for the exporter take this share of its memory.
+constexpr double kMaxWaitingPartShare = 0.25;
+// A straggler has run for this time and this multiple of the median task's, at less than this share of its rate.
+constexpr double kMinStragglerSeconds = 2;
+constexpr double kStragglerDurationFactor = 2;
+constexpr double kStragglerRateShare = 0.25;
+// Backups repeat traffic that is charged to the round budget, so a round has at most one per this many tasks.
+constexpr size_t kTasksPerBackup = 4;
+
+struct RoundTarget {
+  const ScheduledWorker* worker = nullptr;
+  size_t busy_thread_count = 0;     // Of all its tasks.
+  size_t similar_thread_count = 0;  // Of the batch's round tasks that, like this round's, have or lack parts.
+  size_t max_attempt_count = 0;
+  size_t machine_rank = 0;  // The number of earlier targets on its machine.
+};
+
+// Old penalties must not concentrate a round on a few workers. So until the round itself has been blocked, a class of
+// health is excluded only if most workers are better.
+std::vector<const ScheduledWorker*> list_round_workers(const WorkerTable& table, const Stage& stage) {
+  std::vector<const ScheduledWorker*> workers;
+  for (const ScheduledWorker& worker : table.get_workers() | std::views::values) {
+    if (!worker.suspect_time) workers.push_back(&worker);
+  }
+  for (const WorkerHealth health : {WorkerHealth::kAvoided, WorkerHealth::kSlow}) {
+    const auto is_excluded = [&](const ScheduledWorker* worker) { return worker->get_health() >= health; };
+    const size_t count = workers.size() - std::ranges::count_if(workers, is_excluded);
+    if (stage.get_retry_policy().has_been_blocked() ? count > 0 : 2 * count > workers.size()) {
+      std::erase_if(workers, is_excluded);
+    }
+  }
+  return workers;
+}
+
+// The workers that can take tasks of one round.
+class RoundTargets {
+ public:
+  RoundTargets(TaskGraph& graph, const Stage& stage) : graph_(graph), stage_(stage) {
+    const std::vector<const ScheduledWorker*> workers = list_round_workers(graph.get_workers(), stage);
+    double total_thread_count = 0;
+    for (const ScheduledWorker* worker : workers) total_thread_count += worker->description.thread_count;
+    const double tasks_per_thread = static_cast<double>(stage.get_units().get_unit_count()) / total_thread_count;
+    const std::vector<const Stage*> exporting_stages = list_exporting_stages();
+    for (const ScheduledWorker* worker : workers) {
+      RoundTarget target = describe_target(*worker, tasks_per_thread * worker->description.thread_count);
+      if (has_capacity(target) && has_part_memory(*worker, exporting_stages)) targets_.push_back(target);
+    }
+    sort_targets();
+  }
+
+  bool is_empty() const { return targets_.empty(); }
+  size_t get_count() const { return targets_.size(); }
+
+  void keep_idle_targets() {
+    std::erase_if(targets_, [](const RoundTarget& target) {
+      return target.busy_thread_count >= target.worker->description.thread_count;
+    });
+  }
+  void remove_worker(WorkerId worker) {
+    std::erase_if(targets_, [&](const RoundTarget& target) { return target.worker->description.id == worker; });
+  }
+
+  // Uses the targets in rotation. There must be one.
+  void start_task(uint32_t task_index, TaskRole role) {
+    RoundTarget target = targets_.front();
+    targets_.pop_front();
+    if (!inputs_) inputs_ = list_stage_inputs(stage_, graph_.get_workers());
+    graph_.start_task(std::array{&stage_}, target.worker->description.id, {task_index}, role, inputs_);
+    target.similar_thread_count += stage_.get_definition().thread_count;
+    if (role == TaskRole::kPrimary && has_capacity(target)) targets_.push_back(target);
+  }
+
+ private:
+  RoundTarget describe_target(const ScheduledWorker& worker, double task_share) const {
+    const double max_attempt_count = std::max(std::ceil(task_share), kMaxTaskShare * task_share);
+    RoundTarget target{.worker = &worker, .max_attempt_count = static_cast<size_t>(max_attempt_count)};
+    // Backups and moved tasks need room beyond an exact division.
+    if (stage_.get_reassignment_count() > 0 || !stage_.has_pending_units()) ++target.max_attempt_count;
+    for (const AssignedTask* task : graph_.get_tasks().get_worker_tasks(worker.description.id)) {
+      const Stage& other = task->get_first_stage();
+      target.busy_thread_count += other.get_definition().thread_count;
+      if (!other.is_scan() && other.has_parts() == stage_.has_parts() &&
+          other.get_plan().batch_id == stage_.get_plan().batch_id) {
+        target.similar_thread_count += other.get_definition().thread_count;
+      }
+    }
+    return target;
+  }
+
+  bool has_capacity(const RoundTarget& target) const {
+    const WorkerDescription& worker = target.worker->description;
+    return target.similar_thread_count + stage_.get_definition().thread_count <=
+               kTasksPerThread * worker.thread_count &&
+           stage_.count_attempts(worker.id) < target.max_attempt_count;
+  }
+
+  std::vector<const Stage*> list_exporting_stages() const {
+    std::vector<const Stage*> stages;
+    for (const ScheduledPlan& plan : graph_.get_plans() | std::views::values) {
+      if (!stage_.has_parts() || plan.definition.batch_id != stage_.get_plan().batch_id) continue;
+      for (const Stage& other : plan.stages | std::views::values) {
+        if (!other.get_parts().are_all_delivered()) stages.push_back(&other);
+      }
+    }
+    return stages;
+  }
+
+  static bool has_part_memory(const ScheduledWorker& worker, std::span<const Stage* const> exporting_stages) {
+    uint64_t size = 0;
+    for (const Stage* stage : exporting_stages) size += stage->get_parts().get_waiting_bytes(worker.description.id);
+    return static_cast<double>(size) < kMaxWaitingPartShare * static_cast<double>(worker.description.memory_cap_bytes);
+  }
+
+  // Puts the least busy workers first. Among equally busy ones, few tasks still use every machine's cores.
+  void sort_targets() {
+    std::ranges::sort(targets_, {}, [&](const RoundTarget& target) {
+      const uint64_t hash = mix_bits(target.worker->description.id ^ stage_.get_definition().parameter_hash);
+      return std::pair(target.busy_thread_count, hash);
+    });
+    std::unordered_map<std::string_view, size_t> machine_target_counts;
+    for (RoundTarget& target : targets_)
+      target.machine_rank = machine_target_counts[target.worker->description.machine]++;
+    std::ranges::stable_sort(targets_, {}, [](const RoundTarget& target) {
+      return std::pair(target.busy_thread_count, target.machine_rank);
+    });
+  }
+
+  TaskGraph& graph_;
+  const Stage& stage_;
+  std::deque<RoundTarget> targets_;
+  std::shared_ptr<const std::vector<StageInput>> inputs_;
+};
+
+std::optional<std::string> find_missing_workers(const WorkerTable& table, const Stage& stage) {
+  std::set<std::string_view> machines;
+  for (const ScheduledWorker& worker : table.get_workers() | std::views::values) {
+    if (!worker.suspect_time) machines.insert(worker.description.machine);
+    if (machines.size() > (stage.has_stored_parts() ? 1 : 0)) return std::nullopt;
+  }
+  return machines.empty() ? "no worker is up" : "storing its output needs workers on 2 machines, and only 1 is up";
+}
+
+AttemptSample compute_median_sample(const Stage& stage) {
+  const auto compute = [&](double AttemptSample::* field) {
+    return compute_upper_median(
+        std::ranges::to<std::vector>(stage.get_recent_samples() | std::views::transform(field)));
+  };
+  return {.run_seconds = compute(&AttemptSample::run_seconds), .work_count = compute(&AttemptSample::work_count)};
+}
+
+// A task that is merely large, or that waits for a lost source, would not end sooner on another worker.
+bool is_straggler(const TaskGraph& graph, const AssignedTask& task, const AttemptSample& median) {
+  const TaskProgress& progress = task.progress;
+  if (!progress.input.unreachable_sources.empty() || progress.run_seconds < kMinStragglerSeconds) return false;
+  if (graph.get_workers().get_worker(task.worker).slowdown) return progress.run_seconds > median.run_seconds;
+  const double max_seconds = std::max(kMinStragglerSeconds, kStragglerDurationFactor * median.run_seconds);
+  if (convert_to_seconds(graph.get_time().now - task.advance_time) > max_seconds) return true;
+  const double rate = static_cast<double>(progress.work_count) / progress.run_seconds;
+  return progress.run_seconds > max_seconds && rate * median.run_seconds < kStragglerRateShare * median.work_count;
+}
+
+}  // namespace
+
+void place_round(TaskGraph& graph, const Stage& stage) {
+  if (!stage.has_pending_units() || !stage.get_retry_policy().can_start_attempt(graph.get_time().now)) return;
+  if (const auto cause = find_missing_workers(graph.get_workers(), stage)) return graph.record_blockage(stage, *cause);
+  if (!stage.has_all_inputs()) return;
+  for (RoundTargets targets(graph, stage); !targets.is_empty() && stage.has_pending_units();) {
+    // The last entry is a gap if there is one, so lost outputs are repeated first.
+    targets.start_task(*stage.get_units().get_pending_units().rbegin()->second.begin(), TaskRole::kPrimary);
+  }
+}
+
+void rebalance_round(TaskGraph& graph, const Stage& stage) {
+  if (stage.has_pending_units() || !stage.has_all_inputs() || stage.get_recent_samples().empty()) return;
+  RoundTargets targets(graph, stage);
+  targets.keep_idle_targets();
+  if (targets.is_empty()) return;
+  const AttemptSample median = compute_median_sample(stage);
+  const double max_queue_seconds = std::max(median.run_seconds, 2 * convert_to_seconds(kHeartbeatInterval));
+  const std::vector<const AssignedTask*> tasks = graph.get_tasks().list_stage_tasks(stage);
+  // The first tasks to end are the shortest, so their median is too low until most have ended.
+  const bool is_median_reliable = stage.get_units().get_covered_count() >= tasks.size();
+  size_t recall_count = 0;
+  for (const AssignedTask* task : tasks) {
+    if (task->role != TaskRole::kPrimary || recall_count >= targets.get_count()) continue;
+    if (!task->has_started()) {
+      if (task->is_recalled || convert_to_seconds(graph.get_time().now - task->assign_time) < max_queue_seconds)
+        continue;
+      graph.recall_task(*task);
+      ++recall_count;
+    } else if (is_median_reliable && is_straggler(graph, *task, median) &&
+               kTasksPerBackup * stage.get_backup_count() <= stage.get_units().get_unit_count()) {
+      targets.remove_worker(task->worker);
+      if (targets.is_empty()) return;
+      graph.mark_straggler(*task);
+      targets.start_task(task->get_units()[0], TaskRole::kBackup);
+    }
+  }
+}
+
+}  // namespace tercet

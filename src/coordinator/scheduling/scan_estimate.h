@@ -1,0 +1,36 @@
+#pragma once
+
+#include "coordinator/scheduling/task_graph.h"
+
+namespace tercet {
+
+// Predicts the durations of a scan's tasks from their heartbeats. Valid until the graph changes.
+class ScanEstimate {
+ public:
+  ScanEstimate(const TaskGraph& graph, const Stage& stage);
+
+  // Returns whether a task has run for long enough, and has enough left to read, for its rate to be meaningful.
+  static bool is_measured(const AssignedTask& task);
+  // Without any measurement, all rates are nominal.
+  bool has_measurement() const { return measurement_count_ > 0; }
+  size_t get_measurement_count() const { return measurement_count_; }
+  double get_median_rate() const { return median_rate_; }
+  // These two are in records per second.
+  double get_worker_rate(WorkerId worker) const;
+  double get_task_rate(const AssignedTask& task) const;
+  double estimate_remaining_seconds(const AssignedTask& task) const;
+  // Returns the time in which the median worker scans an equal share of the whole input.
+  double estimate_share_seconds() const;
+  const std::vector<const AssignedTask*>& get_tasks() const { return tasks_; }
+
+ private:
+  double count_remaining_records(const AssignedTask& task) const;
+
+  const TaskGraph& graph_;
+  const Stage& stage_;
+  std::vector<const AssignedTask*> tasks_;
+  size_t measurement_count_ = 0;
+  double median_rate_ = 0;
+};
+
+}  // namespace tercet

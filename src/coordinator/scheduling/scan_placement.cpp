@@ -1,0 +1,203 @@
+#include "coordinator/scheduling/scan_placement.h"
+
+#include <ranges>
+
+#include "coordinator/scheduling/scan_balancer.h"
+#include "coordinator/scheduling/scan_estimate.h"
+
+namespace tercet {
+namespace {
+
+// A unit moves only if it then ends earlier by this time, and by this share of its task's remaining time.
+constexpr double kMinMoveGainSeconds = 0.25;
+constexpr double kMinMoveGainShare = 0.03;
+// A further task on a worker is assumed to cost this time, plus this share of a worker's time for the whole scan.
+constexpr double kTaskOverheadSeconds = 0.5;
+constexpr double kTaskOverheadShare = 0.01;
+// Bounds the work of one rebalancing step.
+constexpr size_t kMaxRebalancedTaskCount = 32;
+// A task gets backups if it has not advanced for, or needs more than, this time and this share of the scan's duration.
+constexpr double kMinBackupDelaySeconds = 2;
+constexpr double kBackupDelayShare = 0.1;
+
+// The workers that can take units of one shared scan, with their predicted loads.
+class ScanTargets {
+ public:
+  // The units lie in the same gaps as `sample_unit`.
+  ScanTargets(const TaskGraph& graph, const ScanEstimate& estimate, std::span<const Stage* const> stages,
+              uint32_t sample_unit)
+      : graph_(graph), stages_(stages), sample_unit_(sample_unit) {
+    const double overhead_seconds = kTaskOverheadSeconds + kTaskOverheadShare * estimate.estimate_share_seconds();
+    for (const auto& [id, worker] : graph.get_workers().get_workers()) {
+      if (worker.suspect_time) continue;
+      indexes_[id] = targets_.size();
+      targets_.push_back({id, worker.get_health() == WorkerHealth::kAvoided});
+      loads_.push_back({overhead_seconds, estimate.get_worker_rate(id)});
+    }
+    for (const AssignedTask* task : estimate.get_tasks()) {
+      if (!indexes_.contains(task->worker)) continue;
+      const uint32_t index = indexes_.at(task->worker);
+      loads_[index].seconds += estimate.estimate_remaining_seconds(*task);
+      loads_[index].records_per_second = estimate.get_task_rate(*task);
+      if (targets_[index].task != nullptr || !can_take_units(*task)) continue;
+      targets_[index].task = task;
+      loads_[index].seconds -= overhead_seconds;
+    }
+  }
+
+  // Returns whether `task` belongs to this scan and is still claiming units.
+  bool can_take_units(const AssignedTask& task) const {
+    const std::vector<uint32_t>& units = task.get_units();
+    const auto is_in_same_gap = [&](const Stage* stage) {
+      return stage->get_units().get_gap(units[0]) == stage->get_units().get_gap(sample_unit_);
+    };
+    return task.role == TaskRole::kPrimary && task.progress.claimed_unit_count < units.size() &&
+           std::ranges::is_permutation(task.attempts | std::views::values, stages_) &&
+           std::ranges::all_of(stages_, is_in_same_gap);
+  }
+
+  // Returns an item for each unit. It has no candidate if no replica other than `excluded_worker` is available.
+  std::vector<ScanItem> list_items(std::span<const uint32_t> units, std::optional<WorkerId> excluded_worker) const {
+    const ScanInput& input = *stages_[0]->get_scan_input();
+    std::vector<GroupId> groups;
+    groups.reserve(units.size());
+    for (const uint32_t unit : units) groups.push_back(input.get_group(unit).id);
+    const auto is_avoided = [&](uint32_t index) { return targets_[index].is_avoided; };
+    std::vector<ScanItem> items;
+    items.reserve(units.size());
+    for (const auto& [unit, replicas] : std::views::zip(units, graph_.get_replicas().list_replicas(groups))) {
+      ScanItem& item = items.emplace_back(input.estimate_record_count(unit));
+      for (const WorkerId worker : replicas) {
+        if (worker != excluded_worker && indexes_.contains(worker)) item.candidates.push_back(indexes_.at(worker));
+      }
+      // A unit that already has a worker never moves to an avoided one.
+      if (excluded_worker || !std::ranges::all_of(item.candidates, is_avoided))
+        std::erase_if(item.candidates, is_avoided);
+    }
+    return items;
+  }
+
+  // Returns the units that have no available replica.
+  std::vector<uint32_t> assign_units(TaskGraph& graph, std::span<const uint32_t> units,
+                                     std::optional<WorkerId> straggler) {
+    std::vector<uint32_t> placed_units;
+    std::vector<uint32_t> unplaced_units;
+    std::vector<ScanItem> items = list_items(units, straggler);
+    for (const auto& [unit, item] : std::views::zip(units, items)) {
+      (item.candidates.empty() ? unplaced_units : placed_units).push_back(unit);
+    }
+    std::erase_if(items, [](const ScanItem& item) { return item.candidates.empty(); });
+    std::map<uint32_t, std::vector<uint32_t>> target_units;
+    for (const auto [unit, index] : std::views::zip(placed_units, balance_scan(items, loads_))) {
+      target_units[index].push_back(unit);
+    }
+    for (auto& [index, task_units] : target_units) {
+      // In this order, any tail of the task has replicas on many different workers.
+      std::ranges::sort(task_units, {}, [](uint32_t unit) { return mix_bits(unit); });
+      const Target& target = targets_[index];
+      if (target.task != nullptr && !straggler) {
+        graph.add_scan_units(*target.task, task_units);
+      } else {
+        graph.start_task(stages_, target.worker, task_units, straggler ? TaskRole::kBackup : TaskRole::kPrimary);
+      }
+    }
+    return unplaced_units;
+  }
+
+  // Returns the unclaimed units of `task` that other workers would finish earlier, and moves them in the prediction.
+  std::vector<uint32_t> select_movable_units(const AssignedTask& task) {
+    const auto units = std::span(task.get_units()).subspan(task.progress.claimed_unit_count);
+    const std::vector<ScanItem> items = list_items(units, task.worker);
+    const uint32_t index = indexes_.at(task.worker);
+    ScanLoad& load = loads_[index];
+    const double min_gain_seconds = std::max(kMinMoveGainSeconds, kMinMoveGainShare * load.seconds);
+    std::vector<uint32_t> moved_units;
+    for (const auto& [unit, item] : std::views::zip(units, items) | std::views::reverse) {
+      if (item.candidates.empty()) continue;
+      ScanLoad& other_load = loads_[find_earliest_candidate(item, loads_)];
+      const double end_seconds = other_load.estimate_end_seconds(item.record_count);
+      if (!targets_[index].is_avoided && end_seconds + min_gain_seconds > load.seconds) continue;
+      other_load.seconds = end_seconds;
+      load.seconds = load.estimate_end_seconds(-item.record_count);
+      moved_units.push_back(unit);
+    }
+    return moved_units;
+  }
+
+ private:
+  struct Target {
+    WorkerId worker = 0;
+    bool is_avoided = false;
+    const AssignedTask* task = nullptr;  // A running task to which units can be added.
+  };
+
+  const TaskGraph& graph_;
+  std::span<const Stage* const> stages_;
+  uint32_t sample_unit_;
+  std::unordered_map<WorkerId, uint32_t> indexes_;  // Into the next two.
+  std::vector<Target> targets_;
+  std::vector<ScanLoad> loads_;
+};
+
+std::vector<const Stage*> list_task_stages(const AssignedTask& task) {
+  return std::ranges::to<std::vector>(task.attempts | std::views::values);
+}
+
+// Backups repeat work, so they wait until most of the scan is done.
+bool needs_backup(const TaskGraph& graph, const ScanEstimate& estimate, const AssignedTask& task) {
+  const UnitTable& units = task.get_first_stage().get_units();
+  if (!task.has_started() || units.get_outputs().size() < units.get_running_attempts().size()) return false;
+  const double max_seconds = std::max(kMinBackupDelaySeconds, kBackupDelayShare * estimate.estimate_share_seconds());
+  if (convert_to_seconds(graph.get_time().now - task.advance_time) > max_seconds) return true;
+  return graph.get_workers().get_worker(task.worker).slowdown &&
+         task.progress.claimed_unit_count >= task.get_units().size() &&
+         estimate.estimate_remaining_seconds(task) > max_seconds;
+}
+
+}  // namespace
+
+void place_scan(TaskGraph& graph, const SharedScan& scan) {
+  const ScanEstimate estimate(graph, *scan.stages[0]);
+  const std::vector<uint32_t> unplaced_units =
+      ScanTargets(graph, estimate, scan.stages, scan.units[0]).assign_units(graph, scan.units, std::nullopt);
+  if (unplaced_units.empty()) return;
+  std::set<GroupId> groups;
+  for (const uint32_t unit : unplaced_units) groups.insert(scan.stages[0]->get_scan_input()->get_group(unit).id);
+  for (const Stage* stage : scan.stages) {
+    graph.record_blockage(*stage,
+                          std::format("every replica of segment group {:016x} is down or damaged ({} such groups)",
+                                      *groups.begin(), groups.size()));
+  }
+}
+
+void rebalance_scan(TaskGraph& graph, const Stage& stage) {
+  const ScanEstimate estimate(graph, stage);
+  if (!estimate.has_measurement()) return;
+  std::vector<std::pair<double, const AssignedTask*>> late_tasks;
+  for (const AssignedTask* task : estimate.get_tasks()) {
+    if (&task->get_first_stage() != &stage || task->role == TaskRole::kStraggler) continue;
+    if (task->pending_removal_id != 0 || graph.get_workers().get_worker(task->worker).suspect_time) continue;
+    if (needs_backup(graph, estimate, *task)) {
+      graph.mark_straggler(*task);
+      ScanTargets(graph, estimate, list_task_stages(*task), task->get_units()[0])
+          .assign_units(graph, task->get_units(), task->worker);
+    } else if (task->role == TaskRole::kPrimary && task->progress.claimed_unit_count < task->get_units().size()) {
+      late_tasks.emplace_back(estimate.estimate_remaining_seconds(*task), task);
+    }
+  }
+  std::ranges::stable_sort(late_tasks, std::greater(), [](const auto& entry) { return entry.first; });
+  late_tasks.resize(std::min(late_tasks.size(), kMaxRebalancedTaskCount));
+  // Units move only among the tasks that have the same stages and gaps, which normally are all.
+  while (!late_tasks.empty()) {
+    const std::vector<const Stage*> stages = list_task_stages(*late_tasks[0].second);
+    ScanTargets targets(graph, estimate, stages, late_tasks[0].second->get_units()[0]);
+    for (const AssignedTask* task : late_tasks | std::views::values) {
+      if (!targets.can_take_units(*task)) continue;
+      std::vector<uint32_t> units = targets.select_movable_units(*task);
+      if (!units.empty()) graph.request_unit_removal(*task, std::move(units));
+    }
+    std::erase_if(late_tasks, [&](const auto& entry) { return targets.can_take_units(*entry.second); });
+  }
+}
+
+}  // namespace tercet

@@ -1,0 +1,38 @@
+// Decides which scan stages read the data together. Plans stay independent: each stage keeps its own attempts,
+// outputs and coverage, so sharing changes no result and needs no durable state.
+#pragma once
+
+#include "coordinator/scheduling/task_graph.h"
+
+namespace tercet {
+
+// Units that are pending in each of `stages`, within one gap of each.
+struct SharedScan {
+  std::vector<const Stage*> stages;
+  std::vector<uint32_t> units;
+};
+
+class ScanSharing {
+ public:
+  explicit ScanSharing(const TaskGraph& graph) : graph_(graph) {}
+
+  // Returns the scans to place now. A scan that has not started is held back while another plan of its batch is about
+  // to reach a scan that could join it.
+  std::vector<SharedScan> select_scans(std::span<const Stage* const> active_stages);
+
+ private:
+  // Plans can share scans if their keys are equal: the batch ID, the priority and the snapshot.
+  using SharingKey = std::tuple<std::string, int32_t, const DatasetSnapshot*>;
+  static SharingKey get_key(const PlanDefinition& plan) { return {plan.batch_id, plan.priority, plan.snapshot.get()}; }
+
+  bool can_join(const SharedScan& scan, const Stage& stage) const;
+  // Returns the open plans whose next scan would probably fit beside `scan`.
+  std::vector<const ScheduledPlan*> list_expected_plans(const SharedScan& scan) const;
+  bool should_hold(const SharedScan& scan, std::span<const Stage* const> active_stages,
+                   std::map<SharingKey, TimePoint>& hold_times) const;
+
+  const TaskGraph& graph_;
+  std::map<SharingKey, TimePoint> hold_times_;  // Since when a scan has been held although no other was running.
+};
+
+}  // namespace tercet

@@ -1,0 +1,102 @@
+#include "coordinator/scheduling/scheduler_core.h"
+
+#include "coordinator/scheduling/round_placement.h"
+#include "coordinator/scheduling/scan_placement.h"
+
+namespace tercet {
+namespace {
+
+// Adoption ends when all members are up, when no further one has come up for the first time, or after the second.
+constexpr Duration kAdoptionIdleTimeout = 2s;
+constexpr Duration kMaxAdoptionDuration = 15s;
+constexpr Duration kRebalanceInterval = kHeartbeatInterval / 2;
+
+}  // namespace
+
+SchedulerCore::SchedulerCore(uint64_t epoch, ReplicaDirectory& replicas, const SchedulerTime& time)
+    : time_(time),
+      graph_(epoch, workers_, replicas, time_),
+      start_time_(time.now),
+      adoption_end_time_(time.now + kMaxAdoptionDuration) {}
+
+void SchedulerCore::apply_event(WorkerEvent event) {
+  if (auto* session = std::get_if<SessionStarted>(&event)) {
+    workers_.start_session(session->description, session->session_id, time_.now);
+    graph_.reconcile_attempts(session->description.id, std::move(session->attempts));
+  } else if (const auto* ended = std::get_if<AttemptsEnded>(&event)) {
+    for (const AttemptStatus& status : ended->attempts) graph_.apply_status(ended->worker, status);
+  } else {
+    const auto& report = std::get<ProgressReported>(event);
+    speed_monitor_.record_served_bytes(report.worker, report.served_bytes);
+    for (const TaskProgress& progress : report.tasks) {
+      const bool is_running = graph_.apply_progress(report.worker, progress);
+      if (is_running && time_.now >= adoption_end_time_) loss_detector_.check_sources(progress.id, progress.input);
+    }
+  }
+}
+
+void SchedulerCore::set_responsive_workers(std::span<const WorkerId> responsive_workers, size_t member_count) {
+  for (const auto& [id, worker] : workers_.get_workers()) {
+    const bool is_responsive = std::ranges::binary_search(responsive_workers, id);
+    if (is_responsive == worker.suspect_time.has_value()) workers_.set_responsive(id, is_responsive, time_.now);
+  }
+  if (time_.now >= adoption_end_time_) return;
+  const size_t count = workers_.get_workers().size() - workers_.count_suspects();
+  if (count <= max_responsive_count_) return;
+  max_responsive_count_ = count;
+  adoption_end_time_ = count >= member_count
+                           ? time_.now
+                           : std::min(time_.now + kAdoptionIdleTimeout, start_time_ + kMaxAdoptionDuration);
+}
+
+std::vector<AddressedCommand> SchedulerCore::run_pass() {
+  // A leader that has resumed no plan has nothing to adopt.
+  if (graph_.get_plans().empty()) adoption_end_time_ = std::min(adoption_end_time_, start_time_ + kAdoptionIdleTimeout);
+  if (time_.now < adoption_end_time_) return graph_.take_commands();
+  loss_detector_.check_suspect_workers();
+  graph_.propagate_requirements();
+  const std::vector<const Stage*> stages = graph_.list_active_stages();
+  if (time_.now >= rebalance_time_) {
+    rebalance_time_ = time_.now + kRebalanceInterval;
+    workers_.expire_penalties(time_.now);
+    speed_monitor_.check_speeds(stages);
+    for (const Stage* stage : stages)
+      stage->is_scan() ? rebalance_scan(graph_, *stage) : rebalance_round(graph_, *stage);
+  }
+  for (const SharedScan& scan : scan_sharing_.select_scans(stages)) place_scan(graph_, scan);
+  for (const Stage* stage : stages) {
+    if (!stage->is_scan()) place_round(graph_, *stage);
+  }
+  return graph_.take_commands();
+}
+
+StageStatus SchedulerCore::get_stage_status(const Stage& stage) const {
+  StageStatus status = stage.get_status();
+  if (!stage.is_active()) return status;
+  status.stall_reason = stage.get_retry_policy().get_blockage_cause();
+  for (const Stage* input : stage.get_inputs()) {
+    if (status.stall_reason.empty() && input->is_active()) {
+      status.stall_reason = input->get_retry_policy().get_blockage_cause();
+    }
+  }
+  if (!stage.is_scan()) return status;
+  const auto record_count = static_cast<double>(std::max<uint64_t>(stage.get_coverage().record_count, 1));
+  for (const AssignedTask* task : graph_.get_tasks().list_stage_tasks(stage)) {
+    status.progress += static_cast<double>(task->progress.scanned_record_count) / record_count;
+  }
+  status.progress = std::min(status.progress, 1.0);
+  return status;
+}
+
+BatchUsage SchedulerCore::get_batch_usage(const std::string& batch_id) const {
+  BatchUsage usage = graph_.get_batch_usage(batch_id);
+  usage.slow_workers = speed_monitor_.list_slow_workers(batch_id);
+  return usage;
+}
+
+void SchedulerCore::remove_batch(const std::string& batch_id) {
+  graph_.remove_batch(batch_id);
+  speed_monitor_.remove_batch(batch_id);
+}
+
+}  // namespace tercet

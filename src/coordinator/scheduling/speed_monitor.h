@@ -1,0 +1,42 @@
+#pragma once
+
+#include "coordinator/scheduling/task_graph.h"
+
+namespace tercet {
+
+// Finds the workers whose CPU, disk or link is far slower than the median's, and adds up what they cost each batch.
+// It forgets its measurements when no plan runs.
+class SpeedMonitor {
+ public:
+  SpeedMonitor(TaskGraph& graph, WorkerTable& workers) : graph_(graph), workers_(workers) {}
+
+  // `served_bytes` is WorkerLoad::served_bytes.
+  void record_served_bytes(WorkerId worker, uint64_t served_bytes);
+  void check_speeds(std::span<const Stage* const> active_stages);
+  std::vector<SlowWorker> list_slow_workers(const std::string& batch_id) const;
+  void remove_batch(const std::string& batch_id) { slow_workers_.erase(batch_id); }
+
+ private:
+  struct ServingRate {
+    uint64_t served_bytes = 0;
+    TimePoint time;
+    double bytes_per_second = 0;
+    double peak_bytes_per_second = 0;
+  };
+  void check_scan_rates(const Stage& stage);
+  // Returns the outputs for which readers are blocked, by their worker, if far more readers wait for it than for
+  // others.
+  std::map<WorkerId, std::multiset<AttemptId>> find_bottlenecks(std::span<const Stage* const> active_stages) const;
+  void check_serving_rates(std::span<const Stage* const> active_stages);
+  void mark_slow(WorkerId worker, Slowdown slowdown);
+  void add_costs(std::span<const Stage* const> active_stages);
+
+  TaskGraph& graph_;
+  WorkerTable& workers_;
+  TimePoint check_time_;
+  std::map<WorkerId, ServingRate> serving_rates_;
+  std::map<WorkerId, TimePoint> bottleneck_times_;                      // Since when readers have queued for each.
+  std::map<std::string, std::map<WorkerId, SlowWorker>> slow_workers_;  // By batch ID.
+};
+
+}  // namespace tercet

@@ -1,0 +1,273 @@
+// The life cycle of attempts: assignment or adoption, progress, and acceptance, failure or loss.
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "coordinator/scheduling/assignment_builder.h"
+#include "coordinator/scheduling/task_graph.h"
+
+namespace tercet {
+namespace {
+
+// A fetch outlasts the heartbeat timeout, so that a dead producer is not taken for a broken link.
+constexpr int kFetchTimeoutFactor = 2;
+
+}  // namespace
+
+AssignedTask& TaskGraph::add_attempt(const Stage& stage, WorkerId worker, TaskId task_id, const AttemptName& name) {
+  get_mutable(stage).start_attempt(name.id, worker, name.units, time_.unix_ms);
+  attempts_[name.id] = {&stage, worker};
+  worker_attempts_[worker].insert(name.id);
+  return tasks_.add_attempt(task_id, worker, name.id, stage, time_.now);
+}
+
+// Leaves the stage unchanged.
+AttemptLocation TaskGraph::remove_attempt(AttemptId id) {
+  const AttemptLocation location = attempts_.at(id);
+  attempts_.erase(id);
+  worker_attempts_.at(location.worker).erase(id);
+  tasks_.remove_attempt(id);
+  return location;
+}
+
+const AttemptLocation* TaskGraph::find_attempt(AttemptId id) const {
+  const auto entry = attempts_.find(id);
+  return entry == attempts_.end() ? nullptr : &entry->second;
+}
+
+std::vector<AttemptId> TaskGraph::list_worker_attempts(WorkerId worker) const {
+  const auto entry = worker_attempts_.find(worker);
+  if (entry == worker_attempts_.end()) return {};
+  return {entry->second.begin(), entry->second.end()};
+}
+
+void TaskGraph::start_task(std::span<const Stage* const> stages, WorkerId worker, const std::vector<uint32_t>& units,
+                           TaskRole role, std::shared_ptr<const std::vector<StageInput>> inputs) {
+  const TaskId id = last_id_ + 1;
+  TaskAssignment assignment = build_assignment(id, stages, worker, units, replicas_);
+  assignment.inputs = std::move(inputs);
+  assignment.fetch_timeout_ms = kFetchTimeoutFactor * time_.heartbeat_timeout.count();
+  for (const Stage* stage : stages) add_attempt(*stage, worker, id, {.id = ++last_id_, .units = units}).role = role;
+  send_command(worker, std::move(assignment));
+}
+
+void TaskGraph::set_task_units(const AssignedTask& task, const std::vector<uint32_t>& units) {
+  for (const auto& [id, stage] : task.attempts) get_mutable(*stage).set_attempt_units(id, units);
+}
+
+void TaskGraph::add_scan_units(const AssignedTask& task, std::span<const uint32_t> units) {
+  std::vector<uint32_t> all_units = task.get_units();
+  all_units.append_range(units);
+  set_task_units(task, all_units);
+  send_command(task.worker, ScanUpdate{task.id, task.get_first_stage().get_scan_input()->describe_units(units)});
+}
+
+void TaskGraph::request_unit_removal(const AssignedTask& task, std::vector<uint32_t> units) {
+  std::ranges::sort(units);
+  tasks_.find_task(task.id)->pending_removal_id = ++last_id_;
+  send_command(task.worker, ScanUpdate{.task_id = task.id, .removal_id = last_id_, .removed_units = std::move(units)});
+}
+
+void TaskGraph::mark_straggler(const AssignedTask& task) {
+  get_mutable(task.get_first_stage()).record_backup();
+  tasks_.find_task(task.id)->role = TaskRole::kStraggler;
+}
+
+void TaskGraph::recall_task(const AssignedTask& task) {
+  get_mutable(task.get_first_stage()).record_recall();
+  tasks_.find_task(task.id)->is_recalled = true;
+  send_command(task.worker, AttemptCommand{task.id, AttemptAction::kRecall});
+}
+
+void TaskGraph::discard_attempt(AttemptId id) {
+  if (!attempts_.contains(id)) return;
+  const AttemptLocation location = remove_attempt(id);
+  const Stage& stage = *location.stage;
+  if (stage.get_units().get_running_attempts().contains(id)) cancelled_attempts_[id] = location;
+  get_mutable(stage).remove_attempt(id);
+  send_command(location.worker, AttemptCommand{id});
+  if (stage.has_parts()) stage.get_plan().signal->notify_change();
+}
+
+void TaskGraph::abandon_attempt(AttemptId id) {
+  Stage& stage = get_mutable(*attempts_.at(id).stage);
+  stage.record_retry();
+  if (stage.get_units().get_running_attempts().contains(id)) return discard_attempt(id);
+  abandoned_outputs_[id] = remove_attempt(id);
+  stage.remove_attempt(id);
+  if (stage.has_parts()) stage.get_plan().signal->notify_change();
+}
+
+void TaskGraph::reconcile_attempts(WorkerId worker, std::vector<AttemptStatus> attempts) {
+  std::set<AttemptId> held_ids;
+  for (const AttemptStatus& status : attempts) held_ids.insert(status.name.id);
+  for (const AttemptId id : list_worker_attempts(worker)) {
+    if (!held_ids.contains(id)) abandon_attempt(id);
+  }
+  std::erase_if(abandoned_outputs_, [&](const auto& entry) { return entry.second.worker == worker; });
+  for (ScheduledPlan& plan : plans_ | std::views::values) {
+    std::erase_if(plan.offered_attempts, [&](const auto& entry) { return entry.second.first == worker; });
+  }
+  for (AttemptStatus& status : attempts) {
+    const AttemptLocation* location = find_attempt(status.name.id);
+    if (location == nullptr) {
+      adopt_attempt(worker, std::move(status));
+    } else if (status.state != AttemptState::kRunning) {
+      apply_status(worker, status);
+    } else if (status.name.units.empty()) {
+      discard_attempt(status.name.id);
+    } else if (AssignedTask* task = tasks_.find_task(status.task_id)) {
+      // The last commands of the previous session may not have arrived.
+      task->pending_removal_id = 0;
+      set_task_units(*task, status.name.units);
+    }
+  }
+  if (tasks_.get_worker_tasks(worker).empty()) return;
+  for (const SourceReplacement& replacement : replacements_) send_command(worker, replacement);
+}
+
+void TaskGraph::adopt_attempt(WorkerId worker, AttemptStatus status) {
+  const AttemptId id = status.name.id;
+  const auto plan = plans_.find(status.name.plan_id);
+  if (plan == plans_.end()) return send_command(worker, AttemptCommand{id});
+  const auto entry = plan->second.stages.find(status.name.stage);
+  if (entry == plan->second.stages.end()) {
+    plan->second.offered_attempts[id] = {worker, std::move(status)};
+    return;
+  }
+  const Stage& stage = entry->second;
+  const bool is_running = status.state == AttemptState::kRunning;
+  // The units of a shared scan may have changed since the offer, if another of its attempts was adopted earlier.
+  if (const AssignedTask* task = is_running ? tasks_.find_task(status.task_id) : nullptr) {
+    status.name.units = task->get_units();
+  }
+  if (stage.is_stopped() || stage.get_definition().parameter_hash != status.name.parameter_hash ||
+      !stage.get_units().can_adopt(status.name.units, status.state == AttemptState::kSucceeded)) {
+    return send_command(worker, AttemptCommand{id});
+  }
+  cancelled_attempts_.erase(id);
+  add_attempt(stage, worker, status.task_id, status.name);
+  if (!is_running) apply_status(worker, status, true);
+}
+
+bool TaskGraph::apply_progress(WorkerId worker, const TaskProgress& progress) {
+  AssignedTask* task = tasks_.find_task(progress.id);
+  if (task == nullptr || task->worker != worker) return false;
+  if (TaskTable::record_progress(*task, progress, time_.now)) {
+    for (const auto& [id, stage] : task->attempts) get_mutable(*stage).get_retry_policy().record_progress();
+  }
+  if (task->pending_removal_id == 0 || task->pending_removal_id != task->progress.removal_id) return true;
+  task->pending_removal_id = 0;
+  std::vector<uint32_t> units = task->get_units();
+  std::erase_if(units, [&](uint32_t unit) { return std::ranges::binary_search(task->progress.removed_units, unit); });
+  set_task_units(*task, units);
+  if (!units.empty()) return true;
+  for (const auto& [id, stage] : std::map(task->attempts)) discard_attempt(id);
+  return false;
+}
+
+void TaskGraph::apply_status(WorkerId worker, const AttemptStatus& status, bool is_adopted) {
+  const AttemptId id = status.name.id;
+  if (const auto cancelled = cancelled_attempts_.extract(id)) {
+    const Stage& stage = *cancelled.mapped().stage;
+    record_io(stage, status);
+    if (status.work_count > 0) get_mutable(stage).record_retry(status.traffic);
+    return stage.get_plan().signal->notify_change();
+  }
+  const AttemptLocation* location = find_attempt(id);
+  if (location == nullptr) {
+    const auto plan = plans_.find(status.name.plan_id);
+    if (plan != plans_.end() && plan->second.offered_attempts.contains(id)) {
+      plan->second.offered_attempts[id].second = status;
+    }
+    return;
+  }
+  Stage& stage = get_mutable(*location->stage);
+  if (location->worker != worker || !stage.get_units().get_running_attempts().contains(id)) return;
+  const size_t reported_count = stage.get_status().reported_count;
+  if (status.state == AttemptState::kSucceeded) {
+    apply_success(stage, worker, status, is_adopted);
+  } else {
+    apply_failure(stage, worker, status);
+  }
+  // An output that returns with its worker has been counted before.
+  if (!is_adopted || stage.get_status().reported_count > reported_count) record_io(stage, status);
+}
+
+void TaskGraph::record_io(const Stage& stage, const AttemptStatus& status) {
+  const auto usage = batch_usages_.find(stage.get_plan().batch_id);
+  if (usage == batch_usages_.end()) return;
+  usage->second.io.add_counters(status.io);
+  for (const auto& [job, traffic] : status.traffic) usage->second.network_bytes += traffic.network_bytes;
+}
+
+void TaskGraph::apply_success(Stage& stage, WorkerId worker, const AttemptStatus& status, bool is_adopted) {
+  const AttemptId id = status.name.id;
+  tasks_.remove_attempt(id);
+  const UnitTable::Acceptance acceptance = stage.accept_attempt(status, is_adopted, time_.unix_ms);
+  if (!acceptance.is_accepted) return send_command(remove_attempt(id).worker, AttemptCommand{id});
+  for (const AttemptId other_id : acceptance.displaced_outputs | std::views::keys) {
+    send_command(remove_attempt(other_id).worker, AttemptCommand{other_id});
+  }
+  for (const AttemptId other_id : acceptance.redundant_attempts) discard_attempt(other_id);
+  if (acceptance.replaced_source != 0) publish_replacement(stage, acceptance);
+  for (uint32_t index = 0; index < status.parts.size(); ++index) {
+    const ScheduledPart& part = stage.get_parts().get_part({index, status.name.units[0]});
+    if (part.state == PartDelivery::kDelivered && !status.parts[index].is_delivered()) {
+      send_command(worker, AttemptCommand{id, AttemptAction::kDeletePart, index});
+    }
+  }
+  if (stage.has_parts() || (!stage.is_scan() && stage.has_all_reports())) stage.get_plan().signal->notify_change();
+}
+
+void TaskGraph::publish_replacement(const Stage& stage, const UnitTable::Acceptance& acceptance) {
+  std::set<WorkerId> reader_workers;
+  for (const Stage& consumer : plans_.at(stage.get_plan().id).stages | std::views::values) {
+    if (!std::ranges::contains(consumer.get_inputs(), &stage)) continue;
+    for (const auto& [id, reader] : consumer.get_units().get_running_attempts()) reader_workers.insert(reader.worker);
+  }
+  if (reader_workers.empty()) return;
+  SourceReplacement& replacement =
+      replacements_.emplace_back(stage.get_plan().id, stage.get_definition().id, acceptance.replaced_source);
+  for (const AttemptId id : acceptance.replacements) {
+    replacement.sources.push_back({id, workers_.get_worker(attempts_.at(id).worker).description.address});
+  }
+  for (const WorkerId worker : reader_workers) send_command(worker, replacement);
+}
+
+bool TaskGraph::has_replacement(const Stage& consumer, AttemptId source) const {
+  const auto has_gap = [&](const Stage* input) { return input->get_units().has_gap(source); };
+  return std::ranges::any_of(consumer.get_inputs(), has_gap) ||
+         std::ranges::contains(replacements_, source, &SourceReplacement::lost_id);
+}
+
+void TaskGraph::apply_failure(Stage& stage, WorkerId worker, const AttemptStatus& status) {
+  const TimePoint assign_time = tasks_.get_attempt_task(status.name.id).assign_time;
+  remove_attempt(status.name.id);
+  stage.remove_attempt(status.name.id);
+  stage.get_plan().signal->notify_change();
+  if (status.state != AttemptState::kCancelled || status.work_count > 0) stage.record_retry(status.traffic);
+  if (status.state == AttemptState::kCancelled) return;
+
+  const std::string cause = std::format("{}: {}", workers_.get_worker(worker).description.name, status.error_message);
+  record_failure(stage, cause, assign_time);
+  RetryPolicy& policy = stage.get_retry_policy();
+  if (status.state == AttemptState::kSourceLost) {
+    discard_attempt(status.failed_source);
+  } else if (status.state == AttemptState::kFailed) {
+    policy.record_permanent_failure(status.error_message);
+  } else if (status.state == AttemptState::kFailedTransiently && status.bad_groups.empty()) {
+    workers_.start_quarantine(worker, time_.now);
+    // A stored part's other replicas may be dead but not yet expired, and each retry is charged to the round budget.
+    if (stage.has_stored_parts()) policy.delay_retries(time_.now + time_.heartbeat_timeout);
+  }
+  for (const GroupId group : status.bad_groups) replicas_.report_bad_replica(group, worker);
+}
+
+void TaskGraph::record_failure(const Stage& stage, const std::string& cause, TimePoint assign_time) {
+  spdlog::warn("attempt_failed plan={} stage={} cause={:?}", stage.get_plan().id, stage.get_definition().id, cause);
+  get_mutable(stage).get_retry_policy().record_failed_attempt(cause, assign_time, time_.now);
+  stage.get_plan().signal->notify_change();
+}
+
+}  // namespace tercet

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "coordinator/scheduling/stage.h"
+
+namespace tercet {
+
+enum class TaskRole : uint8_t {
+  kPrimary,
+  kStraggler,  // Backups repeat its units.
+  kBackup,
+};
+
+// A task from its assignment until its worker has reported all its attempts.
+struct AssignedTask {
+  TaskId id = 0;
+  WorkerId worker = 0;
+  std::map<AttemptId, const Stage*> attempts;  // Not empty. Excludes those that have ended or are discarded.
+  TaskRole role = TaskRole::kPrimary;
+  TimePoint assign_time;
+  TimePoint advance_time;  // When its progress counter last increased.
+  TaskProgress progress;
+  double records_per_second = 0;    // A scan's moving average.
+  uint64_t pending_removal_id = 0;  // Of a ScanUpdate that the worker has not answered.
+  bool is_recalled = false;
+
+  bool has_started() const { return progress.run_seconds > 0; }
+  // The attempts of a task have the same batch, thread count and units.
+  const Stage& get_first_stage() const { return *attempts.begin()->second; }
+  const std::vector<uint32_t>& get_units() const {
+    return get_first_stage().get_units().get_running_attempts().at(attempts.begin()->first).units;
+  }
+};
+
+// The assigned tasks, indexed by ID, attempt and worker.
+class TaskTable {
+ public:
+  // Creates the task with its first attempt.
+  AssignedTask& add_attempt(TaskId task_id, WorkerId worker, AttemptId id, const Stage& stage, TimePoint now);
+  // Removes the task with its last attempt. Ignores an attempt that is not running.
+  void remove_attempt(AttemptId id);
+  // Stores `progress` and updates the task's rate. Returns whether the task has advanced.
+  static bool record_progress(AssignedTask& task, const TaskProgress& progress, TimePoint now);
+
+  AssignedTask* find_task(TaskId id);
+  const AssignedTask& get_attempt_task(AttemptId id) const { return *attempt_tasks_.at(id); }
+  std::span<const AssignedTask* const> get_worker_tasks(WorkerId worker) const;
+  // Returns the tasks that have a running attempt of `stage`.
+  std::vector<const AssignedTask*> list_stage_tasks(const Stage& stage) const;
+
+ private:
+  // Never iterated, so their order does not affect any decision.
+  std::unordered_map<TaskId, AssignedTask> tasks_;
+  std::unordered_map<AttemptId, AssignedTask*> attempt_tasks_;
+  std::unordered_map<WorkerId, std::vector<const AssignedTask*>> worker_tasks_;
+};
+
+}  // namespace tercet

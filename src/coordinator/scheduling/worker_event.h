@@ -1,0 +1,33 @@
+#pragma once
+
+#include "protocol/worker_protocol.h"
+
+namespace tercet {
+
+struct SessionStarted {
+  WorkerDescription description;
+  uint64_t session_id = 0;
+  std::vector<AttemptStatus> attempts;
+};
+
+struct ProgressReported {
+  WorkerId worker = 0;
+  uint64_t served_bytes = 0;
+  std::vector<TaskProgress> tasks;
+};
+
+struct AttemptsEnded {
+  WorkerId worker = 0;
+  std::vector<AttemptStatus> attempts;
+};
+
+// What the scheduler learns from a worker. A worker's first event is SessionStarted.
+using WorkerEvent = std::variant<SessionStarted, ProgressReported, AttemptsEnded>;
+
+struct AddressedCommand {
+  WorkerId worker = 0;
+  uint64_t session_id = 0;  // The command is void in any other session.
+  WorkerCommand command;
+};
+
+}  // namespace tercet

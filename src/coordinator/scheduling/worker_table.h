@@ -1,0 +1,64 @@
+#pragma once
+
+#include <set>
+
+#include "coordinator/scheduling/definitions.h"
+
+namespace tercet {
+
+// Ordered from best to worst. Work goes to the best class of workers that can do it.
+enum class WorkerHealth : uint8_t {
+  kHealthy,
+  kSlow,     // Its CPU or disk is slow. It scans in proportion to its speed, and runs no round tasks.
+  kAvoided,  // A task has failed on it, or its link is slow or broken.
+  kSuspect,  // Silent or recovering. It gets no tasks, and each of its attempts is lost after a grace period.
+};
+
+enum class SlowResource : uint8_t { kCpu, kDisk, kLink };
+
+struct Slowdown {
+  SlowResource resource = SlowResource::kCpu;
+  double relative_speed = 1;  // To the median worker.
+};
+
+struct ScheduledWorker {
+  WorkerDescription description;
+  uint64_t session_id = 0;
+  std::optional<TimePoint> suspect_time;
+  std::optional<TimePoint> quarantine_end_time;
+  std::optional<Slowdown> slowdown;
+  bool is_isolated = false;  // Left out so that all other workers can reach each other.
+
+  WorkerHealth get_health() const;
+};
+
+// The workers that have had a session with this leader, and their health.
+class WorkerTable {
+ public:
+  // A new process is suspect until set_responsive.
+  void start_session(const WorkerDescription& description, uint64_t session_id, TimePoint now);
+  void set_responsive(WorkerId id, bool is_responsive, TimePoint now);
+  void start_quarantine(WorkerId id, TimePoint now);
+  void set_slowdown(WorkerId id, std::optional<Slowdown> slowdown) { workers_.at(id).slowdown = slowdown; }
+  // `reader` cannot reach `producer`, although both answer the leader.
+  void record_broken_link(WorkerId reader, WorkerId producer, TimePoint now);
+  // Ends the quarantines and forgets the broken links whose time is over.
+  void expire_penalties(TimePoint now);
+
+  const std::map<WorkerId, ScheduledWorker>& get_workers() const { return workers_; }
+  const ScheduledWorker& get_worker(WorkerId id) const { return workers_.at(id); }
+  size_t count_suspects() const;
+  // Returns whether most workers would still be healthy without one more.
+  bool can_avoid_another_worker() const;
+  // Returns the task memory of the smallest worker.
+  uint64_t get_task_memory_bytes() const { return task_memory_bytes_; }
+
+ private:
+  void choose_isolated_workers();
+
+  std::map<WorkerId, ScheduledWorker> workers_;
+  std::map<std::pair<WorkerId, WorkerId>, TimePoint> broken_links_;  // (reader, producer), with the expiry time.
+  uint64_t task_memory_bytes_ = UINT64_MAX;
+};
+
+}  // namespace tercet
