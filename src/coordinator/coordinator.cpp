@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "coordinator/api/batch_routes.h"
 #include "coordinator/api_fence.h"
 #include "coordinator/control_view.h"
 #include "coordinator/isolation_detector.h"
@@ -37,11 +38,13 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   MetadataStore store(config, restart_process, [&](uint64_t epoch) { return detector.is_leader_isolated(epoch); });
   control_view.set_leader_epoch(store.get_epoch());
   Membership membership(store);
+  WorkerSessions sessions(store.get_epoch(), membership, rpc_server);
   add_api_fence(http_server, store, membership, config.workers.size());
   store.seal_old_entries();
   StorageService storage(config, store, membership, rpc_server, http_server);
-  Scheduler scheduler(store.get_epoch(), membership, storage);
-  const LeaderServices services{store, membership, storage, scheduler, !config.credentials.certificate_path.empty()};
+  Scheduler scheduler(sessions, membership, storage);
+  const LeaderServices services{
+      store, membership, storage, scheduler, !config.credentials.certificate_path.empty(), config.rates};
   BatchService batches(services);
   storage.start_collection();
   scheduler.start_serving(rpc_server);

@@ -6,6 +6,7 @@
 #include <string>
 #include <variant>
 
+#include "protocol/part.h"
 #include "storage/stored_segment.h"
 #include "task/coverage.h"
 #include "task/task.h"
@@ -80,6 +81,7 @@ struct PartAssignment {
   uint64_t expected_bytes = 0;
   bool is_in_memory = false;                  // Whether the part waits for its export in memory.
   std::optional<SegmentPlacement> placement;  // Set if the part is stored.
+  PartLayout layout;
 };
 
 struct TaskAssignment {
@@ -112,12 +114,14 @@ struct JobTraffic {
   uint64_t received_bytes = 0;  // Includes what the worker read from its own outputs.
   uint64_t network_bytes = 0;
   uint64_t spilled_bytes = 0;
+  uint64_t unused_bytes = 0;  // Received from a source that was lost before its end.
 
   void add_traffic(const JobTraffic& other) {
     written_bytes += other.written_bytes;
     received_bytes += other.received_bytes;
     network_bytes += other.network_bytes;
     spilled_bytes += other.spilled_bytes;
+    unused_bytes += other.unused_bytes;
   }
 };
 
@@ -138,6 +142,8 @@ struct InputProgress {
   AttemptId awaited_source = 0;  // The source for whose bytes a reader is blocked, or 0.
   std::vector<AttemptId> unreachable_sources;
   std::vector<AttemptId> lost_sources;  // Missing or corrupt on their worker.
+
+  bool has_failed_source() const { return !unreachable_sources.empty() || !lost_sources.empty(); }
 };
 
 enum class AttemptState : uint8_t {
@@ -179,7 +185,7 @@ struct TaskProgress {
   uint64_t work_count = 0;  // Increases whenever the task reads, computes or writes.
   InputProgress input;
 
-  uint32_t claimed_unit_count = 0;  // A scan can no longer give up this prefix of its units.
+  uint32_t claimed_unit_count = 0;  // The prefix of its units that is fixed; UINT32_MAX once it takes no more.
   uint64_t scanned_record_count = 0;
   double disk_wait_seconds = 0;  // The mean over the scan's threads.
   // The last ScanUpdate that asked to remove units, and those that were still unclaimed.
@@ -225,6 +231,10 @@ inline constexpr Duration kHeartbeatInterval = 500ms;
 
 // A larger cluster has more chances of one late heartbeat, so it waits longer.
 constexpr Duration get_heartbeat_timeout(size_t worker_count) { return 2s + Duration(2 * worker_count); }
+
+// The silence after which a worker gets no tasks: 0.6 s, and all that a large or overloaded cluster adds to the
+// timeout.
+constexpr Duration get_suspicion_timeout(Duration heartbeat_timeout) { return heartbeat_timeout - 1400ms; }
 
 // A worker's last answer from a leader.
 struct LeaderContact {

@@ -3,28 +3,53 @@
 namespace tercet {
 namespace {
 
-// Two attempts per thread hide the wait for the network, the disk and the next assignment.
+// Two tasks per thread hide the wait for the network, the disk and the next assignment.
 constexpr int64_t kOversubscription = 2;
 // The longest that a busy batch yields to newer ones.
 constexpr Clock::duration kMaxPenalty = 2s;
+// How long a recovery or a task of a higher priority waits before it preempts others. A worker that restarts within
+// this time makes the recovery of its outputs unnecessary.
+constexpr Clock::duration kPreemptionDelay = 1s;
+// How long a task waits for the scans of another batch with its priority, or for parts that no exporter fetches.
+constexpr Clock::duration kTimeSlice = 30s;
+constexpr Clock::duration kMaxPartWait = 5s;
 
 }  // namespace
 
 AdmissionQueue::AdmissionQueue(const WorkerMemory& memory, uint32_t thread_count)
-    : main_pool_{static_cast<int64_t>(memory.task_bytes), kOversubscription * thread_count},
+    : task_bytes_(static_cast<int64_t>(memory.task_bytes)),
+      main_pool_{task_bytes_, kOversubscription * thread_count},
       interactive_pool_{static_cast<int64_t>(memory.interactive_bytes), kOversubscription * thread_count} {}
 
-void AdmissionQueue::add_attempt(const TaskAssignment& assignment, Clock::time_point now) {
-  entries_.push_back({assignment.name.id, assignment.batch_id, assignment.priority, assignment.order,
-                      assignment.is_interactive, static_cast<int64_t>(assignment.memory_bytes), assignment.thread_count,
-                      now});
+void AdmissionQueue::add_task(const TaskAssignment& assignment, Clock::time_point now) {
+  Entry entry{.id = assignment.get_id(),
+              .batch_id = assignment.batch_id,
+              .priority = assignment.priority,
+              .order = assignment.order,
+              .is_interactive = assignment.is_interactive,
+              .is_recovery = assignment.is_recovery,
+              .is_scan = assignment.is_scan(),
+              .has_parts = !assignment.parts.empty(),
+              .thread_count = assignment.thread_count,
+              .time = now};
+  for (const AttemptAssignment& attempt : assignment.attempts) {
+    entry.memory_bytes += static_cast<int64_t>(attempt.memory_bytes);
+  }
+  for (const PartAssignment& part : assignment.parts) {
+    if (part.is_in_memory && !entry.is_interactive) entry.part_bytes += static_cast<int64_t>(part.expected_bytes);
+  }
+  // Parts that can never fit beside their task go to the disk.
+  if (entry.memory_bytes + entry.part_bytes > task_bytes_) entry.part_bytes = 0;
+  entries_.push_back(std::move(entry));
   batches_.try_emplace(assignment.batch_id, now);
 }
 
+// A recovery precedes every priority, because the tasks that wait for it hold memory.
 AdmissionQueue::Entry* AdmissionQueue::find_next_entry() {
   const auto get_rank = [&](const Entry& entry) {
     const BatchUse& batch = batches_.at(entry.batch_id);
-    return std::tuple(-entry.priority, batch.start_time + std::min(batch.run_time, kMaxPenalty), entry.order);
+    return std::tuple(!entry.is_recovery, -int64_t{entry.priority},
+                      batch.start_time + std::min(batch.run_time, kMaxPenalty), entry.order);
   };
   Entry* next = nullptr;
   for (Entry& entry : entries_) {
@@ -33,42 +58,90 @@ AdmissionQueue::Entry* AdmissionQueue::find_next_entry() {
   return next;
 }
 
-std::optional<AttemptId> AdmissionQueue::admit_attempt(Clock::time_point now) {
+std::optional<TaskId> AdmissionQueue::admit_task(Clock::time_point now) {
+  // The tasks that wait for a recovery leave their threads idle.
   const auto fits = [](const Entry& entry, const Pool& pool) {
-    return entry.memory_bytes <= pool.free_bytes && entry.thread_count <= pool.free_thread_count;
+    return entry.memory_bytes + entry.part_bytes <= pool.free_bytes &&
+           (entry.is_recovery || entry.thread_count <= pool.free_thread_count);
   };
   for (Entry& entry : entries_) {
     if (entry.pool == nullptr && entry.is_interactive && fits(entry, interactive_pool_)) {
       return admit_entry(entry, interactive_pool_, now);
     }
   }
-  // No attempt overtakes the next one, or a large attempt would never find its memory free.
+  // No task overtakes the next one, or a large task would never find its memory free.
   Entry* next = find_next_entry();
-  if (next == nullptr || (!fits(*next, main_pool_) && main_pool_.attempt_count > 0)) return std::nullopt;
+  const bool is_pool_empty = main_pool_.task_count == 0 && reserved_part_bytes_ == 0;
+  if (next == nullptr || !(fits(*next, main_pool_) || is_pool_empty)) return std::nullopt;
   return admit_entry(*next, main_pool_, now);
 }
 
-AttemptId AdmissionQueue::admit_entry(Entry& entry, Pool& pool, Clock::time_point now) {
-  pool.free_bytes -= entry.memory_bytes;
+TaskId AdmissionQueue::admit_entry(Entry& entry, Pool& pool, Clock::time_point now) {
+  pool.free_bytes -= entry.memory_bytes + entry.part_bytes;
   pool.free_thread_count -= entry.thread_count;
-  ++pool.attempt_count;
+  ++pool.task_count;
   entry.pool = &pool;
   entry.time = now;
   batches_.at(entry.batch_id).start_time = now;
   return entry.id;
 }
 
-void AdmissionQueue::remove_attempt(AttemptId id, Clock::time_point now) {
+void AdmissionQueue::remove_task(TaskId id, Clock::time_point now) {
   const auto entry = std::ranges::find(entries_, id, &Entry::id);
   const std::string batch_id = entry->batch_id;
   if (Pool* pool = entry->pool) {
-    pool->free_bytes += entry->memory_bytes;
+    pool->free_bytes += entry->memory_bytes + entry->part_bytes;
     pool->free_thread_count += entry->thread_count;
-    --pool->attempt_count;
+    --pool->task_count;
     batches_.at(batch_id).run_time += now - entry->time;
   }
   entries_.erase(entry);
   if (!std::ranges::contains(entries_, batch_id, &Entry::batch_id)) batches_.erase(batch_id);
+}
+
+Preemption AdmissionQueue::select_preemption(std::span<const TaskId> blocked_readers, Clock::time_point now) {
+  const Entry* next = find_next_entry();
+  if (next == nullptr || now - next->time < kPreemptionDelay) return {};
+  Preemption preemption;
+  int64_t blocked_bytes = 0;
+  const Entry* youngest_reader = nullptr;
+  for (const Entry& entry : entries_) {
+    if (entry.pool != &main_pool_) continue;
+    const bool is_outranked = next->is_recovery || next->priority > entry.priority;
+    const bool has_used_time_slice = next->priority == entry.priority && next->batch_id != entry.batch_id &&
+                                     now - std::max(entry.time, next->time) > kTimeSlice;
+    if (entry.is_scan && !entry.is_recovery && (is_outranked || has_used_time_slice)) {
+      preemption.stopped_scans.push_back(entry.id);
+    }
+    if (!std::ranges::contains(blocked_readers, entry.id)) continue;
+    blocked_bytes += entry.memory_bytes + entry.part_bytes;
+    if (youngest_reader == nullptr || entry.time >= youngest_reader->time) youngest_reader = &entry;
+  }
+  // Cancelling a reader repeats its traffic, so it only breaks a deadlock.
+  if (next->is_recovery && youngest_reader != nullptr && next->memory_bytes + blocked_bytes > task_bytes_) {
+    preemption.cancelled_reader = youngest_reader->id;
+  }
+  // Parts hold back the tasks that would write further parts, but must not hold back other work for long.
+  const bool is_blocked_by_parts =
+      reserved_part_bytes_ > 0 &&
+      next->memory_bytes + next->part_bytes + blocked_bytes + reserved_part_bytes_ > task_bytes_;
+  preemption.spills_parts = is_blocked_by_parts && now - next->time > (next->has_parts ? kTimeSlice : kMaxPartWait);
+  return preemption;
+}
+
+bool AdmissionQueue::try_reserve_part_bytes(TaskId id, int64_t size) {
+  Entry& entry = *std::ranges::find(entries_, id, &Entry::id);
+  const int64_t excess_size = std::max<int64_t>(0, size - entry.part_bytes);
+  if (excess_size > std::max<int64_t>(0, main_pool_.free_bytes)) return false;
+  main_pool_.free_bytes -= excess_size;
+  entry.part_bytes -= size - excess_size;
+  reserved_part_bytes_ += size;
+  return true;
+}
+
+void AdmissionQueue::release_part_bytes(int64_t size) {
+  main_pool_.free_bytes += size;
+  reserved_part_bytes_ -= size;
 }
 
 }  // namespace tercet

@@ -7,43 +7,63 @@
 
 namespace tercet {
 
-// Decides which of a worker's queued attempts start, so that their memory fits and no batch starves another.
-// Not thread-safe.
+// What must make room for a queued task that should not wait any longer.
+struct Preemption {
+  std::vector<TaskId> stopped_scans;  // They end after their claimed units, and the leader assigns the rest again.
+  std::optional<TaskId> cancelled_reader;
+  bool spills_parts = false;
+};
+
+// Decides which of a worker's queued tasks start, so that their memory and that of the parts which wait for an exporter
+// fit, and no batch starves another. Reads no clock; not thread-safe.
 class AdmissionQueue {
  public:
   AdmissionQueue(const WorkerMemory& memory, uint32_t thread_count);
 
-  void add_attempt(const TaskAssignment& assignment, Clock::time_point now);
-  // Returns an attempt that may start now, and charges its memory and threads.
-  std::optional<AttemptId> admit_attempt(Clock::time_point now);
-  // Removes a queued or admitted attempt.
-  void remove_attempt(AttemptId id, Clock::time_point now);
+  void add_task(const TaskAssignment& assignment, Clock::time_point now);
+  // Returns a task that may start now, and charges its threads, its memory and the expected size of its parts.
+  std::optional<TaskId> admit_task(Clock::time_point now);
+  // Removes a queued or admitted task.
+  void remove_task(TaskId id, Clock::time_point now);
+  // Call it after admit_task has returned nullopt. `blocked_readers` are the running tasks that wait for a lost source.
+  Preemption select_preemption(std::span<const TaskId> blocked_readers, Clock::time_point now);
+
+  // Charges a part's memory, first to the size that its task expected. The charge outlives the task.
+  bool try_reserve_part_bytes(TaskId id, int64_t size);
+  void release_part_bytes(int64_t size);
+  int64_t get_idle_bytes() const { return main_pool_.free_bytes; }
 
  private:
   struct Pool {
     int64_t free_bytes = 0;
     int64_t free_thread_count = 0;
-    size_t attempt_count = 0;
+    size_t task_count = 0;
   };
   struct Entry {
-    AttemptId id = 0;
+    TaskId id = 0;
     std::string batch_id;
     int32_t priority = 0;
     uint64_t order = 0;
     bool is_interactive = false;
+    bool is_recovery = false;
+    bool is_scan = false;
+    bool has_parts = false;
     int64_t memory_bytes = 0;
+    int64_t part_bytes = 0;  // Expected and not yet reserved.
     int64_t thread_count = 0;
     Clock::time_point time;  // Of queueing, then of admission.
     Pool* pool = nullptr;    // Set while admitted.
   };
-  // A batch's next attempt is due when it last started one, plus a penalty for its recent use of this worker.
+  // A batch's next task is due when it last started one, plus a penalty for its recent use of this worker.
   struct BatchUse {
     Clock::time_point start_time;
     Clock::duration run_time{};
   };
   Entry* find_next_entry();
-  AttemptId admit_entry(Entry& entry, Pool& pool, Clock::time_point now);
+  TaskId admit_entry(Entry& entry, Pool& pool, Clock::time_point now);
 
+  int64_t task_bytes_;
+  int64_t reserved_part_bytes_ = 0;  // Of the main pool.
   Pool main_pool_;
   Pool interactive_pool_;
   std::list<Entry> entries_;

@@ -1,83 +1,80 @@
 #pragma once
 
-#include <mutex>
-
-#include "exchange/chunk_file.h"
-#include "exchange/prefetcher.h"
-#include "storage/scratch_file_pool.h"
+#include "exchange/input_reader.h"
+#include "exchange/output_writer.h"
+#include "worker/part_store.h"
 #include "worker/storage_node.h"
 
 namespace tercet {
 
-// What an attempt needs from its worker.
-struct AttemptEnvironment {
+// What tasks need from their worker.
+struct TaskEnvironment {
   Path scratch_directory;
   size_t max_request_count = 0;  // Per input reader.
   RpcClient& client;
   StorageNode& storage;
-  Prefetcher& prefetcher;
-  ScratchFilePool& part_files;
-  std::function<std::shared_ptr<const TaskOutput>(AttemptId)> find_local_output;
+  OutputStore& outputs;
+  PartStore& parts;
+  MemoryBudget& read_buffer_budget;
   std::function<std::shared_ptr<const Bytes>(const AttemptName&, const std::stop_token&)> fetch_parameters;
 };
 
-// What remains of an attempt after it ends.
-struct AttemptOutcome {
-  AttemptStatus status;
-  std::shared_ptr<const TaskOutput> output;
-  std::shared_ptr<const File> part_file;  // A part that waits for its export; deleted with the last reference.
-};
-
-// One execution of a task function, and the context that the function sees.
+// The context in which one stage's function runs within a task, and the outputs that it writes.
 class TaskAttempt final : public TaskContext {
  public:
-  TaskAttempt(const AttemptEnvironment& environment, TaskAssignment assignment);
+  // All arguments outlive the attempt.
+  TaskAttempt(const TaskEnvironment& environment, const TaskAssignment& task, const AttemptAssignment& assignment);
 
-  const TaskAssignment& get_assignment() const { return assignment_; }
-  // Grows while the attempt runs.
-  std::shared_ptr<const TaskOutput> get_output() const { return output_; }
-  // Runs the task function on the calling thread. Failures are returned in the status.
-  AttemptOutcome run_attempt();
+  // These three are for the task's thread. The first two precede and follow the function, and throw if they fail.
+  void prepare_attempt();
+  void finish_outputs(const Coverage& coverage);
+  // Frees the attempt's memory. `error` is null if it has succeeded.
+  AttemptStatus end_attempt(const std::exception_ptr& error);
+
+  // The remaining methods are thread-safe.
+  const AttemptAssignment& get_assignment() const { return assignment_; }
   void cancel_attempt() { stop_source_.request_stop(); }
-  // Cancels the attempt if it is reading an input, or when it next opens one.
-  void stop_input();
+  bool is_cancelled() const { return stop_source_.stop_requested(); }
+  AttemptInputs& get_inputs() { return inputs_; }
+  uint64_t get_work_count() const { return work_count_ + inputs_.get_progress(); }
 
   ByteSpan get_stage_parameters() const override;
-  ByteSpan get_task_parameters() const override { return assignment_.task_parameters; }
-  uint32_t get_task_index() const override { return assignment_.segments.empty() ? assignment_.name.units[0] : 0; }
-  const Schema& get_schema() const override { return assignment_.schema; }
+  ByteSpan get_task_parameters() const override { return task_.task_parameters; }
+  uint32_t get_task_index() const override { return task_.is_scan() ? 0 : assignment_.name.units.at(0); }
+  const Schema& get_schema() const override { return task_.schema; }
   MemoryBudget& get_memory() override { return budget_; }
-  size_t get_thread_count() const override { return assignment_.thread_count; }
+  size_t get_thread_count() const override { return task_.thread_count; }
   void check_cancelled() const override;
-  std::span<const SegmentInfo> get_segments() const override { return assignment_.segments; }
-  std::unique_ptr<ScanPass> start_pass(BlockKind kind) override;
+  std::span<const SegmentInfo> get_segments() const override { return segments; }  // LEGACY
+  std::unique_ptr<ScanPass> start_pass(BlockKind kind) override;                   // LEGACY
+  std::vector<SegmentInfo> segments;                                               // LEGACY
   std::unique_ptr<ChunkReader> open_input(StageId stage, std::span<const PartitionRange> ranges) override;
-  ChunkWriter& open_output() override;
-  SegmentWriter& open_part() override;
+  ChunkWriter& open_output() override { return output_writer_->open_writer(); }
+  SegmentWriter& open_part(size_t output_index) override;
+  SegmentWriter& open_part() override { return open_part(0); }  // LEGACY
   File create_spill_file() override { return File::create_temporary(environment_.scratch_directory); }
   void record_spilled_bytes(JobIndex job, uint64_t size) override;
 
  private:
-  void execute_function(AttemptOutcome& outcome);
-  void finish_part(AttemptOutcome& outcome);
-  void describe_failure(const std::exception& exception, AttemptStatus& status);
+  struct OpenPart {
+    std::shared_ptr<PartBuffer> file;
+    std::unique_ptr<SegmentWriter> writer;
+  };
+  AttemptPart finish_part(uint32_t output_index);
 
-  const AttemptEnvironment& environment_;
-  TaskAssignment assignment_;
+  const TaskEnvironment& environment_;
+  const TaskAssignment& task_;
+  const AttemptAssignment& assignment_;
   std::stop_source stop_source_;
   MemoryBudget budget_;
   std::shared_ptr<const Bytes> fetched_parameters_;
-
-  const std::shared_ptr<TaskOutput> output_ = std::make_shared<TaskOutput>();
+  AttemptInputs inputs_;
+  std::unique_ptr<OutputWriter> output_writer_;
+  mutable std::atomic<uint64_t> work_count_ = 0;
 
   std::mutex mutex_;
-  std::list<ChunkFile> chunk_files_;
-  std::shared_ptr<File> part_file_;
-  std::optional<SegmentWriter> part_writer_;
-  std::map<JobIndex, JobTraffic> traffic_;
-  std::vector<SegmentInfo> interrupted_segments_;  // Those that a cursor had open when it was destroyed.
-  size_t open_input_count_ = 0;
-  bool is_input_stopped_ = false;
+  std::vector<OpenPart> parts_;
+  AttemptStatus status_;
 };
 
 }  // namespace tercet

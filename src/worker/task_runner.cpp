@@ -2,19 +2,25 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
 #include <thread>
 
-#include "base/failpoint.h"
 #include "base/parallel.h"
-#include "protocol/part.h"
 #include "worker/resident_memory.h"
 
 namespace tercet {
 namespace {
 
-// A prefetch thread has a buffer, a stack and a connection. They fit the worker's allowance for overhead.
-size_t choose_prefetch_thread_count(uint64_t memory_cap_bytes) {
-  return std::clamp<size_t>(memory_cap_bytes / (64 * kMiB), 1, 16);
+constexpr Duration kPreemptionCheckInterval = 250ms;
+constexpr Duration kMaintenanceInterval = 500ms;
+// A request in flight takes this much of the client's memory.
+constexpr size_t kRequestBytes = 40 * kKiB;
+constexpr size_t kMinRequestCount = 4;
+constexpr size_t kMaxRequestCount = 16;
+
+// A part that waits for its exporter does not survive a restart.
+bool can_survive_restart(const AttemptStatus& status) {
+  return std::ranges::all_of(status.parts, &AttemptPart::is_delivered);
 }
 
 }  // namespace
@@ -23,53 +29,46 @@ TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, 
                        LeaderConnection& leader, StorageNode& storage)
     : leader_(leader),
       memory_cap_bytes_(config.memory_bytes),
-      prefetcher_(client, part_files_, config.data_directory / "scratch",
-                  choose_prefetch_thread_count(memory_cap_bytes_)),
-      environment_{config.data_directory / "scratch",
-                   std::clamp<size_t>(memory.client_bytes / (40 * kKiB), 4, 16),
-                   client,
-                   storage,
-                   prefetcher_,
-                   part_files_,
-                   [this](AttemptId id) { return find_files(id).output; },
-                   std::bind_front(&TaskRunner::fetch_parameters, this)},
-      queue_(memory, config.thread_count) {
-  std::filesystem::remove_all(environment_.scratch_directory);
-  std::filesystem::create_directories(environment_.scratch_directory);
-  std::thread(&TaskRunner::delete_files, this).detach();
-  std::thread(&TaskRunner::admit_attempts, this).detach();
-  add_handlers(server);
+      queue_(memory, config.thread_count),
+      outputs_(server, {.directory = config.data_directory / "scratch",
+                        .memory_cap_bytes = memory_cap_bytes_,
+                        .get_idle_bytes = [this] { return get_idle_bytes(); }}),
+      parts_(server, config.data_directory / "scratch", build_part_memory()),
+      read_buffer_budget_(memory.scan_bytes),
+      environment_{
+          .scratch_directory = config.data_directory / "scratch",
+          .max_request_count = std::clamp(memory.client_bytes / kRequestBytes, kMinRequestCount, kMaxRequestCount),
+          .client = client,
+          .storage = storage,
+          .outputs = outputs_,
+          .parts = parts_,
+          .read_buffer_budget = read_buffer_budget_,
+          .fetch_parameters = std::bind_front(&TaskRunner::fetch_parameters, this)} {
+  for (const Bytes& message : outputs_.take_loaded_statuses()) {
+    auto status = decode_message<AttemptStatus>(message);
+    const AttemptId id = status.name.id;
+    succeeded_attempts_[id] = std::move(status);
+  }
+  std::thread(&TaskRunner::maintain_files, this).detach();
+  std::thread(&TaskRunner::admit_tasks, this).detach();
 }
 
-template <class Request>
-void TaskRunner::add_output_handler(RpcServer& server, std::string_view failpoint) {
-  server.add_handler<Request>(
-      HandlerKind::kInline, [this, failpoint](const Request& request, ByteSpan, const Responder& responder) {
-        evaluate_failpoint(failpoint);
-        const auto output = find_files(request.attempt_id).output;
-        if (!output) throw_error(ErrorCode::kNotFound, "attempt {:016x} has no output here", request.attempt_id);
-        output->serve_request(request, responder);
-      });
+PartMemory TaskRunner::build_part_memory() {
+  const auto try_reserve_bytes = [this](TaskId id, int64_t size) {
+    const std::scoped_lock lock(mutex_);
+    return queue_.try_reserve_part_bytes(id, size);
+  };
+  const auto release_bytes = [this](int64_t size) {
+    const std::scoped_lock lock(mutex_);
+    queue_.release_part_bytes(size);
+    admission_condition_.notify_one();
+  };
+  return {try_reserve_bytes, release_bytes, [this] { return get_idle_bytes(); }};
 }
 
-void TaskRunner::add_handlers(RpcServer& server) {
-  add_output_handler<FetchChunksRequest>(server, "exchange.before_serve");
-  add_output_handler<PrefetchChunksRequest>(server, "exchange.before_serve_prefetch");
-  server.add_handler<ReadPartRequest>(
-      HandlerKind::kInline, [this](const ReadPartRequest& request, ByteSpan, const Responder& responder) {
-        evaluate_failpoint("part.before_serve");
-        const auto file = find_files(request.attempt_id).part_file;
-        if (!file) throw_error(ErrorCode::kNotFound, "attempt {:016x} has no part here", request.attempt_id);
-        responder.send_response(get_file_location(*file),
-                                {.extents = {{file, 0, request.has_payload ? file->get_size() : 0}}});
-      });
-}
-
-AttemptOutcome TaskRunner::find_files(AttemptId id) {
+int64_t TaskRunner::get_idle_bytes() {
   const std::scoped_lock lock(mutex_);
-  const auto entry = entries_.find(id);
-  if (entry == entries_.end()) return {};
-  return {.output = entry->second.outcome.output, .part_file = entry->second.outcome.part_file};
+  return queue_.get_idle_bytes();
 }
 
 std::shared_ptr<const Bytes> TaskRunner::fetch_parameters(const AttemptName& name, const std::stop_token& stop_token) {
@@ -89,107 +88,153 @@ std::shared_ptr<const Bytes> TaskRunner::fetch_parameters(const AttemptName& nam
   return cached_parameters_ = parameters;
 }
 
-void TaskRunner::execute_command(WorkerCommand command) {
-  if (auto* prefetch = std::get_if<PrefetchAssignment>(&command))
-    return prefetcher_.start_prefetch(std::move(*prefetch));
-  if (auto* cancellation = std::get_if<PrefetchCancellation>(&command))
-    return prefetcher_.cancel_prefetch(*cancellation);
+void TaskRunner::execute_commands(std::vector<WorkerCommand> commands) {
+  for (const WorkerCommand& command : commands) {
+    const auto* action = std::get_if<AttemptCommand>(&command);
+    if (action == nullptr) continue;
+    if (action->action == AttemptAction::kDiscard) parts_.delete_parts(action->id);
+    if (action->action == AttemptAction::kDeletePart) parts_.delete_parts(action->id, action->output_index);
+  }
   const std::scoped_lock lock(mutex_);
+  for (WorkerCommand& command : commands) execute_command(std::move(command));
+  start_admitted_tasks();
+}
+
+void TaskRunner::execute_command(WorkerCommand command) {
   if (auto* assignment = std::get_if<TaskAssignment>(&command)) {
-    queue_.add_attempt(*assignment, Clock::now());
-    Entry& entry = entries_[assignment->name.id];
-    entry.outcome.status.name = assignment->name;
-    entry.attempt = std::make_unique<TaskAttempt>(environment_, std::move(*assignment));
-    entry.outcome.output = entry.attempt->get_output();
-  } else {
-    apply_action(std::get<AttemptCommand>(command));
+    queue_.add_task(*assignment, Clock::now());
+    const TaskId id = assignment->get_id();
+    tasks_[id].task = std::make_unique<WorkerTask>(environment_, std::move(*assignment));
+  } else if (const auto* action = std::get_if<AttemptCommand>(&command)) {
+    apply_action(*action);
+  } else if (const auto* update = std::get_if<ScanUpdate>(&command)) {
+    if (tasks_.contains(update->task_id)) tasks_.at(update->task_id).task->get_scan_units().apply_update(*update);
+  } else if (const auto* replacement = std::get_if<SourceReplacement>(&command)) {
+    for (auto& [id, entry] : tasks_) entry.task->replace_source(*replacement);
   }
-  start_admitted_attempts();
 }
 
-void TaskRunner::apply_action(AttemptCommand command) {
-  const auto match = entries_.find(command.id);
-  if (match == entries_.end()) return;
-  Entry& entry = match->second;
-  if (entry.attempt && !entry.is_started) {
-    record_outcome(command.id, {.status = {.name = entry.outcome.status.name, .state = AttemptState::kCancelled}});
-  } else if (command.action == AttemptAction::kStopInput) {
-    if (entry.attempt) entry.attempt->stop_input();
-  } else if (entry.attempt) {
-    entry.is_discarded = true;
-    entry.attempt->cancel_attempt();
-  } else {
-    discarded_files_.push_back(std::move(entry.outcome.part_file));
-    entry.outcome.status.is_part_exported = true;
+void TaskRunner::apply_action(const AttemptCommand& command) {
+  if (const auto entry = succeeded_attempts_.find(command.id); entry != succeeded_attempts_.end()) {
     if (command.action == AttemptAction::kDiscard) {
-      discarded_files_.push_back(std::move(entry.outcome.output));
-      entries_.erase(match);
+      succeeded_attempts_.erase(entry);
+      discard_outputs(command.id);
+    } else if (command.action == AttemptAction::kDeletePart && !can_survive_restart(entry->second)) {
+      entry->second.parts.at(command.output_index).is_exported = true;
+      schedule_save(entry->second);
     }
-    discarded_condition_.notify_one();
+    return;
+  }
+  for (auto& [id, entry] : tasks_) {
+    TaskAttempt* attempt = entry.task->find_attempt(command.id);
+    if (attempt == nullptr) continue;
+    if (command.action == AttemptAction::kDiscard || !entry.is_admitted) attempt->cancel_attempt();
+    if (!entry.is_admitted && entry.task->is_cancelled()) {
+      end_task(id, entry.task->describe_attempts(AttemptState::kCancelled));
+    }
+    return;
   }
 }
 
-void TaskRunner::start_admitted_attempts() {
-  while (const auto id = queue_.admit_attempt(Clock::now())) {
-    Entry& entry = entries_.at(*id);
-    entry.is_started = true;
+void TaskRunner::discard_outputs(AttemptId id) {
+  outputs_.discard_output(id);
+  discarded_ids_.push_back(id);
+}
+
+void TaskRunner::schedule_save(const AttemptStatus& status) {
+  if (!can_survive_restart(status)) return;
+  unsaved_ids_.push_back(status.name.id);
+  maintenance_condition_.notify_one();
+}
+
+void TaskRunner::start_admitted_tasks() {
+  while (const auto id = queue_.admit_task(Clock::now())) {
+    TaskEntry& entry = tasks_.at(*id);
+    entry.is_admitted = true;
     try {
-      std::thread(&TaskRunner::run_attempt, this, std::ref(*entry.attempt)).detach();
+      std::thread(&TaskRunner::run_task, this, std::ref(*entry.task)).detach();
     } catch (const std::system_error& error) {
-      record_outcome(*id, {.status = {entry.outcome.status.name, AttemptState::kFailedTransiently, error.what()}});
+      std::vector<AttemptStatus> statuses = entry.task->describe_attempts(AttemptState::kFailedTransiently);
+      for (AttemptStatus& status : statuses) status.error_message = error.what();
+      end_task(*id, std::move(statuses));
     }
   }
 }
 
-void TaskRunner::run_attempt(TaskAttempt& attempt) {
-  if (!attempt.get_assignment().is_interactive) lower_thread_priority();
+bool TaskRunner::preempt_tasks() {
+  std::vector<TaskId> blocked_readers;
+  for (auto& [id, entry] : tasks_) {
+    if (entry.task->get_progress().input.has_failed_source()) blocked_readers.push_back(id);
+  }
+  const Preemption preemption = queue_.select_preemption(blocked_readers, Clock::now());
+  for (const TaskId id : preemption.stopped_scans) tasks_.at(id).task->get_scan_units().close_queue();
+  if (const auto id = preemption.cancelled_reader) tasks_.at(*id).task->find_attempt(*id)->cancel_attempt();
+  return preemption.spills_parts;
+}
+
+// A task's thread cannot start the next task, which would inherit its priority.
+void TaskRunner::admit_tasks() {
+  for (std::unique_lock lock(mutex_);; admission_condition_.wait_for(lock, kPreemptionCheckInterval)) {
+    start_admitted_tasks();
+    must_spill_parts_ = preempt_tasks();
+  }
+}
+
+void TaskRunner::run_task(WorkerTask& task) {
+  if (!task.get_assignment().is_interactive) lower_thread_priority();
   release_heap_pages(memory_cap_bytes_);
   release_program_pages(memory_cap_bytes_);
-  AttemptOutcome outcome = attempt.run_attempt();
-  AttemptStatus& status = outcome.status;
-  // An attempt whose input was stopped normally runs here again, and reuses the copy.
-  if (status.state != AttemptState::kCancelled) {
-    for (const auto& [job, traffic] : prefetcher_.finish_task(status.name)) status.traffic[job].add_traffic(traffic);
+  std::vector<AttemptStatus> statuses = task.run_task();
+  for (const auto& [attempt, status] : std::views::zip(task.get_assignment().attempts, statuses)) {
+    const bool has_failed =
+        status.state > AttemptState::kCancelled && !task.find_attempt(status.name.id)->is_cancelled();
+    spdlog::log(has_failed ? spdlog::level::warn : spdlog::level::debug,
+                "attempt_ended id={:016x} task={:016x} plan={} stage={} function={} seconds={:.3f} error={:?}",
+                status.name.id, status.task_id, status.name.plan_id, status.name.stage, attempt.function,
+                status.run_seconds, status.error_message);
   }
-  spdlog::log(status.state <= AttemptState::kCancelled ? spdlog::level::debug : spdlog::level::warn,
-              "attempt_ended id={:016x} plan={} stage={} function={} seconds={:.3f} error={:?}", status.name.id,
-              status.name.plan_id, status.name.stage, attempt.get_assignment().function, status.run_seconds,
-              status.error_message);
-  const AttemptId id = status.name.id;
   const std::scoped_lock lock(mutex_);
-  record_outcome(id, std::move(outcome));
+  scanned_record_count_ += task.get_progress().scanned_record_count;
+  end_task(task.get_assignment().get_id(), std::move(statuses));
   admission_condition_.notify_one();
 }
 
-// An attempt's thread cannot start the next attempt, which would inherit its priority.
-void TaskRunner::admit_attempts() {
-  for (std::unique_lock lock(mutex_);; admission_condition_.wait(lock)) start_admitted_attempts();
-}
-
-void TaskRunner::record_outcome(AttemptId id, AttemptOutcome outcome) {
-  queue_.remove_attempt(id, Clock::now());
-  Entry& entry = entries_.at(id);
-  if (entry.is_discarded) outcome.status.state = AttemptState::kCancelled;
-  const AttemptState state = outcome.status.state;
-  ++ended_counts_[state == AttemptState::kSucceeded   ? "succeeded"
-                  : state == AttemptState::kCancelled ? "cancelled"
-                                                      : "failed"];
-  for (const auto& [job, traffic] : outcome.status.traffic) total_traffic_.add_traffic(traffic);
-  ended_attempts_.push_back(outcome.status);
+void TaskRunner::end_task(TaskId id, std::vector<AttemptStatus> statuses) {
+  for (AttemptStatus& status : statuses) {
+    if (tasks_.at(id).task->find_attempt(status.name.id)->is_cancelled()) status.state = AttemptState::kCancelled;
+    for (const auto& [job, traffic] : status.traffic) total_traffic_.add_traffic(traffic);
+    if (status.state == AttemptState::kSucceeded) {
+      ++ended_counts_["succeeded"];
+      succeeded_attempts_[status.name.id] = status;
+      schedule_save(status);
+    } else {
+      ++ended_counts_[status.state == AttemptState::kCancelled ? "cancelled" : "failed"];
+      discard_outputs(status.name.id);
+    }
+    ended_attempts_.push_back(std::move(status));
+  }
+  queue_.remove_task(id, Clock::now());
+  tasks_.erase(id);
   ended_condition_.notify_one();
-  entry.attempt.reset();
-  entry.outcome = std::move(outcome);
-  if (state != AttemptState::kSucceeded) apply_action({id, AttemptAction::kDiscard});
 }
 
-std::vector<AttemptStatus> TaskRunner::restart_session() {
-  prefetcher_.cancel_all_prefetches();
+std::vector<AttemptStatus> TaskRunner::list_attempts() {
   const std::scoped_lock lock(mutex_);
-  std::vector<AttemptStatus> statuses;
-  for (const auto& [id, entry] : entries_) {
-    if (!entry.is_discarded) statuses.push_back(entry.outcome.status);
+  auto statuses = std::ranges::to<std::vector>(succeeded_attempts_ | std::views::values);
+  for (auto& [id, entry] : tasks_) {
+    for (AttemptStatus& status : entry.task->describe_attempts(AttemptState::kRunning)) {
+      if (!entry.task->find_attempt(status.name.id)->is_cancelled()) statuses.push_back(std::move(status));
+    }
   }
   return statuses;
+}
+
+std::vector<TaskProgress> TaskRunner::list_progress() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<TaskProgress> progress;
+  progress.reserve(tasks_.size());
+  for (auto& [id, entry] : tasks_) progress.push_back(entry.task->get_progress());
+  return progress;
 }
 
 std::vector<AttemptStatus> TaskRunner::take_ended_attempts() {
@@ -200,22 +245,35 @@ std::vector<AttemptStatus> TaskRunner::take_ended_attempts() {
 
 void TaskRunner::collect_metrics(MetricsPage& page) {
   const std::scoped_lock lock(mutex_);
-  page.add_metric("active_attempts", "Queued and running task attempts.",
-                  std::ranges::count_if(entries_, [](const auto& entry) { return entry.second.attempt != nullptr; }));
+  page.add_metric("active_attempts", "Queued and running tasks.", tasks_.size());
   page.add_metric("attempts_total", "Ended task attempts by outcome.", "outcome", ended_counts_);
+  page.add_metric("scanned_records_total", "Records read by ended scans, each shared scan counted once.",
+                  scanned_record_count_);
   page.add_metric("exchange_written_bytes_total", "Bytes written for later rounds.", total_traffic_.written_bytes);
   page.add_metric("exchange_network_bytes_total", "Bytes fetched from other workers.", total_traffic_.network_bytes);
   page.add_metric("spilled_bytes_total", "Bytes written to spill files.", total_traffic_.spilled_bytes);
 }
 
-void TaskRunner::delete_files() {
+void TaskRunner::maintain_files() {
   lower_thread_priority();
   while (true) {
-    part_files_.delete_expired_files(Clock::now());
-    std::vector<std::shared_ptr<const void>> files;
     std::unique_lock lock(mutex_);
-    discarded_condition_.wait_for(lock, 1s, [&] { return !discarded_files_.empty(); });
-    files.swap(discarded_files_);
+    maintenance_condition_.wait_for(lock, kMaintenanceInterval, [&] { return !unsaved_ids_.empty(); });
+    std::map<AttemptId, Bytes> statuses;
+    for (const AttemptId id : std::exchange(unsaved_ids_, {})) {
+      if (succeeded_attempts_.contains(id)) statuses[id] = encode_message(succeeded_attempts_.at(id));
+    }
+    const std::vector<AttemptId> discarded_ids = std::exchange(discarded_ids_, {});
+    const bool must_spill_parts = must_spill_parts_;
+    lock.unlock();
+    for (auto& [id, status] : statuses) outputs_.save_output(id, std::move(status));
+    for (const AttemptId id : discarded_ids) parts_.delete_parts(id);
+    try {
+      if (must_spill_parts) parts_.move_parts_to_disk();
+      parts_.close_released_files();
+    } catch (const Error& error) {
+      spdlog::warn("parts_not_spilled error={:?}", std::string_view(error.what()));
+    }
   }
 }
 

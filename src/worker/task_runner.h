@@ -4,61 +4,71 @@
 
 #include "rpc/monitoring.h"
 #include "worker/admission_queue.h"
-#include "worker/task_attempt.h"
+#include "worker/worker_task.h"
 
 namespace tercet {
 
-// A worker's attempts: it runs them, serves their outputs, and keeps their statuses until the leader discards them.
-// Thread-safe. It lives as long as the process.
+// A worker's tasks: it runs them, and keeps the outputs and statuses of their attempts until the leader discards them,
+// also across a restart. Thread-safe. It lives as long as the process.
 class TaskRunner {
  public:
   TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, RpcServer& server, RpcClient& client,
              LeaderConnection& leader, StorageNode& storage);
 
-  // Does not block.
-  void execute_command(WorkerCommand command);
-  // Prepares the start of a session: ends the prefetches, which no leader adopts, and returns every attempt's status.
-  std::vector<AttemptStatus> restart_session();
+  // Does not block. Tasks are admitted after the last command, so their order does not depend on that of `commands`.
+  void execute_commands(std::vector<WorkerCommand> commands);
+  // Returns the status of every attempt that is running or has an output, for the start of a session.
+  std::vector<AttemptStatus> list_attempts();
+  std::vector<TaskProgress> list_progress();
   // Waits for attempts to end, and returns each status once.
   std::vector<AttemptStatus> take_ended_attempts();
+  uint64_t get_served_bytes() const { return outputs_.get_served_bytes(); }
   void collect_metrics(MetricsPage& page);
 
  private:
-  struct Entry {
-    std::unique_ptr<TaskAttempt> attempt;  // Until it ends.
-    bool is_started = false;
-    bool is_discarded = false;
-    AttemptOutcome outcome;
+  struct TaskEntry {
+    std::unique_ptr<WorkerTask> task;
+    bool is_admitted = false;
   };
-  void add_handlers(RpcServer& server);
-  template <class Request>
-  void add_output_handler(RpcServer& server, std::string_view failpoint);
-  void apply_action(AttemptCommand command);
-  void start_admitted_attempts();
-  void run_attempt(TaskAttempt& attempt);
-  void record_outcome(AttemptId id, AttemptOutcome outcome);
-  [[noreturn]] void delete_files();
-  [[noreturn]] void admit_attempts();
-  AttemptOutcome find_files(AttemptId id);
+  // The methods of this group require `mutex_`.
+  void execute_command(WorkerCommand command);
+  void apply_action(const AttemptCommand& command);
+  void discard_outputs(AttemptId id);
+  void schedule_save(const AttemptStatus& status);
+  void start_admitted_tasks();
+  // Returns whether the waiting parts must move to the disk.
+  bool preempt_tasks();
+  void end_task(TaskId id, std::vector<AttemptStatus> statuses);
+
+  void run_task(WorkerTask& task);
+  PartMemory build_part_memory();
+  int64_t get_idle_bytes();
   std::shared_ptr<const Bytes> fetch_parameters(const AttemptName& name, const std::stop_token& stop_token);
+  [[noreturn]] void admit_tasks();
+  [[noreturn]] void maintain_files();
 
   LeaderConnection& leader_;
-  uint64_t memory_cap_bytes_;
-  ScratchFilePool part_files_;  // Also for the prefetched input of parts.
-  Prefetcher prefetcher_;
-  AttemptEnvironment environment_;
+  const uint64_t memory_cap_bytes_;
 
-  std::mutex mutex_;
+  std::mutex mutex_;  // The stores call back into it, so `parts_` is never called under it.
   AdmissionQueue queue_;
-  std::map<AttemptId, Entry> entries_;
-  std::vector<AttemptStatus> ended_attempts_;
+  std::map<TaskId, TaskEntry> tasks_;
+  std::map<AttemptId, AttemptStatus> succeeded_attempts_;
+  std::vector<AttemptStatus> ended_attempts_;  // Not yet reported.
+  std::vector<AttemptId> unsaved_ids_;         // Their outputs are to survive a restart.
+  std::vector<AttemptId> discarded_ids_;       // They may have added parts after the command that deletes those.
+  bool must_spill_parts_ = false;
   std::condition_variable ended_condition_;
   std::condition_variable admission_condition_;
+  std::condition_variable maintenance_condition_;
   std::map<std::string, double> ended_counts_;  // By outcome.
   JobTraffic total_traffic_;
-  // Deleting a large file takes milliseconds, so a background thread drops the last references.
-  std::vector<std::shared_ptr<const void>> discarded_files_;
-  std::condition_variable discarded_condition_;
+  uint64_t scanned_record_count_ = 0;
+
+  OutputStore outputs_;
+  PartStore parts_;
+  MemoryBudget read_buffer_budget_;
+  const TaskEnvironment environment_;
 
   std::mutex parameters_mutex_;
   uint64_t cached_parameter_hash_ = 0;

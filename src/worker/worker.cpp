@@ -24,6 +24,7 @@ class LeaderSession {
       : leader_(leader), runner_(runner) {
     request_.description = {config.index,          incarnation, config.id,           config.machine,     config.address,
                             config.data_directory, getpid(),    config.thread_count, config.memory_bytes};
+    request_.description.rack = config.rack;
     request_.description.machine_core_count = get_cpu_count();
     request_.description.machine_memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   }
@@ -74,7 +75,9 @@ class LeaderSession {
       measure_load();
     }
     request_.session_id = session_id_;
-    request_.attempts = request_.session_id == 0 ? runner_.restart_session() : std::vector<AttemptStatus>();
+    request_.attempts = request_.session_id == 0 ? runner_.list_attempts() : std::vector<AttemptStatus>();
+    request_.progress = runner_.list_progress();
+    request_.load.served_bytes = runner_.get_served_bytes();
     request_.contact.silence_ms = std::chrono::duration_cast<Duration>(Clock::now() - contact_time_).count();
     PollRequest::Response response = leader_.call_leader(request_, get_call_options());
     if (response.session_id != request_.session_id) request_.received_command_count = 0;
@@ -82,10 +85,12 @@ class LeaderSession {
     if (response.session_id != 0) request_.contact = {response.epoch, response.worker_count};
     worker_count_ = request_.contact.worker_count;
     contact_time_ = Clock::now();
-    for (WorkerCommand& command : response.commands) {
-      runner_.execute_command(std::move(command));
-      ++request_.received_command_count;
-    }
+    request_.received_command_count += response.commands.size();
+    const auto is_restart = [](const WorkerCommand& command) {
+      return std::holds_alternative<SessionRestart>(command);
+    };
+    if (std::ranges::any_of(response.commands, is_restart)) session_id_ = 0;
+    runner_.execute_commands(std::move(response.commands));
   }
 
   void measure_load() {

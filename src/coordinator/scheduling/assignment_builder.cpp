@@ -54,7 +54,8 @@ TaskAssignment build_assignment(TaskId id, std::span<const Stage* const> stages,
     const bool is_stored = !part.stored_job_id.empty();
     task.parts.push_back({.word_count = part.word_count,
                           .expected_bytes = part.expected_bytes,
-                          .is_in_memory = !is_stored && !part.is_export_deferred});
+                          .is_in_memory = !is_stored && !part.is_export_deferred,
+                          .layout = part.layout});
     if (is_stored) task.parts.back().placement = replicas.place_output_segment(part.stored_job_id, worker);
   }
   return task;

@@ -52,6 +52,7 @@ struct PartDefinition {
   std::string stored_job_id;        // Set if the parts are stored rather than streamed.
   bool is_export_deferred = false;  // No part is exported before all exist, so the parts wait on disk.
   uint64_t expected_bytes = 0;      // Of one part.
+  PartLayout layout;
 };
 
 struct StageDefinition {

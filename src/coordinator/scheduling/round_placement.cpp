@@ -91,7 +91,7 @@ class RoundTargets {
     RoundTarget target{.worker = &worker, .max_attempt_count = static_cast<size_t>(max_attempt_count)};
     // Backups and moved tasks need room beyond an exact division.
     if (stage_.get_reassignment_count() > 0 || !stage_.has_pending_units()) ++target.max_attempt_count;
-    for (const AssignedTask* task : graph_.get_tasks().get_worker_tasks(worker.description.id)) {
+    for (const ScheduledTask* task : graph_.get_tasks().get_worker_tasks(worker.description.id)) {
       const Stage& other = task->get_first_stage();
       target.busy_thread_count += other.get_definition().thread_count;
       if (!other.is_scan() && other.has_parts() == stage_.has_parts() &&
@@ -164,7 +164,7 @@ AttemptSample compute_median_sample(const Stage& stage) {
 }
 
 // A task that is merely large, or that waits for a lost source, would not end sooner on another worker.
-bool is_straggler(const TaskGraph& graph, const AssignedTask& task, const AttemptSample& median) {
+bool is_straggler(const TaskGraph& graph, const ScheduledTask& task, const AttemptSample& median) {
   const TaskProgress& progress = task.progress;
   if (!progress.input.unreachable_sources.empty() || progress.run_seconds < kMinStragglerSeconds) return false;
   if (graph.get_workers().get_worker(task.worker).slowdown) return progress.run_seconds > median.run_seconds;
@@ -193,11 +193,11 @@ void rebalance_round(TaskGraph& graph, const Stage& stage) {
   if (targets.is_empty()) return;
   const AttemptSample median = compute_median_sample(stage);
   const double max_queue_seconds = std::max(median.run_seconds, 2 * convert_to_seconds(kHeartbeatInterval));
-  const std::vector<const AssignedTask*> tasks = graph.get_tasks().list_stage_tasks(stage);
+  const std::vector<const ScheduledTask*> tasks = graph.get_tasks().list_stage_tasks(stage);
   // The first tasks to end are the shortest, so their median is too low until most have ended.
   const bool is_median_reliable = stage.get_units().get_covered_count() >= tasks.size();
   size_t recall_count = 0;
-  for (const AssignedTask* task : tasks) {
+  for (const ScheduledTask* task : tasks) {
     if (task->role != TaskRole::kPrimary || recall_count >= targets.get_count()) continue;
     if (!task->has_started()) {
       if (task->is_recalled || convert_to_seconds(graph.get_time().now - task->assign_time) < max_queue_seconds)

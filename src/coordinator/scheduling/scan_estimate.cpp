@@ -16,7 +16,7 @@ constexpr double kMinRelativeRate = 1e-4;
 ScanEstimate::ScanEstimate(const TaskGraph& graph, const Stage& stage)
     : graph_(graph), stage_(stage), tasks_(graph.get_tasks().list_stage_tasks(stage)) {
   std::vector<double> rates;
-  for (const AssignedTask* task : tasks_) {
+  for (const ScheduledTask* task : tasks_) {
     if (is_measured(*task) && task->records_per_second > 0) rates.push_back(task->records_per_second);
   }
   for (const AttemptSample& sample : stage.get_recent_samples()) {
@@ -27,12 +27,12 @@ ScanEstimate::ScanEstimate(const TaskGraph& graph, const Stage& stage)
                                : compute_upper_median(std::move(rates));
 }
 
-double ScanEstimate::count_remaining_records(const AssignedTask& task) const {
+double ScanEstimate::count_remaining_records(const ScheduledTask& task) const {
   const double record_count = stage_.get_scan_input()->estimate_record_count(task.get_units());
   return std::max(0.0, record_count - static_cast<double>(task.progress.scanned_record_count));
 }
 
-bool ScanEstimate::is_measured(const AssignedTask& task) {
+bool ScanEstimate::is_measured(const ScheduledTask& task) {
   return task.progress.run_seconds >= kMinMeasurementSeconds &&
          task.progress.claimed_unit_count < task.get_units().size();
 }
@@ -42,12 +42,12 @@ double ScanEstimate::get_worker_rate(WorkerId worker) const {
   return median_rate_ * std::max(speed, kMinRelativeRate);
 }
 
-double ScanEstimate::get_task_rate(const AssignedTask& task) const {
+double ScanEstimate::get_task_rate(const ScheduledTask& task) const {
   if (!is_measured(task)) return get_worker_rate(task.worker);
   return std::max(task.records_per_second, kMinRelativeRate * median_rate_);
 }
 
-double ScanEstimate::estimate_remaining_seconds(const AssignedTask& task) const {
+double ScanEstimate::estimate_remaining_seconds(const ScheduledTask& task) const {
   const double scan_seconds = count_remaining_records(task) / get_task_rate(task);
   if (task.progress.scanned_record_count > 0) return scan_seconds;
   // A task that has read nothing yet is expected to wait for as long again.

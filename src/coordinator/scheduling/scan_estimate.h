@@ -10,25 +10,25 @@ class ScanEstimate {
   ScanEstimate(const TaskGraph& graph, const Stage& stage);
 
   // Returns whether a task has run for long enough, and has enough left to read, for its rate to be meaningful.
-  static bool is_measured(const AssignedTask& task);
+  static bool is_measured(const ScheduledTask& task);
   // Without any measurement, all rates are nominal.
   bool has_measurement() const { return measurement_count_ > 0; }
   size_t get_measurement_count() const { return measurement_count_; }
   double get_median_rate() const { return median_rate_; }
   // These two are in records per second.
   double get_worker_rate(WorkerId worker) const;
-  double get_task_rate(const AssignedTask& task) const;
-  double estimate_remaining_seconds(const AssignedTask& task) const;
+  double get_task_rate(const ScheduledTask& task) const;
+  double estimate_remaining_seconds(const ScheduledTask& task) const;
   // Returns the time in which the median worker scans an equal share of the whole input.
   double estimate_share_seconds() const;
-  const std::vector<const AssignedTask*>& get_tasks() const { return tasks_; }
+  const std::vector<const ScheduledTask*>& get_tasks() const { return tasks_; }
 
  private:
-  double count_remaining_records(const AssignedTask& task) const;
+  double count_remaining_records(const ScheduledTask& task) const;
 
   const TaskGraph& graph_;
   const Stage& stage_;
-  std::vector<const AssignedTask*> tasks_;
+  std::vector<const ScheduledTask*> tasks_;
   size_t measurement_count_ = 0;
   double median_rate_ = 0;
 };

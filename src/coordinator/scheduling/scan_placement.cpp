@@ -34,7 +34,7 @@ class ScanTargets {
       targets_.push_back({id, worker.get_health() == WorkerHealth::kAvoided});
       loads_.push_back({overhead_seconds, estimate.get_worker_rate(id)});
     }
-    for (const AssignedTask* task : estimate.get_tasks()) {
+    for (const ScheduledTask* task : estimate.get_tasks()) {
       if (!indexes_.contains(task->worker)) continue;
       const uint32_t index = indexes_.at(task->worker);
       loads_[index].seconds += estimate.estimate_remaining_seconds(*task);
@@ -46,7 +46,7 @@ class ScanTargets {
   }
 
   // Returns whether `task` belongs to this scan and is still claiming units.
-  bool can_take_units(const AssignedTask& task) const {
+  bool can_take_units(const ScheduledTask& task) const {
     const std::vector<uint32_t>& units = task.get_units();
     const auto is_in_same_gap = [&](const Stage* stage) {
       return stage->get_units().get_gap(units[0]) == stage->get_units().get_gap(sample_unit_);
@@ -105,7 +105,7 @@ class ScanTargets {
   }
 
   // Returns the unclaimed units of `task` that other workers would finish earlier, and moves them in the prediction.
-  std::vector<uint32_t> select_movable_units(const AssignedTask& task) {
+  std::vector<uint32_t> select_movable_units(const ScheduledTask& task) {
     const auto units = std::span(task.get_units()).subspan(task.progress.claimed_unit_count);
     const std::vector<ScanItem> items = list_items(units, task.worker);
     const uint32_t index = indexes_.at(task.worker);
@@ -128,7 +128,7 @@ class ScanTargets {
   struct Target {
     WorkerId worker = 0;
     bool is_avoided = false;
-    const AssignedTask* task = nullptr;  // A running task to which units can be added.
+    const ScheduledTask* task = nullptr;  // A running task to which units can be added.
   };
 
   const TaskGraph& graph_;
@@ -139,12 +139,12 @@ class ScanTargets {
   std::vector<ScanLoad> loads_;
 };
 
-std::vector<const Stage*> list_task_stages(const AssignedTask& task) {
+std::vector<const Stage*> list_task_stages(const ScheduledTask& task) {
   return std::ranges::to<std::vector>(task.attempts | std::views::values);
 }
 
 // Backups repeat work, so they wait until most of the scan is done.
-bool needs_backup(const TaskGraph& graph, const ScanEstimate& estimate, const AssignedTask& task) {
+bool needs_backup(const TaskGraph& graph, const ScanEstimate& estimate, const ScheduledTask& task) {
   const UnitTable& units = task.get_first_stage().get_units();
   if (!task.has_started() || units.get_outputs().size() < units.get_running_attempts().size()) return false;
   const double max_seconds = std::max(kMinBackupDelaySeconds, kBackupDelayShare * estimate.estimate_share_seconds());
@@ -173,8 +173,8 @@ void place_scan(TaskGraph& graph, const SharedScan& scan) {
 void rebalance_scan(TaskGraph& graph, const Stage& stage) {
   const ScanEstimate estimate(graph, stage);
   if (!estimate.has_measurement()) return;
-  std::vector<std::pair<double, const AssignedTask*>> late_tasks;
-  for (const AssignedTask* task : estimate.get_tasks()) {
+  std::vector<std::pair<double, const ScheduledTask*>> late_tasks;
+  for (const ScheduledTask* task : estimate.get_tasks()) {
     if (&task->get_first_stage() != &stage || task->role == TaskRole::kStraggler) continue;
     if (task->pending_removal_id != 0 || graph.get_workers().get_worker(task->worker).suspect_time) continue;
     if (needs_backup(graph, estimate, *task)) {
@@ -191,7 +191,7 @@ void rebalance_scan(TaskGraph& graph, const Stage& stage) {
   while (!late_tasks.empty()) {
     const std::vector<const Stage*> stages = list_task_stages(*late_tasks[0].second);
     ScanTargets targets(graph, estimate, stages, late_tasks[0].second->get_units()[0]);
-    for (const AssignedTask* task : late_tasks | std::views::values) {
+    for (const ScheduledTask* task : late_tasks | std::views::values) {
       if (!targets.can_take_units(*task)) continue;
       std::vector<uint32_t> units = targets.select_movable_units(*task);
       if (!units.empty()) graph.request_unit_removal(*task, std::move(units));

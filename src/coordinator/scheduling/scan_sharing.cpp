@@ -16,9 +16,14 @@ bool is_shareable(const Stage& stage) {
          !stage.get_plan().is_interactive;
 }
 
+// A worker sets memory aside for the parameters of only one stage.
+uint64_t get_memory_bytes(const Stage& stage) {
+  return stage.get_definition().memory_bytes + stage.get_definition().parameters->size();
+}
+
 uint64_t sum_memory_bytes(const SharedScan& scan) {
   uint64_t size = 0;
-  for (const Stage* stage : scan.stages) size += stage->get_definition().memory_bytes;
+  for (const Stage* stage : scan.stages) size += get_memory_bytes(*stage);
   return size;
 }
 
@@ -51,7 +56,7 @@ bool ScanSharing::can_join(const SharedScan& scan, const Stage& stage) const {
          first.get_plan().batch_where == stage.get_plan().batch_where &&
          first.get_definition().thread_count == stage.get_definition().thread_count &&
          !has_plan(scan, stage.get_plan()) &&
-         sum_memory_bytes(scan) + stage.get_definition().memory_bytes <= graph_.get_workers().get_task_memory_bytes();
+         sum_memory_bytes(scan) + get_memory_bytes(stage) <= graph_.get_workers().get_task_memory_bytes();
 }
 
 std::vector<const ScheduledPlan*> ScanSharing::list_expected_plans(const SharedScan& scan) const {
@@ -60,7 +65,7 @@ std::vector<const ScheduledPlan*> ScanSharing::list_expected_plans(const SharedS
   for (const ScheduledPlan& plan : graph_.get_plans() | std::views::values) {
     if (plan.is_closed || get_key(plan.definition) != key || has_plan(scan, plan.definition)) continue;
     if (const Stage* last_scan = find_last_scan(plan)) {
-      const uint64_t memory_bytes = sum_memory_bytes(scan) + last_scan->get_definition().memory_bytes;
+      const uint64_t memory_bytes = sum_memory_bytes(scan) + get_memory_bytes(*last_scan);
       const bool is_waiting = last_scan->has_pending_units() && !last_scan->has_started();
       if (is_waiting || memory_bytes > graph_.get_workers().get_task_memory_bytes()) continue;
     }

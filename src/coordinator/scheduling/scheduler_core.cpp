@@ -81,7 +81,7 @@ StageStatus SchedulerCore::get_stage_status(const Stage& stage) const {
   }
   if (!stage.is_scan()) return status;
   const auto record_count = static_cast<double>(std::max<uint64_t>(stage.get_coverage().record_count, 1));
-  for (const AssignedTask* task : graph_.get_tasks().list_stage_tasks(stage)) {
+  for (const ScheduledTask* task : graph_.get_tasks().list_stage_tasks(stage)) {
     status.progress += static_cast<double>(task->progress.scanned_record_count) / record_count;
   }
   status.progress = std::min(status.progress, 1.0);

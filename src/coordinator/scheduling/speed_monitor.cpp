@@ -62,7 +62,7 @@ void SpeedMonitor::check_scan_rates(const Stage& stage) {
   if (stage.has_completed()) return;
   const ScanEstimate estimate(graph_, stage);
   if (estimate.get_measurement_count() < kMinMeasurementCount) return;
-  for (const AssignedTask* task : estimate.get_tasks()) {
+  for (const ScheduledTask* task : estimate.get_tasks()) {
     const TaskProgress& progress = task->progress;
     const std::optional<Slowdown>& slowdown = workers_.get_worker(task->worker).slowdown;
     if (!ScanEstimate::is_measured(*task) || progress.run_seconds < kMinScanEvidenceSeconds) continue;
@@ -83,7 +83,7 @@ std::map<WorkerId, std::multiset<AttemptId>> SpeedMonitor::find_bottlenecks(
   size_t total_length = 0;
   for (const Stage* stage : active_stages) {
     if (stage->is_scan()) continue;
-    for (const AssignedTask* task : graph_.get_tasks().list_stage_tasks(*stage)) {
+    for (const ScheduledTask* task : graph_.get_tasks().list_stage_tasks(*stage)) {
       const InputProgress& input = task->progress.input;
       const AttemptLocation* source = graph_.find_attempt(input.awaited_source);
       if (source == nullptr || workers_.get_worker(source->worker).suspect_time) continue;

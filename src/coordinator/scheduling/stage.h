@@ -2,9 +2,9 @@
 
 #include <deque>
 
-#include "coordinator/scheduling/part_tracker.h"
 #include "coordinator/scheduling/retry_policy.h"
 #include "coordinator/scheduling/scan_input.h"
+#include "coordinator/scheduling/stage_parts.h"
 #include "coordinator/scheduling/unit_table.h"
 #include "coordinator/scheduling/usage_meter.h"
 
@@ -49,7 +49,7 @@ class Stage {
   const std::shared_ptr<const ScanInput>& get_scan_input() const { return scan_input_; }
   const Coverage& get_coverage() const { return coverage_; }
   const UnitTable& get_units() const { return units_; }
-  const PartTracker& get_parts() const { return parts_; }
+  const StageParts& get_parts() const { return parts_; }
   const RetryPolicy& get_retry_policy() const { return retry_policy_; }
   const RoundUsage& get_usage() const { return meter_.get_usage(); }
   const std::vector<Bytes>& get_reports() const { return reports_; }
@@ -86,7 +86,7 @@ class Stage {
   const std::shared_ptr<const ScanInput> scan_input_;
   Coverage coverage_;
   UnitTable units_;
-  PartTracker parts_;
+  StageParts parts_;
   RetryPolicy retry_policy_;
   UsageMeter meter_;
   std::vector<Bytes> reports_;

@@ -104,13 +104,20 @@ void TaskGraph::propagate_requirements() {
 void TaskGraph::propagate_requirements(ScheduledPlan& plan) {
   std::set<StageId> required_ids;  // Their outputs must be complete.
   std::set<StageId> retained_ids;  // Their outputs may be read again.
+  bool is_repeating_parts = false;
   for (auto& [id, stage] : plan.stages | std::views::reverse) {
     stage.set_outputs_required(required_ids.contains(id));
     // The attempts of a stage with parts tell the next leader which parts are exported.
     if (stage.is_released() && stage.is_settled() && !retained_ids.contains(id) && !stage.has_parts()) {
       discard_stage_attempts(stage);
     }
-    if (stage.is_active() && !stage.is_stopped()) required_ids.insert_range(stage.get_definition().inputs);
+    // The key windows of a sort may not fit the scratch space together, so their lost parts are repeated in turn.
+    const bool repeats_parts = stage.is_active() && stage.has_parts() && stage.has_all_reports();
+    const bool is_deferred = repeats_parts && is_repeating_parts && !stage.has_running_attempts();
+    is_repeating_parts |= repeats_parts;
+    if (stage.is_active() && !stage.is_stopped() && !is_deferred) {
+      required_ids.insert_range(stage.get_definition().inputs);
+    }
     if (stage.is_active() || !stage.is_settled()) retained_ids.insert_range(stage.get_definition().inputs);
   }
   for (Stage& stage : plan.stages | std::views::values) {

@@ -54,11 +54,11 @@ class TaskGraph {
   // Decisions. A task has one attempt of each of `stages`.
   void start_task(std::span<const Stage* const> stages, WorkerId worker, const std::vector<uint32_t>& units,
                   TaskRole role, std::shared_ptr<const std::vector<StageInput>> inputs = nullptr);
-  void add_scan_units(const AssignedTask& task, std::span<const uint32_t> units);
+  void add_scan_units(const ScheduledTask& task, std::span<const uint32_t> units);
   // The units become pending when the worker confirms that it has not claimed them.
-  void request_unit_removal(const AssignedTask& task, std::vector<uint32_t> units);
-  void recall_task(const AssignedTask& task);
-  void mark_straggler(const AssignedTask& task);
+  void request_unit_removal(const ScheduledTask& task, std::vector<uint32_t> units);
+  void recall_task(const ScheduledTask& task);
+  void mark_straggler(const ScheduledTask& task);
   // Cancels a running attempt, or deletes an output. Ignores an unknown ID.
   void discard_attempt(AttemptId id);
   // Computes an attempt's units again. An output stays on its worker, for its readers and for a later adoption.
@@ -93,10 +93,10 @@ class TaskGraph {
   void propagate_requirements(ScheduledPlan& plan);
   void discard_stage_attempts(Stage& stage);
 
-  AssignedTask& add_attempt(const Stage& stage, WorkerId worker, TaskId task_id, const AttemptName& name);
+  ScheduledTask& add_attempt(const Stage& stage, WorkerId worker, TaskId task_id, const AttemptName& name);
   AttemptLocation remove_attempt(AttemptId id);
   void adopt_attempt(WorkerId worker, AttemptStatus status);
-  void set_task_units(const AssignedTask& task, const std::vector<uint32_t>& units);
+  void set_task_units(const ScheduledTask& task, const std::vector<uint32_t>& units);
   void apply_success(Stage& stage, WorkerId worker, const AttemptStatus& status, bool is_adopted);
   void apply_failure(Stage& stage, WorkerId worker, const AttemptStatus& status);
   void record_io(const Stage& stage, const AttemptStatus& status);

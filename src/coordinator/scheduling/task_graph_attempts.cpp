@@ -14,7 +14,7 @@ constexpr int kFetchTimeoutFactor = 2;
 
 }  // namespace
 
-AssignedTask& TaskGraph::add_attempt(const Stage& stage, WorkerId worker, TaskId task_id, const AttemptName& name) {
+ScheduledTask& TaskGraph::add_attempt(const Stage& stage, WorkerId worker, TaskId task_id, const AttemptName& name) {
   get_mutable(stage).start_attempt(name.id, worker, name.units, time_.unix_ms);
   attempts_[name.id] = {&stage, worker};
   worker_attempts_[worker].insert(name.id);
@@ -51,29 +51,29 @@ void TaskGraph::start_task(std::span<const Stage* const> stages, WorkerId worker
   send_command(worker, std::move(assignment));
 }
 
-void TaskGraph::set_task_units(const AssignedTask& task, const std::vector<uint32_t>& units) {
+void TaskGraph::set_task_units(const ScheduledTask& task, const std::vector<uint32_t>& units) {
   for (const auto& [id, stage] : task.attempts) get_mutable(*stage).set_attempt_units(id, units);
 }
 
-void TaskGraph::add_scan_units(const AssignedTask& task, std::span<const uint32_t> units) {
+void TaskGraph::add_scan_units(const ScheduledTask& task, std::span<const uint32_t> units) {
   std::vector<uint32_t> all_units = task.get_units();
   all_units.append_range(units);
   set_task_units(task, all_units);
   send_command(task.worker, ScanUpdate{task.id, task.get_first_stage().get_scan_input()->describe_units(units)});
 }
 
-void TaskGraph::request_unit_removal(const AssignedTask& task, std::vector<uint32_t> units) {
+void TaskGraph::request_unit_removal(const ScheduledTask& task, std::vector<uint32_t> units) {
   std::ranges::sort(units);
   tasks_.find_task(task.id)->pending_removal_id = ++last_id_;
   send_command(task.worker, ScanUpdate{.task_id = task.id, .removal_id = last_id_, .removed_units = std::move(units)});
 }
 
-void TaskGraph::mark_straggler(const AssignedTask& task) {
+void TaskGraph::mark_straggler(const ScheduledTask& task) {
   get_mutable(task.get_first_stage()).record_backup();
   tasks_.find_task(task.id)->role = TaskRole::kStraggler;
 }
 
-void TaskGraph::recall_task(const AssignedTask& task) {
+void TaskGraph::recall_task(const ScheduledTask& task) {
   get_mutable(task.get_first_stage()).record_recall();
   tasks_.find_task(task.id)->is_recalled = true;
   send_command(task.worker, AttemptCommand{task.id, AttemptAction::kRecall});
@@ -116,7 +116,7 @@ void TaskGraph::reconcile_attempts(WorkerId worker, std::vector<AttemptStatus> a
       apply_status(worker, status);
     } else if (status.name.units.empty()) {
       discard_attempt(status.name.id);
-    } else if (AssignedTask* task = tasks_.find_task(status.task_id)) {
+    } else if (ScheduledTask* task = tasks_.find_task(status.task_id)) {
       // The last commands of the previous session may not have arrived.
       task->pending_removal_id = 0;
       set_task_units(*task, status.name.units);
@@ -138,7 +138,7 @@ void TaskGraph::adopt_attempt(WorkerId worker, AttemptStatus status) {
   const Stage& stage = entry->second;
   const bool is_running = status.state == AttemptState::kRunning;
   // The units of a shared scan may have changed since the offer, if another of its attempts was adopted earlier.
-  if (const AssignedTask* task = is_running ? tasks_.find_task(status.task_id) : nullptr) {
+  if (const ScheduledTask* task = is_running ? tasks_.find_task(status.task_id) : nullptr) {
     status.name.units = task->get_units();
   }
   if (stage.is_stopped() || stage.get_definition().parameter_hash != status.name.parameter_hash ||
@@ -151,7 +151,7 @@ void TaskGraph::adopt_attempt(WorkerId worker, AttemptStatus status) {
 }
 
 bool TaskGraph::apply_progress(WorkerId worker, const TaskProgress& progress) {
-  AssignedTask* task = tasks_.find_task(progress.id);
+  ScheduledTask* task = tasks_.find_task(progress.id);
   if (task == nullptr || task->worker != worker) return false;
   if (TaskTable::record_progress(*task, progress, time_.now)) {
     for (const auto& [id, stage] : task->attempts) get_mutable(*stage).get_retry_policy().record_progress();
@@ -222,8 +222,9 @@ void TaskGraph::apply_success(Stage& stage, WorkerId worker, const AttemptStatus
 
 void TaskGraph::publish_replacement(const Stage& stage, const UnitTable::Acceptance& acceptance) {
   std::set<WorkerId> reader_workers;
-  for (const Stage& consumer : plans_.at(stage.get_plan().id).stages | std::views::values) {
-    if (!std::ranges::contains(consumer.get_inputs(), &stage)) continue;
+  for (Stage& consumer : plans_.at(stage.get_plan().id).stages | std::views::values) {
+    if (!consumer.is_active() || !std::ranges::contains(consumer.get_inputs(), &stage)) continue;
+    consumer.record_retry();
     for (const auto& [id, reader] : consumer.get_units().get_running_attempts()) reader_workers.insert(reader.worker);
   }
   if (reader_workers.empty()) return;

@@ -9,10 +9,11 @@ constexpr double kRateWindowShare = 1.0 / 16;
 
 }  // namespace
 
-AssignedTask& TaskTable::add_attempt(TaskId task_id, WorkerId worker, AttemptId id, const Stage& stage, TimePoint now) {
+ScheduledTask& TaskTable::add_attempt(TaskId task_id, WorkerId worker, AttemptId id, const Stage& stage,
+                                      TimePoint now) {
   const auto [entry, is_new] = tasks_.try_emplace(
-      task_id, AssignedTask{.id = task_id, .worker = worker, .assign_time = now, .advance_time = now});
-  AssignedTask& task = entry->second;
+      task_id, ScheduledTask{.id = task_id, .worker = worker, .assign_time = now, .advance_time = now});
+  ScheduledTask& task = entry->second;
   if (is_new) worker_tasks_[worker].push_back(&task);
   task.attempts[id] = &stage;
   attempt_tasks_[id] = &task;
@@ -22,14 +23,14 @@ AssignedTask& TaskTable::add_attempt(TaskId task_id, WorkerId worker, AttemptId 
 void TaskTable::remove_attempt(AttemptId id) {
   const auto entry = attempt_tasks_.extract(id);
   if (!entry) return;
-  AssignedTask* task = entry.mapped();
+  ScheduledTask* task = entry.mapped();
   task->attempts.erase(id);
   if (!task->attempts.empty()) return;
   std::erase(worker_tasks_.at(task->worker), task);
   tasks_.erase(tasks_.find(task->id));
 }
 
-bool TaskTable::record_progress(AssignedTask& task, const TaskProgress& progress, TimePoint now) {
+bool TaskTable::record_progress(ScheduledTask& task, const TaskProgress& progress, TimePoint now) {
   const bool has_advanced = progress.work_count > task.progress.work_count;
   if (has_advanced || !task.has_started()) task.advance_time = now;
   if (const double interval_seconds = progress.run_seconds - task.progress.run_seconds; interval_seconds > 0) {
@@ -42,19 +43,19 @@ bool TaskTable::record_progress(AssignedTask& task, const TaskProgress& progress
   return has_advanced;
 }
 
-AssignedTask* TaskTable::find_task(TaskId id) {
+ScheduledTask* TaskTable::find_task(TaskId id) {
   const auto entry = tasks_.find(id);
   return entry == tasks_.end() ? nullptr : &entry->second;
 }
 
-std::span<const AssignedTask* const> TaskTable::get_worker_tasks(WorkerId worker) const {
+std::span<const ScheduledTask* const> TaskTable::get_worker_tasks(WorkerId worker) const {
   const auto entry = worker_tasks_.find(worker);
   if (entry == worker_tasks_.end()) return {};
   return entry->second;
 }
 
-std::vector<const AssignedTask*> TaskTable::list_stage_tasks(const Stage& stage) const {
-  std::vector<const AssignedTask*> tasks;
+std::vector<const ScheduledTask*> TaskTable::list_stage_tasks(const Stage& stage) const {
+  std::vector<const ScheduledTask*> tasks;
   for (const auto& [id, attempt] : stage.get_units().get_running_attempts()) tasks.push_back(&get_attempt_task(id));
   return tasks;
 }

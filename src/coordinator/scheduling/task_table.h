@@ -13,7 +13,7 @@ enum class TaskRole : uint8_t {
 };
 
 // A task from its assignment until its worker has reported all its attempts.
-struct AssignedTask {
+struct ScheduledTask {
   TaskId id = 0;
   WorkerId worker = 0;
   std::map<AttemptId, const Stage*> attempts;  // Not empty. Excludes those that have ended or are discarded.
@@ -37,23 +37,23 @@ struct AssignedTask {
 class TaskTable {
  public:
   // Creates the task with its first attempt.
-  AssignedTask& add_attempt(TaskId task_id, WorkerId worker, AttemptId id, const Stage& stage, TimePoint now);
+  ScheduledTask& add_attempt(TaskId task_id, WorkerId worker, AttemptId id, const Stage& stage, TimePoint now);
   // Removes the task with its last attempt. Ignores an attempt that is not running.
   void remove_attempt(AttemptId id);
   // Stores `progress` and updates the task's rate. Returns whether the task has advanced.
-  static bool record_progress(AssignedTask& task, const TaskProgress& progress, TimePoint now);
+  static bool record_progress(ScheduledTask& task, const TaskProgress& progress, TimePoint now);
 
-  AssignedTask* find_task(TaskId id);
-  const AssignedTask& get_attempt_task(AttemptId id) const { return *attempt_tasks_.at(id); }
-  std::span<const AssignedTask* const> get_worker_tasks(WorkerId worker) const;
+  ScheduledTask* find_task(TaskId id);
+  const ScheduledTask& get_attempt_task(AttemptId id) const { return *attempt_tasks_.at(id); }
+  std::span<const ScheduledTask* const> get_worker_tasks(WorkerId worker) const;
   // Returns the tasks that have a running attempt of `stage`.
-  std::vector<const AssignedTask*> list_stage_tasks(const Stage& stage) const;
+  std::vector<const ScheduledTask*> list_stage_tasks(const Stage& stage) const;
 
  private:
   // Never iterated, so their order does not affect any decision.
-  std::unordered_map<TaskId, AssignedTask> tasks_;
-  std::unordered_map<AttemptId, AssignedTask*> attempt_tasks_;
-  std::unordered_map<WorkerId, std::vector<const AssignedTask*>> worker_tasks_;
+  std::unordered_map<TaskId, ScheduledTask> tasks_;
+  std::unordered_map<AttemptId, ScheduledTask*> attempt_tasks_;
+  std::unordered_map<WorkerId, std::vector<const ScheduledTask*>> worker_tasks_;
 };
 
 }  // namespace tercet

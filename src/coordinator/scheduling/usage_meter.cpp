@@ -14,6 +14,7 @@ void UsageMeter::record_first_result(WorkerId worker, const AttemptStatus& statu
     usage.received_bytes += traffic.received_bytes;
     usage.network_bytes += traffic.network_bytes;
     usage.spilled_bytes += traffic.spilled_bytes;
+    usage.retry_bytes += traffic.unused_bytes;
     if (is_adopted) usage.adopted_bytes += traffic.received_bytes;
     if (traffic.received_bytes > 0) usage.worker_bytes[worker] += traffic.received_bytes;
     written_bytes_[job] += static_cast<uint64_t>(new_unit_share * static_cast<double>(traffic.written_bytes));
@@ -23,7 +24,9 @@ void UsageMeter::record_first_result(WorkerId worker, const AttemptStatus& statu
 
 void UsageMeter::record_retry(const std::map<JobIndex, JobTraffic>& traffic) {
   ++usage_.retry_count;
-  for (const auto& [job, job_traffic] : traffic) usage_.jobs[job].retry_bytes += job_traffic.received_bytes;
+  for (const auto& [job, job_traffic] : traffic) {
+    usage_.jobs[job].retry_bytes += job_traffic.received_bytes + job_traffic.unused_bytes;
+  }
 }
 
 void UsageMeter::add_producer_usage(const UsageMeter& producer, bool is_scan, std::span<const JobIndex> jobs) {

@@ -6,9 +6,6 @@ namespace tercet {
 namespace {
 
 constexpr Duration kTickInterval = 50ms;
-// A worker is suspect this long before its heartbeat timeout. That leaves 0.6 s of silence, and all that a large or
-// overloaded cluster adds to the timeout.
-constexpr Duration kSuspicionLeadTime = 1400ms;
 
 void send_responses(std::span<const std::pair<Responder, PollRequest::Response>> responses) {
   for (const auto& [responder, response] : responses) responder.send_response(response);
@@ -110,7 +107,7 @@ void WorkerSessions::send_commands(std::vector<AddressedCommand> commands) {
 }
 
 std::vector<WorkerId> WorkerSessions::list_responsive_workers(std::span<const WorkerInfo> members) {
-  const auto min_response_time = Clock::now() - (get_timeout() - kSuspicionLeadTime);
+  const auto min_response_time = Clock::now() - get_suspicion_timeout(get_timeout());
   std::vector<WorkerId> workers;
   const std::scoped_lock lock(mutex_);
   for (const WorkerInfo& member : members) {

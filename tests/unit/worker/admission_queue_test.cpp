@@ -10,66 +10,101 @@ using testing::IsEmpty;
 
 class AdmissionQueueTest : public testing::Test {
  protected:
-  void add_attempt(AttemptId id, const std::string& batch_id, uint64_t memory_bytes, TaskAssignment assignment = {}) {
-    assignment.name.id = id;
+  void add_task(TaskId id, const std::string& batch_id, uint64_t memory_bytes, TaskAssignment assignment = {}) {
+    assignment.attempts = {{.name = {.id = id}, .memory_bytes = memory_bytes}};
     assignment.batch_id = batch_id;
     assignment.order = id;
-    assignment.memory_bytes = memory_bytes;
     assignment.thread_count = 1;
-    queue_.add_attempt(assignment, now_);
+    queue_.add_task(assignment, now_);
   }
-  std::vector<AttemptId> admit_attempts() {
-    std::vector<AttemptId> ids;
-    while (const auto id = queue_.admit_attempt(now_)) ids.push_back(*id);
+  std::vector<TaskId> admit_tasks() {
+    std::vector<TaskId> ids;
+    while (const auto id = queue_.admit_task(now_)) ids.push_back(*id);
     return ids;
   }
-  void finish_attempt(AttemptId id, Duration run_time) { queue_.remove_attempt(id, now_ += run_time); }
+  void finish_task(TaskId id, Duration run_time) { queue_.remove_task(id, now_ += run_time); }
 
   Clock::time_point now_;
   AdmissionQueue queue_{{.interactive_bytes = 10, .task_bytes = 100}, 2};
 };
 
-TEST_F(AdmissionQueueTest, SmallAttemptDoesNotOvertakeLargeOne) {
-  add_attempt(1, "a", 60);
-  add_attempt(2, "a", 100);
-  add_attempt(3, "a", 20);
-  EXPECT_THAT(admit_attempts(), ElementsAre(1));
-  finish_attempt(1, 1ms);
-  EXPECT_THAT(admit_attempts(), ElementsAre(2));
+TEST_F(AdmissionQueueTest, SmallTaskDoesNotOvertakeLargeOne) {
+  add_task(1, "a", 60);
+  add_task(2, "a", 100);
+  add_task(3, "a", 20);
+  EXPECT_THAT(admit_tasks(), ElementsAre(1));
+  finish_task(1, 1ms);
+  EXPECT_THAT(admit_tasks(), ElementsAre(2));
 }
 
-TEST_F(AdmissionQueueTest, InteractiveAttemptRunsBesideFullMainPool) {
-  add_attempt(1, "a", 100);
-  EXPECT_THAT(admit_attempts(), ElementsAre(1));
-  add_attempt(2, "b", 10, {.is_interactive = true});
-  add_attempt(3, "c", 10, {.is_interactive = true});
-  EXPECT_THAT(admit_attempts(), ElementsAre(2));
-  EXPECT_THAT(admit_attempts(), IsEmpty());
+TEST_F(AdmissionQueueTest, InteractiveTaskRunsBesideFullMainPool) {
+  add_task(1, "a", 100);
+  EXPECT_THAT(admit_tasks(), ElementsAre(1));
+  add_task(2, "b", 10, {.is_interactive = true});
+  add_task(3, "c", 10, {.is_interactive = true});
+  EXPECT_THAT(admit_tasks(), ElementsAre(2));
+  EXPECT_THAT(admit_tasks(), IsEmpty());
 }
 
 TEST_F(AdmissionQueueTest, HigherPriorityRunsFirst) {
-  add_attempt(1, "a", 100);
-  add_attempt(2, "b", 100, {.priority = 1});
-  EXPECT_THAT(admit_attempts(), ElementsAre(2));
+  add_task(1, "a", 100);
+  add_task(2, "b", 100, {.priority = 1});
+  EXPECT_THAT(admit_tasks(), ElementsAre(2));
 }
 
 TEST_F(AdmissionQueueTest, NewBatchesOvertakeBusyBatchButCannotStarveIt) {
-  add_attempt(1, "nightly", 100);
-  add_attempt(2, "nightly", 100);
-  ASSERT_THAT(admit_attempts(), ElementsAre(1));
-  finish_attempt(1, 1s);
-  add_attempt(3, "nightly", 100);
-  ASSERT_THAT(admit_attempts(), ElementsAre(2));
+  add_task(1, "nightly", 100);
+  add_task(2, "nightly", 100);
+  ASSERT_THAT(admit_tasks(), ElementsAre(1));
+  finish_task(1, 1s);
+  add_task(3, "nightly", 100);
+  ASSERT_THAT(admit_tasks(), ElementsAre(2));
   now_ += 100ms;
-  add_attempt(100, "100", 100);
-  finish_attempt(2, 900ms);
-  AttemptId id = 100;
-  for (; admit_attempts() == std::vector{id} && id < 1000; ++id) {
-    add_attempt(id + 1, std::to_string(id + 1), 100);
-    finish_attempt(id, 100ms);
+  add_task(100, "100", 100);
+  finish_task(2, 900ms);
+  TaskId id = 100;
+  for (; admit_tasks() == std::vector{id} && id < 1000; ++id) {
+    add_task(id + 1, std::to_string(id + 1), 100);
+    finish_task(id, 100ms);
   }
   EXPECT_GT(id, 100);
   EXPECT_LT(id, 125);
+}
+
+TEST_F(AdmissionQueueTest, WaitingPartsHoldBackTasksUntilTheyAreExported) {
+  const TaskAssignment assignment{.parts = {{.expected_bytes = 40, .is_in_memory = true}}};
+  add_task(1, "a", 30, assignment);
+  add_task(2, "a", 30, assignment);
+  ASSERT_THAT(admit_tasks(), ElementsAre(1));
+  EXPECT_TRUE(queue_.try_reserve_part_bytes(1, 60));
+  EXPECT_FALSE(queue_.try_reserve_part_bytes(1, 11));
+  finish_task(1, 1ms);
+  EXPECT_THAT(admit_tasks(), IsEmpty());
+  queue_.release_part_bytes(60);
+  EXPECT_THAT(admit_tasks(), ElementsAre(2));
+  EXPECT_EQ(queue_.get_idle_bytes(), 30);
+}
+
+TEST_F(AdmissionQueueTest, PartsThatBlockOtherWorkMoveToTheDisk) {
+  add_task(1, "a", 30);
+  ASSERT_THAT(admit_tasks(), ElementsAre(1));
+  ASSERT_TRUE(queue_.try_reserve_part_bytes(1, 60));
+  finish_task(1, 1ms);
+  add_task(2, "b", 50);
+  EXPECT_FALSE(queue_.select_preemption({}, now_ + 2s).spills_parts);
+  EXPECT_TRUE(queue_.select_preemption({}, now_ + 10s).spills_parts);
+}
+
+TEST_F(AdmissionQueueTest, RecoveryStopsScansAndCancelsAReaderOnlyInADeadlock) {
+  add_task(1, "a", 40);
+  add_task(2, "a", 30);
+  add_task(3, "a", 30, {.scan_units = {{}}});
+  ASSERT_THAT(admit_tasks(), ElementsAre(1, 2, 3));
+  add_task(4, "a", 50, {.is_recovery = true});
+  const Preemption preemption = queue_.select_preemption(std::vector<TaskId>{1}, now_ + 2s);
+  EXPECT_THAT(preemption.stopped_scans, ElementsAre(3));
+  EXPECT_EQ(preemption.cancelled_reader, std::nullopt);
+  EXPECT_EQ(queue_.select_preemption(std::vector<TaskId>{1, 2}, now_ + 2s).cancelled_reader, 2);
 }
 
 }  // namespace

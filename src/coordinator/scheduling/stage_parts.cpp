@@ -1,15 +1,15 @@
-#include "coordinator/scheduling/part_tracker.h"
+#include "coordinator/scheduling/stage_parts.h"
 
 namespace tercet {
 
-PartTracker::PartTracker(std::span<const PartDefinition> outputs, size_t task_count)
+StageParts::StageParts(std::span<const PartDefinition> outputs, size_t task_count)
     : undelivered_count_(outputs.size() * task_count) {
   for (const PartDefinition& output : outputs) {
     outputs_.push_back({output.is_export_deferred, std::vector<ScheduledPart>(task_count)});
   }
 }
 
-void PartTracker::set_state(StagePartIndex index, PartDelivery state) {
+void StageParts::set_state(StagePartIndex index, PartDelivery state) {
   Output& output = outputs_.at(index.output_index);
   ScheduledPart& part = output.parts.at(index.task_index);
   const uint64_t waiting_size = output.is_export_deferred ? 0 : part.segment.info.size;
@@ -20,7 +20,7 @@ void PartTracker::set_state(StagePartIndex index, PartDelivery state) {
   if (state == PartDelivery::kDelivered) --undelivered_count_;
 }
 
-void PartTracker::add_parts(uint32_t task_index, WorkerId worker, const AttemptStatus& status) {
+void StageParts::add_parts(uint32_t task_index, WorkerId worker, const AttemptStatus& status) {
   for (uint32_t output_index = 0; output_index < outputs_.size(); ++output_index) {
     ScheduledPart& part = outputs_[output_index].parts[task_index];
     const AttemptPart& new_part = status.parts.at(output_index);
@@ -32,7 +32,7 @@ void PartTracker::add_parts(uint32_t task_index, WorkerId worker, const AttemptS
   }
 }
 
-void PartTracker::remove_parts(uint32_t task_index) {
+void StageParts::remove_parts(uint32_t task_index) {
   for (uint32_t output_index = 0; output_index < outputs_.size(); ++output_index) {
     ScheduledPart& part = outputs_[output_index].parts[task_index];
     if (part.state == PartDelivery::kReady) set_state({output_index, task_index}, PartDelivery::kPending);
@@ -40,12 +40,12 @@ void PartTracker::remove_parts(uint32_t task_index) {
   }
 }
 
-bool PartTracker::is_task_delivered(uint32_t task_index) const {
+bool StageParts::is_task_delivered(uint32_t task_index) const {
   return std::ranges::all_of(
       outputs_, [&](const Output& output) { return output.parts[task_index].state == PartDelivery::kDelivered; });
 }
 
-uint64_t PartTracker::get_waiting_bytes(WorkerId worker) const {
+uint64_t StageParts::get_waiting_bytes(WorkerId worker) const {
   const auto entry = waiting_bytes_.find(worker);
   return entry == waiting_bytes_.end() ? 0 : entry->second;
 }

@@ -5,9 +5,9 @@
 namespace tercet {
 
 // The delivery state of a round's parts.
-class PartTracker {
+class StageParts {
  public:
-  PartTracker(std::span<const PartDefinition> outputs, size_t task_count);
+  StageParts(std::span<const PartDefinition> outputs, size_t task_count);
 
   // Takes the parts of a task's accepted attempt. A delivered part stays delivered.
   void add_parts(uint32_t task_index, WorkerId worker, const AttemptStatus& status);

@@ -1,0 +1,166 @@
+#include "worker/part_store.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <ranges>
+
+#include "base/failpoint.h"
+#include "base/page_pool.h"
+#include "protocol/part.h"
+
+namespace tercet {
+namespace {
+
+constexpr Duration kSpareFileLifetime = 2s;
+constexpr size_t kCopyBufferBytes = 64 * kKiB;
+
+File open_memory_file() {
+  const int descriptor = memfd_create("part", MFD_CLOEXEC);
+  if (descriptor < 0) throw_error(ErrorCode::kIo, "memfd_create failed: {}", std::generic_category().message(errno));
+  const std::unique_ptr<const int, void (*)(const int*)> closer(&descriptor, [](const int* value) { close(*value); });
+  return {std::format("/proc/self/fd/{}", descriptor), O_RDWR};
+}
+
+// Other processes of this user can open the returned path, although a memory file has no name.
+FileLocation locate_part_file(const File& file) {
+  FileLocation location = get_file_location(file);
+  location.path = std::format("/proc/{}/fd/{}", getpid(), file.get_descriptor());
+  return location;
+}
+
+}  // namespace
+
+PartBuffer::PartBuffer(PartStore& store, AttemptId attempt_id, uint32_t output_index, const PartAssignment& assignment)
+    : store_(store),
+      attempt_id_(attempt_id),
+      disk_path_(store.directory_ / std::format("{:016x}-{}.part", attempt_id, output_index)),
+      is_stored_(assignment.placement.has_value()),
+      is_in_memory_(assignment.is_in_memory),
+      file_(assignment.is_in_memory ? store.create_memory_file() : store.create_disk_file(disk_path_)) {}
+
+PartBuffer::~PartBuffer() {
+  if (is_in_memory_) store_.release_memory(size_);
+}
+
+void PartBuffer::append_bytes(ByteSpan bytes) {
+  if (is_in_memory_ && !store_.try_reserve_memory(attempt_id_, bytes.size())) move_to_disk();
+  is_stored_ ? get_file()->write_with_writeback(size_, bytes) : get_file()->write_at(size_, bytes);
+  size_ += bytes.size();
+}
+
+std::shared_ptr<File> PartBuffer::get_file() const {
+  const std::scoped_lock lock(file_mutex_);
+  return file_;
+}
+
+void PartBuffer::move_to_disk() {
+  if (!is_in_memory_) return;
+  const std::shared_ptr<File> source = get_file();
+  std::shared_ptr<File> target = store_.create_disk_file(disk_path_);
+  Bytes buffer(kCopyBufferBytes);
+  for (uint64_t offset = 0; offset < size_; offset += buffer.size()) {
+    const auto piece = MutableByteSpan(buffer).first(std::min(buffer.size(), size_ - offset));
+    source->read_at(offset, piece);
+    target->write_at(offset, piece);
+  }
+  {
+    const std::scoped_lock lock(file_mutex_);
+    file_ = std::move(target);
+  }
+  is_in_memory_ = false;
+  store_.release_memory(size_);
+}
+
+PartStore::PartStore(RpcServer& server, Path directory, PartMemory memory)
+    : directory_(std::move(directory)), memory_(std::move(memory)) {
+  server.add_handler<ReadPartRequest>(
+      HandlerKind::kInline, [this](const ReadPartRequest& request, ByteSpan, const Responder& responder) {
+        evaluate_failpoint("part.before_serve");
+        const std::shared_ptr<File> file = find_file(request.attempt_id, request.output_index);
+        if (!file) throw_error(ErrorCode::kNotFound, "attempt {:016x} has no part here", request.attempt_id);
+        responder.send_response(locate_part_file(*file),
+                                {.extents = {{file, 0, request.has_payload ? file->get_size() : 0}}});
+      });
+}
+
+// The page pool shrinks by what parts take.
+bool PartStore::try_reserve_memory(TaskId task_id, uint64_t size) const {
+  if (!memory_.try_reserve_bytes(task_id, static_cast<int64_t>(size))) return false;
+  record_reserved_bytes(static_cast<int64_t>(size));
+  return true;
+}
+
+void PartStore::release_memory(uint64_t size) const {
+  record_reserved_bytes(-static_cast<int64_t>(size));
+  memory_.release_bytes(static_cast<int64_t>(size));
+}
+
+std::shared_ptr<File> PartStore::create_memory_file() {
+  File file;
+  if (const std::scoped_lock lock(mutex_); !spare_files_.empty()) {
+    file = std::move(spare_files_.front().file);
+    spare_files_.pop_front();
+  }
+  if (file.get_descriptor() < 0) file = open_memory_file();
+  return {new File(std::move(file)), [this](File* released_file) {
+            const std::unique_ptr<File> owner(released_file);
+            const std::scoped_lock lock(mutex_);
+            spare_files_.push_front({std::move(*owner), Clock::now() + kSpareFileLifetime});
+          }};
+}
+
+std::shared_ptr<File> PartStore::create_disk_file(const Path& path) {
+  return {new File(File::create_file(path)), [this](File* released_file) {
+            const std::unique_ptr<File> owner(released_file);
+            unlink(owner->get_path().c_str());
+            const std::scoped_lock lock(mutex_);
+            released_disk_files_.push_back(std::move(*owner));
+          }};
+}
+
+std::shared_ptr<File> PartStore::find_file(AttemptId id, uint32_t output_index) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = parts_.find({id, output_index});
+  return entry == parts_.end() ? nullptr : entry->second->get_file();
+}
+
+void PartStore::add_part(AttemptId id, uint32_t output_index, std::shared_ptr<PartBuffer> part) {
+  const std::scoped_lock lock(mutex_);
+  parts_[{id, output_index}] = std::move(part);
+}
+
+void PartStore::delete_parts(AttemptId id, std::optional<uint32_t> output_index) {
+  std::vector<std::shared_ptr<PartBuffer>> deleted_parts;  // Destroyed without the lock.
+  const std::scoped_lock lock(mutex_);
+  const std::ranges::subrange entries(parts_.lower_bound({id, output_index.value_or(0)}),
+                                      parts_.upper_bound({id, output_index.value_or(UINT32_MAX)}));
+  deleted_parts.assign_range(entries | std::views::values);
+  parts_.erase(entries.begin(), entries.end());
+}
+
+void PartStore::move_parts_to_disk() {
+  std::unique_lock lock(mutex_);
+  const auto parts = std::ranges::to<std::vector>(parts_ | std::views::values);
+  lock.unlock();
+  for (const auto& part : parts) part->move_to_disk();
+}
+
+void PartStore::close_released_files() {
+  int64_t max_bytes = memory_.get_idle_bytes();
+  std::vector<File> closed_files;  // Destroyed without the lock.
+  const std::scoped_lock lock(mutex_);
+  closed_files.swap(released_disk_files_);
+  for (auto spare = spare_files_.begin(); spare != spare_files_.end();) {
+    max_bytes -= static_cast<int64_t>(spare->file.get_size());
+    if (max_bytes >= 0 && Clock::now() < spare->expiry_time) {
+      ++spare;
+      continue;
+    }
+    closed_files.push_back(std::move(spare->file));
+    spare = spare_files_.erase(spare);
+  }
+}
+
+}  // namespace tercet

@@ -1,0 +1,87 @@
+// The parts that wait on a worker for their exporter. They live in memory files, so they never reach the disk, yet a
+// socket sends them without a copy and an exporter on the same machine reads them directly.
+#pragma once
+
+#include <list>
+#include <map>
+#include <mutex>
+
+#include "protocol/worker_protocol.h"
+#include "rpc/server.h"
+
+namespace tercet {
+
+class PartStore;
+
+// The bytes of one part. It starts in memory if it may, and moves to the disk when it cannot get more memory.
+class PartBuffer {
+ public:
+  PartBuffer(PartStore& store, AttemptId attempt_id, uint32_t output_index, const PartAssignment& assignment);
+  PartBuffer(const PartBuffer&) = delete;
+  PartBuffer& operator=(const PartBuffer&) = delete;
+  ~PartBuffer();
+
+  // These two are for the part's writer.
+  void append_bytes(ByteSpan bytes);
+  void finish_file() { get_file()->set_size(size_); }
+  // Called by the writer, and later by one other thread.
+  void move_to_disk();
+  // Thread-safe.
+  std::shared_ptr<File> get_file() const;
+  uint64_t get_disk_bytes() const { return is_in_memory_ ? 0 : size_; }
+
+ private:
+  PartStore& store_;
+  const AttemptId attempt_id_;
+  const Path disk_path_;
+  const bool is_stored_;
+  bool is_in_memory_;
+  mutable std::mutex file_mutex_;
+  std::shared_ptr<File> file_;
+  uint64_t size_ = 0;
+};
+
+// The worker's accounting of part memory. See AdmissionQueue. None is called under a lock of the store.
+struct PartMemory {
+  std::function<bool(TaskId, int64_t)> try_reserve_bytes;
+  std::function<void(int64_t)> release_bytes;
+  std::function<int64_t()> get_idle_bytes;
+};
+
+// Thread-safe. It lives as long as the process.
+class PartStore {
+ public:
+  PartStore(RpcServer& server, Path directory, PartMemory memory);
+
+  // Serves a finished part until it is deleted.
+  void add_part(AttemptId id, uint32_t output_index, std::shared_ptr<PartBuffer> part);
+  // Without `output_index`, deletes all parts of the attempt.
+  void delete_parts(AttemptId id, std::optional<uint32_t> output_index = std::nullopt);
+  void move_parts_to_disk();
+  // Closes the released files that have expired, or that exceed the idle memory. That takes
+  // milliseconds for a large file, so delete_parts leaves it to this method.
+  void close_released_files();
+
+ private:
+  friend class PartBuffer;
+  struct SpareFile {
+    File file;
+    Clock::time_point expiry_time;
+  };
+  bool try_reserve_memory(TaskId task_id, uint64_t size) const;
+  void release_memory(uint64_t size) const;
+  // Reuses a released file, since overwriting pages takes a fifth of the CPU time of allocating and freeing them. A
+  // socket can still refer to its old pages; the reader of a segment detects another part's bytes.
+  std::shared_ptr<File> create_memory_file();
+  std::shared_ptr<File> create_disk_file(const Path& path);
+  std::shared_ptr<File> find_file(AttemptId id, uint32_t output_index);
+
+  const Path directory_;
+  const PartMemory memory_;
+  std::mutex mutex_;
+  std::map<std::pair<AttemptId, uint32_t>, std::shared_ptr<PartBuffer>> parts_;
+  std::list<SpareFile> spare_files_;  // The most recently released first.
+  std::vector<File> released_disk_files_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,211 @@
+#include "worker/worker_task.h"
+
+#include <ranges>
+
+#include "base/failpoint.h"
+#include "jobs/planner.h"
+
+namespace tercet {
+namespace {
+
+std::exception_ptr capture_exception(const auto& function) {
+  try {
+    function();
+    return nullptr;
+  } catch (const std::exception&) {
+    return std::current_exception();
+  }
+}
+
+// Resolves the claimed units to local segments, and adds up their coverage.
+class UnitSegmentSource final : public SegmentSource {
+ public:
+  UnitSegmentSource(ScanUnitQueue& units, const StorageNode& storage) : units_(units), storage_(storage) {}
+
+  std::optional<ScanSegment> claim_segment() override {
+    while (next_segments_.empty()) {
+      const std::optional<ScanUnit> unit = units_.claim_unit();
+      if (!unit) return std::nullopt;
+      error_ = capture_exception([&] {
+        evaluate_failpoint("task.scan.after_claim");
+        next_segments_.assign_range(storage_.resolve_range(unit->range));
+      });
+      if (!error_) continue;
+      unresolved_group_ = unit->range.group.id;
+      return std::nullopt;
+    }
+    LocalSegment segment = std::move(next_segments_.front());
+    next_segments_.pop_front();
+    coverage_.add_unit(segment.info.id, segment.info.record_count);
+    segment_groups_.emplace_back(segment.info.id, segment.group);
+    return ScanSegment{segment.info, std::move(segment.path)};
+  }
+
+  const Coverage& get_coverage() const { return coverage_; }
+  // Returns the failure to resolve a unit, or null.
+  const std::exception_ptr& get_error() const { return error_; }
+  std::vector<GroupId> list_bad_groups(std::span<const SegmentId> damaged_segments) const {
+    std::vector<GroupId> groups;
+    if (error_) groups.push_back(unresolved_group_);
+    for (const auto& [segment, group] : segment_groups_) {
+      if (std::ranges::contains(damaged_segments, segment)) groups.push_back(group);
+    }
+    return groups;
+  }
+
+ private:
+  ScanUnitQueue& units_;
+  const StorageNode& storage_;
+  std::deque<LocalSegment> next_segments_;
+  std::vector<std::pair<SegmentId, GroupId>> segment_groups_;
+  Coverage coverage_;
+  std::exception_ptr error_;
+  GroupId unresolved_group_ = 0;
+};
+
+// LEGACY BEGIN
+// Runs scan functions that are not consumers yet, one after another.
+ScanOutcome run_plain_scans(std::deque<TaskAttempt>& attempts, std::span<const ScanTask> tasks,
+                            const ScanEnvironment& environment) {
+  struct ListSource final : SegmentSource {
+    std::vector<ScanSegment> segments;
+    size_t index = 0;
+    std::optional<ScanSegment> claim_segment() override {
+      return index < segments.size() ? std::optional(segments[index++]) : std::nullopt;
+    }
+  } source;
+  while (auto segment = environment.segments.claim_segment()) source.segments.push_back(*segment);
+  ScanOutcome outcome;
+  for (auto [attempt, task] : std::views::zip(attempts, tasks)) {
+    outcome.errors.push_back(capture_exception([&] {
+      if (find_scan_consumer(attempt.get_assignment().function) != nullptr) {
+        source.index = 0;
+        const ScanOutcome own = run_scan(
+            {&task, 1}, {source, environment.counters, environment.read_buffer_budget, environment.batch_filter});
+        if (own.errors[0]) std::rethrow_exception(own.errors[0]);
+        return;
+      }
+      for (const ScanSegment& segment : source.segments) attempt.segments.push_back(segment.info);
+      attempt.prepare_attempt();
+      find_task_function(attempt.get_assignment().function)(attempt);
+    }));
+    if (!outcome.errors.back() || attempt.is_cancelled()) continue;
+    for (const ScanSegment& segment : source.segments) {
+      if (capture_exception(
+              [&] { check_invariant(verify_segment_file(segment.path).id == segment.info.id, "wrong ID"); }))
+        outcome.damaged_segments.push_back(segment.info.id);
+    }
+  }
+  return outcome;
+}
+// LEGACY END
+
+}  // namespace
+
+WorkerTask::WorkerTask(const TaskEnvironment& environment, TaskAssignment assignment)
+    : environment_(environment), assignment_(std::move(assignment)), scan_units_(assignment_.scan_units) {
+  for (const AttemptAssignment& attempt : assignment_.attempts)
+    attempts_.emplace_back(environment, assignment_, attempt);
+}
+
+std::vector<AttemptStatus> WorkerTask::run_task() {
+  start_time_ = Clock::now();
+  std::vector<AttemptStatus> statuses = assignment_.is_scan() ? run_scan_attempts() : std::vector{run_round_attempt()};
+  for (AttemptStatus& status : statuses) status.run_seconds = get_run_seconds();
+  return statuses;
+}
+
+AttemptStatus WorkerTask::run_round_attempt() {
+  TaskAttempt& attempt = attempts_[0];
+  Bytes report;
+  AttemptStatus status = attempt.end_attempt(capture_exception([&] {
+    evaluate_failpoint("task.round.before_start");
+    attempt.prepare_attempt();
+    report = find_task_function(attempt.get_assignment().function)(attempt);
+    Coverage coverage;
+    coverage.add_unit(attempt.get_task_index(), 0);
+    attempt.finish_outputs(coverage);
+  }));
+  status.report = std::move(report);
+  return status;
+}
+
+std::vector<AttemptStatus> WorkerTask::run_scan_attempts() {
+  std::vector<ScanTask> tasks;
+  for (TaskAttempt& attempt : attempts_) {
+    tasks.push_back({attempt, [&attempt](TaskContext& context) {
+                       attempt.prepare_attempt();
+                       return find_scan_consumer(attempt.get_assignment().function)(context);
+                     }});
+  }
+  UnitSegmentSource source(scan_units_, environment_.storage);
+  const ScanEnvironment environment{.segments = source,
+                                    .counters = scan_counters_,
+                                    .read_buffer_budget = environment_.read_buffer_budget,
+                                    .batch_filter = assignment_.batch_where};
+  ScanOutcome outcome;
+  const std::exception_ptr scan_error = capture_exception([&] {
+    evaluate_failpoint("task.scan.before_start");
+    const auto is_plain = [](const auto& attempt) { return !find_scan_consumer(attempt.function); };  // LEGACY
+    if (std::ranges::any_of(assignment_.attempts, is_plain))                                          // LEGACY
+      outcome = run_plain_scans(attempts_, tasks, environment);                                       // LEGACY
+    else                                                                                              // LEGACY
+      outcome = run_scan(tasks, environment);
+    if (source.get_error()) std::rethrow_exception(source.get_error());
+  });
+  scan_units_.close_queue();
+
+  std::vector<AttemptStatus> statuses;
+  for (TaskAttempt& attempt : attempts_) {
+    std::exception_ptr error = scan_error ? scan_error : outcome.errors[statuses.size()];
+    if (!error) error = capture_exception([&] { attempt.finish_outputs(source.get_coverage()); });
+    AttemptStatus& status = statuses.emplace_back(attempt.end_attempt(error));
+    status.name.units = scan_units_.list_units();
+    if (error) status.bad_groups = source.list_bad_groups(outcome.damaged_segments);
+    // The task gave up all its units before it claimed one.
+    if (!error && status.name.units.empty()) status.state = AttemptState::kCancelled;
+  }
+  statuses[0].io.storage_read_bytes = scan_counters_.storage_read_bytes;
+  return statuses;
+}
+
+TaskAttempt* WorkerTask::find_attempt(AttemptId id) {
+  const auto attempt =
+      std::ranges::find(attempts_, id, [](const TaskAttempt& other) { return other.get_assignment().name.id; });
+  return attempt == attempts_.end() ? nullptr : &*attempt;
+}
+
+void WorkerTask::replace_source(const SourceReplacement& replacement) {
+  if (assignment_.inputs && assignment_.attempts[0].name.plan_id == replacement.plan_id) {
+    attempts_[0].get_inputs().replace_source(replacement);
+  }
+}
+
+double WorkerTask::get_run_seconds() const {
+  const Clock::time_point start_time = start_time_;
+  return start_time == Clock::time_point() ? 0 : get_seconds_since(start_time);
+}
+
+TaskProgress WorkerTask::get_progress() {
+  const std::chrono::duration<double> disk_wait = std::chrono::microseconds(scan_counters_.disk_wait_microseconds);
+  TaskProgress progress{.id = assignment_.get_id(),
+                        .run_seconds = get_run_seconds(),
+                        .work_count = scan_counters_.scanned_record_count,
+                        .input = attempts_[0].get_inputs().get_input_progress(),
+                        .scanned_record_count = scan_counters_.scanned_record_count,
+                        .disk_wait_seconds = disk_wait.count() / assignment_.thread_count};
+  for (const TaskAttempt& attempt : attempts_) progress.work_count += attempt.get_work_count();
+  scan_units_.describe_progress(progress);
+  return progress;
+}
+
+std::vector<AttemptStatus> WorkerTask::describe_attempts(AttemptState state) const {
+  std::vector<AttemptStatus> statuses;
+  for (const AttemptAssignment& attempt : assignment_.attempts) {
+    statuses.push_back({.name = attempt.name, .state = state, .task_id = assignment_.get_id()});
+    if (assignment_.is_scan()) statuses.back().name.units = scan_units_.list_units();
+  }
+  return statuses;
+}
+
+}  // namespace tercet
