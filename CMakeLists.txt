@@ -127,7 +127,7 @@ file(GLOB benchmark_sources CONFIGURE_DEPENDS bench/programs/*.cpp)
 foreach(source ${benchmark_sources})
   cmake_path(GET source STEM name)
   add_executable(${name} ${source})
-  target_link_libraries(${name} tercet_worker tercet_simulation CLI11::CLI11)
+  target_link_libraries(${name} tercet_simulation tercet_client CLI11::CLI11)
 endforeach()
 
 if(TERCET_SANITIZER MATCHES fuzzer)
