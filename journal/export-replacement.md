@@ -22,6 +22,13 @@ different splitters.
 | Two renames | The directory is absent between them, also after a crash. Not built. |
 | `renameat2` with `RENAME_EXCHANGE` | **Chosen.** The layout stays. The user's files and the lock move along as hard links. |
 
+DuckDB counted the rows of `*.parquet` in a loop while 40 runs replaced an export of the same 200,000 rows:
+
+| Replacement | Right counts | Wrong counts | Errors |
+| --- | --- | --- | --- |
+| Part by part | 266 | 5 | 91,439 |
+| Exchange | 7,465 | 0 | 0 |
+
 NFS, mount points and directories with subdirectories cannot be exchanged, so replacement in place remains for them. A repair
 needs it too, since it adds parts to an export.
 

@@ -10,13 +10,14 @@ namespace {
 // A command shows every example that starts with its path, so a group shows those of its subcommands.
 constexpr auto kExamples = std::to_array<std::string_view>({
     "cluster up --cluster cluster --workers 8 --memory 256MiB",
+    "cluster up --cluster cluster --workers 9 --racks 3",
     "cluster status --json",
     "cluster stop worker-3",
     "cluster start worker-3",
     "cluster wait --timeout 600",
     "cluster restart",
     "cluster down",
-    "cluster init hosts.txt --cluster deployment --memory 16GiB",
+    "cluster init hosts.txt --cluster deployment --memory 16GiB --link-rate 1.25GB --disk-rate 2GB",
     "cluster decommission worker-6 worker-7",
     "cluster recover",
     "dataset list",

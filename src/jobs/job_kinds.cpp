@@ -30,6 +30,7 @@ std::vector<JobKind> list_sort_kinds() {
            .fields = {{"key", kTextList, "Key columns"},
                       {"columns", kTextList, "Output columns; by default all"},
                       {"net", kBoolean, "Cancel each retraction against an equal record"},
+                      {"net_by", kText, "With --net: match on the whole record (default) or on the output columns"},
                       {"on_unmatched", kText, "With --net: fail, drop or keep a retraction that has no record"},
                       {"rank_column", kBoolean, "Add each record's rank"}},
            .family = &family,

@@ -34,11 +34,14 @@ void WorkEstimate::add_job(const JobSpec& job, const JobFamily& family, const Jo
 
   DatasetScans& scans = scans_[job.dataset];
   scans.unshared_bytes += estimate.scanned_bytes;
-  // A scan has the buffers for one full shuffle, or for several filtered ones. All other jobs of a family fit together.
   const double job_scan_count = std::max(estimate.scan_count, 1.0);
-  double& scan_count = scans.family_scan_counts[&family];
-  scan_count += family.is_cost_proportional ? share * job_scan_count : 0;
-  scans.scan_count = std::max({scans.scan_count, scan_count, job_scan_count});
+  FamilyScans& family_scans = scans.families[&family];
+  if (family.is_cost_proportional) {
+    family_scans.total_selectivity += share * job_scan_count;
+    if (job.where.empty()) family_scans.unfiltered_scan_count += job_scan_count;
+  }
+  scans.scan_count = std::max({scans.scan_count, job_scan_count, family_scans.unfiltered_scan_count,
+                               std::ceil(family_scans.total_selectivity / kMaxScanSelectivity)});
 }
 
 IoEstimate WorkEstimate::estimate_io() const {

@@ -42,6 +42,9 @@ inline constexpr double kPartialFillShare = 0.25;
 // The catalog has no histograms, so a filter is assumed to select this share of the records.
 inline constexpr double kAssumedSelectivity = 0.2;
 
+// The full shuffles that share a scan select at most this multiple of its records, since they divide its buffers.
+inline constexpr double kMaxScanSelectivity = 1.4;
+
 using DatasetProfiles = std::map<std::string, DatasetProfile>;
 
 // How long each resource would take if it were the only one.
@@ -77,11 +80,15 @@ class WorkEstimate {
   ResourceSeconds estimate_resources() const;
 
  private:
+  struct FamilyScans {
+    double total_selectivity = 0;
+    double unfiltered_scan_count = 0;
+  };
   // The families share their scans, so a dataset is read as often as the family with the most scans needs it.
   struct DatasetScans {
     double unshared_bytes = 0;
     double scan_count = 0;
-    std::map<const JobFamily*, double> family_scan_counts;
+    std::map<const JobFamily*, FamilyScans> families;
   };
   WorkerIo estimate_worker_io() const;
 

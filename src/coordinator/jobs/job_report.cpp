@@ -54,11 +54,15 @@ Json build_job_report(const JobTable& table, JobEntry& job, bool has_outcome, Sc
   const BatchSubmission& submission = table.get_submission();
   const std::optional<PlanningInputs>& inputs = table.get_planning_inputs();
   Json round_details = Json::array();
+  Json stall_reason;
   uint64_t retry_bytes = 0;
   uint32_t full_shuffle_count = 0;
   uint32_t window_count = job.estimate.window_count;
   for (const auto& round : job.rounds) {
-    for (RoundStage& stage : round->stages) stage.poll_usage(scheduler);
+    for (RoundStage& stage : round->stages) {
+      stage.poll_usage(scheduler);
+      if (!has_outcome && !stage.get_status().stall_reason.empty()) stall_reason = stage.get_status().stall_reason;
+    }
     round_details.push_back(
         describe_round(*round, spec.index, submission.submit_unix_ms, inputs->cluster.worker_count));
     retry_bytes += round_details.back()["retry_bytes"].get<uint64_t>();
@@ -75,6 +79,7 @@ Json build_job_report(const JobTable& table, JobEntry& job, bool has_outcome, Sc
                  {"state", has_outcome ? get_outcome_name(outcome.kind) : kRunningStateName},
                  {"error", has_outcome && !outcome.error.empty() ? Json(outcome.error) : Json()},
                  {"is_invalid", !job.estimate.invalid_reason.empty()},
+                 {"stall_reason", stall_reason},
                  {"seed", spec.seed},
                  {"snapshot",
                   {{"sequence", submission.sequence},

@@ -154,7 +154,8 @@ StageDefinition PlanRun::define_round_stage(RoundSpec& round) const {
                                 .word_count = static_cast<uint32_t>(output.layout.schema.get_word_count()),
                                 .stored_job_id = submission_.is_streaming ? "" : get_job_id(submission_.id, output.job),
                                 .is_export_deferred = output.layout.has_rank,
-                                .expected_bytes = output.part_bytes});
+                                .expected_bytes = output.part_bytes,
+                                .layout = output.layout});
   }
   return definition;
 }
