@@ -69,8 +69,9 @@ def test_export_survives_a_process_fault(cluster, tmp_path, is_stored, fault, ro
 
 
 def test_a_corrupt_streamed_part_is_recomputed(cluster, tmp_path):
+    job = JOB | {"rank_column": True}  # Its parts wait on disk.
     cluster.set_failpoint("export.before_fetch", "once pause")
-    process, wait_for_report = start_export(cluster, False, tmp_path)
+    process = cluster.start_batch([job], tmp_path)
     wait_until(lambda: read_process_state(process.pid) == "T", "the client pauses before its first fetch")
     directories = [cluster.get_data_directory(worker_id) for worker_id in cluster.list_process_ids("worker")]
     paths = [path for directory in directories for path in directory.rglob("*.part") if path.stat().st_size > 2000]
@@ -80,8 +81,8 @@ def test_a_corrupt_streamed_part_is_recomputed(cluster, tmp_path):
             file.seek(1000)
             file.write(b"corrupt!")
     process.send_signal(signal.SIGCONT)
-    report = wait_for_report()
-    check_export(cluster, JOB, report, tmp_path / "sorted")
+    report = cluster.finish_batch(process)["jobs"][0]
+    check_export(cluster, job, report, tmp_path / "sorted")
     assert report["retry_bytes"] > 0
 
 
