@@ -217,7 +217,8 @@ uint8_t* encode_suffixes(ColumnWords words, size_t row_count, uint8_t* scratch, 
     const uint8_t* const address = scratch + offset;
     const auto is_different = hn::Ne(hn::LoadU(address_tag, address), hn::LoadU(address_tag, address - kAddressSize));
     const size_t equal_size = hn::FindKnownFirstTrue(address_tag, is_different);
-    const uint32_t prefix_size = equal_size < kMinZstdMatchSize ? 0 : equal_size;
+    // A branch here would be mispredicted where IPv4 and IPv6 addresses alternate.
+    const uint32_t prefix_size = equal_size & -static_cast<size_t>(equal_size >= kMinZstdMatchSize);
     std::memcpy(literals_end, address + prefix_size, kAddressSize);
     literals_end += kAddressSize - prefix_size;
     matches[match_count] = {match_begin, offset + prefix_size};

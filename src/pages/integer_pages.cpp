@@ -1,6 +1,7 @@
 // Delta and dictionary pages. Values are processed in 32-bit lanes unless their differences need more: that doubles the
 // lanes, and AVX2 has no 64-bit minimum or maximum.
 #include "pages/page_encoders.h"
+#include "record/filter_kernels.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "pages/integer_pages.cpp"
@@ -150,16 +151,55 @@ uint8_t* encode_deltas(std::span<const Value> values, int64_t first_value, size_
   return output;
 }
 
-// Returns the least and the greatest of `values`, whose size is a multiple of kMiniblockSize.
-WordBounds find_narrow_bounds(std::span<const uint32_t> values) {
-  NarrowVector minimums = hn::Set(kNarrowTag, values[0]);
-  NarrowVector maximums = minimums;
-  TERCET_UNROLL(4)
-  for (size_t index = 0; index < values.size(); index += kNarrowLaneCount) {
-    minimums = hn::Min(minimums, hn::Load(kNarrowTag, &values[index]));
-    maximums = hn::Max(maximums, hn::Load(kNarrowTag, &values[index]));
+constexpr hn::Full128<uint8_t> kIndexTag;
+constexpr size_t kIndexLaneCount = hn::MaxLanes(kIndexTag);
+using IndexVector = hn::Vec<decltype(kIndexTag)>;
+
+// Replaces `bytes`, whose size is a multiple of 64, with their indexes in `dictionary`, and returns the bounds of
+// those.
+WordBounds look_up_indexes(const ByteDictionary& dictionary, std::span<uint8_t> bytes) {
+  // One byte permutation looks up the 16 values that share their high nibble.
+  uint32_t used_nibbles = 0;
+  for (const Word entry : dictionary.entries) used_nibbles |= 1U << entry / 16;
+  auto minimums = hn::Set(kByteTag, UINT8_MAX);
+  auto maximums = hn::Zero(kByteTag);
+  for (size_t row = 0; row < bytes.size(); row += hn::Lanes(kByteTag)) {
+    const auto values = hn::Load(kByteTag, &bytes[row]);
+    auto indexes = hn::Zero(kByteTag);
+    for (uint32_t nibbles = used_nibbles; nibbles != 0; nibbles &= nibbles - 1) {
+      const uint8_t first_value = 16 * std::countr_zero(nibbles);
+      // Values with another high nibble get their top bit set, which selects 0.
+      const auto offsets = hn::SaturatedAdd(hn::Sub(values, hn::Set(kByteTag, first_value)), hn::Set(kByteTag, 0x70));
+      indexes =
+          hn::Or(indexes, hn::TableLookupBytesOr0(hn::LoadDup128(kByteTag, &dictionary.indexes[first_value]), offsets));
+    }
+    hn::Store(indexes, kByteTag, &bytes[row]);
+    minimums = hn::Min(minimums, indexes);
+    maximums = hn::Max(maximums, indexes);
   }
-  return {hn::ReduceMin(kNarrowTag, minimums), hn::ReduceMax(kNarrowTag, maximums)};
+  return {hn::ReduceMin(kByteTag, minimums), hn::ReduceMax(kByteTag, maximums)};
+}
+
+// Concatenates the `width` low bits of the two halves of each Lane.
+template <class Lane>
+HWY_INLINE IndexVector join_halves(IndexVector vector, size_t width) {
+  constexpr int kHalfBitCount = 4 * sizeof(Lane);
+  const hn::Full128<Lane> tag;
+  const auto lanes = hn::BitCast(tag, vector);
+  const auto high_halves = hn::ShiftLeftSame(hn::ShiftRight<kHalfBitCount>(lanes), static_cast<int>(width));
+  return hn::BitCast(kIndexTag, hn::OrAnd(high_halves, lanes, hn::Set(tag, (Lane{1} << kHalfBitCount) - 1)));
+}
+
+// Packs `indexes`, which are padded to a whole vector, in `width` bits each.
+void pack_indexes(std::span<const uint8_t> indexes, size_t width, uint8_t* output) {
+  const IndexVector positions = hn::Iota(kIndexTag, 0);
+  const IndexVector packed_bytes = hn::MaskedAddOr(positions, hn::Ge(positions, hn::Set(kIndexTag, width)), positions,
+                                                   hn::Set(kIndexTag, 8 - width));
+  for (size_t row = 0; row < indexes.size(); row += kIndexLaneCount, output += 2 * width) {
+    const IndexVector pairs = join_halves<uint16_t>(hn::Load(kIndexTag, &indexes[row]), width);
+    const IndexVector octets = join_halves<uint64_t>(join_halves<uint32_t>(pairs, 2 * width), 4 * width);
+    hn::StoreU(hn::TableLookupBytes(octets, packed_bytes), kIndexTag, output);
+  }
 }
 
 }  // namespace
@@ -184,37 +224,32 @@ uint8_t* encode_integers(std::span<const Word> words, WordBounds bounds, Word si
 
 // Writes one repeated run or one bit-packed run.
 uint8_t* encode_indexes(std::span<const Word> words, ByteDictionary& dictionary, uint8_t* output) {
-  alignas(64) std::array<uint32_t, kMaxBlockRowCount> storage;
-  const std::span numbers(storage.data(), divide_rounding_up(words.size(), kMiniblockSize) * kMiniblockSize);
-  const auto look_up_numbers = [&] HWY_ATTR {
-    TERCET_UNROLL(8)
-    for (size_t row = 0; row < words.size(); ++row) numbers[row] = dictionary.entry_numbers[words[row] & 0xFF];
-    std::ranges::fill(numbers.subspan(words.size()), numbers[0]);
-    return find_narrow_bounds(numbers);
-  };
-  WordBounds bounds = look_up_numbers();
-  if (bounds.minimum == 0) {
-    for (const Word word : words) {
-      if (dictionary.entry_numbers[word & 0xFF] != 0) continue;
-      dictionary.entries.push_back(word);
-      dictionary.entry_numbers[word & 0xFF] = dictionary.entries.size();
+  alignas(64) std::array<uint8_t, kMaxBlockRowCount> storage;
+  const size_t group_count = divide_rounding_up(words.size(), 64);
+  const std::span bytes(storage.data(), 64 * group_count);
+  store_byte_offsets(words.data(), group_count, 0, bytes.data());
+  std::ranges::fill(bytes.subspan(words.size()), bytes[0]);
+
+  std::array<uint64_t, kMaxBlockRowCount / 64> known_rows;
+  match_byte_table(bytes.data(), group_count, dictionary.has_value.data(), known_rows.data());
+  for (size_t group = 0; group < group_count; ++group) {
+    for (uint64_t rows = ~known_rows[group]; rows != 0; rows &= rows - 1) {
+      dictionary.add_value(bytes[64 * group + std::countr_zero(rows)]);
     }
-    bounds = look_up_numbers();
   }
-  const size_t width = get_packed_width(std::max<Word>(bounds.maximum - 1, 1));
+
+  const WordBounds bounds = look_up_indexes(dictionary, bytes);
+  const size_t width = std::bit_width(bounds.maximum | 1);
   *output++ = static_cast<uint8_t>(width);
   if (bounds.minimum == bounds.maximum) {
     output = write_varint(words.size() << 1, output);
-    *output = static_cast<uint8_t>(bounds.minimum - 1);
+    *output = static_cast<uint8_t>(bounds.minimum);
     return output + 1;
   }
-  const size_t group_count = divide_rounding_up(words.size(), 8);
-  output = write_varint(group_count << 1 | 1, output);
-  uint8_t* const end = output + group_count * width;
-  for (size_t row = 0; row < numbers.size(); row += kMiniblockSize) {
-    output = pack_miniblock(&numbers[row], hn::Set(kNarrowTag, 1), width, output);
-  }
-  return end;
+  const size_t octet_count = divide_rounding_up(words.size(), 8);
+  output = write_varint(octet_count << 1 | 1, output);
+  pack_indexes(bytes.first(words.size()), width, output);
+  return output + octet_count * width;
 }
 
 }  // namespace tercet::HWY_NAMESPACE

@@ -9,20 +9,28 @@ namespace tercet {
 // The arrays of one column's words.
 using ColumnWords = std::span<const Word* const>;
 
-// Writes `words[i] ^ sign_bit`, as integers of `bit_count` (32 or 64) bits, in DELTA_BINARY_PACKED. `words` is a
+// Writes `words[i] ^ sign_bit`, as integers of `bit_count` (32 or 64) bits, in DELTA_BINARY_PACKED. `words` is in a
 // block's array, and lies within `bounds`. Raises `max_width` to the bits per value of the widest miniblock.
 uint8_t* encode_delta_page(std::span<const Word> words, WordBounds bounds, Word sign_bit, size_t bit_count,
                            size_t& max_width, uint8_t* output);
 // Writes the same integers in PLAIN.
 uint8_t* encode_plain_integers(std::span<const Word> words, Word sign_bit, size_t bit_count, uint8_t* output);
 
-// The distinct words of a column whose low byte identifies its value.
+// The distinct words of a column whose values are below 256.
 struct ByteDictionary {
   std::vector<Word> entries;
-  std::array<uint16_t, 256> entry_numbers{};  // By low byte: 1 + the entry's index, or 0.
+  std::array<uint64_t, 4> has_value{};  // A bitmap.
+  std::array<uint8_t, 256> indexes{};   // By value.
+
+  void add_value(uint8_t value) {
+    if ((has_value[value / 64] >> value % 64 & 1) != 0) return;
+    has_value[value / 64] |= uint64_t{1} << value % 64;
+    indexes[value] = entries.size();
+    entries.push_back(value);
+  }
 };
 
-// Writes `words` in RLE_DICTIONARY, and adds new ones to `dictionary`.
+// Writes `words`, a block's array, in RLE_DICTIONARY, and adds new ones to `dictionary`.
 uint8_t* encode_dictionary_page(std::span<const Word> words, ByteDictionary& dictionary, uint8_t* output);
 
 // Writes the Snappy stream of the PLAIN encoding of an `ip` column. `scratch` takes 16 bytes per row, plus padding.

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "base/file.h"
+#include "pages/page_stream.h"
 #include "record/block.h"
 #include "storage/segment.h"
 #include "task/chunk.h"
@@ -82,7 +83,9 @@ class TaskContext {
 };
 
 // Returns what open_part charges to the task's memory. The worker accounts for the encoded part separately.
-inline size_t get_part_writer_bytes(size_t word_count) { return SegmentWriter::get_memory_bytes(word_count, false); }
+inline size_t get_part_writer_bytes(size_t word_count) {
+  return std::max(SegmentWriter::get_memory_bytes(word_count, false), PageStreamWriter::get_memory_bytes(word_count));
+}
 
 // Returns the task's report for the plan. A scan's report must be empty: its data moves only in a round.
 using TaskFunction = Bytes (*)(TaskContext&);
