@@ -24,9 +24,15 @@ struct Estimate {
   Uint256 value;
   Uint256 lower_bound;
   Uint256 upper_bound;
+  bool is_exact = false;  // If so, only a hash collision can make it wrong.
 };
 
-inline Estimate make_exact_estimate(const Uint256& value) { return {value, value, value}; }
+inline Estimate make_exact_estimate(const Uint256& value) {
+  return {.value = value, .lower_bound = value, .upper_bound = value, .is_exact = true};
+}
+
+// Bounds the probability that any two of `key_count` keys agree in all 126 bits of their hash.
+inline double bound_collision_probability(double key_count) { return std::ldexp(key_count * key_count, -127); }
 
 // Returns the true values of which `value` is within a factor 1 ± `epsilon`.
 inline Estimate make_relative_estimate(const Uint256& value, double epsilon) {

@@ -19,6 +19,8 @@ namespace {
 // continues with a 64-bit mask of its non-zero counters, and their values (varints). Signed values are in zigzag form.
 constexpr size_t kDenseRunSize = 1024;
 constexpr size_t kSparseRunSize = 64;
+// A run is dense if more than one in this many counters is not zero.
+constexpr size_t kMaxDenseInterval = 16;
 // Of kDenseRunSize counters, in either form.
 constexpr size_t kMaxEncodedBytes =
     kDenseRunSize / kSparseRunSize * (sizeof(uint64_t) + (1 + kSparseRunSize) * kMaxVarintBytes);
@@ -31,27 +33,62 @@ constexpr size_t kMaxUnprefetchedBytes = 40 * kKiB;
 template <class T>
 using RowList = std::array<T, kMaxBlockRowCount + 17 * kArrayPaddingBytes / sizeof(T)>;
 
+// Carries have room for at least 2^26 records of the greatest weight.
+constexpr size_t kMinRecordCountExponent = 26;
+constexpr size_t kMagnitudeBitCount = 31;  // Of a counter.
+// Listing rows is faster than compressing whole arrays if they are at most one in this many.
+constexpr size_t kMinListedRowInterval = 16;
+
+size_t get_carry_bytes(size_t weight_bit_count) {
+  return divide_rounding_up(
+      std::max(weight_bit_count + kMinRecordCountExponent, kMagnitudeBitCount) - kMagnitudeBitCount, 8);
+}
+
+// A carry is read as a whole word.
+size_t get_carry_array_bytes(CounterRange range, size_t weight_bit_count) {
+  return (range.get_counter_count() + 1) * get_carry_bytes(weight_bit_count) + sizeof(Word);
+}
+
 }  // namespace
 
-CounterTable::CounterTable(MemoryBudget& budget, CounterRange range, TableArena* arena)
-    : budget_(&budget), range_(range), counters_(budget, arena, range.get_counter_count() + 1) {
-  if (arena == nullptr) std::ranges::fill(counters_, 0);
+CounterTable::CounterTable(TableArena& arena, CounterRange range, size_t weight_bit_count)
+    : range_(range),
+      carry_bytes_(get_carry_bytes(weight_bit_count)),
+      max_record_count_(uint64_t{1} << (kMagnitudeBitCount + 8 * carry_bytes_ - weight_bit_count)),
+      counters_(arena.allocate_array<uint32_t>(range.get_counter_count() + 1)),
+      carries_(arena.allocate_array<uint8_t>(get_carry_array_bytes(range, weight_bit_count))) {}
+
+size_t CounterTable::get_counter_bytes(size_t weight_bit_count) {
+  return sizeof(uint32_t) + get_carry_bytes(weight_bit_count);
+}
+
+size_t CounterTable::get_memory_bytes(CounterRange range, size_t weight_bit_count) {
+  return TableArena::get_aligned_size((range.get_counter_count() + 1) * sizeof(uint32_t)) +
+         TableArena::get_aligned_size(get_carry_array_bytes(range, weight_bit_count));
 }
 
 // Listing the updates first leaves loops so short that many of their cache misses overlap.
-void CounterTable::add_records(const uint32_t* codes, WeightHalves weights, size_t row_count,
-                               std::span<const uint64_t> bitmap) {
-  const CounterMapping mapping{range_.kind == CounterKind::kCountSketch, range_.kind == CounterKind::kCountMin,
-                               range_.row_bucket_count,
+void CounterTable::add_records(const uint32_t* codes, WeightHalves weights, size_t row_count, RowSet rows) {
+  const CounterMapping mapping{range_.kind == CounterKind::kCountSketch, range_.row_bucket_count,
                                static_cast<uint32_t>(range_.first_bucket * range_.get_counters_per_bucket()),
                                static_cast<uint32_t>(range_.get_counter_count())};
-  size_t count = row_count;
+  const size_t count = rows.count;
+  record_count_ += count;
   alignas(64) std::array<RowList<uint32_t>, 3> selections;
-  if (!bitmap.empty()) {
-    for (size_t index = 0; const uint32_t** values : {&codes, &weights.low, &weights.high}) {
-      if (*values == nullptr) continue;
-      count = compress_values(*values, bitmap.data(), bitmap.size(), selections[index].data());
-      *values = selections[index++].data();
+  if (count < row_count) {
+    const bool is_listed = count * kMinListedRowInterval <= row_count;
+    alignas(64) std::array<uint16_t, kMaxBlockRowCount / kMinListedRowInterval + kArrayPaddingBytes> listed_rows;
+    if (is_listed) list_set_bits(rows.bitmap.data(), rows.bitmap.size(), listed_rows.data());
+    for (size_t index = 0; const uint32_t** array : {&codes, &weights.low, &weights.high}) {
+      if (*array == nullptr) continue;
+      uint32_t* const selection = selections[index++].data();
+      const uint32_t* const values = std::exchange(*array, selection);
+      if (is_listed) {
+#pragma GCC unroll 4
+        for (size_t update = 0; update < count; ++update) selection[update] = values[listed_rows[update]];
+      } else {
+        compress_values(values, rows.bitmap.data(), rows.bitmap.size(), selection);
+      }
     }
   }
   alignas(64) RowList<uint32_t> indexes;
@@ -63,7 +100,7 @@ void CounterTable::add_records(const uint32_t* codes, WeightHalves weights, size
   }
   if (range_.kind == CounterKind::kSignedCountSketch) return add_signed_weights(indexes.data(), codes, weights, count);
   if (weights.low == nullptr) {
-    // kMaxRecordCount unit weights cannot overflow a counter.
+    // The table is full before unit weights overflow a counter.
 #pragma GCC unroll 8
     for (size_t update = 0; update < count; ++update) ++counters[indexes[update]];
     return;
@@ -85,7 +122,7 @@ void CounterTable::add_signed_weights(const uint32_t* indexes, const uint32_t* c
   alignas(64) RowList<int32_t> addends;
   if (weights.high != nullptr || !apply_code_signs(codes, weights.low, count, addends.data())) {
     for (size_t update = 0; update < count; ++update) {
-      const Int128 weight = uint64_t{weights.high ? weights.high[update] : 0} << 32 | weights.low[update];
+      const Int128 weight = weights.get_weight(update);
       add_signed_weight(indexes[update], ((codes[update] ^ codes[update] >> 1) & 1) != 0 ? -weight : weight);
     }
     return;
@@ -107,63 +144,72 @@ void CounterTable::add_signed_weight(size_t index, Int128 weight) {
   const Int128 sum = static_cast<int32_t>(counters_[index]) + weight;
   counters_[index] = static_cast<uint32_t>(sum);
   if (const Int128 carry = (sum - static_cast<int32_t>(sum)) >> 32; carry != 0)
-    add_carry(index, static_cast<uint64_t>(carry));
+    add_carry(index, static_cast<int64_t>(carry));
 }
 
-[[gnu::noinline]] void CounterTable::add_carry(size_t index, uint64_t carry) {
-  if (carries_.size() == 0) carries_ = Array<uint64_t>(*budget_, counters_.size());
-  carries_[index] += carry;
+[[gnu::noinline]] void CounterTable::add_carry(size_t index, int64_t carry) {
+  carry += get_carry(index);
+  std::memcpy(&carries_[index * carry_bytes_], &carry, carry_bytes_);
+}
+
+inline int64_t CounterTable::get_carry(size_t index) const {
+  if (carry_bytes_ == 0) return 0;
+  const size_t shift = 64 - 8 * carry_bytes_;
+  return static_cast<int64_t>(load_word(&carries_[index * carry_bytes_]) << shift) >> shift;
 }
 
 inline Uint128 CounterTable::get_counter(size_t index) const {
-  const uint64_t carry = carries_.size() == 0 ? 0 : carries_[index];
-  if (range_.kind != CounterKind::kSignedCountSketch) return Uint128{carry} << 32 | counters_[index];
-  return encode_zigzag((Int128{static_cast<int64_t>(carry)} << 32) + static_cast<int32_t>(counters_[index]));
+  const Int128 carry = Int128{get_carry(index)} << 32;
+  if (range_.kind != CounterKind::kSignedCountSketch) return carry | counters_[index];
+  return encode_zigzag(carry + static_cast<int32_t>(counters_[index]));
 }
 
-uint8_t* CounterTable::encode_dense_run(size_t slice_begin, size_t begin, size_t end, Uint128& sum,
-                                        uint8_t* output) const {
-  alignas(64) DenseRun words;
-  sum += widen_counters(&counters_[begin], end - begin, range_.kind == CounterKind::kSignedCountSketch, words.data());
-  output = write_varint(end - begin, write_varint(2 * (begin - slice_begin) + 1, output));
-  return output + encode_words({words.data(), end - begin}, output);
-}
-
-uint8_t* CounterTable::encode_sparse_run(size_t slice_begin, size_t begin, size_t end, Uint128& sum,
-                                         uint8_t* output) const {
-  uint64_t mask = 0;
-  for (size_t index = end; index-- > begin;) {
-    mask = 2 * mask + ((counters_[index] | (carries_.size() == 0 ? 0 : carries_[index])) != 0);
+uint8_t* CounterTable::encode_run(size_t slice_begin, size_t begin, size_t end, uint8_t* output) const {
+  static constexpr std::array<uint8_t, kDenseRunSize * sizeof(Word)> kZeros{};
+  const size_t size = end - begin;
+  const bool has_carries = std::memcmp(&carries_[begin * carry_bytes_], kZeros.data(), size * carry_bytes_) != 0;
+  const size_t nonzero_count = count_nonzero_counters(&counters_[begin], size);
+  if (nonzero_count == 0 && !has_carries) return output;
+  if (nonzero_count * kMaxDenseInterval > size) {
+    alignas(64) DenseRun words;
+    widen_counters(&counters_[begin], size, range_.kind == CounterKind::kSignedCountSketch, words.data());
+    Uint128 all_bits = 0;
+    for (size_t index = begin; has_carries && index < end; ++index) {
+      if (get_carry(index) == 0) continue;
+      words[index - begin] = static_cast<Word>(get_counter(index));
+      all_bits |= get_counter(index);
+    }
+    if (all_bits <= INT64_MAX) {
+      output = write_varint(size, write_varint(2 * (begin - slice_begin) + 1, output));
+      return output + encode_words({words.data(), size}, output);
+    }
   }
-  if (mask == 0) return output;
-  output = std::ranges::copy(view_bytes(std::span(&mask, 1)), write_varint(2 * (begin - slice_begin), output)).out;
-  for (; mask != 0; mask &= mask - 1) {
-    const Uint128 value = get_counter(begin + std::countr_zero(mask));
-    output = write_varint(value, output);
-    sum += value;
+  for (size_t first = begin; first < end; first += kSparseRunSize) {
+    output = encode_sparse_run(slice_begin, first, std::min(first + kSparseRunSize, end), output);
   }
   return output;
 }
 
-Int128 CounterTable::drain_table(size_t slice_bucket_count, const PartialSink& sink) {
+uint8_t* CounterTable::encode_sparse_run(size_t slice_begin, size_t begin, size_t end, uint8_t* output) const {
+  uint64_t mask = 0;
+  for (size_t index = end; index-- > begin;) mask = 2 * mask + ((counters_[index] | get_carry(index)) != 0);
+  if (mask == 0) return output;
+  output = std::ranges::copy(view_bytes(std::span(&mask, 1)), write_varint(2 * (begin - slice_begin), output)).out;
+  for (; mask != 0; mask &= mask - 1) output = write_varint(get_counter(begin + std::countr_zero(mask)), output);
+  return output;
+}
+
+void CounterTable::drain_table(size_t slice_bucket_count, const PartialSink& sink) {
+  if (std::exchange(record_count_, 0) == 0) return;
   const size_t counter_count = range_.get_counter_count();
   const size_t slice_size = slice_bucket_count * range_.get_counters_per_bucket();
-  Uint128 net_weight = -get_counter(counter_count);
   std::array<uint8_t, kMaxPartialBytes> buffer;
   for (size_t slice_begin = 0; slice_begin < counter_count; slice_begin += slice_size) {
     const size_t slice_end = std::min(slice_begin + slice_size, counter_count);
     uint8_t* output = buffer.data();
     for (size_t begin = slice_begin; begin < slice_end; begin += kDenseRunSize) {
       const size_t end = std::min(begin + kDenseRunSize, slice_end);
-      const bool has_carries = carries_.size() > 0 && count_zero_words({&carries_[begin], end - begin}) < end - begin;
-      const size_t nonzero_count = count_nonzero_counters(&counters_[begin], end - begin);
-      if (!has_carries && 4 * nonzero_count > end - begin) {
-        output = encode_dense_run(slice_begin, begin, end, net_weight, output);
-      } else if (has_carries || nonzero_count > 0) {
-        for (size_t first = begin; first < end; first += kSparseRunSize) {
-          output = encode_sparse_run(slice_begin, first, std::min(first + kSparseRunSize, end), net_weight, output);
-        }
-      }
+      output = encode_run(slice_begin, begin, end, output);
       const size_t size = output - buffer.data();
       if (size > 0 && (size + kMaxEncodedBytes > buffer.size() || end == slice_end)) {
         sink(slice_begin / slice_size, {buffer.data(), size});
@@ -172,8 +218,7 @@ Int128 CounterTable::drain_table(size_t slice_bucket_count, const PartialSink& s
     }
   }
   std::ranges::fill(counters_, 0);
-  carries_ = {};
-  return static_cast<Int128>(net_weight);
+  std::ranges::fill(carries_, 0);
 }
 
 void merge_counter_partial(CounterKind kind, ByteSpan partial, std::span<Uint128> counters) {

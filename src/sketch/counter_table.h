@@ -1,13 +1,13 @@
 #pragma once
 
-#include "base/memory.h"
+#include "record/block.h"
 #include "sketch/records.h"
 #include "sketch/table_arena.h"
 
 namespace tercet {
 
 enum class CounterKind : uint8_t {
-  // One counter per bucket: its inserted weight. Retracted weight is summed apart, over all buckets.
+  // One counter per bucket: its inserted weight. See SampledCountMin.
   kCountMin,
   // Two counters per bucket. A hash bit and the record's sign choose one, so their difference is the bucket of a
   // CountSketch and their sum is its gross weight.
@@ -30,51 +30,39 @@ struct CounterRange {
   size_t get_counter_count() const { return size_t{end_bucket - first_bucket} * get_counters_per_bucket(); }
 };
 
-// The low and high 32 bits of each row's weight. A null `low` means 1, and a null `high` 0.
-struct WeightHalves {
-  const uint32_t* low = nullptr;
-  const uint32_t* high = nullptr;
-};
-
-// A mapper's part of a sketch row. Counters have 32 bits, to stay in cache; carries go to a second array that is
-// allocated on first use. A kCountMin table must cover its whole row.
+// A mapper's part of a CountSketch row. Counters have 32 bits, to stay in cache; their carries are in a second array.
 class CounterTable {
  public:
-  // The table must be drained before it has received more records, or its carries could overflow.
-  static constexpr uint64_t kMaxRecordCount = INT32_MAX;
-  static constexpr size_t kBytesPerCounter = sizeof(uint32_t) + sizeof(uint64_t);
+  // Weights are below 2^`weight_bit_count`, which is 0 for unit weights.
+  CounterTable(TableArena& arena, CounterRange range, size_t weight_bit_count);
+  static size_t get_counter_bytes(size_t weight_bit_count);
+  // All of it comes from the arena.
+  static size_t get_memory_bytes(CounterRange range, size_t weight_bit_count);
 
-  CounterTable(MemoryBudget& budget, CounterRange range, TableArena* arena = nullptr);
-  static size_t get_arena_bytes(CounterRange range) {
-    return TableArena::get_aligned_size(get_cached_bytes(range) + sizeof(uint32_t));
-  }
-  // Unit weights cause no carries.
-  static size_t get_memory_bytes(CounterRange range, bool has_weights) {
-    return get_arena_bytes(range) + (has_weights ? (range.get_counter_count() + 1) * sizeof(uint64_t) : 0);
-  }
-  static size_t get_cached_bytes(CounterRange range) { return range.get_counter_count() * sizeof(uint32_t); }
-
-  // Adds the rows of `bitmap`, or all `row_count` rows if it is empty. `codes` are those of HashArrays.
-  void add_records(const uint32_t* codes, WeightHalves weights, size_t row_count, std::span<const uint64_t> bitmap);
+  // If so, the table must be drained before the next block, or its carries could overflow.
+  bool is_full() const { return record_count_ + kMaxBlockRowCount >= max_record_count_; }
+  // Adds `rows` of a block of `row_count` rows. `codes` are those of HashArrays.
+  void add_records(const uint32_t* codes, WeightHalves weights, size_t row_count, RowSet rows);
   // Sends each slice of `slice_bucket_count` buckets to its own partition, numbered from 0, and resets the table.
-  // Returns the net weight of a kCountMin table.
-  Int128 drain_table(size_t slice_bucket_count, const PartialSink& sink);
+  void drain_table(size_t slice_bucket_count, const PartialSink& sink);
 
  private:
   void add_signed_weights(const uint32_t* indexes, const uint32_t* codes, WeightHalves weights, size_t count);
   void add_signed_weight(size_t index, Int128 weight);
-  void add_carry(size_t index, uint64_t carry);
+  void add_carry(size_t index, int64_t carry);
+  int64_t get_carry(size_t index) const;
   // Returns a signed counter in zigzag form.
   Uint128 get_counter(size_t index) const;
-  // These encode the counters [begin, end) of the slice that starts at `slice_begin`, add them to `sum`, and return the
-  // end of the output.
-  uint8_t* encode_dense_run(size_t slice_begin, size_t begin, size_t end, Uint128& sum, uint8_t* output) const;
-  uint8_t* encode_sparse_run(size_t slice_begin, size_t begin, size_t end, Uint128& sum, uint8_t* output) const;
+  // These encode the counters [begin, end) of the slice that starts at `slice_begin`, and return the end of the output.
+  uint8_t* encode_run(size_t slice_begin, size_t begin, size_t end, uint8_t* output) const;
+  uint8_t* encode_sparse_run(size_t slice_begin, size_t begin, size_t end, uint8_t* output) const;
 
-  MemoryBudget* budget_;
   CounterRange range_;
-  TableArray<uint32_t> counters_;  // The extra last counter receives retractions, or records outside the range.
-  Array<uint64_t> carries_;
+  size_t carry_bytes_;
+  uint64_t max_record_count_;
+  uint64_t record_count_ = 0;
+  std::span<uint32_t> counters_;  // The extra last counter receives the records outside the range.
+  std::span<uint8_t> carries_;    // Signed and little-endian, with `carry_bytes_` per counter.
 };
 
 // Adds a partial from drain_table to the counters of its slice; signed ones are in two's complement. May read

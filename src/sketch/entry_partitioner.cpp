@@ -9,20 +9,18 @@ EntryPartitioner::EntryPartitioner(MemoryBudget& budget, NetLayout layout, uint3
       sink_(std::move(sink)),
       stride_(std::min(buffer_bytes / partition_count, kMaxPartialBytes)),
       max_open_size_(stride_ - std::min(stride_, layout.get_max_entry_bytes())),
-      buffers_(budget, nullptr, buffer_bytes + layout.get_max_entry_bytes()),
+      buffers_(budget, buffer_bytes + layout.get_max_entry_bytes()),
       sizes_(budget, partition_count) {}
 
-Int128 EntryPartitioner::add_records(const HashedKeys& keys, size_t hash_half, SignedWeights records, Rows rows) {
-  const uint64_t* const hashes = keys.halves[layout_.is_wide ? 0 : hash_half].hashes;
-  const uint64_t* const second_hashes = layout_.is_wide ? keys.halves[1].hashes : hashes;
-  Int128 total_weight = 0;
+void EntryPartitioner::add_records(const HashedKeys& keys, size_t hash_half, SignedWeights records, Rows rows) {
+  const uint64_t* const hashes = keys.halves[hash_half].hashes;
+  const uint64_t* const second_hashes = layout_.is_wide ? keys.halves[1 - hash_half].hashes : hashes;
+
   for (const size_t row : rows) {
     const Int128 weight = records.get_weight(row);
     if (weight == 0) continue;
-    add_entry(hashes[row], second_hashes[row], [&](size_t index) { return keys.packed_words[index][row]; }, weight);
-    total_weight += weight;
+    add_entry(hashes[row], second_hashes[row], [&](size_t index) { return keys.pack_word(index, row); }, weight);
   }
-  return total_weight;
 }
 
 void EntryPartitioner::add_partial(ByteSpan partial) {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/hash.h"
+#include "base/page_pool.h"
 #include "sketch/key_hasher.h"
 #include "sketch/net_entry.h"
-#include "sketch/table_arena.h"
 
 namespace tercet {
 
@@ -20,7 +20,8 @@ class EntryPartitioner {
 
   // The parameters are those of write_net_entry.
   [[gnu::always_inline]] void add_entry(uint64_t hash, uint64_t second_hash, auto get_key_word, Int128 weight) {
-    const size_t partition = reduce_hash(mix_bits(hash + salt_), sizes_.size());
+    const size_t partition =
+        reduce_hash(mix_bits(hash + salt_) + (layout_.is_wide ? mix_bits(second_hash - salt_) : 0), sizes_.size());
     uint8_t* const buffer = buffers_.data() + partition * stride_;
     const size_t size =
         write_net_entry(layout_, hash, second_hash, get_key_word, weight, buffer + sizes_[partition]) - buffer;
@@ -31,8 +32,8 @@ class EntryPartitioner {
       send_partial(partition);
     }
   }
-  // Adds one entry per row, and returns the sum of their weights. A narrow layout takes hash half `hash_half`.
-  Int128 add_records(const HashedKeys& keys, size_t hash_half, SignedWeights records, Rows rows);
+  // Adds one entry per row. An entry's hash is half `hash_half`.
+  void add_records(const HashedKeys& keys, size_t hash_half, SignedWeights records, Rows rows);
   // Adds the entries of `partial`. Throws kCorrupt.
   void add_partial(ByteSpan partial);
   // Sends every entry that is still buffered.
@@ -46,7 +47,7 @@ class EntryPartitioner {
   PartialSink sink_;
   size_t stride_;         // Between the buffers of consecutive partitions.
   size_t max_open_size_;  // Of a partial that has room for another entry.
-  TableArray<uint8_t> buffers_;
+  ScratchArray<uint8_t> buffers_;
   Array<uint32_t> sizes_;
 };
 

@@ -157,7 +157,8 @@ std::optional<Estimate> estimate_from_split(const BucketSplit& split, const Squa
   if (split.light_error > epsilon * (value.convert_to<double>() - split.light_error)) return std::nullopt;
   // The error is an integer.
   const Uint256 error(std::floor(split.light_error));
-  return Estimate{value, value - error, value + error};
+  return Estimate{
+      .value = value, .lower_bound = value - error, .upper_bound = value + error, .is_exact = split.light_error == 0};
 }
 
 }  // namespace tercet

@@ -43,6 +43,11 @@ using CodeTag = hn::Repartition<uint32_t, WordTag>;
 constexpr CodeTag kCodeTag;
 constexpr hn::Repartition<uint16_t, WordTag> kPrefixTag;
 
+// Returns the bits of the vector of codes that starts at `row`.
+HWY_INLINE hn::Mask<CodeTag> load_row_mask(const uint64_t* bitmap, size_t row) {
+  return convert_bits_to_mask(kCodeTag, bitmap[row / 64] >> (row % 64));
+}
+
 // Four vectors of rows are eight cipher states, which cover the latency of the AES instruction.
 constexpr size_t kBatchVectorCount = 4;
 using WordBatch = WordVector[kBatchVectorCount];
@@ -79,29 +84,25 @@ HWY_INLINE const KeyPart* pack_word(const KeyPart* part, size_t row, WordBatch& 
       return hn::Or(packed[index], hn::Shl(bits[index], hn::Set(kWordTag, part->shift)));
     });
   }
-  if (Word* const output = part[-1].output) {
-    HWY_UNROLL(4) for (size_t index = 0; index < kBatchVectorCount; ++index) {
-      hn::StoreU(packed[index], kWordTag, output + row + index * kLaneCount);
-    }
-  }
   return part;
 }
 
-HWY_INLINE void store_half(const WordBatch& half, const Word* signs, size_t row, HashArrays arrays) {
+HWY_INLINE void store_half(const WordBatch& half, const uint64_t* insertions, size_t row, HashArrays arrays) {
   if (arrays.hashes != nullptr) {
     HWY_UNROLL(4) for (size_t index = 0; index < kBatchVectorCount; ++index) {
       hn::StoreU(hn::Or(half[index], hn::Set(kWordTag, 1)), kWordTag, arrays.hashes + row + index * kLaneCount);
     }
   }
-  const auto store_codes = [&](const hn::Vec<CodeTag>(&parts)[2], uint32_t* codes) HWY_ATTR
-      __attribute__((always_inline)) {
-        HWY_UNROLL(2) for (size_t index = 0; index < 2; ++index) {
-          const size_t offset = row + 2 * index * kLaneCount;
-          const auto sign_bits = hn::OrderedTruncate2To(kCodeTag, hn::LoadU(kWordTag, signs + offset),
-                                                        hn::LoadU(kWordTag, signs + offset + kLaneCount));
-          hn::StoreU(hn::BitwiseIfThenElse(hn::Set(kCodeTag, 1), sign_bits, parts[index]), kCodeTag, codes + offset);
-        }
-      };
+  const auto store_codes = [&](const hn::Vec<CodeTag>(&parts)[2],
+                               uint32_t* codes) HWY_ATTR __attribute__((always_inline)) {
+    HWY_UNROLL(2) for (size_t index = 0; index < 2; ++index) {
+      const size_t offset = row + 2 * index * kLaneCount;
+      const auto one = hn::Set(kCodeTag, 1);
+      hn::StoreU(
+          hn::IfThenElse(load_row_mask(insertions, offset), hn::Or(parts[index], one), hn::AndNot(one, parts[index])),
+          kCodeTag, codes + offset);
+    }
+  };
   if (arrays.low_codes != nullptr) {
     store_codes(
         {hn::OrderedTruncate2To(kCodeTag, half[0], half[1]), hn::OrderedTruncate2To(kCodeTag, half[2], half[3])},
@@ -135,7 +136,7 @@ HWY_INLINE WordVector apply_round(WordVector state, WordVector round_key, bool i
 }
 
 template <bool kUsesWideAes>
-HWY_NOINLINE void compute_batch_macs(const CipherKey& key, std::span<const KeyPart> parts, const Word* signs,
+HWY_NOINLINE void compute_batch_macs(const CipherKey& key, std::span<const KeyPart> parts, const uint64_t* insertions,
                                      size_t row_count, const std::array<HashArrays, 2>& halves) {
   const auto load_round_key = [&](size_t round) HWY_ATTR { return hn::LoadDup128(kWordTag, &key[2 * round]); };
   const WordVector zero = hn::Zero(kWordTag);
@@ -170,30 +171,36 @@ HWY_NOINLINE void compute_batch_macs(const CipherKey& key, std::span<const KeyPa
       first_half[index] = hn::InterleaveLower(kWordTag, states[2 * index], states[2 * index + 1]);
       second_half[index] = hn::InterleaveUpper(kWordTag, states[2 * index], states[2 * index + 1]);
     }
-    store_half(first_half, signs, row, halves[0]);
-    store_half(second_half, signs, row, halves[1]);
+    store_half(first_half, insertions, row, halves[0]);
+    store_half(second_half, insertions, row, halves[1]);
   }
 }
 
-void compute_macs(const CipherKey& key, std::span<const KeyPart> parts, const Word* signs, size_t row_count,
+void compute_macs(const CipherKey& key, std::span<const KeyPart> parts, const uint64_t* insertions, size_t row_count,
                   const std::array<HashArrays, 2>& halves) {
 #if HWY_TARGET == HWY_AVX2
   // Highway's AVX2 target encrypts each half of a vector apart, but AMD Zen 3 and Intel Alder Lake have 256-bit AES.
-  if (__builtin_cpu_supports("vaes")) return compute_batch_macs<true>(key, parts, signs, row_count, halves);
+  if (__builtin_cpu_supports("vaes")) return compute_batch_macs<true>(key, parts, insertions, row_count, halves);
 #endif
-  compute_batch_macs<false>(key, parts, signs, row_count, halves);
+  compute_batch_macs<false>(key, parts, insertions, row_count, halves);
 }
 
-bool apply_signs(const Word* signs, const Word* weights, size_t row_count, int64_t* output) {
-  const WordVector one = hn::Set(kWordTag, 1);
-  WordVector all_bits = hn::Zero(kWordTag);
-  visit_vectors(signs, row_count, [&](WordVector sign, size_t row, WordMask is_valid) HWY_ATTR {
-    const WordVector weight = weights ? hn::IfThenElseZero(is_valid, hn::LoadU(kWordTag, weights + row)) : one;
-    const WordVector negation = hn::Sub(sign, one);
-    hn::StoreU(hn::Sub(hn::Xor(weight, negation), negation), kWordTag, reinterpret_cast<Word*>(output + row));
-    all_bits = hn::Or(all_bits, weight);
-  });
-  return hn::ReduceMax(kWordTag, all_bits) <= INT64_MAX;
+SignedWeights apply_signs(WeightHalves weights, const uint64_t* insertions, size_t row_count, Word* output) {
+  const bool can_negate = weights.high == nullptr || std::ranges::max(std::span(weights.high, row_count)) <= INT32_MAX;
+  for (size_t first_row = 0; first_row < row_count; first_row += 64) {
+    const uint64_t positive_rows = can_negate ? insertions[first_row / 64] : ~uint64_t{0};
+    TERCET_UNROLL(8) for (size_t offset = 0; offset < 64; offset += kLaneCount) {
+      const auto load_halves = [&](const uint32_t* halves) HWY_ATTR {
+        return hn::PromoteTo(kWordTag, hn::LoadU(hn::Rebind<uint32_t, WordTag>(), halves + first_row + offset));
+      };
+      WordVector weight = weights.low != nullptr ? load_halves(weights.low) : hn::Set(kWordTag, 1);
+      if (weights.high != nullptr) weight = hn::Or(weight, hn::ShiftLeft<32>(load_halves(weights.high)));
+      hn::StoreU(hn::IfThenElse(convert_bits_to_mask(kWordTag, positive_rows >> offset), weight,
+                                hn::Sub(hn::Zero(kWordTag), weight)),
+                 kWordTag, output + first_row + offset);
+    }
+  }
+  return {.words = output, .insertions = can_negate ? nullptr : insertions};
 }
 
 bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* output) {
@@ -216,16 +223,71 @@ bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* o
   return hn::ReduceMax(kWordTag, all_bits) > UINT32_MAX;
 }
 
+// No lane adds 2^16 values, so the sums of their high halves and of the whole values modulo 2^32 determine the result.
+uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> bitmap) {
+  auto wrapped_sums = hn::Zero(kCodeTag);
+  auto high_sums = hn::Zero(kCodeTag);
+  for (const uint64_t bits : bitmap) {
+    auto group_sums = hn::Zero(kCodeTag);
+    auto group_high_sums = hn::Zero(kCodeTag);
+    TERCET_UNROLL(8) for (size_t offset = 0; offset < 64; offset += hn::Lanes(kCodeTag)) {
+      const auto vector =
+          hn::IfThenElseZero(convert_bits_to_mask(kCodeTag, bits >> offset), hn::LoadU(kCodeTag, values + offset));
+      group_sums = hn::Add(group_sums, vector);
+      group_high_sums = hn::Add(group_high_sums, hn::ShiftRight<16>(vector));
+    }
+    wrapped_sums = hn::Add(wrapped_sums, group_sums);
+    high_sums = hn::Add(high_sums, group_high_sums);
+    values += 64;
+  }
+  return (uint64_t{hn::ReduceSum(kCodeTag, high_sums)} << 16) +
+         hn::ReduceSum(kCodeTag, hn::Sub(wrapped_sums, hn::ShiftLeft<16>(high_sums)));
+}
+
+// The rarity is 255 less the biased exponent of weight / u, where u is uniform in [0, 1).
+void compute_rarities(const uint32_t* random_values, WeightHalves weights, std::span<const uint64_t> insertions,
+                      uint8_t* rarities) {
+  constexpr hn::RebindToFloat<CodeTag> kFloatTag;
+  constexpr hn::Rebind<uint8_t, CodeTag> kRarityTag;
+  constexpr float kScale = 0x1.00001p31F;  // The excess over 2^31 covers every rounding error.
+  for (size_t row = 0; row < 64 * insertions.size(); row += hn::Lanes(kCodeTag)) {
+    const auto load_floats = [&](const uint32_t* values, float default_value) HWY_ATTR {
+      return values != nullptr ? hn::ConvertTo(kFloatTag, hn::LoadU(kCodeTag, values + row))
+                               : hn::Set(kFloatTag, default_value);
+    };
+    const auto weight =
+        hn::Add(load_floats(weights.low, 1), hn::Mul(load_floats(weights.high, 0), hn::Set(kFloatTag, 0x1p32F)));
+    const auto random = hn::ConvertTo(kFloatTag, hn::ShiftRight<1>(hn::LoadU(kCodeTag, random_values + row)));
+    const auto quotient = hn::Abs(hn::Div(hn::Mul(weight, hn::Set(kFloatTag, kScale)), random));
+    const auto rarity = hn::Sub(hn::Set(kCodeTag, 255), hn::ShiftRight<23>(hn::BitCast(kCodeTag, quotient)));
+    hn::StoreU(hn::TruncateTo(kRarityTag, hn::IfThenElse(load_row_mask(insertions.data(), row), rarity,
+                                                         hn::Set(kCodeTag, UINT8_MAX))),
+               kRarityTag, rarities + row);
+  }
+}
+
+size_t match_bytes_at_most(const uint8_t* values, uint8_t maximum, std::span<const uint64_t> bitmap,
+                           uint64_t* matches) {
+  size_t count = 0;
+  for (size_t group = 0; group < bitmap.size(); ++group) {
+    matches[group] = bitmap[group] & ~collect_group_bits(kByteTag, group, [&](size_t row) HWY_ATTR {
+                       return hn::Gt(hn::LoadU(kByteTag, values + row), hn::Set(kByteTag, maximum));
+                     });
+    count += std::popcount(matches[group]);
+  }
+  return count;
+}
+
 void map_codes(CounterMapping mapping, const uint32_t* codes, size_t row_count, uint32_t* indexes) {
   const auto one = hn::Set(kCodeTag, 1);
-  const auto retraction_bit = hn::Set(kCodeTag, mapping.omits_retractions ? 1 : 0);
+
   const auto map_each = [&](auto get_bucket) HWY_ATTR {
     for (size_t row = 0; row < row_count; row += hn::Lanes(kCodeTag)) {
       const auto code = hn::LoadU(kCodeTag, codes + row);
       const auto bucket = get_bucket(code);
       const auto counter = mapping.has_counter_pairs
                                ? hn::OrAnd(hn::Add(bucket, bucket), hn::Xor(code, hn::ShiftRight<1>(code)), one)
-                               : hn::Or(bucket, hn::Sub(hn::And(code, retraction_bit), retraction_bit));
+                               : bucket;
       hn::StoreU(
           hn::Min(hn::Sub(counter, hn::Set(kCodeTag, mapping.first_counter)), hn::Set(kCodeTag, mapping.counter_count)),
           kCodeTag, indexes + row);
@@ -299,6 +361,9 @@ HWY_EXPORT(expand_cipher_key);
 HWY_EXPORT(compute_macs);
 HWY_EXPORT(apply_signs);
 HWY_EXPORT(narrow_words);
+HWY_EXPORT(sum_selected_values);
+HWY_EXPORT(compute_rarities);
+HWY_EXPORT(match_bytes_at_most);
 HWY_EXPORT(map_codes);
 HWY_EXPORT(apply_code_signs);
 HWY_EXPORT(count_nonzero_counters);
@@ -309,17 +374,31 @@ CipherKey expand_cipher_key(uint64_t first_half, uint64_t second_half) {
   return HWY_DYNAMIC_DISPATCH(expand_cipher_key)(first_half, second_half);
 }
 
-void compute_macs(const CipherKey& key, std::span<const KeyPart> parts, const Word* signs, size_t row_count,
+void compute_macs(const CipherKey& key, std::span<const KeyPart> parts, const uint64_t* insertions, size_t row_count,
                   const std::array<HashArrays, 2>& halves) {
-  HWY_DYNAMIC_DISPATCH(compute_macs)(key, parts, signs, row_count, halves);
+  HWY_DYNAMIC_DISPATCH(compute_macs)(key, parts, insertions, row_count, halves);
 }
 
-bool apply_signs(const Word* signs, const Word* weights, size_t row_count, int64_t* output) {
-  return HWY_DYNAMIC_DISPATCH(apply_signs)(signs, weights, row_count, output);
+SignedWeights apply_signs(WeightHalves weights, const uint64_t* insertions, size_t row_count, Word* output) {
+  return HWY_DYNAMIC_DISPATCH(apply_signs)(weights, insertions, row_count, output);
+}
+
+size_t match_bytes_at_most(const uint8_t* values, uint8_t maximum, std::span<const uint64_t> bitmap,
+                           uint64_t* matches) {
+  return HWY_DYNAMIC_DISPATCH(match_bytes_at_most)(values, maximum, bitmap, matches);
 }
 
 bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* output) {
   return HWY_DYNAMIC_DISPATCH(narrow_words)(words, shift, row_count, output);
+}
+
+uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> bitmap) {
+  return HWY_DYNAMIC_DISPATCH(sum_selected_values)(values, bitmap);
+}
+
+void compute_rarities(const uint32_t* random_values, WeightHalves weights, std::span<const uint64_t> insertions,
+                      uint8_t* rarities) {
+  HWY_DYNAMIC_DISPATCH(compute_rarities)(random_values, weights, insertions, rarities);
 }
 
 void map_codes(CounterMapping mapping, const uint32_t* codes, size_t row_count, uint32_t* indexes) {

@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "record/schema.h"
+#include "sketch/records.h"
 
 namespace tercet {
 
@@ -19,9 +19,8 @@ struct KeyPart {
   const Word* high_words = nullptr;
   Word mask = ~Word{0};
   Word ipv4_mask = 0;
-  uint32_t shift = 0;      // 0 in the first part of a packed word.
-  bool ends_word = true;   // The next part belongs to the next packed word.
-  Word* output = nullptr;  // If set, receives the packed word that this part ends.
+  uint32_t shift = 0;     // 0 in the first part of a packed word.
+  bool ends_word = true;  // The next part belongs to the next packed word.
 };
 
 // The forms of one half of a MAC. Null arrays are not computed.
@@ -32,21 +31,33 @@ struct HashArrays {
   uint32_t* low_codes = nullptr;  // Its bits 31 to 1, then the record's sign word.
 };
 
-// Packs each row's key, pads it with a zero word to whole blocks, and computes its AES-128 CBC-MAC.
-void compute_macs(const CipherKey& key, std::span<const KeyPart> parts, const Word* signs, size_t row_count,
+// Packs each row's key, pads it with a zero word to whole blocks, and computes its AES-128 CBC-MAC. `insertions` has
+// the sign words as bits.
+void compute_macs(const CipherKey& key, std::span<const KeyPart> parts, const uint64_t* insertions, size_t row_count,
                   const std::array<HashArrays, 2>& halves);
 
-// Stores each weight, negated where the sign word is 0. Null `weights` are 1. Returns false if any exceeds INT64_MAX.
-bool apply_signs(const Word* signs, const Word* weights, size_t row_count, int64_t* output);
+// Stores the words of the result in `output`.
+SignedWeights apply_signs(WeightHalves weights, const uint64_t* insertions, size_t row_count, Word* output);
 
 // Stores the 32 bits of each word from bit `shift` on. Returns whether any word has a higher bit set.
 bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* output);
+
+// Returns the sum of the values whose bits are set.
+uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> bitmap);
+
+// An insertion of weight w has a rarity of at most kUnitRarity - e with probability min(1, w / 2^e), or slightly more.
+inline constexpr uint8_t kUnitRarity = 128;
+// `random_values` are uniform in their top 31 bits. A retraction gets UINT8_MAX.
+void compute_rarities(const uint32_t* random_values, WeightHalves weights, std::span<const uint64_t> insertions,
+                      uint8_t* rarities);
+// Stores the bits of `bitmap` whose rows have a value of at most `maximum`, and returns their number.
+size_t match_bytes_at_most(const uint8_t* values, uint8_t maximum, std::span<const uint64_t> bitmap, uint64_t* matches);
 
 // Maps a code to a counter. Its top 30 bits choose one of `bucket_count` buckets. If `has_counter_pairs`, the XOR of
 // its other two bits chooses a counter of the bucket.
 struct CounterMapping {
   bool has_counter_pairs = false;
-  bool omits_retractions = false;  // Maps them out of range.
+
   uint32_t bucket_count = 0;
   uint32_t first_counter = 0;  // Maps to index 0.
   uint32_t counter_count = 0;  // The index of everything out of range.

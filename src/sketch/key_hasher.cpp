@@ -1,14 +1,28 @@
 #include "sketch/key_hasher.h"
 
+#include <ranges>
+
 #include "base/hash.h"
+#include "record/address.h"
+#include "record/filter.h"
 
 namespace tercet {
 namespace {
 
 constexpr size_t kHalfCount = 2;
 
-// The extra cache lines avoid cache set conflicts between the arrays.
-size_t get_stride(size_t block_capacity) { return block_capacity + 32; }
+// Kernels access whole groups of 64 rows. The extra cache lines avoid cache set conflicts between the arrays.
+size_t get_gathered_stride(size_t record_word_count) {
+  return std::max<size_t>(get_block_capacity(record_word_count) / KeyHasher::kMinRowInterval, 64) + 32;
+}
+
+// Moves element `offset` + i of `values` to `rows[i]`, combined with `get_bits(row)`.
+template <class T>
+void scatter_values(T* values, size_t offset, Rows rows, auto get_bits) {
+  if (values == nullptr) return;
+#pragma GCC unroll 4
+  for (const T* source = values + offset; const size_t row : rows) values[row] = *source++ | get_bits(row);
+}
 
 Uint128 get_prefix_mask(size_t prefix_length) { return prefix_length == 0 ? 0 : ~Uint128{0} << (128 - prefix_length); }
 
@@ -36,40 +50,79 @@ CipherKey derive_cipher_key(uint64_t seed, uint64_t function_index) {
   return expand_cipher_key(mix_bits(seed), mix_bits(~function_index));
 }
 
-KeyHasher::KeyHasher(MemoryBudget& budget, size_t block_capacity, size_t max_packed_word_count)
-    : stride_(get_stride(block_capacity)),
-      words_(budget, (kHalfCount + max_packed_word_count) * stride_),
-      codes_(budget, 2 * kHalfCount * stride_),
-      prefixes_(budget, kHalfCount * stride_) {}
+Word HashedKeys::pack_word(size_t index, size_t row) const {
+  Word packed = 0;
+  for (const KeyPart* part = first_parts[index];; ++part) {
+    const Word word = part->words[row];
+    const bool is_ipv4 = part->high_words != nullptr && is_ipv4_mapped(Uint128{part->high_words[row]} << 64 | word);
+    packed |= (word & (is_ipv4 ? part->ipv4_mask : part->mask)) << part->shift;
+    if (part->ends_word) return packed;
+  }
+}
 
-size_t KeyHasher::get_memory_bytes(size_t block_capacity, size_t max_packed_word_count) {
-  return get_stride(block_capacity) *
-         ((kHalfCount + max_packed_word_count) * sizeof(Word) + kHalfCount * (2 * sizeof(uint32_t) + sizeof(uint16_t)));
+KeyHasher::KeyHasher(MemoryBudget& budget, size_t record_word_count)
+    : block_capacity_(get_block_capacity(record_word_count)),
+      gathered_stride_(get_gathered_stride(record_word_count)),
+      stride_(block_capacity_ + gathered_stride_),
+      hashes_(budget, kHalfCount * stride_),
+      codes_(budget, 2 * kHalfCount * stride_),
+      prefixes_(budget, kHalfCount * stride_),
+      gathered_words_(budget, record_word_count * gathered_stride_) {}
+
+size_t KeyHasher::get_memory_bytes(size_t record_word_count) {
+  const size_t gathered_stride = get_gathered_stride(record_word_count);
+  return (get_block_capacity(record_word_count) + gathered_stride) * kHalfCount *
+             (sizeof(Word) + 2 * sizeof(uint32_t) + sizeof(uint16_t)) +
+         record_word_count * gathered_stride * sizeof(Word);
+}
+
+std::array<HashArrays, 2> KeyHasher::get_arrays(HashDemand demand, size_t first_row) {
+  std::array<HashArrays, 2> halves;
+  for (size_t half = 0; half < kHalfCount; ++half) {
+    const size_t offset = half * stride_ + first_row;
+    halves[half] = {.hashes = demand.needs_hashes[half] ? &hashes_[offset] : nullptr,
+                    .codes = demand.needs_codes[half] ? &codes_[offset] : nullptr,
+                    .prefixes = demand.needs_prefixes[half] ? &prefixes_[offset] : nullptr,
+                    .low_codes = demand.needs_low_codes[half] ? &codes_[kHalfCount * stride_ + offset] : nullptr};
+  }
+  return halves;
+}
+
+HashedKeys KeyHasher::start_keys(const KeyLayout& layout, HashDemand demand, BlockView& block) {
+  const auto components = layout.get_components();
+  parts_.resize(components.size());
+  first_parts_.clear();
+  for (size_t index = 0; index < components.size(); ++index) {
+    parts_[index] = build_key_part(components[index], block);
+    parts_[index].ends_word = index + 1 == components.size() || components[index + 1].shift == 0;
+    if (components[index].shift == 0) first_parts_.push_back(&parts_[index]);
+  }
+  return {get_arrays(demand, 0), first_parts_};
 }
 
 HashedKeys KeyHasher::hash_keys(const KeyLayout& layout, const CipherKey& cipher_key, HashDemand demand,
-                                BlockView& block, const Word* signs) {
-  parts_.clear();
-  packed_words_.clear();
-  const auto components = layout.get_components();
-  for (size_t index = 0; index < components.size(); ++index) {
-    const KeyLayout::Component& component = components[index];
-    KeyPart& part = parts_.emplace_back(build_key_part(component, block));
-    part.ends_word = index + 1 == components.size() || components[index + 1].packed_word != component.packed_word;
-    if (!part.ends_word || !demand.needs_packed_words) continue;
-    if (component.shift > 0 || component.field.is_masked) {
-      part.output = &words_[(kHalfCount + component.packed_word) * stride_];
-    }
-    packed_words_.push_back(part.output ? part.output : part.words);
+                                BlockView& block, const uint64_t* insertions, std::optional<Rows> rows) {
+  const HashedKeys keys = start_keys(layout, demand, block);
+  if (!rows) {
+    compute_macs(cipher_key, parts_, insertions, block.get_row_count(), keys.halves);
+    return keys;
   }
-  HashedKeys keys{.packed_words = packed_words_};
-  for (size_t half = 0; half < kHalfCount; ++half) {
-    keys.halves[half] = {demand.needs_hashes[half] ? &words_[half * stride_] : nullptr,
-                         demand.needs_codes[half] ? &codes_[half * stride_] : nullptr,
-                         demand.needs_prefixes[half] ? &prefixes_[half * stride_] : nullptr,
-                         demand.needs_low_codes[half] ? &codes_[(kHalfCount + half) * stride_] : nullptr};
+  gathered_parts_ = parts_;
+  for (auto [part, component] : std::views::zip(gathered_parts_, layout.get_components())) {
+    Word* const words = &gathered_words_[component.record_word * gathered_stride_];
+    gather_words(std::exchange(part.words, words), *rows, words);
+    if (part.high_words != nullptr) part.high_words = words - gathered_stride_;
   }
-  compute_macs(cipher_key, parts_, signs, block.get_row_count(), keys.halves);
+  static constexpr RowBitmap kNoRows{};
+  compute_macs(cipher_key, gathered_parts_, kNoRows.data(), rows->size(), get_arrays(demand, block_capacity_));
+  const auto get_zero = [](size_t) { return 0; };
+  const auto get_sign = [=](size_t row) { return has_row(insertions, row); };
+  for (const HashArrays& half : keys.halves) {
+    scatter_values(half.hashes, block_capacity_, *rows, get_zero);
+    scatter_values(half.prefixes, block_capacity_, *rows, get_zero);
+    scatter_values(half.codes, block_capacity_, *rows, get_sign);
+    scatter_values(half.low_codes, block_capacity_, *rows, get_sign);
+  }
   return keys;
 }
 

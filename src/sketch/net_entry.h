@@ -33,12 +33,6 @@ struct NetLayout {
   return write_varint(encode_zigzag(weight), output);
 }
 
-inline Word load_word(const uint8_t* bytes) {
-  Word word = 0;
-  std::memcpy(&word, bytes, sizeof(word));
-  return word;
-}
-
 // An entry within a partial.
 struct EncodedNetEntry {
   const uint8_t* bytes;

@@ -1,5 +1,7 @@
 #include "sketch/net_table.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 #include <array>
 
@@ -14,20 +16,35 @@ constexpr size_t kMinPrefetchedEntryCount = 1024;
 constexpr ptrdiff_t kRowsPerTolerableMiss = 128;
 constexpr size_t kMergedBatchSize = 128;
 
-}  // namespace
+constexpr size_t kMaxEntryCount = size_t{1} << 21;
 
-NetTable::NetTable(MemoryBudget& budget, NetLayout layout, size_t slot_count, TableArena* arena)
-    : layout_(layout),
-      slot_word_count_(layout.get_slot_word_count()),
-      slot_mask_(slot_count - 1),
-      slots_(budget, arena, slot_count * slot_word_count_),
-      used_slots_(budget, nullptr, slot_count / 2),
-      keys_(budget, nullptr, slot_count * layout.key_word_count) {
-  if (arena == nullptr) std::ranges::fill(slots_, 0);
+// Sampling constrains the top bits of a hash, so its low 26 bits choose a pair of slots, which is within one cache
+// line.
+size_t get_first_index(uint64_t hash, size_t slot_count) {
+  return static_cast<uint32_t>(hash << 6) * slot_count >> 32 & ~size_t{1};
 }
 
-size_t NetTable::get_memory_bytes(NetLayout layout, size_t slot_count) {
-  return slot_count * ((layout.get_slot_word_count() + layout.key_word_count) * sizeof(Word) + sizeof(uint32_t) / 2);
+}  // namespace
+
+NetTable::NetTable(TableArena& arena, NetLayout layout, NetTableSize size)
+    : layout_(layout),
+      slot_word_count_(layout.get_slot_word_count()),
+      slot_count_(size.slot_count),
+      slots_(arena.allocate_array<Word>(slot_count_ * slot_word_count_)),
+      used_slots_(arena.allocate_array<uint32_t>(size.max_entry_count)),
+      keys_(arena.allocate_array<Word>(slot_count_ * layout.key_word_count)) {}
+
+size_t NetTable::get_memory_bytes(NetLayout layout, NetTableSize size) {
+  return size.slot_count * (layout.get_slot_word_count() + layout.key_word_count) * sizeof(Word) +
+         size.max_entry_count * sizeof(uint32_t) + 3 * TableArena::kAlignment;
+}
+
+NetTableSize NetTable::choose_size(NetLayout layout, size_t entry_count, size_t max_bytes) {
+  const size_t fixed_bytes = get_memory_bytes(layout, {});
+  const size_t max_count =
+      (std::max(max_bytes, fixed_bytes) - fixed_bytes) / (get_memory_bytes(layout, {1, 2}) - fixed_bytes);
+  const uint32_t count = std::clamp<size_t>(std::min(entry_count, max_count), 1, kMaxEntryCount);
+  return {.max_entry_count = count, .slot_count = 2 * count};
 }
 
 template <bool kIsWide>
@@ -41,29 +58,22 @@ template <bool kIsWide>
   }
 }
 
-// The masked hash is the byte offset of the slot. Sampling constrains the top bits of a hash, and its lowest is
-// constant.
-template <bool kIsWide>
-size_t NetTable::get_first_index(uint64_t hash) const {
-  return hash / (kSlotWordCount<kIsWide> * sizeof(Word)) & slot_mask_;
-}
-
 template <bool kIsWide, class FillKey>
 [[gnu::always_inline]] inline Word* NetTable::find_slot(uint64_t hash, uint64_t second_hash, FillKey fill_key) {
-  for (size_t index = get_first_index<kIsWide>(hash);; ++index) {
-    Word* slot = &slots_[(index & slot_mask_) * kSlotWordCount<kIsWide>];
+  for (size_t index = get_first_index(hash, slot_count_);; index = index + 1 == slot_count_ ? 0 : index + 1) {
+    Word* slot = &slots_[index * kSlotWordCount<kIsWide>];
     if (slot[kHash] == hash && (!kIsWide || slot[kSecondHash] == second_hash)) [[likely]] {
       return slot;
     }
     if (slot[kHash] != 0) continue;
-    if (std::is_null_pointer_v<FillKey> || entry_count_ == used_slots_.size()) return nullptr;
-    used_slots_[entry_count_++] = index & slot_mask_;
+    if (entry_count_ == used_slots_.size()) return nullptr;
+    used_slots_[entry_count_++] = index;
     slot[kHash] = hash;
     slot[kWeight] = 0;
     if (kIsWide) {
       slot[kWeight + 1] = 0;
       slot[kSecondHash] = second_hash;
-      if constexpr (!std::is_null_pointer_v<FillKey>) fill_key(get_key(index & slot_mask_));
+      fill_key(get_key(index));
     }
     return slot;
   }
@@ -72,10 +82,10 @@ template <bool kIsWide, class FillKey>
 // The loop is limited by its instruction count; see journal/statistics-scan.md.
 template <bool kIsWide>
 std::span<uint16_t> NetTable::add_to_first_slots(const uint64_t* hashes, const uint64_t* second_hashes,
-                                                 const int64_t* products, std::span<uint16_t> rows) {
-  constexpr size_t kSlotBytes = kSlotWordCount<kIsWide> * sizeof(Word);
-  const auto get_first_slot = [bytes = view_mutable_bytes(slots_).data(), mask = slot_mask_ * kSlotBytes](
-                                  uint64_t hash) { return reinterpret_cast<Word*>(bytes + (hash & mask)); };
+                                                 const Word* weights, std::span<uint16_t> rows) {
+  const auto get_first_slot = [slots = slots_.data(), slot_count = slot_count_](uint64_t hash) {
+    return slots + get_first_index(hash, slot_count) * kSlotWordCount<kIsWide>;
+  };
   if (entry_count_ >= kMinPrefetchedEntryCount || has_many_misses_) {
     for (const size_t row : rows) prefetch_to_second_level(get_first_slot(hashes[row]));
   }
@@ -83,11 +93,14 @@ std::span<uint16_t> NetTable::add_to_first_slots(const uint64_t* hashes, const u
 #pragma GCC unroll 4
   for (const size_t row : rows) {
     const uint64_t hash = hashes[row];
-    Word* const slot = get_first_slot(hash);
+    Word* slot = get_first_slot(hash);
+    slot += kSlotWordCount<kIsWide> * size_t{slot[kHash] != hash};
     int64_t sum = 0;
     if (__builtin_expect(slot[kHash] == hash, true) &&
         __builtin_expect(!kIsWide || slot[kSecondHash] == second_hashes[row], true) &&
-        __builtin_expect(!__builtin_add_overflow(static_cast<int64_t>(slot[kWeight]), products[row], &sum), true)) {
+        __builtin_expect(
+            !__builtin_add_overflow(static_cast<int64_t>(slot[kWeight]), static_cast<int64_t>(weights[row]), &sum),
+            true)) {
       slot[kWeight] = sum;
     } else {
       *missed_end++ = row;
@@ -99,17 +112,18 @@ std::span<uint16_t> NetTable::add_to_first_slots(const uint64_t* hashes, const u
 
 std::span<uint16_t> NetTable::add_frequent_records(const HashedKeys& keys, size_t hash_half, SignedWeights records,
                                                    std::span<uint16_t> rows) {
-  if (records.products == nullptr) return rows;
-  return layout_.is_wide
-             ? add_to_first_slots<true>(keys.halves[0].hashes, keys.halves[1].hashes, records.products, rows)
-             : add_to_first_slots<false>(keys.halves[hash_half].hashes, nullptr, records.products, rows);
+  if (records.insertions != nullptr) return rows;
+  return layout_.is_wide ? add_to_first_slots<true>(keys.halves[hash_half].hashes, keys.halves[1 - hash_half].hashes,
+                                                    records.words, rows)
+                         : add_to_first_slots<false>(keys.halves[hash_half].hashes, nullptr, records.words, rows);
 }
 
 // The entry that leaves the first slot stays reachable, because all the slots up to `slot` are in use.
 template <bool kIsWide>
 [[gnu::always_inline]] inline Word* NetTable::move_to_first_slot(Word* slot) {
-  const size_t first_index = get_first_index<kIsWide>(slot[kHash]);
+  const size_t first_index = get_first_index(slot[kHash], slot_count_) + (++move_count_ % 2);
   Word* const first_slot = &slots_[first_index * kSlotWordCount<kIsWide>];
+  if ((slot - slots_.data()) / kSlotWordCount<kIsWide> / 2 == first_index / 2) return slot;
   using Slot = std::array<Word, kSlotWordCount<kIsWide>>;
   Slot displaced;
   std::memcpy(&displaced, first_slot, sizeof(Slot));
@@ -122,12 +136,14 @@ template <bool kIsWide>
 }
 
 template <bool kIsWide>
-Rows NetTable::add_to_any_slots(const HashedKeys& keys, const uint64_t* hashes, SignedWeights records, Rows rows) {
+Rows NetTable::add_to_any_slots(const HashedKeys& keys, size_t hash_half, SignedWeights records, Rows rows) {
+  const uint64_t* const hashes = keys.halves[hash_half].hashes;
+  const uint64_t* const second_hashes = keys.halves[1 - hash_half].hashes;
   for (; !rows.empty(); rows = rows.subspan(1)) {
     const size_t row = rows[0];
     const size_t entry_count = entry_count_;
-    Word* const slot = find_slot<kIsWide>(hashes[row], kIsWide ? keys.halves[1].hashes[row] : 0, [&](Word* key) {
-      for (size_t word = 0; word < layout_.key_word_count; ++word) key[word] = keys.packed_words[word][row];
+    Word* const slot = find_slot<kIsWide>(hashes[row], kIsWide ? second_hashes[row] : 0, [&](Word* key) {
+      for (size_t word = 0; word < layout_.key_word_count; ++word) key[word] = keys.pack_word(word, row);
     });
     if (slot == nullptr) break;
     add_weight<kIsWide>(entry_count_ == entry_count ? move_to_first_slot<kIsWide>(slot) : slot,
@@ -137,21 +153,8 @@ Rows NetTable::add_to_any_slots(const HashedKeys& keys, const uint64_t* hashes, 
 }
 
 Rows NetTable::add_records(const HashedKeys& keys, size_t hash_half, SignedWeights records, Rows rows) {
-  return layout_.is_wide ? add_to_any_slots<true>(keys, keys.halves[0].hashes, records, rows)
-                         : add_to_any_slots<false>(keys, keys.halves[hash_half].hashes, records, rows);
-}
-
-std::span<uint16_t> NetTable::add_known_records(const HashedKeys& keys, SignedWeights records,
-                                                std::span<uint16_t> rows) {
-  size_t unknown_count = 0;
-  for (const uint16_t row : add_frequent_records(keys, 0, records, rows)) {
-    if (Word* slot = find_slot<true>(keys.halves[0].hashes[row], keys.halves[1].hashes[row], nullptr)) {
-      add_weight<true>(move_to_first_slot<true>(slot), records.get_weight(row));
-    } else {
-      rows[unknown_count++] = row;
-    }
-  }
-  return rows.first(unknown_count);
+  return layout_.is_wide ? add_to_any_slots<true>(keys, hash_half, records, rows)
+                         : add_to_any_slots<false>(keys, hash_half, records, rows);
 }
 
 template <bool kIsWide>
@@ -164,7 +167,7 @@ ByteSpan NetTable::merge_entries(ByteSpan partial) {
       const auto [bytes, weight] = read_net_entry(layout, partial);
       entries[count].bytes = bytes;
       entries[count].weight = weight;
-      prefetch_to_second_level(&slots_[get_first_index<kIsWide>(load_word(bytes)) * kSlotWordCount<kIsWide>]);
+      prefetch_to_second_level(&slots_[get_first_index(load_word(bytes), slot_count_) * kSlotWordCount<kIsWide>]);
     }
     for (const EncodedNetEntry& entry : std::span(entries).first(count)) {
       Word* const slot = find_slot<kIsWide>(entry.get_word(0), kIsWide ? entry.get_word(1) : 0, [&](Word* key) {
@@ -187,49 +190,34 @@ void NetTable::clear_table() {
 
 uint64_t NetTable::keep_smallest_hashes(size_t count) {
   if (entry_count_ < count) return UINT64_MAX;
-  std::vector<std::pair<uint64_t, Word>> entries(entry_count_);
-  for (size_t index = 0; index < entry_count_; ++index) entries[index] = {get_slot(index)[0], get_slot(index)[1]};
-  std::ranges::nth_element(entries, entries.begin() + count - 1);
-  entries.resize(count);
-  clear_table();
-  for (const auto& [hash, weight] : entries) find_slot<false>(hash, 0, [](Word*) {})[kWeight] = weight;
-  return entries.back().first;
-}
-
-void NetTable::keep_heaviest_entries(size_t count) {
-  if (entry_count_ <= count) return;
-  std::ranges::nth_element(used_slots_.first(entry_count_), used_slots_.begin() + count, std::greater(),
-                           [&](size_t index) { return get_wide_weight(&slots_[index * kSlotWordCount<true>]); });
-  Bytes partial(count * layout_.get_max_entry_bytes());
-  uint8_t* end = partial.data();
-  for (size_t index = 0; index < count; ++index) {
-    const Entry entry = get_entry(index);
-    end = write_net_entry(
-        layout_, entry.hash, get_slot(index)[kSecondHash], [&](size_t word) { return entry.packed_key[word]; },
-        entry.weight, end);
-  }
-  clear_table();
-  merge_partial({partial.data(), end});
-}
-
-void NetTable::reset_weights() {
+  using Slot = std::array<Word, kSlotWordCount<true>>;
+  std::vector<Slot> entries(entry_count_);
+  std::vector<uint64_t> hashes(entry_count_);
   for (size_t index = 0; index < entry_count_; ++index) {
-    std::fill_n(&slots_[used_slots_[index] * slot_word_count_ + kWeight], 2, 0);
+    std::copy_n(get_slot(index), entries[index].size(), entries[index].begin());
+    hashes[index] = entries[index][kHash];
   }
+  hwy::VQSelect(hashes.data(), hashes.size(), count - 1, hwy::SortAscending());
+  const uint64_t max_hash = hashes[count - 1];
+  std::erase_if(entries, [&](const Slot& entry) { return entry[kHash] > max_hash; });
+  if (entries.size() > count)
+    std::ranges::sort(entries, {}, [](const Slot& entry) { return std::pair(entry[kHash], entry[kSecondHash]); });
+  clear_table();
+  for (const Slot& entry : std::span(entries).first(count)) {
+    std::ranges::copy(entry, find_slot<true>(entry[kHash], entry[kSecondHash], [](Word*) {}));
+  }
+  return max_hash;
 }
 
-Int128 NetTable::drain_table(EntryPartitioner& partitioner) {
-  Int128 total_weight = 0;
+void NetTable::drain_table(EntryPartitioner& partitioner, bool keeps_zeros) {
   for (size_t index = 0; index < entry_count_; ++index) {
     const Entry entry = get_entry(index);
-    if (entry.weight == 0 && layout_.is_wide) continue;
-    total_weight += entry.weight;
+    if (entry.weight == 0 && !keeps_zeros) continue;
     partitioner.add_entry(
         entry.hash, layout_.is_wide ? get_slot(index)[kSecondHash] : 0,
         [&](size_t word) { return entry.packed_key[word]; }, entry.weight);
   }
   clear_table();
-  return total_weight;
 }
 
 }  // namespace tercet

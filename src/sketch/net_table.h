@@ -2,10 +2,16 @@
 
 #include "base/prefetch.h"
 #include "sketch/entry_partitioner.h"
+#include "sketch/table_arena.h"
 
 namespace tercet {
 
-// A hash table of exact net weights per key. It accepts entries until half its slots are used.
+struct NetTableSize {
+  uint32_t max_entry_count = 0;
+  uint32_t slot_count = 0;  // More than that, and even.
+};
+
+// A hash table of exact net weights per key.
 class NetTable {
  public:
   struct Entry {
@@ -14,33 +20,26 @@ class NetTable {
     std::span<const Word> packed_key;
   };
 
-  // `slot_count` is a power of two, at least 2.
-  NetTable(MemoryBudget& budget, NetLayout layout, size_t slot_count, TableArena* arena = nullptr);
-  static size_t get_arena_bytes(NetLayout layout, size_t slot_count) {
-    return TableArena::get_aligned_size(slot_count * layout.get_slot_word_count() * sizeof(Word));
-  }
-  static size_t get_memory_bytes(NetLayout layout, size_t slot_count);
+  NetTable(TableArena& arena, NetLayout layout, NetTableSize size);
+  // All of it comes from the arena.
+  static size_t get_memory_bytes(NetLayout layout, NetTableSize size);
+  // Returns the size with two slots for each of `entry_count` entries, or of as many as fit `max_bytes`.
+  static NetTableSize choose_size(NetLayout layout, size_t entry_count, size_t max_bytes);
 
-  // Adds the records whose key is in its first slot, which are most records of any key that repeats. Returns the other
-  // rows, moved to the front of `rows`. A narrow table takes hash half `hash_half`.
+  // Adds the records whose key is in one of its two first slots, which are most records of any key that repeats.
+  // Returns the other rows, moved to the front of `rows`. An entry's hash is half `hash_half`.
   std::span<uint16_t> add_frequent_records(const HashedKeys& keys, size_t hash_half, SignedWeights records,
                                            std::span<uint16_t> rows);
   // Adds any records until the table is full, and returns the other rows.
   Rows add_records(const HashedKeys& keys, size_t hash_half, SignedWeights records, Rows rows);
-  // Adds the records whose key is in a wide table, and returns the other rows, moved to the front of `rows`.
-  std::span<uint16_t> add_known_records(const HashedKeys& keys, SignedWeights records, std::span<uint16_t> rows);
   // Adds the entries of a partial until the table is full, and returns the others. Throws kCorrupt.
   ByteSpan merge_partial(ByteSpan partial);
 
-  // Removes all but the `count` smallest hashes of a narrow table. Returns the largest hash that can still be among
-  // the `count` smallest.
+  // Removes all but the `count` smallest hashes of a wide table without keys. Returns the largest hash that can still
+  // be among the `count` smallest.
   uint64_t keep_smallest_hashes(size_t count);
-  // Removes all but the `count` heaviest entries of a wide table.
-  void keep_heaviest_entries(size_t count);
-  // Sets the weights of a wide table to 0.
-  void reset_weights();
-  // Moves the entries to `partitioner`, and returns the sum of their weights. A wide table omits those of weight 0.
-  Int128 drain_table(EntryPartitioner& partitioner);
+  // Moves the entries to `partitioner`. Those of weight 0 are dropped unless `keeps_zeros`.
+  void drain_table(EntryPartitioner& partitioner, bool keeps_zeros);
 
   size_t get_entry_count() const { return entry_count_; }
   Entry get_entry(size_t index) const {
@@ -65,33 +64,32 @@ class NetTable {
   template <bool kIsWide>
   static void add_weight(Word* slot, Int128 weight);
   template <bool kIsWide>
-  std::span<uint16_t> add_to_first_slots(const uint64_t* hashes, const uint64_t* second_hashes, const int64_t* products,
+  std::span<uint16_t> add_to_first_slots(const uint64_t* hashes, const uint64_t* second_hashes, const Word* weights,
                                          std::span<uint16_t> rows);
-  // Returns the slot of a key, or nullptr if it is absent and the table is full. Calls `fill_key(words)` for a new key;
-  // if `fill_key` is nullptr, adds no key.
+  // Returns the slot of a key, or nullptr if it is absent and the table is full. Calls `fill_key(words)` for a new key.
   template <bool kIsWide, class FillKey>
   Word* find_slot(uint64_t hash, uint64_t second_hash, FillKey fill_key);
   const Word* get_slot(size_t entry_index) const { return &slots_[used_slots_[entry_index] * slot_word_count_]; }
-  template <bool kIsWide>
-  size_t get_first_index(uint64_t hash) const;
+
   Word* get_key(size_t slot_index) const { return keys_.data() + slot_index * layout_.key_word_count; }
   template <bool kIsWide>
   Word* move_to_first_slot(Word* slot);
 
   template <bool kIsWide>
-  Rows add_to_any_slots(const HashedKeys& keys, const uint64_t* hashes, SignedWeights records, Rows rows);
+  Rows add_to_any_slots(const HashedKeys& keys, size_t hash_half, SignedWeights records, Rows rows);
   template <bool kIsWide>
   ByteSpan merge_entries(ByteSpan partial);
   void clear_table();
 
   NetLayout layout_;
   size_t slot_word_count_;
-  size_t slot_mask_;
+  size_t slot_count_;
   size_t entry_count_ = 0;
-  bool has_many_misses_ = false;     // In the last call of add_to_first_slots.
-  TableArray<Word> slots_;           // The hash and weight; if wide, then the weight's high word and the second hash.
-  TableArray<uint32_t> used_slots_;  // One per entry.
-  TableArray<Word> keys_;            // By slot, but apart, so that a slot is within one cache line.
+  size_t move_count_ = 0;           // Alternates between the two first slots of a key.
+  bool has_many_misses_ = false;    // In the last call of add_to_first_slots.
+  std::span<Word> slots_;           // The hash and weight; if wide, then the weight's high word and the second hash.
+  std::span<uint32_t> used_slots_;  // One per entry.
+  std::span<Word> keys_;            // By slot, but apart, so that a slot is within one cache line.
 };
 
 }  // namespace tercet

@@ -12,16 +12,32 @@ namespace tercet {
 
 using Rows = std::span<const uint16_t>;
 
-// Arrays with one element per row of a block.
+inline bool has_row(const uint64_t* bitmap, size_t row) { return (bitmap[row / 64] >> (row % 64) & 1) != 0; }
+
+// Some rows of a block.
+struct RowSet {
+  std::span<const uint64_t> bitmap;
+  size_t count = 0;
+};
+
+// The low and high 32 bits of each row's weight. A null `low` means 1, and a null `high` 0.
+struct WeightHalves {
+  const uint32_t* low = nullptr;
+  const uint32_t* high = nullptr;
+
+  // Requires `low`.
+  uint64_t get_weight(size_t row) const { return uint64_t{high != nullptr ? high[row] : 0} << 32 | low[row]; }
+};
+
+// Each row's weight, negated in a retraction.
 struct SignedWeights {
-  const Word* signs = nullptr;        // 0 for a retraction, 1 for an insertion.
-  const Word* weights = nullptr;      // Null if every weight is 1.
-  const int64_t* products = nullptr;  // Of each sign, as +1 or -1, and weight. Null unless all of them fit.
+  const Word* words = nullptr;
+  // Null if the words are in two's complement. Otherwise some weight exceeds INT64_MAX, and they are magnitudes.
+  const uint64_t* insertions = nullptr;
 
   Int128 get_weight(size_t row) const {
-    if (products != nullptr) return products[row];
-    const Int128 weight = weights ? weights[row] : 1;
-    return signs[row] != 0 ? weight : -weight;
+    if (insertions == nullptr) return static_cast<int64_t>(words[row]);
+    return has_row(insertions, row) ? Int128{words[row]} : -Int128{words[row]};
   }
 };
 
@@ -32,6 +48,12 @@ using PartialSink = std::function<void(uint32_t partition, ByteSpan partial)>;
 
 // Maps a uniform `hash` to [0, count) by its top bits.
 constexpr uint64_t reduce_hash(uint64_t hash, uint64_t count) { return Uint128{hash} * count >> 64; }
+
+inline Word load_word(const uint8_t* bytes) {
+  Word word = 0;
+  std::memcpy(&word, bytes, sizeof(word));
+  return word;
+}
 
 inline constexpr size_t kMaxVarintBytes = 19;
 

@@ -1,14 +1,14 @@
 #pragma once
 
 #include <algorithm>
-#include <memory>
 
 #include "base/error.h"
 #include "base/page_pool.h"
 
 namespace tercet {
 
-// One allocation for all the tables of a pass. It has pooled huge pages, so random accesses seldom miss the TLB.
+// One allocation for all the tables of a scan or a reducer. It has pooled huge pages, so random accesses seldom miss
+// the TLB.
 class TableArena {
  public:
   static constexpr size_t kAlignment = 64;
@@ -28,19 +28,6 @@ class TableArena {
  private:
   ScratchArray<uint8_t> bytes_;
   size_t used_size_ = 0;
-};
-
-// Zeros from `arena`, or pooled memory with unspecified content if `arena` is null.
-template <class T>
-class TableArray : public std::span<T> {
- public:
-  TableArray(MemoryBudget& budget, TableArena* arena, size_t count)
-      : owned_(arena ? nullptr : std::make_unique<ScratchArray<T>>(budget, count)) {
-    std::span<T>::operator=(arena ? arena->allocate_array<T>(count) : std::span<T>(*owned_));
-  }
-
- private:
-  std::unique_ptr<ScratchArray<T>> owned_;
 };
 
 }  // namespace tercet

@@ -1,58 +1,58 @@
+// A producer's table for one Aggregation.
 #pragma once
 
-#include "jobs/sketches/block_scratch.h"
-#include "jobs/sketches/protocol.h"
+#include "jobs/sketches/record_window.h"
 
 namespace tercet::statistics {
 
-// Returns the memory of an aggregation, and the part of it that every selected record can access.
+// Returns the memory of an aggregation, the part of it that comes from a TableArena, and the part that most blocks
+// access.
 size_t get_aggregation_bytes(const Aggregation& aggregation);
-size_t get_cached_bytes(const Aggregation& aggregation);
-// Returns the part of that memory that comes from a TableArena.
 size_t get_arena_bytes(const Aggregation& aggregation);
-// Returns the size that the rejection table of its group needs, or 0 if the aggregation does not use that table.
+size_t get_cached_bytes(const Aggregation& aggregation);
+
+// The first bucket filters of a key's aggregations share a rejection table, which maps the top bits of a hash to one
+// bit for each. The bit is set if the filter rejects all such hashes. Returns the size that `aggregation` needs, or 0.
 size_t get_rejection_table_size(const Aggregation& aggregation);
 
-// What one thread's groups share in a pass.
-struct ScanState {
-  FilterSet filters;
-  KeyHasher hasher;
-  BlockScratch scratch;
-  GatheredBlock gathered_block;
+struct KeyedBlock {
+  RecordWindow& window;
+  const WindowBlock& block;  // The open one.
+  HashedKeys keys;
+  const uint16_t* rejections = nullptr;  // The entry of the rejection table for each row.
 };
 
-// One thread's tables for the aggregations of a KeyGroup. `arena`, `group` and `output` must outlive it.
-class GroupAggregator {
+// Not thread-safe, but successive calls may come from different threads, each with its own `output`.
+class Aggregator {
  public:
-  GroupAggregator(MemoryBudget& budget, TableArena& arena, const Schema& schema, const KeyGroup& group,
-                  ChunkWriter& output);
-  GroupAggregator(GroupAggregator&&) noexcept;
-  ~GroupAggregator();
+  explicit Aggregator(const Aggregation& aggregation) : aggregation_(aggregation) {}
+  virtual ~Aggregator() = default;
 
-  bool has_candidates() const;
-  // The blocks of the stored sample come first, then start_records, then the other blocks. The filters and the scratch
-  // of `state` must have started `block`.
-  void add_sample_block(BlockView& block, ScanState& state);
-  void start_records();
-  void add_block(BlockView& stored_block, ScanState& state);
-  // Writes and resets every table.
-  void drain_tables();
+  virtual void add_demand(HashDemand& demand) const = 0;
+  // Returns the rows of `block` whose keys add_rows needs. They are valid until the next call.
+  RowSet select_rows(const WindowBlock& block);
+  void add_rows(const KeyedBlock& block, RowSet rows, ChunkWriter& output);
+  // Writes the table and the totals. No other call may follow.
+  void finish_output(ChunkWriter& output);
+
+ protected:
+  virtual RowSet sample_rows(const WindowBlock& /*block*/, RowSet rows) { return rows; }
+  virtual void update_table(const KeyedBlock& block, RowSet rows) = 0;
+  virtual void drain_table() = 0;
+
+  const Aggregation& get_aggregation() const { return aggregation_; }
+  Totals& get_totals() { return totals_; }
+  PartialSink make_sink(ChunkKind kind = ChunkKind::kPartial);
 
  private:
-  class Aggregator;
-
-  // Selects the rows of any aggregator in `state.gathered_block`, if they are so few that this pays.
-  bool try_gather_rows(BlockView& block, ScanState& state) const;
-  // Calls `visit(aggregator, keys)` for each aggregator whose filter selects a row, and hashes the keys at most once.
-  void visit_aggregators(BlockView& block, ScanState& state, auto visit);
-
-  KeyLayout layout_;
-  CipherKey cipher_key_;
-  HashDemand demand_;
-  size_t sign_word_;
-  std::vector<Aggregator> aggregators_;
-  // Indexed by the top bits of a hash. An aggregator's bit is set if its first bucket filter rejects all such hashes.
-  Array<uint16_t> rejection_table_;
+  const Aggregation& aggregation_;
+  Totals totals_;
+  ChunkWriter* output_ = nullptr;
 };
+
+// `arena` and `aggregation` must outlive the result. `rejection_bit` is its mask in the rejection table, if it uses
+// one.
+std::unique_ptr<Aggregator> create_aggregator(MemoryBudget& budget, TableArena& arena, const Aggregation& aggregation,
+                                              uint16_t rejection_bit);
 
 }  // namespace tercet::statistics

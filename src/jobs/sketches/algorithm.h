@@ -52,14 +52,25 @@ inline JobEstimate describe_few_keys_plan() {
           .planned_rounds = 1};
 }
 
-// Returns the result of an f2 or distinct job. `format_value` converts a Uint256 to JSON.
+// Returns the probability that no collision affects the keys that were netted for `reports`.
+inline double compute_netting_confidence(std::span<const Report> reports) {
+  double key_count = 0;
+  for (const Report& report : reports) key_count += report.sample.live_key_count;
+  return 1 - bound_collision_probability(key_count);
+}
+
+// Returns the result of an f2 or distinct job, from the `reports` of its last step. `format_value` converts a Uint256
+// to JSON.
 template <class FormatValue>
-Json format_estimate(const Estimate& estimate, double delta, FormatValue format_value) {
-  const bool is_exact = estimate.lower_bound == estimate.upper_bound;
+Json format_estimate(const Estimate& estimate, double delta, std::span<const Report> reports,
+                     FormatValue format_value) {
+  // A tiny delta must not round to certainty.
+  const double confidence =
+      estimate.is_exact ? compute_netting_confidence(reports) : std::min(1 - delta, std::nextafter(1.0, 0.0));
   return {{"estimate", format_value(estimate.value)},
           {"lower_bound", format_value(estimate.lower_bound)},
           {"upper_bound", format_value(estimate.upper_bound)},
-          {"confidence", is_exact ? 1 : 1 - delta}};
+          {"confidence", confidence}};
 }
 
 }  // namespace tercet::statistics

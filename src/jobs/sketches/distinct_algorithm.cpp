@@ -37,7 +37,7 @@ class DistinctAlgorithm final : public Algorithm {
     selected_count_ = static_cast<double>(get_resources().record_count);
     if (round_count_ == 1) return build_sample_step(UINT64_MAX, std::min(selected_count_, get_query().max_key_count));
     ++round_;
-    return build_netting_step("pilot", get_query(), get_resources(), {.is_pilot = true},
+    return build_netting_step("pilot", get_query(), get_resources(), {.layout = {.is_wide = true}, .is_pilot = true},
                               {selected_count_, kPilotKeyCount}, {.kind = ReductionKind::kCountPilotKeys});
   }
 
@@ -52,7 +52,7 @@ class DistinctAlgorithm final : public Algorithm {
     const double required_count =
         compute_required_key_count(get_sampling_rate(sample.max_hash), get_query().epsilon, sample_delta_);
     if (sample.is_complete() || (!is_pilot && sample.live_key_count >= required_count)) {
-      return format_estimate(estimate_distinct_count(sample, get_query().epsilon), get_query().delta,
+      return format_estimate(estimate_distinct_count(sample, get_query().epsilon), get_query().delta, reports,
                              [](const Uint256& value) { return value.convert_to<uint64_t>(); });
     }
     if (round_ == round_count_) {
@@ -70,10 +70,12 @@ class DistinctAlgorithm final : public Algorithm {
     ++round_;
     max_hash_ = max_hash;
     const double rate = get_sampling_rate(max_hash);
+    // An exact count needs both halves of the hash. The bound of a sample allows for collisions in one.
+    const NettingSpec netting{.layout = {.is_wide = max_hash == UINT64_MAX}, .max_hash = max_hash};
     // Round 2 uses the other half of the pilot's hash function, and round 3 another function.
-    Step step = build_netting_step("net", get_query(), get_resources(), {.max_hash = max_hash},
-                                   {rate * selected_count_, rate * key_count}, {.kind = ReductionKind::kCountKeys},
-                                   round_ == kMaxRoundCount ? 1 : 0);
+    Step step =
+        build_netting_step("net", get_query(), get_resources(), netting, {rate * selected_count_, rate * key_count},
+                           {.kind = ReductionKind::kCountKeys}, round_ == kMaxRoundCount ? 1 : 0);
     step.is_full_shuffle = max_hash == UINT64_MAX && !has_small_input() && !has_few_keys_ &&
                            (round_count_ == 1 || key_count > std::max(4.0 * max_sample_size_, selected_count_ / 16));
     return step;

@@ -50,7 +50,8 @@ class F2Algorithm final : public Algorithm {
               .planned_rounds = 1};
     }
     if (has_few_keys()) return describe_few_keys_plan();
-    const double sketch_bytes = 1.0 * CounterTable::kBytesPerCounter * shape_.get_counter_count();
+    const double sketch_bytes =
+        1.0 * CounterTable::get_counter_bytes(get_query().weight_bit_count) * shape_.get_counter_count();
     const double excess = sketch_bytes / kMaxMedianPassCount / get_resources().get_max_table_bytes(get_query());
     if (!should_net_all_keys(record_count) && shape_.bucket_count > kMaxRowBucketCount) {
       return {.refusal_reason = std::format("epsilon={} needs sketch rows of {} buckets, above the limit of {}",
@@ -82,7 +83,7 @@ class F2Algorithm final : public Algorithm {
     Step step =
         build_counter_step("sketch", get_query(), get_resources(), {CounterKind::kCountSketch, 1, bucket_count_},
                            {.kind = ReductionKind::kSummarizeBuckets, .max_list_size = get_max_heavy_count()});
-    const size_t weight_bit_count = std::bit_width(get_resources().record_count) + (get_query().weight_word ? 64 : 0);
+    const size_t weight_bit_count = std::bit_width(get_resources().record_count) + (get_query().weight.word ? 64 : 0);
     for (const Reduction& reduction : step.reductions) {
       const auto& range = std::get<CounterRange>(reduction.input);
       step.max_report_bytes +=
@@ -93,16 +94,16 @@ class F2Algorithm final : public Algorithm {
 
   Outcome process_reports(std::span<const Report> reports) override {
     if (state_ == State::kSummarizing) return split_row(reports);
-    if (state_ == State::kNettingHeavyBuckets) return finish_split(add_square_sums(reports));
+    if (state_ == State::kNettingHeavyBuckets) return finish_split(reports);
     if (state_ == State::kNettingAllKeys) {
-      return format_result(make_exact_estimate(convert_square_sum(add_square_sums(reports))));
+      return format_result(make_exact_estimate(convert_square_sum(add_square_sums(reports))), reports);
     }
     if (state_ == State::kSummingRows) {
-      return format_result(estimate_from_median(list_row_sums(reports, shape_), get_query().epsilon));
+      return format_result(estimate_from_median(list_row_sums(reports, shape_), get_query().epsilon), reports);
     }
     const auto estimate = estimate_from_agreement(list_row_sums(reports, agreement_shape_),
                                                   agreement_shape_.row_epsilon, get_query().epsilon);
-    return estimate ? Outcome(format_result(*estimate)) : build_final_step();
+    return estimate ? Outcome(format_result(*estimate, reports)) : build_final_step();
   }
 
  private:
@@ -120,6 +121,10 @@ class F2Algorithm final : public Algorithm {
     return bucket_count_ / (has_huge_input() ? kHugeBucketsPerHeavyBucket : kBucketsPerHeavyBucket);
   }
 
+  double estimate_key_count() const {
+    return std::min({static_cast<double>(selected_count_), key_count_, get_query().max_key_count});
+  }
+
   Step build_square_step(std::string name, std::vector<BucketFilter> filters, NettingLoad load) const {
     return build_netting_step(std::move(name), get_query(), get_resources(),
                               {.layout = {.is_wide = true}, .bucket_filters = std::move(filters)}, load,
@@ -128,19 +133,16 @@ class F2Algorithm final : public Algorithm {
 
   Step build_exact_step() {
     state_ = State::kNettingAllKeys;
-    const auto record_count = static_cast<double>(selected_count_);
     return build_square_step("net", {},
-                             {record_count, std::min({record_count, key_count_, get_query().max_key_count})});
+                             {.record_count = static_cast<double>(selected_count_), .key_count = estimate_key_count()});
   }
 
   Step build_row_step(State state, SketchShape shape) {
     state_ = state;
-    Step step = build_counter_step(
+    return build_counter_step(
         "sketch", get_query(), get_resources(),
         {CounterKind::kSignedCountSketch, shape.row_count, static_cast<uint32_t>(shape.bucket_count)},
         {.kind = ReductionKind::kSumBucketSquares});
-    step.selected_share = static_cast<double>(selected_count_) / get_resources().record_count;
-    return step;
   }
 
   bool has_fewer_keys_than(SketchShape shape) const {
@@ -170,26 +172,29 @@ class F2Algorithm final : public Algorithm {
     size_t used_count = 0;
     for (const WeightClass& weight_class : summary.classes | std::views::values)
       used_count += weight_class.bucket_count;
-    if (used_count == 0) return format_result(make_exact_estimate(0));
+    if (used_count == 0) return format_result(make_exact_estimate(0), {});
     key_count_ = kKeyCountMargin * estimate_row_key_count(used_count, bucket_count_);
     if (used_count <= get_max_heavy_count()) return build_exact_step();
     split_ = split_buckets(summary, get_max_heavy_count(), get_query().epsilon, estimator_delta_);
     if (!split_) return build_even_key_step();
     if (split_->heavy_buckets.empty()) return finish_split({});
     const auto heavy_count = static_cast<double>(split_->heavy_buckets.size());
-    const double load = heavy_count / bucket_count_ * selected_count_;
+    const double share = heavy_count / bucket_count_;
+    const NettingLoad load{.record_count = share * selected_count_,
+                           .key_count = share * estimate_key_count(),
+                           .hot_key_count = heavy_count};
 
     state_ = State::kNettingHeavyBuckets;
-    return build_square_step("net", {{bucket_count_, split_->heavy_buckets}}, {load, load, heavy_count});
+    return build_square_step("net", {{bucket_count_, split_->heavy_buckets}}, load);
   }
 
-  Outcome finish_split(const SquareSum& heavy_sum) {
-    const auto estimate = estimate_from_split(*split_, heavy_sum, get_query().epsilon);
-    return estimate ? Outcome(format_result(*estimate)) : build_final_step();
+  Outcome finish_split(std::span<const Report> reports) {
+    const auto estimate = estimate_from_split(*split_, add_square_sums(reports), get_query().epsilon);
+    return estimate ? Outcome(format_result(*estimate, reports)) : build_final_step();
   }
 
-  Json format_result(const Estimate& estimate) const {
-    return format_estimate(estimate, get_query().delta, [](const Uint256& value) { return value.str(); });
+  Json format_result(const Estimate& estimate, std::span<const Report> reports) const {
+    return format_estimate(estimate, get_query().delta, reports, [](const Uint256& value) { return value.str(); });
   }
 
   // Each of the three estimators may miss with this probability. Only the median serves a smaller round budget.

@@ -1,12 +1,9 @@
-// Heavy hitters: a Count-Min of inserted weight bounds every net weight from above, and the keys that it cannot
-// exclude are netted exactly: in the same scan if they were candidates, otherwise in a second. The result is exact, so
-// the shape of the sketch may depend on the cluster.
+// Heavy hitters: a sampled Count-Min of inserted weight bounds every net weight from above, and a second scan nets the
+// keys that it cannot exclude. The result is exact, so the shape of the sketch may depend on the cluster.
 #include <cmath>
 #include <ranges>
 
-#include "jobs/sketches/aggregator.h"
 #include "jobs/sketches/algorithm.h"
-#include "jobs/sketches/candidates.h"
 
 namespace tercet::statistics {
 namespace {
@@ -17,10 +14,11 @@ constexpr uint64_t kMaxExtraItemCount = 10'000;
 constexpr uint64_t kMaxItemListBytes = 768 * kKiB;
 // Above this, the keys that share a bucket with a heavy key cost more traffic than a second, wider row costs time.
 constexpr uint64_t kMaxSingleRowRecordCount = uint64_t{1} << 32;
-// These two are multiples of 1 / phi. With fewer records per producer, a heavy key is often missing from some sample.
-constexpr double kCandidateCountFactor = 4;
-constexpr double kMinCandidateRecordCountFactor = 1024;
-constexpr uint32_t kMinCandidateCount = 256;
+// The width of a row, up to that count and above it, in multiples of 1 / phi.
+constexpr double kMinBucketsPerHeavyKey = 12;
+constexpr double kLargeBucketsPerHeavyKey = 128;
+// Filters that pass more than one in this many buckets save too little.
+constexpr size_t kBucketsPerHeavyBucket = 4;
 
 class HeavyHittersAlgorithm final : public Algorithm {
  public:
@@ -40,13 +38,15 @@ class HeavyHittersAlgorithm final : public Algorithm {
     const double share = std::min(1.0, heavy_count / rows_.bucket_count);
     const double entry_count = get_resources().record_count * (rows_.row_count == 1 ? share : share * share) +
                                heavy_count * get_resources().producer_count;
-    return {.plan_name = "count-min-filter",
-            .explanation = std::format("A Count-Min of {} x {} counters filters the keys, which are then netted "
-                                       "exactly. That is a full shuffle only if most of the weight is retracted.",
-                                       rows_.row_count, rows_.bucket_count),
-            .planned_rounds = 2,
-            .full_shuffle_count = get_resources().has_retractions || rows_.bucket_count * get_query().phi < 4 ? 1U : 0U,
-            .network_bytes = entry_count * get_net_layout().get_min_entry_bytes()};
+    return {
+        .plan_name = "count-min-filter",
+        .explanation = std::format("A sampled Count-Min of {} x {} counters filters the keys, which are then netted "
+                                   "exactly. That is a full shuffle only if most of the weight is retracted.",
+                                   rows_.row_count, rows_.bucket_count),
+        .planned_rounds = can_resample() ? 3U : 2U,
+        .full_shuffle_count =
+            has_retractions() || rows_.bucket_count * get_query().phi < kBucketsPerHeavyBucket ? 1U : 0U,
+        .network_bytes = entry_count * get_net_layout().get_min_entry_bytes()};
   }
 
   Step build_first_step() override {
@@ -54,13 +54,9 @@ class HeavyHittersAlgorithm final : public Algorithm {
     if (!has_sketch()) {
       const auto max_item_count = static_cast<uint64_t>(1 / get_query().phi + 1);
       return build_list_step({}, record_count,
-                             get_resources().has_retractions ? record_count : std::min(record_count, max_item_count));
+                             has_retractions() ? record_count : std::min(record_count, max_item_count));
     }
-    Step step = build_counter_step("sketch", get_query(), get_resources(), rows_,
-                                   {.kind = ReductionKind::kFindHeavyBuckets, .phi = get_query().phi});
-    step.max_report_bytes = rows_.row_count * rows_.bucket_count / 8;
-    if (get_resources().uses_candidates) add_candidates(step);
-    return step;
+    return build_sketch_step(rows_);
   }
 
   Outcome process_reports(std::span<const Report> reports) override {
@@ -69,13 +65,15 @@ class HeavyHittersAlgorithm final : public Algorithm {
       return Failure{std::format("total_weight={} is negative: the selected retractions outweigh the selected records",
                                  *total_weight_)};
     }
-    if (reports[0].certified_keys) return format_items(*reports[0].certified_keys);
+
     return is_listing_ ? list_items(reports) : filter_keys(reports);
   }
 
  private:
   bool has_few_keys() const { return get_query().max_key_count <= kMaxFewKeyCount; }
   bool has_sketch() const { return !has_small_input() && !has_few_keys() && get_query().job.round_budget >= 2; }
+  bool has_retractions() const { return get_resources().retraction_count > 0; }
+  bool can_resample() const { return has_retractions() && get_query().job.round_budget >= 3 && !is_resampled_; }
   NetLayout get_net_layout() const { return {true, static_cast<uint32_t>(key_layout_.get_packed_word_count())}; }
   uint64_t get_item_bytes() const {
     return sizeof(uint32_t) + key_layout_.get_packed_word_count() * 8 + sizeof(Int128);
@@ -83,38 +81,40 @@ class HeavyHittersAlgorithm final : public Algorithm {
 
   CounterRows choose_rows() const {
     const bool is_large = get_resources().record_count > kMaxSingleRowRecordCount;
-    const auto bucket_count = static_cast<uint64_t>(std::max(2048.0, (is_large ? 128 : 12) / get_query().phi));
-    const uint64_t max_bucket_count =
-        std::min({get_resources().get_max_table_bytes(get_query()) / CounterTable::kBytesPerCounter - 2,
-                  get_resources().cluster.max_parameter_bytes / 8, uint64_t{1} << 24});
-    return {CounterKind::kCountMin, is_large ? 2U : 1U,
-            static_cast<uint32_t>(std::min(std::bit_ceil(bucket_count), std::bit_floor(max_bucket_count)))};
+    const auto bucket_count = static_cast<uint64_t>(
+        std::max(2048.0, (is_large ? kLargeBucketsPerHeavyKey : kMinBucketsPerHeavyKey) / get_query().phi));
+    const uint64_t max_bucket_count = std::min({get_resources().get_max_table_bytes(get_query()) / sizeof(uint32_t),
+                                                get_resources().cluster.max_parameter_bytes / 8, uint64_t{1} << 24});
+    const uint64_t row_size = std::min(std::bit_ceil(bucket_count), std::bit_floor(max_bucket_count));
+    // Retractions lower the threshold of a heavy key, and a narrow row leaves less room for the sampling error.
+    const auto insertion_count = static_cast<double>(get_resources().record_count - get_resources().retraction_count);
+    const double gross_ratio =
+        std::max(1.0, insertion_count / std::max(1.0, insertion_count - get_resources().retraction_count));
+    const double sample_size = SamplingPolicy::kRecordsPerHeavyKey / get_query().phi * gross_ratio;
+    const bool is_narrow = row_size * get_query().phi < kMinBucketsPerHeavyKey;
+    return {.kind = CounterKind::kCountMin,
+            .row_count = is_large ? 2U : 1U,
+            .bucket_count = static_cast<uint32_t>(row_size),
+            .sampling = {.sample_size = static_cast<uint32_t>(
+                             std::min<double>(is_narrow ? INFINITY : sample_size, SamplingPolicy::kMaxSampleSize))}};
   }
 
-  // Leaves `step` unchanged if candidates are unlikely to save the second scan, or do not fit.
-  void add_candidates(Step& step) const {
-    const Resources& resources = get_resources();
-    const CandidateSpec candidates{static_cast<uint32_t>(std::clamp<double>(kCandidateCountFactor / get_query().phi,
-                                                                            kMinCandidateCount, kMaxCandidateCount)),
-                                   get_net_layout().key_word_count};
-    Aggregation aggregation = step.aggregations[0].second;
-    std::get<CounterSpec>(aggregation.table).candidates = candidates;
-    const double list_bytes = static_cast<double>(candidates.count) * get_candidate_bytes(candidates);
-    const double expected_bytes = step.expected_bytes + list_bytes * resources.producer_count;
-    const bool is_promising =
-        get_query().phi * candidates.count >= 1 &&
-        static_cast<double>(resources.record_count) / resources.producer_count >=
-            std::max<double>(kMinCandidateRecordCountFactor / get_query().phi, kMaxSmallRecordCount);
-    const bool can_fit =
-        step.reductions.size() == rows_.row_count && candidates.key_word_count <= kMaxCandidateKeyWordCount &&
-        expected_bytes <= resources.cluster.memory_cap_bytes / 2.0 &&
-        get_aggregation_bytes(aggregation) <= resources.get_max_table_bytes(get_query()) &&
-        rows_.bucket_count * sizeof(Uint128) + get_candidate_memory_bytes(candidates) <= resources.reducer_table_bytes;
-    if (!is_promising || !can_fit) return;
-    step.aggregations[0].second = std::move(aggregation);
-    step.reductions[0].candidates = candidates;
-    step.expected_bytes = expected_bytes;
-    step.max_report_bytes += list_bytes;
+  Step build_sketch_step(CounterRows rows) const {
+    Step step = build_counter_step("sketch", get_query(), get_resources(), rows,
+                                   {.kind = ReductionKind::kFindHeavyBuckets, .phi = get_query().phi});
+    step.max_report_bytes = rows.row_count * rows.bucket_count / 8;
+    return step;
+  }
+
+  // Producers sample by their inserted weight, which is too coarse if most of it is retracted: a few huge records
+  // suffice. Returns a step that samples by the net weight instead, if that is finer than `exponent`.
+  std::optional<Step> try_resample(uint8_t exponent) {
+    const auto threshold = static_cast<Uint128>(*total_weight_ * get_query().phi / SamplingPolicy::kRecordsPerHeavyKey);
+    CounterRows rows = rows_;
+    rows.sampling.min_exponent = rows.sampling.max_exponent = std::bit_width(threshold / 2);
+    if (!can_resample() || exponent <= rows.sampling.max_exponent) return std::nullopt;
+    is_resampled_ = true;
+    return build_sketch_step(rows);
   }
 
   Outcome filter_keys(std::span<const Report> reports) {
@@ -134,7 +134,10 @@ class HeavyHittersAlgorithm final : public Algorithm {
       max_item_count = std::min(max_item_count, row_item_count);
     }
     if (max_item_count == 0) return format_items({});
-    if (filters[0].buckets.size() > rows_.bucket_count / 4) filters.clear();
+    if (filters[0].buckets.size() > rows_.bucket_count / kBucketsPerHeavyBucket) {
+      if (auto step = try_resample(reports[0].totals.max_sampling_exponent)) return std::move(*step);
+      filters.clear();
+    }
     return build_list_step(std::move(filters), reports[0].totals.record_count, max_item_count);
   }
 
@@ -188,6 +191,7 @@ class HeavyHittersAlgorithm final : public Algorithm {
   const CounterRows rows_ = choose_rows();
   const uint64_t max_item_count_ = std::min(kMaxExtraItemCount + static_cast<uint64_t>(std::round(1 / get_query().phi)),
                                             kMaxItemListBytes / get_item_bytes());
+  bool is_resampled_ = false;
   bool is_listing_ = false;
   uint64_t max_list_size_ = 0;
   std::optional<Int128> total_weight_;

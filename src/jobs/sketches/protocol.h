@@ -9,12 +9,13 @@
 #include "sketch/counter_table.h"
 #include "sketch/key_sample.h"
 #include "sketch/net_table.h"
+#include "sketch/sampled_count_min.h"
 #include "task/task.h"
 
 namespace tercet::statistics {
 
-inline constexpr std::string_view kScanFunction = "statistics.scan.v3";
-inline constexpr std::string_view kReduceFunction = "statistics.reduce.v3";
+inline constexpr std::string_view kScanFunction = "statistics.scan.v4";
+inline constexpr std::string_view kReduceFunction = "statistics.reduce.v4";
 
 // A key and its hash function.
 struct KeySpec {
@@ -24,19 +25,25 @@ struct KeySpec {
   auto operator<=>(const KeySpec&) const = default;
 };
 
-// Each producer takes the `count` heaviest keys of its stored sample as candidates, and nets them exactly.
-struct CandidateSpec {
-  uint32_t count = 0;
-  uint32_t key_word_count = 0;
+struct WeightSpec {
+  std::optional<uint32_t> word;  // Without one, every weight is 1.
+  bool operator==(const WeightSpec&) const = default;
 };
 
-// Adds records to a range of a sketch row.
+// Adds records to a range of a CountSketch row.
 struct CounterSpec {
   CounterRange range;
   uint32_t slice_bucket_count = 0;  // The buckets of one partition.
   bool uses_low_codes = false;      // Of its hash half.
-  // Only for a Count-Min row of one partition. The counters then omit the records of the candidates.
-  std::optional<CandidateSpec> candidates;
+  uint8_t weight_bit_count = 0;
+};
+
+// Adds a random sample of the records to a Count-Min row. Attempts differ, which is an exception to the purity contract
+// in task/task.h. That is safe because each partition bounds its own keys, and the keys that pass are netted exactly.
+struct CountMinSpec {
+  uint32_t bucket_count = 0;
+  uint32_t slice_bucket_count = 0;
+  SamplingPolicy sampling;
 };
 
 // Passes the keys that hash to one of `buckets` in a row of `bucket_count` buckets, a power of two.
@@ -45,26 +52,29 @@ struct BucketFilter {
   std::vector<uint32_t> buckets;
 };
 
+inline constexpr NetTableSize kPilotTableSize{.max_entry_count = 7 * kPilotKeyCount / 4,
+                                              .slot_count = 3 * kPilotKeyCount};
+
 // Nets the weights of some keys exactly.
 struct NettingSpec {
   NetLayout layout;
-  uint32_t slot_count = 0;
+  NetTableSize table_size;
   uint64_t max_hash = UINT64_MAX;
   bool is_pilot = false;                     // Keeps only the kPilotKeyCount smallest hashes.
   std::vector<BucketFilter> bucket_filters;  // Filter i tests hash half i.
   uint32_t buffer_bytes = 0;                 // Of the EntryPartitioner.
-  uint32_t sparsity = 1;                     // The factor by which `slot_count` exceeds what the expected keys need.
+  bool sums_weights = false;                 // Into the Totals.
 };
 
 struct Aggregation {
   JobIndex job = 0;
   uint32_t filter_index = 0;
-  std::optional<uint32_t> weight_word;
+  uint32_t weight_index = 0;
   uint8_t hash_half = 0;
   uint32_t first_partition = 0;
   uint32_t partition_count = 0;
-  bool sends_totals = false;  // To each of its partitions.
-  std::variant<CounterSpec, NettingSpec> table;
+  uint32_t totals_partition_count = 0;  // Its first partitions, which receive the Totals.
+  std::variant<CounterSpec, CountMinSpec, NettingSpec> table;
 };
 
 // The aggregations of a group look up their first bucket filters in one shared table of 16-bit masks.
@@ -75,29 +85,33 @@ struct KeyGroup {
   std::vector<Aggregation> aggregations;
 };
 
-struct PassSpec {
-  std::vector<std::string> filters;
-  std::vector<KeyGroup> groups;
-};
-
 struct ScanParameters {
-  std::vector<PassSpec> passes;
+  std::vector<std::string> filters;
+  std::vector<WeightSpec> weights;
+  std::vector<KeyGroup> groups;
+  std::vector<uint32_t> pass_ends;
+  uint32_t window_block_count = 1;  // If above 1, a window has the memory of this many incompressible blocks.
+  uint32_t table_set_count = 1;     // The threads are divided among this many copies of the tables.
 };
 
 // The first byte of a chunk.
-enum class ChunkKind : uint8_t { kPartial, kTotals, kCandidates };
+enum class ChunkKind : uint8_t { kPartial, kTotals };
 
+// Of the records that the job's filters select.
 struct Totals {
-  uint64_t record_count = 0;  // Selected by the job's `where`.
-  Int128 net_weight = 0;      // Of a Count-Min row, or of the netted keys.
-  uint64_t sender_count = 0;  // Of the messages in this sum. Each follows one list of candidates.
+  uint64_t record_count = 0;  // Includes the retractions.
+  uint64_t retraction_count = 0;
+  Int128 net_weight = 0;  // Only for heavy hitters.
+  uint8_t max_sampling_exponent = 0;
+
+  int64_t get_net_count() const { return static_cast<int64_t>(record_count - 2 * retraction_count); }
 };
 
 // What a reducer computes, and the member of Report that holds it.
 enum class ReductionKind : uint8_t {
   kSummarizeBuckets,  // bucket_summary
   kSumBucketSquares,  // square_sum
-  kFindHeavyBuckets,  // heavy_bucket_bits, max_heavy_key_count; or certified_keys
+  kFindHeavyBuckets,  // heavy_bucket_bits, max_heavy_key_count
   kSumKeySquares,     // square_sum
   kCountKeys,         // sample
   kCountPilotKeys,    // sample
@@ -112,11 +126,14 @@ struct Reduction {
   uint32_t max_list_size = 0;       // Of top buckets, or of heavy keys.
   double phi = 0;
   std::optional<Int128> total_weight;  // If absent, phi applies to the partition's Totals.
-  std::optional<CandidateSpec> candidates;
+};
+
+struct ReduceTask {
+  StageId scan = 0;
+  std::vector<Reduction> reductions;
 };
 
 struct ReduceParameters {
-  StageId scan = 0;
   uint64_t buffer_bytes = 0;  // Input beyond this is spilled.
   uint64_t table_bytes = 0;
 };
@@ -126,16 +143,16 @@ struct HeavyKey {
   Int128 weight = 0;
 };
 
-// A reducer takes a vector of Reduction, and reports one of these for each.
+// A reducer reports one of these for each of its reductions.
 struct Report {
   Totals totals;
   SquareSum square_sum;
-  KeySample sample;
+  KeySample sample;  // Of every reduction that nets keys.
   BucketSummary bucket_summary;
   std::vector<uint64_t> heavy_bucket_bits;
   uint32_t max_heavy_key_count = 0;  // Saturates.
   std::vector<HeavyKey> heavy_keys;
-  std::optional<std::vector<HeavyKey>> certified_keys;  // Set if no other key can be heavy.
+  bool has_negative_keys = false;
 };
 
 }  // namespace tercet::statistics

@@ -1,7 +1,7 @@
 #include <map>
 
 #include "base/message.h"
-#include "jobs/sketches/candidates.h"
+
 #include "jobs/sketches/partial_log.h"
 #include "jobs/sketches/tasks.h"
 #include "sketch/heavy_threshold.h"
@@ -14,7 +14,7 @@ constexpr size_t kMinKeyMargin = 1000;
 
 struct PartitionInput {
   PartialLog::List partials;
-  PartialLog::List candidates;
+
   Totals totals;
 };
 
@@ -22,9 +22,9 @@ void find_heavy_buckets(std::span<const Uint128> counters, Int128 threshold, Rep
   report.heavy_bucket_bits.resize(divide_rounding_up(counters.size(), 64));
   Uint128 key_count = 0;
   for (size_t bucket = 0; bucket < counters.size(); ++bucket) {
-    if (counters[bucket] < static_cast<Uint128>(threshold)) continue;
+    if (static_cast<Int128>(counters[bucket]) < threshold) continue;
     report.heavy_bucket_bits[bucket / 64] |= uint64_t{1} << (bucket % 64);
-    key_count += counters[bucket] / threshold;
+    key_count += threshold > 0 ? counters[bucket] / threshold : UINT32_MAX;
   }
   report.max_heavy_key_count = std::min<Uint128>(key_count, UINT32_MAX);
 }
@@ -39,9 +39,9 @@ class PartitionReducer {
     }
   }
 
-  Report reduce_partials(PartialLog::List partials, PartialLog::List candidates) && {
+  Report reduce_partials(PartialLog::List partials) && {
     if (const auto* range = std::get_if<CounterRange>(&reduction_.input)) {
-      reduce_counters(*range, partials, candidates);
+      reduce_counters(*range, partials);
     } else if (reduction_.kind == ReductionKind::kCountPilotKeys) {
       reduce_pilot(partials);
     } else {
@@ -51,30 +51,31 @@ class PartitionReducer {
   }
 
  private:
-  void reduce_counters(CounterRange range, PartialLog::List partials, PartialLog::List candidates) {
+  void reduce_counters(CounterRange range, PartialLog::List partials) {
     const ScratchArray<Uint128> counters(budget_, range.get_counter_count());
     std::ranges::fill(counters, 0);
-    for (ByteSpan partial; !(partial = log_.pop_partial(partials)).empty();)
-      merge_counter_partial(range.kind, partial, counters);
+    for (ByteSpan partial; !(partial = log_.pop_partial(partials)).empty();) {
+      if (range.kind == CounterKind::kCountMin) {
+        merge_sampled_partial(partial, counters);
+      } else {
+        merge_counter_partial(range.kind, partial, counters);
+      }
+    }
     if (reduction_.kind == ReductionKind::kSummarizeBuckets) {
       report_.bucket_summary = summarize_buckets(counters, range.first_bucket, reduction_.max_list_size);
     } else if (reduction_.kind == ReductionKind::kSumBucketSquares) {
       report_.square_sum = sum_bucket_squares(counters);
     } else {
-      if (reduction_.candidates) certify_candidates(candidates, counters);
-      if (!report_.certified_keys) find_heavy_buckets(counters, heavy_threshold_, report_);
+      find_heavy_buckets(counters, bound_sampled_weight(heavy_threshold_, report_.totals.max_sampling_exponent),
+                         report_);
     }
-  }
-
-  void certify_candidates(PartialLog::List candidates, std::span<Uint128> counters) {
-    CandidateMerger merger(budget_, *reduction_.candidates, counters);
-    for (ByteSpan partial; !(partial = log_.pop_partial(candidates)).empty();) merger.merge_partial(partial);
-    report_.certified_keys = std::move(merger).certify_keys(report_.totals.sender_count, heavy_threshold_);
   }
 
   // A key among the smallest hashes of the union is among the smallest of every producer, so its count is complete.
   void reduce_pilot(PartialLog::List partials) {
-    NetTable table(budget_, {}, 4 * kPilotKeyCount);
+    const auto layout = std::get<NetLayout>(reduction_.input);
+    TableArena arena(budget_, NetTable::get_memory_bytes(layout, kPilotTableSize));
+    NetTable table(arena, layout, kPilotTableSize);
     for (ByteSpan partial; !(partial = log_.pop_partial(partials)).empty();) {
       while (!(partial = table.merge_partial(partial)).empty()) table.keep_smallest_hashes(kPilotKeyCount);
     }
@@ -91,19 +92,19 @@ class PartitionReducer {
       const size_t capacity =
           depth > 1 ? max_key_count : std::min(max_key_count, 2 * reduction_.expected_key_count + kMinKeyMargin);
       // The remaining eighth of the memory is for the partitioner.
-      const size_t slot_count = std::min(std::bit_ceil(2 * capacity + 2),
-                                         std::bit_floor(table_bytes_ / 8 * 7 / NetTable::get_memory_bytes(layout, 1)));
-      NetTable table(budget_, layout, slot_count);
+      const NetTableSize size = NetTable::choose_size(layout, capacity, table_bytes_ / 8 * 7);
+      TableArena arena(budget_, NetTable::get_memory_bytes(layout, size));
+      NetTable table(arena, layout, size);
       ByteSpan partial;
       while (!(partial = log_.pop_partial(partials)).empty() && (partial = table.merge_partial(partial)).empty()) {
       }
       if (partial.empty()) return report_keys(table);
-      children.resize(std::clamp<size_t>(4 * max_key_count / slot_count, 2, kMaxFanOut));
+      children.resize(std::clamp<size_t>(4 * max_key_count / size.slot_count, 2, kMaxFanOut));
       EntryPartitioner partitioner(budget_, layout, children.size(), table_bytes_ / 16, depth << 32,
                                    [&](uint32_t child, ByteSpan entries) {
                                      log_.append_partial(reduction_.partition.job, children[child], entries);
                                    });
-      table.drain_table(partitioner);
+      table.drain_table(partitioner, true);
       for (; !partial.empty(); partial = log_.pop_partial(partials)) partitioner.add_partial(partial);
       partitioner.send_partials();
     }
@@ -113,12 +114,13 @@ class PartitionReducer {
   void report_keys(const NetTable& table) {
     for (size_t index = 0; index < table.get_entry_count(); ++index) {
       const NetTable::Entry entry = table.get_entry(index);
+      ++report_.sample.key_count;
+      report_.sample.live_key_count += entry.weight != 0 ? 1 : 0;
+      report_.has_negative_keys |= entry.weight < 0;
       if (reduction_.kind == ReductionKind::kSumKeySquares) {
         report_.square_sum.add_square(entry.weight);
-      } else if (reduction_.kind != ReductionKind::kListHeavyKeys) {
-        ++report_.sample.key_count;
-        report_.sample.live_key_count += entry.weight != 0 ? 1 : 0;
-      } else if (entry.weight >= heavy_threshold_ && report_.heavy_keys.size() < reduction_.max_list_size) {
+      } else if (reduction_.kind == ReductionKind::kListHeavyKeys && entry.weight >= heavy_threshold_ &&
+                 report_.heavy_keys.size() < reduction_.max_list_size) {
         report_.heavy_keys.push_back({{std::from_range, entry.packed_key}, entry.weight});
       }
     }
@@ -146,14 +148,14 @@ std::map<Partition, PartitionInput> read_partitions(TaskContext& context, StageI
     check_invariant(chunk->bytes.size() > 1, "a statistics chunk has {} bytes", chunk->bytes.size());
     PartitionInput& input = inputs.at(chunk->partition);
     const ByteSpan payload = chunk->bytes.subspan(1);
-    if (const auto kind = static_cast<ChunkKind>(chunk->bytes[0]); kind != ChunkKind::kTotals) {
-      log.append_partial(chunk->partition.job, kind == ChunkKind::kPartial ? input.partials : input.candidates,
-                         payload);
+    if (static_cast<ChunkKind>(chunk->bytes[0]) == ChunkKind::kPartial) {
+      log.append_partial(chunk->partition.job, input.partials, payload);
     } else {
       const auto totals = decode_message<Totals>(payload);
       input.totals.record_count += totals.record_count;
       input.totals.net_weight += totals.net_weight;
-      input.totals.sender_count += totals.sender_count;
+      input.totals.retraction_count += totals.retraction_count;
+      input.totals.max_sampling_exponent = std::max(input.totals.max_sampling_exponent, totals.max_sampling_exponent);
     }
   }
   return inputs;
@@ -165,14 +167,14 @@ size_t get_reduce_overhead_bytes() { return ChunkReader::kMemoryBytes + PartialL
 
 Bytes run_reduce_task(TaskContext& context) {
   const auto parameters = decode_message<ReduceParameters>(context.get_stage_parameters());
-  const auto reductions = decode_message<std::vector<Reduction>>(context.get_task_parameters());
+  const auto [scan, reductions] = decode_message<ReduceTask>(context.get_task_parameters());
   PartialLog log(context, parameters.buffer_bytes);
-  const auto inputs = read_partitions(context, parameters.scan, reductions, log);
+  const auto inputs = read_partitions(context, scan, reductions, log);
   std::vector<Report> reports;
   for (const Reduction& reduction : reductions) {
     const PartitionInput& input = inputs.at(reduction.partition);
     reports.push_back(PartitionReducer(context.get_memory(), parameters.table_bytes, log, reduction, input.totals)
-                          .reduce_partials(input.partials, input.candidates));
+                          .reduce_partials(input.partials));
   }
   return encode_message(reports);
 }

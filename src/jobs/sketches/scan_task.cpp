@@ -1,81 +1,99 @@
+#include <deque>
+#include <mutex>
+#include <ranges>
+
 #include "base/message.h"
 #include "base/parallel.h"
-#include "jobs/sketches/aggregator.h"
+#include "jobs/sketches/group_aggregator.h"
 #include "jobs/sketches/tasks.h"
 
 namespace tercet::statistics {
 namespace {
 
-void aggregate_blocks(TaskContext& context, const PassSpec& pass, ScanPass& records, size_t thread_index,
-                      ChunkWriter& output) {
-  MemoryBudget& budget = context.get_memory();
-  const Schema& schema = context.get_schema();
-  size_t arena_bytes = 0;
-  for (const KeyGroup& group : pass.groups) {
-    for (const Aggregation& aggregation : group.aggregations) arena_bytes += get_arena_bytes(aggregation);
+// One table for each aggregation of a scan. Several threads can share it, each working on another pass.
+class TableSet {
+ public:
+  TableSet(TaskContext& context, const ScanParameters& parameters)
+      : arena_(context.get_memory(),
+               std::ranges::fold_left(parameters.groups | std::views::transform(GroupAggregator::get_arena_bytes),
+                                      size_t{0}, std::plus())) {
+    size_t index = 0;
+    for (const size_t end : parameters.pass_ends) {
+      for (Pass& pass = passes_.emplace_back(); index < end; ++index) {
+        pass.groups.emplace_back(context.get_memory(), arena_, context.get_schema(), parameters.groups[index]);
+      }
+    }
   }
-  TableArena arena(budget, arena_bytes);
-  std::vector<GroupAggregator> groups;
-  size_t packed_word_count = 0;
-  for (const KeyGroup& group : pass.groups) {
-    groups.emplace_back(budget, arena, schema, group, output);
-    packed_word_count = std::max(packed_word_count, KeyLayout(schema, group.key.fields).get_packed_word_count());
-  }
-  const size_t block_capacity = get_block_capacity(schema.get_word_count());
-  ScanState state{{budget, schema, pass.filters},
-                  {budget, block_capacity, packed_word_count},
-                  {budget, block_capacity},
-                  {budget, schema.get_word_count()}};
 
-  const auto add_block = [&](BlockView& block, auto method) {
-    state.filters.start_block(block);
-    state.scratch.start_block();
-    for (GroupAggregator& group : groups) (group.*method)(block, state);
+  void add_window(RecordWindow& window, ThreadBuffers& buffers) {
+    std::vector<Pass*> remaining_passes;
+    for (Pass& pass : passes_) remaining_passes.push_back(&pass);
+    while (!remaining_passes.empty()) {
+      auto position = std::ranges::find_if(remaining_passes, [](Pass* pass) { return pass->mutex.try_lock(); });
+      if (position == remaining_passes.end()) (*--position)->mutex.lock();
+      const std::scoped_lock lock(std::adopt_lock, (*position)->mutex);
+      for (size_t index = 0; index < window.get_block_count(); ++index) {
+        const WindowBlock& block = window.open_block(index);
+        for (GroupAggregator& group : (*position)->groups) group.add_block(window, block, buffers);
+      }
+      remaining_passes.erase(position);
+    }
+  }
+
+  void finish_output(ChunkWriter& output) {
+    for (Pass& pass : passes_) {
+      for (GroupAggregator& group : pass.groups) group.finish_output(output);
+    }
+  }
+
+ private:
+  struct Pass {
+    std::mutex mutex;
+    std::vector<GroupAggregator> groups;
   };
 
-  if (std::ranges::any_of(groups, &GroupAggregator::has_candidates)) {
-    // Every thread needs candidates, and one that shared a pass could find all its segments taken.
-    const size_t stride = std::clamp<size_t>(context.get_segments().size(), 1, context.get_thread_count());
-    const auto samples = context.start_pass(BlockKind::kSample);
-    const auto cursor = samples->open_cursor();
-    for (size_t index = thread_index; const ScannedBlock* scanned = cursor->read_next_block(); ++index) {
-      if (index % stride == 0) add_block(*scanned->block, &GroupAggregator::add_sample_block);
-    }
-  }
-  std::ranges::for_each(groups, &GroupAggregator::start_records);
-  const auto cursor = records.open_cursor();
-  uint64_t pending_record_count = 0;
-  while (const ScannedBlock* scanned = cursor->read_next_block()) {
-    add_block(*scanned->block, &GroupAggregator::add_block);
-    pending_record_count += scanned->block->get_row_count();
-    if (pending_record_count + kMaxBlockRowCount > CounterTable::kMaxRecordCount) {
-      std::ranges::for_each(groups, &GroupAggregator::drain_tables);
-      pending_record_count = 0;
-    }
-  }
-  std::ranges::for_each(groups, &GroupAggregator::drain_tables);
-}
+  TableArena arena_;
+  std::deque<Pass> passes_;
+};
 
 }  // namespace
 
-size_t get_scan_overhead_bytes(const Schema& schema, size_t packed_word_count) {
-  const size_t word_count = schema.get_word_count();
-  return ChunkWriter::kMemoryBytes + SegmentReader::get_memory_bytes(word_count) +
-         BlockScratch::get_memory_bytes(get_block_capacity(word_count)) + GatheredBlock::get_memory_bytes(word_count) +
-         FilterSet::get_memory_bytes(schema, {}) +
-         KeyHasher::get_memory_bytes(get_block_capacity(word_count), packed_word_count);
+size_t get_scan_overhead_bytes(const Schema& schema) {
+  return ChunkWriter::kMemoryBytes + SegmentReader::get_memory_bytes(schema.get_word_count()) +
+         FilterSet::get_memory_bytes(schema, {}) + ThreadBuffers::get_memory_bytes(schema);
+}
+
+size_t get_weight_overhead_bytes(const Schema& schema) {
+  const KeyGroup group{.key = {.fields = {{}}}, .aggregations = {{.table = CountMinSpec()}, {.table = NettingSpec()}}};
+  return RecordWindow::get_memory_bytes(schema, {.weights = {{.word = 0}}, .groups = {group}});
 }
 
 Bytes run_scan_task(TaskContext& context) {
   const auto parameters = decode_message<ScanParameters>(context.get_stage_parameters());
+  std::deque<TableSet> sets;
+  while (sets.size() < parameters.table_set_count) sets.emplace_back(context, parameters);
   std::vector<ChunkWriter*> outputs(context.get_thread_count());
   for (ChunkWriter*& output : outputs) output = &context.open_output();
-  for (const PassSpec& pass : parameters.passes) {
-    const auto records = context.start_pass(BlockKind::kRecords);
-    run_in_parallel(outputs.size(), [&](size_t thread_index) {
-      aggregate_blocks(context, pass, *records, thread_index, *outputs[thread_index]);
-    });
-  }
+  const auto records = context.start_pass(BlockKind::kRecords);
+  run_in_parallel(outputs.size(), [&](size_t thread_index) {
+    ThreadBuffers buffers(context.get_memory(), context.get_schema(), *outputs[thread_index]);
+    RecordWindow window(context.get_memory(), context.get_schema(), parameters);
+    FilterSet filters(context.get_memory(), context.get_schema(), parameters.filters);
+    std::vector<RowSet> rows(parameters.filters.size());
+    const auto flush = [&] {
+      sets[thread_index % sets.size()].add_window(window, buffers);
+      window.clear_blocks();
+    };
+    const auto cursor = records->open_cursor();
+    while (const ScannedBlock* scanned = cursor->read_next_block()) {
+      filters.start_block(*scanned->block);
+      for (size_t i = 0; i < rows.size(); ++i) rows[i] = {filters.get_bitmap(i), filters.count_rows(i)};
+      window.append_block(*scanned->block, rows);
+      if (window.is_full()) flush();
+    }
+    flush();
+  });
+  run_in_parallel(sets.size(), [&](size_t index) { sets[index].finish_output(*outputs[index]); });
   return {};
 }
 

@@ -17,9 +17,6 @@ namespace {
 constexpr double kMinEpsilon = 1e-4;
 constexpr double kMinDelta = 1e-18;
 constexpr double kMinPhi = 1e-6;
-// Candidates cost more per job than netting in a second scan, so they pay only if they save that whole scan. With more
-// jobs, one of them usually needs it; see journal/statistics-algorithms.md.
-constexpr size_t kMaxCandidateJobCount = 2;
 // Over 10 standard errors of the summary's estimate.
 constexpr double kValueCountMargin = 2;
 
@@ -47,12 +44,14 @@ Query parse_query(const JobSpec& job, const DatasetProfile& dataset) {
   });
   if (job.kind != "distinct" && reader.has_field("weight")) {
     const std::string name = reader.read_string("weight");
-    query.weight_word = reader.read_field("weight", [&](const Json&) {
+    const size_t column = reader.read_field("weight", [&](const Json&) {
       const size_t index = schema.get_column_index(name);
       check_input(schema.columns[index].type.is_unsigned(), "column \"{}\" has type {}, not an unsigned integer type",
                   name, format_column_type(schema.columns[index].type));
-      return schema.get_first_word(index);
+      return index;
     });
+    query.weight.word = schema.get_first_word(column);
+    query.weight_bit_count = std::bit_width(get_column_bounds(dataset, column)[0].maximum);
   }
   if (job.kind == "heavy_hitters") {
     query.phi = reader.read_number("phi");
@@ -62,9 +61,8 @@ Query parse_query(const JobSpec& job, const DatasetProfile& dataset) {
   query.delta = reader.read_fraction("delta", 1e-6);
   reader.reject_unread_fields();
   query.max_key_count = estimate_max_key_count(dataset, query.key);
-  query.scan_overhead_bytes = get_scan_overhead_bytes(schema, KeyLayout(schema, query.key).get_packed_word_count()) +
-                              FilterSet::get_memory_bytes(schema, {&job.where, 1}) -
-                              FilterSet::get_memory_bytes(schema, {});
+  query.filter_bytes = FilterSet::get_memory_bytes(schema, {&job.where, 1}) - FilterSet::get_memory_bytes(schema, {});
+  query.scan_overhead_bytes = get_scan_overhead_bytes(schema) + get_weight_overhead_bytes(schema) + query.filter_bytes;
   return query;
 }
 
@@ -84,7 +82,7 @@ std::unique_ptr<Algorithm> create_algorithm(const Query& query, const Resources&
   return create_heavy_hitters_algorithm(query, resources);
 }
 
-// Estimates a job without its share of the passes. Unless the job is refused, appends its first step to `steps`.
+// Estimates a job without its share of the scans. Unless the job is refused, appends its first step to `steps`.
 JobEstimate estimate_query(const Query& query, const Resources& resources, std::vector<Step>& steps) {
   if (std::string reason = describe_limit_violation(query); !reason.empty()) return {.refusal_reason = reason};
   const auto algorithm = create_algorithm(query, resources);
@@ -96,8 +94,10 @@ JobEstimate estimate_query(const Query& query, const Resources& resources, std::
 
   const ClusterProfile& cluster = resources.cluster;
   Step step = algorithm->build_first_step();
-  estimate.memory_bytes = std::max(pack_scan({&step, 1}, resources).stage.memory_bytes,
-                                   pack_round({&step, 1}, 0, resources).round.stage.memory_bytes);
+  const std::vector<PackedScan> scans = pack_scans({&step, 1}, resources);
+  estimate.memory_bytes =
+      pack_round({&step, 1}, scans, std::vector<StageId>(scans.size()), resources).round.stage.memory_bytes;
+  for (const PackedScan& scan : scans) estimate.memory_bytes = std::max(estimate.memory_bytes, scan.stage.memory_bytes);
   // The tables of later steps depend on the data, so the largest one must fit.
   const uint64_t later_bytes =
       estimate.planned_rounds > 1 ? query.scan_overhead_bytes + resources.get_max_table_bytes(query) : 0;
@@ -128,13 +128,28 @@ JobEstimate estimate_query(const Query& query, const Resources& resources, std::
   return estimate;
 }
 
+// Returns the share of a record's words that are in a key or a weight. The sign and the filters count as one word each.
+double estimate_column_share(std::span<const Query> queries, const Schema& schema) {
+  std::set<uint32_t> words;
+  for (const Query& query : queries) {
+    for (const KeyField& field : query.key) words.insert_range(schema.list_words(field.column_index));
+    if (query.weight.word) words.insert(*query.weight.word);
+  }
+  const bool has_filters = std::ranges::any_of(queries, &JobSpec::has_filter, &Query::job);
+  return std::min(1.0, (words.size() + (has_filters ? 2.0 : 1.0)) / schema.get_word_count());
+}
+
 class BatchRunner {
  public:
   BatchRunner(PlanContext& context, const Resources& resources) : context_(context), resources_(resources) {}
 
   void run_queries(std::span<const Query> queries) {
     for (const Query& query : queries) {
-      next_steps_.push_back((algorithms_[query.job.index] = create_algorithm(query, resources_))->build_first_step());
+      JobState& job = jobs_[query.job.index] = {.algorithm = create_algorithm(query, resources_)};
+      Step step = job.algorithm->build_first_step();
+      uint32_t& totals_partition_count = step.aggregations[0].second.totals_partition_count;
+      totals_partition_count = std::max(totals_partition_count, 1U);
+      queue_step(job, std::move(step));
     }
     while (!next_steps_.empty()) {
       std::vector<Step> steps = std::exchange(next_steps_, {});
@@ -143,10 +158,13 @@ class BatchRunner {
                                [](const Step& step) -> const KeySpec& { return step.aggregations[0].first; });
       std::vector<std::pair<StageId, std::vector<std::vector<Partition>>>> rounds;
       for (const std::span<const Step> group : divide_steps(steps, resources_)) {
-        const StageId scan = context_.define_scan(pack_scan(group, resources_).stage);
-        PackedRound packed = pack_round(group, scan, resources_);
+        const std::vector<PackedScan> scans = pack_scans(group, resources_);
+        const auto scan_ids =
+            scans | std::views::transform([&](const PackedScan& scan) { return context_.define_scan(scan.stage); }) |
+            std::ranges::to<std::vector>();
+        PackedRound packed = pack_round(group, scans, scan_ids, resources_);
         rounds.emplace_back(context_.start_round(std::move(packed.round)), std::move(packed.task_partitions));
-        context_.release_stage(scan);
+        for (const StageId scan : scan_ids) context_.release_stage(scan);
       }
       for (const auto& [round, task_partitions] : rounds) {
         if (const auto reports = context_.wait_for_round(round)) process_round(task_partitions, *reports);
@@ -155,6 +173,18 @@ class BatchRunner {
   }
 
  private:
+  struct JobState {
+    std::unique_ptr<Algorithm> algorithm;
+    bool is_first_step = true;
+    bool nets_all_keys = false;  // In the current step.
+    std::optional<bool> has_negative_keys;
+  };
+
+  void queue_step(JobState& job, Step step) {
+    job.nets_all_keys = step.nets_all_keys;
+    next_steps_.push_back(std::move(step));
+  }
+
   void process_round(std::span<const std::vector<Partition>> task_partitions, std::span<const Bytes> task_reports) {
     std::map<JobIndex, std::vector<Report>> job_reports;
     for (const auto& [partitions, message] : std::views::zip(task_partitions, task_reports)) {
@@ -167,21 +197,28 @@ class BatchRunner {
         target[partition.index] = std::move(report);
       }
     }
-    for (const auto& [job, reports] : job_reports) {
-      Outcome outcome = algorithms_.at(job)->process_reports(reports);
-      if (auto* step = std::get_if<Step>(&outcome)) {
-        next_steps_.push_back(std::move(*step));
-      } else if (auto* result = std::get_if<Json>(&outcome)) {
-        context_.finish_job(job, std::move(*result));
-      } else {
-        context_.fail_job(job, std::get<Failure>(outcome).message);
-      }
+    for (const auto& [index, reports] : job_reports) process_step(index, reports);
+  }
+
+  void process_step(JobIndex index, std::span<const Report> reports) {
+    JobState& job = jobs_.at(index);
+    if (std::exchange(job.is_first_step, false)) {
+      context_.record_selected_count(index, reports[0].totals.get_net_count());
+      if (reports[0].totals.retraction_count == 0) job.has_negative_keys = false;
     }
+    if (job.nets_all_keys && reports[0].sample.is_complete()) job.has_negative_keys = false;
+    if (std::ranges::any_of(reports, &Report::has_negative_keys)) job.has_negative_keys = true;
+    Outcome outcome = job.algorithm->process_reports(reports);
+    if (auto* step = std::get_if<Step>(&outcome)) return queue_step(job, std::move(*step));
+    context_.add_report_field(index, "has_negative_keys",
+                              job.has_negative_keys ? Json(*job.has_negative_keys) : Json());
+    if (auto* result = std::get_if<Json>(&outcome)) return context_.finish_job(index, std::move(*result));
+    context_.fail_job(index, std::get<Failure>(outcome).message);
   }
 
   PlanContext& context_;
   const Resources& resources_;
-  std::map<JobIndex, std::unique_ptr<Algorithm>> algorithms_;
+  std::map<JobIndex, JobState> jobs_;
   std::vector<Step> next_steps_;
 };
 
@@ -191,9 +228,7 @@ class BatchRunner {
 PlanningResult plan_statistics_jobs(std::span<const JobSpec> jobs, const DatasetProfile& dataset,
                                     const ClusterProfile& cluster) {
   using namespace statistics;
-  Resources resources(dataset, cluster);
-  resources.uses_candidates = jobs.size() <= kMaxCandidateJobCount &&
-                              std::ranges::all_of(jobs, [](const JobSpec& job) { return job.kind == "heavy_hitters"; });
+  const Resources resources(dataset, cluster);
   PlanningResult result;
   Plan plan;
   std::vector<Query> queries;
@@ -213,13 +248,19 @@ PlanningResult plan_statistics_jobs(std::span<const JobSpec> jobs, const Dataset
   }
   if (queries.empty()) return result;
 
-  const double pass_count = pack_scan(first_steps, resources).pass_count;
-  const double reducer_count = pack_round(first_steps, 0, resources).task_partitions.size();
-  for (const JobIndex job : plan.jobs) {
-    JobEstimate& estimate = result.estimates[job];
-    const double share = std::min<double>(estimate.planned_rounds, 2) / plan.jobs.size();
-    estimate.cpu_seconds += share * pass_count * cpu_cost::kStatisticsPass * dataset.record_count;
-    estimate.scanned_bytes = share * pass_count * kPassColumnShare * dataset.stored_bytes;
+  const std::vector<PackedScan> scans = pack_scans(first_steps, resources);
+  const double reducer_count =
+      pack_round(first_steps, scans, std::vector<StageId>(scans.size()), resources).task_partitions.size();
+  const double scanned_bytes = scans.size() * estimate_column_share(queries, dataset.schema) * dataset.stored_bytes;
+  for (const Query& query : queries) {
+    JobEstimate& estimate = result.estimates[query.job.index];
+    // A third round is rare.
+    const double round_count = std::min(estimate.planned_rounds, 2U);
+    const double share = round_count / plan.jobs.size();
+    estimate.scan_count = round_count * scans.size();
+    estimate.cpu_seconds += share * scans.size() * cpu_cost::kStatisticsPass * dataset.record_count;
+    estimate.cpu_seconds *= query.job.scanned_share;
+    estimate.scanned_bytes = share * query.job.scanned_share * scanned_bytes;
     estimate.request_count = share * reducer_count * cluster.worker_count;
   }
   plan.run = [resources, queries = std::move(queries)](PlanContext& context) {

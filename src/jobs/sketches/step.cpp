@@ -15,48 +15,41 @@ constexpr double kPartitionBytes = 768 * kKiB;
 constexpr double kMinPartitionLimit = 512;  // A larger cluster may have two partitions per worker.
 constexpr double kMaxBufferBytes = 4 * kMiB;
 constexpr double kCombinerCapacity = 2048;
-constexpr uint64_t kMaxSlotCount = uint64_t{1} << 22;
-constexpr uint32_t kMaxSparsity = 4;
+constexpr double kMinCombinerCapacity = 256;
+constexpr double kMaxSlotsPerEntry = 8;
+// Covers the error of an estimated key count.
+constexpr double kCapacityMargin = 1.1;
 constexpr uint64_t kMaxSparseTableBytes = 10 * kMiB;
 constexpr double kMinPartialBytes = 8 * kKiB;  // Per producer and partition.
 constexpr double kBytesPerCounter = 2.5;
-
-Aggregation make_aggregation(const Query& query) { return {.job = query.job.index, .weight_word = query.weight_word}; }
 
 void append_reduction(Step& step, JobIndex job, Reduction reduction) {
   reduction.partition = {job, static_cast<uint32_t>(step.reductions.size())};
   step.reductions.push_back(reduction);
 }
 
-uint64_t get_max_slot_count(const Query& query, const Resources& resources, const NettingSpec& netting) {
-  // The partitioner and the bucket filters need the rest of the memory.
-  const uint64_t table_bytes = resources.get_max_table_bytes(query) / 10 * (netting.bucket_filters.empty() ? 7 : 5);
-  return std::bit_floor(std::min(table_bytes / NetTable::get_memory_bytes(netting.layout, 1) + 2, kMaxSlotCount));
+// The partitioner and the bucket filters need the rest of the memory.
+uint64_t get_max_net_table_bytes(const Query& query, const Resources& resources, const NettingSpec& netting) {
+  return resources.get_max_table_bytes(query) / 10 * (netting.bucket_filters.empty() ? 7 : 5);
 }
 
-// Sets the slot count and the sparsity of `netting`.
-void choose_slot_count(const Query& query, const Resources& resources, NettingLoad load, NettingSpec& netting) {
-  if (netting.is_pilot) {
-    netting.slot_count = 4 * kPilotKeyCount;
-    return;
-  }
+NetTableSize choose_table_size(const Query& query, const Resources& resources, NettingLoad load,
+                               const NettingSpec& netting) {
+  if (netting.is_pilot) return kPilotTableSize;
   // A table that holds most of a producer's keys pays only if they repeat. Any other is a combiner for hot keys.
   const bool has_repeated_keys = load.record_count > 16 * load.key_count;
   const double local_record_count = load.record_count / resources.producer_count;
-  const double capacity = has_repeated_keys
-                              ? std::min(load.key_count, local_record_count / 4 + 256)
-                              : std::clamp(local_record_count / 8, 256.0, kCombinerCapacity - 1 + load.hot_key_count);
-  const uint64_t slot_bytes = NetTable::get_memory_bytes(netting.layout, 1);
-  const uint64_t max_slot_count = get_max_slot_count(query, resources, netting);
-  netting.slot_count =
-      std::min(max_slot_count, std::bit_ceil(static_cast<uint64_t>(2 * (capacity + load.hot_key_count) + 2)));
+  const double capacity =
+      has_repeated_keys ? std::min(kCapacityMargin * load.key_count + 1, local_record_count / 4 + kMinCombinerCapacity)
+                        : std::clamp(local_record_count / 64, kMinCombinerCapacity, kCombinerCapacity);
+  const uint64_t max_bytes = get_max_net_table_bytes(query, resources, netting);
+  NetTableSize size = NetTable::choose_size(netting.layout, capacity + 2 * load.hot_key_count, max_bytes);
   // In a sparser table, fewer keys miss their first slot. Empty slots take no cache, but must be cleared.
-  const uint64_t max_sparse_slot_count =
-      std::min({max_slot_count, kMaxSparseTableBytes / slot_bytes, static_cast<uint64_t>(local_record_count / 2)});
-  while (has_repeated_keys && netting.sparsity < kMaxSparsity && 2 * netting.slot_count <= max_sparse_slot_count) {
-    netting.sparsity *= 2;
-    netting.slot_count *= 2;
+  while (2 * size.slot_count <= std::min(kMaxSlotsPerEntry * size.max_entry_count, local_record_count / 2) &&
+         2 * NetTable::get_memory_bytes(netting.layout, size) <= std::min(max_bytes, kMaxSparseTableBytes)) {
+    size.slot_count *= 2;
   }
+  return size;
 }
 
 }  // namespace
@@ -64,7 +57,7 @@ void choose_slot_count(const Query& query, const Resources& resources, NettingLo
 Resources::Resources(const DatasetProfile& dataset, const ClusterProfile& cluster)
     : schema(dataset.schema),
       record_count(dataset.record_count),
-      has_retractions(dataset.retraction_count > 0),
+      retraction_count(dataset.retraction_count),
       cluster(cluster) {
   const uint64_t worker_count = std::clamp<uint64_t>(dataset.segment_count, 1, std::max(cluster.worker_count, 1U));
   const bool is_interactive = record_count <= kMaxSmallRecordCount &&
@@ -92,8 +85,12 @@ Step build_counter_step(std::string name, const Query& query, const Resources& r
   const double record_count = static_cast<double>(resources.record_count) / rows.bucket_count;
   const double bucket_bytes =
       counter_count / 8 + kBytesPerCounter * counter_count * record_count / (counter_count + record_count);
+  const bool is_count_min = rows.kind == CounterKind::kCountMin;
   const double table_bucket_count =
-      resources.get_max_table_bytes(query) / (counters_per_bucket * CounterTable::kBytesPerCounter) - 1;
+      is_count_min ? rows.bucket_count
+                   : resources.get_max_table_bytes(query) /
+                             (counters_per_bucket * CounterTable::get_counter_bytes(query.weight_bit_count)) -
+                         TableArena::kAlignment;
   const auto slice_size = std::bit_floor(static_cast<uint32_t>(
       std::max(64.0, std::min({0.9 * resources.cluster.memory_cap_bytes / bucket_bytes, table_bucket_count,
                                resources.reducer_table_bytes / counters_per_bucket / sizeof(Uint128)}))));
@@ -103,17 +100,25 @@ Step build_counter_step(std::string name, const Query& query, const Resources& r
                         static_cast<uint32_t>(std::min<uint64_t>(first + size, rows.bucket_count))};
   };
 
-  Step step{.name = std::move(name), .where = query.job.where};
+  Step step{.name = std::move(name), .query = &query};
   step.expected_bytes = bucket_bytes * rows.bucket_count * rows.row_count;
   for (uint32_t row = 0; row < rows.row_count; ++row) {
     for (uint64_t first = 0; first < rows.bucket_count;) {
       const CounterRange range = get_range(first, table_bucket_count >= rows.bucket_count ? UINT32_MAX : table_size);
-      Aggregation aggregation = make_aggregation(query);
+      Aggregation aggregation{.job = query.job.index};
       aggregation.hash_half = row % 2;
       aggregation.first_partition = step.reductions.size();
       aggregation.partition_count = divide_rounding_up(range.end_bucket - first, slice_size);
-      aggregation.sends_totals = reduction.kind != ReductionKind::kSumBucketSquares;
-      aggregation.table = CounterSpec{range, slice_size, row % 4 >= 2};
+      if (is_count_min) {
+        aggregation.totals_partition_count = aggregation.partition_count;
+        aggregation.table = CountMinSpec{
+            .bucket_count = rows.bucket_count, .slice_bucket_count = slice_size, .sampling = rows.sampling};
+      } else {
+        aggregation.table = CounterSpec{.range = range,
+                                        .slice_bucket_count = slice_size,
+                                        .uses_low_codes = row % 4 >= 2,
+                                        .weight_bit_count = query.weight_bit_count};
+      }
       step.aggregations.emplace_back(KeySpec{query.key, query.job.seed, row / 4}, aggregation);
       for (; first < range.end_bucket; first += slice_size) {
         reduction.input = get_range(first, slice_size);
@@ -129,10 +134,13 @@ Step build_netting_step(std::string name, const Query& query, const Resources& r
   const auto producer_count = static_cast<double>(resources.producer_count);
   const double hot_entry_count = std::min<double>(load.hot_key_count * producer_count, resources.record_count);
   // A producer sends a key only once if its table holds them all.
-  const bool can_hold_keys = netting.is_pilot || 2 * load.key_count <= get_max_slot_count(query, resources, netting);
+  const bool can_hold_keys =
+      netting.is_pilot || load.key_count <= NetTable::choose_size(netting.layout, SIZE_MAX,
+                                                                  get_max_net_table_bytes(query, resources, netting))
+                                                .max_entry_count;
   const double entry_count =
       std::min<double>(load.record_count, can_hold_keys ? load.key_count * producer_count : INFINITY) + hot_entry_count;
-  Step step{.name = std::move(name), .where = query.job.where};
+  Step step{.name = std::move(name), .query = &query};
   step.expected_bytes = entry_count * (netting.layout.get_min_entry_bytes() + 1);
   const double partition_bytes =
       std::clamp(kMinPartialBytes * producer_count, kPartitionBytes, resources.cluster.memory_cap_bytes / 4.0);
@@ -140,15 +148,17 @@ Step build_netting_step(std::string name, const Query& query, const Resources& r
       netting.is_pilot ? 1 : std::max(kMinPartitionLimit, 2.0 * resources.cluster.worker_count);
   const double partition_count = std::clamp(std::ceil(step.expected_bytes / partition_bytes), 1.0, max_partition_count);
 
-  choose_slot_count(query, resources, load, netting);
+  step.nets_all_keys = netting.max_hash == UINT64_MAX && netting.bucket_filters.empty();
+  netting.sums_weights = reduction.phi > 0 && !reduction.total_weight;
+  netting.table_size = choose_table_size(query, resources, load, netting);
   const double buffer_bytes = std::clamp(2 * step.expected_bytes / producer_count, 2 * kKiB * partition_count,
                                          kMaxPartialBytes * partition_count);
   netting.buffer_bytes = std::min({buffer_bytes, kMaxBufferBytes, resources.get_max_table_bytes(query) / 4.0});
 
-  Aggregation aggregation = make_aggregation(query);
+  Aggregation aggregation{.job = query.job.index};
   aggregation.hash_half = netting.is_pilot ? 1 : 0;
   aggregation.partition_count = partition_count;
-  aggregation.sends_totals = netting.is_pilot || (reduction.phi > 0 && !reduction.total_weight);
+  aggregation.totals_partition_count = netting.sums_weights ? aggregation.partition_count : 0;
   reduction.input = netting.layout;
   reduction.expected_key_count = std::ceil((load.key_count + load.hot_key_count) / partition_count);
   aggregation.table = std::move(netting);

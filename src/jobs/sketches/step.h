@@ -15,13 +15,15 @@ inline constexpr uint64_t kMaxSmallRecordCount = uint64_t{1} << 17;
 struct Query {
   JobSpec job;
   std::vector<KeyField> key;
-  std::optional<uint32_t> weight_word;
+  WeightSpec weight;
+  uint8_t weight_bit_count = 0;  // Of the greatest weight; 0 without a weight column.
   double epsilon = 0;
   double delta = 0;
   double phi = 0;
   // An estimate from the dataset's summary, which may cover more than the snapshot. No result may depend on it.
   double max_key_count = INFINITY;
-  uint64_t scan_overhead_bytes = 0;  // The buffers of a scan thread, for this key and filter.
+  uint64_t filter_bytes = 0;         // Per scan thread.
+  uint64_t scan_overhead_bytes = 0;  // The buffers of a scan thread, for this weight and filter.
 };
 
 // The dataset, the cluster, and how the statistics on the dataset use a worker.
@@ -33,8 +35,7 @@ struct Resources {
 
   Schema schema;
   uint64_t record_count;
-  bool has_retractions;
-  bool uses_candidates = false;  // Heavy hitters try to finish in one scan.
+  uint64_t retraction_count;
   ClusterProfile cluster;
   uint32_t scan_thread_count;
   uint64_t producer_count;  // Scan threads, over the cluster, that have records.
@@ -44,13 +45,15 @@ struct Resources {
 
 struct Step {
   std::string name;
-  std::string where;
+  const Query* query = nullptr;
   std::vector<std::pair<KeySpec, Aggregation>> aggregations;
   std::vector<Reduction> reductions;  // Reduction i has partition index i.
   double expected_bytes = 0;          // Of the partials, over the cluster.
   uint64_t max_report_bytes = 0;      // Of the lists in all reports.
-  double selected_share = 1;          // Of the records, if an earlier step has counted them.
   bool is_full_shuffle = false;
+  bool nets_all_keys = false;  // Unless it is a pilot with more keys than it keeps.
+
+  double get_partition_bytes() const { return expected_bytes / reductions.size(); }
 };
 
 // The rows of a sketch. Row i uses half i % 2 of hash function i / 4: its low codes if i % 4 >= 2.
@@ -58,6 +61,7 @@ struct CounterRows {
   CounterKind kind = CounterKind::kCountMin;
   uint32_t row_count = 0;
   uint32_t bucket_count = 0;
+  SamplingPolicy sampling;  // Of Count-Min rows.
 };
 
 // The reports of the step are in row order, with equally many per row. `reduction` is the template of the reductions.
@@ -72,7 +76,7 @@ struct NettingLoad {
 };
 
 // Chooses the sizes in `netting`, and the partitions. A pilot uses half 1 of hash function `function_index`, and any
-// other narrow table half 0.
+// other table half 0.
 Step build_netting_step(std::string name, const Query& query, const Resources& resources, NettingSpec netting,
                         NettingLoad load, Reduction reduction, uint32_t function_index = 0);
 

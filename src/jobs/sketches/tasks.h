@@ -7,8 +7,9 @@ namespace tercet::statistics {
 Bytes run_scan_task(TaskContext& context);
 Bytes run_reduce_task(TaskContext& context);
 
-// Returns what a scan thread needs besides its aggregations and their filters.
-size_t get_scan_overhead_bytes(const Schema& schema, size_t packed_word_count);
+// These return what a scan thread with a window of one block needs besides its tables and filters, and for each weight.
+size_t get_scan_overhead_bytes(const Schema& schema);
+size_t get_weight_overhead_bytes(const Schema& schema);
 // Returns what a reducer needs besides the buffer and the table of its ReduceParameters.
 size_t get_reduce_overhead_bytes();
 

@@ -1,0 +1,90 @@
+#include "sketch/sampled_count_min.h"
+
+#include <cmath>
+
+#include "base/prefetch.h"
+#include "record/codec.h"
+
+#include "sketch/kernels.h"
+
+namespace tercet {
+namespace {
+
+// ln(1e24), plus a union bound over the possible exponents.
+constexpr double kTailExponent = 60;
+constexpr int kFractionBitCount = 2;
+// A partial is the exponent of its unit (a byte), its first counter and its length (varints), and a word array.
+constexpr size_t kRunSize = 2048;
+constexpr size_t kMaxRunBytes = 1 + 2 * kMaxVarintBytes + get_max_encoded_size(kRunSize);
+static_assert(kMaxRunBytes <= kMaxPartialBytes);
+using Run = std::array<Word, kRunSize + kArrayPaddingBytes / sizeof(Word)>;
+
+int get_unit_exponent(int exponent) { return std::max(exponent - kFractionBitCount, 0); }
+
+uint64_t shift_rounding_up(uint64_t value, int shift) {
+  return value == 0 ? 0 : (shift < 64 ? (value - 1) >> shift : 0) + 1;
+}
+
+}  // namespace
+
+Int128 bound_sampled_weight(Int128 weight, uint8_t exponent) {
+  if (exponent == 0) return weight;
+  const double margin = std::sqrt(2 * kTailExponent * std::ldexp(static_cast<double>(weight), exponent));
+  return weight - static_cast<Int128>(std::ceil(margin));
+}
+
+SampledCountMin::SampledCountMin(TableArena& arena, uint32_t bucket_count, SamplingPolicy policy)
+    : policy_(policy), exponent_(policy.min_exponent), counters_(arena.allocate_array<uint32_t>(bucket_count)) {}
+
+RowSet SampledCountMin::sample_rows(RowSet rows, Uint128 inserted_weight, const uint8_t* rarities, RowBitmap& sample) {
+  inserted_weight_ += inserted_weight;
+  const int old_unit_exponent = get_unit_exponent(exponent_);
+  while (exponent_ < policy_.max_exponent && inserted_weight_ >> (exponent_ + 1) >= policy_.sample_size) ++exponent_;
+  if (const int shift = get_unit_exponent(exponent_) - old_unit_exponent; shift > 0) {
+    for (uint32_t& counter : counters_) counter = shift_rounding_up(counter, shift);
+  }
+  return {.bitmap = {sample.data(), rows.bitmap.size()},
+          .count = match_bytes_at_most(rarities, kUnitRarity - exponent_, rows.bitmap, sample.data())};
+}
+
+void SampledCountMin::add_records(const uint32_t* codes, WeightHalves weights, Rows rows) {
+  const int code_shift = 32 - std::countr_zero(counters_.size());
+  const int unit_exponent = get_unit_exponent(exponent_);
+  const uint64_t threshold = uint64_t{1} << (exponent_ - unit_exponent);
+  for (const size_t row : rows) prefetch_to_second_level(&counters_[codes[row] >> code_shift]);
+  const auto add_units = [&, counters = counters_.data()](auto get_units) {
+    for (const size_t row : rows) {
+      uint32_t& counter = counters[codes[row] >> code_shift];
+      counter += std::min<uint64_t>(get_units(row), UINT32_MAX - counter);
+    }
+  };
+  if (weights.low == nullptr) return add_units([&](size_t) { return threshold; });
+  add_units([&](size_t row) { return std::max(threshold, shift_rounding_up(weights.get_weight(row), unit_exponent)); });
+}
+
+void SampledCountMin::drain_table(size_t slice_bucket_count, const PartialSink& sink) {
+  const size_t run_size = std::min({kRunSize, slice_bucket_count, counters_.size()});
+  alignas(64) Run words;
+  std::array<uint8_t, kMaxRunBytes> buffer;
+  buffer[0] = get_unit_exponent(exponent_);
+  for (size_t begin = 0; begin < counters_.size(); begin += run_size) {
+    if (widen_counters(&counters_[begin], run_size, false, words.data()) == 0) continue;
+    uint8_t* const output = write_varint(run_size, write_varint(begin % slice_bucket_count, &buffer[1]));
+    sink(begin / slice_bucket_count, {buffer.data(), output + encode_words({words.data(), run_size}, output)});
+  }
+  std::ranges::fill(counters_, 0);
+}
+
+void merge_sampled_partial(ByteSpan partial, std::span<Uint128> counters) {
+  const Uint128 unit_exponent = read_varint(partial);
+  const Uint128 begin = read_varint(partial);
+  const Uint128 size = read_varint(partial);
+  if (unit_exponent >= 128 || size > std::min(kRunSize, counters.size()) || begin > counters.size() - size) {
+    throw_error(ErrorCode::kCorrupt, "sketch partial does not fit a slice of {} counters", counters.size());
+  }
+  alignas(64) Run words;
+  decode_words(partial, size, words.data());
+  for (size_t index = 0; index < size; ++index) counters[begin + index] += Uint128{words[index]} << unit_exponent;
+}
+
+}  // namespace tercet
