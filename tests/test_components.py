@@ -197,6 +197,19 @@ def test_default_columns_are_never_guessed(cluster):
         assert [job["result"][field] for field in COUNT_FIELDS] == [2, 4, 0]
 
 
+def test_min_record_count_applies_to_the_net_selected_events(cluster):
+    table = build_graph("retracted_bridges")
+    cluster.ingest_table("counted", table, EDGE_SCHEMA)
+    count = pc.sum(table.filter(pc.field("src_device") < pc.field("dst_device"))["sign"]).as_py()
+    jobs = [
+        build_job("counted", f"{plan}-{minimum}", plan=plan, where="src_device < dst_device", min_record_count=minimum)
+        for plan in PLANS
+        for minimum in (count, count + 1)
+    ]
+    report = cluster.run_batch(jobs, expected_status=1)
+    assert [job["state"] for job in report["jobs"]] == ["succeeded", "failed"] * len(PLANS)
+
+
 def test_filtered_jobs_share_their_netting(any_cluster):
     any_cluster.ingest_table("links", generate_links(300_000), EDGE_SCHEMA)
     jobs = [job for job in load_nightly_jobs() if job["kind"] == "components"]

@@ -1,5 +1,7 @@
 """f2, distinct and heavy_hitters on real clusters. Miss rates are measured in tests/unit/jobs."""
 
+from ipaddress import IPv6Address
+
 import numpy as np
 import pytest
 from support.cluster import get_comparable_results
@@ -90,6 +92,37 @@ def test_unmatched_retractions_hide_no_key(cluster):
     report = cluster.run_checked_batch(jobs)
     assert [job["name"] for job in report["jobs"] if job["state"] != "succeeded"] == ["heavy_hitters-0-2"]
     assert int(report["jobs"][2]["result"]["total_weight"]) > 2**64
+
+
+def test_negative_keys_are_reported_beside_the_result(cluster):
+    schema = {"key": "u32"}
+    table = build_table(schema, {"key": np.arange(100)})
+    cluster.ingest_table("negative", table, schema)
+    for batch_id, expected in (("correction", False), ("redelivered", True)):
+        path = cluster.write_table(set_signs(table[:10], -1))
+        cluster.ingest_files("negative", [path], "--batch-id", batch_id)
+        for job in cluster.run_batch(build_jobs("negative", [["key"]]))["jobs"]:
+            assert job["has_negative_keys"] is expected
+            assert "has_negative_keys" not in job["result"]
+
+
+@pytest.mark.parametrize("other_key_count", [0, 5000])
+def test_confidence_is_not_overstated(cluster, other_key_count):
+    # Under seed 0, the first halves of these addresses' hashes are equal.
+    colliding_addresses = ["2a48:2cc5:5d4c:df12:99df:7cc4:fbfc:cb96", "4df9:bf3:8bd9:c679:4efc:d83a:8e63:f523"]
+    addresses = colliding_addresses + [f"2001:db8::{index:x}" for index in range(other_key_count)]
+    packed_addresses = [IPv6Address(address).packed for address in addresses]
+    serials = range(SKETCHED_RECORD_COUNT)
+    columns = {"address": [packed_addresses[serial % len(addresses)] for serial in serials], "serial": list(serials)}
+    dataset, schema = f"collision_{other_key_count}", {"address": "ip", "serial": "u64"}
+    cluster.ingest_table(dataset, build_table(schema, columns), schema)
+    jobs = [
+        {"name": "exact", "kind": "distinct", "dataset": dataset, "key": ["address"]},
+        {"name": "sampled", "kind": "distinct", "dataset": dataset, "key": ["serial"], "epsilon": 0.2, "delta": 1e-18},
+    ]
+    exact, sampled = (job["result"] for job in cluster.run_batch(jobs, seed=0)["jobs"])
+    assert (exact["estimate"], exact["confidence"]) == (len(addresses), 1)
+    assert sampled["lower_bound"] < sampled["upper_bound"] and sampled["confidence"] < 1
 
 
 def test_an_invalid_or_refused_job_fails_alone(cluster):

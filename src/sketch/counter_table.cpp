@@ -5,7 +5,6 @@
 #include <bit>
 #include <cstring>
 
-#include "base/prefetch.h"
 #include "record/block.h"
 #include "record/codec.h"
 #include "record/filter_kernels.h"
@@ -26,16 +25,13 @@ constexpr size_t kMaxEncodedBytes =
     kDenseRunSize / kSparseRunSize * (sizeof(uint64_t) + (1 + kSparseRunSize) * kMaxVarintBytes);
 static_assert(kMaxEncodedBytes >= 2 * kMaxVarintBytes + get_max_encoded_size(kDenseRunSize));
 using DenseRun = std::array<Word, kDenseRunSize + kArrayPaddingBytes / sizeof(Word)>;
-// The updates of a block touch each cache line of a smaller table several times.
-constexpr size_t kMaxUnprefetchedBytes = 40 * kKiB;
-
 // The size avoids cache set conflicts between adjacent lists.
 template <class T>
 using RowList = std::array<T, kMaxBlockRowCount + 17 * kArrayPaddingBytes / sizeof(T)>;
 
 // Carries have room for at least 2^26 records of the greatest weight.
 constexpr size_t kMinRecordCountExponent = 26;
-constexpr size_t kMagnitudeBitCount = 31;  // Of a counter.
+constexpr size_t kMagnitudeBitCount = 30;  // Of a counter, less its sign and the rounding of a signed carry.
 // Listing rows is faster than compressing whole arrays if they are at most one in this many.
 constexpr size_t kMinListedRowInterval = 16;
 
@@ -51,12 +47,24 @@ size_t get_carry_array_bytes(CounterRange range, size_t weight_bit_count) {
 
 }  // namespace
 
-CounterTable::CounterTable(TableArena& arena, CounterRange range, size_t weight_bit_count)
+CounterTable::CounterTable(TableArena& arena, UpdateLog& log, CounterRange range, size_t weight_bit_count)
     : range_(range),
       carry_bytes_(get_carry_bytes(weight_bit_count)),
       max_record_count_(uint64_t{1} << (kMagnitudeBitCount + 8 * carry_bytes_ - weight_bit_count)),
       counters_(arena.allocate_array<uint32_t>(range.get_counter_count() + 1)),
-      carries_(arena.allocate_array<uint8_t>(get_carry_array_bytes(range, weight_bit_count))) {}
+      carries_(arena.allocate_array<uint8_t>(get_carry_array_bytes(range, weight_bit_count))),
+      log_(log) {
+  const bool is_signed = range.kind == CounterKind::kSignedCountSketch;
+  const auto handle_overflow = [this, is_signed](size_t index, uint32_t amount) {
+    if (is_signed) return add_signed_weight(index, static_cast<int32_t>(amount));
+    counters_[index] += amount;
+    add_carry(index, 1);
+  };
+  const bool is_whole_row = range.end_bucket - range.first_bucket == range.row_bucket_count;
+  table_index_ = log.register_table({.counters = counters_.first(range.get_counter_count() + (is_whole_row ? 0 : 1)),
+                                     .is_signed = is_signed,
+                                     .handle_overflow = handle_overflow});
+}
 
 size_t CounterTable::get_counter_bytes(size_t weight_bit_count) {
   return sizeof(uint32_t) + get_carry_bytes(weight_bit_count);
@@ -67,7 +75,6 @@ size_t CounterTable::get_memory_bytes(CounterRange range, size_t weight_bit_coun
          TableArena::get_aligned_size(get_carry_array_bytes(range, weight_bit_count));
 }
 
-// Listing the updates first leaves loops so short that many of their cache misses overlap.
 void CounterTable::add_records(const uint32_t* codes, WeightHalves weights, size_t row_count, RowSet rows) {
   const CounterMapping mapping{range_.kind == CounterKind::kCountSketch, range_.row_bucket_count,
                                static_cast<uint32_t>(range_.first_bucket * range_.get_counters_per_bucket()),
@@ -93,50 +100,24 @@ void CounterTable::add_records(const uint32_t* codes, WeightHalves weights, size
   }
   alignas(64) RowList<uint32_t> indexes;
   map_codes(mapping, codes, count, indexes.data());
-  uint32_t* const counters = counters_.data();
-  if (counters_.size_bytes() > kMaxUnprefetchedBytes) {
-#pragma GCC unroll 8
-    for (size_t update = 0; update < count; ++update) prefetch_to_second_level(counters + indexes[update]);
-  }
-  if (range_.kind == CounterKind::kSignedCountSketch) return add_signed_weights(indexes.data(), codes, weights, count);
-  if (weights.low == nullptr) {
-    // The table is full before unit weights overflow a counter.
-#pragma GCC unroll 8
-    for (size_t update = 0; update < count; ++update) ++counters[indexes[update]];
-    return;
-  }
-#pragma GCC unroll 8
-  for (size_t update = 0; update < count; ++update) {
-    uint32_t& counter = counters[indexes[update]];
-    if (__builtin_add_overflow(counter, weights.low[update], &counter)) [[unlikely]] {
-      add_carry(indexes[update], 1);
+  CounterUpdates updates{.indexes = {indexes.data(), count}};
+  alignas(64) RowList<int32_t> signed_amounts;
+  if (range_.kind == CounterKind::kCountSketch) {
+    updates.amounts = weights.low;
+    updates.shares_amounts = count == row_count;
+    for (size_t update = 0; weights.high != nullptr && update < count; ++update) {
+      if (weights.high[update] != 0) add_carry(indexes[update], weights.high[update]);
     }
-  }
-  for (size_t update = 0; weights.high != nullptr && update < count; ++update) {
-    if (weights.high[update] != 0) add_carry(indexes[update], weights.high[update]);
-  }
-}
-
-void CounterTable::add_signed_weights(const uint32_t* indexes, const uint32_t* codes, WeightHalves weights,
-                                      size_t count) {
-  alignas(64) RowList<int32_t> addends;
-  if (weights.high != nullptr || !apply_code_signs(codes, weights.low, count, addends.data())) {
+  } else if (weights.high == nullptr && apply_code_signs(codes, weights.low, count, signed_amounts.data())) {
+    updates.amounts = reinterpret_cast<const uint32_t*>(signed_amounts.data());
+  } else {
     for (size_t update = 0; update < count; ++update) {
       const Int128 weight = weights.get_weight(update);
       add_signed_weight(indexes[update], ((codes[update] ^ codes[update] >> 1) & 1) != 0 ? -weight : weight);
     }
     return;
   }
-  uint32_t* const counters = counters_.data();
-#pragma GCC unroll 8
-  for (size_t update = 0; update < count; ++update) {
-    uint32_t& counter = counters[indexes[update]];
-    if (int32_t sum = 0; __builtin_add_overflow(static_cast<int32_t>(counter), addends[update], &sum)) [[unlikely]] {
-      add_signed_weight(indexes[update], addends[update]);
-    } else {
-      counter = sum;
-    }
-  }
+  log_.add_updates(table_index_, updates);
 }
 
 // Both the counter and its carry are signed, so the carry changes only if the counter overflows.
@@ -201,6 +182,7 @@ uint8_t* CounterTable::encode_sparse_run(size_t slice_begin, size_t begin, size_
 
 void CounterTable::drain_table(size_t slice_bucket_count, const PartialSink& sink) {
   if (std::exchange(record_count_, 0) == 0) return;
+  log_.apply_updates(table_index_);
   const size_t counter_count = range_.get_counter_count();
   const size_t slice_size = slice_bucket_count * range_.get_counters_per_bucket();
   std::array<uint8_t, kMaxPartialBytes> buffer;

@@ -3,6 +3,7 @@
 #include "record/block.h"
 #include "sketch/records.h"
 #include "sketch/table_arena.h"
+#include "sketch/update_log.h"
 
 namespace tercet {
 
@@ -34,7 +35,8 @@ struct CounterRange {
 class CounterTable {
  public:
   // Weights are below 2^`weight_bit_count`, which is 0 for unit weights.
-  CounterTable(TableArena& arena, CounterRange range, size_t weight_bit_count);
+  CounterTable(TableArena& arena, UpdateLog& log, CounterRange range, size_t weight_bit_count);
+  CounterTable(CounterTable&&) = delete;
   static size_t get_counter_bytes(size_t weight_bit_count);
   // All of it comes from the arena.
   static size_t get_memory_bytes(CounterRange range, size_t weight_bit_count);
@@ -47,7 +49,6 @@ class CounterTable {
   void drain_table(size_t slice_bucket_count, const PartialSink& sink);
 
  private:
-  void add_signed_weights(const uint32_t* indexes, const uint32_t* codes, WeightHalves weights, size_t count);
   void add_signed_weight(size_t index, Int128 weight);
   void add_carry(size_t index, int64_t carry);
   int64_t get_carry(size_t index) const;
@@ -63,6 +64,8 @@ class CounterTable {
   uint64_t record_count_ = 0;
   std::span<uint32_t> counters_;  // The extra last counter receives the records outside the range.
   std::span<uint8_t> carries_;    // Signed and little-endian, with `carry_bytes_` per counter.
+  UpdateLog& log_;
+  size_t table_index_;
 };
 
 // Adds a partial from drain_table to the counters of its slice; signed ones are in two's complement. May read

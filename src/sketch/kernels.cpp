@@ -137,7 +137,7 @@ HWY_INLINE WordVector apply_round(WordVector state, WordVector round_key, bool i
 
 template <bool kUsesWideAes>
 HWY_NOINLINE void compute_batch_macs(const CipherKey& key, std::span<const KeyPart> parts, const uint64_t* insertions,
-                                     size_t row_count, const std::array<HashArrays, 2>& halves) {
+                                     size_t row_count, const std::array<HashArrays, 2>& halves, MacStates chain) {
   const auto load_round_key = [&](size_t round) HWY_ATTR { return hn::LoadDup128(kWordTag, &key[2 * round]); };
   const WordVector zero = hn::Zero(kWordTag);
   const KeyPart* const end = parts.data() + parts.size();
@@ -163,8 +163,19 @@ HWY_NOINLINE void compute_batch_macs(const CipherKey& key, std::span<const KeyPa
           state = apply_round<kUsesWideAes>(state, round_key, round == kCipherRoundCount);
       }
     };
-    absorb_block(true);
+    if (chain.initial == nullptr) {
+      absorb_block(true);
+    } else {
+      HWY_UNROLL(8) for (size_t index = 0; index < std::size(states); ++index) {
+        states[index] = hn::LoadU(kWordTag, chain.initial + 2 * row + index * kLaneCount);
+      }
+    }
     while (part != end) absorb_block(false);
+    if (chain.final != nullptr) {
+      HWY_UNROLL(8) for (size_t index = 0; index < std::size(states); ++index) {
+        hn::StoreU(states[index], kWordTag, chain.final + 2 * row + index * kLaneCount);
+      }
+    }
     WordBatch first_half;
     WordBatch second_half;
     HWY_UNROLL(4) for (size_t index = 0; index < kBatchVectorCount; ++index) {
@@ -177,12 +188,12 @@ HWY_NOINLINE void compute_batch_macs(const CipherKey& key, std::span<const KeyPa
 }
 
 void compute_macs(const CipherKey& key, std::span<const KeyPart> parts, const uint64_t* insertions, size_t row_count,
-                  const std::array<HashArrays, 2>& halves) {
+                  const std::array<HashArrays, 2>& halves, MacStates chain) {
 #if HWY_TARGET == HWY_AVX2
   // Highway's AVX2 target encrypts each half of a vector apart, but AMD Zen 3 and Intel Alder Lake have 256-bit AES.
-  if (__builtin_cpu_supports("vaes")) return compute_batch_macs<true>(key, parts, insertions, row_count, halves);
+  if (__builtin_cpu_supports("vaes")) return compute_batch_macs<true>(key, parts, insertions, row_count, halves, chain);
 #endif
-  compute_batch_macs<false>(key, parts, insertions, row_count, halves);
+  compute_batch_macs<false>(key, parts, insertions, row_count, halves, chain);
 }
 
 SignedWeights apply_signs(WeightHalves weights, const uint64_t* insertions, size_t row_count, Word* output) {
@@ -200,7 +211,7 @@ SignedWeights apply_signs(WeightHalves weights, const uint64_t* insertions, size
                  kWordTag, output + first_row + offset);
     }
   }
-  return {.words = output, .insertions = can_negate ? nullptr : insertions};
+  return {.words = output, .insertions = can_negate ? nullptr : insertions, .has_small_sums = weights.high == nullptr};
 }
 
 bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* output) {
@@ -242,6 +253,44 @@ uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> b
   }
   return (uint64_t{hn::ReduceSum(kCodeTag, high_sums)} << 16) +
          hn::ReduceSum(kCodeTag, hn::Sub(wrapped_sums, hn::ShiftLeft<16>(high_sums)));
+}
+
+Word sum_selected_words(const Word* words, std::span<const uint64_t> bitmap) {
+  WordVector sums = hn::Zero(kWordTag);
+  for (const uint64_t bits : bitmap) {
+    WordVector group_sums = hn::Zero(kWordTag);
+    TERCET_UNROLL(8) for (size_t offset = 0; offset < 64; offset += kLaneCount) {
+      group_sums = hn::MaskedAddOr(group_sums, convert_bits_to_mask(kWordTag, bits >> offset), group_sums,
+                                   hn::LoadU(kWordTag, words + offset));
+    }
+    sums = hn::Add(sums, group_sums);
+    words += 64;
+  }
+  return hn::ReduceSum(kWordTag, sums);
+}
+
+void match_hashes(const uint64_t* hashes, const uint64_t* second_hashes, size_t row_count,
+                  std::array<uint64_t, 2> expected, uint64_t* bitmap) {
+  for (size_t group = 0; 64 * group < row_count; ++group) {
+    bitmap[group] = collect_group_bits(kWordTag, group, [&](size_t row) HWY_ATTR {
+      return hn::And(hn::Eq(hn::LoadU(kWordTag, hashes + row), hn::Set(kWordTag, expected[0])),
+                     hn::Eq(hn::LoadU(kWordTag, second_hashes + row), hn::Set(kWordTag, expected[1])));
+    });
+  }
+}
+
+void stream_values(std::span<const uint32_t> values, size_t value_bytes, void* output) {
+  constexpr size_t kLineSize = 64 / sizeof(uint32_t);
+  const size_t output_size = divide_rounding_up(values.size() * value_bytes, 64) * kLineSize;
+  const auto load_values = [&](size_t index) HWY_ATTR { return hn::LoadU(kCodeTag, values.data() + index); };
+  for (size_t index = 0; index < output_size; index += hn::Lanes(kCodeTag)) {
+    const auto vector =
+        value_bytes == sizeof(uint32_t)
+            ? load_values(index)
+            : hn::BitCast(kCodeTag, hn::OrderedTruncate2To(kPrefixTag, load_values(2 * index),
+                                                           load_values(2 * index + hn::Lanes(kCodeTag))));
+    hn::Stream(vector, kCodeTag, static_cast<uint32_t*>(output) + index);
+  }
 }
 
 // The rarity is 255 less the biased exponent of weight / u, where u is uniform in [0, 1).
@@ -364,6 +413,9 @@ HWY_EXPORT(narrow_words);
 HWY_EXPORT(sum_selected_values);
 HWY_EXPORT(compute_rarities);
 HWY_EXPORT(match_bytes_at_most);
+HWY_EXPORT(sum_selected_words);
+HWY_EXPORT(match_hashes);
+HWY_EXPORT(stream_values);
 HWY_EXPORT(map_codes);
 HWY_EXPORT(apply_code_signs);
 HWY_EXPORT(count_nonzero_counters);
@@ -375,8 +427,8 @@ CipherKey expand_cipher_key(uint64_t first_half, uint64_t second_half) {
 }
 
 void compute_macs(const CipherKey& key, std::span<const KeyPart> parts, const uint64_t* insertions, size_t row_count,
-                  const std::array<HashArrays, 2>& halves) {
-  HWY_DYNAMIC_DISPATCH(compute_macs)(key, parts, insertions, row_count, halves);
+                  const std::array<HashArrays, 2>& halves, MacStates chain) {
+  HWY_DYNAMIC_DISPATCH(compute_macs)(key, parts, insertions, row_count, halves, chain);
 }
 
 SignedWeights apply_signs(WeightHalves weights, const uint64_t* insertions, size_t row_count, Word* output) {
@@ -394,6 +446,19 @@ bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* o
 
 uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> bitmap) {
   return HWY_DYNAMIC_DISPATCH(sum_selected_values)(values, bitmap);
+}
+
+Word sum_selected_words(const Word* words, std::span<const uint64_t> bitmap) {
+  return HWY_DYNAMIC_DISPATCH(sum_selected_words)(words, bitmap);
+}
+
+void match_hashes(const uint64_t* hashes, const uint64_t* second_hashes, size_t row_count,
+                  std::array<uint64_t, 2> expected, uint64_t* bitmap) {
+  HWY_DYNAMIC_DISPATCH(match_hashes)(hashes, second_hashes, row_count, expected, bitmap);
+}
+
+void stream_values(std::span<const uint32_t> values, size_t value_bytes, void* output) {
+  HWY_DYNAMIC_DISPATCH(stream_values)(values, value_bytes, output);
 }
 
 void compute_rarities(const uint32_t* random_values, WeightHalves weights, std::span<const uint64_t> insertions,

@@ -31,10 +31,17 @@ struct HashArrays {
   uint32_t* low_codes = nullptr;  // Its bits 31 to 1, then the record's sign word.
 };
 
+// The cipher states of all rows, at two words per row, in an order that depends on the CPU. Null arrays are not
+// accessed.
+struct MacStates {
+  const Word* initial = nullptr;  // After the blocks that precede the parts.
+  Word* final = nullptr;
+};
+
 // Packs each row's key, pads it with a zero word to whole blocks, and computes its AES-128 CBC-MAC. `insertions` has
 // the sign words as bits.
 void compute_macs(const CipherKey& key, std::span<const KeyPart> parts, const uint64_t* insertions, size_t row_count,
-                  const std::array<HashArrays, 2>& halves);
+                  const std::array<HashArrays, 2>& halves, MacStates chain = {});
 
 // Stores the words of the result in `output`.
 SignedWeights apply_signs(WeightHalves weights, const uint64_t* insertions, size_t row_count, Word* output);
@@ -44,6 +51,16 @@ bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* o
 
 // Returns the sum of the values whose bits are set.
 uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> bitmap);
+
+// The same for words, modulo 2^64.
+Word sum_selected_words(const Word* words, std::span<const uint64_t> bitmap);
+
+// Stores one bit for each row: whether its two hashes are `expected`.
+void match_hashes(const uint64_t* hashes, const uint64_t* second_hashes, size_t row_count,
+                  std::array<uint64_t, 2> expected, uint64_t* bitmap);
+
+// Copies the low `value_bytes`, 2 or 4, of each value to whole cache lines, without loading those into the cache.
+void stream_values(std::span<const uint32_t> values, size_t value_bytes, void* output);
 
 // An insertion of weight w has a rarity of at most kUnitRarity - e with probability min(1, w / 2^e), or slightly more.
 inline constexpr uint8_t kUnitRarity = 128;

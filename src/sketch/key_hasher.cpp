@@ -44,6 +44,14 @@ KeyPart build_key_part(const KeyLayout::Component& component, BlockView& block) 
   return part;
 }
 
+// Returns whether `key` starts with the whole cipher blocks of `prefix`, and has more.
+bool is_block_prefix(const KeyLayout& prefix, const KeyLayout& key) {
+  const size_t size = prefix.get_components().size();
+  const auto components = key.get_components();
+  return prefix.get_packed_word_count() % 2 == 0 && size < components.size() && components[size].shift == 0 &&
+         std::ranges::equal(prefix.get_components(), components.first(size));
+}
+
 }  // namespace
 
 CipherKey derive_cipher_key(uint64_t seed, uint64_t function_index) {
@@ -67,12 +75,13 @@ KeyHasher::KeyHasher(MemoryBudget& budget, size_t record_word_count)
       hashes_(budget, kHalfCount * stride_),
       codes_(budget, 2 * kHalfCount * stride_),
       prefixes_(budget, kHalfCount * stride_),
-      gathered_words_(budget, record_word_count * gathered_stride_) {}
+      gathered_words_(budget, record_word_count * gathered_stride_),
+      states_(budget, kMaxPrefixDepth * 2 * stride_) {}
 
 size_t KeyHasher::get_memory_bytes(size_t record_word_count) {
   const size_t gathered_stride = get_gathered_stride(record_word_count);
   return (get_block_capacity(record_word_count) + gathered_stride) * kHalfCount *
-             (sizeof(Word) + 2 * sizeof(uint32_t) + sizeof(uint16_t)) +
+             ((1 + kMaxPrefixDepth) * sizeof(Word) + 2 * sizeof(uint32_t) + sizeof(uint16_t)) +
          record_word_count * gathered_stride * sizeof(Word);
 }
 
@@ -88,23 +97,59 @@ std::array<HashArrays, 2> KeyHasher::get_arrays(HashDemand demand, size_t first_
   return halves;
 }
 
-HashedKeys KeyHasher::start_keys(const KeyLayout& layout, HashDemand demand, BlockView& block) {
+size_t KeyHasher::register_key(KeyLayout layout, const CipherKey& cipher_key) {
+  Key key{.layout = std::move(layout), .cipher_key = cipher_key};
+  const auto prefixes = std::ranges::find_last_if(keys_, [&](const Key& prefix) {
+    return prefix.cipher_key == cipher_key && prefix.depth < kMaxPrefixDepth &&
+           is_block_prefix(prefix.layout, key.layout);
+  });
+  if (!prefixes.empty()) {
+    prefixes[0].is_prefix = true;
+    key.prefix_index = prefixes.begin() - keys_.begin();
+    key.depth = prefixes[0].depth + 1;
+  }
+  keys_.push_back(std::move(key));
+  return keys_.size() - 1;
+}
+
+void KeyHasher::start_block(BlockView& block, const uint64_t* insertions) {
+  block_ = &block;
+  insertions_ = insertions;
+  state_keys_ = {};
+}
+
+void KeyHasher::build_parts(const KeyLayout& layout) {
   const auto components = layout.get_components();
   parts_.resize(components.size());
   first_parts_.clear();
   for (size_t index = 0; index < components.size(); ++index) {
-    parts_[index] = build_key_part(components[index], block);
+    parts_[index] = build_key_part(components[index], *block_);
     parts_[index].ends_word = index + 1 == components.size() || components[index + 1].shift == 0;
     if (components[index].shift == 0) first_parts_.push_back(&parts_[index]);
   }
-  return {get_arrays(demand, 0), first_parts_};
 }
 
-HashedKeys KeyHasher::hash_keys(const KeyLayout& layout, const CipherKey& cipher_key, HashDemand demand,
-                                BlockView& block, const uint64_t* insertions, std::optional<Rows> rows) {
-  const HashedKeys keys = start_keys(layout, demand, block);
+void KeyHasher::hash_all_rows(size_t key_index, const HashedKeys& keys) {
+  const Key& key = keys_[key_index];
+  std::span<const KeyPart> parts = parts_;
+  MacStates chain;
+  if (key.prefix_index && state_keys_[key.depth - 1] == key.prefix_index) {
+    chain.initial = &states_[(key.depth - 1) * 2 * stride_];
+    parts = parts.subspan(keys_[*key.prefix_index].layout.get_components().size());
+  }
+  if (key.is_prefix) {
+    chain.final = &states_[key.depth * 2 * stride_];
+    state_keys_[key.depth] = key_index;
+  }
+  compute_macs(key.cipher_key, parts, insertions_, block_->get_row_count(), keys.halves, chain);
+}
+
+HashedKeys KeyHasher::hash_keys(size_t key_index, HashDemand demand, std::optional<Rows> rows) {
+  const KeyLayout& layout = keys_[key_index].layout;
+  build_parts(layout);
+  const HashedKeys keys{.halves = get_arrays(demand, 0), .first_parts = first_parts_};
   if (!rows) {
-    compute_macs(cipher_key, parts_, insertions, block.get_row_count(), keys.halves);
+    hash_all_rows(key_index, keys);
     return keys;
   }
   gathered_parts_ = parts_;
@@ -114,9 +159,10 @@ HashedKeys KeyHasher::hash_keys(const KeyLayout& layout, const CipherKey& cipher
     if (part.high_words != nullptr) part.high_words = words - gathered_stride_;
   }
   static constexpr RowBitmap kNoRows{};
-  compute_macs(cipher_key, gathered_parts_, kNoRows.data(), rows->size(), get_arrays(demand, block_capacity_));
+  compute_macs(keys_[key_index].cipher_key, gathered_parts_, kNoRows.data(), rows->size(),
+               get_arrays(demand, block_capacity_));
   const auto get_zero = [](size_t) { return 0; };
-  const auto get_sign = [=](size_t row) { return has_row(insertions, row); };
+  const auto get_sign = [insertions = insertions_](size_t row) { return has_row(insertions, row); };
   for (const HashArrays& half : keys.halves) {
     scatter_values(half.hashes, block_capacity_, *rows, get_zero);
     scatter_values(half.prefixes, block_capacity_, *rows, get_zero);

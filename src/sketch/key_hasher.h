@@ -36,13 +36,28 @@ class KeyHasher {
   KeyHasher(MemoryBudget& budget, size_t record_word_count);
   static size_t get_memory_bytes(size_t record_word_count);
 
-  // The result has the arrays of `demand`. It is valid until the next call, and while `block` is. `insertions` has one
-  // bit per row. With `rows`, which are at most 1 / kMinRowInterval of all, the elements of the others are unspecified.
-  HashedKeys hash_keys(const KeyLayout& layout, const CipherKey& cipher_key, HashDemand demand, BlockView& block,
-                       const uint64_t* insertions, std::optional<Rows> rows = std::nullopt);
+  // Returns the index of the key. If it extends an earlier key by whole cipher blocks, it continues from that key's
+  // MAC, so keys should be registered in the order of their fields.
+  size_t register_key(KeyLayout layout, const CipherKey& cipher_key);
+  // `insertions` has one bit per row. Both arguments must stay valid until the next call.
+  void start_block(BlockView& block, const uint64_t* insertions);
+  // The result has the arrays of `demand`, and is valid until the next call. With `rows`, which are at most 1 /
+  // kMinRowInterval of all, the elements of the others are unspecified.
+  HashedKeys hash_keys(size_t key_index, HashDemand demand, std::optional<Rows> rows = std::nullopt);
 
  private:
-  HashedKeys start_keys(const KeyLayout& layout, HashDemand demand, BlockView& block);
+  static constexpr size_t kMaxPrefixDepth = 2;
+
+  struct Key {
+    KeyLayout layout;
+    CipherKey cipher_key;
+    std::optional<size_t> prefix_index;
+    size_t depth = 0;  // The length of its chain of prefixes.
+    bool is_prefix = false;
+  };
+
+  void build_parts(const KeyLayout& layout);
+  void hash_all_rows(size_t key_index, const HashedKeys& keys);
   std::array<HashArrays, 2> get_arrays(HashDemand demand, size_t first_row);
 
   size_t block_capacity_;
@@ -51,7 +66,12 @@ class KeyHasher {
   Array<Word> hashes_;
   Array<uint32_t> codes_;
   Array<uint16_t> prefixes_;
-  Array<Word> gathered_words_;  // One array per word of a record.
+  Array<Word> gathered_words_;                                     // One array per word of a record.
+  Array<Word> states_;                                             // One array of MacStates for each depth.
+  std::array<std::optional<size_t>, kMaxPrefixDepth> state_keys_;  // The keys whose states those hold.
+  std::vector<Key> keys_;
+  BlockView* block_ = nullptr;
+  const uint64_t* insertions_ = nullptr;
   std::vector<KeyPart> parts_;
   std::vector<KeyPart> gathered_parts_;
   std::vector<const KeyPart*> first_parts_;

@@ -29,6 +29,7 @@ class KeyLayout {
     uint32_t record_word = 0;
     uint32_t packed_word = 0;
     uint32_t shift = 0;
+    bool operator==(const Component&) const = default;
   };
 
   // Throws kInvalidInput if the fields have more than kMaxKeyWordCount words.

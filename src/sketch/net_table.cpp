@@ -14,14 +14,16 @@ constexpr size_t kSlotWordCount = NetLayout{kIsWide}.get_slot_word_count();
 // Prefetching pays unless the rows share a few slots: the table has few entries, and few rows have a new key.
 constexpr size_t kMinPrefetchedEntryCount = 1024;
 constexpr ptrdiff_t kRowsPerTolerableMiss = 128;
+constexpr size_t kMissesPerMove = 8;
 constexpr size_t kMergedBatchSize = 128;
 
 constexpr size_t kMaxEntryCount = size_t{1} << 21;
 
-// Sampling constrains the top bits of a hash, so its low 26 bits choose a pair of slots, which is within one cache
-// line.
+// The masked hash is the byte offset of the slot. Sampling constrains the top bits of a hash, and its lowest is
+// constant.
+template <bool kIsWide>
 size_t get_first_index(uint64_t hash, size_t slot_count) {
-  return static_cast<uint32_t>(hash << 6) * slot_count >> 32 & ~size_t{1};
+  return hash / (kSlotWordCount<kIsWide> * sizeof(Word)) & (slot_count - 1);
 }
 
 }  // namespace
@@ -43,8 +45,8 @@ NetTableSize NetTable::choose_size(NetLayout layout, size_t entry_count, size_t 
   const size_t fixed_bytes = get_memory_bytes(layout, {});
   const size_t max_count =
       (std::max(max_bytes, fixed_bytes) - fixed_bytes) / (get_memory_bytes(layout, {1, 2}) - fixed_bytes);
-  const uint32_t count = std::clamp<size_t>(std::min(entry_count, max_count), 1, kMaxEntryCount);
-  return {.max_entry_count = count, .slot_count = 2 * count};
+  const uint32_t count = std::clamp<size_t>(std::min(entry_count, std::bit_floor(max_count)), 1, kMaxEntryCount);
+  return {.max_entry_count = count, .slot_count = std::bit_ceil(count + count / 2 + 1)};
 }
 
 template <bool kIsWide>
@@ -60,7 +62,7 @@ template <bool kIsWide>
 
 template <bool kIsWide, class FillKey>
 [[gnu::always_inline]] inline Word* NetTable::find_slot(uint64_t hash, uint64_t second_hash, FillKey fill_key) {
-  for (size_t index = get_first_index(hash, slot_count_);; index = index + 1 == slot_count_ ? 0 : index + 1) {
+  for (size_t index = get_first_index<kIsWide>(hash, slot_count_);; index = (index + 1) & (slot_count_ - 1)) {
     Word* slot = &slots_[index * kSlotWordCount<kIsWide>];
     if (slot[kHash] == hash && (!kIsWide || slot[kSecondHash] == second_hash)) [[likely]] {
       return slot;
@@ -83,9 +85,9 @@ template <bool kIsWide, class FillKey>
 template <bool kIsWide>
 std::span<uint16_t> NetTable::add_to_first_slots(const uint64_t* hashes, const uint64_t* second_hashes,
                                                  const Word* weights, std::span<uint16_t> rows) {
-  const auto get_first_slot = [slots = slots_.data(), slot_count = slot_count_](uint64_t hash) {
-    return slots + get_first_index(hash, slot_count) * kSlotWordCount<kIsWide>;
-  };
+  constexpr size_t kSlotBytes = kSlotWordCount<kIsWide> * sizeof(Word);
+  const auto get_first_slot = [bytes = view_mutable_bytes(slots_).data(), mask = (slot_count_ - 1) * kSlotBytes](
+                                  uint64_t hash) { return reinterpret_cast<Word*>(bytes + (hash & mask)); };
   if (entry_count_ >= kMinPrefetchedEntryCount || has_many_misses_) {
     for (const size_t row : rows) prefetch_to_second_level(get_first_slot(hashes[row]));
   }
@@ -93,8 +95,7 @@ std::span<uint16_t> NetTable::add_to_first_slots(const uint64_t* hashes, const u
 #pragma GCC unroll 4
   for (const size_t row : rows) {
     const uint64_t hash = hashes[row];
-    Word* slot = get_first_slot(hash);
-    slot += kSlotWordCount<kIsWide> * size_t{slot[kHash] != hash};
+    Word* const slot = get_first_slot(hash);
     int64_t sum = 0;
     if (__builtin_expect(slot[kHash] == hash, true) &&
         __builtin_expect(!kIsWide || slot[kSecondHash] == second_hashes[row], true) &&
@@ -121,9 +122,8 @@ std::span<uint16_t> NetTable::add_frequent_records(const HashedKeys& keys, size_
 // The entry that leaves the first slot stays reachable, because all the slots up to `slot` are in use.
 template <bool kIsWide>
 [[gnu::always_inline]] inline Word* NetTable::move_to_first_slot(Word* slot) {
-  const size_t first_index = get_first_index(slot[kHash], slot_count_) + (++move_count_ % 2);
+  const size_t first_index = get_first_index<kIsWide>(slot[kHash], slot_count_);
   Word* const first_slot = &slots_[first_index * kSlotWordCount<kIsWide>];
-  if ((slot - slots_.data()) / kSlotWordCount<kIsWide> / 2 == first_index / 2) return slot;
   using Slot = std::array<Word, kSlotWordCount<kIsWide>>;
   Slot displaced;
   std::memcpy(&displaced, first_slot, sizeof(Slot));
@@ -146,8 +146,10 @@ Rows NetTable::add_to_any_slots(const HashedKeys& keys, size_t hash_half, Signed
       for (size_t word = 0; word < layout_.key_word_count; ++word) key[word] = keys.pack_word(word, row);
     });
     if (slot == nullptr) break;
-    add_weight<kIsWide>(entry_count_ == entry_count ? move_to_first_slot<kIsWide>(slot) : slot,
-                        records.get_weight(row));
+    // Moving only some keys keeps a rare one from displacing a frequent one.
+    add_weight<kIsWide>(
+        entry_count_ == entry_count && ++miss_count_ % kMissesPerMove == 0 ? move_to_first_slot<kIsWide>(slot) : slot,
+        records.get_weight(row));
   }
   return rows;
 }
@@ -167,7 +169,8 @@ ByteSpan NetTable::merge_entries(ByteSpan partial) {
       const auto [bytes, weight] = read_net_entry(layout, partial);
       entries[count].bytes = bytes;
       entries[count].weight = weight;
-      prefetch_to_second_level(&slots_[get_first_index(load_word(bytes), slot_count_) * kSlotWordCount<kIsWide>]);
+      prefetch_to_second_level(
+          &slots_[get_first_index<kIsWide>(load_word(bytes), slot_count_) * kSlotWordCount<kIsWide>]);
     }
     for (const EncodedNetEntry& entry : std::span(entries).first(count)) {
       Word* const slot = find_slot<kIsWide>(entry.get_word(0), kIsWide ? entry.get_word(1) : 0, [&](Word* key) {

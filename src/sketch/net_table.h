@@ -8,7 +8,7 @@ namespace tercet {
 
 struct NetTableSize {
   uint32_t max_entry_count = 0;
-  uint32_t slot_count = 0;  // More than that, and even.
+  uint32_t slot_count = 0;  // A greater power of two.
 };
 
 // A hash table of exact net weights per key.
@@ -23,10 +23,10 @@ class NetTable {
   NetTable(TableArena& arena, NetLayout layout, NetTableSize size);
   // All of it comes from the arena.
   static size_t get_memory_bytes(NetLayout layout, NetTableSize size);
-  // Returns the size with two slots for each of `entry_count` entries, or of as many as fit `max_bytes`.
+  // Returns a size for `entry_count` entries, or for as many as fit `max_bytes`.
   static NetTableSize choose_size(NetLayout layout, size_t entry_count, size_t max_bytes);
 
-  // Adds the records whose key is in one of its two first slots, which are most records of any key that repeats.
+  // Adds the records whose key is in its first slot, which are most records of any key that repeats.
   // Returns the other rows, moved to the front of `rows`. An entry's hash is half `hash_half`.
   std::span<uint16_t> add_frequent_records(const HashedKeys& keys, size_t hash_half, SignedWeights records,
                                            std::span<uint16_t> rows);
@@ -85,7 +85,7 @@ class NetTable {
   size_t slot_word_count_;
   size_t slot_count_;
   size_t entry_count_ = 0;
-  size_t move_count_ = 0;           // Alternates between the two first slots of a key.
+  size_t miss_count_ = 0;           // The records whose key was in a later slot.
   bool has_many_misses_ = false;    // In the last call of add_to_first_slots.
   std::span<Word> slots_;           // The hash and weight; if wide, then the weight's high word and the second hash.
   std::span<uint32_t> used_slots_;  // One per entry.

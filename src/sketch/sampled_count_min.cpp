@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "base/prefetch.h"
 #include "record/codec.h"
 
 #include "sketch/kernels.h"
@@ -33,14 +32,21 @@ Int128 bound_sampled_weight(Int128 weight, uint8_t exponent) {
   return weight - static_cast<Int128>(std::ceil(margin));
 }
 
-SampledCountMin::SampledCountMin(TableArena& arena, uint32_t bucket_count, SamplingPolicy policy)
-    : policy_(policy), exponent_(policy.min_exponent), counters_(arena.allocate_array<uint32_t>(bucket_count)) {}
+SampledCountMin::SampledCountMin(TableArena& arena, UpdateLog& log, uint32_t bucket_count, SamplingPolicy policy)
+    : policy_(policy),
+      exponent_(policy.min_exponent),
+      counters_(arena.allocate_array<uint32_t>(bucket_count)),
+      log_(log),
+      table_index_(log.register_table({.counters = counters_, .handle_overflow = [this](size_t index, uint32_t) {
+                                         counters_[index] = UINT32_MAX;
+                                       }})) {}
 
 RowSet SampledCountMin::sample_rows(RowSet rows, Uint128 inserted_weight, const uint8_t* rarities, RowBitmap& sample) {
   inserted_weight_ += inserted_weight;
   const int old_unit_exponent = get_unit_exponent(exponent_);
   while (exponent_ < policy_.max_exponent && inserted_weight_ >> (exponent_ + 1) >= policy_.sample_size) ++exponent_;
   if (const int shift = get_unit_exponent(exponent_) - old_unit_exponent; shift > 0) {
+    log_.apply_updates(table_index_);
     for (uint32_t& counter : counters_) counter = shift_rounding_up(counter, shift);
   }
   return {.bitmap = {sample.data(), rows.bitmap.size()},
@@ -50,19 +56,22 @@ RowSet SampledCountMin::sample_rows(RowSet rows, Uint128 inserted_weight, const 
 void SampledCountMin::add_records(const uint32_t* codes, WeightHalves weights, Rows rows) {
   const int code_shift = 32 - std::countr_zero(counters_.size());
   const int unit_exponent = get_unit_exponent(exponent_);
-  const uint64_t threshold = uint64_t{1} << (exponent_ - unit_exponent);
-  for (const size_t row : rows) prefetch_to_second_level(&counters_[codes[row] >> code_shift]);
-  const auto add_units = [&, counters = counters_.data()](auto get_units) {
-    for (const size_t row : rows) {
-      uint32_t& counter = counters[codes[row] >> code_shift];
-      counter += std::min<uint64_t>(get_units(row), UINT32_MAX - counter);
-    }
-  };
-  if (weights.low == nullptr) return add_units([&](size_t) { return threshold; });
-  add_units([&](size_t row) { return std::max(threshold, shift_rounding_up(weights.get_weight(row), unit_exponent)); });
+  const uint32_t threshold = 1U << (exponent_ - unit_exponent);
+  alignas(64) std::array<uint32_t, kMaxBlockRowCount> indexes;
+  alignas(64) std::array<uint32_t, kMaxBlockRowCount> amounts;
+#pragma GCC unroll 4
+  for (size_t index = 0; index < rows.size(); ++index) indexes[index] = codes[rows[index]] >> code_shift;
+  for (size_t index = 0; weights.low != nullptr && index < rows.size(); ++index) {
+    amounts[index] =
+        std::clamp<uint64_t>(shift_rounding_up(weights.get_weight(rows[index]), unit_exponent), threshold, UINT32_MAX);
+  }
+  log_.add_updates(table_index_, {.indexes = {indexes.data(), rows.size()},
+                                  .amounts = weights.low != nullptr ? amounts.data() : nullptr,
+                                  .constant_amount = threshold});
 }
 
 void SampledCountMin::drain_table(size_t slice_bucket_count, const PartialSink& sink) {
+  log_.apply_updates(table_index_);
   const size_t run_size = std::min({kRunSize, slice_bucket_count, counters_.size()});
   alignas(64) Run words;
   std::array<uint8_t, kMaxRunBytes> buffer;

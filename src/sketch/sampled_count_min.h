@@ -27,7 +27,8 @@ Int128 bound_sampled_weight(Int128 weight, uint8_t exponent);
 class SampledCountMin {
  public:
   // `bucket_count` is a power of two, at least 2.
-  SampledCountMin(TableArena& arena, uint32_t bucket_count, SamplingPolicy policy);
+  SampledCountMin(TableArena& arena, UpdateLog& log, uint32_t bucket_count, SamplingPolicy policy);
+  SampledCountMin(SampledCountMin&&) = delete;
   static size_t get_memory_bytes(size_t bucket_count) {
     return TableArena::get_aligned_size(bucket_count * sizeof(uint32_t));
   }
@@ -46,6 +47,8 @@ class SampledCountMin {
   uint8_t exponent_;
   Uint128 inserted_weight_ = 0;
   std::span<uint32_t> counters_;  // In quarters of the threshold, rounded up. They saturate.
+  UpdateLog& log_;
+  size_t table_index_;
 };
 
 // Adds a partial from SampledCountMin to the counters of its slice. Otherwise like merge_counter_partial.

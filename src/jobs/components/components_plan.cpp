@@ -128,6 +128,9 @@ class ComponentsExecution {
   // ended.
   bool run_round(Round round) {
     RoundSpec spec{.name = round.name, .inputs = {input_}};
+    for (const StageId stage : round.parameters.column_inputs) {
+      if (stage != spec.inputs.back()) spec.inputs.push_back(stage);
+    }
     std::map<JobIndex, GraphState> next_graphs;
     for (const std::vector<MergeStep>& steps : round.tasks) {
       spec.task_parameters.push_back(encode_message(steps));
@@ -145,7 +148,9 @@ class ComponentsExecution {
     const MergeStep& first_step = round.tasks[0][0];
     if (profile_.graph.has_membership && first_step.partition_count == 0) {
       const Schema schema{{{"device", profile_.device_type}, {"component", profile_.device_type}}};
-      spec.part_output = PartOutput{plan_.jobs[0], {.schema = schema, .has_sign = false}};
+      spec.part_outputs = {{.job = plan_.jobs[0],
+                            .layout = {.schema = schema, .has_sign = false},
+                            .part_bytes = static_cast<uint64_t>(profile_.device_count * profile_.get_link_bytes())}};
       round.parameters.member_inputs = member_inputs_;
       std::ranges::copy_if(member_inputs_, std::back_inserter(spec.inputs), [&](StageId id) { return id != input_; });
     }
@@ -183,6 +188,7 @@ class ComponentsExecution {
         graph.device_count = std::min<double>(
             profile_.device_count, step.eliminates_devices ? graph.device_count + report.pinned_count : INFINITY);
         graph.sketch_failure = report.sketch_failure;
+        if (report.net_record_count) context_.record_selected_count(step.input.job, *report.net_record_count);
       }
     }
   }
@@ -204,17 +210,23 @@ class ComponentsExecution {
   }
 
   bool decode_sketches() {
-    const LinkScanParameters scan{.graph = profile_.graph,
-                                  .filters = plan_.filters,
-                                  .cache_bytes = kSketchCacheBytes,
-                                  .shape = plan_.shape,
-                                  .pass_column_count = profile_.get_pass_column_count(plan_.shape, plan_.filters[0])};
+    LinkScanParameters scan{
+        .graph = profile_.graph, .filters = plan_.filters, .cache_bytes = kSketchCacheBytes, .shape = plan_.shape};
     const auto get_sketch_bytes = [&](size_t column_count) {
       return static_cast<uint64_t>(LinkSketch::get_memory_bytes(width_, plan_.shape, column_count));
     };
-    input_ = context_.define_scan({"components.sketch", encode_message(scan),
-                                   get_link_scan_memory_bytes(profile_.schema, plan_.filters) + kSketchCacheBytes +
-                                       kRowBufferBytes + get_sketch_bytes(scan.pass_column_count)});
+    MergeParameters parameters{.shape = plan_.shape};
+    for (; scan.first_column < plan_.shape.column_count; scan.first_column += scan.column_count) {
+      scan.column_count = std::min<uint32_t>(profile_.get_pass_column_count(plan_.shape, plan_.filters[0]),
+                                             plan_.shape.column_count - scan.first_column);
+      const StageId stage = context_.define_scan(
+          {.function = "components.sketch",
+           .parameters = encode_message(scan),
+           .memory_bytes = get_link_scan_memory_bytes(profile_.schema, plan_.filters) + kSketchCacheBytes +
+                           kRowBufferBytes + get_sketch_bytes(scan.column_count)});
+      parameters.column_inputs.resize(scan.first_column + scan.column_count, stage);
+    }
+    input_ = parameters.column_inputs[0];
     // A part cannot be withdrawn if decoding fails, so membership takes another round.
     MergeStep step{.input = {plan_.jobs[0]},
                    .device_count = plan_.shape.max_device_count,
@@ -222,8 +234,7 @@ class ComponentsExecution {
                    .partition_count = profile_.graph.has_membership ? 1U : 0U};
     const uint64_t memory_bytes = get_sketch_bytes(1) + get_step_memory_bytes(width_) + ChunkWriter::kMemoryBytes +
                                   DeviceForest::get_memory_bytes(width_, step.max_device_count);
-    return run_round({"sketch", "components.decode", {.shape = plan_.shape}, {{step}}, memory_bytes}) &&
-           !graphs_.empty();
+    return run_round({"sketch", "components.decode", parameters, {{step}}, memory_bytes}) && !graphs_.empty();
   }
 
   uint64_t choose_cache_bytes(double row_count, uint64_t max_bytes) const {

@@ -77,7 +77,8 @@ GraphProfile build_graph_profile(const JobSpec& job, const ComponentsJob& parsed
   const auto [first, second] = parsed.columns;
   GraphProfile profile{.graph = {.bounds = get_column_bounds(dataset, first),
                                  .seed = mix_bits(job.seed + 1),
-                                 .has_membership = parsed.has_membership},
+                                 .has_membership = parsed.has_membership,
+                                 .counts_records = job.min_record_count > 0},
                        .schema = dataset.schema,
                        .device_type = dataset.schema.columns[first].type,
                        .cluster = cluster,
@@ -111,7 +112,7 @@ struct MethodCost {
   double last_disk_bytes = 0;
 
   double estimate_seconds(const ClusterProfile& cluster) const {
-    const double transfer_bytes = cluster.is_single_host ? 0 : shuffled_bytes / cluster.worker_count + merged_bytes;
+    const double transfer_bytes = shuffled_bytes / cluster.worker_count + merged_bytes;
     return parallel_seconds / cluster.worker_count / cluster.thread_count + serial_seconds +
            transfer_bytes / cluster.network_bytes_per_second;
   }
@@ -157,12 +158,15 @@ class JobPlanner {
     const double task_count = get_pair_count(profile_.choose_group_count());
     estimate.request_count = task_count * (cluster_.worker_count +
                                            (method == kContraction ? estimate_contraction_task_count(task_count) : 0));
-    estimate.scanned_bytes = profile_.record_count * profile_.get_link_bytes();
+    estimate.scan_count =
+        method == kSketches ? divide_rounding_up(shape_.column_count, std::max(pass_column_count_, 1U)) : 1;
+    estimate.scanned_bytes =
+        estimate.scan_count * job_.scanned_share * profile_.record_count * profile_.get_link_bytes();
     estimate.temporary_bytes = estimate.network_bytes;
     estimate.cpu_seconds = cost.parallel_seconds;
     // One task can use its machine's whole link.
     const double link_rate = cluster_.network_bytes_per_second * cluster_.worker_count / cluster_.machine_count;
-    estimate.serial_seconds = cost.serial_seconds + (cluster_.is_single_host ? 0 : cost.merged_bytes / link_rate);
+    estimate.serial_seconds = cost.serial_seconds + cost.merged_bytes / link_rate;
     estimate.refusal_reason = find_refusal(method, cost);
     return estimate.refusal_reason.empty() ? std::optional(std::move(plan)) : std::nullopt;
   }
@@ -359,6 +363,7 @@ PlanningResult plan_components_jobs(std::span<const JobSpec> jobs, const Dataset
       if (group == groups.end()) {
         groups.push_back(std::move(*plan));
       } else {
+        group->profile.graph.counts_records |= plan->profile.graph.counts_records;
         group->jobs.push_back(job.index);
         group->filters.push_back(job.where);
       }
@@ -374,10 +379,10 @@ PlanningResult plan_components_jobs(std::span<const JobSpec> jobs, const Dataset
 }
 
 TaskFunctionTable list_components_task_functions() {
-  return {{"components.scan", scan_links},
+  return {{"components.scan", create_link_scan},
           {"components.net", net_links},
           {"components.merge", merge_graphs},
-          {"components.sketch", scan_sketches},
+          {"components.sketch", create_link_sketch_scan},
           {"components.decode", decode_sketches}};
 }
 

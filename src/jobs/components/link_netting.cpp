@@ -1,6 +1,5 @@
 // The first round of the exact plans: brings each link's events together, for all the jobs of a scan at once.
 #include "base/message.h"
-#include "base/parallel.h"
 #include "jobs/components/task_support.h"
 #include "jobs/task_sorter.h"
 #include "record/value.h"
@@ -118,30 +117,42 @@ void select_job_rows(const GraphContext& graph, RowFile& links, size_t job_offse
   rows.flush_rows();
 }
 
-void route_links(TaskContext& context, const LinkScanParameters& parameters, ScanPass& pass) {
-  MemoryBudget& budget = context.get_memory();
-  const GraphParameters& graph = parameters.graph;
-  const uint32_t partition_count = get_pair_count(parameters.group_count);
-  ChunkWriter& writer = context.open_output();
-  std::vector<RowBuffer> buffers;
-  buffers.reserve(partition_count);
-  for (uint32_t index = 0; index < partition_count; ++index) {
-    buffers.push_back(make_output_buffer(budget, writer, {kSharedJob, index},
-                                         LinkCache::get_row_word_count(graph.get_width()),
-                                         parameters.buffer_bytes / partition_count));
+class LinkRouter final : public LinkScanThread {
+ public:
+  LinkRouter(TaskContext& context, const LinkScanParameters& parameters)
+      : LinkScanThread(context, parameters),
+        cache_(context.get_memory(), parameters.graph.get_width(), parameters.graph.seed, parameters.cache_bytes) {
+    const uint32_t partition_count = get_pair_count(parameters.group_count);
+    buffers_.reserve(partition_count);
+    for (uint32_t index = 0; index < partition_count; ++index) {
+      buffers_.push_back(make_output_buffer(context.get_memory(), get_writer(), {kSharedJob, index},
+                                            LinkCache::get_row_word_count(parameters.graph.get_width()),
+                                            parameters.buffer_bytes / partition_count));
+    }
   }
-  const auto evict = [&, seed = graph.seed, group_count = parameters.group_count](const Word* link, auto width) {
-    const auto get_group = [&](const Word* device) {
-      return get_device_group(hash_device(device, width, seed), group_count);
+
+ private:
+  auto make_eviction_handler() {
+    return [this, seed = get_parameters().graph.seed, group_count = get_parameters().group_count](const Word* link,
+                                                                                                  auto width) {
+      const auto get_group = [&](const Word* device) {
+        return get_device_group(hash_device(device, width, seed), group_count);
+      };
+      buffers_[get_pair_index(get_group(link), get_group(link + width))].append_row(
+          {link, 2 * width + 1}, {}, encode_i64(static_cast<int64_t>(link[2 * width + 1])));
     };
-    buffers[get_pair_index(get_group(link), get_group(link + width))].append_row(
-        {link, 2 * width + 1}, {}, encode_i64(static_cast<int64_t>(link[2 * width + 1])));
-  };
-  LinkCache cache(budget, graph.get_width(), graph.seed, parameters.cache_bytes);
-  read_link_events(context, parameters, pass, [&](BlockView& links) { cache.add_links(links, evict); });
-  cache.flush_links(evict);
-  for (RowBuffer& buffer : buffers) buffer.flush_rows();
-}
+  }
+
+  void add_links(BlockView& links) override { cache_.add_links(links, make_eviction_handler()); }
+
+  void finish_links() override {
+    cache_.flush_links(make_eviction_handler());
+    for (RowBuffer& buffer : buffers_) buffer.flush_rows();
+  }
+
+  LinkCache cache_;
+  std::vector<RowBuffer> buffers_;
+};
 
 }  // namespace
 
@@ -157,11 +168,8 @@ std::vector<WordBounds> get_link_bounds(const GraphParameters& graph, size_t job
   return bounds;
 }
 
-Bytes scan_links(TaskContext& context) {
-  const auto parameters = decode_message<LinkScanParameters>(context.get_stage_parameters());
-  const std::unique_ptr<ScanPass> pass = context.start_pass(BlockKind::kRecords);
-  run_in_parallel(context.get_thread_count(), [&](size_t) { route_links(context, parameters, *pass); });
-  return {};
+std::unique_ptr<ScanConsumer> create_link_scan(TaskContext& context) {
+  return std::make_unique<LinkScan<LinkRouter>>(context);
 }
 
 Bytes net_links(TaskContext& context) {
@@ -180,6 +188,7 @@ Bytes net_links(TaskContext& context) {
     };
     reports.push_back(runner.run_step(step, read_input));
   }
+  read_record_counts(context, parameters, reports);
   return encode_message(reports);
 }
 

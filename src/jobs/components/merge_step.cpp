@@ -45,7 +45,7 @@ class RoundExchange final : public KeyedExchange {
 void write_membership(TaskContext& context, const MergeParameters& parameters, JobIndex job, RowFile& members) {
   MemoryBudget& budget = context.get_memory();
   const size_t width = parameters.graph.get_width();
-  SegmentWriter& part = context.open_part();
+  BlockWriter& part = context.open_part(0);
   std::vector<WordBounds> bounds = get_link_bounds(parameters.graph, 1);
   bounds.pop_back();  // The mask's bounds remain, and are those of the sign word.
   const size_t sorter_bytes = (budget.get_available_bytes() - get_step_memory_bytes(width)) / 2;
@@ -81,7 +81,7 @@ size_t get_step_memory_bytes(size_t width) {
 }
 
 size_t get_labelling_memory_bytes(size_t width) {
-  return 2 * get_step_memory_bytes(width) + SegmentWriter::get_memory_bytes(2 * width + 1, false) +
+  return 2 * get_step_memory_bytes(width) + get_part_writer_bytes(2 * width + 1) +
          2 * ExternalSorter::get_min_memory_bytes(2 * width + 1);
 }
 

@@ -37,7 +37,8 @@ SketchFailure find_components(TaskContext& context, const MergeParameters& param
   SketchFailure failure = SketchFailure::kNone;
   std::vector<Word> row(std::max(width + 1, kCellWordCount));
   const auto visit_rows = [&](uint32_t partition, size_t word_count, auto visit) {
-    read_row_chunks(context, parameters.input, {kSharedJob, partition, partition + 1}, word_count, [&](Block& block) {
+    const StageId stage = partition == 0 ? parameters.input : parameters.column_inputs.at(partition - 1);
+    read_row_chunks(context, stage, {kSharedJob, partition, partition + 1}, word_count, [&](Block& block) {
       const RowReader reader(block, word_count);
       for (size_t index = 0; index < block.get_row_count(); ++index) {
         reader.copy_words(index, 0, word_count, row.data());
@@ -62,29 +63,42 @@ SketchFailure find_components(TaskContext& context, const MergeParameters& param
   return failure != SketchFailure::kNone ? failure : SketchFailure::kColumnsExhausted;
 }
 
+class LinkSketcher final : public LinkScanThread {
+ public:
+  LinkSketcher(TaskContext& context, const LinkScanParameters& parameters)
+      : LinkScanThread(context, parameters),
+        graph_(make_graph_context(context, parameters.graph, kSharedJob)),
+        sketch_(graph_, parameters.shape, parameters.column_count),
+        cache_(graph_.budget, graph_.width, graph_.seed, parameters.cache_bytes) {
+    sketch_.start_columns(parameters.first_column);
+  }
+
+ private:
+  auto make_eviction_handler() {
+    return [this](const Word* link, auto width) {
+      sketch_.add_link(link, link + width, static_cast<int64_t>(link[2 * width + 1]));
+    };
+  }
+
+  void add_links(BlockView& links) override { cache_.add_links(links, make_eviction_handler()); }
+
+  void finish_links() override {
+    cache_.flush_links(make_eviction_handler());
+    for (uint32_t offset = 0; offset < get_parameters().column_count; ++offset) {
+      write_column(graph_, sketch_, get_parameters().first_column + offset, get_writer());
+    }
+    if (get_parameters().first_column == 0) write_devices(graph_, sketch_, get_writer());
+  }
+
+  GraphContext graph_;
+  LinkSketch sketch_;
+  LinkCache cache_;
+};
+
 }  // namespace
 
-Bytes scan_sketches(TaskContext& context) {
-  const auto parameters = decode_message<LinkScanParameters>(context.get_stage_parameters());
-  const GraphContext graph = make_graph_context(context, parameters.graph, kSharedJob);
-  const uint32_t column_count = parameters.shape.column_count;
-  ChunkWriter& writer = context.open_output();
-  LinkSketch sketch(graph, parameters.shape, parameters.pass_column_count);
-  LinkCache cache(graph.budget, graph.width, graph.seed, parameters.cache_bytes);
-  const auto evict = [&](const Word* link, auto width) {
-    sketch.add_link(link, link + width, static_cast<int64_t>(link[2 * width + 1]));
-  };
-  for (uint32_t column = 0; column < column_count && sketch.get_failure() == SketchFailure::kNone;) {
-    sketch.start_columns(column);
-    read_link_events(context, parameters, *context.start_pass(BlockKind::kRecords),
-                     [&](BlockView& links) { cache.add_links(links, evict); });
-    cache.flush_links(evict);
-    for (const uint32_t end = std::min(column + parameters.pass_column_count, column_count); column < end; ++column) {
-      write_column(graph, sketch, column, writer);
-    }
-  }
-  write_devices(graph, sketch, writer);
-  return {};
+std::unique_ptr<ScanConsumer> create_link_sketch_scan(TaskContext& context) {
+  return std::make_unique<LinkScan<LinkSketcher>>(context);
 }
 
 Bytes decode_sketches(TaskContext& context) {
@@ -105,7 +119,9 @@ Bytes decode_sketches(TaskContext& context) {
     rows.flush_rows();
   };
 
-  return encode_message(std::vector{StepRunner(context, parameters).run_step(step, read_forest)});
+  std::vector reports{StepRunner(context, parameters).run_step(step, read_forest)};
+  read_record_counts(context, parameters, reports);
+  return encode_message(reports);
 }
 
 }  // namespace tercet

@@ -1,8 +1,10 @@
 // What the components tasks share.
 #pragma once
 
+#include "base/message.h"
 #include "graph/link_cache.h"
 #include "jobs/components/tasks.h"
+#include "sort/block_projection.h"
 
 namespace tercet {
 
@@ -18,9 +20,49 @@ RowBuffer make_output_buffer(MemoryBudget& budget, ChunkWriter& writer, Partitio
 void read_row_chunks(TaskContext& context, StageId stage, PartitionRange range, size_t word_count,
                      const std::function<void(Block&)>& consume);
 
-// Passes one thread's share of a scan to `consume`, as the link rows of LinkCache.
-void read_link_events(TaskContext& context, const LinkScanParameters& parameters, ScanPass& pass,
-                      const BlockConsumer& consume);
+// Sets the net_record_count of `reports`, one per filter of the input scan, if this task must report it.
+void read_record_counts(TaskContext& context, const MergeParameters& parameters, std::span<MergeReport> reports);
+
+// Converts one thread's blocks to the link rows of LinkCache.
+class LinkScanThread : public ScanThread {
+ public:
+  LinkScanThread(TaskContext& context, const LinkScanParameters& parameters);
+
+  void add_block(const ScannedBlock& scanned, ScanFilters& filters) final;
+  void finish_scan() final;
+
+ protected:
+  virtual void add_links(BlockView& links) = 0;
+  virtual void finish_links() = 0;
+  const LinkScanParameters& get_parameters() const { return parameters_; }
+  ChunkWriter& get_writer() const { return writer_; }
+
+ private:
+  const LinkScanParameters& parameters_;
+  ChunkWriter& writer_;
+  size_t sign_word_;
+  Block scratch_;  // The masks and the counts.
+  BlockProjection links_;
+  std::vector<int64_t> net_record_counts_;
+};
+
+template <class Thread>
+class LinkScan final : public ScanConsumer {
+ public:
+  explicit LinkScan(TaskContext& context)
+      : context_(context), parameters_(decode_message<LinkScanParameters>(context.get_stage_parameters())) {}
+
+  ScanDeclaration declare_scan() const override {
+    return {.words = parameters_.graph.link_words, .filters = parameters_.filters};
+  }
+  std::unique_ptr<ScanThread> open_thread(size_t /*thread_index*/) override {
+    return std::make_unique<Thread>(context_, parameters_);
+  }
+
+ private:
+  TaskContext& context_;
+  LinkScanParameters parameters_;
+};
 
 // Runs a task's steps one after another, with one output and one table.
 class StepRunner {

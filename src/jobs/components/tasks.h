@@ -2,19 +2,22 @@
 #pragma once
 
 #include "graph/link_sketch.h"
-#include "task/task.h"
+#include "task/scan_consumer.h"
 
 namespace tercet {
 
 inline constexpr size_t kMaxSharedGraphCount = 32;  // Jobs per scan: a netted link has two bits for each.
 // Holds the (root, device) rows of the components that a round has completed.
 inline constexpr uint32_t kMemberPartition = 0xFFFF0000;
+// Holds the net record count of each filter of a scan, as one vector<int64_t> per thread.
+inline constexpr uint32_t kRecordCountPartition = 0xFFFF0001;
 
 struct GraphParameters {
   std::vector<uint32_t> link_words;  // The words of both columns.
   std::vector<WordBounds> bounds;    // Per word of a device.
   uint64_t seed = 0;
   bool has_membership = false;
+  bool counts_records = false;
 
   size_t get_width() const { return bounds.size(); }
 };
@@ -34,7 +37,8 @@ struct LinkScanParameters {
   uint64_t buffer_bytes = 0;
   // The sketch scan writes its devices to partition 0, and column c to partition 1 + c.
   LinkSketchShape shape;
-  uint32_t pass_column_count = 0;
+  uint32_t first_column = 0;
+  uint32_t column_count = 0;
 };
 
 // Returns the size of the last step's table for an estimated `device_count`.
@@ -60,7 +64,9 @@ struct MergeParameters {
   std::vector<StageId> member_inputs;  // Rounds that have written kMemberPartition.
   uint64_t buffer_bytes = 0;           // Of the output.
   uint64_t cache_bytes = 0;            // In the netting round.
-  LinkSketchShape shape;               // In the sketch round.
+  // In the sketch round.
+  LinkSketchShape shape;
+  std::vector<StageId> column_inputs;
 };
 
 // A task reports one of these per step.
@@ -70,13 +76,14 @@ struct MergeReport {
   uint64_t link_count = 0;    // The rows among them that have two devices.
   uint64_t pinned_count = 0;  // Bounds the devices that the step owned and did not eliminate.
   SketchFailure sketch_failure = SketchFailure::kNone;
+  std::optional<int64_t> net_record_count;  // From the first task that reads a scan, if it counts records.
 };
 
-Bytes scan_links(TaskContext& context);
+std::unique_ptr<ScanConsumer> create_link_scan(TaskContext& context);
 // Nets the links of the partition with the task's index, and runs one step for each filter of the scan.
 Bytes net_links(TaskContext& context);
 Bytes merge_graphs(TaskContext& context);
-Bytes scan_sketches(TaskContext& context);
+std::unique_ptr<ScanConsumer> create_link_sketch_scan(TaskContext& context);
 // Decodes the sketches, and runs the task's one step on the spanning forest that they yield.
 Bytes decode_sketches(TaskContext& context);
 

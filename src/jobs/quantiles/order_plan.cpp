@@ -52,12 +52,14 @@ class OrderExecution {
   // Returns nullopt if every layout is empty.
   std::optional<StageId> define_scan(const std::vector<BucketLayout>& layouts, std::optional<uint64_t> threshold) {
     SeriesScanParameters parameters{.sample_threshold = threshold};
+    std::set<JobIndex> jobs;
     uint64_t bucket_bytes = 0;
     uint64_t buffer_count = 0;
     for (size_t index = 0; index < layouts.size(); ++index) {
       const PlannedSeries& series = plan_.series[index];
       const size_t bucket_count = layouts[index].is_spooled.size();
       if (bucket_count == 0) continue;
+      jobs.insert_range(series.jobs | std::views::transform(&OrderJob::index));
       if (parameters.filters.empty() || parameters.filters.back() != series.where) {
         parameters.filters.push_back(series.where);
       }
@@ -79,8 +81,12 @@ class OrderExecution {
     }
     const uint64_t thread_bytes = get_scan_thread_memory_bytes(plan_.schema, parameters.filters, word_count_) +
                                   bucket_bytes + buffer_count * row_count * row_bytes;
-    return context_.define_scan(
-        {"order.scan", encode_message(parameters), thread_bytes * plan_.thread_count, plan_.thread_count});
+    return context_.define_scan({.function = "order.scan",
+                                 .parameters = encode_message(parameters),
+                                 .memory_bytes = thread_bytes * plan_.thread_count,
+                                 .thread_count = plan_.thread_count,
+                                 .jobs = {std::from_range, jobs},
+                                 .block_kind = threshold ? BlockKind::kSample : BlockKind::kRecords});
   }
 
   void add_run(RoundWork& work, BucketRun run, double row_count, bool is_full_shuffle = false) const {
@@ -288,6 +294,7 @@ class OrderExecution {
     if (state.counts.empty()) return;  // Its jobs ended in the sample round.
     const int64_t count = sum_net_counts(state.counts);
     for (const OrderJob& job : series.jobs) {
+      context_.record_selected_count(job.index, count);
       if (series.method == kCounters) {
         context_.finish_job(job.index, {{"count", count}, {"ranks", format_ranks(job, state)}});
       } else if (count < 0) {

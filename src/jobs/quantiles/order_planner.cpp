@@ -6,7 +6,6 @@
 #include "jobs/quantiles/order_plan.h"
 #include "jobs/word_bounds.h"
 #include "planning/time_estimate.h"
-#include "record/filter.h"
 
 namespace tercet {
 namespace {
@@ -197,7 +196,8 @@ class OrderPlanner {
   }
 
   double get_filter_bytes(const std::string& where) const {
-    return FilterSet::get_memory_bytes(dataset_.schema, {&where, 1}) - FilterSet::get_memory_bytes(dataset_.schema, {});
+    return get_scan_driver_thread_bytes(dataset_.schema, {&where, 1}) -
+           get_scan_driver_thread_bytes(dataset_.schema, {});
   }
 
   Demand get_demand(const PlannedSeries& series, double sampled_bucket_count) const {
@@ -310,7 +310,7 @@ PlanningResult plan_order_jobs(std::span<const JobSpec> jobs, const DatasetProfi
 }
 
 TaskFunctionTable list_order_task_functions() {
-  return {{"order.scan", scan_series},
+  return {{"order.scan", create_series_scan},
           {"order.choose_buckets", choose_bucket_layouts},
           {"order.select", select_percentiles}};
 }

@@ -7,7 +7,7 @@
 #include <map>
 
 #include "record/literal.h"
-#include "task/task.h"
+#include "task/scan_consumer.h"
 
 namespace tercet {
 
@@ -89,11 +89,11 @@ struct SelectionReport {
   std::vector<PercentileMatch> matches;
 };
 
-Bytes scan_series(TaskContext& context);
+std::unique_ptr<ScanConsumer> create_series_scan(TaskContext& context);
 Bytes choose_bucket_layouts(TaskContext& context);
 Bytes select_percentiles(TaskContext& context);
 
-// Returns the memory of one thread of scan_series, less that of its buckets.
+// Returns the memory of one thread of a scan, less that of its buckets.
 size_t get_scan_thread_memory_bytes(const Schema& schema, std::span<const std::string> filters, size_t word_count);
 // Returns the memory of one bucket in one thread, less its buffer. Includes its share of the parameters.
 constexpr size_t get_bucket_memory_bytes(size_t word_count) { return 64 + 3 * word_count * sizeof(Word); }

@@ -3,7 +3,6 @@
 
 #include "base/hash.h"
 #include "base/message.h"
-#include "base/parallel.h"
 #include "base/prefetch.h"
 #include "jobs/quantiles/histogram_kernels.h"
 #include "jobs/quantiles/row_selector.h"
@@ -330,60 +329,82 @@ RowBitmap sample_rows(const ScannedBlock& scanned, uint64_t threshold) {
   return bitmap;
 }
 
-void scan_on_thread(TaskContext& context, const SeriesScanParameters& parameters, ScanPass& pass) {
-  MemoryBudget& budget = context.get_memory();
-  const size_t word_count = parameters.series[0].bounds.size();
-  ChunkWriter& writer = context.open_output();
-  FilterSet filters(budget, context.get_schema(), parameters.filters);
-  Block scratch(budget, get_scratch_word_count(word_count));
-  RowSelector selector(budget, scratch, word_count, context.get_schema().get_sign_word());
-  // The series of one column are adjacent, and so share its codes.
-  auto ordered_series = parameters.series | std::views::transform([](const auto& series) { return &series; }) |
-                        std::ranges::to<std::vector>();
-  std::ranges::stable_sort(ordered_series, {}, &ScannedSeries::first_word);
-  std::vector<BucketAccumulator> accumulators;
-  accumulators.reserve(ordered_series.size());
-  for (const ScannedSeries* series : ordered_series) {
-    accumulators.emplace_back(*series, !parameters.sample_threshold, budget, writer);
+class SeriesScanThread final : public ScanThread {
+ public:
+  SeriesScanThread(TaskContext& context, const SeriesScanParameters& parameters)
+      : sample_threshold_(parameters.sample_threshold),
+        scratch_(context.get_memory(), get_scratch_word_count(parameters.series[0].bounds.size())),
+        selector_(context.get_memory(), scratch_, parameters.series[0].bounds.size(),
+                  context.get_schema().get_sign_word()) {
+    ChunkWriter& writer = context.open_output();
+    accumulators_.reserve(parameters.series.size());
+    for (const ScannedSeries& series : parameters.series)
+      accumulators_.emplace_back(series, !sample_threshold_, context.get_memory(), writer);
   }
 
-  const std::unique_ptr<ScanCursor> cursor = pass.open_cursor();
-  RowBitmap kept_rows{};
-  RowBitmap sampled_rows{};
-  while (const ScannedBlock* scanned = cursor->read_next_block()) {
-    filters.start_block(*scanned->block);
-    selector.start_block(*scanned->block);
-    if (parameters.sample_threshold) kept_rows = sample_rows(*scanned, *parameters.sample_threshold);
-    for (BucketAccumulator& accumulator : accumulators) {
+  void add_block(const ScannedBlock& scanned, ScanFilters& filters) override {
+    selector_.start_block(*scanned.block);
+    const RowBitmap kept_rows = sample_threshold_ ? sample_rows(scanned, *sample_threshold_) : RowBitmap();
+    RowBitmap sampled_rows;
+    for (BucketAccumulator& accumulator : accumulators_) {
       const ScannedSeries& series = accumulator.get_series();
       std::span<const uint64_t> bitmap = filters.get_bitmap(series.filter_index);
       size_t row_count = filters.count_rows(series.filter_index);
-      if (parameters.sample_threshold) {
+      if (sample_threshold_) {
         intersect_bitmaps(bitmap.data(), kept_rows.data(), false, bitmap.size(), sampled_rows.data());
         bitmap = {sampled_rows.data(), bitmap.size()};
         row_count = count_set_bits(bitmap.data(), bitmap.size());
       }
       if (row_count == 0) continue;
-      selector.select_rows(series.first_word, bitmap, row_count);
-      accumulator.add_rows(selector);
+      selector_.select_rows(series.first_word, bitmap, row_count);
+      accumulator.add_rows(selector_);
     }
   }
-  for (BucketAccumulator& accumulator : accumulators) accumulator.write_output(scratch);
-}
+
+  void finish_scan() override {
+    for (BucketAccumulator& accumulator : accumulators_) accumulator.write_output(scratch_);
+  }
+
+ private:
+  std::optional<uint64_t> sample_threshold_;
+  Block scratch_;
+  RowSelector selector_;
+  std::vector<BucketAccumulator> accumulators_;
+};
+
+class SeriesScan final : public ScanConsumer {
+ public:
+  explicit SeriesScan(TaskContext& context)
+      : context_(context), parameters_(decode_message<SeriesScanParameters>(context.get_stage_parameters())) {
+    // The series of one column are adjacent, and so share its codes.
+    std::ranges::stable_sort(parameters_.series, {}, &ScannedSeries::first_word);
+  }
+
+  ScanDeclaration declare_scan() const override {
+    ScanDeclaration declaration{.block_kind = parameters_.sample_threshold ? BlockKind::kSample : BlockKind::kRecords,
+                                .filters = parameters_.filters};
+    for (const ScannedSeries& series : parameters_.series) {
+      declaration.words.append_range(std::views::iota(series.first_word) | std::views::take(series.bounds.size()));
+    }
+    return declaration;
+  }
+
+  std::unique_ptr<ScanThread> open_thread(size_t /*thread_index*/) override {
+    return std::make_unique<SeriesScanThread>(context_, parameters_);
+  }
+
+ private:
+  TaskContext& context_;
+  SeriesScanParameters parameters_;
+};
 
 }  // namespace
 
 size_t get_scan_thread_memory_bytes(const Schema& schema, std::span<const std::string> filters, size_t word_count) {
-  return SegmentReader::get_memory_bytes(schema.get_word_count()) + ChunkWriter::kMemoryBytes +
-         FilterSet::get_memory_bytes(schema, filters) + get_block_bytes(get_scratch_word_count(word_count)) +
-         RowSelector::get_memory_bytes();
+  return ChunkWriter::kMemoryBytes + get_scan_driver_thread_bytes(schema, filters) +
+         get_block_bytes(get_scratch_word_count(word_count)) + RowSelector::get_memory_bytes();
 }
 
-Bytes scan_series(TaskContext& context) {
-  const auto parameters = decode_message<SeriesScanParameters>(context.get_stage_parameters());
-  const auto pass = context.start_pass(parameters.sample_threshold ? BlockKind::kSample : BlockKind::kRecords);
-  run_in_parallel(context.get_thread_count(), [&](size_t) { scan_on_thread(context, parameters, *pass); });
-  return {};
-}
+std::unique_ptr<ScanConsumer> create_series_scan(TaskContext& context) { return std::make_unique<SeriesScan>(context); }
 
 }  // namespace tercet

@@ -6,23 +6,23 @@
 namespace tercet::statistics {
 namespace {
 
-constexpr size_t kMaxRejectionTableSize = size_t{1} << 16;
+// A table of this size stays in the first-level cache. Wider filters are applied in full to the rows that pass it.
+constexpr size_t kMaxRejectionTableSize = size_t{1} << 14;
+// A vector sum over a block costs about as much as this many table probes.
+constexpr size_t kMinSummedRowCount = 48;
 // A net table that fills with fewer records per key does not pay for itself. It then keeps its keys, and this multiple
 // of their number in other records bypass it, before it is drained and tried again.
 constexpr uint64_t kMinRecordsPerEntry = 2;
 constexpr uint64_t kBypassedRecordsPerEntry = 32;
 
-using RowList = std::array<uint16_t, kMaxBlockRowCount + kArrayPaddingBytes>;
-
 std::span<uint16_t> list_rows(std::span<const uint64_t> bitmap, RowList& rows) {
   return {rows.data(), list_set_bits(bitmap.data(), bitmap.size(), rows.data())};
 }
 
-// Returns the insertions or the retractions among `rows`, which it stores in `bitmap`.
-RowSet select_sign(const WindowBlock& block, RowSet rows, bool selects_retractions, RowBitmap& bitmap) {
-  const size_t group_count = rows.bitmap.size();
-  intersect_bitmaps(rows.bitmap.data(), block.insertions.data(), selects_retractions, group_count, bitmap.data());
-  return {{bitmap.data(), group_count}, count_set_bits(bitmap.data(), group_count)};
+// Returns the bits of `rows` that are in `other`, or with `negates_other` those that are not. Stores them in `bitmap`.
+RowSet intersect_rows(std::span<const uint64_t> rows, const RowBitmap& other, bool negates_other, RowBitmap& bitmap) {
+  intersect_bitmaps(rows.data(), other.data(), negates_other, rows.size(), bitmap.data());
+  return {.bitmap = {bitmap.data(), rows.size()}, .count = count_set_bits(bitmap.data(), rows.size())};
 }
 
 Int128 sum_weights(WeightHalves weights, RowSet rows) {
@@ -33,18 +33,20 @@ Int128 sum_weights(WeightHalves weights, RowSet rows) {
 
 class CounterAggregator final : public Aggregator {
  public:
-  CounterAggregator(TableArena& arena, const Aggregation& aggregation, const CounterSpec& spec)
-      : Aggregator(aggregation), spec_(spec), table_(arena, spec.range, spec.weight_bit_count) {}
+  CounterAggregator(const ThreadState& state, const Aggregation& aggregation, const CounterSpec& spec)
+      : Aggregator(state, aggregation),
+        spec_(spec),
+        table_(state.arena, state.update_log, spec.range, spec.weight_bit_count) {}
 
   void add_demand(HashDemand& demand) const override {
     (spec_.uses_low_codes ? demand.needs_low_codes : demand.needs_codes)[get_aggregation().hash_half] = true;
   }
 
- protected:
-  void update_table(const KeyedBlock& input, RowSet rows) override {
-    const HashArrays& half = input.keys.halves[get_aggregation().hash_half];
+  void add_rows(const BlockKeys& keys, RowSet rows) override {
+    const HashArrays& half = keys.hashed.halves[get_aggregation().hash_half];
     table_.add_records(spec_.uses_low_codes ? half.low_codes : half.codes,
-                       input.block.weights[get_aggregation().weight_index].halves, input.block.row_count, rows);
+                       get_input().get_weight_halves(get_aggregation().weight_index), get_input().get_row_count(),
+                       rows);
     if (table_.is_full()) drain_table();
   }
 
@@ -57,23 +59,30 @@ class CounterAggregator final : public Aggregator {
 
 class CountMinAggregator final : public Aggregator {
  public:
-  CountMinAggregator(TableArena& arena, const Aggregation& aggregation, const CountMinSpec& spec)
-      : Aggregator(aggregation), spec_(spec), table_(arena, spec.bucket_count, spec.sampling) {}
+  CountMinAggregator(const ThreadState& state, const Aggregation& aggregation, const CountMinSpec& spec)
+      : Aggregator(state, aggregation),
+        spec_(spec),
+        table_(state.arena, state.update_log, spec.bucket_count, spec.sampling) {}
 
   void add_demand(HashDemand& demand) const override { demand.needs_codes[get_aggregation().hash_half] = true; }
 
- protected:
-  RowSet sample_rows(const WindowBlock& block, RowSet rows) override {
-    const WeightArrays& weights = block.weights[get_aggregation().weight_index];
-    const Int128 inserted_weight = sum_weights(weights.halves, select_sign(block, rows, false, bitmap_));
-    get_totals().net_weight += inserted_weight - sum_weights(weights.halves, select_sign(block, rows, true, bitmap_));
-    return table_.sample_rows(rows, inserted_weight, weights.rarities, bitmap_);
+  RowSet sample_rows(RowSet rows) override {
+    BlockInput& input = get_input();
+    const size_t weight_index = get_aggregation().weight_index;
+    const auto sum_sign = [&](bool is_retraction) {
+      return sum_weights(input.get_weight_halves(weight_index),
+                         intersect_rows(rows.bitmap, input.get_insertions(), is_retraction, bitmap_));
+    };
+    const Int128 inserted_weight = sum_sign(false);
+    get_totals().net_weight += inserted_weight - sum_sign(true);
+    return table_.sample_rows(rows, inserted_weight, input.get_rarities(weight_index), bitmap_);
   }
 
-  void update_table(const KeyedBlock& input, RowSet rows) override {
+  void add_rows(const BlockKeys& keys, RowSet rows) override {
     RowList listed_rows;
-    table_.add_records(input.keys.halves[get_aggregation().hash_half].codes,
-                       input.block.weights[get_aggregation().weight_index].halves, list_rows(rows.bitmap, listed_rows));
+    table_.add_records(keys.hashed.halves[get_aggregation().hash_half].codes,
+                       get_input().get_weight_halves(get_aggregation().weight_index),
+                       list_rows(rows.bitmap, listed_rows));
   }
 
   void drain_table() override {
@@ -89,19 +98,19 @@ class CountMinAggregator final : public Aggregator {
 
 class NettingAggregator final : public Aggregator {
  public:
-  NettingAggregator(MemoryBudget& budget, TableArena& arena, const Aggregation& aggregation, const NettingSpec& spec,
+  NettingAggregator(const ThreadState& state, const Aggregation& aggregation, const NettingSpec& spec,
                     uint16_t rejection_bit)
-      : Aggregator(aggregation),
+      : Aggregator(state, aggregation),
         spec_(spec),
         hash_half_(aggregation.hash_half),
         rejection_bit_(rejection_bit),
         max_hash_(spec.max_hash),
-        table_(arena, spec.layout, spec.table_size),
-        partitioner_(budget, spec.layout, aggregation.partition_count, spec.buffer_bytes, 0, make_sink()) {
+        table_(state.arena, spec.layout, spec.table_size),
+        partitioner_(state.budget, spec.layout, aggregation.partition_count, spec.buffer_bytes, 0, make_sink()) {
     for (size_t half = 0; half < spec.bucket_filters.size(); ++half) {
       const BucketFilter& filter = spec.bucket_filters[half];
       if (half == 0 && filter.bucket_count <= kMaxRejectionTableSize) continue;
-      bucket_bits_[half] = Array<uint64_t>(budget, filter.bucket_count / 64);
+      bucket_bits_[half] = Array<uint64_t>(state.budget, filter.bucket_count / 64);
       for (const uint32_t bucket : filter.buckets) bucket_bits_[half][bucket / 64] |= uint64_t{1} << (bucket % 64);
     }
   }
@@ -112,21 +121,24 @@ class NettingAggregator final : public Aggregator {
     demand.needs_prefixes[hash_half_] |= spec_.is_pilot || max_hash_ != UINT64_MAX || rejection_bit_ != 0;
   }
 
- protected:
-  void update_table(const KeyedBlock& input, RowSet rows) override {
+  void add_rows(const BlockKeys& keys, RowSet rows) override {
     RowBitmap matches;
-    std::span<const uint64_t> bitmap(matches.data(), rows.bitmap.size());
+
     if (rejection_bit_ != 0) {
-      match_rows_at_most(input.rejections, rejection_bit_, 0, rows.bitmap, matches.data());
+      match_rows_at_most(keys.rejections, rejection_bit_, 0, rows.bitmap, matches.data());
     } else if (max_hash_ != UINT64_MAX) {
-      match_rows_at_most(input.keys.halves[hash_half_].prefixes, UINT16_MAX, max_hash_ >> 48, rows.bitmap,
+      match_rows_at_most(keys.hashed.halves[hash_half_].prefixes, UINT16_MAX, max_hash_ >> 48, rows.bitmap,
                          matches.data());
     } else {
-      bitmap = rows.bitmap;
+      std::ranges::copy(rows.bitmap, matches.begin());
+    }
+    const SignedWeights weights = get_input().get_signed_weights(get_aggregation().weight_index);
+    const std::span<uint64_t> bitmap(matches.data(), rows.bitmap.size());
+    if (weights.has_small_sums && rows.count >= kMinSummedRowCount) {
+      for (const RowBitmap& key_rows : keys.hot_key_rows) net_hot_key(keys.hashed, weights, key_rows, bitmap);
     }
     RowList listed_rows;
-    net_records(input.keys, input.window.get_signed_weights(get_aggregation().weight_index),
-                list_rows(bitmap, listed_rows));
+    net_records(keys.hashed, weights, list_rows(bitmap, listed_rows));
   }
 
   void drain_table() override {
@@ -136,6 +148,20 @@ class NettingAggregator final : public Aggregator {
   }
 
  private:
+  // If `bitmap` has many of `key_rows`, nets them as one record and clears their bits.
+  void net_hot_key(const HashedKeys& keys, SignedWeights weights, const RowBitmap& key_rows,
+                   std::span<uint64_t> bitmap) {
+    RowBitmap matches;
+    const RowSet rows = intersect_rows(bitmap, key_rows, false, matches);
+    if (rows.count < kMinSummedRowCount) return;
+    intersect_bitmaps(bitmap.data(), matches.data(), true, bitmap.size(), bitmap.data());
+    const size_t group = std::ranges::find_if(matches, [](uint64_t bits) { return bits != 0; }) - matches.begin();
+    uint16_t first_row = 64 * group + std::countr_zero(matches[group]);
+    std::array<Word, kMaxBlockRowCount> sums;
+    sums[first_row] = sum_selected_words(weights.words, rows.bitmap);
+    net_records(keys, {.words = sums.data()}, {&first_row, 1});
+  }
+
   // Applies what 16 bits per row leave undecided of the greatest hash and the bucket filters.
   Rows refine_rows(const HashedKeys& keys, std::span<uint16_t> rows) const {
     const auto remove_rows = [&](auto is_rejected) {
@@ -230,32 +256,18 @@ size_t get_aggregation_bytes(const Aggregation& aggregation) {
   return size;
 }
 
-size_t get_cached_bytes(const Aggregation& aggregation) {
-  if (const auto* counters = std::get_if<CounterSpec>(&aggregation.table))
-    return counters->range.get_counter_count() * sizeof(uint32_t);
-  // Most records that reach the other tables belong to a few keys.
-  return get_arena_bytes(aggregation) / 4;
-}
-
-RowSet Aggregator::select_rows(const WindowBlock& block) {
-  const RowSet rows = block.filter_rows[aggregation_.filter_index];
-  if (rows.count == 0) return rows;
+RowSet Aggregator::select_rows(RowSet rows, HashDemand& demand) {
   totals_.record_count += rows.count;
   if (aggregation_.totals_partition_count > 0) {
     RowBitmap retractions;
-    totals_.retraction_count += select_sign(block, rows, true, retractions).count;
+    totals_.retraction_count += intersect_rows(rows.bitmap, state_.input.get_insertions(), true, retractions).count;
   }
-  return sample_rows(block, rows);
+  add_demand(demand);
+  return sample_rows(rows);
 }
 
-void Aggregator::add_rows(const KeyedBlock& block, RowSet rows, ChunkWriter& output) {
-  output_ = &output;
-  update_table(block, rows);
-}
-
-void Aggregator::finish_output(ChunkWriter& output) {
+void Aggregator::finish_output() {
   if (totals_.record_count == 0) return;
-  output_ = &output;
   drain_table();
   const Bytes message = encode_message(totals_);
   for (uint32_t partition = 0; partition < aggregation_.totals_partition_count; ++partition) {
@@ -263,22 +275,22 @@ void Aggregator::finish_output(ChunkWriter& output) {
   }
 }
 
-PartialSink Aggregator::make_sink(ChunkKind kind) {
+PartialSink Aggregator::make_sink(ChunkKind kind) const {
   return [this, kind](uint32_t partition, ByteSpan payload) {
-    uint8_t* chunk = output_->start_chunk(1 + payload.size());
+    uint8_t* chunk = state_.output.start_chunk(1 + payload.size());
     chunk[0] = std::to_underlying(kind);
     std::ranges::copy(payload, chunk + 1);
-    output_->finish_chunk({aggregation_.job, aggregation_.first_partition + partition}, 1 + payload.size());
+    state_.output.finish_chunk({aggregation_.job, aggregation_.first_partition + partition}, 1 + payload.size());
   };
 }
 
-std::unique_ptr<Aggregator> create_aggregator(MemoryBudget& budget, TableArena& arena, const Aggregation& aggregation,
+std::unique_ptr<Aggregator> create_aggregator(const ThreadState& state, const Aggregation& aggregation,
                                               uint16_t rejection_bit) {
   if (const auto* spec = std::get_if<CounterSpec>(&aggregation.table))
-    return std::make_unique<CounterAggregator>(arena, aggregation, *spec);
+    return std::make_unique<CounterAggregator>(state, aggregation, *spec);
   if (const auto* spec = std::get_if<CountMinSpec>(&aggregation.table))
-    return std::make_unique<CountMinAggregator>(arena, aggregation, *spec);
-  return std::make_unique<NettingAggregator>(budget, arena, aggregation, std::get<NettingSpec>(aggregation.table),
+    return std::make_unique<CountMinAggregator>(state, aggregation, *spec);
+  return std::make_unique<NettingAggregator>(state, aggregation, std::get<NettingSpec>(aggregation.table),
                                              rejection_bit);
 }
 

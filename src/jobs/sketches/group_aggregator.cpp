@@ -25,20 +25,13 @@ void accept_buckets(const BucketFilter& filter, uint16_t rejection_bit, std::spa
 
 }  // namespace
 
-ThreadBuffers::ThreadBuffers(MemoryBudget& budget, const Schema& schema, ChunkWriter& output)
-    : hasher(budget, schema.get_word_count()),
-      rejections(budget, kMaxBlockRowCount),
-      rows(budget, kMaxBlockRowCount),
-      output(output) {}
-
-size_t ThreadBuffers::get_memory_bytes(const Schema& schema) {
-  return KeyHasher::get_memory_bytes(schema.get_word_count()) + 2 * kMaxBlockRowCount * sizeof(uint16_t);
-}
-
-GroupAggregator::GroupAggregator(MemoryBudget& budget, TableArena& arena, const Schema& schema, const KeyGroup& group)
-    : layout_(schema, group.key.fields),
-      cipher_key_(derive_cipher_key(group.key.seed, group.key.function_index)),
-      rejection_table_(arena.allocate_array<uint16_t>(get_group_table_size(group))) {
+GroupAggregator::GroupAggregator(const ThreadState& state, KeyHasher& hasher, const Schema& schema,
+                                 const KeyGroup& group)
+    : input_(state.input),
+      hasher_(hasher),
+      key_index_(
+          hasher.register_key({schema, group.key.fields}, derive_cipher_key(group.key.seed, group.key.function_index))),
+      rejection_table_(state.arena.allocate_array<uint16_t>(get_group_table_size(group))) {
   std::ranges::fill(rejection_table_, UINT16_MAX);
   size_t filter_count = 0;
   for (const Aggregation& aggregation : group.aggregations) {
@@ -48,7 +41,8 @@ GroupAggregator::GroupAggregator(MemoryBudget& budget, TableArena& arena, const 
       rejection_bit = 1U << filter_count++;
       accept_buckets(std::get<NettingSpec>(aggregation.table).bucket_filters[0], rejection_bit, rejection_table_);
     }
-    members_.push_back({.aggregator = create_aggregator(budget, arena, aggregation, rejection_bit),
+    members_.push_back({.aggregator = create_aggregator(state, aggregation, rejection_bit),
+                        .filter_index = aggregation.filter_index,
                         .uses_rejections = rejection_bit != 0});
   }
 }
@@ -59,49 +53,49 @@ size_t GroupAggregator::get_arena_bytes(const KeyGroup& group) {
                                 std::plus());
 }
 
-std::optional<Rows> GroupAggregator::list_sparse_rows(const WindowBlock& block, size_t row_interval,
-                                                      ThreadBuffers& buffers, auto is_included) const {
+std::optional<Rows> GroupAggregator::list_sparse_rows(size_t row_interval, RowList& rows, auto is_included) const {
   size_t max_count = 0;
   for (const Member& member : members_) max_count += is_included(member) ? member.rows.count : 0;
   if (max_count == 0) return Rows();
-  if (max_count * row_interval > block.row_count) return std::nullopt;
+  if (max_count * row_interval > input_.get_row_count()) return std::nullopt;
   RowBitmap bitmap{};
-  const size_t group_count = divide_rounding_up(block.row_count, 64);
+  const size_t group_count = divide_rounding_up(input_.get_row_count(), 64);
   for (const Member& member : members_) {
     if (member.rows.count == 0 || !is_included(member)) continue;
     for (size_t group = 0; group < group_count; ++group) bitmap[group] |= member.rows.bitmap[group];
   }
-  return Rows(buffers.rows.data(), list_set_bits(bitmap.data(), group_count, buffers.rows.data()));
+  return Rows(rows.data(), list_set_bits(bitmap.data(), group_count, rows.data()));
 }
 
-void GroupAggregator::add_block(RecordWindow& window, const WindowBlock& block, ThreadBuffers& buffers) {
+void GroupAggregator::add_block() {
   HashDemand demand;
   for (Member& member : members_) {
-    member.rows = member.aggregator->select_rows(block);
-    if (member.rows.count > 0) member.aggregator->add_demand(demand);
+    member.rows = input_.get_filter_rows(member.filter_index);
+    if (member.rows.count > 0) member.rows = member.aggregator->select_rows(member.rows, demand);
   }
+  RowList listed_rows;
   const auto hashed_rows =
-      list_sparse_rows(block, KeyHasher::kMinRowInterval, buffers, [](const Member&) { return true; });
+      list_sparse_rows(KeyHasher::kMinRowInterval, listed_rows, [](const Member&) { return true; });
   if (hashed_rows && hashed_rows->empty()) return;
-  const HashedKeys keys =
-      buffers.hasher.hash_keys(layout_, cipher_key_, demand, window, block.insertions.data(), hashed_rows);
-  const uint16_t* const prefixes = keys.halves[0].prefixes;
-  uint16_t* const rejections = buffers.rejections.data();
-  if (const auto rows =
-          list_sparse_rows(block, kMinLookupRowInterval, buffers, std::mem_fn(&Member::uses_rejections))) {
-    const std::span<const uint16_t> table = rejection_table_;
-    for (const size_t row : *rows) rejections[row] = table[prefixes[row] * table.size() >> 16];
+  alignas(64) RowList rejections;
+  BlockKeys keys{.hashed = hasher_.hash_keys(key_index_, demand, hashed_rows), .rejections = rejections.data()};
+
+  const uint16_t* const prefixes = keys.hashed.halves[0].prefixes;
+  if (const auto rows = list_sparse_rows(kMinLookupRowInterval, listed_rows, std::mem_fn(&Member::uses_rejections))) {
+    for (const size_t row : *rows) rejections[row] = rejection_table_[prefixes[row] * rejection_table_.size() >> 16];
   } else {
-    look_up_prefixes(prefixes, block.row_count, rejection_table_, rejections);
+    look_up_prefixes(prefixes, input_.get_row_count(), rejection_table_, rejections.data());
   }
-  const KeyedBlock input{.window = window, .block = block, .keys = keys, .rejections = rejections};
+  HotKeys::Bitmaps hot_key_rows;
+  if (!hashed_rows && demand.needs_hashes[0])
+    keys.hot_key_rows = hot_keys_.match_rows(keys.hashed, input_.get_row_count(), hot_key_rows);
   for (const Member& member : members_) {
-    if (member.rows.count > 0) member.aggregator->add_rows(input, member.rows, buffers.output);
+    if (member.rows.count > 0) member.aggregator->add_rows(keys, member.rows);
   }
 }
 
-void GroupAggregator::finish_output(ChunkWriter& output) {
-  for (const Member& member : members_) member.aggregator->finish_output(output);
+void GroupAggregator::finish_output() {
+  for (const Member& member : members_) member.aggregator->finish_output();
 }
 
 }  // namespace tercet::statistics

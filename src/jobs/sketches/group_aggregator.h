@@ -1,46 +1,38 @@
 #pragma once
 
 #include "jobs/sketches/aggregator.h"
+#include "sketch/hot_keys.h"
 
 namespace tercet::statistics {
 
-// What one thread lends to the groups that it visits.
-struct ThreadBuffers {
-  ThreadBuffers(MemoryBudget& budget, const Schema& schema, ChunkWriter& output);
-  static size_t get_memory_bytes(const Schema& schema);
-
-  KeyHasher hasher;
-  Array<uint16_t> rejections;
-  Array<uint16_t> rows;
-  ChunkWriter& output;
-};
-
-// The tables of a KeyGroup. It hashes each key at most once for all of them. Not thread-safe.
+// One thread's tables for a KeyGroup. It hashes each key at most once for all of them.
 class GroupAggregator {
  public:
-  // `arena` and `group` must outlive it.
-  GroupAggregator(MemoryBudget& budget, TableArena& arena, const Schema& schema, const KeyGroup& group);
+  // `state`, `hasher` and `group` must outlive it.
+  GroupAggregator(const ThreadState& state, KeyHasher& hasher, const Schema& schema, const KeyGroup& group);
   static size_t get_arena_bytes(const KeyGroup& group);
 
-  // `block` is the open one of `window`.
-  void add_block(RecordWindow& window, const WindowBlock& block, ThreadBuffers& buffers);
-  void finish_output(ChunkWriter& output);
+  // Adds the block that the thread's input and hasher have started.
+  void add_block();
+  void finish_output();
 
  private:
   struct Member {
     std::unique_ptr<Aggregator> aggregator;
+    uint32_t filter_index = 0;
     bool uses_rejections = false;
     RowSet rows;  // Of the current block.
   };
 
   // Lists the rows of the members that pass `is_included`, unless they may be more than 1 in `row_interval`.
-  std::optional<Rows> list_sparse_rows(const WindowBlock& block, size_t row_interval, ThreadBuffers& buffers,
-                                       auto is_included) const;
+  std::optional<Rows> list_sparse_rows(size_t row_interval, RowList& rows, auto is_included) const;
 
-  KeyLayout layout_;
-  CipherKey cipher_key_;
+  BlockInput& input_;
+  KeyHasher& hasher_;
+  size_t key_index_;
   std::vector<Member> members_;
   std::span<uint16_t> rejection_table_;
+  HotKeys hot_keys_;
 };
 
 }  // namespace tercet::statistics

@@ -52,8 +52,8 @@ struct BucketFilter {
   std::vector<uint32_t> buckets;
 };
 
-inline constexpr NetTableSize kPilotTableSize{.max_entry_count = 7 * kPilotKeyCount / 4,
-                                              .slot_count = 3 * kPilotKeyCount};
+inline constexpr NetTableSize kPilotTableSize{.max_entry_count = 3 * kPilotKeyCount / 2,
+                                              .slot_count = 4 * kPilotKeyCount};
 
 // Nets the weights of some keys exactly.
 struct NettingSpec {
@@ -89,9 +89,7 @@ struct ScanParameters {
   std::vector<std::string> filters;
   std::vector<WeightSpec> weights;
   std::vector<KeyGroup> groups;
-  std::vector<uint32_t> pass_ends;
-  uint32_t window_block_count = 1;  // If above 1, a window has the memory of this many incompressible blocks.
-  uint32_t table_set_count = 1;     // The threads are divided among this many copies of the tables.
+  uint64_t update_log_bytes = 0;  // Per thread.
 };
 
 // The first byte of a chunk.

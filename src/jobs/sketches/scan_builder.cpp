@@ -13,12 +13,12 @@ namespace {
 // the second, that is worth less than saving a scan.
 constexpr double kPreferredMemoryShare = 0.2;
 constexpr double kMaxMemoryShare = 0.75;
-// The tables of a pass stay in the second-level cache during a window. journal/statistics-windows.md has the tuning.
-constexpr size_t kMaxPassCachedBytes = 900 * kKiB;
-constexpr size_t kMaxWindowBytes = 8 * kMiB;
-// Threads that share their tables seldom wait for each other if each has this many keys to choose from.
-constexpr size_t kGroupsPerSharingThread = 6;
-constexpr size_t kMaxSharingThreadCount = 4;
+// An UpdateLog pays if the counters exceed the cache. journal/statistics-one-pass.md has the tuning.
+constexpr size_t kMaxCachedCounterBytes = 2 * kMiB;
+constexpr size_t kMinUpdateLogBytes = kMiB;
+constexpr size_t kMaxUpdateLogBytes = 12 * kMiB;
+// A net table keeps up to this many slots when memory is short.
+constexpr uint32_t kMaxSmallSlotCount = 2048;
 
 struct KeyedAggregation {
   const KeySpec* key = nullptr;
@@ -36,30 +36,28 @@ uint32_t find_or_append(std::vector<T>& values, const T& value) {
 
 class ScanBuilder {
  public:
-  explicit ScanBuilder(const Resources& resources) : resources_(&resources) {
-    usage_.thread_bytes = get_scan_overhead_bytes(resources.schema);
-  }
+  explicit ScanBuilder(const Resources& resources)
+      : resources_(&resources), thread_bytes_(get_scan_overhead_bytes(resources.schema)) {}
 
-  // Returns false, and changes nothing, if the scan is not empty and would exceed `max_bytes`.
+  // Returns false, and changes nothing, if the scan is not empty and a thread would exceed `max_bytes`.
   bool try_add_aggregation(const KeyedAggregation& entry, double max_bytes) {
-    Usage usage = usage_;
-    const size_t rejection_bytes = get_rejection_table_size(entry.aggregation) * sizeof(uint16_t);
-    const bool starts_group = usage.group_count == 0 || parameters_.groups.back().key != *entry.key ||
-                              (rejection_bytes > 0 && usage.group_filter_count == kMaxGroupFilterCount);
-    if (starts_group)
-      usage = {
-          .thread_bytes = usage.thread_bytes, .table_bytes = usage.table_bytes, .group_count = usage.group_count + 1};
-    usage.group_filter_count += rejection_bytes > 0 ? 1 : 0;
-    usage.table_bytes += get_aggregation_bytes(entry.aggregation) + rejection_bytes -
-                         std::min(rejection_bytes, usage.group_rejection_bytes);
-    usage.group_rejection_bytes = std::max(usage.group_rejection_bytes, rejection_bytes);
     const Query& query = *entry.step->query;
-    if (!std::ranges::contains(parameters_.filters, query.job.where)) usage.thread_bytes += query.filter_bytes;
+    const size_t rejection_bytes = get_rejection_table_size(entry.aggregation) * sizeof(uint16_t);
+    const bool starts_group = jobs_.empty() || parameters_.groups.back().key != *entry.key ||
+                              (rejection_bytes > 0 && group_filter_count_ == kMaxGroupFilterCount);
+    const size_t old_rejection_bytes = starts_group ? 0 : group_rejection_bytes_;
+    size_t size =
+        get_aggregation_bytes(entry.aggregation) + rejection_bytes - std::min(rejection_bytes, old_rejection_bytes);
+    if (!std::ranges::contains(parameters_.filters, query.job.where)) size += query.filter_bytes;
     if (!std::ranges::contains(parameters_.weights, query.weight))
-      usage.thread_bytes += get_weight_overhead_bytes(resources_->schema);
-    if (usage_.group_count > 0 && get_memory_bytes(usage) > max_bytes) return false;
+      size += BlockInput::get_weight_bytes(resources_->schema);
+    if (!jobs_.empty() && thread_bytes_ + size > max_bytes) return false;
 
-    usage_ = usage;
+    thread_bytes_ += size;
+    if (!std::holds_alternative<NettingSpec>(entry.aggregation.table))
+      counter_bytes_ += get_arena_bytes(entry.aggregation);
+    group_rejection_bytes_ = std::max(old_rejection_bytes, rejection_bytes);
+    group_filter_count_ = (starts_group ? 0 : group_filter_count_) + (rejection_bytes > 0 ? 1 : 0);
     if (starts_group) parameters_.groups.push_back({.key = *entry.key});
     Aggregation& aggregation = parameters_.groups.back().aggregations.emplace_back(entry.aggregation);
     aggregation.filter_index = find_or_append(parameters_.filters, query.job.where);
@@ -74,80 +72,41 @@ class ScanBuilder {
 
   PackedScan finish_scan() && {
     const uint32_t thread_count = resources_->scan_thread_count;
-    parameters_.table_set_count = count_table_sets(usage_);
-    uint64_t memory_bytes = get_memory_bytes(usage_);
-    if (divide_passes() > 1) {
-      const auto get_window_bytes = [&](size_t block_count) {
-        parameters_.window_block_count = block_count;
-        return RecordWindow::get_memory_bytes(resources_->schema, parameters_);
-      };
-      const uint64_t spare_bytes = resources_->task_bytes - std::min(resources_->task_bytes, memory_bytes);
-      const uint64_t max_bytes = std::min(kMaxWindowBytes, spare_bytes / 3 / thread_count);
-      const uint64_t scanned_block_count = resources_->record_count / resources_->producer_count / kMaxBlockRowCount;
-      const size_t block_count = std::min(2 * max_bytes / get_window_bytes(2), scanned_block_count / 4);
-      parameters_.window_block_count = 1;
-      if (block_count > 1) memory_bytes += thread_count * get_window_bytes(block_count);
-    }
+    const uint64_t max_thread_bytes = resources_->task_bytes / thread_count;
+    const uint64_t log_bytes =
+        std::min(kMaxUpdateLogBytes, (max_thread_bytes - std::min(max_thread_bytes, thread_bytes_)) / 2);
+    if (counter_bytes_ > kMaxCachedCounterBytes && log_bytes >= kMinUpdateLogBytes)
+      parameters_.update_log_bytes = log_bytes;
     return {.stage = {.function = std::string(kScanFunction),
                       .parameters = encode_message(parameters_),
-                      .memory_bytes = memory_bytes,
+                      .memory_bytes = thread_count * (thread_bytes_ + parameters_.update_log_bytes),
                       .thread_count = thread_count,
                       .jobs = {std::from_range, jobs_}},
             .reductions = std::move(reductions_)};
   }
 
  private:
-  struct Usage {
-    size_t thread_bytes = 0;
-    size_t table_bytes = 0;  // Of one table set.
-    size_t group_count = 0;
-    // Of the last group.
-    size_t group_filter_count = 0;
-    size_t group_rejection_bytes = 0;
-  };
-
-  size_t count_table_sets(const Usage& usage) const {
-    return divide_rounding_up(
-        resources_->scan_thread_count,
-        std::clamp<size_t>(usage.group_count / kGroupsPerSharingThread, 1, kMaxSharingThreadCount));
-  }
-
-  uint64_t get_memory_bytes(const Usage& usage) const {
-    return resources_->scan_thread_count * usage.thread_bytes + count_table_sets(usage) * usage.table_bytes;
-  }
-
-  // Returns the number of passes.
-  size_t divide_passes() {
-    size_t pass_bytes = 0;
-    for (const auto& [index, group] : std::views::enumerate(parameters_.groups)) {
-      size_t group_bytes = 0;
-      for (const Aggregation& aggregation : group.aggregations) group_bytes += get_cached_bytes(aggregation);
-      if (index > 0 && pass_bytes + group_bytes > kMaxPassCachedBytes) {
-        parameters_.pass_ends.push_back(index);
-        pass_bytes = 0;
-      }
-      pass_bytes += group_bytes;
-    }
-    parameters_.pass_ends.push_back(parameters_.groups.size());
-    return parameters_.pass_ends.size();
-  }
-
   const Resources* resources_;
   ScanParameters parameters_;
-  Usage usage_;
+  size_t thread_bytes_;
+  size_t counter_bytes_ = 0;
+  // Of the last group.
+  size_t group_filter_count_ = 0;
+  size_t group_rejection_bytes_ = 0;
   std::set<JobIndex> jobs_;
   std::vector<std::pair<const Step*, const Reduction*>> reductions_;
 };
 
 // A sparse net table is faster, but only pays while memory is plentiful.
-void compact_net_tables(std::span<KeyedAggregation> entries, double max_bytes, double slots_per_entry) {
+void compact_net_tables(std::span<KeyedAggregation> entries, double max_bytes) {
   double total_bytes = 0;
   for (const KeyedAggregation& entry : entries) total_bytes += get_aggregation_bytes(entry.aggregation);
   if (total_bytes <= max_bytes) return;
   for (KeyedAggregation& entry : entries) {
     if (auto* netting = std::get_if<NettingSpec>(&entry.aggregation.table)) {
       NetTableSize& size = netting->table_size;
-      size.slot_count = std::min<double>(size.slot_count, std::ceil(slots_per_entry * size.max_entry_count));
+      size.slot_count = std::max(std::min(size.slot_count, kMaxSmallSlotCount),
+                                 NetTable::choose_size(netting->layout, size.max_entry_count, SIZE_MAX).slot_count);
     }
   }
 }
@@ -162,11 +121,11 @@ std::vector<PackedScan> pack_scans(std::span<const Step> steps, const Resources&
   // Keys are ordered by their columns, so that a scan reads few of them.
   std::ranges::stable_sort(entries, {}, [](const KeyedAggregation& entry) -> const KeySpec& { return *entry.key; });
   const double thread_bytes = static_cast<double>(resources.task_bytes) / resources.scan_thread_count;
-  compact_net_tables(entries, kPreferredMemoryShare * thread_bytes, 2);
+  compact_net_tables(entries, kPreferredMemoryShare * thread_bytes);
   std::vector<PackedScan> scans;
   ScanBuilder builder(resources);
   for (const KeyedAggregation& entry : entries) {
-    while (!builder.try_add_aggregation(entry, kMaxMemoryShare * resources.task_bytes)) {
+    while (!builder.try_add_aggregation(entry, kMaxMemoryShare * thread_bytes)) {
       scans.push_back(std::exchange(builder, ScanBuilder(resources)).finish_scan());
     }
   }

@@ -4,11 +4,11 @@
 #include "base/message.h"
 #include "base/units.h"
 #include "jobs/sketches/algorithm.h"
+#include "jobs/sketches/block_input.h"
 #include "jobs/sketches/round_builder.h"
 #include "jobs/sketches/tasks.h"
 #include "jobs/word_bounds.h"
 #include "planning/time_estimate.h"
-#include "record/filter.h"
 
 namespace tercet {
 namespace statistics {
@@ -61,8 +61,9 @@ Query parse_query(const JobSpec& job, const DatasetProfile& dataset) {
   query.delta = reader.read_fraction("delta", 1e-6);
   reader.reject_unread_fields();
   query.max_key_count = estimate_max_key_count(dataset, query.key);
-  query.filter_bytes = FilterSet::get_memory_bytes(schema, {&job.where, 1}) - FilterSet::get_memory_bytes(schema, {});
-  query.scan_overhead_bytes = get_scan_overhead_bytes(schema) + get_weight_overhead_bytes(schema) + query.filter_bytes;
+  query.filter_bytes = get_scan_driver_thread_bytes(schema, {&job.where, 1}) - get_scan_driver_thread_bytes(schema, {});
+  query.scan_overhead_bytes =
+      get_scan_overhead_bytes(schema) + BlockInput::get_weight_bytes(schema) + query.filter_bytes;
   return query;
 }
 
@@ -271,7 +272,7 @@ PlanningResult plan_statistics_jobs(std::span<const JobSpec> jobs, const Dataset
 }
 
 TaskFunctionTable list_statistics_task_functions() {
-  return {{statistics::kScanFunction, statistics::run_scan_task},
+  return {{statistics::kScanFunction, statistics::create_scan_consumer},
           {statistics::kReduceFunction, statistics::run_reduce_task}};
 }
 

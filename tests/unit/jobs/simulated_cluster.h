@@ -6,9 +6,9 @@
 #include <gtest/gtest.h>
 
 #include <list>
-#include <mutex>
 
 #include "jobs/planner.h"
+#include "task/scan_consumer.h"
 
 namespace tercet {
 
@@ -17,6 +17,9 @@ struct SimulatedJob {
   std::string error;
   uint32_t used_rounds = 0;
   uint64_t spilled_bytes = 0;
+  uint32_t full_shuffle_count = 0;
+  std::optional<int64_t> selected_count;
+  Json report_fields;
 };
 
 using SimulatedOutput = std::map<Partition, std::vector<Bytes>>;
@@ -26,17 +29,30 @@ class SimulatedTask final : public TaskContext {
   SimulatedTask(const Schema& schema, const StageSpec& stage, std::map<JobIndex, SimulatedJob>& jobs)
       : schema_(schema), stage_(stage), jobs_(jobs), budget_(stage.memory_bytes) {}
 
-  void run_scan(std::vector<Block*> blocks, SimulatedOutput& output) {
-    blocks_ = std::move(blocks);
-    find_task_function(stage_.function)(*this);
+  void scan_blocks(std::span<Block* const> blocks, SimulatedOutput& output) {
+    const auto consumer = find_scan_consumer(stage_.function)(*this);
+    const ScanDeclaration declaration = consumer->declare_scan();
+    const Reservation driver_memory(budget_,
+                                    stage_.thread_count * get_scan_driver_thread_bytes(schema_, declaration.filters));
+    FilterSet filter_set(get_unlimited_budget(), schema_, declaration.filters);
+    ScanFilters filters(filter_set);
+    std::vector<std::unique_ptr<ScanThread>> threads;
+    while (threads.size() < stage_.thread_count) threads.push_back(consumer->open_thread(threads.size()));
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      filter_set.start_block(*blocks[index]);
+      threads[index % threads.size()]->add_block({.block = blocks[index]}, filters);
+    }
+    for (const auto& thread : threads) thread->finish_scan();
+    threads.clear();
+    consumer->finish_scan();
     for (Writer& writer : writers_) {
       for (auto& [partition, chunks] : writer.output) output[partition].append_range(chunks);
     }
   }
 
-  Bytes run_consumer(ByteSpan parameters, const SimulatedOutput& input) {
+  Bytes run_consumer(ByteSpan parameters, std::map<StageId, const SimulatedOutput*> inputs) {
     parameters_ = parameters;
-    input_ = &input;
+    inputs_ = std::move(inputs);
     return find_task_function(stage_.function)(*this);
   }
 
@@ -47,17 +63,15 @@ class SimulatedTask final : public TaskContext {
   MemoryBudget& get_memory() override { return budget_; }
   size_t get_thread_count() const override { return stage_.thread_count; }
   void check_cancelled() const override {}
-  std::span<const SegmentInfo> get_segments() const override { return {}; }
-  std::unique_ptr<ScanPass> start_pass(BlockKind) override { return std::make_unique<Pass>(*this); }
   ChunkWriter& open_output() override { return writers_.emplace_back(budget_); }
-  SegmentWriter& open_part() override { throw_error(ErrorCode::kInternal, "parts are not simulated"); }
   File create_spill_file() override { return File::create_temporary(testing::TempDir()); }
   void record_spilled_bytes(JobIndex job, uint64_t size) override { jobs_[job].spilled_bytes += size; }
 
-  std::unique_ptr<ChunkReader> open_input(StageId, std::span<const PartitionRange> ranges) override {
+  std::unique_ptr<ChunkReader> open_input(StageId stage, std::span<const PartitionRange> ranges) override {
+    const SimulatedOutput& input = *inputs_.at(stage);
     auto reader = std::make_unique<Reader>(budget_);
     for (const auto [job, begin, end] : ranges) {
-      for (auto entry = input_->lower_bound({job, begin}); entry != input_->lower_bound({job, end}); ++entry) {
+      for (auto entry = input.lower_bound({job, begin}); entry != input.lower_bound({job, end}); ++entry) {
         for (const Bytes& bytes : entry->second) reader->chunks.push_back({entry->first, 0, bytes});
       }
     }
@@ -85,34 +99,14 @@ class SimulatedTask final : public TaskContext {
     size_t next_index = 0;
   };
 
-  struct Pass final : ScanPass {
-    explicit Pass(SimulatedTask& task) : task(task) {}
-    std::unique_ptr<ScanCursor> open_cursor() override { return std::make_unique<Cursor>(*this); }
-    SimulatedTask& task;
-    std::atomic<size_t> next_index = 0;
-  };
-
-  struct Cursor final : ScanCursor {
-    explicit Cursor(Pass& pass)
-        : pass(pass),
-          reservation(pass.task.budget_, SegmentReader::get_memory_bytes(pass.task.schema_.get_word_count())) {}
-    const ScannedBlock* read_next_block() override {
-      const size_t index = pass.next_index++;
-      return index < pass.task.blocks_.size() ? &(current = {pass.task.blocks_[index]}) : nullptr;
-    }
-    Pass& pass;
-    Reservation reservation;
-    ScannedBlock current;
-  };
-
   const Schema& schema_;
   const StageSpec& stage_;
   std::map<JobIndex, SimulatedJob>& jobs_;
   MemoryBudget budget_;
-  std::vector<Block*> blocks_;
+
   std::list<Writer> writers_;
   ByteSpan parameters_;
-  const SimulatedOutput* input_ = nullptr;
+  std::map<StageId, const SimulatedOutput*> inputs_;
 };
 
 class SimulatedCluster final : public PlanContext {
@@ -132,27 +126,29 @@ class SimulatedCluster final : public PlanContext {
 
   StageId define_scan(StageSpec stage) override {
     check_stage(stage);
-    attempts_ = {};
-    for (size_t attempt = 0; attempt < attempts_.size(); ++attempt) {
+    auto& attempts = scans_.emplace_back();
+    for (size_t attempt = 0; attempt < attempts.size(); ++attempt) {
       const size_t task_count = cluster_.worker_count + attempt;
       for (size_t task = 0; task < task_count; ++task) {
         std::vector<Block*> blocks;
         for (size_t index = task; index < blocks_.size(); index += task_count) blocks.push_back(&blocks_[index]);
-        if (!blocks.empty()) SimulatedTask(schema_, stage, jobs_).run_scan(blocks, attempts_[attempt]);
+        if (!blocks.empty()) SimulatedTask(schema_, stage, jobs_).scan_blocks(blocks, attempts[attempt]);
       }
     }
-    return 0;
+    return scans_.size() - 1;
   }
 
-  // The round's input must be the last scan.
+  // The round's inputs must be scans.
   StageId start_round(RoundSpec round) override {
     check_stage(round.stage);
     for (const JobIndex job : round.jobs) ++jobs_[job].used_rounds;
+    for (const JobIndex job : round.full_shuffle_jobs) ++jobs_[job].full_shuffle_count;
     std::vector<Bytes>& reports = round_reports_.emplace_back();
     size_t report_bytes = 0;
     for (const Bytes& parameters : round.task_parameters) {
-      const SimulatedOutput& input = attempts_[reports.size() % attempts_.size()];
-      reports.push_back(SimulatedTask(schema_, round.stage, jobs_).run_consumer(parameters, input));
+      std::map<StageId, const SimulatedOutput*> inputs;
+      for (const StageId scan : round.inputs) inputs[scan] = &scans_.at(scan)[reports.size() % 2];
+      reports.push_back(SimulatedTask(schema_, round.stage, jobs_).run_consumer(parameters, inputs));
       report_bytes += reports.back().size();
     }
     EXPECT_LE(report_bytes, cluster_.max_parameter_bytes);
@@ -160,7 +156,11 @@ class SimulatedCluster final : public PlanContext {
   }
 
   std::optional<std::vector<Bytes>> wait_for_round(StageId round) override { return round_reports_.at(round); }
-  void release_stage(StageId) override {}
+  void release_stage(StageId scan) override { scans_.at(scan) = {}; }
+  void record_selected_count(JobIndex job, int64_t count) override { jobs_[job].selected_count = count; }
+  void add_report_field(JobIndex job, const std::string& name, const Json& value) override {
+    jobs_[job].report_fields[name] = value;
+  }
   void finish_job(JobIndex job, Json result) override { jobs_[job].result = std::move(result); }
   void finish_job_with_parts(JobIndex, Json, StageId, std::vector<RankOffsets>) override { ADD_FAILURE(); }
   void fail_job(JobIndex job, std::string message) override { jobs_[job].error = std::move(message); }
@@ -175,7 +175,7 @@ class SimulatedCluster final : public PlanContext {
   ClusterProfile cluster_;
   const Schema& schema_;
   std::span<Block> blocks_;
-  std::array<SimulatedOutput, 2> attempts_;
+  std::vector<std::array<SimulatedOutput, 2>> scans_;
   std::vector<std::vector<Bytes>> round_reports_;
   std::map<JobIndex, SimulatedJob> jobs_;
 };

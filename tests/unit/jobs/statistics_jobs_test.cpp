@@ -222,52 +222,67 @@ TEST(StatisticsJobsTest, HeavyHittersAreExactInEverySketchShape) {
   }
 }
 
-TEST(StatisticsJobsTest, HeavyHittersAloneTakeOneScanIfEveryProducerHasThemAsCandidates) {
-  for (const uint64_t record_count : {100'000'000ULL, 1ULL << 40}) {
-    for (const uint64_t retraction_percent : {0, 30}) {
-      std::mt19937_64 random(1);
-      WeightedLog log;
-      for (size_t index = 0; index < 100'000; ++index) {
-        const Word key = random() >> (40 + random() % 24);
-        log.add_records(key, 1 + random() % 100, random() % 100 < retraction_percent ? -1 : 1);
-      }
-      const JobSpec job = build_statistics_job("heavy_hitters", 2, {{"phi", 0.02}});
-      const auto count_rounds = [&](const std::vector<JobSpec>& jobs) {
-        const SimulatedJob outcome = log.run_jobs(jobs, kSmallCluster, record_count).at(0);
-        expect_correct_result(log, job, outcome.result);
-        EXPECT_FALSE(outcome.result["items"].empty());
-        return outcome.used_rounds;
-      };
-      EXPECT_EQ(count_rounds({job}), 1U);
-      EXPECT_EQ(count_rounds({job, build_statistics_job("distinct", 3, Json::object())}), 2U);
-      // Only one producer has this key.
-      log.add_records(UINT64_MAX, 500'000);
-      EXPECT_EQ(count_rounds({job}), 2U);
+// Without the margin for the sampling error, about half of these keys would be missed.
+TEST(StatisticsJobsTest, HeavyHittersAtTheThresholdSurviveSampling) {
+  for (const Word weight : {Word{1}, Word{1000}, UINT64_MAX}) {
+    WeightedLog log;
+    for (size_t index = 0; index < 600'000; ++index) log.add_records(index % 20, weight);
+    for (const uint32_t worker_count : {1, 7}) {
+      const JobSpec job = build_statistics_job("heavy_hitters", 3, {{"phi", 0.05}});
+      const SimulatedJob outcome = log.run_jobs({job}, build_cluster_profile(worker_count, 1, 32 * kMiB)).at(0);
+      expect_correct_result(log, job, outcome.result);
+      EXPECT_EQ(outcome.result["items"].size(), 20U);
+      EXPECT_EQ(outcome.full_shuffle_count, 0U);
     }
   }
 }
 
-// Keys are frequent in some blocks, rare or retracted in others, and often near the threshold.
-TEST(StatisticsJobsTest, HeavyHittersAreExactForAnyCandidates) {
-  std::mt19937_64 random(1);
-  std::map<uint32_t, size_t> round_counts;
-  for (uint64_t seed = 0; seed < 100; ++seed) {
-    WeightedLog log;
-    for (size_t part = 0, key_count = 1 + random() % 12; part < 6; ++part) {
-      for (Word key = 0; key < key_count; ++key) {
-        const bool is_rare = random() % (3 + seed) == 0;
-        log.add_records(key, is_rare ? 1 : 1 + random() % 4'000, random() % (8 + seed) == 0 ? -3 : 10);
-      }
-      for (size_t index = 0; index < 3'000; ++index) log.add_records(random(), 10 + random() % 100);
-    }
-    const JobSpec job = build_statistics_job("heavy_hitters", 2, {{"phi", 0.05}}, seed);
-    const SimulatedJob outcome =
-        log.run_jobs({job}, build_cluster_profile(2 + seed % 5, 1, 32 * kMiB), 100'000'000).at(0);
+TEST(StatisticsJobsTest, HeavyHittersSampleAgainAfterAHugeRecordIsRetracted) {
+  WeightedLog log = generate_log(200'000, 5);
+  log.add_records(77, UINT64_MAX);
+  log.add_records(77, UINT64_MAX, -1);
+  for (const uint32_t round_budget : {2, 3}) {
+    const JobSpec job = build_statistics_job("heavy_hitters", round_budget, {{"phi", 0.01}});
+    const SimulatedJob outcome = log.run_jobs({job}, kSmallCluster).at(0);
     expect_correct_result(log, job, outcome.result);
-    ++round_counts[outcome.used_rounds];
+    EXPECT_EQ(outcome.used_rounds, round_budget);
+    EXPECT_EQ(outcome.full_shuffle_count, 3 - round_budget);
   }
-  EXPECT_GT(round_counts[1], 10U);
-  EXPECT_GT(round_counts[2], 10U);
+}
+
+TEST(StatisticsJobsTest, NegativeKeysAreReportedOrDeniedOnlyWithProof) {
+  const auto list_flags = [](WeightedLog& log, int64_t net_count) {
+    std::string flags;
+    for (const SimulatedJob& outcome : log.run_jobs(list_mixed_jobs(), kSmallCluster) | std::views::values) {
+      flags += outcome.report_fields.at("has_negative_keys").dump()[0];
+      EXPECT_EQ(outcome.selected_count, net_count);
+    }
+    return flags;
+  };
+  WeightedLog log;
+  for (Word key = 0; key < 200'000; ++key) log.add_records(key, 1);
+  EXPECT_EQ(list_flags(log, 200'000), "fffffffff");
+  log.add_records(0, 1, -1);
+  // Only the distinct count and the heavy hitters of one round net every key.
+  EXPECT_EQ(list_flags(log, 199'999), "nffnnnnnn");
+  for (Word key = 1; key <= 20'000; ++key) log.add_records(key, 1, -2);
+  EXPECT_EQ(list_flags(log, 159'999), "nttntnntn");
+}
+
+// A key's hash continues from that of its prefix if the batch has both.
+TEST(StatisticsJobsTest, ResultsAreIndependentOfKeysWithCommonPrefixes) {
+  WeightedLog log = generate_log(150'000, 5);
+  std::vector<JobSpec> jobs;
+  for (const std::string_view columns :
+       {"k", "kw", "kwk", "kwkw", "kwkww", "kwkwkk", "kwkwkkw", "kwww", "kwwwk", "wk", "wkk"}) {
+    JobSpec& job = jobs.emplace_back(build_statistics_job("distinct", 3, {{"epsilon", 0.1}}, columns == "wk" ? 1 : 0));
+    job.fields["key"] = columns | std::views::transform([](char letter) { return letter == 'k' ? "key" : "weight"; }) |
+                        std::ranges::to<std::vector<std::string>>();
+    if (columns == "kwww") job.where = "weight > 400";
+  }
+  const std::vector<Json> results = list_results(log.run_jobs(jobs, build_cluster_profile(2, 1, kGiB)));
+  for (size_t index = 0; index < jobs.size(); ++index)
+    EXPECT_EQ(log.run_jobs({jobs[index]}, kSmallCluster).at(0).result, results[index]);
 }
 
 TEST(StatisticsJobsTest, PlansForHugeDatasetsAreCorrectAndIndependentOfTheCluster) {
@@ -330,23 +345,16 @@ TEST(StatisticsJobsTest, HeavyHitterItemLimitIsIndependentOfTheMemoryCap) {
 }
 
 // SimulatedCluster checks the memory of every stage.
-TEST(StatisticsJobsTest, WideKeysFitEveryRoundOrAreRefusedWithASufficientCap) {
+TEST(StatisticsJobsTest, WideKeysFitEveryRoundUnderTheLeastCap) {
   WeightedLog log;
   for (Word key = 0; key < 5'000; ++key) log.add_records(key, key < 40 ? 100'000 : 1);
-  size_t refusal_count = 0;
+
   for (const size_t word_count : {250, 350, 380, 400, 512}) {
     JobSpec job = build_statistics_job("heavy_hitters", 2, {{"phi", 0.01}});
     job.fields["key"] = std::vector<std::string>(word_count, "key");
     SimulatedJob outcome = log.run_jobs({job}, kSmallCluster, 100'000'000).at(0);
-    if (const size_t offset = outcome.error.find("cap of "); offset != std::string::npos) {
-      ++refusal_count;
-      EXPECT_EQ(outcome.used_rounds, 0U);
-      const uint64_t cap_bytes = std::stoull(outcome.error.substr(offset + 7)) * kMiB;
-      outcome = log.run_jobs({job}, build_cluster_profile(3, 1, cap_bytes), 100'000'000).at(0);
-    }
     EXPECT_EQ(outcome.result["items"].size(), 40U) << outcome.error;
   }
-  EXPECT_THAT(refusal_count, testing::AllOf(testing::Gt(0U), testing::Lt(5U)));
 }
 
 // SimulatedCluster checks the size of every round's reports.

@@ -4,10 +4,12 @@
 #include <cstring>
 #include <random>
 
+#include "record/filter_kernels.h"
 #include "record/value.h"
 #include "sketch/counter_table.h"
 #include "sketch/f2_estimator.h"
 #include "sketch/net_table.h"
+#include "sketch/sampled_count_min.h"
 
 namespace tercet {
 namespace {
@@ -42,10 +44,11 @@ TEST(KeyHashTest, MasksAndPacksFieldsOnEveryTarget) {
     parse_value({TypeKind::kIp}, address, std::span(words).subspan(2));
     for (size_t word = 0; word < words.size(); ++word) block.get_mutable_words(word)[0] = words[word];
     const KeyLayout layout(schema, std::array{parse_key_field(schema, "port"), parse_key_field(schema, field)});
-    KeyHasher hasher(get_unlimited_budget(), block.get_capacity(), layout.get_packed_word_count());
-    std::vector<Word> packed_key;
-    const HashedKeys keys = hasher.hash_keys(layout, {}, {.needs_packed_words = true}, block, nullptr);
-    for (const Word* packed : keys.packed_words) packed_key.push_back(packed[0]);
+    KeyHasher hasher(get_unlimited_budget(), schema.get_word_count());
+    hasher.start_block(block, nullptr);
+    const HashedKeys keys = hasher.hash_keys(hasher.register_key(layout, {}), {});
+    std::vector<Word> packed_key(layout.get_packed_word_count());
+    for (size_t index = 0; index < packed_key.size(); ++index) packed_key[index] = keys.pack_word(index, 0);
     return layout.format_key(layout.unpack_key(packed_key)).dump();
   };
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
@@ -70,6 +73,11 @@ TEST(KeyLayoutTest, RejectsMalformedFields) {
   }
 }
 
+struct TableMemory {
+  TableArena arena{get_unlimited_budget(), kMiB};
+  UpdateLog log{get_unlimited_budget(), 64 * kKiB};
+};
+
 TEST(CounterTableTest, SlicesHoldExactSumsPast64Bits) {
   std::mt19937_64 random(1);
   std::vector<uint64_t> hashes(4096);
@@ -93,9 +101,11 @@ TEST(CounterTableTest, SlicesHoldExactSumsPast64Bits) {
   EXPECT_FALSE(narrow_words(weights.data(), 32, weights.size(), high_halves.data()));
   std::vector<Uint128> merged(expected.size());
   for (const auto& [first, end] : {std::pair{0U, 256U}, std::pair{256U, 1000U}}) {
-    CounterTable table(get_unlimited_budget(), {CounterKind::kCountSketch, 1000, first, end});
+    TableMemory memory;
+    CounterTable table(memory.arena, memory.log, {CounterKind::kCountSketch, 1000, first, end}, 64);
     for (int repeat = 0; repeat < 3; ++repeat) {
-      table.add_records(codes.data(), {low_halves.data(), high_halves.data()}, hashes.size(), bitmap);
+      table.add_records(codes.data(), {low_halves.data(), high_halves.data()}, hashes.size(),
+                        {bitmap, count_set_bits(bitmap.data(), bitmap.size())});
     }
     table.drain_table(128, [&](uint32_t slice, ByteSpan partial) {
       merge_counter_partial(CounterKind::kCountSketch, partial, std::span(merged).subspan(2 * (first + 128 * slice)));
@@ -110,7 +120,8 @@ TEST(CounterTableTest, SignedCountersHoldExactSumsOnEveryTarget) {
   std::mt19937_64 random(1);
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
-    CounterTable table(get_unlimited_budget(), kRange);
+    TableMemory memory;
+    CounterTable table(memory.arena, memory.log, kRange, 64);
     std::vector<Uint128> expected(kRange.row_bucket_count);
     for (const int bit_count : {0, 5, 31, 32, 64, 31}) {
       std::array<std::vector<uint32_t>, 3> arrays;
@@ -126,7 +137,7 @@ TEST(CounterTableTest, SignedCountersHoldExactSumsOnEveryTarget) {
       }
       table.add_records(codes.data(),
                         {bit_count > 0 ? low_halves.data() : nullptr, bit_count > 32 ? high_halves.data() : nullptr},
-                        kRowCount, {});
+                        kRowCount, {.count = kRowCount});
     }
     std::vector<Uint128> merged(expected.size());
     table.drain_table(64, [&](uint32_t, ByteSpan partial) { merge_counter_partial(kRange.kind, partial, merged); });
@@ -150,13 +161,56 @@ TEST(CounterTableTest, RunsOfAnyDensityRoundTripOnEveryTarget) {
         expected[reduce_hash(uint64_t{codes[row]} >> 2 << 34, kBucketCount)] +=
             std::popcount(codes[row] & 3) == 1 ? -Uint128{weights[row]} : weights[row];
       }
-      CounterTable table(get_unlimited_budget(), {CounterKind::kSignedCountSketch, kBucketCount, 0, kBucketCount});
-      table.add_records(codes.data(), {weights.data()}, row_count, {});
+      TableMemory memory;
+      CounterTable table(memory.arena, memory.log, {CounterKind::kSignedCountSketch, kBucketCount, 0, kBucketCount},
+                         32);
+      table.add_records(codes.data(), {weights.data()}, row_count, {.count = row_count});
       std::vector<Uint128> merged(kBucketCount);
       table.drain_table(2048, [&](uint32_t slice, ByteSpan partial) {
         merge_counter_partial(CounterKind::kSignedCountSketch, partial, std::span(merged).subspan(2048 * slice));
       });
       EXPECT_TRUE(merged == expected) << hwy::TargetName(target) << " row_count=" << row_count;
+    }
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(CounterTableTest, IsFullBeforeItsCarriesOverflow) {
+  constexpr size_t kWeightBitCount = 12;
+  constexpr uint32_t kWeight = (1U << kWeightBitCount) - 1;
+  for (const CounterKind kind : {CounterKind::kCountSketch, CounterKind::kSignedCountSketch}) {
+    TableMemory memory;
+    CounterTable table(memory.arena, memory.log, {kind, 64, 0, 64}, kWeightBitCount);
+    const std::vector<uint32_t> codes(kMaxBlockRowCount);
+    const std::vector<uint32_t> weights(codes.size(), kWeight);
+    Uint128 expected = 0;
+    for (; !table.is_full(); expected += kWeight * codes.size())
+      table.add_records(codes.data(), {weights.data()}, codes.size(), {.count = codes.size()});
+    std::vector<Uint128> merged(128);
+    table.drain_table(64, [&](uint32_t, ByteSpan partial) { merge_counter_partial(kind, partial, merged); });
+    EXPECT_TRUE(merged[0] == expected);
+  }
+}
+
+TEST(SampledCountMinTest, RowsAreSampledInProportionToTheirWeightOnEveryTarget) {
+  // These values are evenly spread, so the counts are exact.
+  std::vector<uint32_t> random_values(kMaxBlockRowCount);
+  for (size_t row = 0; row < random_values.size(); ++row) random_values[row] = row << 20;
+  const std::vector<uint64_t> all_rows(kMaxBlockRowCount / 64, ~uint64_t{0});
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    for (const uint64_t weight : {uint64_t{1}, uint64_t{777}, uint64_t{UINT32_MAX}, uint64_t{5} << 40, UINT64_MAX}) {
+      const std::vector<uint32_t> low(kMaxBlockRowCount, weight);
+      const std::vector<uint32_t> high(kMaxBlockRowCount, weight >> 32);
+      std::vector<uint8_t> rarities(kMaxBlockRowCount);
+      compute_rarities(random_values.data(), {low.data(), high.data()}, all_rows, rarities.data());
+      for (int exponent = 0; exponent < 80; ++exponent) {
+        RowBitmap sample;
+        const double count = match_bytes_at_most(rarities.data(), kUnitRarity - exponent, all_rows, sample.data());
+        const double expected = kMaxBlockRowCount * std::min(1.0, std::ldexp(weight, -exponent));
+        EXPECT_TRUE(count >= expected && count <= expected + 1.01)
+            << std::format("weight={} exponent={} count={} {}", weight, exponent, count, hwy::TargetName(target));
+      }
     }
   }
   hwy::SetSupportedTargetsForTest(0);
@@ -210,7 +264,9 @@ TEST(PartialTest, MalformedInputIsRejected) {
   EXPECT_THROW(merge_counter_partial(CounterKind::kCountSketch, Bytes{3, 64}, counters), Error);
   EXPECT_THROW(merge_counter_partial(CounterKind::kCountSketch, Bytes{0, 1, 0, 0, 0, 0, 0, 0, 0, 200}, counters),
                Error);
-  NetTable table(get_unlimited_budget(), {.is_wide = true}, 16);
+  EXPECT_THROW(merge_sampled_partial(Bytes{0, 1, 64}, counters), Error);
+  TableMemory memory;
+  NetTable table(memory.arena, {.is_wide = true}, {.max_entry_count = 8, .slot_count = 16});
   EXPECT_THROW(table.merge_partial(Bytes(16, 1)), Error);
   EXPECT_THROW(table.merge_partial(Bytes(17, 0)), Error);
 }
