@@ -25,7 +25,7 @@ JOB_KINDS: dict[str, tuple[ComputeFunction, CheckFunction]] = {
     "components": (statistics.compute_components, statistics.check_exact_fields),
 }
 CONCURRENT_JOB_COUNT = 4
-CACHE_VERSION = 1  # Increment it when the computation of an expected value changes.
+CACHE_VERSION = 2  # Increment it when the computation of an expected value changes.
 # These do not affect an expected value.
 SCHEDULING_FIELDS = {"name", "rounds", "seed", "delta", "deadline_seconds", "priority", "plan"}
 

@@ -40,7 +40,7 @@ def build_fingerprint_query(rows: str) -> str:
     """`rows` has a `row_hash` and a signed `multiplicity`. The fingerprint depends only on their multiset."""
     return (
         "select coalesce(sum(abs(multiplicity)), 0), coalesce(sum(abs(multiplicity)::hugeint * "
-        f"hash(hash(row_hash, multiplicity > 0))), 0), coalesce(min(multiplicity), 0) from ({rows})"
+        f"hash(hash(row_hash, multiplicity > 0))), 0), coalesce(sum(greatest(-multiplicity, 0)), 0) from ({rows})"
     )
 
 
@@ -56,14 +56,20 @@ def compute_sort(dataset: Dataset, job: Document) -> Document:
             for source in dataset.list_sources(job, list(map(dataset.get_column, dataset.schema)))
         ]
     rows = [dataset.fetch_row(build_fingerprint_query(query)) for query in queries]
-    record_counts, fingerprints, lowest_multiplicities = zip(*rows, strict=True)
-    if min(lowest_multiplicities) < 0 and unmatched_policy == "fail":
+    record_counts, fingerprints, retraction_counts = zip(*rows, strict=True)
+    if any(retraction_counts) and unmatched_policy == "fail":
         return {"error": "a retraction is unmatched"}
-    return {"record_count": sum(record_counts), "fingerprint": sum(fingerprints)}
+    return {
+        "record_count": sum(record_counts),
+        "retraction_count": sum(retraction_counts),
+        "fingerprint": sum(fingerprints),
+    }
 
 
 def check_sort(dataset: Dataset, job: Document, result: Document, expected: Document) -> None:
     check_equal("record_count", result["record_count"], expected["record_count"])
+    if "retraction_count" in result.keys() & expected.keys():  # Benchmarks also check older builds.
+        check_equal("retraction_count", result["retraction_count"], expected["retraction_count"])
 
 
 def convert_to_comparable(column: pa.Array) -> pa.Array:
