@@ -82,7 +82,10 @@ def check_batches(cluster):
         assert expected["result"].items() <= job["result"].items()
         assert (job["state"], job["rounds"]) == (expected["state"], expected["rounds"])
     check_stored_output(cluster, report)
-    check_stored_output(cluster, cluster.run_json("batch", "wait", "interrupted"))
+    # The plans have changed, so a batch that was running cannot continue. It keeps its snapshot for a rerun.
+    interrupted = cluster.run_json("batch", "wait", "interrupted", expected_status=4)
+    assert all("upgraded" in job["error"] for job in interrupted["jobs"])
+    check_stored_output(cluster, cluster.run_json("batch", "rerun", "interrupted"))
 
 
 def check_everything(cluster):

@@ -1,5 +1,6 @@
 #include "coordinator/status_routes.h"
 
+#include "coordinator/api/batch_metrics.h"
 #include "coordinator/storage_service.h"
 #include "rpc/monitoring.h"
 
@@ -55,14 +56,13 @@ void collect_leader_metrics(MetricsPage& page, BatchService& batches) {
   std::map<std::string, double> worker_counts = {{"up", 0}, {"down", 0}, {"recovering", 0}};
   for (const WorkerInfo& worker : services.membership.list_workers())
     ++worker_counts[std::string(get_worker_state_name(worker.state))];
-  std::map<std::string, double> job_counts = {
-      {"running", 0}, {"succeeded", 0}, {"failed", 0}, {"refused", 0}, {"aborted", 0}};
-  for (const BatchSummary& summary : batches.list_batches()) {
-    for (const auto& [state, count] : summary.state_counts) job_counts[state] += count;
-  }
   page.add_metric("epoch", "The leader's epoch.", services.store.get_epoch());
   page.add_metric("workers", "Workers by state.", "state", worker_counts);
-  page.add_metric("jobs", "Jobs of the retained batches by state.", "state", job_counts);
+  add_batch_metrics(page, batches);
+  std::map<std::string, double> ingest_seconds;
+  for (const auto& [name, unix_ms] : services.storage.list_last_ingest_times()) ingest_seconds[name] = unix_ms / 1e3;
+  page.add_metric("dataset_last_ingest_timestamp_seconds", "The Unix time of each dataset's last ingest.", "dataset",
+                  ingest_seconds);
   page.add_metric("under_replicated_segments", "Segments that lack a replica.",
                   services.storage.count_under_replicated_segments());
 }

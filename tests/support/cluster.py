@@ -57,7 +57,7 @@ class Cluster(LocalCluster):
         super().__init__(TERCET_PROGRAM, directory, TIMEOUT_SECONDS)
         self.failpoint_directory = directory / "failpoints"
         self.failpoint_directory.mkdir(exist_ok=True)
-        self.environment = os.environ | {"TERCET_FAILPOINT_DIRECTORY": str(self.failpoint_directory)}
+        self.environment = os.environ | {"TERCET_FAILPOINT_DIRECTORY": str(self.failpoint_directory), "TZ": "UTC"}
         self.oracle = Oracle()
         self.tables = {}  # The records that ingest_table has stored, by dataset.
         self.commands = []

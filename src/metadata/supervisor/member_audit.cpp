@@ -50,6 +50,7 @@ EntrySummary summarize_entries(EtcdClient& etcd, size_t index, uint64_t revision
   ValueReader reader(read_range, revision);
   KeyRange range = make_full_range();
   reader.scan_entries(range, is_keys_only, [&](const std::string& key, const Json& entry) {
+    if (key.starts_with(kChunkPrefix)) return;  // Its value's entry has its checksum.
     ++summary.key_count;
     summary.revision_sum += get_integer_field(entry, "mod_revision");
     summary.digest =
@@ -60,7 +61,8 @@ EntrySummary summarize_entries(EtcdClient& etcd, size_t index, uint64_t revision
 }
 
 enum class Comparison : uint8_t {
-  kUnknown,  // The other member is silent, belongs to another generation, or has an entry that fails its checksum.
+  kUnknown,  // The other member is silent, or belongs to another generation.
+  kOtherIsDamaged,
   kEqual,
   kOtherLacksEntry,
   kOwnLacksEntry,
@@ -80,6 +82,7 @@ Comparison compare_member(EtcdClient& etcd, size_t own_index, size_t index, cons
                  ? Comparison::kOwnLacksEntry
                  : Comparison::kOtherLacksEntry;
     } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kCorrupt) return Comparison::kOtherIsDamaged;
       if (error.get_code() != ErrorCode::kInternal) break;
       std::this_thread::sleep_for(kRevisionRetryDelay);
     }
@@ -97,6 +100,9 @@ std::optional<size_t> audit_own_member(const ProcessConfig& config, bool is_rebu
   run_in_parallel(comparisons.size(), [&](size_t index) {
     if (index != config.index) comparisons[index] = compare_member(etcd, config.index, index, own);
   });
+  if (!is_rebuilt && comparisons.size() > 1 && std::ranges::max(comparisons) == Comparison::kUnknown) {
+    throw Error(ErrorCode::kUnavailable, "no other member of the quorum has answered the audit");
+  }
   const auto is_different = [](Comparison comparison) { return comparison > Comparison::kEqual; };
   if (std::ranges::contains(comparisons, Comparison::kEqual)) {
     const auto outvoted = std::ranges::find_if(comparisons, is_different);

@@ -1,0 +1,170 @@
+"""The status page in Chromium."""
+
+import json
+import re
+import shutil
+
+import pytest
+from support.browser import Browser, import_credentials
+from support.cluster import wait_until
+from support.http_api import get_http_address, get_token
+from support.storage import build_sort_job, generate_rows, ingest_rows
+
+pytestmark = pytest.mark.skipif(not shutil.which("chromium"), reason="chromium is not installed")
+
+MARKUP_NAME = "<img src=x onerror=alert(1)>" + "w" * 150
+MAXIMUM_JOB = {"name": "maximum", "kind": "percentiles", "dataset": "events", "column": "value", "percentiles": [100]}
+FAILING_JOB = MAXIMUM_JOB | {"name": MARKUP_NAME, "column": "missing"}
+JOB_LINKS = "#jobs td:first-child a"
+
+
+@pytest.fixture
+def start_browser(tmp_path):
+    browsers = []
+
+    def open_page(cluster, process_id="coordinator-0", scheme="http"):
+        if not browsers:
+            if scheme == "https":
+                import_credentials(tmp_path, cluster.cluster_directory / "credentials")
+            browsers.append(Browser(tmp_path))
+        browsers[0].open_url(f"{scheme}://user:{get_token(cluster)}@{get_http_address(cluster, process_id)}/health")
+        browsers[0].open_url(f"{scheme}://{get_http_address(cluster, process_id)}/")
+        browsers[0].wait_for_text("#control", "metadata-0")
+        return browsers[0]
+
+    yield open_page
+    for browser in browsers:
+        browser.close_browser()
+
+
+def run_jobs(cluster, jobs, *options):
+    return cluster.run_json("run", cluster.write_json({"jobs": jobs}), *options, expected_status=None)
+
+
+def test_reading_a_finished_batch(start_cluster, start_browser):
+    cluster = start_cluster()
+    ingest_rows(cluster, "events", generate_rows(50_000, seed=1))
+    jobs = [build_sort_job("events"), *(MAXIMUM_JOB | {"name": f"maximum-{index}"} for index in range(60)), FAILING_JOB]
+    report = run_jobs(cluster, jobs, "--run-id", "night")
+    browser = start_browser(cluster)
+    browser.wait_for_text("#batch-title", "Batch night: 62 jobs")
+    browser.wait_for_text("#summary", "3 of 3 workers up")
+    browser.wait_for_text("#datasets", "50,000")
+    assert browser.list_texts(JOB_LINKS)[:2] == [MARKUP_NAME, "all"]
+    assert browser.list_texts("img") == [] and browser.list_texts("#jobs .shuffle")
+    for element in ("document.documentElement", "jobs"):
+        assert browser.evaluate_script(f"{element}.scrollWidth <= {element}.clientWidth"), element
+
+    browser.select_option("state-filter", "unsuccessful")
+    assert browser.list_texts(JOB_LINKS) == [MARKUP_NAME]
+    browser.select_option("state-filter", "")
+    browser.select_option("order", "duration")
+    durations = [float(text.split()[0]) for text in browser.list_texts("#jobs td:nth-child(6)")]
+    assert durations == sorted(durations, reverse=True)
+    browser.select_option("order", "manifest")
+    assert browser.list_texts(JOB_LINKS) == [job["name"] for job in jobs]
+
+    browser.click_element('#jobs a[title="maximum-7"]')
+    browser.wait_for_text("#job-details", "night.8")
+    assert json.loads(browser.list_texts("#job-details pre")[0]) == report["jobs"][8]["result"]
+    assert re.search(r"took \d+\.\d+ s", browser.list_texts("#job-details")[0])
+
+    skew = browser.list_texts("#jobs td:last-child")[0]
+    assert skew.endswith("\N{MULTIPLICATION SIGN}")
+    browser.evaluate_script("document.querySelector('#batches a').focus()")
+    browser.evaluate_script("getSelection().selectAllChildren(document.querySelector('#workers td'))")
+    one_off_id = run_jobs(cluster, [MAXIMUM_JOB])["batch_id"]
+    cluster.run_command("cluster", "up", "--workers", 6)
+    browser.wait_for_text("#summary", "6 of 6 workers up")
+    browser.wait_for_text("#batches", one_off_id)
+    assert browser.evaluate_script("[document.activeElement.textContent, `${getSelection()}`]") == ["night", "worker-0"]
+    assert "night.8" in browser.list_texts("#job-details")[0]
+    start_browser(cluster).wait_for_text("#batch-title", "Batch night")
+    browser.select_option("order", "manifest")
+    assert browser.list_texts("#jobs td:last-child")[0] == skew
+
+    browser.click_element("#name-filter")
+    browser.call_method("Input.insertText", text="MAXIMUM-5")
+    assert len(browser.list_texts(JOB_LINKS)) == 11
+
+
+def test_a_deleted_or_reused_batch_id(start_cluster, start_browser):
+    cluster = start_cluster()
+    ingest_rows(cluster, "events", generate_rows(100, seed=1))
+    browser = start_browser(cluster)
+    for name in ("first", "second"):
+        run_jobs(cluster, [MAXIMUM_JOB | {"name": name}], "--run-id", "night")
+        browser.wait_for_text(JOB_LINKS, name)
+        assert browser.list_texts(JOB_LINKS) == [name]
+        cluster.run_command("batch", "delete", "night")
+    browser.wait_for_text("#batch-title", "was deleted")
+    assert browser.list_texts(JOB_LINKS) == []
+
+
+def test_stopped_processes_and_the_way_to_the_leader(start_cluster, start_browser):
+    cluster = start_cluster(coordinator_count=3)
+    leader_id = cluster.wait_for_leader()
+    standby_ids = [name for name in cluster.list_process_ids("coordinator") if name != leader_id]
+    for process_id in (leader_id, *standby_ids):  # The browser asks for each coordinator's password once.
+        browser = start_browser(cluster, process_id)
+    browser.wait_for_text("#error", f"This coordinator is a standby. The leader is {leader_id}")
+    browser.click_element("#error a")
+    browser.wait_for_text("#summary", f"Leader {leader_id}")
+
+    follower_ids = [member["id"] for member in cluster.list_processes("metadata") if not member["is_leader"]]
+    stopped_ids = [standby_ids[0], follower_ids[0]]
+    for process_id in stopped_ids:
+        cluster.run_command("cluster", "stop", process_id)
+    browser.wait_for_text("#error", f"Not up: {', '.join(stopped_ids)}.")
+    cluster.run_command("cluster", "up")
+    wait_until(lambda: browser.list_texts("#error") == [""], "the warning ends")
+
+    for inject_fault, end_fault in [
+        (cluster.pause_process, cluster.resume_process),
+        (cluster.kill_process, cluster.start_process),
+    ]:
+        inject_fault(leader_id)
+        browser.wait_for_text("#error", "This coordinator does not answer")
+        assert browser.list_texts("#workers.outdated")
+        browser.click_element("#error a")
+        previous_id, leader_id = leader_id, cluster.wait_for_leader()
+        browser.wait_for_text("#summary", f"Leader {leader_id}")
+        end_fault(previous_id)
+        cluster.wait_until_healthy()
+
+
+def test_a_stalled_job_shows_its_reason(start_cluster, start_browser):
+    cluster = start_cluster()
+    ingest_rows(cluster, "events", generate_rows(1000, seed=1))
+    cluster.set_failpoint("task.scan.before_start", "sleep 600000")
+    failpoint = cluster.set_failpoint("round.after_open", "once enable")
+    cluster.start_command("run", cluster.write_json({"jobs": [MAXIMUM_JOB], "stall_timeout_seconds": 600}))
+    cluster.wait_for_failpoint(failpoint)
+    for worker_id in cluster.list_process_ids("worker"):
+        cluster.kill_process(worker_id)
+    browser = start_browser(cluster)
+    browser.wait_for_text("#jobs td:nth-child(3)", "stalled")
+    assert browser.list_texts("#jobs .wrapped.stalled")[0]
+
+
+@pytest.mark.skipif(not shutil.which("pk12util"), reason="libnss3-tools is not installed")
+def test_a_leader_that_refuses_to_serve_over_tls(start_cluster, start_browser):
+    cluster = start_cluster(options=["--tls"])
+    ingest_rows(cluster, "events", generate_rows(1000, seed=1))
+    run_jobs(cluster, [MAXIMUM_JOB])
+    browser = start_browser(cluster, scheme="https")
+    browser.wait_for_text(JOB_LINKS, "maximum")
+    cluster.stop_cluster()
+    backup_directory = cluster.copy_data_directory("metadata-0")
+    cluster.run_command("cluster", "up")
+    ingest_rows(cluster, "events", generate_rows(1000, seed=2))
+    cluster.stop_cluster()
+    cluster.replace_data_directory("metadata-0", backup_directory)
+    cluster.run_command("cluster", "up", expected_status=1)
+    browser = start_browser(cluster, scheme="https")
+    browser.wait_for_text("#error", "The leader refuses to serve")
+    assert browser.list_texts("#error")[0].count("tercet cluster recover") == 1
+    browser.wait_for_text("#workers", "worker-2")
+    cluster.run_command("cluster", "recover")
+    browser.wait_for_text("#datasets", "2,000")
+    wait_until(lambda: browser.list_texts("#error") == [""], "the warning ends")
