@@ -31,6 +31,13 @@ for config in "$cluster_directory"/config/*.json; do
     # The user cannot create an export root outside the host's directory. An existing one keeps its owner.
     export_root=$(sed -n 's|.*"data_directory": "\(/.*\)",\?$|\1|p' "$config")
     [[ -z $export_root || -e $export_root ]] || install -d -o tercet -g tercet "$export_root"
+  else
+    # RequiresMountsFor does not follow a symbolic link, so the unit would start before the link's disk is mounted.
+    drop_in_directory=/etc/systemd/system/tercet@$process_id.service.d
+    data_directory=$(realpath -m "data/$process_id")
+    mkdir -p "$drop_in_directory"
+    printf '[Unit]\nRequiresMountsFor="%s"\n' "${data_directory//%/%%}" >"$drop_in_directory/mounts.conf"
+    systemctl daemon-reload
   fi
   systemctl enable --now "$template@$process_id.service"
 done

@@ -40,6 +40,26 @@ def test_status_describes_every_process(cluster):
     assert "worker-2" in cluster.run_command("cluster", "status").stdout
 
 
+def test_up_prints_the_url(cluster):
+    url = f"http://{cluster.get_process('coordinator-0')['address']}"
+    assert f"URL: {url}\n" in cluster.run_command("cluster", "up").stdout
+    assert cluster.run_json("cluster", "up")["url"] == url
+
+
+def test_an_unknown_option_has_one_prefix(cluster):
+    message = cluster.run_command("cluster", "status", "--unknown", expected_status=2).stderr
+    assert message.startswith("tercet: The following argument was not expected: --unknown")
+
+
+def test_wait_says_what_it_waits_for(start_cluster):
+    cluster = start_cluster()
+    cluster.kill_process("worker-1")
+    command = cluster.start_command("cluster", "wait")
+    assert command.stderr.readline() == "Waiting: 1 of 5 processes are not up; worker-1 is down\n"
+    cluster.start_process("worker-1")
+    cluster.finish_command(command)
+
+
 def test_up_is_idempotent(cluster):
     pids = list_pids(cluster)
     cluster.run_command("cluster", "up")
@@ -82,6 +102,9 @@ def test_an_invalid_change_is_refused(cluster, arguments, message):
         ["up", "--workers", "2", "--memory", "large"],
         ["up", "--workers", "2", "--threads", "0"],
         ["up", "--workers", "2", "--coordinators", "2"],
+        ["up", "--workers", "4", "--racks", "2"],
+        ["up", "--workers", "2", "--racks", "3"],
+        ["up", "--workers", "2", "--link-rate", "10"],
         ["status"],
         ["down"],
     ],

@@ -69,6 +69,44 @@ def test_hosts_join_restart_and_leave(deployment):
     deployment.run_checked_batch([SORT_JOB])
 
 
+def list_control_hosts(deployment):
+    layout = json.loads((deployment.cluster_directory / "cluster.json").read_text())
+    return [int(process["machine"].split(".")[-1]) for process in layout["processes"] if process["role"] == "metadata"]
+
+
+def test_control_hosts_span_the_racks(deployment):
+    lines = ["1 rack=a", "2 workers=2 rack=a", "3 rack=b workers=2", "4 rack=b", "5 rack=c"]
+    assert "2 racks" in deployment.run_init(lines[:4], "--memory", "64MiB", expected_status=2)["error"]["message"]
+    assert deployment.run_init(lines, "--memory", "64MiB", "--link-rate", "1.25GB")["worker_count"] == 7
+    assert list_control_hosts(deployment) == [1, 3, 5]
+    config = json.loads(next(deployment.cluster_directory.glob("hosts/*/config/worker-3.json")).read_text())
+    assert (config["rack"], config["rates"]["link_bytes_per_second"]) == ("b", 1_250_000_000)
+    assert "lacks rack=a" in deployment.run_init("12345", expected_status=2)["error"]["message"]
+
+
+def test_a_control_host_moves_to_another_rack(deployment):
+    def start_hosts():
+        for number in range(1, 5):
+            deployment.start_host(number)
+        deployment.run_command("cluster", "wait")
+
+    deployment.run_init("1234", "--memory", "64MiB", "--threads", 1)
+    start_hosts()
+    deployment.ingest_table("links", generate_links(), EDGE_SCHEMA)
+    batch_id = deployment.run_checked_batch([SORT_JOB])["batch_id"]
+    lines = ["1 rack=a", "2 rack=a", "3 rack=b", "4 rack=c"]
+    assert "--move-control" in deployment.run_init(lines, expected_status=2)["error"]["message"]
+    for host in deployment.hosts.values():
+        host.stop_cluster()
+    deployment.run_init(lines, "--move-control", f"{deployment.network}.2", f"{deployment.network}.4")
+    assert list_control_hosts(deployment) == [1, 4, 3]
+    start_hosts()
+    for number in (1, 2):
+        deployment.hosts[number].stop_cluster()
+    assert deployment.run_json("batch", "show", batch_id)["is_finished"]
+    deployment.run_checked_batch([SORT_JOB])
+
+
 def test_plaintext_is_an_explicit_choice(deployment):
     assert deployment.run_init(["1", "2"], "--memory", "64MiB", "--plaintext", "--base-port", 9000)["url"] == (
         f"http://{deployment.network}.1:9000"
@@ -77,7 +115,9 @@ def test_plaintext_is_an_explicit_choice(deployment):
     assert config["tls"] is False
 
 
-@pytest.mark.parametrize("line", ["1/../x", "1 workers=x", "1:7400", "2", "1,DNS:other", "1" * 1000])
+@pytest.mark.parametrize(
+    "line", ["1/../x", "1 workers=x", "1:7400", "2", "1,DNS:other", "1" * 1000, "1 rack=a", "1 rack="]
+)
 def test_a_bad_host_list_is_refused(deployment, line):
     assert "line 2" in deployment.run_init(["2", line], "--memory", "64MiB", expected_status=2)["error"]["message"]
     assert not deployment.cluster_directory.exists()

@@ -14,6 +14,7 @@ import pytest
 from support.cluster import TERCET_PROGRAM, Cluster, read_process_state
 from support.data import generate_links
 from support.etcd import EtcdHistory, create_tls_context, encode_text
+from support.http_api import get_http_address, get_token
 
 from bench.oracle import EDGE_SCHEMA
 
@@ -22,6 +23,7 @@ TCP_LISTEN_STATE = "0A"
 REQUESTS = [
     *[("GET", path, None) for path in ("/", "/v1/cluster", "/v1/datasets", "/metrics", "/health", "/members")],
     ("GET", "/version", None),
+    ("GET", "/control.json", None),
     ("DELETE", "/v1/workers/0", None),
     ("POST", "/v3/kv/range", {"key": encode_text("\0"), "range_end": encode_text("\0")}),
     ("POST", "/v3/kv/deleterange", {"key": encode_text("\0"), "range_end": encode_text("\0")}),
@@ -158,3 +160,14 @@ def test_a_readable_token_is_refused(cluster):
         assert "chmod 600" in cluster.run_command("cluster", "status", expected_status=2).stderr
     finally:
         token_path.chmod(0o600)
+
+
+def test_each_certificate_names_its_listener(start_cluster):
+    cluster = start_cluster(worker_count=2, options=["--tls"])
+    cluster.run_command("cluster", "up", "--workers", 3)
+    context = create_tls_context(cluster.cluster_directory / "credentials")
+    for process_id in ("coordinator-0", "worker-0", "worker-2"):
+        connection = http.client.HTTPSConnection(get_http_address(cluster, process_id), timeout=30, context=context)
+        with contextlib.closing(connection):
+            connection.request("GET", "/metrics", headers={"Authorization": f"Bearer {get_token(cluster)}"})
+            assert connection.getresponse().status == 200

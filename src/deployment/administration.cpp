@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "base/failpoint.h"
 #include "client/cluster_processes.h"
 #include "deployment/deployment.h"
 #include "metadata/supervisor/protocol.h"
@@ -163,6 +164,7 @@ Json recover_cluster(ClusterClient& cluster, bool is_forced, const ProgressCallb
   const ClusterStatus status = wait_until_serving_or_blocked(cluster.get_layout(), show_progress);
   const bool is_replaced = !has_quorum(status);
   if (is_replaced) replace_metadata(cluster, status, show_progress);
+  evaluate_failpoint("recover.before_rebuild");
   const Json request = {{"force", is_forced},
                         {"worker_count", cluster.get_layout().count_role(kWorkerRole)},
                         {"removed_workers", list_removed_workers(cluster.get_layout())}};

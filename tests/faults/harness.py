@@ -7,6 +7,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
+from functools import partial
 
 from support.cluster import Cluster, wait_until
 
@@ -14,7 +15,10 @@ from bench.cluster import CommandError
 from faults.checker import AVAILABILITY, DURABILITY, check_history
 from faults.history import History
 from faults.injection import INJECTORS, create_backup, resolve_targets
+from faults.lifecycle import LifecycleClient
 from faults.network import IsolatedCluster, has_network_namespaces
+from faults.recovery import lose_and_recover_catalog
+from faults.schedule import Phase
 from faults.workload import Workload
 
 COMMAND_TIMEOUT_SECONDS = 120
@@ -54,7 +58,7 @@ def inject_fault(cluster, history, fault, process_id, is_held):
 def run_phase(cluster, history, phase):
     # Of two faults that resolve to one process, the later is used.
     faults = {resolve_targets(cluster, fault.target)[0]: fault for fault in phase.faults}
-    if phase.is_held:
+    if phase.is_held or phase.needs_healthy_cluster:
         cluster.wait_until_healthy()
     with ThreadPoolExecutor(len(faults)) as executor:
         futures = [
@@ -65,25 +69,35 @@ def run_phase(cluster, history, phase):
         future.result()
 
 
-def run_clients_under_faults(workload):
-    cluster, history, schedule = workload.cluster, workload.history, workload.schedule
-    workload.ingest_initial_batches()
-    for process_id in {fault.target for phase in schedule.phases for fault in phase.faults if fault.kind == "old_disk"}:
-        create_backup(cluster, process_id)
+@contextlib.contextmanager
+def run_clients(clients):
+    """Run each function of `clients` on a thread. Its argument is an event that is set when the block ends."""
     stop_event = threading.Event()
-    with ThreadPoolExecutor(2 * CLIENT_COUNT) as executor:
-        futures = [
-            executor.submit(client, index, stop_event)
-            for client in (workload.run_ingest_client, workload.run_batch_client)
-            for index in range(CLIENT_COUNT)
-        ]
+    with ThreadPoolExecutor(len(clients)) as executor:
+        futures = [executor.submit(client, stop_event) for client in clients]
         try:
-            for phase in schedule.phases:
-                run_phase(cluster, history, phase)
+            yield
         finally:
             stop_event.set()
     for future in futures:
         future.result()
+
+
+def run_clients_under_faults(workload, lifecycle_client):
+    cluster, history, schedule = workload.cluster, workload.history, workload.schedule
+    workload.ingest_initial_batches()
+    for process_id in {fault.target for phase in schedule.phases for fault in phase.faults if fault.kind == "old_disk"}:
+        create_backup(cluster, process_id)
+    ingest_clients = [partial(workload.run_ingest_client, index) for index in range(CLIENT_COUNT)]
+    batch_clients = [partial(workload.run_batch_client, index) for index in range(CLIENT_COUNT)]
+    with run_clients(ingest_clients):
+        with run_clients([*batch_clients, lifecycle_client.run_until_stopped]):
+            for phase in schedule.phases:
+                run_phase(cluster, history, phase)
+        if schedule.recovery_fault:  # Only the ingests continue, since a recovery restores no batch.
+            lose_and_recover_catalog(workload, lambda fault: run_phase(cluster, history, Phase([fault])))
+            lifecycle_client.ingest_table()
+            lifecycle_client.check_export()
 
 
 @contextlib.contextmanager
@@ -102,7 +116,8 @@ def run_schedule(schedule, directory, planted_bugs=()):
     with contextlib.ExitStack() as stack:
         cluster = (IsolatedCluster if has_network_namespaces() else Cluster)(directory / "faulty")
         stack.callback(cluster.close_cluster)
-        cluster.start_cluster(schedule.worker_count, schedule.memory, schedule.thread_count, "--coordinators", 3)
+        options = ["--coordinators", 3, *["--racks", 3] * schedule.has_racks]
+        cluster.start_cluster(schedule.worker_count, schedule.memory, schedule.thread_count, *options)
         cluster.get_status()
         cluster.timeout_seconds = COMMAND_TIMEOUT_SECONDS
         for name, process_id in planted_bugs:
@@ -110,8 +125,10 @@ def run_schedule(schedule, directory, planted_bugs=()):
         history = History(directory / "history.jsonl")
         violations = []
         workload = Workload(cluster, history, schedule)
+        lifecycle_client = LifecycleClient(workload)
         with record_unavailability(cluster, violations):
-            run_clients_under_faults(workload)
+            run_clients_under_faults(workload, lifecycle_client)
+        violations += lifecycle_client.violations
         with record_unavailability(cluster, violations):
             final_run = workload.run_batch(random.Random(schedule.seed))
             if final_run.status == 0:

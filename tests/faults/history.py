@@ -8,7 +8,7 @@ from dataclasses import asdict, dataclass
 
 @dataclass
 class Operation:
-    kind: str  # "ingest", "run", "export" or "fault".
+    kind: str  # "ingest", "run", "export", "lifecycle", "recover" or "fault".
     request: dict
     start_time: float
     end_time: float

@@ -5,6 +5,7 @@ import os
 import random
 from pathlib import Path
 
+import numpy as np
 from support.cluster import read_process_state, wait_until
 
 
@@ -90,6 +91,22 @@ def corrupt_files(cluster, process_id, seed):
     yield
 
 
+@contextlib.contextmanager
+def corrupt_member(cluster, process_id, pattern, seed):
+    """Stop every etcd member, since only then does one start on its own files. Flip bits in the files of one."""
+    generator = random.Random(seed)
+    with contextlib.ExitStack() as stack:
+        # The member that stops last has the most recent log.
+        for member_id in sorted(cluster.list_process_ids("metadata"), key=process_id.__eq__):
+            stack.enter_context(kill_process(cluster, member_id))
+        for path in sorted((cluster.get_data_directory(process_id) / "etcd/member").glob(pattern)):
+            with path.open("r+b") as file:
+                content = np.frombuffer(file.read(), np.uint8)
+                for offset in generator.choices(np.flatnonzero(content), k=generator.choice([1, 20])):
+                    os.pwrite(file.fileno(), bytes([content[offset] ^ 1 << generator.randrange(8)]), offset)
+        yield
+
+
 def partition_process(cluster, process_id, peer_names, direction):
     peer_ids = peer_names and [peer_id for name in peer_names for peer_id in resolve_targets(cluster, name)]
     return cluster.partition_process(process_id, peer_ids, direction)
@@ -122,6 +139,7 @@ INJECTORS = {
     "empty_disk": restore_empty_disk,
     "old_disk": restore_old_disk,
     "corrupt_files": corrupt_files,
+    "corrupt_member": corrupt_member,
     "partition": partition_process,
     "failpoint": arm_failpoint,
 }

@@ -52,6 +52,7 @@ class Phase:
 
     faults: list[Fault]
     is_held: bool = False  # The fault lasts until an ingest and a batch have started and finished under it.
+    needs_healthy_cluster: bool = False  # The faults start only once every process is up.
 
 
 @dataclass(frozen=True)
@@ -63,6 +64,8 @@ class Schedule:
     memory: str = "64MiB"
     replica_count: int = 3
     stall_timeout_seconds: float = 60  # For a job without progress, and for a command that keeps failing.
+    has_racks: bool = False
+    recovery_fault: Fault | None = None  # If set, etcd is lost after the last phase, and recovered under this fault.
 
 
 def draw_worker_fault(generator, worker_id, other_ids, has_bad_disk):
@@ -104,6 +107,22 @@ def draw_metadata_fault(generator, bad_disk_member_id):
     return generator.choice(["etcd-leader", f"metadata-{generator.randrange(3)}"]), generator.choice(choices)
 
 
+def draw_recovery_fault(generator, worker_ids, bad_disk_worker_id):
+    kind, target, *arguments = generator.choice(
+        [
+            ("failpoint", "leader", "recover.before_write", "once crash"),
+            ("failpoint", "leader", "recover.before_write", "once pause"),
+            ("failpoint", "leader", "metadata.after_commit", "once crash"),
+            (generator.choice(["kill", "pause"]), generator.choice(["leader", "etcd-leader"])),
+            (generator.choice(["kill", "pause"]), generator.choice(worker_ids)),
+            ("corrupt_files", bad_disk_worker_id, generator.getrandbits(32)),
+            ("empty_disk", bad_disk_worker_id),
+        ]
+    )
+    delay_seconds = 0 if kind == "failpoint" else round(generator.uniform(0, 1.2), 2)
+    return Fault(kind, target, tuple(arguments), delay_seconds, generator.choice([0, 1, 3]))
+
+
 def draw_schedule(seed, phase_count=4, has_partitions=True):
     generator = random.Random(seed)
     worker_ids = [f"worker-{index}" for index in range(generator.randint(4, 7))]
@@ -133,4 +152,18 @@ def draw_schedule(seed, phase_count=4, has_partitions=True):
         is_tolerated = faults[0].kind != "kill_all" and not (has_corrupt_copy and replica_count == 2)
         phases.append(Phase(faults, is_held=len(faults) == 1 and is_tolerated))
     memory = generator.choice(["32MiB", "64MiB"])
-    return Schedule(seed, phases, len(worker_ids), 1 if memory == "32MiB" else 2, memory, replica_count)
+    if generator.random() < 0.4:
+        arguments = generator.choice(["snap/db", "snap/db", "wal/*.wal", "snap/*"]), generator.getrandbits(32)
+        fault = Fault("corrupt_member", bad_disk_member_id, arguments, duration_seconds=0)
+        phases.append(Phase([fault], needs_healthy_cluster=True))
+    recovery_fault = draw_recovery_fault(generator, worker_ids, bad_disk_worker_id)
+    return Schedule(
+        seed,
+        phases,
+        worker_count=len(worker_ids),
+        thread_count=1 if memory == "32MiB" else 2,
+        memory=memory,
+        replica_count=replica_count,
+        has_racks=generator.random() < 0.3,
+        recovery_fault=recovery_fault if generator.random() < 0.4 else None,
+    )

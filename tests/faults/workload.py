@@ -60,16 +60,20 @@ class Workload:
             kind, request, start_time, status=status, reply=reply, error=stderr[-2000:]
         )
 
-    def repeat_command(self, kind, request, arguments, generator):
-        """Repeat an idempotent command until it succeeds. Its first client may be killed."""
-        kill_delay_seconds = generator.uniform(0.02, 0.2) if generator.random() < CLIENT_KILL_PROBABILITY else None
+    def repeat_command(self, kind, request, arguments, generator=None, accepted_error_code=None):
+        """Repeat an idempotent command until it succeeds. With a `generator`, its first client may be killed."""
+        is_killed = generator and generator.random() < CLIENT_KILL_PROBABILITY
+        kill_delay_seconds = generator.uniform(0.02, 0.2) if is_killed else None
         deadline = None
         while (operation := self.run_command(kind, request, arguments, kill_delay_seconds)).status != 0:
+            if accepted_error_code and (operation.reply or {}).get("error", {}).get("code") == accepted_error_code:
+                break
             deadline = deadline or time.time() + self.schedule.stall_timeout_seconds
             if time.time() > deadline:
                 raise TimeoutError(f"{kind} {request} keeps failing: {operation.error}")
             kill_delay_seconds = None
             time.sleep(0.1)
+        return operation
 
     def send_ingest(self, request, generator):
         options = ["--schema", SCHEMA_NAMES[request["dataset"]], "--replicas", self.schedule.replica_count]

@@ -20,7 +20,7 @@ JOBS = [
         "f2": {"key": ["a"], "weight": "weight"},
         "distinct": {"key": ["a", "b"]},
         "heavy_hitters": {"key": ["a"], "weight": "weight", "phi": 0.01},
-        "components": {},
+        "components": {"columns": ["a", "b"]},
     }.items()
 ]
 

@@ -1,0 +1,23 @@
+"""Destroys every etcd member's state, and runs `cluster recover` under one more fault."""
+
+import contextlib
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+from faults.injection import restore_empty_disk
+
+
+def lose_and_recover_catalog(workload, inject_fault):
+    cluster = workload.cluster
+    cluster.wait_until_healthy()
+    with contextlib.ExitStack() as stack:
+        for member_id in cluster.list_process_ids("metadata"):
+            stack.enter_context(restore_empty_disk(cluster, member_id))
+    generator = random.Random(f"{workload.schedule.seed} recover")
+    # The delay lets the fault start after etcd was replaced, and before the catalog is rebuilt.
+    delay_path = cluster.set_failpoint("recover.before_rebuild", "once sleep 1000")
+    with ThreadPoolExecutor(1) as executor:
+        recovery = executor.submit(workload.repeat_command, "recover", {}, ["cluster", "recover"], generator)
+        cluster.wait_for_failpoint(delay_path)
+        inject_fault(workload.schedule.recovery_fault)
+    recovery.result()
