@@ -133,6 +133,20 @@ def test_stopped_processes_and_the_way_to_the_leader(start_cluster, start_browse
         cluster.wait_until_healthy()
 
 
+def test_a_stalled_job_shows_its_reason(start_cluster, start_browser):
+    cluster = start_cluster()
+    ingest_rows(cluster, "events", generate_rows(1000, seed=1))
+    cluster.set_failpoint("task.scan.before_start", "sleep 600000")
+    failpoint = cluster.set_failpoint("round.after_open", "once enable")
+    cluster.start_command("run", cluster.write_json({"jobs": [MAXIMUM_JOB], "stall_timeout_seconds": 600}))
+    cluster.wait_for_failpoint(failpoint)
+    for worker_id in cluster.list_process_ids("worker"):
+        cluster.kill_process(worker_id)
+    browser = start_browser(cluster)
+    browser.wait_for_text("#jobs td:nth-child(3)", "stalled")
+    assert browser.list_texts("#jobs .wrapped.stalled")[0]
+
+
 @pytest.mark.skipif(not shutil.which("pk12util"), reason="libnss3-tools is not installed")
 def test_a_leader_that_refuses_to_serve_over_tls(start_cluster, start_browser):
     cluster = start_cluster(options=["--tls"])
