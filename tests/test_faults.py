@@ -10,7 +10,8 @@ import pytest
 from faults import checker
 from faults.harness import run_schedule
 from faults.network import has_network_namespaces
-from faults.schedule import Fault, Phase, Schedule, draw_schedule
+from faults.schedule import LEADER_FAILPOINTS, WORKER_FAILPOINTS, Fault, Phase, Schedule, draw_schedule
+from support.data import REPOSITORY_DIRECTORY
 
 SEEDS = range(*map(int, os.environ.get("TERCET_FAULT_SEEDS", "0:2").split(":")))
 
@@ -21,6 +22,11 @@ def check_schedule(schedule, directory):
         lines = [f"{promise}: {description:.3000}" for promise, description in violations[:10]]
         (directory / "violations.txt").write_text("\n".join(lines))
         pytest.fail("\n".join([*lines, pprint.pformat(schedule, width=160), f"logs: {directory}"]), pytrace=False)
+
+
+def test_every_scheduled_failpoint_exists():
+    source = "".join(path.read_text() for path in (REPOSITORY_DIRECTORY / "src").rglob("*.cpp"))
+    assert [name for name in WORKER_FAILPOINTS + LEADER_FAILPOINTS if f'"{name}"' not in source] == []
 
 
 @pytest.mark.parametrize("seed", SEEDS)

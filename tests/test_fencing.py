@@ -45,3 +45,16 @@ def test_a_leader_without_etcd_acknowledges_no_repeated_ingest(start_cluster):
     assert ingest.poll() is None
     cluster.resume_process("metadata-0")
     assert json.loads(cluster.finish_command(ingest).stdout)["duplicate"]
+
+
+def test_a_leader_that_loads_slowly_answers_heartbeats_and_stays(start_cluster):
+    cluster = start_cluster(coordinator_count=3)
+    old_id = cluster.wait_for_leader()
+    failpoint = cluster.set_failpoint("leader.before_load", "once sleep 25000")  # Beyond a standby's start timeout.
+    cluster.kill_process(old_id)
+    cluster.wait_for_failpoint(failpoint)
+    wait_until(lambda: send_request(cluster, "get", "/health", process_id="worker-0")[0] == 200, "a leader answers")
+    assert "epoch" not in cluster.get_status()
+    ingest_rows(cluster, "events", generate_rows(1000, seed=1))
+    log_paths = [path for path in cluster.cluster_directory.glob("logs/coordinator-*.log") if path.stem != old_id]
+    assert sum(path.read_text().count("leadership_acquired") for path in log_paths) == 1

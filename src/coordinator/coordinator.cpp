@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "base/failpoint.h"
 #include "coordinator/api/batch_routes.h"
 #include "coordinator/api_fence.h"
 #include "coordinator/control_view.h"
@@ -41,6 +42,7 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   WorkerSessions sessions(store.get_epoch(), membership, rpc_server);
   add_api_fence(http_server, store, membership, config.workers.size());
   store.seal_old_entries();
+  evaluate_failpoint("leader.before_load");
   StorageService storage(config, store, membership, rpc_server, http_server);
   Scheduler scheduler(sessions, membership, storage);
   const LeaderServices services{

@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kIsolationTimeout = 3s;
 // Longer than a worker takes to try every coordinator once.
 constexpr Duration kComplaintLifetime = 4s;
-// A new leader may take this long to load the catalog before it answers any worker.
+// A new leader answers polls before it loads the catalog, but a worker may still be waiting for other coordinators.
 constexpr Duration kStartTimeout = 20s;
 
 }  // namespace
