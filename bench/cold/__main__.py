@@ -42,7 +42,7 @@ def parse_options() -> argparse.Namespace:
     add_option("--shards", type=int, help="lets `expect` run on other hosts than the batch; default: one per host")
     add_option("--check", choices=["all", "results", "none"], default="all", help="`results` omits the exported rows")
     add_option("--worker-memory", default="512MiB")
-    add_option("--free-memory-mib", type=int, default=1280, help="for worker, exporter and page cache; 0 for no limit")
+    add_option("--free-memory-mib", type=int, default=896, help="MemAvailable for heaps and page cache; 0 for no limit")
     add_option("--init-options", type=shlex.split, default=[], help="more options for `cluster init`")
     add_option("--repeat", type=int, default=3, help="timed runs per build")
     add_option("--port", type=int, default=7300, help="the benchmark's own; the builds use higher ones")
@@ -77,7 +77,9 @@ def load_clusters(options: argparse.Namespace, hosts: HostGroup, clusters: dict[
     shutil.rmtree(shard_directory)
 
 
-def describe_run(elapsed_seconds: float, totals: list[Counters], record_count: int) -> str:
+def describe_run(elapsed_seconds: float, host_samples: list[list[Counters]], record_count: int) -> str:
+    totals = [samples[-1] for samples in host_samples]
+    page_cache_bytes = statistics.median(sample["page_cache_bytes"] for sample in itertools.chain(*host_samples))
     mean = {name: statistics.mean(host[name] for host in totals) for name in totals[0]}
     busiest_seconds = max(host["user_seconds"] + host["system_seconds"] for host in totals)
     seconds = (f"{name} {mean[f'{name}_seconds']:.1f}" for name in ("user", "system", "steal", "worker", "exporter"))
@@ -85,7 +87,7 @@ def describe_run(elapsed_seconds: float, totals: list[Counters], record_count: i
     return (
         f"{elapsed_seconds:.1f} s. Per host: CPU s {', '.join(seconds)}; B/record {', '.join(sizes)}; "
         f"{mean['read_count']:.0f} reads, {mean['write_count']:.0f} writes; "
-        f"page cache {mean['page_cache_bytes'] / 1e6:.0f} MB. "
+        f"page cache {page_cache_bytes / 1e6:.0f} MB. "
         f"Busiest CPU {busiest_seconds / elapsed_seconds / len(os.sched_getaffinity(0)):.0%}."
     )
 
@@ -110,8 +112,7 @@ def measure_batch(options: argparse.Namespace, hosts: HostGroup, cluster: LocalC
     host_samples = hosts.gather_values(samples)
     expected: Document = {}
     if hosts.is_first:
-        totals = [samples[-1] for samples in host_samples]
-        print(f"{cluster.directory.name}: {describe_run(elapsed_seconds, totals, options.records)}", flush=True)
+        print(f"{cluster.directory.name}: {describe_run(elapsed_seconds, host_samples, options.records)}", flush=True)
         if options.report:
             with options.report.open("a") as file:
                 run = {"build": cluster.directory.name, "seconds": elapsed_seconds}
