@@ -9,14 +9,11 @@ from support.storage import (
     generate_rows,
     ingest_rows,
     list_segment_files,
+    measure_stored_bytes,
+    read_if_present,
+    restart_worker,
     wait_for_copies,
 )
-
-
-def restart_worker(cluster, worker_id, backup_directory=None):
-    cluster.kill_process(worker_id)
-    cluster.replace_data_directory(worker_id, backup_directory)
-    cluster.start_process(worker_id)
 
 
 def test_dead_worker_is_repaired_and_trimmed_on_return(start_cluster):
@@ -71,7 +68,7 @@ def test_damaged_copies_are_replaced(start_cluster, detector):
         path.write_bytes(content[:middle] + (bytes([content[middle] ^ 1]) + content[middle + 1 :]) * (index % 2))
 
     def count_repaired_files():
-        return sum(path.exists() and path.read_bytes() == content for path, content in contents.items())
+        return sum(read_if_present(path) == content for path, content in contents.items())
 
     if detector == "reader":
         assert_dataset_equals(cluster, "t", [table])
@@ -84,11 +81,14 @@ def test_damaged_copies_are_replaced(start_cluster, detector):
 def test_data_moves_to_an_empty_worker_and_off_a_decommissioned_one(start_cluster):
     cluster = start_cluster(worker_count=4)
     cluster.kill_process("worker-3")
-    tables = [generate_rows(12_288, seed) for seed in range(8)]
+    tables = [generate_rows(100_000, seed) for seed in range(8)]
     for table in tables:
         ingest_rows(cluster, "t", table, "--replicas", 2)
     cluster.start_process("worker-3")
-    wait_until(lambda: len(list_segment_files(cluster, "worker-3")) >= 9, "worker-3 has most of its share")
+    share_bytes = 2 * cluster.run_json("dataset", "describe", "t")["size_bytes"] / 4
+    wait_until(
+        lambda: measure_stored_bytes(cluster, "worker-3") >= 0.75 * share_bytes, "worker-3 has most of its share"
+    )
     wait_for_copies(cluster, 2)
     cluster.run_command("cluster", "decommission", "worker-0")
     assert min(count_copies(cluster, ["worker-1", "worker-2", "worker-3"]).values()) >= 2

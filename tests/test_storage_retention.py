@@ -1,6 +1,5 @@
 """Undo, expiry, compaction and dropping, and their effect on snapshots and disk use."""
 
-import datetime
 import signal
 
 import numpy as np
@@ -9,17 +8,18 @@ import pytest
 from support.cluster import wait_until
 from support.data import set_signs
 from support.storage import (
-    DAY_MS,
     SCHEMA,
     assert_dataset_equals,
     build_sort_job,
     configure_storage,
     count_rows,
+    expire_before,
     finish_ingest,
     generate_rows,
     ingest_rows,
     list_segment_files,
     read_parts,
+    select_from,
     start_ingest,
     wait_for_copies,
 )
@@ -28,15 +28,6 @@ from support.storage import (
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
     return start_module_cluster(memory="32MiB")
-
-
-def expire_before(cluster, dataset, day):
-    date = datetime.date(1970, 1, 1) + datetime.timedelta(days=day)
-    return cluster.run_json("dataset", "expire", dataset, "--before", date)
-
-
-def select_from(table, day):
-    return table.filter(table["time"].cast("int64").to_numpy() >= day * DAY_MS)
 
 
 def test_drop_frees_the_name_and_the_disk(cluster):

@@ -2,61 +2,21 @@
 
 #include <ranges>
 
-#include "base/hash.h"
-#include "storage/block_packer.h"
-
 namespace tercet {
 namespace {
 
 constexpr size_t kMaxTermCount = 1024;
-constexpr size_t kMaxSummaryCount = 64;
 
-SegmentId get_segment_id(const DatasetSegment& segment) { return segment.info.id; }
-
-auto find_segment(Dataset& dataset, SegmentId id) {
-  return std::ranges::lower_bound(dataset.segments, id, {}, get_segment_id);
-}
-
-// Returns whether the oldest batch is beyond the retention time, or the batches exceed their count by `slack`.
-bool has_forgettable_batch(const Dataset& dataset, const StorageSettings& settings, int64_t time, size_t slack) {
-  return !dataset.batches.empty() && (dataset.batches.size() > settings.batch_retention_count + slack ||
-                                      time - dataset.batches.begin()->second.commit_time >
-                                          static_cast<int64_t>(settings.batch_retention_seconds * 1000));
-}
-
-// Starts a partition whenever the last one holds 1/16 of the records.
-void add_summary(Dataset& dataset, const CommitBatch& change, uint64_t sequence) {
-  if (change.batch.record_count == 0) return;
-  auto& summaries = dataset.summaries;
-  uint64_t total_count = 0;
-  for (const SummaryPartition& partition : summaries) total_count += partition.record_count;
-  if (summaries.empty() || summaries.back().removed_sequence != kNeverRemoved ||
-      (summaries.back().record_count * 16 >= total_count && summaries.size() < kMaxSummaryCount)) {
-    summaries.push_back({.added_sequence = sequence});
-  }
-  summaries.back().summary.merge_summary(change.summary);
-  summaries.back().record_count += change.batch.record_count;
+std::span<const uint64_t> list_pins(const PurgeHistory& purge, const std::string& dataset) {
+  const auto pins = purge.pinned_sequences.find(dataset);
+  return pins == purge.pinned_sequences.end() ? std::span<const uint64_t>() : pins->second;
 }
 
 struct ChangeApplier {
   DatasetCatalog& catalog;
-  const SegmentObserver& observer;
+  const GroupObserver& observer;
 
   Dataset& get_dataset(const std::string& name) const { return const_cast<Dataset&>(catalog.get_dataset(name)); }
-
-  // New IDs are near the end, so this does not move the whole list.
-  void add_segments(Dataset& dataset, std::span<const DatasetSegment> added) const {
-    if (added.empty()) return;
-    auto& segments = dataset.segments;
-    const SegmentId lowest_id = std::ranges::min(added | std::views::transform(get_segment_id));
-    const auto first_index = find_segment(dataset, lowest_id) - segments.begin();
-    for (const DatasetSegment& segment : added) {
-      segments.emplace_back(segment).added_sequence = catalog.position.sequence;
-      catalog.open_uploads.erase(get_upload_id(segment.info.id));
-      observer(segment.info, segment.replica_count);
-    }
-    std::ranges::sort(segments | std::views::drop(first_index), {}, get_segment_id);
-  }
 
   void operator()(const StartTerm& change) const {
     catalog.position.term_hash = catalog.position.history_hash;
@@ -76,89 +36,60 @@ struct ChangeApplier {
 
   void operator()(const CloseUpload& change) const { catalog.open_uploads.erase(change.upload); }
 
-  void operator()(const CommitBatch& change) const {
-    const uint64_t sequence = ++catalog.position.sequence;
-    if (catalog.find_dataset(change.dataset) == nullptr) {
-      catalog.datasets.emplace(change.dataset, Dataset{change.schema, change.replica_count, sequence});
-    }
-    Dataset& dataset = get_dataset(change.dataset);
-    dataset.batches.emplace(sequence, change.batch).first->second.index = catalog.position.index;
-    dataset.batch_sequences[change.batch.id] = sequence;
-    catalog.open_uploads.erase(change.batch.upload);
-    add_segments(dataset, change.segments);
-    add_summary(dataset, change, sequence);
+  void operator()(const SetClusterSeed& change) const {
+    catalog.cluster_seed = change.seed;
+    catalog.seed_change_index = catalog.position.index;
   }
 
-  void operator()(const ReplaceSegments& change) const {
+  void operator()(const CommitIngest& change) const {
     const uint64_t sequence = ++catalog.position.sequence;
-    Dataset& dataset = get_dataset(change.dataset);
-    for (const SegmentId id : change.removed) find_segment(dataset, id)->removed_sequence = sequence;
-    dataset.removed_segments[sequence] = change.removed;
-    add_segments(dataset, change.added);
-    if (change.watermark != 0 || change.undone_sequence != 0 || change.netted_sequence != 0) {
-      dataset.last_deletion_sequence = sequence;
+    if (catalog.find_dataset(change.dataset) == nullptr) {
+      catalog.datasets.emplace(change.dataset, Dataset{.schema = change.schema,
+                                                       .replica_count = change.replica_count,
+                                                       .created_sequence = sequence,
+                                                       .ingests = {.hash_seed = catalog.position.history_hash}});
     }
-    if (const auto batch = dataset.batches.find(change.undone_sequence); batch != dataset.batches.end()) {
-      batch->second.is_undone = true;
-    }
-    dataset.undo_floor = std::max(dataset.undo_floor, change.netted_sequence);
-    if (change.netted_sequence != 0) dataset.netting_job_id = change.netting_job_id;
-    if (change.watermark == 0) return;
-    dataset.watermark = change.watermark;
-    for (SummaryPartition& partition : dataset.summaries) {
-      if (partition.summary.bounds[*find_time_word(dataset.schema)].maximum < change.watermark) {
-        partition.removed_sequence = std::min(partition.removed_sequence, sequence);
-      }
-    }
+    catalog.open_uploads.erase(change.ingest.upload);
+    get_dataset(change.dataset).commit_ingest(change, catalog.position, catalog.settings, observer);
+  }
+
+  void operator()(const ReplaceGroups& change) const {
+    ++catalog.position.sequence;
+    get_dataset(change.dataset).replace_groups(change, catalog.position, observer);
   }
 
   void operator()(const DropDataset& change) const {
-    get_dataset(change.dataset).dropped_sequence = ++catalog.position.sequence;
-  }
-
-  void purge_segments(Dataset& dataset, uint64_t sequence) const {
-    SegmentId lowest_id = UINT64_MAX;
-    auto& removed = dataset.removed_segments;
-    for (; !removed.empty() && removed.begin()->first <= sequence; removed.erase(removed.begin())) {
-      dataset.oldest_readable_sequence = removed.begin()->first;
-      for (const SegmentId id : removed.begin()->second) {
-        lowest_id = std::min(lowest_id, id);
-        observer(find_segment(dataset, id)->info, 0);
-      }
-    }
-    const auto is_purged = [&](const auto& item) { return item.removed_sequence <= sequence; };
-    auto& segments = dataset.segments;
-    segments.erase(std::remove_if(find_segment(dataset, lowest_id), segments.end(), is_purged), segments.end());
-    std::erase_if(dataset.summaries, is_purged);
+    Dataset& dataset = get_dataset(change.dataset);
+    dataset.drop_groups(++catalog.position.sequence);
+    dataset.ingests.forget_ingests(dataset.ingests.ingest_count, observer);
   }
 
   void operator()(const PurgeHistory& change) const {
-    for (auto entry = catalog.datasets.begin(); entry != catalog.datasets.end();) {
-      Dataset& dataset = entry->second;
-      purge_segments(dataset, change.sequence);
-      while (has_forgettable_batch(dataset, catalog.settings, change.time, 0)) {
-        const auto oldest = dataset.batches.extract(dataset.batches.begin());
-        dataset.batch_sequences.erase(oldest.mapped().id);
-        dataset.undo_floor = std::max(dataset.undo_floor, oldest.key());
-      }
-      if (dataset.dropped_sequence > change.sequence) {
-        ++entry;
-        continue;
-      }
-      for (const DatasetSegment& segment : dataset.segments) observer(segment.info, 0);
-      entry = catalog.datasets.erase(entry);
+    for (auto& [name, dataset] : catalog.datasets) {
+      dataset.purge_groups(change.sequence, list_pins(change, name), observer);
+      dataset.ingests.forget_ingests(dataset.ingests.count_expired_ingests(catalog.settings, change.time, 0), observer);
     }
+    std::erase_if(catalog.datasets, [&](const auto& entry) {
+      const auto& [name, dataset] = entry;
+      return is_purgeable(dataset.created_sequence, dataset.dropped_sequence, change.sequence, list_pins(change, name));
+    });
+  }
+
+  void operator()(const FlushIngestIndex& change) const {
+    get_dataset(change.dataset).ingests.flush_buffer(change, observer);
   }
 
   void operator()(const CommitOutput& change) const {
-    catalog.outputs[change.job_id] = change.segments;
-    for (const SegmentInfo& info : change.segments) observer(info, kDefaultReplicaCount);
+    catalog.outputs[change.job_id] = change.parts;
+    for (const PlacedFile& part : change.parts) observer(make_single_segment_group(part.info), part.placement);
   }
 
   void operator()(const DeleteOutput& change) const {
     const auto output = catalog.outputs.extract(change.job_id);
-    for (const SegmentInfo& info : output.mapped()) observer(info, 0);
+    for (const PlacedFile& part : output.mapped()) observer(make_single_segment_group(part.info), {});
   }
+
+  void operator()(const CopysetTable& table) const { catalog.copyset_table = table; }
 
   void operator()(const StorageSettings& settings) const { catalog.settings = settings; }
 
@@ -170,11 +101,7 @@ struct ChangeApplier {
 
 }  // namespace
 
-std::vector<RowRun> DatasetSegment::list_runs() const {
-  return runs.empty() ? std::vector<RowRun>{{added_sequence, info.record_count}} : runs;
-}
-
-void DatasetCatalog::apply_change(const CatalogChange& change, ByteSpan body, const SegmentObserver& observer) {
+void DatasetCatalog::apply_change(const CatalogChange& change, ByteSpan body, const GroupObserver& observer) {
   ++position.index;
   position.history_hash = hash_bytes(body, position.history_hash);
   std::visit(ChangeApplier{*this, observer}, change);
@@ -194,18 +121,22 @@ const Dataset& DatasetCatalog::get_dataset(const std::string& name) const {
   return *dataset;
 }
 
-void DatasetCatalog::visit_segments(const SegmentObserver& observer) const {
-  for (const Dataset& dataset : datasets | std::views::values) {
-    for (const DatasetSegment& segment : dataset.segments) observer(segment.info, segment.replica_count);
+void DatasetCatalog::visit_groups(const GroupObserver& observer) const {
+  for (const Dataset& dataset : datasets | std::views::values) dataset.visit_groups(observer);
+  for (const PlacedFile& part : outputs | std::views::values | std::views::join) {
+    observer(make_single_segment_group(part.info), part.placement);
   }
-  for (const SegmentInfo& info : outputs | std::views::values | std::views::join) observer(info, kDefaultReplicaCount);
 }
 
 bool DatasetCatalog::is_purge_effective(const PurgeHistory& purge) const {
-  return std::ranges::any_of(datasets | std::views::values, [&](const Dataset& dataset) {
-    return dataset.dropped_sequence <= purge.sequence ||
-           (!dataset.removed_segments.empty() && dataset.removed_segments.begin()->first <= purge.sequence) ||
-           has_forgettable_batch(dataset, settings, purge.time, settings.batch_retention_count / 100);
+  return std::ranges::any_of(datasets, [&](const auto& entry) {
+    const auto& [name, dataset] = entry;
+    const std::span<const uint64_t> pins = list_pins(purge, name);
+    const IngestHistory& ingests = dataset.ingests;
+    const uint64_t slack = settings.batch_retention_count / 100;
+    return is_purgeable(dataset.created_sequence, dataset.dropped_sequence, purge.sequence, pins) ||
+           dataset.has_purgeable_group(purge.sequence, pins) ||
+           ingests.count_expired_ingests(settings, purge.time, slack) > ingests.forgotten_count;
   });
 }
 
@@ -230,34 +161,19 @@ uint64_t DatasetCatalog::count_forked_changes(const DatasetCatalog& other) const
   return position.sequence - fork_sequence;
 }
 
-DatasetSnapshot make_snapshot(const Dataset& dataset, uint64_t sequence) {
-  DatasetSnapshot snapshot{dataset.schema, sequence};
-  const auto is_visible = [&](const auto& item) {
-    return item.added_sequence <= sequence && sequence < item.removed_sequence;
-  };
-  for (const auto& segment : dataset.segments | std::views::filter(is_visible)) {
-    snapshot.segments.push_back(segment.info);
-    snapshot.groups.push_back(make_single_segment_group(segment.info, segment.time_bounds));
+void replay_changes(DatasetCatalog& catalog, ByteSpan stream) {
+  while (!stream.empty()) {
+    const CommitRecord record = take_commit_record(stream);
+    replay_record(record, catalog.position,
+                  [&] { catalog.apply_change(decode_message<CatalogChange>(record.body), record.body, ignore_group); });
   }
-  snapshot.watermark = dataset.watermark;
-  for (const auto& partition : dataset.summaries | std::views::filter(is_visible)) {
-    snapshot.summary.merge_summary(partition.summary);
-  }
-  return snapshot;
 }
 
 DatasetCatalog replay_history(ByteSpan stream) {
-  auto catalog = decode_message<DatasetCatalog>(take_commit_record(stream).body);
-  while (!stream.empty()) {
-    const CommitRecord record = take_commit_record(stream);
-    const auto throw_mismatch = [&] {
-      throw_error(ErrorCode::kCorrupt, "the commit record with index={} does not continue the catalog's history",
-                  record.header.position.index);
-    };
-    if (hash_bytes(record.body, catalog.position.history_hash) != record.header.position.history_hash) throw_mismatch();
-    catalog.apply_change(decode_message<CatalogChange>(record.body), record.body, [](const SegmentInfo&, uint32_t) {});
-    if (catalog.position != record.header.position) throw_mismatch();
-  }
+  DatasetCatalog catalog = get_first_record_version(stream) == kCommitRecordVersion
+                               ? decode_message<DatasetCatalog>(take_commit_record(stream).body)
+                               : replay_version_2(stream);
+  replay_changes(catalog, stream);
   return catalog;
 }
 

@@ -8,8 +8,13 @@
 namespace tercet {
 namespace {
 
-// Increment on any incompatible change to a record's body. The header keeps its layout in every format.
-constexpr uint64_t kCommitRecordFormat = 0x3230'544D'4354'4354;  // "TCTCMT02"
+constexpr uint32_t kOldestReadableVersion = 2;
+constexpr uint64_t kVersionZeroFormat = 0x3030'544D'4354'4354;  // "TCTCMT00"
+constexpr size_t kVersionShift = 56;
+
+constexpr uint64_t get_format(uint64_t version) { return kVersionZeroFormat + (version << kVersionShift); }
+
+constexpr uint64_t kCommitRecordFormat = get_format(kCommitRecordVersion);
 
 std::string_view view_format(const uint64_t& format) { return view_text(view_bytes(std::span(&format, 1))); }
 
@@ -17,6 +22,15 @@ ByteSpan view_header(const CommitRecordHeader& header) { return view_bytes(std::
 
 uint64_t hash_header(const CommitRecordHeader& header) {
   return hash_bytes(view_header(header).first(offsetof(CommitRecordHeader, header_hash)));
+}
+
+CommitRecordHeader read_header(ByteSpan stream) {
+  CommitRecordHeader header;
+  if (stream.size() >= sizeof(header)) std::memcpy(&header, stream.data(), sizeof(header));
+  if (!is_header_valid(header) || header.body_size > stream.size() - sizeof(header)) {
+    throw_error(ErrorCode::kCorrupt, "a commit record is truncated or damaged");
+  }
+  return header;
 }
 
 }  // namespace
@@ -31,7 +45,7 @@ uint64_t hash_commit_record_body(ByteSpan body, uint64_t hash_of_earlier_pieces)
 
 bool is_header_valid(const CommitRecordHeader& header) {
   if (header.header_hash != hash_header(header)) return false;
-  check_input(header.format == kCommitRecordFormat,
+  check_input(header.format == kCommitRecordFormat || header.format == get_format(kOldestReadableVersion),
               "a commit record has format={:?}, but this program reads format={:?}", view_format(header.format),
               view_format(kCommitRecordFormat));
   return true;
@@ -44,17 +58,27 @@ void append_commit_record(Bytes& stream, const HistoryPosition& position, ByteSp
 }
 
 CommitRecord take_commit_record(ByteSpan& stream) {
-  CommitRecord record;
-  if (stream.size() >= sizeof(record.header)) std::memcpy(&record.header, stream.data(), sizeof(record.header));
-  if (!is_header_valid(record.header) || record.header.body_size > stream.size() - sizeof(record.header)) {
-    throw_error(ErrorCode::kCorrupt, "a commit record is truncated or damaged");
-  }
+  CommitRecord record{read_header(stream)};
   record.body = stream.subspan(sizeof(record.header), record.header.body_size);
   if (hash_commit_record_body(record.body) != record.header.body_hash) {
     throw_error(ErrorCode::kCorrupt, "the commit record with index={} is damaged", record.header.position.index);
   }
   stream = stream.subspan(sizeof(record.header) + record.body.size());
   return record;
+}
+
+uint32_t get_first_record_version(ByteSpan stream) {
+  return static_cast<uint32_t>((read_header(stream).format - kVersionZeroFormat) >> kVersionShift);
+}
+
+void replay_record(const CommitRecord& record, const HistoryPosition& position,
+                   const std::function<void()>& apply_body) {
+  const bool is_successor = hash_bytes(record.body, position.history_hash) == record.header.position.history_hash;
+  if (is_successor) apply_body();
+  if (!is_successor || position != record.header.position) {
+    throw_error(ErrorCode::kCorrupt, "the commit record with index={} does not continue the catalog's history",
+                record.header.position.index);
+  }
 }
 
 }  // namespace tercet

@@ -2,9 +2,14 @@
 // change. etcd and the workers store the same bytes.
 #pragma once
 
+#include <functional>
+
 #include "base/types.h"
 
 namespace tercet {
+
+// The version of the bodies that this program writes. It also reads version 2. The header is the same in all versions.
+inline constexpr uint32_t kCommitRecordVersion = 3;
 
 struct HistoryPosition {
   uint64_t generation = 0;    // Raised by `cluster recover`.
@@ -28,7 +33,7 @@ struct CommitRecordHeader {
 inline constexpr size_t kCommitRecordPieceBytes = 64 * kKiB;
 
 uint64_t hash_commit_record_body(ByteSpan body, uint64_t hash_of_earlier_pieces = 0);
-// Throws kInvalidInput for an intact header of another format, whose record must not be discarded as damaged.
+// Throws kInvalidInput for an intact header of an unknown version, whose record must not be discarded as damaged.
 bool is_header_valid(const CommitRecordHeader& header);
 void append_commit_record(Bytes& stream, const HistoryPosition& position, ByteSpan body);
 
@@ -39,5 +44,10 @@ struct CommitRecord {
 
 // Removes the first record from `stream`. Throws kCorrupt, or as is_header_valid.
 CommitRecord take_commit_record(ByteSpan& stream);
+// Throws as take_commit_record, but does not verify the body.
+uint32_t get_first_record_version(ByteSpan stream);
+// Calls `apply_body`, which advances `position`. Throws kCorrupt unless `record` continues that history.
+void replay_record(const CommitRecord& record, const HistoryPosition& position,
+                   const std::function<void()>& apply_body);
 
 }  // namespace tercet

@@ -29,9 +29,9 @@ struct CommitLogChunk {
   LogPosition log_position;
 };
 
-struct SegmentDeletion {
-  SegmentId id = 0;
-  bool is_orphan = false;  // The catalog does not explain the file, so it is quarantined.
+struct GroupDeletion {
+  GroupId id = 0;
+  bool is_orphan = false;  // The catalog does not explain the group, so it is quarantined.
 };
 
 struct SyncStorageRequest {
@@ -41,10 +41,10 @@ struct SyncStorageRequest {
     bool is_accepted = false;         // False if the catalog disagrees with a worker; no other field is then set.
     HistoryPosition position;         // The last change whose commit record is on two machines.
     bool is_position_urgent = false;  // The worker stores `position` at once, as a witness of new recorders.
-    uint64_t inventory_id = 0;        // If not 0, the worker lists all its files under this ID.
+    uint64_t inventory_id = 0;        // If not 0, the worker lists all its groups under this ID.
     std::optional<CommitLogChunk> chunk;
     bool is_commit_log_obsolete = false;
-    std::vector<SegmentDeletion> deletions;
+    std::vector<GroupDeletion> deletions;
     bool has_task = false;
     uint64_t scrub_interval_seconds = 0;
     uint64_t quarantine_seconds = 0;  // 0 to keep all quarantined files.
@@ -57,9 +57,9 @@ struct SyncStorageRequest {
   bool is_waiting_allowed = false;
   HistoryPosition known_position;  // The last `position` that the worker stored.
   CommitLogStatus commit_log;
-  CommitLogStatus partial_commit_log;  // The replacement being received.
-  std::vector<SegmentFile> files;      // Changes and inventory, in order.
-  uint64_t inventory_id = 0;           // Set with every page of an inventory.
+  CommitLogStatus partial_commit_log;   // The replacement being received.
+  std::vector<ReplicaReport> replicas;  // Changes and inventory, in order.
+  uint64_t inventory_id = 0;            // Set with every page of an inventory.
   bool is_inventory_complete = false;
 };
 
@@ -68,45 +68,61 @@ struct ReplicaSource {
   std::string address;
 };
 
+// Fetches the files that the worker lacks of a group. A large group takes several tasks.
 struct CopyTask {
-  SegmentId id = 0;
+  GroupId id = 0;
   uint64_t size = 0;
-  ReplicaSource source;
-  uint64_t bytes_per_second = 0;  // 0 for no limit.
+  bool is_single_segment = true;
+  std::vector<ReplicaSource> sources;  // The members take turns among them.
+  uint64_t bytes_per_second = 0;       // 0 for no limit.
 };
 
 struct VerifyTask {
-  SegmentId id = 0;
-};
-
-struct RewriteRun {
-  uint64_t row_count = 0;
-  bool is_kept = true;
+  GroupId id = 0;
 };
 
 struct RewriteInput {
-  SegmentInfo info;
-  std::vector<RewriteRun> runs;  // They cover all rows, in order.
-  ReplicaSource source;
+  GroupId group = 0;
+  GroupMember member;
+  std::vector<WorkerId> holders;  // In the order in which to try them.
 };
 
-// Concatenates the kept rows of `inputs` that pass `filter` into one new segment.
+// Concatenates the rows of `inputs` that `rule` keeps into one new segment.
 struct RewriteTask {
   uint32_t word_count = 0;
-  TimeFilter filter;
+  uint32_t time_word = 0;
+  DeletionRule rule;
+  std::optional<Word> inserted_time;  // If set, the inputs lack the time word, and every row gets this time.
   std::vector<RewriteInput> inputs;
+  std::map<WorkerId, std::string> addresses;  // Of the inputs' holders.
   SegmentPlacement placement;
+  uint32_t retry_count = 0;  // Each retry waits longer for the peer, which may be slow rather than paused.
 };
 
-using StorageTask = std::variant<CopyTask, VerifyTask, RewriteTask>;
+// Makes the group `id` from the members of the worker's own `sources` that `rule` leaves whole. It copies no data, and
+// has the same outcome on every replica.
+struct AssembleTask {
+  GroupId id = 0;
+  std::vector<DatasetGroup> sources;
+  DeletionRule rule;
+  // Of `slice_count` equal ranges of the sources' members, only this one is used.
+  uint32_t slice_index = 0;
+  uint32_t slice_count = 1;
+};
+
+using StorageTask = std::variant<CopyTask, VerifyTask, RewriteTask, AssembleTask>;
 
 struct StorageTaskResult {
   uint64_t task_id = 0;
   std::optional<std::string> error;
-  std::optional<std::pair<SegmentId, WorkerId>> damaged_source;
-  // Of a rewrite: the segment, unless no row was kept, and the rows kept of each input run.
-  std::optional<UploadedSegment> segment;
-  std::vector<uint64_t> run_row_counts;
+  std::vector<std::pair<GroupId, WorkerId>> damaged_sources;
+  bool is_unfinished = false;  // Of a copy: members remain.
+  // Of a rewrite or an assembly: the new group, unless no row was kept.
+  std::optional<DatasetGroup> group;
+  std::vector<ReplicaReceipt> receipts;
+  // Of an assembly: the members that `rule` deletes in part, which the new group lacks.
+  std::vector<GroupMember> split_members;
+  bool is_source_unchanged = false;  // The rule deletes nothing from the only source, so no group was made.
 };
 
 // A worker runs one task at a time, so a task that this request does not report was lost.
@@ -120,6 +136,16 @@ struct NextStorageTaskRequest {
   WorkerId worker = 0;
   uint64_t incarnation = 0;
   StorageTaskResult result;
+};
+
+// Streams a range of one file of a group, complete or not. The payload ends early at the end of the file.
+struct ReadGroupFileRequest {
+  static constexpr std::string_view kMethod = "group.read_file";
+  using Response = EmptyMessage;
+  GroupId group = 0;
+  std::optional<SegmentId> member;  // nullopt for the member list.
+  uint64_t offset = 0;
+  uint64_t size = UINT64_MAX;
 };
 
 // For `cluster recover`. The payload is the worker's stream of commit records.

@@ -7,7 +7,7 @@
 namespace tercet {
 namespace {
 
-constexpr int kUploadProtocolVersion = 1;
+constexpr int kUploadProtocolVersion = 2;
 constexpr uint64_t kMaxSegmentRowCount = 1 << 20;
 // Below this size a segment's fixed costs, two fsyncs per copy among them, exceed the cost of its rows.
 constexpr uint64_t kEfficientSegmentRowCount = 1 << 15;
@@ -22,6 +22,15 @@ uint64_t choose_segment_row_count(uint64_t record_count, size_t worker_count) {
                divide_rounding_up(rows_per_worker, kMaxSegmentRowCount));
   return std::max<uint64_t>(divide_rounding_up(rows_per_worker, segment_count * kMaxBlockRowCount), 1) *
          kMaxBlockRowCount;
+}
+
+uint64_t choose_ingest_segment_row_count(uint64_t ingest_record_count, uint64_t other_record_count,
+                                         size_t worker_count) {
+  const uint64_t max_row_count = choose_segment_row_count(ingest_record_count + other_record_count, worker_count);
+  // The count is an estimate, so a lone segment gets all the room that the dataset allows.
+  if (ingest_record_count <= max_row_count) return max_row_count;
+  const uint64_t segment_count = divide_rounding_up(ingest_record_count, max_row_count);
+  return divide_rounding_up(ingest_record_count, segment_count * kMaxBlockRowCount) * kMaxBlockRowCount;
 }
 
 std::vector<std::expected<ReplicaReceipt, Error>> write_replicas(RpcClient& client, WriteSegmentRequest request,

@@ -4,26 +4,31 @@
 
 #include <expected>
 
+#include "catalog/dataset_group.h"
+#include "catalog/ingest_provenance.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
-#include "storage/stored_segment.h"
 
 namespace tercet {
 
 using UploadId = uint64_t;
 
 inline constexpr size_t kSegmentIndexBitCount = 22;
-inline constexpr size_t kMaxBatchSegmentCount = 200'000;
+inline constexpr size_t kMaxIngestSegmentCount = 200'000;
 inline constexpr size_t kMaxPlacementCount = 1024;  // Per request.
 inline constexpr size_t kSegmentChunkBytes = 256 * kKiB;
-// The number of machines that hold a segment, and a commit record, before an acknowledgement.
+// The number of racks, or without racks of machines, that hold a segment and a commit record before an acknowledgement.
 inline constexpr size_t kAcknowledgedCopyCount = 2;
 
 constexpr SegmentId make_segment_id(UploadId upload, uint64_t index) { return upload << kSegmentIndexBitCount | index; }
 constexpr UploadId get_upload_id(SegmentId id) { return id >> kSegmentIndexBitCount; }
 
-// Returns the rows per segment that spread `record_count` records evenly over `worker_count` workers.
+// Returns the rows per segment that spread a dataset of `record_count` records evenly over `worker_count` workers.
 uint64_t choose_segment_row_count(uint64_t record_count, size_t worker_count);
+// Returns the rows per segment of an ingest into a dataset that has `other_record_count` records besides: the ingest is
+// divided evenly into as few segments as the dataset's size allows.
+uint64_t choose_ingest_segment_row_count(uint64_t ingest_record_count, uint64_t other_record_count,
+                                         size_t worker_count);
 
 // Writes the payload at `offset` of a worker's incoming file. The chunk that reaches `size` publishes the file.
 struct WriteSegmentRequest {
@@ -43,40 +48,52 @@ std::vector<std::expected<ReplicaReceipt, Error>> write_replicas(RpcClient& clie
                                                                  const std::function<ByteSpan(uint64_t)>& read_chunk,
                                                                  const CallOptions& options);
 
-struct UploadedSegment {
-  StoredSegment stored;
-  WordBounds time_bounds;  // Of the time word; meaningless if the schema has none.
+struct UploadedGroup {
+  GroupInfo info;
+  GroupPlacement placement;  // Without `replica_count`.
+  std::vector<ReplicaReceipt> receipts;
 };
 
 // The requests below go to the leader as POST kRoute, wrapped by wrap_message.
 Json wrap_message(ByteSpan message);
 Bytes unwrap_message(const Json& document);
 
-// Addresses on distinct machines: a copyset first, then fallbacks.
-using PlacementAddresses = std::vector<std::string>;
+struct PlacementOffer {
+  GroupPlacement placement;
+  std::vector<std::string> addresses;  // On distinct machines: the copyset's available workers first, then fallbacks.
+};
+
+struct DescribeDatasetRequest {
+  static constexpr std::string_view kRoute = "/v1/uploads/describe";
+  using Response = std::optional<DatasetDefaults>;
+  std::string dataset;
+};
 
 struct OpenUploadRequest {
   static constexpr std::string_view kRoute = "/v1/uploads/open";
   struct Response {
-    UploadId upload = 0;  // 0 if the batch ID is already committed: the client then sends only its checksum.
+    UploadId upload = 0;  // 0 if an ingest with this ID is stored: the client then sends only its checksum.
     uint64_t lease_milliseconds = 0;
     uint32_t worker_count = 0;
     uint32_t copy_count = 0;
     Word watermark = 0;
-    std::vector<PlacementAddresses> placements;
+    uint64_t other_record_count = 0;  // Of the dataset and of its other open uploads.
+    std::vector<PlacementOffer> offers;
   };
   std::string dataset;
-  std::string batch_id;
+  std::string ingest_id;
   Schema schema;
   uint32_t replica_count = 0;  // 0 for the dataset's.
   uint64_t estimated_record_count = 0;
+  bool has_explicit_id = true;  // If not, a file that a live ingest has stored is refused.
 };
 
 // Renews the lease, and places `segment_count` more segments.
 struct ExtendUploadRequest {
   static constexpr std::string_view kRoute = "/v1/uploads/extend";
   struct Response {
-    std::vector<PlacementAddresses> placements;
+    uint64_t other_record_count = 0;  // 0 if an earlier leader opened the upload.
+    std::vector<PlacementOffer> offers;
   };
   UploadId upload = 0;
   uint32_t segment_count = 0;
@@ -91,15 +108,17 @@ struct CommitUploadRequest {
     uint64_t sequence = 0;
     uint64_t record_count = 0;
     uint64_t expired_record_count = 0;
+    bool is_restored = false;  // The upload replaced the records of an ingest that had lost every copy of some.
   };
   UploadId upload = 0;
-  OpenUploadRequest batch;
+  OpenUploadRequest ingest;
   Word watermark = 0;  // The one that the client applied.
   // The count and multiset checksum of the input, expired records included.
   uint64_t input_record_count = 0;
   uint64_t input_checksum = 0;
   RecordSummary summary;
-  std::vector<UploadedSegment> segments;
+  IngestProvenance provenance;
+  std::vector<UploadedGroup> groups;
 };
 
 struct AbortUploadRequest {

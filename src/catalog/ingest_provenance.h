@@ -1,9 +1,8 @@
 #pragma once
 
-#include <cstdint>
 #include <map>
-#include <string>
-#include <vector>
+
+#include "record/schema.h"
 
 namespace tercet {
 
@@ -22,6 +21,12 @@ struct IngestProvenance {
   std::vector<InputFileDigest> files;
   std::string timezone;                            // If not empty, the dataset remembers it for later ingests.
   std::map<uint32_t, std::string> exporter_names;  // By the exporter_id that was derived from the name.
+};
+
+// What an ingest takes from its dataset unless the user overrides it.
+struct DatasetDefaults {
+  Schema schema;
+  std::string timezone;  // Empty if no ingest has given one.
 };
 
 }  // namespace tercet

@@ -1,11 +1,9 @@
 // tercet dataset list|describe|undo|expire|compact|drop, and tercet storage status|configure.
 #include <print>
 
-#include "base/hash.h"
 #include "base/units.h"
-#include "cli/batch_runner.h"
+#include "cli/command.h"
 #include "cli/terminal.h"
-#include "record/value.h"
 #include "rpc/http.h"
 
 namespace tercet {
@@ -16,6 +14,7 @@ struct DatasetArguments {
   std::string batch_id;
   std::string time;
   bool is_future_allowed = false;
+  bool is_emptying_allowed = false;
   bool is_net = false;
 };
 
@@ -66,6 +65,7 @@ void describe_dataset(CommandContext& context, const DatasetArguments& arguments
                                                                     {"SEQUENCE", "sequence"},
                                                                     {"COMMITTED", "commit_time"},
                                                                     {"RECORDS", "record_count"},
+                                                                    {"CHECKSUM", "checksum"},
                                                                     {"UNDONE", "is_undone"}})));
 }
 
@@ -78,10 +78,11 @@ void print_snapshot_holders(CommandContext& context, uint64_t sequence) {
       batch_ids.push_back(batch.at("batch_id"));
   }
   if (batch_ids.empty()) return;
-  std::println(stderr,
-               "note: {} running or unsuccessful batches hold earlier snapshots, and so the removed files; an "
-               "unsuccessful one does for 24 hours, or until `tercet batch delete {}`",
-               batch_ids.size(), batch_ids.back());
+  std::println(
+      stderr,
+      "note: {} running or unsuccessful batches hold earlier snapshots, and so any removed files that they read; an "
+      "unsuccessful one does for 24 hours, or until `tercet batch delete {}`",
+      batch_ids.size(), batch_ids.back());
 }
 
 void run_operation(CommandContext& context, const std::string& name, std::string_view verb, const Json& body) {
@@ -106,13 +107,10 @@ void undo_batch(CommandContext& context, const DatasetArguments& arguments) {
 }
 
 void expire_records(CommandContext& context, const DatasetArguments& arguments) {
-  Word watermark = 0;
-  parse_value({TypeKind::kTimestamp}, arguments.time, std::span(&watermark, 1));
-  check_input(arguments.is_future_allowed || decode_i64(watermark) <= get_unix_milliseconds(),
-              "--before {} is in the future, so new records would be skipped until then; pass --allow-future if that "
-              "is intended",
-              arguments.time);
-  run_operation(context, arguments.name, "expire", {{"before", arguments.time}});
+  run_operation(context, arguments.name, "expire",
+                {{"before", arguments.time},
+                 {"allow_future", arguments.is_future_allowed},
+                 {"allow_empty", arguments.is_emptying_allowed}});
 }
 
 void drop_dataset(CommandContext& context, const DatasetArguments& arguments) {
@@ -121,22 +119,7 @@ void drop_dataset(CommandContext& context, const DatasetArguments& arguments) {
 }
 
 void compact_dataset(CommandContext& context, const DatasetArguments& arguments) {
-  if (!arguments.is_net) return run_operation(context, arguments.name, "compact", Json::object());
-  ClusterClient& cluster = context.get_cluster();
-  const Json schema = cluster.call_api("GET", get_dataset_target(arguments.name) + "/schema");
-  const Json job = {{"name", "net"}, {"kind", "sort"},         {"dataset", arguments.name},
-                    {"net", true},   {"on_unmatched", "keep"}, {"key", {schema.at("columns").at(0).at("name")}}};
-  const std::string target = get_batch_target("compact-" + generate_random_id());
-  Json batch = cluster.call_api("PUT", target, {{"manifest", {{"jobs", Json::array({job})}}}, {"is_streaming", false}});
-  while (batch.at("is_finished") == false) batch = cluster.call_api("GET", target + "?details=0&wait_ms=500");
-  const Json& outcome = batch.at("jobs").at(0);
-  if (outcome.at("state") != "succeeded") {
-    throw_error(ErrorCode::kConflict, "the dataset is unchanged, because its net sort did not succeed: {}",
-                format_field("error", outcome.at("error")));
-  }
-  run_operation(context, arguments.name, "replace",
-                {{"job_id", outcome.at("job_id")}, {"sequence", outcome.at("snapshot").at("sequence")}});
-  cluster.call_api("DELETE", target);
+  run_operation(context, arguments.name, "compact", {{"net", arguments.is_net}});
 }
 
 void show_storage_status(CommandContext& context) {
@@ -178,6 +161,7 @@ void add_dataset_commands(CLI::App& app, CommandContext& context) {
       add_command("expire", "Remove the records before a time, and skip such records from now on", expire_records);
   expire->add_option("--before", arguments->time, "ISO 8601; compared with the first timestamp column")->required();
   expire->add_flag("--allow-future", arguments->is_future_allowed, "Accept a time that has not passed");
+  expire->add_flag("--allow-empty", arguments->is_emptying_allowed, "Accept a time that removes every record");
   add_command("compact", "Merge small segments now", compact_dataset)
       ->add_flag("--net", arguments->is_net,
                  "Cancel retractions against equal records instead; this ends undo for earlier batches");

@@ -8,6 +8,7 @@
 #include "client/ingest_uploader.h"
 #include "record/checksum.h"
 #include "record/codec.h"
+#include "record/value.h"
 #include "rpc/http.h"
 #include "storage/block_packer.h"
 
@@ -15,8 +16,21 @@ namespace tercet {
 namespace {
 
 // A segment stays in memory until it is durable, so that any replica can be replaced. All threads share this limit.
-constexpr size_t kOpenSegmentBytes = 128 * kMiB;
+constexpr size_t kOpenSegmentBytes = 256 * kMiB;
 constexpr size_t kMaxSegmentBytes = 64 * kMiB;
+constexpr int64_t kDayMilliseconds = 86'400'000;
+constexpr size_t kMaxLateRowDivisor = 4;
+
+// Returns the start of the day of most rows, if a few rows are from earlier days, as late retractions are.
+std::optional<Word> find_late_time_limit(std::span<const Word> times) {
+  std::array samples{times[times.size() / 4], times[times.size() / 2], times[times.size() * 3 / 4]};
+  std::ranges::sort(samples);
+  const auto time_of_day =
+      static_cast<Word>((decode_i64(samples[1]) % kDayMilliseconds + kDayMilliseconds) % kDayMilliseconds);
+  const Word limit = samples[1] - std::min(samples[1], time_of_day);
+  const auto late_count = static_cast<size_t>(std::ranges::count_if(times, [&](Word time) { return time < limit; }));
+  return late_count > 0 && late_count <= times.size() / kMaxLateRowDivisor ? std::optional(limit) : std::nullopt;
+}
 
 }  // namespace
 
@@ -36,40 +50,63 @@ struct IngestSession::State {
 
   State(ClusterClient& cluster_client, const IngestOptions& options)
       : cluster(cluster_client),
-        batch{options.dataset, options.batch_id, options.schema, options.replica_count.value_or(0),
-              options.estimated_record_count},
+        ingest{options.dataset,
+               options.batch_id,
+               options.schema,
+               options.replica_count.value_or(0),
+               options.estimated_record_count,
+               options.has_explicit_batch_id},
         word_count(options.schema.get_word_count()),
-        upload(call_upload_route(cluster, batch)),
+        upload(call_upload_route(cluster, ingest)),
         filter{find_time_word(options.schema).value_or(0), upload.watermark} {
     if (upload.upload != 0) uploader.emplace(cluster, upload);
   }
 
-  Encoder& get_encoder() {
+  Encoder& get_encoder(bool is_for_late_rows = false) {
     const std::scoped_lock lock(mutex);
-    Encoder& encoder = encoders.try_emplace(std::this_thread::get_id(), *this).first->second;
+    Encoder& encoder = encoders.try_emplace({std::this_thread::get_id(), is_for_late_rows}, *this).first->second;
     encoder_count = encoders.size();
     return encoder;
+  }
+
+  // Late rows get segments of their own, or every segment would span many days, which defeats pruning and expiry.
+  void pack_block(Encoder& encoder, BlockView& block) {
+    const std::span times(block.get_words(filter.time_word), block.get_row_count());
+    const std::optional<Word> limit = has_time_word ? find_late_time_limit(times) : std::nullopt;
+    if (!limit) {
+      encoder.packer.append_unordered(block);
+      return;
+    }
+    Encoder& late_encoder = get_encoder(true);
+    for (size_t begin = 0, end = 0; begin < times.size(); begin = end) {
+      const bool is_late = times[begin] < *limit;
+      while (end < times.size() && (times[end] < *limit) == is_late) ++end;
+      (is_late ? late_encoder : encoder).packer.append_rows(block, begin, end);
+    }
   }
 
   void encode_block(Encoder& encoder, BlockView& block) {
     EncodedSegment& segment = encoder.segment;
     if (!encoder.writer) {
       const uint64_t index = segment_count++;
-      if (index >= kMaxBatchSegmentCount) {
+      if (index >= kMaxIngestSegmentCount) {
         throw_error(ErrorCode::kInvalidInput,
-                    "a batch is limited to {} segments; ingest these files in several batches", kMaxBatchSegmentCount);
+                    "a batch is limited to {} segments; ingest these files in several batches", kMaxIngestSegmentCount);
       }
-      encoder.writer.emplace(get_unlimited_budget(), make_segment_id(upload.upload, index), word_count, true,
-                             [this, &segment](ByteSpan bytes) { uploader->append_bytes(segment, bytes); });
+      encoder.writer.emplace(
+          get_unlimited_budget(), make_segment_id(upload.upload, index), word_count, true,
+          [this, &segment](ByteSpan bytes) { uploader->append_bytes(segment, bytes); }, kMaxSegmentFrameBytes);
     }
     const size_t row_count = block.get_row_count();
     segment.time_bounds =
         merge_bounds(segment.time_bounds, compute_bounds({block.get_words(filter.time_word), row_count}));
-    encoder.summary.add_block(batch.schema, block);
+    encoder.summary.add_block(ingest.schema, block);
     encoder.writer->append_block(block);
     segment.info.record_count += row_count;
-    const uint64_t expected_record_count = std::max(batch.estimated_record_count, encoded_record_count += row_count);
-    if (segment.info.record_count >= choose_segment_row_count(expected_record_count, upload.worker_count) ||
+    const uint64_t expected_record_count = std::max(ingest.estimated_record_count, encoded_record_count += row_count);
+    if (segment.info.record_count >= choose_ingest_segment_row_count(expected_record_count,
+                                                                     uploader->get_other_record_count(),
+                                                                     upload.worker_count) ||
         segment.chunks.size() * kSegmentChunkBytes >= std::min(kOpenSegmentBytes / encoder_count, kMaxSegmentBytes)) {
       finish_segment(encoder);
     }
@@ -83,16 +120,17 @@ struct IngestSession::State {
   }
 
   ClusterClient& cluster;
-  const OpenUploadRequest batch;
+  const OpenUploadRequest ingest;
   const size_t word_count;
   const OpenUploadRequest::Response upload;
   const TimeFilter filter;
+  const bool has_time_word = find_time_word(ingest.schema).has_value();
   std::optional<SegmentUploader> uploader;  // Absent for a repeated batch ID.
   std::atomic<uint64_t> segment_count = 0;
   std::atomic<uint64_t> encoded_record_count = 0;
   std::atomic<size_t> encoder_count = 0;
   std::mutex mutex;
-  std::map<std::thread::id, Encoder> encoders;
+  std::map<std::pair<std::thread::id, bool>, Encoder> encoders;  // By thread, and whether for late rows.
   bool is_commit_sent = false;
 };
 
@@ -106,9 +144,7 @@ std::optional<Schema> find_dataset_schema(ClusterClient& cluster, const std::str
 }
 
 std::optional<DatasetDefaults> find_dataset_defaults(ClusterClient& cluster, const std::string& dataset) {
-  return find_dataset_schema(cluster, dataset).transform([](Schema schema) {
-    return DatasetDefaults{std::move(schema)};
-  });
+  return call_upload_route(cluster, DescribeDatasetRequest{dataset});
 }
 
 IngestSession::IngestSession(ClusterClient& cluster, IngestOptions options) {
@@ -127,16 +163,21 @@ IngestSession::~IngestSession() {
   }
 }
 
-void IngestSession::append_block(BlockView& block) {
-  if (block.get_row_count() == 0) return;
+uint64_t IngestSession::append_block(BlockView& block) {
+  if (block.get_row_count() == 0) return 0;
   State::Encoder& encoder = state_->get_encoder();
   encoder.input_record_count += block.get_row_count();
-  encoder.input_checksum += compute_multiset_checksum(block, state_->word_count);
-  if (state_->uploader) encoder.packer.append_unordered(block);
+  const uint64_t checksum = compute_multiset_checksum(block, state_->word_count);
+  encoder.input_checksum += checksum;
+  if (state_->uploader) state_->pack_block(encoder, block);
+  return checksum;
 }
 
-IngestReceipt IngestSession::commit_batch(const IngestProvenance& /*provenance*/) {
-  CommitUploadRequest request{state_->upload.upload, state_->batch, state_->upload.watermark};
+IngestReceipt IngestSession::commit_batch(const IngestProvenance& provenance) {
+  CommitUploadRequest request{.upload = state_->upload.upload,
+                              .ingest = state_->ingest,
+                              .watermark = state_->upload.watermark,
+                              .provenance = provenance};
   std::vector<State::Encoder*> encoders;
   for (State::Encoder& encoder : state_->encoders | std::views::values) encoders.push_back(&encoder);
   // Placement is round-robin, so the last, short segments balance best in order of size.
@@ -148,12 +189,13 @@ IngestReceipt IngestSession::commit_batch(const IngestProvenance& /*provenance*/
     request.input_checksum += encoder->input_checksum;
     request.summary.merge_summary(encoder->summary);
   }
-  if (state_->uploader) request.segments = state_->uploader->finish_uploads();
+  if (state_->uploader) request.groups = state_->uploader->finish_uploads();
   evaluate_failpoint("ingest.before_commit");
   state_->is_commit_sent = true;
   CommitUploadRequest::Response response;
   while (!response.is_finished) response = call_upload_route(state_->cluster, request);
-  return {response.sequence, response.record_count, response.expired_record_count, response.is_duplicate};
+  return {response.sequence, response.record_count, response.expired_record_count, response.is_duplicate,
+          response.is_restored};
 }
 
 }  // namespace tercet

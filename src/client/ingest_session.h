@@ -20,29 +20,25 @@ struct IngestReceipt {
   uint64_t record_count = 0;
   uint64_t expired_record_count = 0;  // Skipped, because their time is below the dataset's watermark.
   bool is_duplicate = false;
+  bool is_restored = false;  // A duplicate whose records had no copy left, and are stored again.
 };
 
 // Returns the schema of `dataset`, if it exists.
 std::optional<Schema> find_dataset_schema(ClusterClient& cluster, const std::string& dataset);
 
-// What an ingest takes from its dataset unless the user overrides it.
-struct DatasetDefaults {
-  Schema schema;
-  std::string timezone;  // Empty if no ingest has given one.
-};
-
 // Returns nullopt if `dataset` does not exist.
 std::optional<DatasetDefaults> find_dataset_defaults(ClusterClient& cluster, const std::string& dataset);
 
-// One atomic batch. It rides through worker and leader failures, and stores nothing unless commit_batch is called.
+// One atomic ingest. It rides through worker and leader failures, and stores nothing unless commit_batch is called.
 class IngestSession {
  public:
   IngestSession(ClusterClient& cluster, IngestOptions options);
   ~IngestSession();
 
-  // Encodes on the calling thread and uploads in bounded memory. Many threads may call it at once.
-  void append_block(BlockView& block);
-  // On return the batch is on two machines, in the catalog and in the replicas' commit records.
+  // Encodes on the calling thread and uploads in bounded memory. Many threads may call it at once. Returns the
+  // block's multiset checksum.
+  uint64_t append_block(BlockView& block);
+  // On return the records are on two machines, in the catalog and in the replicas' commit records.
   IngestReceipt commit_batch(const IngestProvenance& provenance = {});
 
  private:

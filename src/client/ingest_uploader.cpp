@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxPendingBytes = 64 * kMiB;
 constexpr size_t kMaxThreadCount = 32;
+// Each renewal also tells of concurrent ingests, which allow larger segments.
+constexpr Duration kMaxRenewalInterval = 1s;
 
 // A worker that does not answer in time is replaced by another; each further pass doubles the timeout.
 constexpr Duration kFirstWriteTimeout = 2s;
@@ -21,9 +23,11 @@ SegmentUploader::SegmentUploader(ClusterClient& cluster, const OpenUploadRequest
     : cluster_(cluster),
       upload_(upload.upload),
       copy_count_(upload.copy_count),
-      placements_(upload.placements),
-      unused_placement_count_(placements_.size()) {
-  threads_.emplace_back(&SegmentUploader::run_lease_loop, this, Duration(upload.lease_milliseconds / 6));
+      other_record_count_(upload.other_record_count),
+      offers_(upload.offers),
+      unused_placement_count_(offers_.size()) {
+  threads_.emplace_back(&SegmentUploader::run_lease_loop, this,
+                        std::min(Duration(upload.lease_milliseconds / 6), kMaxRenewalInterval));
 }
 
 SegmentUploader::~SegmentUploader() {
@@ -62,7 +66,7 @@ void SegmentUploader::submit_segment(EncodedSegment segment) {
   condition_.notify_all();
 }
 
-std::vector<UploadedSegment> SegmentUploader::finish_uploads() {
+std::vector<UploadedGroup> SegmentUploader::finish_uploads() {
   std::unique_lock lock(mutex_);
   condition_.wait(lock, [&] { return failure_ || pending_count_ == 0; });
   if (failure_) std::rethrow_exception(failure_);
@@ -78,7 +82,8 @@ void SegmentUploader::record_failure(std::exception_ptr failure) {
 
 void SegmentUploader::run_lease_loop(Duration interval) try {
   while (sleep_unless_stopped(interval, stop_source_.get_token())) {
-    call_upload_route(cluster_, ExtendUploadRequest{upload_});
+    const uint64_t record_count = call_upload_route(cluster_, ExtendUploadRequest{upload_}).other_record_count;
+    other_record_count_ = std::max(other_record_count_.load(), record_count);
   }
 } catch (...) {
   record_failure(std::current_exception());
@@ -92,9 +97,9 @@ void SegmentUploader::run_upload_loop() try {
     EncodedSegment segment = std::move(queue_.front());
     queue_.pop_front();
     lock.unlock();
-    std::vector<ReplicaReceipt> receipts = upload_segment(segment);
+    UploadedGroup group = upload_segment(segment);
     lock.lock();
-    uploaded_.push_back({{segment.info, std::move(receipts)}, segment.time_bounds});
+    uploaded_.push_back(std::move(group));
     pending_bytes_ -= segment.chunks.size() * kSegmentChunkBytes;
     --pending_count_;
     std::ranges::move(segment.chunks, std::back_inserter(free_chunks_));
@@ -104,24 +109,25 @@ void SegmentUploader::run_upload_loop() try {
   record_failure(std::current_exception());
 }
 
-// Segments differ in size, so each goes to the offered placement whose workers have the least of this batch, counting
+// Segments differ in size, so each goes to the offered placement whose workers have the least of this ingest, counting
 // both the first two copies and all three. Addresses that failed recently come last.
-PlacementAddresses SegmentUploader::choose_placement(uint64_t size, bool is_retry) {
+PlacementOffer SegmentUploader::choose_placement(uint64_t size, bool is_retry) {
   const std::scoped_lock lock(placement_mutex_);
   if (is_retry || unused_placement_count_ == 0) {
     const auto count = static_cast<uint32_t>(std::clamp<size_t>(placed_segment_count_, 1, kMaxPlacementCount));
-    placements_ = call_upload_route(cluster_, ExtendUploadRequest{upload_, count}).placements;
-    unused_placement_count_ = placements_.size();
+    offers_ = call_upload_route(cluster_, ExtendUploadRequest{upload_, count}).offers;
+    unused_placement_count_ = offers_.size();
   }
   --unused_placement_count_;
   ++placed_segment_count_;
   std::erase_if(failure_times_, [](const auto& entry) { return Clock::now() - entry.second > kAvoidanceDuration; });
-  for (PlacementAddresses& addresses : placements_) {
+  for (PlacementOffer& offer : offers_) {
     if (failure_times_.empty()) break;
-    std::ranges::stable_partition(addresses,
+    std::ranges::stable_partition(offer.addresses,
                                   [&](const std::string& address) { return !failure_times_.contains(address); });
   }
-  const auto add_load = [&](const PlacementAddresses& addresses, uint64_t added_bytes) {
+  const auto add_load = [&](const PlacementOffer& offer, uint64_t added_bytes) {
+    const std::vector<std::string>& addresses = offer.addresses;
     uint64_t load = 0;
     for (size_t rank = 0; rank < std::min(addresses.size(), kAcknowledgedCopyCount + 1); ++rank) {
       WorkerShare& share = shares_[addresses[rank]];
@@ -130,13 +136,12 @@ PlacementAddresses SegmentUploader::choose_placement(uint64_t size, bool is_retr
     }
     return load;
   };
-  const auto best =
-      std::ranges::min_element(placements_, {}, [&](const auto& addresses) { return add_load(addresses, 0); });
+  const auto best = std::ranges::min_element(offers_, {}, [&](const auto& offer) { return add_load(offer, 0); });
   add_load(*best, size);
   return *best;
 }
 
-std::vector<ReplicaReceipt> SegmentUploader::upload_segment(const EncodedSegment& segment) {
+UploadedGroup SegmentUploader::upload_segment(const EncodedSegment& segment) {
   const auto read_chunk = [&](uint64_t offset) { return ByteSpan(segment.chunks[offset / kSegmentChunkBytes]); };
   const Clock::time_point deadline = Clock::now() + kSegmentTimeout;
   CallOptions options{kFirstWriteTimeout, stop_source_.get_token()};
@@ -144,8 +149,10 @@ std::vector<ReplicaReceipt> SegmentUploader::upload_segment(const EncodedSegment
   std::vector<std::string> holders;
   Error last_error(ErrorCode::kUnavailable, "no worker is available");
   size_t disk_failure_pass_count = 0;
+  GroupPlacement placement;
   for (bool is_retry = false;; is_retry = true) {
-    PlacementAddresses candidates = choose_placement(segment.info.size, is_retry);
+    auto [offered_placement, candidates] = choose_placement(segment.info.size, is_retry);
+    if (receipts.empty()) placement = offered_placement;
     std::erase_if(candidates, [&](const std::string& address) { return std::ranges::contains(holders, address); });
     bool has_unreachable_worker = false;
     for (std::span remaining(candidates); !remaining.empty();) {
@@ -164,7 +171,9 @@ std::vector<ReplicaReceipt> SegmentUploader::upload_segment(const EncodedSegment
         const std::scoped_lock lock(placement_mutex_);
         failure_times_[targets[index]] = Clock::now();
       }
-      if (receipts.size() == copy_count_) return receipts;
+      if (receipts.size() == copy_count_) {
+        return {make_single_segment_group(segment.info, segment.time_bounds), placement, std::move(receipts)};
+      }
     }
     if (!has_unreachable_worker) ++disk_failure_pass_count;
     if (disk_failure_pass_count == kMaxDiskFailurePassCount || Clock::now() > deadline) {

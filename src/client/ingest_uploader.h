@@ -36,7 +36,9 @@ class SegmentUploader {
   // Blocks while too many bytes await their upload. Throws the error of any earlier upload.
   void submit_segment(EncodedSegment segment);
   // Waits until every submitted segment is durable on two machines.
-  std::vector<UploadedSegment> finish_uploads();
+  std::vector<UploadedGroup> finish_uploads();
+  // Returns the leader's latest count of the records that the dataset has or expects from other ingests.
+  uint64_t get_other_record_count() const { return other_record_count_; }
 
  private:
   struct WorkerShare {
@@ -46,17 +48,18 @@ class SegmentUploader {
 
   void run_upload_loop();
   void run_lease_loop(Duration interval);
-  std::vector<ReplicaReceipt> upload_segment(const EncodedSegment& segment);
-  PlacementAddresses choose_placement(uint64_t size, bool is_retry);
+  UploadedGroup upload_segment(const EncodedSegment& segment);
+  PlacementOffer choose_placement(uint64_t size, bool is_retry);
   void record_failure(std::exception_ptr failure);
 
   ClusterClient& cluster_;
   const UploadId upload_;
   const size_t copy_count_;
   std::stop_source stop_source_;
+  std::atomic<uint64_t> other_record_count_;
 
   std::mutex placement_mutex_;
-  std::vector<PlacementAddresses> placements_;
+  std::vector<PlacementOffer> offers_;
   size_t unused_placement_count_;  // Until the leader is asked for current placements.
   size_t placed_segment_count_ = 0;
   std::unordered_map<std::string, WorkerShare> shares_;     // By address.
@@ -68,7 +71,7 @@ class SegmentUploader {
   std::vector<Bytes> free_chunks_;
   size_t pending_bytes_ = 0;
   size_t pending_count_ = 0;
-  std::vector<UploadedSegment> uploaded_;
+  std::vector<UploadedGroup> uploaded_;
   std::exception_ptr failure_;
   std::vector<std::jthread> threads_;
 };

@@ -31,12 +31,12 @@ class BlockPacker {
   size_t append_rows(BlockView& source, size_t begin, size_t end);
   // The same for all rows, except that a full block is consumed at once, ahead of any buffered rows.
   size_t append_unordered(BlockView& source);
+  // Appends the rows in [`begin`, `end`) whatever their times.
+  void copy_rows(BlockView& source, size_t begin, size_t end);
   // Consumes the buffered rows as a short block.
   void flush_rows();
 
  private:
-  void copy_rows(BlockView& source, size_t begin, size_t end);
-
   Block block_;
   TimeFilter filter_;
   std::function<void(BlockView&)> consume_;

@@ -15,19 +15,6 @@ namespace fs = std::filesystem;
 
 constexpr auto kIncomingFileTimeout = 10min;
 
-std::string format_file_name(SegmentId id) { return std::format("{:016x}.segment", id); }
-
-std::optional<SegmentId> parse_file_name(const std::string& name) {
-  SegmentId id = 0;
-  std::from_chars(name.data(), name.data() + name.size(), id, 16);
-  return name == format_file_name(id) ? std::optional(id) : std::nullopt;
-}
-
-void verify_identity(const Path& path, SegmentId id) {
-  const SegmentId actual_id = verify_segment_file(path).id;
-  if (actual_id != id) throw_error(ErrorCode::kCorrupt, "{} holds segment {}, not {}", path.string(), actual_id, id);
-}
-
 void remove_file_on_error(const Path& path, const std::function<void()>& function) {
   try {
     function();
@@ -41,14 +28,23 @@ void delete_files_older_than(const Path& directory, std::chrono::seconds age) {
   for (const auto& entry : fs::directory_iterator(directory)) {
     std::error_code error;
     const auto write_time = entry.last_write_time(error);
-    if (!error && fs::file_time_type::clock::now() - write_time >= age) fs::remove(entry, error);
+    if (!error && fs::file_time_type::clock::now() - write_time >= age) fs::remove_all(entry, error);
   }
 }
 
 }  // namespace
 
-SegmentStore::SegmentStore(const Path& data_directory)
-    : segment_directory_(data_directory / "segments"),
+std::string format_stored_name(uint64_t id, std::string_view suffix) { return std::format("{:016x}{}", id, suffix); }
+
+std::optional<uint64_t> parse_stored_name(const std::string& name, std::string_view suffix) {
+  uint64_t id = 0;
+  std::from_chars(name.data(), name.data() + name.size(), id, 16);
+  return name == format_stored_name(id, suffix) ? std::optional(id) : std::nullopt;
+}
+
+SegmentStore::SegmentStore(const Path& data_directory, Verifier verifier)
+    : verifier_(std::move(verifier)),
+      segment_directory_(data_directory / "segments"),
       incoming_directory_(data_directory / "incoming"),
       quarantine_directory_(data_directory / "quarantine") {
   fs::remove_all(incoming_directory_);
@@ -58,10 +54,15 @@ SegmentStore::SegmentStore(const Path& data_directory)
   sync_directory(data_directory);  // A segment's fsync does not cover the name of segments/.
 }
 
-Path SegmentStore::get_segment_path(SegmentId id) const { return segment_directory_ / format_file_name(id); }
+Path SegmentStore::get_segment_path(SegmentId id) const { return segment_directory_ / format_stored_name(id); }
 
 Path SegmentStore::get_incoming_path(SegmentId id, uint64_t attempt_id) const {
   return incoming_directory_ / std::format("{:016x}-{:016x}", id, attempt_id);
+}
+
+void SegmentStore::verify_identity(const Path& path, SegmentId id) const {
+  const SegmentId actual_id = verifier_(path);
+  if (actual_id != id) throw_error(ErrorCode::kCorrupt, "{} holds segment {}, not {}", path.string(), actual_id, id);
 }
 
 void SegmentStore::check_free_space(uint64_t size) const {
@@ -133,7 +134,7 @@ void SegmentStore::quarantine_segment(SegmentId id) {
 
 void SegmentStore::restore_quarantined_segments() {
   for (const auto& entry : fs::directory_iterator(quarantine_directory_)) {
-    const std::optional<SegmentId> id = parse_file_name(entry.path().filename());
+    const std::optional<SegmentId> id = parse_stored_name(entry.path().filename());
     if (!id || fs::exists(get_segment_path(*id))) continue;
     try {
       // The file is already durable, and may be the last copy, so no error deletes it.
@@ -152,12 +153,12 @@ void SegmentStore::delete_stale_files(std::chrono::seconds quarantine_duration) 
 
 fs::directory_iterator SegmentStore::open_listing() const { return fs::directory_iterator(segment_directory_); }
 
-std::vector<SegmentFile> SegmentStore::read_listing(fs::directory_iterator& listing, size_t limit) const {
-  std::vector<SegmentFile> files;
+std::vector<ReplicaReport> SegmentStore::read_listing(fs::directory_iterator& listing, size_t limit) const {
+  std::vector<ReplicaReport> files;
   for (; listing != fs::directory_iterator() && files.size() < limit; ++listing) {
     std::error_code error;
     const uint64_t size = listing->file_size(error);
-    const std::optional<SegmentId> id = parse_file_name(listing->path().filename());
+    const std::optional<SegmentId> id = parse_stored_name(listing->path().filename());
     // An empty file is reported with a size that no segment has, so that the leader replaces it.
     if (id && !error) files.push_back({*id, std::max<uint64_t>(size, 1)});
   }
@@ -165,10 +166,10 @@ std::vector<SegmentFile> SegmentStore::read_listing(fs::directory_iterator& list
   return files;
 }
 
-std::vector<SegmentFile> SegmentStore::take_changes(size_t limit) {
+std::vector<ReplicaReport> SegmentStore::take_changes(size_t limit) {
   const std::scoped_lock lock(mutex_);
   const auto end = changes_.begin() + std::min(limit, changes_.size());
-  std::vector<SegmentFile> changes(changes_.begin(), end);
+  std::vector<ReplicaReport> changes(changes_.begin(), end);
   changes_.erase(changes_.begin(), end);
   return changes;
 }

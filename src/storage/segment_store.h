@@ -12,21 +12,33 @@ constexpr uint64_t get_disk_reserve_bytes(uint64_t total_bytes) {
   return std::min<uint64_t>(total_bytes / 50, 8 * kGiB);
 }
 
-// The state of one file of a SegmentStore.
-struct SegmentFile {
-  SegmentId id = 0;
-  uint64_t size = 0;  // 0 if the file is absent.
+// The state of a worker's copy of a segment group.
+struct ReplicaReport {
+  uint64_t id = 0;
+  uint64_t size = 0;        // 0 if the copy is absent or incomplete.
+  bool is_partial = false;  // The worker has some of the members.
 };
 
-// A worker's segment files. A file is written under incoming/, and gets its name in segments/ only when it is
-// verified and durable. Unknown and damaged files go to quarantine/. Thread-safe.
+// Returns "0123456789abcdef" followed by `suffix`.
+std::string format_stored_name(uint64_t id, std::string_view suffix = ".segment");
+std::optional<uint64_t> parse_stored_name(const std::string& name, std::string_view suffix = ".segment");
+
+// A worker's files that are groups by themselves. A file is written under incoming/, and gets its name in segments/
+// only when it is verified and durable. Unknown and damaged files go to quarantine/. Thread-safe.
 class SegmentStore {
  public:
+  // Checks a whole file and returns its ID. Throws kCorrupt.
+  using Verifier = std::function<SegmentId(const Path&)>;
+
   // Discards incomplete files.
-  explicit SegmentStore(const Path& data_directory);
+  explicit SegmentStore(
+      const Path& data_directory, Verifier verifier = [](const Path& path) { return verify_segment_file(path).id; });
 
   Path get_segment_path(SegmentId id) const;
   Path get_incoming_path(SegmentId id, uint64_t attempt_id) const;
+  const Path& get_quarantine_directory() const { return quarantine_directory_; }
+  // Throws kCorrupt unless the file at `path` is intact and has this ID.
+  void verify_identity(const Path& path, SegmentId id) const;
   // Throws kResourceExhausted if `size` more bytes would cut into the disk's reserve.
   void check_free_space(uint64_t size) const;
   // Verifies and fsyncs the file at `path` and moves it into the store. On failure the file is deleted, since a
@@ -44,19 +56,20 @@ class SegmentStore {
 
   std::filesystem::directory_iterator open_listing() const;
   // Returns up to `limit` files and advances `listing`. Their names are durable.
-  std::vector<SegmentFile> read_listing(std::filesystem::directory_iterator& listing, size_t limit) const;
+  std::vector<ReplicaReport> read_listing(std::filesystem::directory_iterator& listing, size_t limit) const;
   // Returns, oldest first, up to `limit` of the changes not yet taken.
-  std::vector<SegmentFile> take_changes(size_t limit);
+  std::vector<ReplicaReport> take_changes(size_t limit);
   bool has_changes() const;
 
  private:
   void move_into_store(const Path& path, SegmentId id, uint64_t size);
 
+  Verifier verifier_;
   Path segment_directory_;
   Path incoming_directory_;
   Path quarantine_directory_;
   mutable std::mutex mutex_;  // Keeps `changes_` in the order of the renames.
-  std::vector<SegmentFile> changes_;
+  std::vector<ReplicaReport> changes_;
 };
 
 }  // namespace tercet

@@ -62,7 +62,6 @@ struct LocalSegment {
 struct DatasetSnapshot {
   Schema schema;
   uint64_t sequence = 0;
-  std::vector<SegmentInfo> segments;  // In the same order on every leader.
   RecordSummary summary;
   std::vector<GroupInfo> groups;  // Ascending by ID, and so in the same order on every leader.
   Word watermark = 0;             // As of `sequence`; 0 if nothing had expired.

@@ -10,14 +10,15 @@
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "base/write_pacing.h"
+#include "catalog/ingest_index_file.h"
 #include "worker/storage/commit_log_store.h"
+#include "worker/storage/scrubber.h"
 #include "worker/storage/segment_tasks.h"
 
 namespace tercet {
 namespace {
 
 constexpr size_t kFilesPerRequest = 4096;
-constexpr size_t kMinScrubFileCount = 1000;  // A pass over fewer files ends sooner.
 constexpr Duration kSyncTimeout = kMaxStorageSyncInterval + 3s;
 constexpr Duration kPositionWriteInterval = 10s;
 constexpr Duration kCleanupInterval = 5s;
@@ -51,24 +52,25 @@ bool try_local_operation(std::string_view name, const std::function<void()>& fun
 struct StorageNode::State {
   State(const ProcessConfig& config, uint64_t incarnation, size_t memory_bytes, RpcClient& client,
         LeaderConnection& leader_connection)
-      : store(config.data_directory),
+      : store(config.data_directory, verify_stored_file),
+        groups(config.data_directory, store),
         commit_log(config.data_directory),
-        local{store, client, {config.index, incarnation}, memory_bytes},
+        local{store, groups, client, peer_failures, {config.index, incarnation}, memory_bytes},
         leader(leader_connection) {
     sync_directory(config.data_directory);
   }
 
   void write_chunk(const WriteSegmentRequest& request, ByteSpan payload);
   void add_handlers(RpcServer& server);
+  void delete_groups(std::span<const GroupDeletion> deletions);
   void run_sync_loop(const std::stop_token& stop_token);
   bool apply_response(const SyncStorageRequest::Response& response);
   void run_task_loop(const std::stop_token& stop_token);
   void run_assigned_tasks(const std::stop_token& stop_token);
-  // Paces the scrubber to verify every file once per `scrub_interval`. Needs `mutex`.
-  Duration get_scrub_delay() const { return Duration(scrub_interval) / std::max(scrub_file_count, kMinScrubFileCount); }
-  void scrub_next_segment();
 
   SegmentStore store;
+  GroupStore groups;
+  PeerFailures peer_failures;
   CommitLogStore commit_log;
   LocalStorage local;
   LeaderConnection& leader;
@@ -77,9 +79,7 @@ struct StorageNode::State {
   Clock::time_point position_write_time;
   Clock::time_point cleanup_time;
   // Used by the task thread.
-  std::filesystem::directory_iterator scrub_listing;
-  Clock::time_point scrub_time = Clock::now();
-  size_t scrub_file_count = 0;
+  Scrubber scrubber{store, groups};
 
   std::mutex mutex;
   std::condition_variable_any task_condition;
@@ -121,6 +121,15 @@ void StorageNode::State::add_handlers(RpcServer& server) {
         responder.send_response(get_file_location(*file),
                                 {.extents = {{file, 0, request.has_payload ? file->get_size() : 0}}});
       });
+  server.add_handler<ReadGroupFileRequest>(
+      HandlerKind::kBlocking, [this](ReadGroupFileRequest request, ByteSpan, Responder responder) {
+        const auto file = std::make_shared<File>(
+            File::open_for_reading(request.member ? groups.get_member_path(request.group, *request.member)
+                                                  : groups.get_member_list_path(request.group)));
+        const uint64_t size = file->get_size();
+        const uint64_t offset = std::min(request.offset, size);
+        responder.send_response(EmptyMessage{}, {.extents = {{file, offset, std::min(request.size, size - offset)}}});
+      });
   server.add_handler<ReadCommitPositionRequest>(HandlerKind::kBlocking,
                                                 [this](ReadCommitPositionRequest, ByteSpan, Responder responder) {
                                                   responder.send_response(commit_log.get_log_position());
@@ -131,17 +140,25 @@ void StorageNode::State::add_handlers(RpcServer& server) {
       });
 }
 
+void StorageNode::State::delete_groups(std::span<const GroupDeletion> deletions) {
+  const Clock::time_point deadline = Clock::now() + kMaxDeletionTime;
+  for (const auto [id, is_orphan] : deletions) {
+    if (groups.has_group(id)) {
+      is_orphan ? groups.quarantine_group(id) : groups.delete_group(id);
+    } else {
+      is_orphan ? store.quarantine_segment(id) : store.delete_segment(id);
+    }
+    if (Clock::now() > deadline) return;
+  }
+}
+
 // Returns false if a local operation failed. The leader repeats whatever the next request does not confirm.
 bool StorageNode::State::apply_response(const SyncStorageRequest::Response& response) {
   bool is_applied = try_local_operation("write_commit_records", [&] {
     if (response.chunk) commit_log.append_chunk(*response.chunk);
   });
   is_applied &= try_local_operation("delete_segments", [&] {
-    const Clock::time_point deadline = Clock::now() + kMaxDeletionTime;
-    for (const auto [id, is_orphan] : response.deletions) {
-      is_orphan ? store.quarantine_segment(id) : store.delete_segment(id);
-      if (Clock::now() > deadline) break;
-    }
+    delete_groups(response.deletions);
     if (response.quarantine_seconds == 0 || Clock::now() - cleanup_time < kCleanupInterval) return;
     cleanup_time = Clock::now();
     store.delete_stale_files(std::chrono::seconds(response.quarantine_seconds));
@@ -149,7 +166,10 @@ bool StorageNode::State::apply_response(const SyncStorageRequest::Response& resp
   is_applied &= try_local_operation("store_catalog_position", [&] {
     const HistoryPosition known = commit_log.get_known_position();
     const bool is_recovered = response.position.generation > known.generation;
-    if (is_recovered) store.restore_quarantined_segments();
+    if (is_recovered) {
+      store.restore_quarantined_segments();
+      groups.restore_quarantined_groups();
+    }
     if (is_recovered || response.is_position_urgent || response.is_commit_log_obsolete ||
         (response.position.sequence > known.sequence && Clock::now() - position_write_time >= kPositionWriteInterval)) {
       position_write_time = Clock::now();
@@ -175,7 +195,7 @@ void StorageNode::State::run_sync_loop(const std::stop_token& stop_token) {
       ++request.request_number;
       request.epoch = leader.get_epoch();
       commit_log.describe_history(request);
-      request.is_waiting_allowed = !store.has_changes();
+      request.is_waiting_allowed = !store.has_changes() && !groups.has_changes();
       std::stop_source cancellation;
       const auto cancel_call = [&] { cancellation.request_stop(); };
       const std::stop_callback on_stop(stop_token, cancel_call);
@@ -190,14 +210,16 @@ void StorageNode::State::run_sync_loop(const std::stop_token& stop_token) {
     }
     bool is_applied = apply_response(response);
     // The changes come first: the listing is read later, so it is the newer report.
-    request.files = store.take_changes(kFilesPerRequest);
+    request.replicas = store.take_changes(kFilesPerRequest);
+    request.replicas.append_range(groups.take_changes());
     const uint64_t inventory_id = std::exchange(request.inventory_id, 0);
     if (response.inventory_id != 0) {
       is_applied &= try_local_operation("list_segments", [&] {
         if (response.inventory_id != inventory_id || request.is_inventory_complete) listing = store.open_listing();
-        std::ranges::copy(store.read_listing(listing, kFilesPerRequest), std::back_inserter(request.files));
+        request.replicas.append_range(store.read_listing(listing, kFilesPerRequest));
         request.inventory_id = response.inventory_id;
         request.is_inventory_complete = listing == std::filesystem::directory_iterator();
+        if (request.is_inventory_complete) request.replicas.append_range(groups.list_groups());
       });
     }
     is_applied ? backoff.reset_delay() : backoff.wait_before_retry(stop_token);
@@ -213,36 +235,26 @@ void StorageNode::State::run_assigned_tasks(const std::stop_token& stop_token) {
       if (!response.task) return;
       request.result = run_storage_task(local, *response.task, stop_token);
       request.result.task_id = response.task_id;
+      try_local_operation("free_deleted_group", [&] { groups.free_deleted_group(); });
     } catch (const std::exception&) {
       backoff.wait_before_retry(stop_token);
     }
   }
 }
 
-// The first pass starts at a random file, so that a worker that restarts often still reaches all of them.
-void StorageNode::State::scrub_next_segment() {
-  scrub_time = Clock::now();
-  if (scrub_listing == std::filesystem::directory_iterator()) {
-    const bool is_first_pass = scrub_file_count == 0;
-    scrub_file_count = std::ranges::distance(store.open_listing());
-    scrub_listing = store.open_listing();
-    if (is_first_pass && scrub_file_count > 0) {
-      std::ranges::advance(scrub_listing, generate_random_bits() % scrub_file_count, std::default_sentinel);
-    }
-  }
-  for (const SegmentFile& file : store.read_listing(scrub_listing, 1)) store.verify_segment(file.id);
-}
-
 void StorageNode::State::run_task_loop(const std::stop_token& stop_token) {
+  bool has_deleted_groups = false;
   while (!stop_token.stop_requested()) {
     std::unique_lock lock(mutex);
-    const Duration wait_time = std::clamp<Duration>(get_scrub_delay(), 10ms, 1s);
+    const Duration interval = scrub_interval;
+    const Duration wait_time =
+        std::exchange(has_deleted_groups, false) ? 0ms : std::clamp<Duration>(scrubber.get_delay(interval), 10ms, 1s);
     task_condition.wait_for(lock, stop_token, wait_time, [&] { return has_task; });
     const bool is_task_assigned = std::exchange(has_task, false);
-    const bool is_scrub_due = Clock::now() - scrub_time >= get_scrub_delay();
     lock.unlock();
     if (is_task_assigned) run_assigned_tasks(stop_token);
-    if (is_scrub_due) try_local_operation("scrub", [&] { scrub_next_segment(); });
+    try_local_operation("free_deleted_group", [&] { has_deleted_groups = groups.free_deleted_group(); });
+    try_local_operation("scrub", [&] { scrubber.scrub_due_files(interval); });
   }
 }
 
@@ -260,12 +272,25 @@ Path StorageNode::get_segment_path(SegmentId id) const { return state_->store.ge
 
 std::vector<LocalSegment> StorageNode::resolve_range(const GroupRange& range) const {
   const GroupInfo& group = range.group;
-  return {{group.get_segment(), group.time_bounds, group.id, get_segment_path(group.id)}};
+  check_invariant(uint64_t{range.first_member} + range.member_count <= group.member_count,
+                  "first_member={} and member_count={} exceed the {} members of group {:016x}", range.first_member,
+                  range.member_count, group.member_count, group.id);
+  const std::vector<GroupMember> members = group.is_single_segment()
+                                               ? std::vector<GroupMember>{{group.get_segment(), group.time_bounds}}
+                                               : state_->groups.read_verified_members(group);
+  std::vector<LocalSegment> segments;
+  for (const GroupMember& member : std::span(members).subspan(range.first_member, range.member_count)) {
+    segments.push_back({.info = member.info,
+                        .time_bounds = member.time_bounds,
+                        .group = group.id,
+                        .path = state_->groups.get_member_path(group.id, member.info.id)});
+  }
+  return segments;
 }
 
 StoredSegment StorageNode::store_segment(const Path& path, const SegmentInfo& info, const SegmentPlacement& placement,
                                          const std::stop_token& stop_token) {
-  return store_with_peer(state_->local, path, info, placement, false, stop_token);
+  return store_with_peer(state_->local, path, info, placement, stop_token);
 }
 
 }  // namespace tercet

@@ -1,6 +1,8 @@
 """Helpers for the tests of ingest, replication and retention."""
 
 import collections
+import contextlib
+import datetime
 import json
 
 import numpy as np
@@ -62,14 +64,46 @@ def configure_storage(cluster, **settings):
     cluster.run_command("storage", "configure", *(f"{name}={value}" for name, value in settings.items()))
 
 
-def list_segment_files(cluster, worker_id="*", directory="segments"):
-    """List the segment files of one worker, or of all."""
+def list_segment_files(cluster, worker_id="*", directory=None):
+    """List the segment files of one worker, or of all: by default the single segments and the members of groups."""
+    directories = [directory] if directory else ["segments", "groups/*"]
     worker_ids = [name for name, process in cluster.known_processes.items() if process["role"] == "worker"]
     return [
         path
         for name in (worker_ids if worker_id == "*" else [worker_id])
-        for path in sorted(cluster.get_data_directory(name).glob(f"{directory}/*.segment"))
+        for pattern in directories
+        for path in sorted(cluster.get_data_directory(name).glob(f"{pattern}/*.segment"))
     ]
+
+
+def read_if_present(path):
+    """Return the content of a file that a worker may delete or replace at any time, or None."""
+    with contextlib.suppress(FileNotFoundError):
+        return path.read_bytes()
+
+
+def measure_stored_bytes(cluster, worker_id="*"):
+    size = 0
+    for path in list_segment_files(cluster, worker_id):
+        with contextlib.suppress(FileNotFoundError):
+            size += path.stat().st_size
+    return size
+
+
+def restart_worker(cluster, worker_id, backup_directory=None):
+    """Restart a worker with a copy of `backup_directory`, or with an empty disk."""
+    cluster.kill_process(worker_id)
+    cluster.replace_data_directory(worker_id, backup_directory)
+    cluster.start_process(worker_id)
+
+
+def expire_before(cluster, dataset, day, *options, expected_status=0):
+    date = datetime.date(1970, 1, 1) + datetime.timedelta(days=day)
+    return cluster.run_json("dataset", "expire", dataset, "--before", date, *options, expected_status=expected_status)
+
+
+def select_from(table, day):
+    return table.filter(table["time"].cast("int64").to_numpy() >= day * DAY_MS)
 
 
 def count_copies(cluster, worker_ids=("*",)):

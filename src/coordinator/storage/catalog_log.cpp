@@ -17,7 +17,7 @@ std::string get_key_prefix(uint64_t index) { return std::format("{}{:016x}/", kC
 
 }  // namespace
 
-CatalogLog::CatalogLog(MetadataStore& store, std::mutex& mutex, SegmentObserver observer,
+CatalogLog::CatalogLog(MetadataStore& store, std::mutex& mutex, GroupObserver observer,
                        std::function<void()> on_durable)
     : store_(store), mutex_(mutex), observer_(std::move(observer)), on_durable_(std::move(on_durable)) {
   load_history();
@@ -41,12 +41,17 @@ void CatalogLog::load_history() {
   store_.read_prefix(kChangePrefix, [&](const std::string& key, const Bytes& value) {
     key_prefixes_.insert(key.substr(0, key.rfind('/') + 1));
     for (ByteSpan records = value; !records.empty();) {
-      const CommitRecord record = take_commit_record(records);
-      if (record.header.position.index <= checkpoint_position.index) continue;
-      append_commit_record(stream_, record.header.position, record.body);
+      const ByteSpan remaining = records;
+      if (take_commit_record(records).header.position.index <= checkpoint_position.index) continue;
+      stream_.append_range(remaining.first(remaining.size() - records.size()));
     }
   });
   catalog_ = replay_history(stream_);
+  // Changes of this version may follow older records, so a migration is only an early checkpoint.
+  if (get_first_record_version(stream_) != kCommitRecordVersion) {
+    migration_index_ = catalog_.position.index;
+    evaluate_failpoint("migration.after_load");
+  }
   durable_size_ = stream_.size();
   durable_position_ = catalog_.position;
   log_position_ = store_.get_log_position();
@@ -98,8 +103,10 @@ void CatalogLog::run_write_loop(const std::stop_token& stop_token) {
 
 // The history then takes at most twice the space of the catalog, and each change is rewritten O(1) times.
 bool CatalogLog::is_checkpoint_due() const {
-  return !is_checkpoint_running_ && (durable_size_ - checkpoint_size_ > std::max(checkpoint_size_, kMinLogBytes) ||
-                                     key_prefixes_.size() > kMaxKeyPrefixCount);
+  const bool is_migration_due = migration_index_ && durable_position_.index > *migration_index_;
+  return !is_checkpoint_running_ &&
+         (is_migration_due || durable_size_ - checkpoint_size_ > std::max(checkpoint_size_, kMinLogBytes) ||
+          key_prefixes_.size() > kMaxKeyPrefixCount);
 }
 
 void CatalogLog::write_checkpoint(Lock& lock, bool is_replacement) {
@@ -113,10 +120,13 @@ void CatalogLog::write_checkpoint(Lock& lock, bool is_replacement) {
   old_prefixes.erase(*key_prefixes_.begin());
   batch.deleted_prefixes =
       is_replacement ? std::vector<std::string>{kChangePrefix} : std::vector(old_prefixes.begin(), old_prefixes.end());
+  const bool is_migration = std::exchange(migration_index_, {}).has_value();
   if (!is_replacement) wait_until_durable(lock);
   lock.unlock();
   evaluate_failpoint("catalog.before_checkpoint");
+  if (is_migration) evaluate_failpoint("migration.before_checkpoint");
   store_.commit_writes(batch);
+  if (is_migration) evaluate_failpoint("migration.after_checkpoint");
   const LogPosition log_position = store_.get_log_position();
   lock.lock();
   checkpoint_size_ = checkpoint.size();

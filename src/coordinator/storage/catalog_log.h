@@ -11,13 +11,24 @@ namespace tercet {
 
 using Lock = std::unique_lock<std::mutex>;
 
+// Releases a lock for as long as it exists.
+class ScopedUnlock {
+ public:
+  explicit ScopedUnlock(Lock& lock) : lock_(lock) { lock_.unlock(); }
+  ~ScopedUnlock() { lock_.lock(); }
+  ScopedUnlock(const ScopedUnlock&) = delete;
+
+ private:
+  Lock& lock_;
+};
+
 // The catalog and its history in etcd. A change applies in memory at once and is written in the background, together
 // with its neighbours; a failed write ends the process. So nothing may be revealed or deleted on the strength of a
 // change until it is durable. All methods need `mutex` to be held.
 class CatalogLog {
  public:
   // Loads the catalog. Calls `on_durable`, with `mutex` held, whenever the durable stream changes.
-  CatalogLog(MetadataStore& store, std::mutex& mutex, SegmentObserver observer, std::function<void()> on_durable);
+  CatalogLog(MetadataStore& store, std::mutex& mutex, GroupObserver observer, std::function<void()> on_durable);
 
   const DatasetCatalog& get_catalog() const { return catalog_; }
   void append_change(const CatalogChange& change);
@@ -40,7 +51,7 @@ class CatalogLog {
 
   MetadataStore& store_;
   std::mutex& mutex_;
-  SegmentObserver observer_;
+  GroupObserver observer_;
   std::function<void()> on_durable_;
   std::condition_variable_any append_condition_;
   std::condition_variable_any durable_condition_;
@@ -55,6 +66,7 @@ class CatalogLog {
   // Changes are stored under the newest of these key prefixes, so that a checkpoint can delete the older ones.
   std::set<std::string> key_prefixes_;
   bool is_checkpoint_running_ = false;
+  std::optional<uint64_t> migration_index_;  // Set while the checkpoint has an older version: the last change loaded.
 
   std::jthread write_thread_;
   std::jthread checkpoint_thread_;

@@ -18,8 +18,8 @@ auto rank_position(const HistoryPosition& position) {
 }
 
 // Throws kConflict if installing `recovered` may lose an acknowledged change.
-void check_complete(StorageContext& context, const DatasetCatalog& recovered, const HistoryPosition& newest_position,
-                    size_t worker_count) {
+void check_complete(const DatasetCatalog& current, ReplicaMap& replicas, const DatasetCatalog& recovered,
+                    const HistoryPosition& newest_position, size_t worker_count) {
   if (recovered.position.generation < newest_position.generation ||
       recovered.position.sequence < newest_position.sequence) {
     throw_error(ErrorCode::kConflict,
@@ -28,31 +28,32 @@ void check_complete(StorageContext& context, const DatasetCatalog& recovered, co
                 newest_position.sequence, recovered.position.sequence);
   }
   // What destroyed etcd's state can have rolled back a recorder too, so none may be missing.
-  const std::string missing = describe_missing_witnesses(recovered, context.replicas, worker_count, 0);
+  const std::string missing = describe_missing_witnesses(recovered, replicas, worker_count, 0);
   if (!missing.empty()) {
     throw_error(ErrorCode::kConflict,
                 "{} may hold commit records after sequence={}; start them, or pass --force to give those up", missing,
                 recovered.position.sequence);
   }
-  if (const uint64_t change_count = context.get_catalog().count_forked_changes(recovered); change_count > 0) {
+  if (const uint64_t change_count = current.count_forked_changes(recovered); change_count > 0) {
     throw_error(ErrorCode::kConflict,
                 "the catalog has change_count={} changes to datasets that the workers' history lacks; pass --force "
                 "to give them up, then ingest the batches after sequence={} again",
-                change_count, context.get_catalog().position.sequence - change_count);
+                change_count, current.position.sequence - change_count);
   }
 }
 
 // A directory of version 0.1.0 has no identity file, so only its history shows that it comes from another cluster.
-void check_related(StorageContext& context, const DatasetCatalog& recovered, const std::string& source_name) {
-  const auto& terms = context.get_catalog().terms;
+void check_related(const DatasetCatalog& current, ReplicaMap& replicas, const DatasetCatalog& recovered,
+                   const std::string& source_name) {
+  const auto& terms = current.terms;
   const auto get_hash = [](const auto& term) { return term.hash; };
   if (std::ranges::find_first_of(terms, recovered.terms, {}, get_hash, get_hash) != terms.end()) return;
   const auto count_holders = [&](const DatasetCatalog& catalog) {
-    return std::ranges::count_if(context.replicas.get_workers() | std::views::values, [&](const StorageWorker& worker) {
+    return std::ranges::count_if(replicas.get_workers() | std::views::values, [&](const StorageWorker& worker) {
       return worker.commit_log.position.sequence > 0 && catalog.shares_history(worker.commit_log.position);
     });
   };
-  if (count_holders(context.get_catalog()) < std::max<ptrdiff_t>(count_holders(recovered), 1)) return;
+  if (count_holders(current) < std::max<ptrdiff_t>(count_holders(recovered), 1)) return;
   throw_error(ErrorCode::kConflict,
               "{} holds the commit records of another cluster; stop it, and start it with an empty data directory",
               source_name);
@@ -77,13 +78,14 @@ std::optional<DatasetCatalog> CatalogRecovery::read_catalog(const WorkerDescript
 void CatalogRecovery::rebuild_catalog(Lock& lock, size_t worker_count, bool is_forced) {
   // Where the two histories differ, the workers' is the one that was acknowledged.
   std::vector<std::pair<HistoryPosition, WorkerDescription>> sources;
-  HistoryPosition newest_position = context_.position_file.get_position();
-  if (context_.get_catalog().includes_position(newest_position)) newest_position = {};
-  for (const StorageWorker& worker : context_.replicas.get_workers() | std::views::values) {
-    if (!worker.has_reported() || worker.is_agreeing) continue;
+  HistoryPosition newest_position = catalog_.get_acknowledged_position();
+  if (catalog_.get_catalog().includes_position(newest_position)) newest_position = {};
+  for (const StorageWorker& worker : replicas_.get_workers() | std::views::values) {
+    if (!worker.has_reported() || worker.has_matching_history) continue;
     const HistoryPosition& position = worker.commit_log.position;
     newest_position = std::ranges::max({newest_position, position, worker.known_position}, {}, rank_position);
-    if (!worker.is_down_for(0s) && position.sequence > 0) sources.emplace_back(position, worker.info.description);
+    if (!replicas_.is_down_for(worker, 0s) && position.sequence > 0)
+      sources.emplace_back(position, worker.info.description);
   }
   std::ranges::stable_sort(sources, std::greater(), [](const auto& source) { return rank_position(source.first); });
   std::optional<DatasetCatalog> newest_copy;
@@ -94,51 +96,40 @@ void CatalogRecovery::rebuild_catalog(Lock& lock, size_t worker_count, bool is_f
     lock.lock();
     if (!copy || copy->position != reported_position) damaged_recorders_.insert(recorder.name);
     // The intact start of a damaged copy can be shorter than the catalog.
-    if (!copy || context_.get_catalog().includes_position(copy->position)) continue;
-    check_related(context_, *copy, recorder.name);
+    if (!copy || catalog_.get_catalog().includes_position(copy->position)) continue;
+    check_related(catalog_.get_catalog(), replicas_, *copy, recorder.name);
     if (!newest_copy || rank_position(copy->position) > rank_position(newest_copy->position)) {
       newest_copy = std::move(copy);
     }
   }
-  DatasetCatalog catalog = std::move(newest_copy).value_or(context_.get_catalog());
-  if (!is_forced) check_complete(context_, catalog, newest_position, worker_count);
+  DatasetCatalog catalog = std::move(newest_copy).value_or(catalog_.get_catalog());
+  if (!is_forced) check_complete(catalog_.get_catalog(), replicas_, catalog, newest_position, worker_count);
   catalog.position.sequence = std::max(catalog.position.sequence, newest_position.sequence);
   const uint64_t generation =
-      std::max({catalog.position.generation, newest_position.generation, context_.get_catalog().position.generation,
+      std::max({catalog.position.generation, newest_position.generation, catalog_.get_catalog().position.generation,
                 static_cast<uint64_t>(get_unix_milliseconds())});
   const CatalogChange change = StartTerm{generate_random_bits(), generation + 1};
-  catalog.apply_change(change, encode_message(change), [](const SegmentInfo&, uint32_t) {});
+  catalog.apply_change(change, encode_message(change), ignore_group);
   evaluate_failpoint("recover.before_write");
-  context_.log.replace_catalog(lock, std::move(catalog));
-  context_.replicas.reset_segments();
-  context_.replicas.load_segments(context_.get_catalog());
-  context_.recorded_position = {};
-  context_.awaited_index = 0;
-  context_.has_lost_segment = true;
-  context_.lease_expiry_times.clear();
-  context_.is_history_confirmed = false;
-  context_.is_history_accepted = true;
-  context_.divergence.reset();
+  catalog_.install_catalog(lock, std::move(catalog));
   was_rebuilt_ = true;
-  spdlog::info("catalog_recovered sequence={}", context_.get_catalog().position.sequence);
+  spdlog::info("catalog_recovered sequence={}", catalog_.get_catalog().position.sequence);
 }
 
 Json CatalogRecovery::recover_catalog(size_t worker_count, bool is_forced) {
   Json unfinished = {{"is_finished", false}};
   const std::unique_lock recovery_lock(mutex_, kRequestWaitTime);
   if (!recovery_lock) return unfinished;
-  Lock lock(context_.mutex);
-  ReplicaMap& replicas = context_.replicas;
-  replicas.refresh_workers();
+  Lock lock = catalog_.acquire_lock();
   worker_count = std::max<size_t>(
-      worker_count, std::ranges::count_if(replicas.get_workers() | std::views::values, &StorageWorker::is_member));
+      worker_count, std::ranges::count_if(replicas_.get_workers() | std::views::values, &StorageWorker::is_member));
   const auto reported_count = static_cast<size_t>(
-      std::ranges::count_if(replicas.get_workers() | std::views::values, [&](const StorageWorker& worker) {
-        return context_.divergence ? worker.has_reported() && !worker.is_down_for(0s) : worker.is_up();
+      std::ranges::count_if(replicas_.get_workers() | std::views::values, [&](const StorageWorker& worker) {
+        return catalog_.get_divergence() ? worker.has_reported() && !replicas_.is_down_for(worker, 0s) : worker.is_up;
       }));
   if (!start_time_) start_time_ = Clock::now();
   if (reported_count < worker_count && Clock::now() - *start_time_ < kWorkerTimeout) {
-    context_.progress_condition.wait_for(lock, 200ms);
+    catalog_.wait_for_progress(lock, 200ms);
     return unfinished;
   }
   start_time_.reset();
@@ -148,23 +139,22 @@ Json CatalogRecovery::recover_catalog(size_t worker_count, bool is_forced) {
                 "pass --force",
                 reported_count, worker_count);
   }
-  if (context_.divergence) {
+  if (catalog_.get_divergence()) {
     rebuild_catalog(lock, worker_count, is_forced);
     return unfinished;
   }
-  context_.is_history_accepted |= is_forced;
-  if (const std::string reason = context_.describe_missing_confirmation();
-      !context_.is_history_confirmed && !reason.empty()) {
+  if (is_forced) catalog_.accept_history();
+  if (const std::string reason = catalog_.describe_missing_confirmation(); !catalog_.is_serving() && !reason.empty()) {
     throw Error(ErrorCode::kConflict, reason);
   }
-  const DatasetCatalog& catalog = context_.get_catalog();
+  const DatasetCatalog& catalog = catalog_.get_catalog();
   return {{"is_finished", true},
           {"was_rebuilt", std::exchange(was_rebuilt_, false)},
           {"damaged_recorders", std::exchange(damaged_recorders_, {})},
           {"sequence", catalog.position.sequence},
           {"dataset_count",
            std::ranges::count(catalog.datasets | std::views::values, kNeverRemoved, &Dataset::dropped_sequence)},
-          {"unavailable_segment_count", replicas.count_lost_segments()}};
+          {"unavailable_segment_count", replicas_.count_segments(GroupHealth::kLost)}};
 }
 
 }  // namespace tercet

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/storage/storage_context.h"
+#include "coordinator/storage/catalog_service.h"
 
 namespace tercet {
 
@@ -8,8 +8,8 @@ namespace tercet {
 // time that the leader calls a worker.
 class CatalogRecovery {
  public:
-  CatalogRecovery(StorageContext& context, const Credentials& credentials)
-      : context_(context), client_(credentials, 0) {}
+  CatalogRecovery(CatalogService& catalog, ReplicaMap& replicas, const Credentials& credentials)
+      : catalog_(catalog), replicas_(replicas), client_(credentials, 0) {}
 
   // Idempotent; repeated until the result has `is_finished`. Unless `is_forced`, it needs all but one of
   // `worker_count` workers, every recorder, and every commit record that any of them knows of.
@@ -20,7 +20,8 @@ class CatalogRecovery {
   std::optional<DatasetCatalog> read_catalog(const WorkerDescription& recorder);
   void rebuild_catalog(Lock& lock, size_t worker_count, bool is_forced);
 
-  StorageContext& context_;
+  CatalogService& catalog_;
+  ReplicaMap& replicas_;
   RpcClient client_;
   std::timed_mutex mutex_;
   std::optional<Clock::time_point> start_time_;

@@ -1,62 +1,84 @@
 #pragma once
 
-#include "coordinator/storage/segment_rewriter.h"
+#include "coordinator/storage/compaction_planner.h"
+#include "coordinator/storage/group_rewriter.h"
+#include "coordinator/storage/ingest_index.h"
+#include "coordinator/storage/job_gateway.h"
+#include "coordinator/storage/operation_runner.h"
 
 namespace tercet {
 
-// The changes to a dataset that may rewrite segments: undo, expiry and compaction. One runs at a time per dataset, on
-// its own thread, and commits atomically. Requests are idempotent and are repeated until they finish, so a new
-// leader simply starts again. All methods need the context's lock.
-class DatasetOperations {
- public:
-  // An empty key is reserved for automatic compaction.
-  using Operation = std::function<Json(Lock&, const std::stop_token&)>;
-
-  explicit DatasetOperations(StorageContext& context) : context_(context) {}
-
-  // Starts `operation` unless one with the same `key` is running, and waits up to kRequestWaitTime. Returns its
-  // result once the changes are recorded, or throws its error.
-  std::optional<Json> poll_operation(Lock& lock, const std::string& dataset, const std::string& key,
-                                     Operation operation);
-  // Returns the dataset's watermark, or the higher one that is being applied.
-  Word get_pending_watermark(const std::string& dataset) const;
-  // Starts a compaction of each dataset with many small segments, and discards old results.
-  void run_periodic_work();
-
-  // These are Operations.
-  // `created_sequence` identifies the dataset, so that a repeated request spares a new one of the same name.
-  Json drop_dataset(const std::string& name, uint64_t created_sequence);
-  Json undo_batch(Lock& lock, const std::stop_token& stop_token, const std::string& name, const std::string& batch_id);
-  Json expire_records(Lock& lock, const std::stop_token& stop_token, const std::string& name, Word watermark);
-  Json compact_segments(Lock& lock, const std::stop_token& stop_token, const std::string& name,
-                        size_t min_segment_count);
-  // Replaces the records up to `sequence` with the stored output of a job that netted them.
-  Json replace_with_output(Lock& lock, const std::stop_token& stop_token, const std::string& name,
-                           const std::string& job_id, uint64_t sequence);
-
- private:
-  struct Run {
-    std::optional<std::expected<Json, Error>> result;
-    uint64_t last_index = 0;  // Of the catalog, when it finished.
-    Clock::time_point finish_time;
-    std::jthread thread;
-  };
-  using RunKey = std::pair<std::string, std::string>;
-
-  bool is_dataset_busy(const std::string& dataset) const;
-  void start_operation(const RunKey& key, Operation operation);
-  Json drop_rows(Lock& lock, const std::stop_token& stop_token, const RewriteRule& rule, ReplaceSegments change,
-                 std::vector<std::vector<DatasetSegment>> extra_groups);
-  Json commit_replacement(ReplaceSegments change, const SegmentRewriter& rewriter);
-
-  StorageContext& context_;
-  std::map<std::string, Word> pending_watermarks_;
-  std::map<std::string, SegmentId> examined_segments_;  // The last segment when compaction was last considered.
-  std::map<RunKey, Run> runs_;
+// One execution of an operation by OperationRunner, during which nothing else removes groups from `dataset`.
+struct OperationScope {
+  Lock& lock;
+  std::stop_token stop_token;
+  std::string dataset;
 };
 
-// Groups the small live segments of `dataset`; each group becomes one segment.
-std::vector<std::vector<DatasetSegment>> plan_compaction(const Dataset& dataset, size_t worker_count,
-                                                         size_t min_segment_count);
+struct ExpiryRequest {
+  Word watermark = 0;
+  bool is_future_allowed = false;
+  bool is_emptying_allowed = false;
+};
+
+// The changes that remove or rearrange a dataset's records, with all their safety rules. Each commits atomically, and
+// returns its response. All methods need the catalog's lock.
+class DatasetOperations {
+ public:
+  DatasetOperations(const RewriteServices& services, OperationRunner& runner, IngestIndex& index)
+      : services_(services), catalog_(services.catalog), runner_(runner), index_(index) {}
+
+  void set_job_gateway(JobGateway& gateway) { gateway_ = &gateway; }
+  // Returns the dataset's watermark, or the higher one that an expiry is about to commit.
+  Word get_pending_watermark(const std::string& dataset) const;
+  // Starts a compaction of each dataset that has changed and needs one. Called about once a second.
+  void start_compactions();
+
+  // `created_sequence` identifies the dataset, so that a repeated request spares a new one of the same name.
+  Json drop_dataset(const OperationScope& scope, uint64_t created_sequence);
+  Json undo_ingest(const OperationScope& scope, const std::string& ingest_id);
+  Json expire_records(const OperationScope& scope, const ExpiryRequest& request);
+  Json compact_groups(const OperationScope& scope);
+  // Cancels each retraction against an equal record.
+  Json net_records(const OperationScope& scope);
+  // The same with the stored output of the caller's job, which must be a net sort of the whole dataset at `sequence`.
+  Json replace_with_output(const OperationScope& scope, const std::string& job_id, std::optional<uint64_t> sequence);
+  // Replaces the rows of the ingest with `sequence` by `groups`, right after `check_groups` has returned.
+  Json replace_ingest(const OperationScope& scope, uint64_t sequence, std::vector<DatasetGroup> groups,
+                      const std::function<void()>& check_groups);
+
+ private:
+  struct CompactionState {
+    GroupId examined_group = 0;  // The dataset's last group when it was last examined.
+    Clock::time_point examination_time;
+    CompactionTrigger trigger;
+  };
+
+  const Dataset& get_dataset(const OperationScope& scope) const {
+    return catalog_.get_catalog().get_dataset(scope.dataset);
+  }
+  JobGateway& get_gateway() const;
+  Json describe_no_change() const;
+  // Returns once `rewriter` is complete and no other live group has a row that `rule` deletes.
+  void delete_rows(const OperationScope& scope, const DeletionRule& rule, GroupRewriter& rewriter);
+  Json commit_change(ReplaceGroups change, const GroupRewriter& rewriter);
+  CompactionPlan plan_dataset_compaction(const std::string& name, bool is_requested);
+  Json run_compaction(const OperationScope& scope, CompactionPlan plan);
+  // Runs `sort`, and replaces the records that it read by its output; with a `watermark`, those below it.
+  Json run_net_sort(const OperationScope& scope, const Json& sort, std::optional<Word> watermark);
+  Json import_net_records(const OperationScope& scope, const std::string& job_id, uint64_t sequence,
+                          std::optional<Word> watermark);
+
+  RewriteServices services_;
+  CatalogService& catalog_;
+  OperationRunner& runner_;
+  IngestIndex& index_;
+  JobGateway* gateway_ = nullptr;
+  std::map<std::string, Word> pending_watermarks_;
+  std::map<std::string, CompactionState> compaction_states_;
+};
+
+// Returns the JSON value of a timestamp.
+Json format_time(Word time);
 
 }  // namespace tercet

@@ -3,54 +3,29 @@
 #include <ranges>
 
 #include "base/failpoint.h"
-#include "base/hash.h"
+#include "coordinator/storage/ingest_rules.h"
 
 namespace tercet {
 namespace {
 
-constexpr size_t kMaxNameLength = 128;
-constexpr size_t kMaxBatchIdLength = 256;
-constexpr uint32_t kMaxReplicaCount = 8;
-
 constexpr Duration kReplicationTimeout = 60s;
-
-void validate_batch(const OpenUploadRequest& batch) {
-  const auto is_name_character = [](unsigned char character) {
-    return std::isalnum(character) != 0 || character == '_' || character == '-' || character == '.';
-  };
-  check_input(!batch.dataset.empty() && batch.dataset.size() <= kMaxNameLength && !batch.dataset.starts_with('.') &&
-                  std::ranges::all_of(batch.dataset, is_name_character),
-              "dataset name \"{}\" must have 1 to {} letters, digits, '_', '-' or '.', and not start with '.'",
-              batch.dataset.substr(0, kMaxNameLength), kMaxNameLength);
-  check_input(!batch.batch_id.empty() && batch.batch_id.size() <= kMaxBatchIdLength,
-              "a batch ID must have 1 to {} bytes, not {}", kMaxBatchIdLength, batch.batch_id.size());
-  check_input(batch.replica_count == 0 ||
-                  (batch.replica_count >= kAcknowledgedCopyCount && batch.replica_count <= kMaxReplicaCount),
-              "replicas={} must be from {} to {}", batch.replica_count, kAcknowledgedCopyCount, kMaxReplicaCount);
-  parse_schema(format_schema(batch.schema));
-}
-
-void validate_segments(const CommitUploadRequest& request) {
-  SegmentSet ids;
-  uint64_t record_count = 0;
-  for (const UploadedSegment& segment : request.segments) {
-    const SegmentInfo& info = segment.stored.info;
-    check_input(get_upload_id(info.id) == request.upload && ids.insert(info.id).second && info.record_count > 0,
-                "segment {} is empty, repeated or not of upload {}", info.id, request.upload);
-    record_count += info.record_count;
-  }
-  check_input(record_count <= request.input_record_count &&
-                  (record_count == 0 || request.summary.bounds.size() == request.batch.schema.get_word_count()),
-              "the segments of upload {} do not match its record count or summary", request.upload);
-}
+// An upload is given up once all holders of one of its segments have been down for this long.
+constexpr Duration kHolderTimeout = 5s;
 
 size_t get_acknowledged_copy_count() {
   return evaluate_failpoint("bug.acknowledge_one_copy") ? 1 : kAcknowledgedCopyCount;
 }
 
-template <class Value>
-void erase_closed_uploads(std::map<UploadId, Value>& uploads, const DatasetCatalog& catalog) {
-  std::erase_if(uploads, [&](const auto& entry) { return !catalog.open_uploads.contains(entry.first); });
+const IngestRecord& get_ingest(const IndexEntry& entry) { return std::get<IngestRecord>(entry.second.content); }
+
+// Returns whether no copy of an uploaded group is up or about to be reported.
+bool is_upload_lost(ReplicaMap& replicas, const UploadedGroup& uploaded) {
+  const GroupState& group = replicas.get_group(uploaded.info.id);
+  return replicas.count_up_copies(group) == 0 && group.partial_holders.empty() &&
+         std::ranges::all_of(uploaded.receipts, [&](const ReplicaReceipt& receipt) {
+           const StorageWorker& worker = replicas.get_worker(receipt.worker);
+           return worker.is_up || replicas.is_down_for(worker, kHolderTimeout);
+         });
 }
 
 template <class Request>
@@ -63,234 +38,353 @@ void add_upload_route(HttpServer& server, IngestService* service,
 
 }  // namespace
 
-IngestService::IngestService(StorageContext& context, DatasetOperations& operations, HttpServer& server)
-    : context_(context), operations_(operations), next_placement_index_(generate_random_bits() >> 32) {
+IngestService::IngestService(const RewriteServices& services, IngestIndex& index, OperationRunner& runner,
+                             DatasetOperations& operations, ClusterActivity& activity, HttpServer& server)
+    : services_(services),
+      catalog_(services.catalog),
+      uploads_(services.uploads),
+      index_(index),
+      runner_(runner),
+      operations_(operations),
+      activity_(activity) {
+  add_upload_route(server, this, &IngestService::describe_dataset);
   add_upload_route(server, this, &IngestService::open_upload);
   add_upload_route(server, this, &IngestService::extend_upload);
   add_upload_route(server, this, &IngestService::commit_upload);
   add_upload_route(server, this, &IngestService::abort_upload);
 }
 
-std::optional<uint64_t> IngestService::find_batch(const OpenUploadRequest& batch) const {
-  const Dataset* dataset = context_.get_catalog().find_dataset(batch.dataset);
+// Every ingest starts with this request, so it waits only for the change that created the dataset.
+DescribeDatasetRequest::Response IngestService::describe_dataset(const DescribeDatasetRequest& request) {
+  Lock lock = catalog_.lock_for_serving();
+  const Dataset* dataset = catalog_.get_catalog().find_dataset(request.dataset);
   if (dataset == nullptr) return std::nullopt;
-  if (dataset->schema != batch.schema) {
-    throw_error(ErrorCode::kInvalidInput, "dataset \"{}\" has the schema {}, not {}", batch.dataset,
-                format_json(format_schema(dataset->schema)), format_json(format_schema(batch.schema)));
-  }
-  const auto entry = dataset->batch_sequences.find(batch.batch_id);
-  return entry == dataset->batch_sequences.end() ? std::nullopt : std::optional(entry->second);
+  DatasetDefaults defaults{.schema = dataset->schema, .timezone = dataset->timezone};
+  if (dataset->created_sequence > catalog_.get_log().get_durable_position().sequence) catalog_.wait_until_durable(lock);
+  return defaults;
 }
 
-std::vector<PlacementAddresses> IngestService::place_segments(size_t count) {
-  ReplicaMap& replicas = context_.replicas;
-  replicas.refresh_workers();
-  if (replicas.get_machine_count() < kAcknowledgedCopyCount) {
-    throw_error(ErrorCode::kConflict, "ingest needs workers on {} machines, but the cluster has {}",
-                kAcknowledgedCopyCount, replicas.get_machine_count());
+const Dataset* IngestService::find_dataset(const OpenUploadRequest& ingest) const {
+  const Dataset* dataset = catalog_.get_catalog().find_dataset(ingest.dataset);
+  if (dataset != nullptr && dataset->schema != ingest.schema) {
+    throw_error(ErrorCode::kInvalidInput, "dataset \"{}\" has the schema {}, not {}", ingest.dataset,
+                format_json(format_schema(dataset->schema)), format_json(format_schema(ingest.schema)));
   }
-  if (count > 0 && replicas.get_ring().get_machine_count() < kAcknowledgedCopyCount) {
-    const bool has_full_disk = std::ranges::any_of(replicas.get_workers() | std::views::values, [](const auto& worker) {
-      return worker.is_up() && !worker.has_free_space();
-    });
-    throw_error(has_full_disk ? ErrorCode::kResourceExhausted : ErrorCode::kUnavailable,
-                "ingest needs workers on {} machines, but only {} {}", kAcknowledgedCopyCount,
-                replicas.get_ring().get_machine_count(),
-                has_full_disk ? "have free disk space; expire or drop data, or add workers" : "is up");
+  return dataset;
+}
+
+uint64_t IngestService::count_other_records(UploadId upload) const {
+  const auto own = open_ingests_.find(upload);
+  if (own == open_ingests_.end()) return 0;
+  const Dataset* dataset = catalog_.get_catalog().find_dataset(own->second.dataset);
+  uint64_t record_count = dataset == nullptr ? 0 : dataset->totals.record_count;
+  for (const auto& [other_upload, other] : open_ingests_) {
+    if (other_upload != upload && other.dataset == own->second.dataset && uploads_.is_open(other_upload)) {
+      record_count += other.estimated_record_count;
+    }
   }
-  std::vector<PlacementAddresses> placements(std::min(count, kMaxPlacementCount));
-  for (PlacementAddresses& addresses : placements) addresses = replicas.list_addresses(next_placement_index_++);
-  return placements;
+  return record_count;
+}
+
+IngestService::IngestHealth IngestService::get_ingest_health(const Dataset& dataset, const IngestRecord& ingest) {
+  ReplicaMap& replicas = services_.replicas;
+  services_.placement.refresh_workers();
+  if (ingest.is_undone || replicas.count_segments(GroupHealth::kUnavailable) == 0) return IngestHealth::kStored;
+  const bool is_netted = ingest.sequence <= dataset.netted_sequence;
+  const DeletionRule rule{.sequences = {.first = is_netted ? 0 : ingest.sequence, .last = ingest.sequence}};
+  IngestHealth health = IngestHealth::kStored;
+  bool is_replaceable = !is_netted;
+  for (const DatasetGroup& group : dataset.groups) {
+    if (!rule.may_delete_rows(group)) continue;
+    const GroupHealth group_health = replicas.get_group(group.info.id).health;
+    if (group_health < GroupHealth::kUnavailable) continue;
+    if (replicas.is_inventory_pending())
+      throw Error(ErrorCode::kUnavailable, "the workers have not listed their files yet");
+    health = std::max(health, group_health == GroupHealth::kLost ? IngestHealth::kLost : IngestHealth::kUnavailable);
+    is_replaceable &= rule.deletes_all_rows(group);
+  }
+  if (is_replaceable) return health;
+  if (health != IngestHealth::kLost) return IngestHealth::kStored;
+  throw_error(
+      ErrorCode::kConflict,
+      "batch \"{}\" was committed, but no worker is known to hold a segment that may have records of it. A "
+      "repeat cannot restore that segment, which also has other batches' records; start the workers that are down",
+      ingest.id);
 }
 
 OpenUploadRequest::Response IngestService::open_upload(const OpenUploadRequest& request) {
-  validate_batch(request);
-  Lock lock = context_.lock_for_serving();
-  if (find_batch(request)) return {};
-  context_.replicas.refresh_workers();
-  const size_t worker_count = context_.replicas.get_ring().get_worker_count();
-  const uint64_t segment_count = divide_rounding_up(
-      request.estimated_record_count, choose_segment_row_count(request.estimated_record_count, worker_count));
-  // Whole turns of the ring give every worker the same share.
-  if (worker_count > 0 && segment_count >= worker_count) {
-    next_placement_index_ = divide_rounding_up(next_placement_index_, worker_count) * worker_count;
-  }
-  const Dataset* dataset = context_.get_catalog().find_dataset(request.dataset);
+  validate_ingest(request);
+  Lock lock = catalog_.lock_for_serving();
+  const std::optional<IndexEntry> entry =
+      request.has_explicit_id ? IngestLookup(index_, lock, request.dataset).find_ingest(request.ingest_id)
+                              : std::nullopt;
+  const Dataset* dataset = find_dataset(request);
+  if (entry && get_ingest_health(*dataset, get_ingest(*entry)) == IngestHealth::kStored) return {};
+  services_.placement.check_capacity();
+  const size_t worker_count = services_.replicas.get_worker_count();
   OpenUploadRequest::Response response{
-      .lease_milliseconds = 1000 * context_.get_catalog().settings.upload_lease_seconds,
+      .lease_milliseconds = 1000 * catalog_.get_catalog().settings.upload_lease_seconds,
       .worker_count = static_cast<uint32_t>(worker_count),
       .copy_count = static_cast<uint32_t>(get_acknowledged_copy_count()),
-      .watermark = dataset == nullptr ? 0 : dataset->watermark,
-      .placements = place_segments(std::max<uint64_t>(segment_count, 1))};
+      .watermark = dataset == nullptr ? 0 : dataset->get_watermark()};
   response.upload = acquire_upload(lock);
+  catalog_.check_serving();
+  open_ingests_[response.upload] = {.dataset = request.dataset,
+                                    .estimated_record_count = request.estimated_record_count};
+  response.other_record_count = count_other_records(response.upload);
+  const uint64_t row_count =
+      choose_ingest_segment_row_count(request.estimated_record_count, response.other_record_count, worker_count);
+  response.offers = services_.placement.offer_placements(
+      std::max<uint64_t>(divide_rounding_up(request.estimated_record_count, row_count), 1));
   return response;
 }
 
 void IngestService::open_spare_upload() {
-  const UploadId upload = context_.open_upload();
-  spare_uploads_[upload] = context_.get_catalog().position.index;
+  const UploadId upload = uploads_.open_upload();
+  spare_uploads_[upload] = catalog_.get_catalog().position.index;
 }
 
 UploadId IngestService::acquire_upload(Lock& lock) {
-  erase_closed_uploads(spare_uploads_, context_.get_catalog());
+  const auto is_closed = [&](const auto& entry) { return !uploads_.is_open(entry.first); };
+  std::erase_if(spare_uploads_, is_closed);
+  std::erase_if(open_ingests_, is_closed);
   if (spare_uploads_.empty()) open_spare_upload();
   const auto [upload, change_index] = *spare_uploads_.begin();
   spare_uploads_.erase(upload);
-  context_.renew_lease(upload);
-  if (change_index > context_.log.get_durable_position().index) context_.log.wait_until_durable(lock);
+  uploads_.renew_lease(upload);
+  if (change_index > catalog_.get_log().get_durable_position().index) catalog_.wait_until_durable(lock);
   return upload;
 }
 
 ExtendUploadRequest::Response IngestService::extend_upload(const ExtendUploadRequest& request) {
-  const Lock lock = context_.lock_for_serving();
-  if (!context_.get_catalog().open_uploads.contains(request.upload)) {
+  const Lock lock = catalog_.lock_for_serving();
+  if (!uploads_.is_open(request.upload)) {
     throw_error(ErrorCode::kConflict, "the lease of upload {} has expired; repeat the ingest", request.upload);
   }
-  context_.renew_lease(request.upload);
-  return {place_segments(request.segment_count)};
+  uploads_.renew_lease(request.upload);
+  return {.other_record_count = count_other_records(request.upload),
+          .offers = services_.placement.offer_placements(request.segment_count)};
 }
 
 EmptyMessage IngestService::abort_upload(const AbortUploadRequest& request) {
-  const Lock lock = context_.lock_for_serving();
-  context_.close_upload(request.upload);
+  const Lock lock = catalog_.lock_for_serving();
+  uploads_.close_upload(request.upload);
   return {};
 }
 
 void IngestService::check_upload_open(const CommitUploadRequest& request) const {
-  if (!context_.get_catalog().open_uploads.contains(request.upload)) {
+  const OpenUploadRequest& ingest = request.ingest;
+  if (!uploads_.is_open(request.upload)) {
     throw_error(ErrorCode::kConflict, "batch \"{}\" is not stored, because its upload has expired; repeat the ingest",
-                request.batch.batch_id);
+                ingest.ingest_id);
   }
   // The client skipped rows below a watermark of a dataset that has since been dropped.
-  const Dataset* dataset = context_.get_catalog().find_dataset(request.batch.dataset);
-  if (request.watermark > (dataset == nullptr ? 0 : dataset->watermark)) {
+  const Dataset* dataset = find_dataset(ingest);
+  if (request.watermark > (dataset == nullptr ? 0 : dataset->get_watermark())) {
     throw_error(ErrorCode::kConflict,
-                "batch \"{}\" is not stored, because dataset \"{}\" was dropped; repeat the ingest",
-                request.batch.batch_id, request.batch.dataset);
+                "batch \"{}\" is not stored, because dataset \"{}\" was dropped; repeat the ingest", ingest.ingest_id,
+                ingest.dataset);
   }
 }
 
-CommitBatch IngestService::describe_batch(const CommitUploadRequest& request) const {
-  const OpenUploadRequest& batch = request.batch;
-  const Dataset* dataset = context_.get_catalog().find_dataset(batch.dataset);
+std::optional<IndexEntry> IngestService::check_commit(IngestLookup& lookup, const CommitUploadRequest& request) {
+  std::optional<IndexEntry> entry;
+  std::optional<std::pair<InputFileDigest, IngestedFile>> duplicate;
+  lookup.run_atomically([&] {
+    duplicate.reset();
+    entry = lookup.find_ingest(request.ingest.ingest_id);
+    for (const InputFileDigest& file : request.provenance.files) {
+      if (entry || duplicate || request.ingest.has_explicit_id) break;
+      if (const std::optional<IngestedFile> earlier_file = lookup.find_live_file(file))
+        duplicate = {file, *earlier_file};
+    }
+  });
+  const Dataset* dataset = find_dataset(request.ingest);
+  if (entry) return entry;
+  if (duplicate) refuse_duplicate_file(duplicate->first, duplicate->second);
+  if (dataset != nullptr) check_exporter_names(*dataset, request.provenance);
+  check_upload_open(request);
+  return std::nullopt;
+}
+
+// A receipt counts only while its worker is up in the same incarnation, or has listed the file since.
+bool IngestService::are_groups_durable(const CommitUploadRequest& request) {
+  ReplicaMap& replicas = services_.replicas;
+  services_.placement.refresh_workers();
+  uploads_.renew_lease(request.upload);
+  const bool needs_second_copy = get_acknowledged_copy_count() > 1;
+  size_t missing_count = 0;
+  bool is_lost = false;
+  for (const UploadedGroup& group : request.groups) {
+    replicas.stage_group(group.info, group.placement, group.receipts);
+    if (!needs_second_copy || replicas.is_durable(group.info.id)) continue;
+    ++missing_count;
+    is_lost |= is_upload_lost(replicas, group);
+  }
+  if (missing_count == 0) return true;
+  OpenIngest& ingest = open_ingests_[request.upload];
+  if (ingest.missing_count != missing_count) ingest.progress_time = Clock::now();
+  ingest.missing_count = missing_count;
+  const bool is_repeat_faster = is_lost && replicas.get_up_domain_count() >= kAcknowledgedCopyCount;
+  if (!is_repeat_faster && Clock::now() - ingest.progress_time < kReplicationTimeout) return false;
+  uploads_.close_upload(request.upload);
+  throw_error(ErrorCode::kIo,
+              "batch \"{}\" is not stored, because {} of its segments are no longer on {} machines; repeat the ingest",
+              request.ingest.ingest_id, missing_count, kAcknowledgedCopyCount);
+}
+
+CommitIngest IngestService::describe_ingest(const CommitUploadRequest& request) const {
+  const OpenUploadRequest& ingest = request.ingest;
+  const Dataset* dataset = find_dataset(ingest);
   const uint32_t default_replica_count = dataset == nullptr ? kDefaultReplicaCount : dataset->replica_count;
-  CommitBatch change{
-      batch.dataset,
-      batch.schema,
-      batch.replica_count == 0 ? default_replica_count : batch.replica_count,
-      {batch.batch_id, request.upload, get_unix_milliseconds(), request.input_record_count, request.input_checksum},
-      request.summary};
-  for (const UploadedSegment& segment : request.segments) {
-    change.segments.push_back({segment.stored.info, segment.time_bounds, change.replica_count});
-    change.batch.record_count += segment.stored.info.record_count;
+  CommitIngest change{.dataset = ingest.dataset,
+                      .schema = ingest.schema,
+                      .replica_count = ingest.replica_count == 0 ? default_replica_count : ingest.replica_count,
+                      .ingest = {.id = ingest.ingest_id,
+                                 .upload = request.upload,
+                                 .input_record_count = request.input_record_count,
+                                 .input_checksum = request.input_checksum},
+                      .provenance = request.provenance,
+                      .summary = request.summary};
+  for (const UploadedGroup& group : request.groups) {
+    change.groups.push_back({.info = group.info, .placement = group.placement});
+    change.groups.back().placement.replica_count = change.replica_count;
   }
   return change;
 }
 
-// A receipt counts only while its worker is up in the same incarnation, or has listed the file since.
-bool IngestService::are_segments_replicated(const CommitUploadRequest& request) {
-  ReplicaMap& replicas = context_.replicas;
-  replicas.refresh_workers();
-  const size_t copy_count = get_acknowledged_copy_count();
-  const auto missing_count = static_cast<size_t>(std::ranges::count_if(request.segments, [&](const auto& segment) {
-    replicas.stage_segment(segment.stored, true);
-    return replicas.count_up_copies(replicas.get_segment(segment.stored.info.id)) < copy_count;
-  }));
-  erase_closed_uploads(stalled_commits_, context_.get_catalog());
-  if (missing_count == 0) return true;
-  auto& [last_missing_count, progress_time] = stalled_commits_[request.upload];
-  if (std::exchange(last_missing_count, missing_count) != missing_count) progress_time = Clock::now();
-  if (Clock::now() - progress_time < kReplicationTimeout) return false;
-  context_.close_upload(request.upload);
-  throw_error(ErrorCode::kIo, "batch \"{}\" is not stored, because {} of its segments are no longer on {} machines",
-              request.batch.batch_id, missing_count, copy_count);
-}
-
-// For a batch that was uploaded while the dataset's watermark rose.
-void IngestService::commit_unexpired_rows(Lock& lock, const std::stop_token& stop_token,
-                                          const CommitUploadRequest& request) {
-  const Dataset& dataset = context_.get_catalog().get_dataset(request.batch.dataset);
-  const RewriteRule rule{dataset.watermark};
-  CommitBatch change = describe_batch(request);
-  std::vector<std::vector<DatasetSegment>> groups;
-  std::erase_if(change.segments, [&](const DatasetSegment& segment) {
-    if (rule.is_any_row_dropped(segment) && !rule.is_every_row_dropped(segment)) groups.push_back({segment});
-    return rule.is_any_row_dropped(segment);
-  });
-  SegmentRewriter rewriter(context_, lock, stop_token, dataset, rule);
-  rewriter.rewrite_groups(groups);
-  while (!rewriter.await_replicas()) {
-  }
-  if (find_batch(request.batch)) return;
-  check_upload_open(request);
-  if (!are_segments_replicated(request)) return;
-  std::ranges::copy(rewriter.get_new_segments(), std::back_inserter(change.segments));
-  change.batch.record_count = 0;
-  for (DatasetSegment& segment : change.segments) {
-    segment.runs.clear();
-    change.batch.record_count += segment.info.record_count;
-  }
-  context_.log.append_change(change);
-}
-
-bool IngestService::try_commit(Lock& lock, const CommitUploadRequest& request) {
-  context_.check_serving();
-  if (find_batch(request.batch)) return true;
-  check_upload_open(request);
-  context_.renew_lease(request.upload);
-  if (!are_segments_replicated(request)) return false;
-  const Word watermark = operations_.get_pending_watermark(request.batch.dataset);
-  if (std::ranges::any_of(request.segments,
-                          [&](const auto& segment) { return segment.time_bounds.minimum < watermark; })) {
-    operations_.poll_operation(lock, request.batch.dataset, std::format("ingest {}", request.upload),
-                               [this, request](Lock& operation_lock, const std::stop_token& stop_token) {
-                                 commit_unexpired_rows(operation_lock, stop_token, request);
-                                 return Json();
-                               });
-    return false;
+void IngestService::append_ingest(CommitIngest change) {
+  IngestRecord& ingest = change.ingest;
+  ingest.commit_time = get_unix_milliseconds();
+  for (const DatasetGroup& group : change.groups) ingest.record_count += group.info.record_count;
+  if (ingest.input_record_count > 0 && ingest.record_count == 0) {
+    throw_error(
+        ErrorCode::kInvalidInput, "all {} records are below the watermark {} of dataset \"{}\", so nothing is stored",
+        ingest.input_record_count,
+        format_json(format_time(catalog_.get_catalog().get_dataset(change.dataset).get_watermark())), change.dataset);
   }
   evaluate_failpoint("commit.before_catalog");
-  context_.log.append_change(describe_batch(request));
-  context_.commit_times.push_back(Clock::now());
+  catalog_.append_change(std::move(change));
+  activity_.record_commit();
   open_spare_upload();
-  return true;
+}
+
+// For an ingest that was uploaded while the dataset's watermark rose.
+void IngestService::commit_unexpired_rows(const OperationScope& scope, const CommitUploadRequest& request) {
+  const Dataset* dataset = find_dataset(request.ingest);
+  if (dataset == nullptr) return;
+  const DeletionRule rule{.sequences = kAllSequences, .watermark = dataset->get_watermark()};
+  CommitIngest change = describe_ingest(request);
+  GroupRewriter rewriter(services_, scope.lock, scope.stop_token, *dataset);
+  for (DatasetGroup& group : change.groups) {
+    group.ingest_sequences = kAllSequences;
+    if (rule.may_delete_rows(group)) rewriter.delete_rows(group, rule);
+  }
+  IngestLookup lookup(index_, scope.lock, scope.dataset);
+  do {
+    if (check_commit(lookup, request)) return;
+  } while (!rewriter.advance_steps());
+  if (!are_groups_durable(request)) return;
+  ReplaceGroups replacement;
+  rewriter.describe_change(replacement);
+  const GroupSet removed(replacement.removed.begin(), replacement.removed.end());
+  std::erase_if(change.groups, [&](const DatasetGroup& group) { return removed.contains(group.info.id); });
+  change.groups.append_range(replacement.added);
+  append_ingest(std::move(change));
+}
+
+void IngestService::restore_ingest(const OperationScope& scope, const CommitUploadRequest& request) {
+  const std::optional<IndexEntry> entry =
+      IngestLookup(index_, scope.lock, scope.dataset).find_ingest(request.ingest.ingest_id);
+  if (!entry || get_ingest_health(*find_dataset(request.ingest), get_ingest(*entry)) == IngestHealth::kStored) return;
+  check_repeat(request, get_ingest(*entry));
+  operations_.replace_ingest(scope, get_ingest(*entry).sequence, describe_ingest(request).groups, [&] {
+    check_upload_open(request);
+    if (request.watermark == find_dataset(request.ingest)->get_watermark() && are_groups_durable(request)) return;
+    throw_error(
+        ErrorCode::kConflict,
+        "batch \"{}\" is not restored, because the watermark or the workers changed meanwhile; repeat the ingest",
+        request.ingest.ingest_id);
+  });
+}
+
+std::optional<IndexEntry> IngestService::try_commit(Lock& lock, IngestLookup& lookup,
+                                                    const CommitUploadRequest& request) {
+  const std::string& name = request.ingest.dataset;
+  const auto poll_operation = [&](void (IngestService::*method)(const OperationScope&, const CommitUploadRequest&)) {
+    runner_.poll_operation(lock, name, std::format("ingest {}", request.upload),
+                           [this, method, request](Lock& operation_lock, const std::stop_token& stop_token) {
+                             (this->*method)({operation_lock, stop_token, request.ingest.dataset}, request);
+                             return Json();
+                           });
+  };
+  if (std::optional<IndexEntry> entry = check_commit(lookup, request)) {
+    const IngestHealth health = get_ingest_health(*find_dataset(request.ingest), get_ingest(*entry));
+    const bool has_upload = uploads_.is_open(request.upload);
+    if (health == IngestHealth::kStored || (health == IngestHealth::kUnavailable && !has_upload)) return entry;
+    if (!has_upload) {
+      throw_error(ErrorCode::kIo,
+                  "no worker is known to hold some records of batch \"{}\"; repeat the ingest to restore them",
+                  request.ingest.ingest_id);
+    }
+    if (are_groups_durable(request)) poll_operation(&IngestService::restore_ingest);
+    return std::nullopt;
+  }
+  if (!are_groups_durable(request)) return std::nullopt;
+  const Word watermark = operations_.get_pending_watermark(name);
+  if (std::ranges::any_of(request.groups,
+                          [&](const auto& group) { return group.info.time_bounds.minimum < watermark; })) {
+    poll_operation(&IngestService::commit_unexpired_rows);
+    return std::nullopt;
+  }
+  append_ingest(describe_ingest(request));
+  return lookup.find_ingest(request.ingest.ingest_id);
 }
 
 CommitUploadRequest::Response IngestService::commit_upload(const CommitUploadRequest& request) {
-  validate_batch(request.batch);
-  validate_segments(request);
-  Lock lock = context_.lock_for_serving();
-  const Clock::time_point deadline = Clock::now() + kRequestWaitTime / 2;
-  while (!try_commit(lock, request)) {
-    if (Clock::now() > deadline) return {};
-    context_.progress_condition.wait_for(lock, 20ms);
+  validate_commit(request);
+  Lock lock = catalog_.lock_for_serving();
+  IngestLookup lookup(index_, lock, request.ingest.dataset);
+  std::optional<IndexEntry> entry;
+  try {
+    for (const auto deadline = Clock::now() + kRequestWaitTime / 2;; catalog_.wait_for_progress(lock, 20ms)) {
+      entry = try_commit(lock, lookup, request);
+      if (entry) break;
+      if (Clock::now() > deadline) return {};
+    }
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kInvalidInput) throw;
+    // The refusal can rest on an earlier ingest, which must not be revealed until a recovery would keep it.
+    if (!catalog_.wait_until_recorded(lock, catalog_.get_catalog().position.index)) return {};
+    uploads_.close_upload(request.upload);
+    throw;
   }
-  const uint64_t sequence = *find_batch(request.batch);
-  const BatchRecord batch = context_.get_catalog().get_dataset(request.batch.dataset).batches.at(sequence);
-  context_.close_upload(request.upload);
-  if (!context_.wait_until_recorded(lock, batch.index)) {
-    if (std::min(Duration(get_unix_milliseconds() - batch.commit_time), context_.replicas.get_leader_age()) <
-        kReplicationTimeout)
-      return {};
-    throw_error(ErrorCode::kIo,
+  const IngestRecord& ingest = get_ingest(*entry);
+  const bool is_duplicate = ingest.upload != request.upload;
+  const auto get_group_id = [](const DatasetGroup& group) { return group.info.id; };
+  const bool is_restored = is_duplicate && !request.groups.empty() &&
+                           std::ranges::binary_search(find_dataset(request.ingest)->groups,
+                                                      request.groups.front().info.id, {}, get_group_id);
+  // A duplicate's records can rest on a later change, which restored them.
+  const uint64_t change_index = is_duplicate ? catalog_.get_catalog().position.index : entry->second.change_index;
+  uploads_.close_upload(request.upload);
+  if (!catalog_.wait_until_recorded(lock, change_index)) {
+    const Duration age(get_unix_milliseconds() - ingest.commit_time);
+    if (std::min(age, services_.replicas.get_leader_age()) < kReplicationTimeout) return {};
+    throw_error(is_duplicate ? ErrorCode::kUnavailable : ErrorCode::kIo,
                 "batch \"{}\" is in the catalog but not acknowledged, because fewer than {} machines have its commit "
                 "record; repeat the ingest with this batch ID",
-                batch.id, kAcknowledgedCopyCount);
+                ingest.id, kAcknowledgedCopyCount);
   }
   lock.unlock();
-  const bool is_duplicate = batch.upload != request.upload;
-  if (batch.input_record_count != request.input_record_count || batch.input_checksum != request.input_checksum) {
-    throw_error(ErrorCode::kInvalidInput,
-                "batch ID \"{}\" was already used for other records: {} with checksum {:016x}, not {} with {:016x}",
-                batch.id, batch.input_record_count, batch.input_checksum, request.input_record_count,
-                request.input_checksum);
-  }
-  if (is_duplicate && batch.is_undone) {
-    throw_error(ErrorCode::kInvalidInput, "batch \"{}\" was undone; use another batch ID to ingest its records again",
-                batch.id);
-  }
+  check_repeat(request, ingest);
   evaluate_failpoint("commit.before_acknowledgement");
-  return {true, is_duplicate, sequence, batch.record_count, batch.input_record_count - batch.record_count};
+  return {.is_finished = true,
+          .is_duplicate = is_duplicate,
+          .sequence = ingest.sequence,
+          .record_count = ingest.record_count,
+          .expired_record_count = ingest.input_record_count - ingest.record_count,
+          .is_restored = is_restored};
 }
 
 }  // namespace tercet

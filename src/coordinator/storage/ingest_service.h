@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/storage/cluster_activity.h"
 #include "coordinator/storage/dataset_operations.h"
 #include "rpc/http.h"
 
@@ -8,35 +9,64 @@ namespace tercet {
 // The leader's side of catalog/dataset_upload.h.
 class IngestService {
  public:
-  IngestService(StorageContext& context, DatasetOperations& operations, HttpServer& server);
+  IngestService(const RewriteServices& services, IngestIndex& index, OperationRunner& runner,
+                DatasetOperations& operations, ClusterActivity& activity, HttpServer& server);
 
  private:
+  // Whether a committed ingest's records can be read.
+  enum class IngestHealth : uint8_t {
+    kStored,       // Or their holders are only down, and a repeat could not replace them.
+    kUnavailable,  // Some have no copy that is up, and a repeat can replace them.
+    kLost,         // The same, and no worker is known to hold them.
+  };
+
+  struct OpenIngest {
+    std::string dataset;
+    uint64_t estimated_record_count = 0;
+    // While its commit waits for copies: how many groups lack one, and since when that number is unchanged.
+    size_t missing_count = 0;
+    Clock::time_point progress_time;
+  };
+
+  DescribeDatasetRequest::Response describe_dataset(const DescribeDatasetRequest& request);
   OpenUploadRequest::Response open_upload(const OpenUploadRequest& request);
   ExtendUploadRequest::Response extend_upload(const ExtendUploadRequest& request);
   CommitUploadRequest::Response commit_upload(const CommitUploadRequest& request);
   EmptyMessage abort_upload(const AbortUploadRequest& request);
 
-  // Returns the sequence of the batch with this ID, if it is committed. Throws if the schema does not match.
-  std::optional<uint64_t> find_batch(const OpenUploadRequest& batch) const;
-  std::vector<PlacementAddresses> place_segments(size_t count);
+  // Throws if the dataset has another schema.
+  const Dataset* find_dataset(const OpenUploadRequest& ingest) const;
+  uint64_t count_other_records(UploadId upload) const;
   void open_spare_upload();
   // Returns an unused upload whose opening is durable.
   UploadId acquire_upload(Lock& lock);
-  // Returns whether the batch is committed now.
-  bool try_commit(Lock& lock, const CommitUploadRequest& request);
-  CommitBatch describe_batch(const CommitUploadRequest& request) const;
-  bool are_segments_replicated(const CommitUploadRequest& request);
-  void commit_unexpired_rows(Lock& lock, const std::stop_token& stop_token, const CommitUploadRequest& request);
-  void check_upload_open(const CommitUploadRequest& request) const;
+  // Throws kConflict if records of the ingest may be lost and a repeat cannot replace them.
+  IngestHealth get_ingest_health(const Dataset& dataset, const IngestRecord& ingest);
 
-  StorageContext& context_;
+  // Returns the entry of the ingest with the request's ID. If there is none, throws unless the request may be
+  // committed.
+  std::optional<IndexEntry> check_commit(IngestLookup& lookup, const CommitUploadRequest& request);
+  void check_upload_open(const CommitUploadRequest& request) const;
+  bool are_groups_durable(const CommitUploadRequest& request);
+  CommitIngest describe_ingest(const CommitUploadRequest& request) const;
+  void append_ingest(CommitIngest change);
+  // Returns the entry of the ingest with the request's ID, once its records are stored.
+  std::optional<IndexEntry> try_commit(Lock& lock, IngestLookup& lookup, const CommitUploadRequest& request);
+  // These two are run by the OperationRunner.
+  void commit_unexpired_rows(const OperationScope& scope, const CommitUploadRequest& request);
+  void restore_ingest(const OperationScope& scope, const CommitUploadRequest& request);
+
+  RewriteServices services_;
+  CatalogService& catalog_;
+  UploadTable& uploads_;
+  IngestIndex& index_;
+  OperationRunner& runner_;
   DatasetOperations& operations_;
-  uint64_t next_placement_index_ = 0;
+  ClusterActivity& activity_;
   // Each commit opens an upload in the same write to etcd, so that a later ingest starts without a write of its own.
   // The value is the index of that change. An unused upload ends with its lease.
   std::map<UploadId, uint64_t> spare_uploads_;
-  // For each upload whose commit waits for copies: how many segments lack one, and since when that has not fallen.
-  std::map<UploadId, std::pair<size_t, Clock::time_point>> stalled_commits_;
+  std::map<UploadId, OpenIngest> open_ingests_;
 };
 
 }  // namespace tercet

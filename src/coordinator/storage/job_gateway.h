@@ -6,6 +6,9 @@
 
 namespace tercet {
 
+// Starts the ID of each batch that the leader submits for itself. No later leader needs such a batch.
+inline constexpr std::string_view kNetSortBatchPrefix = "net-sort:";
+
 // What a job read, and what it was asked to compute.
 struct JobOrigin {
   Json fields;              // The job's object in its manifest.

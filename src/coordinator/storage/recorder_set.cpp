@@ -9,28 +9,23 @@ namespace {
 constexpr size_t kRecorderCount = 5;
 constexpr size_t kMaxRackRecorderCount = 2;
 
-const std::string& get_failure_domain(const StorageWorker& worker) {
-  const WorkerDescription& description = worker.info.description;
-  return description.rack.empty() ? description.machine : description.rack;
-}
-
 // Takes the first available worker of each failure domain, then second ones. A recorder without a replacement stays, so
 // that a small cluster keeps its set.
 std::vector<WorkerId> choose_recorders(const std::vector<WorkerId>& current_ids, ReplicaMap& replicas) {
   std::vector<WorkerId> ids;
-  std::set<std::string_view> machines;
-  std::multiset<std::string_view> domains;
+  std::set<uint32_t> machines;
+  std::multiset<uint32_t> domains;
   const auto add_candidate = [&](WorkerId id, const StorageWorker& worker, size_t domain_limit) {
     if (ids.size() == kRecorderCount || !worker.is_member || worker.info.is_draining) return;
-    if (domains.count(get_failure_domain(worker)) >= domain_limit) return;
-    if (!machines.insert(worker.info.description.machine).second) return;
+    if (domains.count(worker.domain) >= domain_limit) return;
+    if (!machines.insert(worker.machine).second) return;
     ids.push_back(id);
-    domains.insert(get_failure_domain(worker));
+    domains.insert(worker.domain);
   };
   for (size_t domain_limit = 1; domain_limit <= kMaxRackRecorderCount; ++domain_limit) {
     for (const auto& [id, worker] : replicas.get_workers()) {
       if (ids.size() == kRecorderCount) break;
-      if (!worker.is_down_for(kRecorderTimeout)) add_candidate(id, worker, domain_limit);
+      if (!replicas.is_down_for(worker, kRecorderTimeout)) add_candidate(id, worker, domain_limit);
     }
   }
   for (const WorkerId id : current_ids) add_candidate(id, replicas.get_worker(id), kMaxRackRecorderCount);
@@ -39,10 +34,10 @@ std::vector<WorkerId> choose_recorders(const std::vector<WorkerId>& current_ids,
 }
 
 size_t count_domains(const std::vector<WorkerId>& ids, ReplicaMap& replicas, auto predicate) {
-  std::set<std::string> domains;
+  std::set<uint32_t> domains;
   for (const WorkerId id : ids) {
     const StorageWorker& worker = replicas.get_worker(id);
-    if (predicate(worker)) domains.insert(worker.is_member ? get_failure_domain(worker) : std::to_string(id));
+    if (predicate(worker)) domains.insert(worker.domain);
   }
   return domains.size();
 }
@@ -87,14 +82,14 @@ std::optional<HistoryPosition> find_recorded_position(const DatasetCatalog& cata
   std::vector<const StorageWorker*> recorders;
   for (const WorkerId id : catalog.recorders.ids) {
     const StorageWorker& worker = replicas.get_worker(id);
-    if (worker.is_member && worker.is_agreeing && catalog.shares_history(worker.commit_log.position)) {
+    if (worker.is_member && worker.has_matching_history && catalog.shares_history(worker.commit_log.position)) {
       recorders.push_back(&worker);
     }
   }
   std::ranges::sort(recorders, std::greater(), [](const auto* worker) { return worker->commit_log.position.index; });
-  std::set<std::string_view> domains;
+  std::set<uint32_t> domains;
   for (const StorageWorker* worker : recorders) {
-    domains.insert(get_failure_domain(*worker));
+    domains.insert(worker->domain);
     if (domains.size() == kAcknowledgedCopyCount) return worker->commit_log.position;
   }
   return {};

@@ -4,6 +4,7 @@
 // state of the catalog has left a trace on that state's recorders in two domains, or on most workers.
 #pragma once
 
+#include "catalog/dataset_catalog.h"
 #include "coordinator/storage/replica_map.h"
 
 namespace tercet {

@@ -7,172 +7,216 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kSegmentsPerPass = 20'000;
-constexpr Duration kFailureBackoff = 1s;
-constexpr size_t kMovesPerPass = 256;
-
-bool is_keeping_copies(const StorageWorker& worker) { return worker.is_up() && !worker.info.is_draining; }
-
-uint64_t get_load(const StorageWorker& worker) { return worker.stored_bytes + worker.copy_bytes; }
+constexpr size_t kGroupsPerPass = 10'000;
+// How long a group may depend on one domain while its other holders are down.
+constexpr Duration kMaxExposureDuration = 10s;
+// Bounds the disk space of the extra copies that moves make before the old ones are deleted.
+constexpr size_t kMaxQueuedMoveCount = 32;
+constexpr uint64_t kAssumedLinkBytesPerSecond = 1'250'000'000;
 
 }  // namespace
 
-Duration RepairPlanner::get_grace_period() const {
-  return std::chrono::seconds(context_.get_catalog().settings.repair_grace_seconds);
+uint64_t get_default_repair_rate(const DeclaredRates& rates) {
+  uint64_t rate = rates.link_bytes_per_second != 0 ? rates.link_bytes_per_second : kAssumedLinkBytesPerSecond;
+  if (rates.disk_bytes_per_second != 0) rate = std::min(rate, rates.disk_bytes_per_second);
+  return rate / 3;
 }
 
 bool RepairPlanner::plan_repairs() {
-  SegmentSet& changed = replicas_.get_changed_segments();
+  GroupSet& changed = replicas_.get_changed_groups();
   if (changed.empty() || evaluate_failpoint("bug.acknowledge_one_copy")) return false;
-  // Until a worker has reported, the copies on it look lost.
-  const bool is_inventory_incomplete =
-      std::ranges::any_of(replicas_.get_workers() | std::views::values, [&](const StorageWorker& worker) {
-        return worker.inventory_time == Clock::time_point() && worker.is_member &&
-               replicas_.get_leader_age() < get_grace_period();
-      });
-  std::vector<SegmentId> ids;
-  for (auto entry = changed.begin(); entry != changed.end() && ids.size() < kSegmentsPerPass; changed.erase(entry++)) {
+  std::vector<GroupId> ids;
+  for (auto entry = changed.begin(); entry != changed.end() && ids.size() < kGroupsPerPass; changed.erase(entry++)) {
     ids.push_back(*entry);
   }
-  for (const SegmentId id : ids) {
-    SegmentState* segment = replicas_.find_segment(id);
-    if (segment != nullptr && !examine_segment(id, *segment, is_inventory_incomplete)) deferred_segments_.insert(id);
+  // Until a worker has reported, the copies on it look lost.
+  const bool is_inventory_pending = replicas_.is_inventory_pending();
+  for (const GroupId id : ids) {
+    GroupState* group = replicas_.find_group(id);
+    if (group == nullptr || replicas_.get_required_copy_count(*group) == 0) continue;
+    if (group->copy_target) {
+      // Another holder may have failed while the copy waits in its queue.
+      if (!replicas_.is_durable(id)) copy_queues_[*group->copy_target].emplace(CopyPriority::kSecondDomain, id);
+      continue;
+    }
+    const bool must_wait = is_inventory_pending && !group->is_staged && !group->is_new;
+    if (must_wait || !examine_group(id, *group)) deferred_groups_.insert(id);
   }
   if (!changed.empty()) return true;
   changed = {};
   return false;
 }
 
-bool RepairPlanner::examine_segment(SegmentId id, SegmentState& segment, bool is_inventory_incomplete) {
-  const size_t required_count = replicas_.get_required_copy_count(segment);
-  if (required_count == 0 || segment.copy_target) return true;
-  if (replicas_.count_machines(segment, is_keeping_copies) >= required_count) return trim_copies(id, segment);
-  const size_t up_count = replicas_.count_up_copies(segment);
-  if (up_count == 0) return false;
-  if (!segment.is_staged) {
-    if (is_inventory_incomplete && !segment.is_new) return false;
-    // A worker that is down usually returns. With one copy left, the wait is shorter.
-    const Duration grace_period = get_grace_period() / (up_count == 1 ? 3 : 1);
-    const auto is_expected = [&](const StorageWorker& worker) {
-      return !worker.info.is_draining && !worker.is_down_for(grace_period);
-    };
-    if (replicas_.count_machines(segment, is_expected) >= required_count) return false;
-  }
-  const std::optional<WorkerId> target = choose_target(id, segment);
-  if (target) queue_copy(id, segment, *target, up_count == 1);
-  return target.has_value();
+void RepairPlanner::retry_deferred_groups() {
+  replicas_.get_changed_groups().merge(std::exchange(deferred_groups_, {}));
 }
 
-// Deletes surplus copies, but not while a job may be about to read them.
-bool RepairPlanner::trim_copies(SegmentId id, SegmentState& segment) {
-  if (segment.replica_count == 0) return true;
-  const size_t required_count = replicas_.get_required_copy_count(segment);
-  while (segment.holders.size() > required_count) {
-    const StorageWorker* surplus = nullptr;
-    for (const WorkerId holder : segment.holders) {
-      const StorageWorker& worker = replicas_.get_worker(holder);
-      const auto is_other_keeper = [&](const StorageWorker& other) {
-        return &other != &worker && is_keeping_copies(other);
-      };
-      if (!worker.is_up() || replicas_.count_machines(segment, is_other_keeper) < required_count) continue;
-      if (surplus == nullptr || std::pair(worker.info.is_draining, get_load(worker)) >
-                                    std::pair(surplus->info.is_draining, get_load(*surplus))) {
-        surplus = &worker;
-      }
-    }
-    if (surplus == nullptr) return true;
-    if (context_.are_jobs_running) return false;
-    replicas_.delete_copy(id, surplus->info.description.id, false);
+// A worker of the copyset that has been down since before this leader probably holds the older groups.
+WorkerList RepairPlanner::list_presumed_holders(GroupId id, const GroupState& group) {
+  WorkerList holders = group.holders;
+  const auto& copysets = replicas_.get_copyset_table().copysets;
+  if (group.is_new || copysets.empty()) return holders;
+  for (const CopysetSlot& slot :
+       copysets[replicas_.get_copyset_index(id, group.placement)] | std::views::take(group.placement.replica_count)) {
+    if (!replicas_.get_worker(slot.worker).was_reconciled) holders.push_back(slot.worker);
+  }
+  return holders;
+}
+
+bool RepairPlanner::can_receive(const StorageWorker& worker, GroupId id) const {
+  return worker.is_keeping_copies() && worker.has_free_space() && !replicas_.is_backing_off(worker) &&
+         !worker.deletions.contains(id);
+}
+
+bool RepairPlanner::examine_group(GroupId id, GroupState& group) {
+  if (replicas_.is_durable(id)) return group.is_staged || converge_on_copyset(id, group);
+  const Duration exposure_duration = std::min(policy_.grace / 3, kMaxExposureDuration);
+  const auto is_expected = [&](const StorageWorker& worker) {
+    return !replicas_.is_down_for(worker, exposure_duration);
+  };
+  if (!group.is_staged && replicas_.count_distinct(list_presumed_holders(id, group), &StorageWorker::domain,
+                                                   is_expected) >= kAcknowledgedCopyCount) {
+    converge_on_copyset(id, group);
+    return false;
+  }
+  WorkerList up_holder;
+  for (const WorkerId holder : group.holders) {
+    if (replicas_.get_worker(holder).is_up) up_holder = {holder};
+  }
+  const auto is_in_new_domain = [&](const StorageWorker& worker) {
+    return can_receive(worker, id) && (up_holder.empty() || worker.domain != replicas_.get_worker(up_holder[0]).domain);
+  };
+  const WorkerList chosen =
+      replicas_.choose_workers(replicas_.get_copyset_index(id, group.placement), group.partial_holders,
+                               up_holder.size() + 1, is_in_new_domain, up_holder);
+  if (chosen.size() > up_holder.size()) return queue_copy(id, group, chosen.back(), CopyPriority::kSecondDomain);
+  // Only one domain can take copies, so other machines of it must do.
+  if (!group.is_staged) converge_on_copyset(id, group);
+  return false;
+}
+
+bool RepairPlanner::converge_on_copyset(GroupId id, GroupState& group) {
+  const uint32_t copyset_index = replicas_.get_copyset_index(id, group.placement);
+  const auto& copysets = replicas_.get_copyset_table().copysets;
+  if (copysets.empty()) return false;
+  const WorkerList holders = list_presumed_holders(id, group);
+  // A worker of the copyset keeps its copy until the table names its substitute.
+  const auto is_keeper = [&](const StorageWorker& worker) {
+    return worker.is_member && !worker.info.is_draining &&
+           (!replicas_.is_down_for(worker, policy_.grace) ||
+            std::ranges::contains(copysets[copyset_index], worker.id, &CopysetSlot::worker));
+  };
+  bool is_provisional = false;  // A preferred worker is up, but cannot take its copy now.
+  const auto is_usable = [&](const StorageWorker& worker) {
+    if (std::ranges::contains(holders, worker.id)) return is_keeper(worker);
+    is_provisional |= worker.is_keeping_copies() && !can_receive(worker, id);
+    return can_receive(worker, id);
+  };
+  const size_t required_count = replicas_.get_required_copy_count(group);
+  const WorkerList targets = replicas_.choose_workers(copyset_index, holders, required_count, is_usable);
+  const auto missing =
+      std::ranges::find_if(targets, [&](WorkerId target) { return !std::ranges::contains(holders, target); });
+  if (missing == targets.end()) {
+    return targets.size() == required_count && trim_copies(id, group, targets) && !is_provisional;
+  }
+  if (!replicas_.is_replicated(group, is_keeper)) {
+    return queue_copy(id, group, *missing, group.is_new ? CopyPriority::kNewGroup : CopyPriority::kRepair);
+  }
+  const bool is_move_started = group.holders.size() > required_count;
+  const bool is_queue_full = has_copy(*missing) && copy_queues_.at(*missing).size() >= kMaxQueuedMoveCount;
+  return !policy_.are_jobs_running && (is_move_started || !is_queue_full) &&
+         queue_copy(id, group, *missing, CopyPriority::kMove);
+}
+
+// Deletes the other copies once all `targets` are up, but not while a job may be about to read them.
+bool RepairPlanner::trim_copies(GroupId id, GroupState& group, const WorkerList& targets) {
+  const auto is_up = [&](WorkerId worker) { return replicas_.get_worker(worker).is_up; };
+  if (!std::ranges::all_of(targets, is_up) ||
+      replicas_.count_distinct(targets, &StorageWorker::domain, &StorageWorker::is_up) < kAcknowledgedCopyCount) {
+    return false;
+  }
+  group.is_new = false;
+  std::vector<WorkerId> surplus = group.partial_holders;
+  std::ranges::copy_if(group.holders, std::back_inserter(surplus),
+                       [&](WorkerId holder) { return !std::ranges::contains(targets, holder); });
+  for (const WorkerId worker : surplus | std::views::filter(is_up)) {
+    if (policy_.are_jobs_running) return false;
+    replicas_.delete_copy(id, worker, false);
   }
   return true;
 }
 
-bool RepairPlanner::is_eligible_target(SegmentId id, const SegmentState& segment, const StorageWorker& worker) {
-  const auto is_on_same_machine = [&](const StorageWorker& holder) {
-    return holder.machine == worker.machine && is_keeping_copies(holder);
-  };
-  return is_keeping_copies(worker) && worker.has_free_space() && Clock::now() - worker.failure_time > kFailureBackoff &&
-         !worker.deletions.contains(id) && replicas_.count_machines(segment, is_on_same_machine) == 0;
-}
-
-// Prefers the worker that completes a copyset, then any peer of a holder, and among equals the emptiest.
-std::optional<WorkerId> RepairPlanner::choose_target(SegmentId id, const SegmentState& segment) {
-  std::optional<std::tuple<int64_t, uint64_t, WorkerId>> best;
-  const auto consider_worker = [&](WorkerId candidate, int64_t overlap) {
-    const StorageWorker& worker = replicas_.get_worker(candidate);
-    const std::tuple score(-overlap, get_load(worker), candidate);
-    if ((!best || score < *best) && is_eligible_target(id, segment, worker)) best = score;
-  };
-  // After repeated failures the peers may be unable to reach the source.
-  for (const WorkerId holder : segment.holders | std::views::take(segment.copy_failure_count < 3 ? 2 : 0)) {
-    for (const auto& copyset : replicas_.get_ring().list_copysets(holder)) {
-      const auto overlap = std::ranges::count_if(
-          copyset, [&](WorkerId member) { return std::ranges::contains(segment.holders, member); });
-      for (const WorkerId member : copyset) consider_worker(member, overlap);
+// Groups start with different holders, so that all of them share a repair. Partial copies can complete each other.
+std::vector<ReplicaSource> RepairPlanner::list_sources(GroupId id, const GroupState& group, WorkerId target) {
+  std::vector<ReplicaSource> sources;
+  const auto add_sources = [&](std::span<const WorkerId> holders) {
+    for (const WorkerId holder : holders) {
+      const StorageWorker& worker = replicas_.get_worker(holder);
+      if (worker.is_up && holder != target) sources.push_back({holder, worker.info.description.address});
     }
-  }
-  if (!best) {
-    for (const WorkerId candidate : replicas_.get_workers() | std::views::keys) consider_worker(candidate, 0);
-  }
-  return best ? std::optional(std::get<2>(*best)) : std::nullopt;
+  };
+  add_sources(group.holders);
+  if (sources.empty() && !group.is_single_segment) add_sources(group.partial_holders);
+  if (!sources.empty())
+    std::ranges::rotate(sources, sources.begin() + static_cast<ptrdiff_t>(mix_bits(id) % sources.size()));
+  return sources;
 }
 
-void RepairPlanner::queue_copy(SegmentId id, SegmentState& segment, WorkerId target, bool is_urgent) {
-  StorageWorker& worker = replicas_.get_worker(target);
-  segment.copy_target = target;
-  is_urgent ? worker.copy_queue.push_front(id) : worker.copy_queue.push_back(id);
-  worker.copy_bytes += segment.size;
-  worker.has_new_work = true;
+bool RepairPlanner::queue_copy(GroupId id, GroupState& group, WorkerId target, CopyPriority priority) {
+  if (list_sources(id, group, target).empty()) return false;
+  group.copy_target = target;
+  copy_queues_[target].emplace(priority, id);
+  replicas_.get_worker(target).has_new_work = true;
+  return true;
 }
 
-void RepairPlanner::plan_periodic_work() {
-  SegmentSet& changed = replicas_.get_changed_segments();
-  changed.merge(std::exchange(deferred_segments_, {}));
-  if (changed.empty() && !context_.are_jobs_running) plan_rebalancing();
-}
-
-// A move is an extra copy on an underfilled worker; trim_copies then deletes the one on the fullest holder.
-void RepairPlanner::plan_rebalancing() {
-  std::vector<StorageWorker*> workers;
-  uint64_t total_bytes = 0;
-  for (StorageWorker& worker : replicas_.get_workers() | std::views::values) {
-    if (worker.has_task() || (!worker.is_up() && !worker.is_down_for(get_grace_period()))) return;
-    if (!is_keeping_copies(worker)) continue;
-    workers.push_back(&worker);
-    total_bytes += worker.stored_bytes;
-  }
-  if (workers.empty()) return;
-  std::ranges::sort(workers, {}, &StorageWorker::stored_bytes);
-  StorageWorker& target = *workers.front();
-  const uint64_t mean_bytes = total_bytes / workers.size();
-  // Once begun, the moves continue until the worker is within 2% of the mean.
-  if (target.stored_bytes >= mean_bytes - mean_bytes / (is_rebalancing_ ? 50 : 5)) {
-    is_rebalancing_ = false;
-    return;
-  }
-  size_t move_count = 0;
-  for (const StorageWorker* donor : workers | std::views::reverse) {
-    uint64_t donor_bytes = donor->stored_bytes;
-    for (const SegmentId id : donor->segments) {
-      if (donor_bytes <= mean_bytes || get_load(target) >= mean_bytes || move_count == kMovesPerPass) break;
-      SegmentState& segment = *replicas_.find_segment(id);
-      if (segment.replica_count == 0 || segment.copy_target || donor_bytes <= get_load(target) + 3 * segment.size ||
-          !is_eligible_target(id, segment, target)) {
-        continue;
-      }
-      queue_copy(id, segment, target.info.description.id, false);
-      donor_bytes -= segment.size;
-      ++move_count;
+std::optional<CopyTask> RepairPlanner::get_next_copy(WorkerId target) {
+  while (has_copy(target)) {
+    const auto [priority, id] = *copy_queues_.at(target).begin();
+    const GroupState* group = replicas_.find_group(id);
+    const bool is_needed = group != nullptr && group->copy_target == target &&
+                           replicas_.get_required_copy_count(*group) > 0 &&
+                           !std::ranges::contains(group->holders, target);
+    // A holder may have returned since the copy was queued, or a job may have started.
+    const bool is_outdated =
+        is_needed &&
+        (priority == CopyPriority::kMove
+             ? policy_.are_jobs_running
+             : replicas_.is_durable(id) && replicas_.is_replicated(*group, &StorageWorker::is_keeping_copies));
+    if (is_needed && !is_outdated) {
+      CopyTask task{.id = id,
+                    .size = group->size,
+                    .is_single_segment = group->is_single_segment,
+                    .sources = list_sources(id, *group, target),
+                    .bytes_per_second = replicas_.is_durable(id) ? policy_.bytes_per_second : 0};
+      if (!task.sources.empty()) return task;
     }
+    remove_copy(target, id);
   }
-  is_rebalancing_ = move_count > 0;
+  return std::nullopt;
 }
 
-size_t RepairPlanner::count_under_replicated_segments() {
-  return std::ranges::count_if(replicas_.get_segments(), [&](const auto& entry) {
-    const SegmentState& segment = entry.second;
-    return segment.replica_count > 0 && replicas_.count_up_copies(segment) < replicas_.get_required_copy_count(segment);
-  });
+void RepairPlanner::remove_copy(WorkerId target, GroupId id) {
+  if (const auto queue = copy_queues_.find(target); queue != copy_queues_.end()) {
+    for (uint8_t priority = 0; priority <= std::to_underlying(CopyPriority::kMove); ++priority) {
+      queue->second.erase({static_cast<CopyPriority>(priority), id});
+    }
+    if (queue->second.empty()) copy_queues_.erase(queue);
+  }
+  GroupState* group = replicas_.find_group(id);
+  if (group == nullptr || group->copy_target != target) return;
+  group->copy_target.reset();
+  replicas_.get_changed_groups().insert(id);
+}
+
+void RepairPlanner::finish_copy(WorkerId target, GroupId id, CopyOutcome outcome) {
+  if (outcome == CopyOutcome::kUnfinished) return;
+  if (outcome == CopyOutcome::kSucceeded) replicas_.add_holder(id, target);
+  remove_copy(target, id);
+}
+
+void RepairPlanner::cancel_copies(WorkerId target) {
+  while (has_copy(target)) remove_copy(target, copy_queues_.at(target).begin()->second);
 }
 
 }  // namespace tercet

@@ -1,35 +1,64 @@
 #pragma once
 
-#include "coordinator/storage/storage_context.h"
+#include <set>
+
+#include "coordinator/storage/replica_map.h"
 
 namespace tercet {
 
-// Decides which copies to make and which to delete: third copies, repair, draining and rebalancing. Its methods need
-// the context's lock.
+struct RepairPolicy {
+  Duration grace = std::chrono::seconds(StorageSettings().repair_grace_seconds);
+  uint64_t bytes_per_second = 0;  // The limit for each receiving worker; 0 for none.
+  bool are_jobs_running = false;  // Then nothing moves for balance, and no surplus copy is deleted.
+};
+
+// Returns the default limit of repair while jobs run: a third of the slower of a machine's link and disks.
+uint64_t get_default_repair_rate(const DeclaredRates& rates);
+
+enum class CopyOutcome : uint8_t { kSucceeded, kUnfinished, kFailed };
+
+// Brings each group's copies to the workers of its copyset. Third copies, repair, draining, rebalancing and the move to
+// new racks all follow from that. It does no I/O, and reads the time from `replicas`. Not thread-safe.
 class RepairPlanner {
  public:
-  explicit RepairPlanner(StorageContext& context) : context_(context), replicas_(context.replicas) {}
+  explicit RepairPlanner(ReplicaMap& replicas) : replicas_(replicas) {}
 
-  // Examines a bounded number of changed segments. Returns whether more remain.
+  void set_policy(const RepairPolicy& policy) { policy_ = policy; }
+  // Examines a bounded number of changed groups. Returns whether more remain.
   bool plan_repairs();
-  // Retries the segments that had to wait, and moves data to underfilled workers. Called about once a second.
-  void plan_periodic_work();
-  size_t count_under_replicated_segments();
+  // Has the groups that had to wait examined again. Called about once a second.
+  void retry_deferred_groups();
+
+  bool has_copy(WorkerId target) const { return copy_queues_.contains(target); }
+  // Returns the most urgent copy of `target`. It stays queued until finish_copy ends it.
+  std::optional<CopyTask> get_next_copy(WorkerId target);
+  void finish_copy(WorkerId target, GroupId id, CopyOutcome outcome);
+  void cancel_copies(WorkerId target);
 
  private:
-  // Returns false if the segment must be examined again later.
-  bool examine_segment(SegmentId id, SegmentState& segment, bool is_inventory_incomplete);
-  bool trim_copies(SegmentId id, SegmentState& segment);
-  bool is_eligible_target(SegmentId id, const SegmentState& segment, const StorageWorker& worker);
-  std::optional<WorkerId> choose_target(SegmentId id, const SegmentState& segment);
-  void queue_copy(SegmentId id, SegmentState& segment, WorkerId target, bool is_urgent);
-  void plan_rebalancing();
-  Duration get_grace_period() const;
+  enum class CopyPriority : uint8_t {
+    kSecondDomain,  // The group would not survive the loss of one domain. This copy has no rate limit.
+    kNewGroup,
+    kRepair,
+    kMove,
+  };
+  using CopyQueue = std::set<std::pair<CopyPriority, GroupId>>;
 
-  StorageContext& context_;
+  // These three return false if the group must be examined again later.
+  bool examine_group(GroupId id, GroupState& group);
+  bool converge_on_copyset(GroupId id, GroupState& group);
+  bool trim_copies(GroupId id, GroupState& group, const WorkerList& targets);
+
+  WorkerList list_presumed_holders(GroupId id, const GroupState& group);
+  bool can_receive(const StorageWorker& worker, GroupId id) const;
+  std::vector<ReplicaSource> list_sources(GroupId id, const GroupState& group, WorkerId target);
+  bool queue_copy(GroupId id, GroupState& group, WorkerId target, CopyPriority priority);
+  void remove_copy(WorkerId target, GroupId id);
+
   ReplicaMap& replicas_;
-  SegmentSet deferred_segments_;
-  bool is_rebalancing_ = false;
+  RepairPolicy policy_;
+  GroupSet deferred_groups_;
+  boost::unordered_flat_map<WorkerId, CopyQueue> copy_queues_;  // None is empty.
 };
 
 }  // namespace tercet

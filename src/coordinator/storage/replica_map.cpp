@@ -1,14 +1,14 @@
 #include "coordinator/storage/replica_map.h"
 
+#include <numeric>
 #include <ranges>
 #include <set>
 
 namespace tercet {
 namespace {
 
-constexpr size_t kPlacementAddressCount = 5;
-// A new leader places segments on workers that have not called it yet, so that the spread stays even.
-constexpr Duration kFirstCallTimeout = 3s;
+constexpr Duration kFirstBackoff = 1s;
+constexpr uint32_t kMaxBackoffDoublingCount = 3;
 
 }  // namespace
 
@@ -18,203 +18,336 @@ bool StorageWorker::has_free_space() const {
 
 StorageWorker& ReplicaMap::get_worker(WorkerId id) {
   StorageWorker*& worker = workers_by_id_[id];
-  if (worker == nullptr) worker = &workers_[id];
+  if (worker == nullptr) worker = &(workers_[id] = {.id = id, .machine = id, .domain = id});
   return *worker;
 }
 
-void ReplicaMap::refresh_workers() {
-  const uint64_t version = membership_.get_version();
-  if (version == membership_version_ && Clock::now() - refresh_time_ < 1s) return;
-  membership_version_ = version;
-  refresh_time_ = Clock::now();
-  const auto mark_segments_changed = [&](const StorageWorker& worker) {
-    for (const SegmentId id : worker.segments) mark_changed(id, segments_.at(id));
-  };
-  std::set<WorkerId> members;
-  std::set<uint32_t> machines;
-  for (WorkerInfo& info : membership_.list_workers()) {
-    members.insert(info.description.id);
-    StorageWorker& worker = get_worker(info.description.id);
-    if (info.state != worker.info.state || info.is_draining != worker.info.is_draining) mark_segments_changed(worker);
-    worker.is_member = true;
-    worker.machine = machine_indexes_.try_emplace(info.description.machine, machine_indexes_.size()).first->second;
-    worker.info = std::move(info);
-    if (!worker.info.is_draining) machines.insert(worker.machine);
-  }
+bool ReplicaMap::assign_domains() {
+  boost::unordered_flat_map<std::string_view, uint32_t> machines;
+  boost::unordered_flat_map<std::string_view, uint32_t> racks;
+  bool is_changed = false;
   for (auto& [id, worker] : workers_) {
-    if (worker.is_member && !members.contains(id)) {
-      worker.is_member = false;
-      mark_segments_changed(worker);
-    }
+    const WorkerDescription& description = worker.info.description;
+    const uint32_t machine = worker.is_member ? machines.try_emplace(description.machine, id).first->second : id;
+    const bool has_rack = worker.is_member && !description.rack.empty();
+    const uint32_t domain = has_rack ? racks.try_emplace(description.rack, machine).first->second : machine;
+    is_changed |= std::tie(worker.machine, worker.domain) != std::tie(machine, domain);
+    std::tie(worker.machine, worker.domain) = std::tie(machine, domain);
   }
-  // The number of copies is capped by the number of machines.
-  if (std::exchange(machine_count_, machines.size()) < machines.size()) {
-    for (const auto& [id, segment] : segments_) {
-      if (segment.holders.size() < segment.replica_count) mark_changed(id, segment);
-    }
-  }
-  rebuild_ring();
+  return is_changed;
 }
 
-void ReplicaMap::rebuild_ring() {
-  std::vector<RingMember> members;
+void ReplicaMap::set_members(std::vector<WorkerInfo> members) {
+  for (const WorkerInfo& info : members) get_worker(info.description.id);
+  bool is_membership_changed = false;
+  auto member = members.begin();
+  for (auto& [id, worker] : workers_) {
+    const bool was_keeping_copies = worker.is_keeping_copies();
+    const std::pair old_membership(worker.is_member, worker.info.is_draining);
+    worker.is_member = member != members.end() && member->description.id == id;
+    if (worker.is_member) worker.info = std::move(*member++);
+    is_membership_changed |= old_membership != std::pair(worker.is_member, worker.info.is_draining);
+    update_worker(worker, was_keeping_copies);
+  }
+  if (!assign_domains() && !is_membership_changed) return;
+  std::set<uint32_t> machines;
+  fallback_order_.clear();
+  up_worker_counts_.clear();
   for (const auto& [id, worker] : workers_) {
-    const bool is_expected = worker.incarnation == 0 && get_leader_age() < kFirstCallTimeout;
-    if (worker.is_member && !worker.info.is_draining && worker.has_free_space() &&
-        (is_expected || worker.info.state != WorkerState::kDown)) {
-      members.push_back({id, worker.machine});
+    if (!worker.is_member || worker.info.is_draining) continue;
+    machines.insert(worker.machine);
+    fallback_order_.push_back(id);
+    if (worker.is_up) ++up_worker_counts_[worker.domain];
+  }
+  machine_count_ = machines.size();
+  std::ranges::sort(fallback_order_, {}, mix_bits);
+  update_all_groups();
+}
+
+void ReplicaMap::update_worker(StorageWorker& worker, bool was_keeping_copies) {
+  const bool was_up = worker.is_up;
+  worker.is_up = worker.is_member && worker.is_reconciled && worker.info.state == WorkerState::kUp &&
+                 worker.info.description.incarnation == worker.incarnation;
+  if (worker.is_up == was_up && worker.is_keeping_copies() == was_keeping_copies) return;
+  const size_t old_domain_count = get_up_domain_count();
+  if (worker.is_keeping_copies()) ++up_worker_counts_[worker.domain];
+  if (was_keeping_copies && --up_worker_counts_[worker.domain] == 0) up_worker_counts_.erase(worker.domain);
+  // The number of domains that a group must span is capped by the number that are up.
+  if (old_domain_count != get_up_domain_count() &&
+      std::min(old_domain_count, get_up_domain_count()) < kMaxReplicaCount) {
+    return update_all_groups();
+  }
+  for (const GroupId id : worker.groups) update_group(id, groups_.at(id));
+}
+
+void ReplicaMap::set_incarnation(WorkerId id, uint64_t incarnation) {
+  StorageWorker& worker = get_worker(id);
+  worker.incarnation = incarnation;
+  worker.is_reconciled = false;
+  worker.failure_count = 0;
+  update_worker(worker, worker.is_keeping_copies());
+}
+
+void ReplicaMap::mark_reconciled(WorkerId id) {
+  StorageWorker& worker = get_worker(id);
+  worker.is_reconciled = worker.was_reconciled = true;
+  update_worker(worker, worker.is_keeping_copies());
+}
+
+bool ReplicaMap::is_down_for(const StorageWorker& worker, Duration duration) const {
+  return !worker.is_member ||
+         (worker.info.state == WorkerState::kDown && get_time() - worker.info.state_time >= duration);
+}
+
+bool ReplicaMap::is_inventory_pending() const {
+  return get_leader_age() < kWorkerReportTimeout &&
+         std::ranges::any_of(
+             workers_ | std::views::values,
+             [](const StorageWorker& worker) { return worker.is_member && !worker.is_up; });
+}
+
+void ReplicaMap::record_task_outcome(StorageWorker& worker, bool has_failed) const {
+  worker.failure_count = has_failed ? worker.failure_count + 1 : 0;
+  if (has_failed) worker.failure_time = get_time();
+}
+
+bool ReplicaMap::is_backing_off(const StorageWorker& worker) const {
+  return worker.failure_count > 0 &&
+         get_time() - worker.failure_time <
+             kFirstBackoff * (1 << std::min(worker.failure_count - 1, kMaxBackoffDoublingCount));
+}
+
+std::vector<CopysetMember> ReplicaMap::list_copyset_members(Duration repair_grace) const {
+  std::vector<CopysetMember> members;
+  for (const auto& [id, worker] : workers_) {
+    if (!worker.is_member || worker.info.is_draining) continue;
+    const Availability absence = is_down_for(worker, repair_grace) ? Availability::kLost : Availability::kDown;
+    members.push_back({id, worker.machine, worker.domain, worker.is_up ? Availability::kUp : absence});
+  }
+  return members;
+}
+
+void ReplicaMap::set_copyset_table(const CopysetTable& table) {
+  const CopysetTable old_table = std::exchange(copyset_table_, table);
+  const bool is_resized = old_table.copysets.size() != table.copysets.size();
+  for (const auto& [id, group] : groups_) {
+    if (!group.is_referenced() || table.copysets.empty()) continue;
+    const uint32_t index = get_copyset_index(id, group.placement);
+    if (is_resized || old_table.copysets[index] != table.copysets[index]) changed_groups_.insert(id);
+  }
+}
+
+uint32_t ReplicaMap::get_copyset_index(GroupId id, const GroupPlacement& placement) const {
+  return resolve_copyset(placement, id, copyset_table_.copysets.size());
+}
+
+WorkerList ReplicaMap::choose_workers(uint32_t copyset_index, std::span<const WorkerId> holders, size_t count,
+                                      const WorkerPredicate& is_usable, WorkerList chosen) {
+  for (const auto level : {&StorageWorker::domain, &StorageWorker::machine}) {
+    const auto consider_worker = [&](WorkerId id) {
+      const StorageWorker& worker = get_worker(id);
+      const auto is_colocated = [&](WorkerId other_id) {
+        const StorageWorker& other = get_worker(other_id);
+        return other.*level == worker.*level || other.machine == worker.machine;
+      };
+      if (chosen.size() < count && std::ranges::none_of(chosen, is_colocated) && is_usable(worker))
+        chosen.push_back(id);
+    };
+    if (copyset_index < copyset_table_.copysets.size()) {
+      for (const CopysetSlot& slot : copyset_table_.copysets[copyset_index]) consider_worker(slot.worker);
+    }
+    for (const WorkerId id : holders) consider_worker(id);
+    if (chosen.size() >= count) break;
+    const bool is_every_domain_used = level == &StorageWorker::domain &&
+                                      count_distinct(chosen, level, &StorageWorker::is_up) >= get_up_domain_count();
+    for (size_t offset = 0; !is_every_domain_used && offset < fallback_order_.size() && chosen.size() < count;
+         ++offset) {
+      consider_worker(fallback_order_[(copyset_index + offset) % fallback_order_.size()]);
     }
   }
-  ring_ = CopysetRing(members);
+  return chosen;
 }
 
-SegmentState* ReplicaMap::find_segment(SegmentId id) {
-  const auto segment = segments_.find(id);
-  return segment == segments_.end() ? nullptr : &segment->second;
+GroupState* ReplicaMap::find_group(GroupId id) {
+  const auto group = groups_.find(id);
+  return group == groups_.end() ? nullptr : &group->second;
 }
 
-SegmentState& ReplicaMap::get_segment(SegmentId id) {
-  const auto [segment, is_inserted] = segments_.try_emplace(id);
-  if (is_inserted) unreferenced_segments_.emplace(id, Clock::now());
-  return segment->second;
+GroupState& ReplicaMap::get_group(GroupId id) {
+  const auto [group, is_inserted] = groups_.try_emplace(id);
+  if (is_inserted) unreferenced_groups_.emplace(id, get_time());
+  return group->second;
 }
 
-void ReplicaMap::mark_changed(SegmentId id, const SegmentState& segment) {
-  if (segment.replica_count > 0 || segment.is_staged) changed_segments_.insert(id);
+void ReplicaMap::set_health(GroupState& group, GroupHealth health) {
+  if (group.health != GroupHealth::kHealthy) segment_counts_[std::to_underlying(group.health)] -= group.member_count;
+  group.health = health;
+  if (group.health != GroupHealth::kHealthy) segment_counts_[std::to_underlying(group.health)] += group.member_count;
 }
 
-void ReplicaMap::set_size(SegmentState& segment, uint64_t size) {
-  for (const WorkerId holder : segment.holders) get_worker(holder).stored_bytes += size - segment.size;
-  segment.size = size;
+uint64_t ReplicaMap::count_segments(GroupHealth health) const {
+  return std::reduce(segment_counts_.begin() + std::to_underlying(health), segment_counts_.end());
 }
 
-void ReplicaMap::load_segments(const DatasetCatalog& catalog) {
-  size_t segment_count = 0;
-  catalog.visit_segments([&](const SegmentInfo&, uint32_t) { ++segment_count; });
-  segments_.reserve(segment_count);
-  catalog.visit_segments(std::bind_front(&ReplicaMap::set_replica_count, this));
-  start_time_ = Clock::now();
-}
-
-void ReplicaMap::set_replica_count(const SegmentInfo& info, uint32_t replica_count) {
-  SegmentState& segment = segments_[info.id];
-  set_size(segment, info.size);
-  segment.replica_count = replica_count;
-  segment.is_explained = true;
-  segment.is_new = std::exchange(segment.is_staged, false);
-  if (replica_count == 0) {
-    unreferenced_segments_.emplace(info.id, Clock::now());
-  } else if (!segment.holders.empty()) {
-    unreferenced_segments_.erase(info.id);
-    mark_changed(info.id, segment);
+void ReplicaMap::update_group(GroupId id, GroupState& group) {
+  if (group.is_referenced() || group.is_staged) changed_groups_.insert(id);
+  if (!group.is_referenced() || is_replicated(group, &StorageWorker::is_up)) {
+    set_health(group, GroupHealth::kHealthy);
+  } else if (count_up_copies(group) > 0) {
+    set_health(group, GroupHealth::kUnderReplicated);
+  } else {
+    set_health(group, group.holders.empty() ? GroupHealth::kLost : GroupHealth::kUnavailable);
   }
 }
 
-void ReplicaMap::stage_segment(const StoredSegment& stored, bool are_receipts_trusted) {
-  SegmentState& segment = get_segment(stored.info.id);
+void ReplicaMap::update_all_groups() {
+  for (auto& [id, group] : groups_) update_group(id, group);
+}
+
+void ReplicaMap::set_info(GroupState& group, const GroupInfo& info) {
+  set_health(group, GroupHealth::kHealthy);
+  for (const WorkerId holder : group.holders) {
+    StorageWorker& worker = get_worker(holder);
+    worker.stored_bytes += info.size - group.size;
+    worker.segment_count += uint64_t{info.member_count} - group.member_count;
+  }
+  group.size = info.size;
+  group.member_count = info.member_count;
+  group.is_single_segment = info.is_single_segment();
+  group.has_known_origin = true;
+}
+
+void ReplicaMap::set_reference(const GroupInfo& info, const GroupPlacement& placement) {
+  GroupState& group = groups_[info.id];
+  set_info(group, info);
+  group.placement = placement;
+  group.is_new = std::exchange(group.is_staged, false);
+  if (group.is_referenced()) {
+    unreferenced_groups_.erase(info.id);
+  } else {
+    unreferenced_groups_.emplace(info.id, get_time());
+  }
+  update_group(info.id, group);
+}
+
+void ReplicaMap::stage_group(const GroupInfo& info, GroupPlacement placement,
+                             std::span<const ReplicaReceipt> receipts) {
+  GroupState& group = get_group(info.id);
   // Receipts count only once: the workers' later reports are newer.
-  if (segment.replica_count > 0 || std::exchange(segment.is_staged, true)) return;
-  set_size(segment, stored.info.size);
-  segment.is_explained = true;
-  for (const ReplicaReceipt& receipt : stored.receipts) {
-    const auto worker = workers_.find(receipt.worker);
-    if (are_receipts_trusted && worker != workers_.end() && worker->second.incarnation == receipt.incarnation) {
-      add_holder(stored.info.id, receipt.worker);
+  if (group.is_referenced() || group.is_staged) return;
+  group.is_staged = true;
+  set_info(group, info);
+  placement.replica_count = 0;
+  group.placement = placement;
+  for (const ReplicaReceipt& receipt : receipts) {
+    const auto worker = workers_by_id_.find(receipt.worker);
+    if (worker != workers_by_id_.end() && worker->second->incarnation == receipt.incarnation) {
+      add_holder(info.id, receipt.worker);
     }
   }
-  mark_changed(stored.info.id, segment);
+  update_group(info.id, group);
 }
 
-void ReplicaMap::add_holder(SegmentId id, WorkerId worker_id) {
+bool ReplicaMap::is_durable(GroupId id) {
+  return count_distinct(get_group(id).holders, &StorageWorker::domain, &StorageWorker::is_up) >= kAcknowledgedCopyCount;
+}
+
+void ReplicaMap::apply_report(WorkerId worker, const ReplicaReport& report) {
+  const GroupState* group = find_group(report.id);
+  if (report.is_partial) {
+    add_partial_holder(report.id, worker);
+  } else if (report.size == 0) {
+    get_worker(worker).deletions.erase(report.id);
+    remove_holder(report.id, worker);
+  } else if (group != nullptr && group->size != 0 && group->size != report.size) {
+    suspect_copy(report.id, worker);
+  } else {
+    add_holder(report.id, worker);
+  }
+}
+
+void ReplicaMap::add_holder(GroupId id, WorkerId worker_id) {
   StorageWorker& worker = get_worker(worker_id);
   if (worker.deletions.contains(id)) return;
-  worker.unconfirmed_segments.erase(id);
-  if (!worker.segments.insert(id).second) return;
-  SegmentState& segment = get_segment(id);
-  segment.holders.push_back(worker_id);
-  worker.stored_bytes += segment.size;
-  mark_changed(id, segment);
+  GroupState& group = get_group(id);
+  if (std::ranges::contains(group.holders, worker_id)) return;
+  std::erase(group.partial_holders, worker_id);
+  group.holders.push_back(worker_id);
+  worker.groups.insert(id);
+  worker.stored_bytes += group.size;
+  worker.segment_count += group.member_count;
+  update_group(id, group);
 }
 
-void ReplicaMap::remove_holder(SegmentId id, WorkerId worker_id) {
+void ReplicaMap::add_partial_holder(GroupId id, WorkerId worker_id) {
   StorageWorker& worker = get_worker(worker_id);
-  if (worker.segments.erase(id) == 0) return;
-  SegmentState& segment = segments_.at(id);
-  segment.holders.erase(std::ranges::find(segment.holders, worker_id));
-  worker.stored_bytes -= segment.size;
-  mark_changed(id, segment);
+  if (worker.deletions.contains(id)) return;
+  remove_holder(id, worker_id);
+  GroupState& group = get_group(id);
+  group.partial_holders.push_back(worker_id);
+  worker.groups.insert(id);
+  update_group(id, group);
 }
 
-void ReplicaMap::delete_copy(SegmentId id, WorkerId worker_id, bool is_orphan) {
+void ReplicaMap::remove_holder(GroupId id, WorkerId worker_id) {
+  StorageWorker& worker = get_worker(worker_id);
+  if (worker.groups.erase(id) == 0) return;
+  GroupState& group = groups_.at(id);
+  if (std::erase(group.partial_holders, worker_id) == 0) {
+    group.holders.erase(std::ranges::find(group.holders, worker_id));
+    worker.stored_bytes -= group.size;
+    worker.segment_count -= group.member_count;
+  }
+  update_group(id, group);
+}
+
+void ReplicaMap::delete_copy(GroupId id, WorkerId worker_id, bool is_orphan) {
   remove_holder(id, worker_id);
   StorageWorker& worker = get_worker(worker_id);
   worker.deletions.emplace(id, is_orphan);
+  worker.suspect_groups.erase(id);
   worker.has_new_work = true;
 }
 
-void ReplicaMap::suspect_copy(SegmentId id, WorkerId worker_id) {
+void ReplicaMap::suspect_copy(GroupId id, WorkerId worker_id) {
+  if (!groups_.contains(id)) return;
+  add_partial_holder(id, worker_id);
   StorageWorker& worker = get_worker(worker_id);
-  remove_holder(id, worker_id);
-  worker.suspect_segments.insert(id);
+  worker.suspect_groups.insert(id);
   worker.has_new_work = true;
 }
 
-void ReplicaMap::collect_segment(SegmentId id) {
-  SegmentState* segment = find_segment(id);
-  if (segment == nullptr || segment->replica_count > 0) return;
-  while (!segment->holders.empty()) delete_copy(id, segment->holders.back(), !segment->is_explained);
+void ReplicaMap::collect_group(GroupId id) {
+  GroupState* group = find_group(id);
+  if (group == nullptr || group->is_referenced()) return;
+  group->is_staged = false;
+  while (!group->holders.empty()) delete_copy(id, group->holders.back(), !group->has_known_origin);
+  while (!group->partial_holders.empty()) delete_copy(id, group->partial_holders.back(), !group->has_known_origin);
   // A copy in flight is collected when it is reported; until then the entry explains it.
-  segment->is_staged = false;
-  if (segment->copy_target) return;
-  segments_.erase(id);
-  unreferenced_segments_.erase(id);
+  if (group->copy_target) return;
+  groups_.erase(id);
+  unreferenced_groups_.erase(id);
 }
 
-void ReplicaMap::cancel_copy(SegmentId id, WorkerId target) {
-  SegmentState* segment = find_segment(id);
-  if (segment == nullptr || segment->copy_target != target) return;
-  segment->copy_target.reset();
-  get_worker(target).copy_bytes -= segment->size;
-  mark_changed(id, *segment);
-}
-
-void ReplicaMap::reset_segments() {
-  segments_.clear();
-  changed_segments_.clear();
-  unreferenced_segments_.clear();
-  for (StorageWorker& worker : workers_ | std::views::values) worker = {};
-
-  refresh_time_ = {};
-  refresh_workers();
-}
-
-size_t ReplicaMap::count_lost_segments() const {
-  return std::ranges::count_if(
-      segments_, [](const auto& entry) { return entry.second.replica_count > 0 && entry.second.holders.empty(); });
-}
-
-size_t ReplicaMap::get_required_copy_count(const SegmentState& segment) const {
-  if (segment.replica_count == 0) return segment.is_staged ? kAcknowledgedCopyCount : 0;
-  return std::max(std::min<size_t>(segment.replica_count, machine_count_), kAcknowledgedCopyCount);
-}
-
-std::optional<ReplicaSource> ReplicaMap::choose_source(const SegmentState& segment, uint64_t turn) {
-  for (size_t offset = 0; offset < segment.holders.size(); ++offset) {
-    const WorkerId id = segment.holders[(turn + offset) % segment.holders.size()];
-    if (const StorageWorker& worker = get_worker(id); worker.is_up()) {
-      return ReplicaSource{id, worker.info.description.address};
-    }
+void ReplicaMap::reset_groups() {
+  groups_.clear();
+  segment_counts_ = {};
+  changed_groups_.clear();
+  unreferenced_groups_.clear();
+  up_worker_counts_.clear();
+  for (auto& [id, worker] : workers_) {
+    worker = {.id = id,
+              .info = worker.info,
+              .is_member = worker.is_member,
+              .machine = worker.machine,
+              .domain = worker.domain};
   }
-  return std::nullopt;
+  start_time_ = get_time();
 }
 
-PlacementAddresses ReplicaMap::list_addresses(uint64_t placement_index, std::optional<WorkerId> writer) {
-  PlacementAddresses addresses;
-  for (const WorkerId id : ring_.list_workers(placement_index, kPlacementAddressCount)) {
-    const StorageWorker& worker = get_worker(id);
-    if (!writer || worker.machine != get_worker(*writer).machine) addresses.push_back(worker.info.description.address);
-  }
-  return addresses;
+size_t ReplicaMap::get_required_copy_count(const GroupState& group) const {
+  if (!group.is_referenced()) return group.is_staged ? kAcknowledgedCopyCount : 0;
+  return std::max(std::min<size_t>(group.placement.replica_count, machine_count_), kAcknowledgedCopyCount);
 }
 
 }  // namespace tercet

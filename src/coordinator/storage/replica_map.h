@@ -3,161 +3,188 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <deque>
 
-#include "catalog/dataset_catalog.h"
 #include "catalog/dataset_replication.h"
 #include "coordinator/membership.h"
-#include "coordinator/storage/copyset_ring.h"
+#include "coordinator/storage/copyset_planner.h"
 
 namespace tercet {
 
-using SegmentSet = boost::unordered_flat_set<SegmentId>;
+using GroupSet = boost::unordered_flat_set<GroupId>;
+using WorkerList = boost::container::small_vector<WorkerId, 4>;
 
-struct SegmentState {
-  boost::container::small_vector<WorkerId, 4, void,
-                                 boost::container::small_vector_options_t<boost::container::stored_size<uint16_t>>>
-      holders;
-  uint64_t size = 0;                    // 0 until the catalog or a receipt states it.
-  std::optional<WorkerId> copy_target;  // Of the copy that is queued or running.
-  uint8_t replica_count = 0;            // 0 if the catalog does not reference the segment.
-  uint8_t copy_failure_count = 0;
-  bool is_staged = false;     // A commit waits for its second copy.
-  bool is_explained = false;  // This leader saw it referenced or uploaded, so it is no orphan.
-  bool is_new = false;        // Committed under this leader, which therefore knows all its holders.
+// A running worker reports to a new leader within this time.
+inline constexpr Duration kWorkerReportTimeout = 5s;
+
+// Each state implies those before it, except kHealthy.
+enum class GroupHealth : uint8_t {
+  kHealthy,          // Or not referenced by the catalog.
+  kUnderReplicated,  // Its copies that are up are on too few machines or racks.
+  kUnavailable,      // No copy is up.
+  kLost,             // No worker is known to hold a complete copy.
 };
 
-struct RewriteJob;
+struct GroupState {
+  WorkerList holders;
+  std::vector<WorkerId> partial_holders;  // Their copies are incomplete, or are being verified.
+  // These three are set once the catalog or a receipt states them.
+  uint64_t size = 0;
+  uint32_t member_count = 0;
+  bool is_single_segment = true;
+  GroupPlacement placement;             // `replica_count` is 0 if the catalog does not reference the group.
+  std::optional<WorkerId> copy_target;  // Of the copy that is queued or running.
+  GroupHealth health = GroupHealth::kHealthy;
+  bool is_staged = false;         // A commit waits for its copy in a second domain.
+  bool has_known_origin = false;  // This leader saw it referenced or uploaded, so it is no orphan.
+  bool is_new = false;            // This leader committed it, and so knows all its holders; its last copy is pending.
 
-struct AssignedTask {
-  uint64_t id = 0;
-  std::optional<SegmentId> copied_segment;
-  std::optional<SegmentId> verified_segment;
-  std::shared_ptr<RewriteJob> rewrite;
+  bool is_referenced() const { return placement.replica_count > 0; }
 };
 
 struct StorageWorker {
+  WorkerId id = 0;
   WorkerInfo info;
   bool is_member = false;
+  // A machine and a *failure domain*, which is a rack or else a machine, are named by their lowest worker ID.
   uint32_t machine = 0;
+  uint32_t domain = 0;
 
-  uint64_t incarnation = 0;  // Of its last request; 0 until it has called this leader.
-  uint64_t request_number = 0;
+  uint64_t incarnation = 0;     // Of its last request; 0 until it has called this leader.
+  bool is_reconciled = false;   // `incarnation` has completed an inventory.
+  bool was_reconciled = false;  // Any incarnation has, so this leader knows what the worker holds.
+  bool is_up = false;           // It is a member, and `incarnation` is reconciled and sends heartbeats.
+
   HistoryPosition known_position;
   CommitLogStatus commit_log;
-  CommitLogStatus partial_commit_log;
-  bool is_agreeing = false;  // The catalog includes its history.
-  std::optional<Responder> waiting_call;
-  Clock::time_point call_time;
+  bool has_matching_history = false;  // The catalog includes both.
 
-  bool is_reconciled = false;  // `incarnation` has completed an inventory.
-  bool is_inventory_due = false;
-  uint64_t inventory_id = 0;
-  Clock::time_point inventory_time;
-  SegmentSet unconfirmed_segments;  // Held before the running inventory, and not yet listed in it.
-  SegmentSet segments;
+  GroupSet groups;  // Complete or partial.
+  uint64_t segment_count = 0;
   uint64_t stored_bytes = 0;
-  uint64_t output_segment_count = 0;  // Rotates its job output over its copysets.
 
-  boost::unordered_flat_map<SegmentId, bool> deletions;  // To `is_orphan`; kept until the worker confirms.
-  std::deque<SegmentId> copy_queue;
-  uint64_t copy_bytes = 0;
-  SegmentSet suspect_segments;  // To be verified.
-  std::deque<std::shared_ptr<RewriteJob>> rewrite_queue;
-  std::optional<AssignedTask> task;
-  bool has_new_work = false;
-  Clock::time_point failure_time;  // Of its last failed task.
+  boost::unordered_flat_map<GroupId, bool> deletions;  // To `is_orphan`; kept until the worker confirms.
+  GroupSet suspect_groups;                             // To be verified.
+  bool has_new_work = false;                           // Its waiting request is to be answered now.
+  uint32_t failure_count = 0;                          // Of its consecutive failed tasks.
+  Clock::time_point failure_time;
 
   bool has_reported() const { return incarnation != 0; }
-  bool is_up() const {
-    return is_member && is_reconciled && info.state == WorkerState::kUp && info.description.incarnation == incarnation;
-  }
-  // Returns whether it has not been up for `duration`.
-  bool is_down_for(Duration duration) const {
-    return !is_member || (info.state == WorkerState::kDown && Clock::now() - info.state_time >= duration);
-  }
   bool has_free_space() const;
-  bool has_task() const { return !copy_queue.empty() || !suspect_segments.empty() || !rewrite_queue.empty() || task; }
+  bool is_keeping_copies() const { return is_up && !info.is_draining; }
 };
 
-// Which worker holds which segment. As in GFS, this is not stored: each leader learns it from the workers.
-// Not thread-safe.
+// Which worker holds which group. As in GFS, this is not stored: each leader learns it from the workers. It does no
+// I/O, and reads the time only from its `clock`. Not thread-safe.
 class ReplicaMap {
  public:
-  explicit ReplicaMap(Membership& membership) : membership_(membership) {}
+  using WorkerPredicate = std::function<bool(const StorageWorker&)>;
 
-  // Copies the workers' states if they changed, or if the copy is a second old.
-  void refresh_workers();
+  explicit ReplicaMap(std::function<Clock::time_point()> clock = Clock::now) : clock_(std::move(clock)) {}
+
+  Clock::time_point get_time() const { return clock_(); }
+  Duration get_leader_age() const { return std::chrono::duration_cast<Duration>(get_time() - start_time_); }
+  // Discards all knowledge of groups, so that every worker reconciles again, and restarts get_leader_age.
+  void reset_groups();
+
+  // Replaces the members and their states. `members` ascend by ID.
+  void set_members(std::vector<WorkerInfo> members);
+  void set_incarnation(WorkerId id, uint64_t incarnation);
+  void mark_reconciled(WorkerId id);
   std::map<WorkerId, StorageWorker>& get_workers() { return workers_; }
   StorageWorker& get_worker(WorkerId id);
-  // The workers that take new segments.
-  const CopysetRing& get_ring() const { return ring_; }
-  // Counts the machines of all members, up or down, that are not draining.
+  // Returns whether `worker` has sent no heartbeat for `duration`, or is no member.
+  bool is_down_for(const StorageWorker& worker, Duration duration) const;
+  // Returns whether this leader is new, and a running worker may have yet to list its groups.
+  bool is_inventory_pending() const;
+  // These count the members, up or down, that are not draining.
+  size_t get_worker_count() const { return fallback_order_.size(); }
   size_t get_machine_count() const { return machine_count_; }
-  Duration get_leader_age() const { return std::chrono::duration_cast<Duration>(Clock::now() - start_time_); }
+  // Counts the failure domains with a worker that is up and not draining.
+  size_t get_up_domain_count() const { return up_worker_counts_.size(); }
+  void record_task_outcome(StorageWorker& worker, bool has_failed) const;
+  // Returns whether `worker` is to get no task now, because its last ones failed.
+  bool is_backing_off(const StorageWorker& worker) const;
 
-  SegmentState* find_segment(SegmentId id);
-  SegmentState& get_segment(SegmentId id);
-  const auto& get_segments() const { return segments_; }
-  // Records every segment that `catalog` references. The grace period for the workers' reports starts afterwards.
-  void load_segments(const DatasetCatalog& catalog);
-  // A SegmentObserver.
-  void set_replica_count(const SegmentInfo& info, uint32_t replica_count);
-  // Records receipts of the workers' current incarnations, and has a second copy made if it is missing.
-  void stage_segment(const StoredSegment& segment, bool are_receipts_trusted);
-  void add_holder(SegmentId id, WorkerId worker);
-  void remove_holder(SegmentId id, WorkerId worker);
-  void delete_copy(SegmentId id, WorkerId worker, bool is_orphan);
+  std::vector<CopysetMember> list_copyset_members(Duration repair_grace) const;
+  void set_copyset_table(const CopysetTable& table);
+  const CopysetTable& get_copyset_table() const { return copyset_table_; }
+  uint32_t get_copyset_index(GroupId id, const GroupPlacement& placement) const;
+  // Extends `chosen` to at most `count` usable workers on distinct machines, in as many domains as possible. It prefers
+  // the copyset's workers, then `holders`, then the other members in an order that is fixed for the copyset.
+  WorkerList choose_workers(uint32_t copyset_index, std::span<const WorkerId> holders, size_t count,
+                            const WorkerPredicate& is_usable, WorkerList chosen = {});
+
+  GroupState* find_group(GroupId id);
+  GroupState& get_group(GroupId id);
+  const auto& get_groups() const { return groups_; }
+  // A GroupObserver.
+  void set_reference(const GroupInfo& info, const GroupPlacement& placement);
+  // Records `receipts` of the workers' current incarnations, and has a copy made in a second domain if it is missing.
+  void stage_group(const GroupInfo& info, GroupPlacement placement, std::span<const ReplicaReceipt> receipts);
+  // Returns whether the group is on workers that are up in enough domains for an acknowledgement.
+  bool is_durable(GroupId id);
+  // Records what `worker` says about its copy.
+  void apply_report(WorkerId worker, const ReplicaReport& report);
+  void add_holder(GroupId id, WorkerId worker);
+  void remove_holder(GroupId id, WorkerId worker);
+  void delete_copy(GroupId id, WorkerId worker, bool is_orphan);
   // Stops offering a copy until its worker has verified it.
-  void suspect_copy(SegmentId id, WorkerId worker);
-  // Orders the deletion of all copies of a segment that nothing references.
-  void collect_segment(SegmentId id);
-  void cancel_copy(SegmentId id, WorkerId target);
-  // Discards all knowledge of segments, so that every worker reconciles again.
-  void reset_segments();
+  void suspect_copy(GroupId id, WorkerId worker);
+  // Orders the deletion of all copies of a group that nothing references.
+  void collect_group(GroupId id);
 
-  // Counts the machines whose workers hold the segment and satisfy `predicate`.
-  size_t count_machines(const SegmentState& segment, auto predicate) {
-    boost::container::small_vector<uint32_t, 8> machines;
-    for (const WorkerId id : segment.holders) {
+  // Counts the distinct values of `level`, which is the machine or the domain, among the `workers` that satisfy
+  // `predicate`.
+  size_t count_distinct(std::span<const WorkerId> workers, uint32_t StorageWorker::* level, auto predicate) const {
+    boost::container::small_vector<uint32_t, kMaxReplicaCount> values;
+    for (const WorkerId id : workers) {
       const StorageWorker& worker = *workers_by_id_.at(id);
-      if (predicate(worker) && !std::ranges::contains(machines, worker.machine)) machines.push_back(worker.machine);
+      if (std::invoke(predicate, worker) && !std::ranges::contains(values, worker.*level))
+        values.push_back(worker.*level);
     }
-    return machines.size();
+    return values.size();
   }
-  size_t count_up_copies(const SegmentState& segment) {
-    return count_machines(segment, std::mem_fn(&StorageWorker::is_up));
+  size_t count_up_copies(const GroupState& group) const {
+    return count_distinct(group.holders, &StorageWorker::machine, &StorageWorker::is_up);
   }
-  // Counts the referenced segments that no worker is known to hold.
-  size_t count_lost_segments() const;
-  size_t get_required_copy_count(const SegmentState& segment) const;
-  // Returns a holder that is up, a different one for each `turn`.
-  std::optional<ReplicaSource> choose_source(const SegmentState& segment, uint64_t turn);
-  // Returns the addresses of the workers that a new segment goes to; without `writer` and its machine, if given.
-  PlacementAddresses list_addresses(uint64_t placement_index, std::optional<WorkerId> writer = {});
+  size_t get_required_copy_count(const GroupState& group) const;
+  // Returns whether the holders that satisfy `predicate` are on enough machines and in enough domains.
+  bool is_replicated(const GroupState& group, auto predicate) const {
+    const size_t count = get_required_copy_count(group);
+    return count_distinct(group.holders, &StorageWorker::machine, predicate) >= count &&
+           count_distinct(group.holders, &StorageWorker::domain, predicate) >= std::min(count, get_up_domain_count());
+  }
+  // Counts, in constant time, the segments of the groups that are in state `health` or a later one.
+  uint64_t count_segments(GroupHealth health) const;
 
-  // The segments whose copies may need repair.
-  SegmentSet& get_changed_segments() { return changed_segments_; }
-  // The segments that the catalog does not reference, and since when.
-  const auto& get_unreferenced_segments() const { return unreferenced_segments_; }
+  // The groups whose copies may need repair.
+  GroupSet& get_changed_groups() { return changed_groups_; }
+  // The groups that the catalog does not reference, and since when.
+  const auto& get_unreferenced_groups() const { return unreferenced_groups_; }
 
  private:
-  void rebuild_ring();
-  void mark_changed(SegmentId id, const SegmentState& segment);
-  void set_size(SegmentState& segment, uint64_t size);
+  // Call these after each change of a group's or a worker's state.
+  void update_group(GroupId id, GroupState& group);
+  void update_worker(StorageWorker& worker, bool was_keeping_copies);
+  void update_all_groups();
+  void set_health(GroupState& group, GroupHealth health);
+  void set_info(GroupState& group, const GroupInfo& info);
+  void add_partial_holder(GroupId id, WorkerId worker);
+  // Returns whether any worker's machine or domain has changed.
+  bool assign_domains();
 
-  Membership& membership_;
-  Clock::time_point start_time_ = Clock::now();
-  Clock::time_point refresh_time_;
-  uint64_t membership_version_ = 0;
+  std::function<Clock::time_point()> clock_;
+  Clock::time_point start_time_ = clock_();
   std::map<WorkerId, StorageWorker> workers_;
   boost::unordered_flat_map<WorkerId, StorageWorker*> workers_by_id_;
-  std::map<std::string, uint32_t> machine_indexes_;
+  std::vector<WorkerId> fallback_order_;
   size_t machine_count_ = 0;
-  CopysetRing ring_;
-  boost::unordered_flat_map<SegmentId, SegmentState> segments_;
-  SegmentSet changed_segments_;
-  boost::unordered_flat_map<SegmentId, Clock::time_point> unreferenced_segments_;
+  std::map<uint32_t, size_t> up_worker_counts_;  // By domain.
+  CopysetTable copyset_table_;
+  boost::unordered_flat_map<GroupId, GroupState> groups_;
+  std::array<uint64_t, std::to_underlying(GroupHealth::kLost) + 1> segment_counts_{};  // By health.
+  GroupSet changed_groups_;
+  boost::unordered_flat_map<GroupId, Clock::time_point> unreferenced_groups_;
 };
 
 }  // namespace tercet

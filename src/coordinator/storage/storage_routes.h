@@ -6,10 +6,30 @@
 
 namespace tercet {
 
-// Adds /v1/datasets: listing, description and retention.
-void add_dataset_routes(HttpServer& server, StorageContext& context, DatasetOperations& operations);
+// Adds /v1/datasets: listing and description.
+void add_dataset_queries(HttpServer& server, CatalogService& catalog, ReplicaMap& replicas);
+// Adds the routes of /v1/datasets that remove or rearrange records.
+void add_dataset_operations(HttpServer& server, CatalogService& catalog, OperationRunner& runner,
+                            DatasetOperations& operations);
 
-// Adds /v1/storage, /v1/recover and /v1/workers: disk use, settings, recovery and decommissioning.
-void add_storage_routes(HttpServer& server, StorageContext& context, CatalogRecovery& recovery);
+// Serves /v1/storage, /v1/recover and /v1/workers: disk use, settings, recovery and decommissioning.
+class StorageRoutes {
+ public:
+  StorageRoutes(HttpServer& server, CatalogService& catalog, ReplicaMap& replicas, PlacementService& placement,
+                Membership& membership, CatalogRecovery& recovery);
+
+ private:
+  Json update_settings(const Json& changes);
+  Json describe_storage();
+  size_t count_dependent_segments(WorkerId id);
+  bool wait_until_recorder_replaced(Lock& lock, WorkerId id);
+  Json drain_worker(WorkerId id);
+  Json remove_worker(WorkerId id);
+
+  CatalogService& catalog_;
+  ReplicaMap& replicas_;
+  PlacementService& placement_;
+  Membership& membership_;
+};
 
 }  // namespace tercet

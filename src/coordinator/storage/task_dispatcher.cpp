@@ -1,98 +1,110 @@
 #include "coordinator/storage/task_dispatcher.h"
 
-#include "base/hash.h"
-
 namespace tercet {
 namespace {
-
-constexpr uint64_t kThrottledBytesPerSecond = 16 * kMiB;
-constexpr Duration kExportThrottleTime = 1500ms;
 
 StorageTaskResult make_lost_result() { return {.error = "the worker did not report the task"}; }
 
 }  // namespace
 
-TaskDispatcher::TaskDispatcher(StorageContext& context, RpcServer& server) : context_(context) {
+TaskDispatcher::TaskDispatcher(CatalogService& catalog, ReplicaMap& replicas, RepairPlanner& planner, uint64_t epoch,
+                               RpcServer& server)
+    : catalog_(catalog), replicas_(replicas), planner_(planner), epoch_(epoch) {
   server.add_handler<NextStorageTaskRequest>(
       HandlerKind::kBlocking, [this](const NextStorageTaskRequest& request, ByteSpan, const Responder& responder) {
         responder.send_response(handle_request(request));
       });
 }
 
+std::shared_ptr<const StorageAttempt> TaskDispatcher::queue_attempt(WorkerId worker, StorageTask task) {
+  replicas_.get_worker(worker).has_new_work = true;
+  return tasks_[worker].queue.emplace_back(std::make_shared<StorageAttempt>(std::move(task)));
+}
+
+bool TaskDispatcher::has_task(const StorageWorker& worker) const {
+  return !worker.suspect_groups.empty() || planner_.has_copy(worker.id) || tasks_.contains(worker.id);
+}
+
 NextStorageTaskRequest::Response TaskDispatcher::handle_request(const NextStorageTaskRequest& request) {
-  const Lock lock(context_.mutex);
-  NextStorageTaskRequest::Response response{context_.store.get_epoch()};
-  StorageWorker& worker = context_.replicas.get_worker(request.worker);
-  if (worker.incarnation != request.incarnation || context_.divergence) return response;
-  if (worker.task) {
-    finish_task(request.worker, worker,
-                worker.task->id == request.result.task_id ? request.result : make_lost_result());
+  const Lock lock = catalog_.acquire_lock();
+  NextStorageTaskRequest::Response response{.epoch = epoch_};
+  StorageWorker& worker = replicas_.get_worker(request.worker);
+  if (worker.incarnation != request.incarnation || catalog_.get_divergence()) return response;
+  WorkerTasks& tasks = tasks_[worker.id];
+  if (tasks.running)
+    finish_task(worker, tasks, tasks.running_id == request.result.task_id ? request.result : make_lost_result());
+  response.task_id = tasks.running_id = generate_random_bits();
+  tasks.running = take_task(worker, tasks);
+  if (tasks.running) {
+    response.task = tasks.running->task;
+  } else {
+    tasks_.erase(worker.id);
   }
-  AssignedTask assigned{generate_random_bits()};
-  response.task = take_task(request.worker, worker, assigned);
-  response.task_id = assigned.id;
-  if (response.task) worker.task = std::move(assigned);
   return response;
 }
 
-void TaskDispatcher::finish_task(WorkerId id, StorageWorker& worker, StorageTaskResult result) {
-  ReplicaMap& replicas = context_.replicas;
-  const AssignedTask task = *std::exchange(worker.task, {});
-  if (result.damaged_source) {
-    replicas.suspect_copy(result.damaged_source->first, result.damaged_source->second);
-  } else if (result.error) {
-    worker.failure_time = Clock::now();
+void TaskDispatcher::finish_task(StorageWorker& worker, WorkerTasks& tasks, StorageTaskResult result) {
+  const std::shared_ptr<StorageAttempt> attempt = std::move(tasks.running);
+  const bool has_failed = result.error.has_value();
+  bool has_new_suspect = false;
+  for (const auto& [id, source] : result.damaged_sources) {
+    const GroupState* group = replicas_.find_group(id);
+    if (group == nullptr || !std::ranges::contains(group->holders, source)) continue;
+    replicas_.suspect_copy(id, source);
+    has_new_suspect = true;
   }
-  if (task.verified_segment && result.error) worker.suspect_segments.insert(*task.verified_segment);
-  if (task.copied_segment) {
-    if (!result.error) replicas.add_holder(*task.copied_segment, id);
-    if (SegmentState* segment = replicas.find_segment(*task.copied_segment)) {
-      segment->copy_failure_count = result.error ? segment->copy_failure_count + 1 : 0;
-    }
-    replicas.cancel_copy(*task.copied_segment, id);
+  // Only a task that used the network shows that the worker reaches its peers.
+  const bool is_local =
+      std::holds_alternative<VerifyTask>(attempt->task) || std::holds_alternative<AssembleTask>(attempt->task);
+  if (has_failed ? !has_new_suspect : !is_local) replicas_.record_task_outcome(worker, has_failed);
+  if (const auto* verification = std::get_if<VerifyTask>(&attempt->task); verification != nullptr && has_failed) {
+    worker.suspect_groups.insert(verification->id);
   }
-  if (task.rewrite) task.rewrite->result = std::move(result);
-  context_.progress_condition.notify_all();
+  if (const auto* copy = std::get_if<CopyTask>(&attempt->task)) {
+    const CopyOutcome success = result.is_unfinished ? CopyOutcome::kUnfinished : CopyOutcome::kSucceeded;
+    planner_.finish_copy(worker.id, copy->id, has_failed ? CopyOutcome::kFailed : success);
+  }
+  // The worker may be cut off from its peers, so what others can do is planned again without it.
+  if (has_failed && !has_new_suspect) {
+    planner_.cancel_copies(worker.id);
+    std::erase_if(tasks.queue, [&](const auto& queued) {
+      if (std::holds_alternative<RewriteTask>(queued->task)) queued->result = {.error = result.error};
+      return queued->result.has_value();
+    });
+  }
+  attempt->result = std::move(result);
+  catalog_.notify_progress();
 }
 
-std::optional<StorageTask> TaskDispatcher::take_task(WorkerId id, StorageWorker& worker, AssignedTask& assigned) {
-  ReplicaMap& replicas = context_.replicas;
-  if (!worker.suspect_segments.empty()) {
-    assigned.verified_segment = *worker.suspect_segments.begin();
-    worker.suspect_segments.erase(*assigned.verified_segment);
-    return VerifyTask{*assigned.verified_segment};
+std::shared_ptr<StorageAttempt> TaskDispatcher::take_task(StorageWorker& worker, WorkerTasks& tasks) {
+  if (!worker.suspect_groups.empty()) {
+    const GroupId id = *worker.suspect_groups.begin();
+    worker.suspect_groups.erase(id);
+    return std::make_shared<StorageAttempt>(VerifyTask{id});
   }
-  // Under a steady stream of copies, rewrites still get half of the turns.
-  const bool is_rewrite_first = assigned.id % 2 == 0 && !worker.rewrite_queue.empty();
-  while (!is_rewrite_first && !worker.copy_queue.empty()) {
-    const SegmentId segment_id = worker.copy_queue.front();
-    worker.copy_queue.pop_front();
-    const SegmentState* segment = replicas.find_segment(segment_id);
-    if (segment == nullptr || segment->copy_target != id) continue;
-    const auto source = replicas.choose_source(*segment, segment_id + segment->copy_failure_count);
-    if (!source || replicas.get_required_copy_count(*segment) == 0 || worker.segments.contains(segment_id)) {
-      replicas.cancel_copy(segment_id, id);
-      continue;
-    }
-    assigned.copied_segment = segment_id;
-    const bool is_busy = context_.are_jobs_running || Clock::now() - context_.output_use_time < kExportThrottleTime;
-    const bool is_throttled = is_busy && replicas.count_up_copies(*segment) > 1;
-    return CopyTask{segment_id, segment->size, *source, is_throttled ? kThrottledBytesPerSecond : 0};
+  std::erase_if(tasks.queue, [](const auto& attempt) { return attempt.use_count() == 1; });
+  // An assembly is quick and saves a copy. Under a steady stream of copies, rewrites still get half of the turns.
+  const bool is_attempt_first =
+      !tasks.queue.empty() &&
+      (std::holds_alternative<AssembleTask>(tasks.queue.front()->task) || tasks.running_id % 2 == 0);
+  if (!is_attempt_first) {
+    if (auto copy = planner_.get_next_copy(worker.id)) return std::make_shared<StorageAttempt>(std::move(*copy));
   }
-  if (worker.rewrite_queue.empty()) return std::nullopt;
-  assigned.rewrite = std::move(worker.rewrite_queue.front());
-  worker.rewrite_queue.pop_front();
-  return assigned.rewrite->task;
+  if (tasks.queue.empty()) return nullptr;
+  std::shared_ptr<StorageAttempt> attempt = std::move(tasks.queue.front());
+  tasks.queue.pop_front();
+  return attempt;
 }
 
 void TaskDispatcher::abandon_lost_tasks() {
-  for (auto& [id, worker] : context_.replicas.get_workers()) {
-    if (!worker.has_task() || !worker.is_down_for(0s)) continue;
-    if (worker.task) finish_task(id, worker, make_lost_result());
-    for (const SegmentId segment : std::exchange(worker.copy_queue, {})) context_.replicas.cancel_copy(segment, id);
-    for (const auto& rewrite : std::exchange(worker.rewrite_queue, {})) rewrite->result = make_lost_result();
-    // The next inventory lists the suspect files again.
-    worker.is_inventory_due |= !std::exchange(worker.suspect_segments, {}).empty();
+  for (auto& [id, worker] : replicas_.get_workers()) {
+    if (worker.is_up || !replicas_.is_down_for(worker, 0s)) continue;
+    planner_.cancel_copies(id);
+    const auto entry = tasks_.find(id);
+    if (entry == tasks_.end()) continue;
+    if (entry->second.running) finish_task(worker, entry->second, make_lost_result());
+    for (const auto& attempt : entry->second.queue) attempt->result = make_lost_result();
+    tasks_.erase(entry);
   }
 }
 

@@ -1,29 +1,48 @@
 #pragma once
 
-#include "coordinator/storage/storage_context.h"
+#include <deque>
+
+#include "coordinator/storage/catalog_service.h"
+#include "coordinator/storage/repair_planner.h"
 
 namespace tercet {
 
-// One attempt at a rewrite. It is finished, by success, failure or the loss of its worker, when `result` is set.
-struct RewriteJob {
-  RewriteTask task;
+// One attempt at a rewrite or an assembly. It has ended, by success, failure or the loss of its worker, when `result`
+// is set.
+struct StorageAttempt {
+  StorageTask task;
   std::optional<StorageTaskResult> result;
 };
 
-// Hands the workers' queued tasks to them, one at a time, and applies the results.
+// Hands each worker its verifications, copies, rewrites and assemblies, one at a time, and applies the results. All
+// methods need the catalog's lock.
 class TaskDispatcher {
  public:
-  TaskDispatcher(StorageContext& context, RpcServer& server);
+  TaskDispatcher(CatalogService& catalog, ReplicaMap& replicas, RepairPlanner& planner, uint64_t epoch,
+                 RpcServer& server);
 
-  // Needs the lock. Fails the tasks of workers that are not up.
+  // The attempt does not start if the caller has released it by then.
+  std::shared_ptr<const StorageAttempt> queue_attempt(WorkerId worker, StorageTask task);
+  bool has_task(const StorageWorker& worker) const;
+  // Fails the tasks of workers that are down.
   void abandon_lost_tasks();
 
  private:
-  NextStorageTaskRequest::Response handle_request(const NextStorageTaskRequest& request);
-  void finish_task(WorkerId id, StorageWorker& worker, StorageTaskResult result);
-  std::optional<StorageTask> take_task(WorkerId id, StorageWorker& worker, AssignedTask& assigned);
+  struct WorkerTasks {
+    std::deque<std::shared_ptr<StorageAttempt>> queue;
+    std::shared_ptr<StorageAttempt> running;
+    uint64_t running_id = 0;
+  };
 
-  StorageContext& context_;
+  NextStorageTaskRequest::Response handle_request(const NextStorageTaskRequest& request);
+  void finish_task(StorageWorker& worker, WorkerTasks& tasks, StorageTaskResult result);
+  std::shared_ptr<StorageAttempt> take_task(StorageWorker& worker, WorkerTasks& tasks);
+
+  CatalogService& catalog_;
+  ReplicaMap& replicas_;
+  RepairPlanner& planner_;
+  uint64_t epoch_;
+  boost::unordered_flat_map<WorkerId, WorkerTasks> tasks_;  // Only of workers that have any.
 };
 
 }  // namespace tercet

@@ -2,182 +2,147 @@
 
 #include <ranges>
 
-#include "base/hash.h"
-#include "coordinator/storage/recorder_set.h"
-
 namespace tercet {
 namespace {
 
 constexpr Duration kInventoryInterval = 1h;
 constexpr size_t kDeletionsPerResponse = 1024;
+constexpr uint64_t kBusyScrubSlowdown = 4;
 
 }  // namespace
 
-WorkerSync::WorkerSync(StorageContext& context, RpcServer& server) : context_(context) {
-  const Lock lock(context.mutex);
-  context.send_commit_records = [this] {
+WorkerSync::WorkerSync(CatalogService& catalog, ReplicaMap& replicas, const TaskDispatcher& dispatcher,
+                       const ClusterActivity& activity, MetadataStore& store, Membership& membership, RpcServer& server)
+    : catalog_(catalog),
+      replicas_(replicas),
+      dispatcher_(dispatcher),
+      activity_(activity),
+      store_(store),
+      membership_(membership) {
+  const Lock lock = catalog.acquire_lock();
+  catalog.set_record_listener([this] {
     for (const WorkerId id : get_recorders()) answer_call(id, false);
-  };
+  });
   server.add_handler<SyncStorageRequest>(
       HandlerKind::kBlocking, [this](const SyncStorageRequest& request, ByteSpan, const Responder& responder) {
         handle_request(request, responder);
       });
 }
 
+WorkerSync::~WorkerSync() {
+  const Lock lock = catalog_.acquire_lock();
+  catalog_.set_record_listener(nullptr);
+}
+
 void WorkerSync::handle_request(const SyncStorageRequest& request, const Responder& responder) {
-  context_.store.check_epoch(request.epoch);
-  const Lock lock(context_.mutex);
-  StorageWorker& worker = context_.replicas.get_worker(request.worker);
+  store_.check_epoch(request.epoch);
+  const Lock lock = catalog_.acquire_lock();
+  StorageWorker& worker = replicas_.get_worker(request.worker);
+  Session& session = sessions_[request.worker];
   if (worker.incarnation != request.incarnation) {
-    worker.incarnation = request.incarnation;
-    worker.request_number = worker.inventory_id = 0;
-    worker.is_reconciled = false;
+    replicas_.set_incarnation(request.worker, request.incarnation);
+    session = {};
   }
-  if (request.request_number < worker.request_number) {
+  if (request.request_number < session.request_number) {
     throw_error(ErrorCode::kUnavailable, "request_number={} is outdated", request.request_number);
   }
-  worker.request_number = request.request_number;
-  worker.waiting_call = responder;
-  worker.call_time = Clock::now();
-  check_history(request, worker);
-  if (context_.divergence) return;
-  apply_file_reports(request, worker);
-  if (std::ranges::contains(get_recorders(), request.worker)) advance_recorded_position();
+  session.request_number = request.request_number;
+  session.partial_commit_log = request.partial_commit_log;
+  session.waiting_call = responder;
+  session.call_time = Clock::now();
+  catalog_.check_worker_history(request);
+  if (catalog_.get_divergence()) return;
+  apply_reports(request, worker, session);
   answer_call(request.worker, !request.is_waiting_allowed);
 }
 
-void WorkerSync::check_history(const SyncStorageRequest& request, StorageWorker& worker) {
-  worker.known_position = request.known_position;
-  worker.commit_log = request.commit_log;
-  worker.partial_commit_log = request.partial_commit_log;
-  const DatasetCatalog& catalog = context_.get_catalog();
-  worker.is_agreeing =
-      catalog.includes_position(request.known_position) && catalog.includes_position(request.commit_log.position);
-  if (worker.is_agreeing) return;
-  context_.report_divergence(std::format("worker {}", request.worker),
-                             std::max(request.known_position.sequence, request.commit_log.position.sequence));
-}
-
-void WorkerSync::apply_file_reports(const SyncStorageRequest& request, StorageWorker& worker) {
-  ReplicaMap& replicas = context_.replicas;
-  for (const auto [id, size] : request.files) {
-    const SegmentState* segment = replicas.find_segment(id);
-    if (size == 0) {
-      worker.deletions.erase(id);
-      replicas.remove_holder(id, request.worker);
-    } else if (segment != nullptr && segment->size != 0 && segment->size != size) {
-      replicas.suspect_copy(id, request.worker);
-    } else {
-      replicas.add_holder(id, request.worker);
-    }
+void WorkerSync::apply_reports(const SyncStorageRequest& request, StorageWorker& worker, Session& session) {
+  for (const ReplicaReport& report : request.replicas) {
+    replicas_.apply_report(request.worker, report);
+    session.unconfirmed_groups.erase(report.id);
   }
-  if (worker.inventory_id == 0 &&
-      (!worker.is_reconciled || worker.is_inventory_due || Clock::now() - worker.inventory_time > kInventoryInterval)) {
-    worker.inventory_id = generate_random_bits() | 1;
-    worker.is_inventory_due = false;
-    worker.unconfirmed_segments = worker.segments;
-  } else if (worker.inventory_id != 0 && request.inventory_id == worker.inventory_id && request.is_inventory_complete) {
-    for (const SegmentId id : std::exchange(worker.unconfirmed_segments, {}))
-      replicas.remove_holder(id, request.worker);
-    worker.inventory_id = 0;
-    worker.inventory_time = Clock::now();
-    worker.is_reconciled = true;
-    context_.membership.mark_reconciled(request.worker, request.incarnation);
-    context_.progress_condition.notify_all();
+  if (session.inventory_id == 0) {
+    if (worker.is_reconciled && Clock::now() - session.inventory_time < kInventoryInterval) return;
+    session.inventory_id = generate_random_bits() | 1;
+    session.unconfirmed_groups = worker.groups;
+  } else if (request.inventory_id == session.inventory_id && request.is_inventory_complete) {
+    for (const GroupId id : std::exchange(session.unconfirmed_groups, {})) replicas_.remove_holder(id, request.worker);
+    session.inventory_id = 0;
+    session.inventory_time = Clock::now();
+    replicas_.mark_reconciled(request.worker);
+    membership_.mark_reconciled(request.worker, request.incarnation);
+    catalog_.notify_progress();
   }
-}
-
-void WorkerSync::confirm_history() {
-  if (!context_.describe_missing_confirmation().empty()) return;
-  context_.is_history_confirmed = true;
-  context_.progress_condition.notify_all();
-}
-
-void WorkerSync::update_recorders() {
-  const std::optional<SetRecorders> change = plan_recorder_change(context_.get_catalog(), context_.replicas);
-  if (!change) return;
-  context_.log.append_change(*change);
-  context_.awaited_index = context_.get_catalog().position.index;
-  advance_recorded_position();
-  context_.recorded_condition.notify_all();
-}
-
-void WorkerSync::advance_recorded_position() {
-  std::vector<HistoryPosition> positions;
-  for (const WorkerId id : get_recorders()) {
-    const StorageWorker& worker = context_.replicas.get_worker(id);
-    const HistoryPosition& position = worker.commit_log.position;
-    if (worker.is_agreeing && context_.get_catalog().shares_history(position)) positions.push_back(position);
-  }
-  if (positions.size() < kAcknowledgedCopyCount) return;
-  std::ranges::sort(positions, std::greater(), &HistoryPosition::index);
-  if (positions[kAcknowledgedCopyCount - 1].index <= context_.recorded_position.index) return;
-  context_.recorded_position = positions[kAcknowledgedCopyCount - 1];
-  context_.position_file.store_position(context_.recorded_position);
-  context_.recorded_condition.notify_all();
 }
 
 bool WorkerSync::is_commit_log_obsolete(const StorageWorker& worker) const {
-  const DatasetCatalog& catalog = context_.get_catalog();
+  const DatasetCatalog& catalog = catalog_.get_catalog();
   const HistoryPosition& own = worker.commit_log.position;
   const auto is_ahead = [&](const HistoryPosition& position) {
     return catalog.shares_history(position) && (position.generation > own.generation || position.index >= own.index);
   };
   return worker.commit_log.checkpoint_hash != 0 && catalog.recorders.previous_ids.empty() &&
-         is_ahead(context_.recorded_position) && std::ranges::all_of(get_recorders(), [&](WorkerId id) {
-           return is_ahead(context_.replicas.get_worker(id).commit_log.position);
+         is_ahead(catalog_.get_recorded_position()) && std::ranges::all_of(get_recorders(), [&](WorkerId id) {
+           return is_ahead(replicas_.get_worker(id).commit_log.position);
          });
 }
 
-void WorkerSync::answer_call(WorkerId id, bool is_forced) {
-  StorageWorker& worker = context_.replicas.get_worker(id);
-  if (!worker.waiting_call) return;
-  SyncStorageRequest::Response response{.epoch = context_.store.get_epoch(), .is_accepted = !context_.divergence};
-  if (response.is_accepted) {
-    const DatasetCatalog& catalog = context_.get_catalog();
-    if (!std::ranges::contains(get_recorders(), id)) {
-      response.is_commit_log_obsolete = is_commit_log_obsolete(worker);
-      response.is_position_urgent = !catalog.recorders.previous_ids.empty() &&
-                                    context_.recorded_position.index >= catalog.recorder_change_index &&
-                                    worker.known_position.index < catalog.recorder_change_index;
-    } else if (context_.is_history_confirmed) {  // Until then, an emptied recorder must stay recognizable.
-      response.chunk = context_.log.get_next_chunk(worker.commit_log, worker.partial_commit_log);
-    }
-    for (const auto& [segment, is_orphan] : worker.deletions | std::views::take(kDeletionsPerResponse)) {
-      response.deletions.push_back({segment, is_orphan});
-    }
-    const StorageSettings& settings = catalog.settings;
-    response.position = context_.recorded_position;
-    response.inventory_id = worker.inventory_id;
-    response.has_task = worker.has_task();
-    response.scrub_interval_seconds = settings.scrub_interval_seconds * (context_.are_jobs_running ? 4 : 1);
-    response.should_pace_writes = context_.are_commits_frequent();
-    response.quarantine_seconds = context_.has_lost_segment ? 0 : settings.quarantine_seconds;
+SyncStorageRequest::Response WorkerSync::build_response(const StorageWorker& worker, const Session& session) const {
+  SyncStorageRequest::Response response{.epoch = store_.get_epoch(), .is_accepted = !catalog_.get_divergence()};
+  if (!response.is_accepted) return response;
+  const DatasetCatalog& catalog = catalog_.get_catalog();
+  response.position = catalog_.get_recorded_position();
+  if (!std::ranges::contains(get_recorders(), worker.id)) {
+    response.is_commit_log_obsolete = is_commit_log_obsolete(worker);
+    response.is_position_urgent = !catalog.recorders.previous_ids.empty() &&
+                                  response.position.index >= catalog.recorder_change_index &&
+                                  worker.known_position.index < catalog.recorder_change_index;
+  } else if (catalog_.is_serving()) {  // Until then, an emptied recorder must stay recognizable.
+    response.chunk = catalog_.get_log().get_next_chunk(worker.commit_log, session.partial_commit_log);
   }
+  for (const auto& [id, is_orphan] : worker.deletions | std::views::take(kDeletionsPerResponse)) {
+    response.deletions.push_back({id, is_orphan});
+  }
+  const StorageSettings& settings = catalog.settings;
+  response.inventory_id = session.inventory_id;
+  response.has_task = dispatcher_.has_task(worker);
+  response.scrub_interval_seconds =
+      settings.scrub_interval_seconds * (activity_.are_jobs_running() ? kBusyScrubSlowdown : 1);
+  response.should_pace_writes = activity_.are_commits_frequent();
+  // While a segment has no known copy, a quarantined file may be its last.
+  const bool may_empty_quarantine = catalog_.is_serving() && replicas_.count_segments(GroupHealth::kLost) == 0;
+  response.quarantine_seconds = may_empty_quarantine ? settings.quarantine_seconds : 0;
+  return response;
+}
+
+void WorkerSync::answer_call(WorkerId id, bool is_forced) {
+  Session& session = sessions_[id];
+  StorageWorker& worker = replicas_.get_worker(id);
+  // A recovery has discarded what the worker reported, so it must repeat its request.
+  if (!worker.has_reported()) session.waiting_call.reset();
+  if (!session.waiting_call) return;
+  const SyncStorageRequest::Response response = build_response(worker, session);
   const bool is_chunk_urgent =
       response.chunk &&
-      (worker.commit_log.position.index < context_.awaited_index ||
+      (worker.commit_log.position.index < catalog_.get_awaited_index() ||
        response.chunk->checkpoint_hash != worker.commit_log.checkpoint_hash || !response.chunk->is_last);
   const bool has_work = is_chunk_urgent || response.is_position_urgent || response.inventory_id != 0 ||
                         !response.deletions.empty() || worker.has_new_work;
   if (!is_forced && !has_work) return;
   worker.has_new_work = false;
-  std::exchange(worker.waiting_call, {})->send_response(response);
+  std::exchange(session.waiting_call, {})->send_response(response);
 }
 
 void WorkerSync::answer_waiting_calls() {
-  const bool was_confirmed = context_.is_history_confirmed;
-  if (!context_.divergence && !was_confirmed) confirm_history();
-  if (!context_.divergence && context_.is_history_confirmed) update_recorders();
   const bool has_history_work =
-      was_confirmed != context_.is_history_confirmed || !context_.get_catalog().recorders.previous_ids.empty();
+      was_serving_ != catalog_.is_serving() || !catalog_.get_catalog().recorders.previous_ids.empty();
+  was_serving_ = catalog_.is_serving();
   const Clock::time_point now = Clock::now();
   // Idle workers cost the leader about 250 calls a second at most.
-  const Duration interval =
-      std::clamp<Duration>(4ms * context_.replicas.get_workers().size(), 1s, kMaxStorageSyncInterval);
-  for (const auto& [id, worker] : context_.replicas.get_workers()) {
-    const bool is_due = now - worker.call_time >= interval;
-    if (is_due || worker.has_new_work || has_history_work) answer_call(id, is_due);
+  const Duration interval = std::clamp<Duration>(4ms * sessions_.size(), 1s, kMaxStorageSyncInterval);
+  for (const auto& [id, session] : sessions_) {
+    const bool is_due = now - session.call_time >= interval;
+    if (is_due || has_history_work || replicas_.get_worker(id).has_new_work) answer_call(id, is_due);
   }
 }
 

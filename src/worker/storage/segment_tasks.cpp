@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/scope/scope_exit.hpp>
+#include <ranges>
 
 #include "base/failpoint.h"
 #include "base/hash.h"
@@ -13,163 +14,49 @@ namespace tercet {
 namespace {
 
 constexpr size_t kBufferBytes = 128 * kKiB;
-// A decoded block, a packed one and an encoded one, for the widest schema.
-constexpr size_t kRewriteMemoryBytes = 2560 * kKiB;
-constexpr Duration kPeerTimeout = 3s;
+constexpr size_t kMaxMemberListBytes = 4 * kMiB;
+// A packed block of the widest schema, and one inserted word.
+constexpr size_t kPackerBytes = kMiB;
 constexpr Duration kFailureDelay = 50ms;  // Keeps a task that fails at once from spinning.
+// The copy of a group ends its task after this time, so that more urgent tasks can run.
+constexpr Duration kCopySliceDuration = 1s;
 
-class TaskRunner {
- public:
-  TaskRunner(const LocalStorage& local, const std::stop_token& stop_token, StorageTaskResult& result)
-      : local_(local), stop_token_(stop_token), result_(result) {}
-
-  void operator()(const VerifyTask& task) const { local_.store.verify_segment(task.id); }
-
-  void operator()(const CopyTask& task) const {
-    evaluate_failpoint("repair.before_copy");
-    // The wait comes first, or all workers would start with a burst just when a job or an export starts.
-    if (task.bytes_per_second != 0 &&
-        !sleep_unless_stopped(Duration(1000 * task.size / task.bytes_per_second), stop_token_)) {
-      throw Error(ErrorCode::kCancelled, "the copy was cancelled");
-    }
-    local_.store.check_free_space(task.size);
-    const Path path = local_.store.get_incoming_path(task.id, generate_random_bits());
-    const auto cleanup = remove_on_exit(path);
-    File file = File::create_file(path);
-    Bytes buffer(kBufferBytes);
-    read_source(task.id, task.size, task.source, [&](const ByteSource& source) {
-      for (uint64_t offset = 0; offset < task.size; offset += buffer.size()) {
-        buffer.resize(std::min<uint64_t>(buffer.size(), task.size - offset));
-        source(buffer);
-        file.write_at(offset, buffer);
-      }
-      local_.store.publish_file(path, task.id, task.size);
-    });
-  }
-
-  void operator()(const RewriteTask& task) const {
-    evaluate_failpoint("rewrite.before_task");
-    const Path path = local_.store.get_incoming_path(task.placement.id, generate_random_bits());
-    const auto cleanup = remove_on_exit(path);
-    UploadedSegment segment{.time_bounds = kEmptyBounds};
-    const SegmentInfo info = write_kept_rows(task, path, segment.time_bounds);
-    if (info.record_count == 0) return;
-    segment.stored = store_with_peer(local_, path, info, task.placement, true, stop_token_);
-    result_.segment = std::move(segment);
-  }
-
- private:
-  static boost::scope::scope_exit<std::function<void()>> remove_on_exit(const Path& path) {
-    return boost::scope::scope_exit<std::function<void()>>([path] {
-      std::error_code error;
-      std::filesystem::remove(path, error);
-    });
-  }
-
-  // Passes the bytes of a segment to `consume`, and blames the source if they are damaged or absent.
-  void read_source(SegmentId id, uint64_t size, const ReplicaSource& source,
-                   const std::function<void(const ByteSource&)>& consume) const {
-    try {
-      PendingCall call = local_.client.start_call(source.address, ReadSegmentRequest{id}, {kPeerTimeout, stop_token_});
-      call.read_response<ReadSegmentRequest::Response>();
-      if (call.get_remaining_payload_size() != size) {
-        throw_error(ErrorCode::kCorrupt, "segment {} at {} has {} bytes, expected {}", id, source.address,
-                    call.get_remaining_payload_size(), size);
-      }
-      consume([&](MutableByteSpan output) {
-        if (output.size() > call.get_remaining_payload_size()) {
-          throw_error(ErrorCode::kCorrupt, "segment {} at {} is truncated", id, source.address);
-        }
-        call.read_payload(output);
-      });
-    } catch (const Error& error) {
-      if (error.get_code() == ErrorCode::kCorrupt || error.get_code() == ErrorCode::kNotFound) {
-        result_.damaged_source = {id, source.worker};
-      }
-      throw;
-    }
-  }
-
-  SegmentInfo write_kept_rows(const RewriteTask& task, const Path& path, WordBounds& time_bounds) const {
-    MemoryBudget budget(std::max(local_.memory_bytes, kRewriteMemoryBytes));
-    File file = File::create_file(path);
-    uint64_t file_size = 0;
-    SegmentWriter writer(budget, task.placement.id, task.word_count, true, [&](ByteSpan bytes) {
-      file.write_at(file_size, bytes);
-      file_size += bytes.size();
-    });
-    BlockPacker packer(budget, task.word_count, task.filter, [&](BlockView& block) {
-      const WordBounds bounds = compute_bounds({block.get_words(task.filter.time_word), block.get_row_count()});
-      time_bounds = merge_bounds(time_bounds, bounds);
-      writer.append_block(block);
-    });
-    for (const RewriteInput& input : task.inputs) {
-      read_source(input.info.id, input.info.size, input.source,
-                  [&](const ByteSource& source) { pack_input(task, input, source, budget, packer); });
-    }
-    packer.flush_rows();
-    return writer.finish_segment();
-  }
-
-  void pack_input(const RewriteTask& task, const RewriteInput& input, const ByteSource& source, MemoryBudget& budget,
-                  BlockPacker& packer) const {
-    std::vector<uint64_t>& kept_counts = result_.run_row_counts;
-    const size_t first_run = kept_counts.size();
-    kept_counts.resize(first_run + input.runs.size());
-    size_t run = 0;
-    uint64_t run_offset = 0;
-    const SegmentInfo info = read_segment_stream(budget, task.word_count, source, [&](BlockView& block) {
-      for (size_t row = 0; row < block.get_row_count();) {
-        if (run == input.runs.size()) throw_error(ErrorCode::kCorrupt, "segment {} has too many rows", input.info.id);
-        const size_t count = std::min<uint64_t>(block.get_row_count() - row, input.runs[run].row_count - run_offset);
-        if (input.runs[run].is_kept) kept_counts[first_run + run] += packer.append_rows(block, row, row + count);
-        row += count;
-        run_offset += count;
-        if (run_offset == input.runs[run].row_count) {
-          ++run;
-          run_offset = 0;
-        }
-      }
-    });
-    if (info.id != input.info.id || info.record_count != input.info.record_count) {
-      throw_error(ErrorCode::kCorrupt, "read segment {} with {} records, expected segment {} with {}", info.id,
-                  info.record_count, input.info.id, input.info.record_count);
-    }
-  }
-
-  const LocalStorage& local_;
-  const std::stop_token& stop_token_;
-  StorageTaskResult& result_;
+// How persistently a new segment's second copy is attempted.
+struct PeerPolicy {
+  bool may_use_reserve = false;
+  std::vector<Duration> timeouts;  // One pass over the peers for each.
 };
 
 // Returns the receipt of the first of `addresses` that stores a copy of `file`.
-ReplicaReceipt copy_to_peer(RpcClient& client, const File& file, const WriteSegmentRequest& request,
-                            std::span<const std::string> addresses, const std::stop_token& stop_token) {
+ReplicaReceipt copy_to_peer(const LocalStorage& local, const File& file, const SegmentInfo& info,
+                            std::vector<std::string> addresses, const PeerPolicy& policy,
+                            const std::stop_token& stop_token) {
   Bytes buffer(kSegmentChunkBytes);
   const auto read_chunk = [&](uint64_t offset) {
-    const auto chunk = MutableByteSpan(buffer).first(std::min<uint64_t>(buffer.size(), request.size - offset));
+    const auto chunk = MutableByteSpan(buffer).first(std::min<uint64_t>(buffer.size(), info.size - offset));
     file.read_at(offset, chunk);
     return chunk;
   };
-  Error error(ErrorCode::kUnavailable, std::format("no other machine can store a copy of segment {}", request.id));
-  // The second pass allows for peers that are slow rather than paused.
-  for (const Duration timeout : {kPeerTimeout, 10 * kPeerTimeout}) {
+  std::ranges::stable_partition(
+      addresses, [&](const std::string& address) { return !local.peer_failures.has_recent_failure(address); });
+  const WriteSegmentRequest request{.id = info.id, .size = info.size, .may_use_reserve = policy.may_use_reserve};
+  Error error(ErrorCode::kUnavailable, std::format("no other machine can store a copy of segment {}", info.id));
+  for (const Duration timeout : policy.timeouts) {
     for (const std::string& address : addresses) {
-      const auto outcomes = write_replicas(client, request, {&address, 1}, read_chunk, {timeout, stop_token});
+      const auto outcomes = write_replicas(local.client, request, {&address, 1}, read_chunk, {timeout, stop_token});
       if (outcomes[0]) return *outcomes[0];
       error = outcomes[0].error();
+      if (error.get_code() == ErrorCode::kUnavailable) local.peer_failures.record_failure(address);
     }
   }
   throw Error(error);
 }
 
-}  // namespace
-
-StoredSegment store_with_peer(const LocalStorage& local, const Path& path, const SegmentInfo& info,
-                              const SegmentPlacement& placement, bool may_use_reserve,
-                              const std::stop_token& stop_token) {
+StoredSegment store_two_copies(const LocalStorage& local, const Path& path, const SegmentInfo& info,
+                               const SegmentPlacement& placement, const PeerPolicy& policy,
+                               const std::stop_token& stop_token) {
   check_invariant(info.id == placement.id, "segment {} was placed as {}", info.id, placement.id);
-  if (!may_use_reserve) local.store.check_free_space(0);
+  if (!policy.may_use_reserve) local.store.check_free_space(0);
   const File file = File::open_for_reading(path);
   ReplicaReceipt peer_receipt;
   const bool is_lowered = is_thread_priority_lowered();
@@ -178,10 +65,278 @@ StoredSegment store_with_peer(const LocalStorage& local, const Path& path, const
     if (is_lowered) set_writer_priority();
     // The peer verifies the bytes that it receives from this file.
     if (thread_index == 0) return local.store.publish_unverified_file(path, info.id, info.size);
-    peer_receipt =
-        copy_to_peer(local.client, file, {info.id, info.size, may_use_reserve}, placement.peer_addresses, stop_token);
+    peer_receipt = copy_to_peer(local, file, info, placement.peer_addresses, policy, stop_token);
   });
   return {info, {local.receipt, peer_receipt}};
+}
+
+// Adds a constant word to the rows of another block.
+class WordInsertionView final : public BlockView {
+ public:
+  WordInsertionView(BlockView& source, size_t word, const Word* values)
+      : source_(source), word_(word), values_(values) {}
+
+  size_t get_row_count() const override { return source_.get_row_count(); }
+  const Word* get_words(size_t word) override {
+    return word == word_ ? values_ : source_.get_words(word > word_ ? word - 1 : word);
+  }
+
+ private:
+  BlockView& source_;
+  size_t word_;
+  const Word* values_;
+};
+
+boost::scope::scope_exit<std::function<void()>> remove_on_exit(const Path& path) {
+  return boost::scope::scope_exit<std::function<void()>>([path] {
+    std::error_code error;
+    std::filesystem::remove(path, error);
+  });
+}
+
+class TaskRunner {
+ public:
+  TaskRunner(const LocalStorage& local, const std::stop_token& stop_token, StorageTaskResult& result)
+      : local_(local),
+        stop_token_(stop_token),
+        result_(result),
+        reader_(local.client, local.peer_failures, stop_token, result.damaged_sources) {}
+
+  void operator()(const VerifyTask& task) const {
+    local_.groups.has_group(task.id) ? local_.groups.verify_group(task.id) : local_.store.verify_segment(task.id);
+  }
+
+  void operator()(const CopyTask& task) {
+    evaluate_failpoint("repair.before_copy");
+    if (!task.is_single_segment) return copy_members(task);
+    local_.store.check_free_space(task.size);
+    fetch_segment(task, task.id, task.size,
+                  [&](const Path& path) { local_.store.publish_file(path, task.id, task.size); });
+  }
+
+  void operator()(const RewriteTask& task) {
+    evaluate_failpoint("rewrite.before_task");
+    const Path path = local_.store.get_incoming_path(task.placement.id, generate_random_bits());
+    const auto cleanup = remove_on_exit(path);
+    const GroupMember output = write_kept_rows(task, path);
+    if (output.info.record_count == 0) return;
+    // The leader tries another writer after a failure, which is quicker than a second pass over the peers.
+    const PeerPolicy policy{.may_use_reserve = true, .timeouts = {kPeerTimeout * (1 + task.retry_count)}};
+    result_.receipts = store_two_copies(local_, path, output.info, task.placement, policy, stop_token_).receipts;
+    result_.group = summarize_members(output.info.id, {&output, 1});
+  }
+
+  void operator()(const AssembleTask& task) const {
+    evaluate_failpoint("group.before_assembly");
+    std::vector<GroupMember> kept;
+    std::vector<Path> paths;
+    for (const DatasetGroup& source : task.sources) {
+      std::vector<GroupMember> members = read_own_members(source);
+      const size_t begin = members.size() * task.slice_index / task.slice_count;
+      const size_t end = members.size() * (task.slice_index + 1) / task.slice_count;
+      for (GroupMember& member : std::span(members).subspan(begin, end - begin)) {
+        if (!task.rule.may_delete_rows(member)) {
+          paths.push_back(local_.groups.get_member_path(source.info.id, member.info.id));
+          kept.push_back(std::move(member));
+        } else if (!task.rule.deletes_all_rows(member)) {
+          result_.split_members.push_back(std::move(member));
+        }
+      }
+    }
+    const GroupInfo& first = task.sources.front().info;
+    result_.is_source_unchanged =
+        task.sources.size() == 1 && !first.is_single_segment() && kept.size() == first.member_count;
+    if (kept.empty() || result_.is_source_unchanged) return;
+    if (!local_.groups.create_group(task.id, kept, paths)) {
+      throw_error(ErrorCode::kCorrupt, "the new group {:016x} is incomplete", task.id);
+    }
+    result_.group = summarize_members(task.id, kept);
+    result_.receipts = {local_.receipt};
+  }
+
+ private:
+  std::vector<GroupMember> read_own_members(const DatasetGroup& group) const try {
+    std::vector<GroupMember> members = group.info.is_single_segment() ? std::vector{group.get_single_member()}
+                                                                      : local_.groups.read_verified_members(group.info);
+    for (const GroupMember& member : members) {
+      if (local_.groups.has_member(group.info.id, member.info)) continue;
+      throw_error(ErrorCode::kNotFound, "group {:016x} lacks its member {:016x}", group.info.id, member.info.id);
+    }
+    return members;
+  } catch (const Error&) {
+    result_.damaged_sources.emplace_back(group.info.id, local_.receipt.worker);
+    throw;
+  }
+
+  std::vector<GroupMember> load_member_list(const CopyTask& task) const {
+    try {
+      return local_.groups.read_members(task.id);
+    } catch (const Error&) {
+      std::vector<GroupMember> members;
+      reader_.read_file({.group = task.id, .size = kMaxMemberListBytes}, task.sources,
+                        [&](uint64_t size, const ByteSource& source) {
+                          Bytes file(size);
+                          source(file);
+                          members = decode_member_list(task.id, file);
+                        });
+      local_.groups.write_member_list(task.id, members);
+      return members;
+    }
+  }
+
+  void copy_members(CopyTask task) {
+    for (const GroupMember& member : load_member_list(task)) {
+      const SegmentInfo& info = member.info;
+      std::ranges::rotate(task.sources, task.sources.begin() + 1);
+      if (local_.groups.has_member(task.id, info)) continue;
+      result_.is_unfinished = copied_bytes_ > 0 && Clock::now() - start_time_ >= kCopySliceDuration;
+      if (result_.is_unfinished) return;
+      local_.store.check_free_space(info.size);
+      fetch_segment(task, info.id, info.size,
+                    [&](const Path& path) { local_.groups.add_member(task.id, info.id, path); });
+    }
+    if (!local_.groups.inspect_group(task.id)) {
+      throw_error(ErrorCode::kIo, "the copy of group {:016x} is incomplete", task.id);
+    }
+  }
+
+  void limit_rate(uint64_t bytes_per_second) const {
+    if (bytes_per_second == 0) return;
+    const auto delay = start_time_ + Duration(1000 * copied_bytes_ / bytes_per_second) - Clock::now();
+    if (delay >= 1ms && !sleep_unless_stopped(std::chrono::duration_cast<Duration>(delay), stop_token_)) {
+      throw Error(ErrorCode::kCancelled, "the copy was cancelled");
+    }
+  }
+
+  void fetch_segment(const CopyTask& task, SegmentId id, uint64_t expected_size,
+                     const std::function<void(const Path&)>& publish) {
+    reader_.read_file({.group = task.id, .member = id}, task.sources, [&](uint64_t size, const ByteSource& source) {
+      if (size != expected_size) {
+        throw_error(ErrorCode::kCorrupt, "a copy of segment {} has {} bytes, expected {}", id, size, expected_size);
+      }
+      const Path path = local_.store.get_incoming_path(id, generate_random_bits());
+      const auto cleanup = remove_on_exit(path);
+      File file = File::create_file(path);
+      Bytes buffer(kBufferBytes);
+      for (uint64_t offset = 0; offset < size; offset += buffer.size()) {
+        buffer.resize(std::min<uint64_t>(buffer.size(), size - offset));
+        copied_bytes_ += buffer.size();
+        limit_rate(task.bytes_per_second);
+        source(buffer);
+        file.write_with_writeback(offset, buffer);
+      }
+      publish(path);
+    });
+  }
+
+  // Calls `read` with the path of this worker's replica of `input`, or else of a temporary copy.
+  void open_input(const RewriteTask& task, const RewriteInput& input, const std::function<void(const Path&)>& read) {
+    const SegmentInfo& info = input.member.info;
+    if (std::ranges::contains(input.holders, local_.receipt.worker)) {
+      try {
+        return read(local_.groups.get_member_path(input.group, info.id));
+      } catch (const SegmentError&) {
+        result_.damaged_sources.emplace_back(input.group, local_.receipt.worker);
+        throw;
+      }
+    }
+    CopyTask copy{.id = input.group};
+    for (const WorkerId holder : input.holders) copy.sources.push_back({holder, task.addresses.at(holder)});
+    const Path path = local_.store.get_incoming_path(info.id, generate_random_bits());
+    const auto cleanup = remove_on_exit(path);
+    fetch_segment(copy, info.id, info.size, [&](const Path& fetched_path) {
+      local_.store.verify_identity(fetched_path, info.id);
+      std::filesystem::rename(fetched_path, path);
+    });
+    read(path);
+  }
+
+  GroupMember write_kept_rows(const RewriteTask& task, const Path& path) {
+    const size_t min_memory_bytes = SegmentReader::get_memory_bytes(task.word_count) + kPackerBytes +
+                                    SegmentWriter::get_memory_bytes(task.word_count, true);
+    const size_t memory_bytes = std::max(local_.memory_bytes, min_memory_bytes);
+    MemoryBudget budget(memory_bytes);
+    // A frame takes up to twice its size, with its sample.
+    const size_t frame_bytes = std::min((memory_bytes - min_memory_bytes) / 2, kMaxSegmentFrameBytes);
+    File file = File::create_file(path);
+    uint64_t file_size = 0;
+    const auto append_bytes = [&](ByteSpan bytes) {
+      file.write_at(file_size, bytes);
+      file_size += bytes.size();
+    };
+    SegmentWriter writer(budget, task.placement.id, task.word_count, true, append_bytes, frame_bytes);
+    GroupMember output{.time_bounds = kEmptyBounds};
+    const TimeFilter filter{.time_word = task.time_word, .watermark = task.rule.watermark.value_or(0)};
+    BlockPacker packer(budget, task.word_count, filter, [&](BlockView& block) {
+      const WordBounds bounds = compute_bounds({block.get_words(task.time_word), block.get_row_count()});
+      output.time_bounds = merge_bounds(output.time_bounds, bounds);
+      writer.append_block(block);
+    });
+    for (const RewriteInput& input : task.inputs) {
+      open_input(task, input, [&](const Path& input_path) {
+        pack_input(task, input.member, input_path, budget, packer, output.runs);
+      });
+    }
+    packer.flush_rows();
+    output.info = writer.finish_segment();
+    return output;
+  }
+
+  // Appends the kept rows in [`begin`, `end`), which came from the ingest with `sequence`.
+  static void pack_rows(const DeletionRule& rule, uint64_t sequence, BlockView& block, size_t begin, size_t end,
+                        BlockPacker& packer, std::vector<RowRun>& output_runs) {
+    size_t row_count = end - begin;
+    if (rule.sequences.has_sequence(sequence)) {
+      row_count = rule.watermark ? packer.append_rows(block, begin, end) : 0;
+    } else {
+      packer.copy_rows(block, begin, end);
+    }
+    if (row_count == 0) return;
+    if (output_runs.empty() || output_runs.back().sequence != sequence) output_runs.push_back({.sequence = sequence});
+    output_runs.back().row_count += row_count;
+  }
+
+  static void pack_input(const RewriteTask& task, const GroupMember& input, const Path& path, MemoryBudget& budget,
+                         BlockPacker& packer, std::vector<RowRun>& output_runs) {
+    auto run = input.runs.begin();
+    uint64_t run_offset = 0;
+    const auto pack_block = [&](BlockView& block) {
+      for (size_t row = 0; row < block.get_row_count();) {
+        if (run == input.runs.end()) throw_error(ErrorCode::kCorrupt, "segment {} has too many rows", input.info.id);
+        const size_t count = std::min<uint64_t>(block.get_row_count() - row, run->row_count - run_offset);
+        pack_rows(task.rule, run->sequence, block, row, row + count, packer, output_runs);
+        row += count;
+        run_offset += count;
+        if (run_offset == run->row_count) {
+          ++run;
+          run_offset = 0;
+        }
+      }
+    };
+    Array<Word> times(budget, task.inserted_time ? kMaxBlockRowCount : 0);
+    std::ranges::fill(times, task.inserted_time.value_or(0));
+    const size_t word_count = task.word_count - (task.inserted_time ? 1 : 0);
+    read_segment_file(budget, word_count, {input.info, path}, [&](BlockView& block) {
+      if (!task.inserted_time) return pack_block(block);
+      WordInsertionView view(block, task.time_word, times.data());
+      pack_block(view);
+    });
+  }
+
+  const LocalStorage& local_;
+  const std::stop_token& stop_token_;
+  StorageTaskResult& result_;
+  ReplicaReader reader_;
+  Clock::time_point start_time_ = Clock::now();
+  uint64_t copied_bytes_ = 0;
+};
+
+}  // namespace
+
+StoredSegment store_with_peer(const LocalStorage& local, const Path& path, const SegmentInfo& info,
+                              const SegmentPlacement& placement, const std::stop_token& stop_token) {
+  // The second pass allows for peers that are slow rather than paused.
+  return store_two_copies(local, path, info, placement, {.timeouts = {kPeerTimeout, 10 * kPeerTimeout}}, stop_token);
 }
 
 StorageTaskResult run_storage_task(const LocalStorage& local, const StorageTask& task,

@@ -8,20 +8,28 @@
 namespace tercet {
 namespace {
 
+DatasetGroup make_group(GroupId id) {
+  return {.info = make_single_segment_group({.id = id, .size = 1, .record_count = 1}),
+          .placement = {.replica_count = 3}};
+}
+
 // A catalog with its stream of commit records and the segments that it references.
 struct History {
   History() { append_commit_record(stream, catalog.position, encode_message(catalog)); }
 
   void append_change(const CatalogChange& change) {
     const Bytes body = encode_message(change);
-    catalog.apply_change(change, body, [&](const SegmentInfo& info, uint32_t replica_count) {
-      EXPECT_TRUE(replica_count > 0 ? referenced.insert(info.id).second : referenced.erase(info.id) == 1);
+    catalog.apply_change(change, body, [&](const GroupInfo& info, const GroupPlacement& placement) {
+      EXPECT_TRUE(placement.replica_count > 0 ? referenced.insert(info.id).second : referenced.erase(info.id) == 1);
     });
     append_commit_record(stream, catalog.position, body);
   }
 
-  void commit_segment(SegmentId id) {
-    append_change(CommitBatch{"t", *find_builtin_schema("edge"), 3, {std::to_string(id)}, {}, {{{id, 1, 1}, {}, 3}}});
+  void commit_segment(SegmentId id, int64_t time = 0) {
+    append_change(CommitIngest{.dataset = "t",
+                               .schema = *find_builtin_schema("edge"),
+                               .ingest = {.id = std::to_string(id), .commit_time = time},
+                               .groups = {make_group(id)}});
   }
 
   DatasetCatalog catalog;
@@ -32,7 +40,7 @@ struct History {
 std::set<SegmentId> list_snapshot(const DatasetCatalog& catalog, uint64_t sequence) {
   const Dataset* dataset = catalog.find_dataset("t", sequence);
   if (dataset == nullptr) return {};
-  return {std::from_range, make_snapshot(*dataset, sequence).segments | std::views::transform(&SegmentInfo::id)};
+  return {std::from_range, dataset->make_snapshot(sequence).groups | std::views::transform(&GroupInfo::id)};
 }
 
 TEST(DatasetCatalogTest, SnapshotsMatchAModelAndSurviveReplay) {
@@ -41,19 +49,26 @@ TEST(DatasetCatalogTest, SnapshotsMatchAModelAndSurviveReplay) {
     History history;
     std::vector<std::set<SegmentId>> expected(1);  // By sequence.
     uint64_t purged_sequence = 0;
+    std::set<uint64_t> pins;
+    const auto purge_history = [&] {
+      history.append_change(
+          PurgeHistory{.sequence = purged_sequence, .pinned_sequences = {{"t", {std::from_range, pins}}}});
+    };
     for (int step = 0; step < 150; ++step) {
       std::set<SegmentId> live = expected.back();
       const SegmentId id = random();
       const uint64_t choice = live.empty() ? 0 : random() % 20;
+      if (random() % 16 == 0) pins.insert(expected.size() - 1);
+      if (random() % 32 == 0 && !pins.empty()) pins.erase(std::next(pins.begin(), random() % pins.size()));
       if (choice >= 17) {
         purged_sequence += random() % (expected.size() - purged_sequence);
-        history.append_change(PurgeHistory{purged_sequence});
+        purge_history();
         continue;
       }
       if (choice < 11) {
         history.commit_segment(*live.insert(id).first);
       } else if (choice < 16) {
-        ReplaceSegments change{"t", {}, {{{id, 1, 1}, {}, 3}}};
+        ReplaceGroups change{.dataset = "t", .added = {make_group(id)}};
         std::ranges::sample(live, std::back_inserter(change.removed), 3, random);
         for (const SegmentId removed : change.removed) live.erase(removed);
         live.insert(id);
@@ -64,11 +79,18 @@ TEST(DatasetCatalogTest, SnapshotsMatchAModelAndSurviveReplay) {
       }
       expected.push_back(live);
     }
-    history.append_change(PurgeHistory{purged_sequence});
+    purge_history();
     const DatasetCatalog replayed = replay_history(history.stream);
     EXPECT_EQ(encode_message(replayed), encode_message(history.catalog));
     std::set<SegmentId> readable;
-    for (uint64_t sequence = purged_sequence; sequence < expected.size(); ++sequence) {
+    for (uint64_t sequence = 0; sequence < expected.size(); ++sequence) {
+      const Dataset* dataset = replayed.find_dataset("t", sequence);
+      if (sequence < purged_sequence && !pins.contains(sequence)) {
+        EXPECT_TRUE(dataset == nullptr || !dataset->is_readable(sequence) ||
+                    list_snapshot(replayed, sequence) == expected[sequence]);
+        continue;
+      }
+      EXPECT_TRUE(dataset == nullptr || dataset->is_readable(sequence));
       EXPECT_EQ(list_snapshot(replayed, sequence), expected[sequence]) << "seed=" << seed << " sequence=" << sequence;
       readable.insert_range(expected[sequence]);
     }
@@ -110,19 +132,69 @@ TEST(DatasetCatalogTest, ReplayRejectsAnyDamagedByteAndAMissingRecord) {
   EXPECT_THROW(replay_history(history.stream), Error);
 }
 
-TEST(DatasetCatalogTest, PackedSegmentListKeepsEveryField) {
+TEST(DatasetCatalogTest, PackedGroupListKeepsEveryField) {
   std::mt19937_64 random(1);
-  std::vector<DatasetSegment> segments(2 * kMaxBlockRowCount + 1);
-  for (DatasetSegment& segment : segments) {
-    segment = {{random(), random(), random(), random()}, {random(), random()}, 5, random(), random()};
-    segment.runs.resize(random() % 3, {random(), random()});
+  std::vector<DatasetGroup> groups(2 * kMaxBlockRowCount + 1);
+  for (DatasetGroup& group : groups) {
+    group = {{random(), 7, random(), random(), random(), {random(), random()}, random()},
+             {3, 4, 5},
+             {random(), random()},
+             random(),
+             {},
+             random(),
+             random()};
+    group.runs.resize(random() % 3, {random(), random()});
   }
-  const auto decoded = decode_message<std::vector<DatasetSegment>>(encode_message(segments));
-  EXPECT_TRUE(
-      std::ranges::equal(segments, decoded, {}, encode_message<DatasetSegment>, encode_message<DatasetSegment>));
+  const auto decoded = decode_message<std::vector<DatasetGroup>>(encode_message(groups));
+  EXPECT_TRUE(std::ranges::equal(groups, decoded, {}, encode_message<DatasetGroup>, encode_message<DatasetGroup>));
 }
 
-TEST(DatasetUploadTest, SegmentSizeAdaptsToTheBatch) {
+TEST(DatasetCatalogTest, IngestsAreRememberedForTheRetentionTimeAndLittleLonger) {
+  constexpr int64_t kHour = 3'600'000;
+  constexpr int64_t kRetentionHourCount = int64_t{35} * 24;
+  History history;
+  for (int64_t hour = 1; hour <= 2 * kRetentionHourCount; ++hour) {
+    history.commit_segment(hour, hour * kHour);
+    history.append_change(PurgeHistory{.time = hour * kHour});
+    const IngestHistory& ingests = history.catalog.get_dataset("t").ingests;
+    const auto remembered_count = static_cast<int64_t>(ingests.ingest_count - ingests.forgotten_count);
+    ASSERT_GE(remembered_count, std::min(hour, kRetentionHourCount + 1));
+    ASSERT_LE(remembered_count, kRetentionHourCount + 5);
+    ASSERT_EQ(std::ssize(ingests.buffer), remembered_count);
+  }
+}
+
+TEST(IngestIndexFileTest, EachEntryIsOnThePageOfItsHashAndDamageIsDetected) {
+  std::mt19937_64 random(1);
+  ShardLayout layout{.first_hash = UINT64_MAX / 2};
+  std::map<IndexKey, IndexValue> entries;
+  for (uint64_t ordinal = 0; ordinal < 3000; ++ordinal) {
+    const uint64_t hash = ordinal == 0   ? layout.first_hash
+                          : ordinal == 1 ? layout.last_hash
+                                         : layout.first_hash + random() / 2;
+    entries[{hash, ordinal}] = {.content = IngestRecord{.id = std::string(1 + random() % 256, 'x')}};
+  }
+  const std::vector<IndexEntry> expected(entries.begin(), entries.end());
+  Bytes file = encode_index_file(7, expected, layout);
+  EXPECT_EQ(encode_message(decode_index_pages(7, 0, file)), encode_message(expected));
+  for (uint32_t page = 0; page < layout.page_count; ++page) {
+    for (const IndexEntry& entry :
+         decode_index_pages(7, page, ByteSpan(file).subspan(page * kIndexPageBytes, kIndexPageBytes))) {
+      EXPECT_EQ(layout.get_page_index(entry.first.hash), page);
+    }
+  }
+  EXPECT_THROW(decode_index_pages(8, 0, file), Error);
+  file[random() % file.size()] ^= 1;
+  EXPECT_THROW(decode_index_pages(7, 0, file), Error);
+}
+
+TEST(DatasetUploadTest, SmallIngestIntoALargeDatasetHasLargeSegments) {
+  constexpr uint64_t kFileRecordCount = 18'000'000;
+  EXPECT_LT(choose_ingest_segment_row_count(kFileRecordCount, 0, 1000), 25'000);
+  EXPECT_GT(choose_ingest_segment_row_count(kFileRecordCount, 1'000'000'000'000, 1000), 1'000'000);
+}
+
+TEST(DatasetUploadTest, SegmentSizeAdaptsToTheDataset) {
   const auto count_segments_per_worker = [](uint64_t record_count) {
     return static_cast<double>(record_count) / static_cast<double>(16 * choose_segment_row_count(record_count, 16));
   };

@@ -1,0 +1,122 @@
+// The changes of the catalog, each the body of one commit record. These types are stored; see dataset_catalog.h.
+#pragma once
+
+#include "catalog/dataset_group.h"
+#include "catalog/dataset_upload.h"
+#include "catalog/ingest_index_file.h"
+
+namespace tercet {
+
+inline constexpr uint32_t kDefaultReplicaCount = 3;
+inline constexpr uint32_t kMaxReplicaCount = 8;
+
+// docs/storage.md describes each setting under its name here.
+struct StorageSettings {
+  uint64_t repair_grace_seconds = 600;
+  uint64_t repair_bytes_per_second = 0;  // 0 derives it from the machines' rates.
+  uint64_t upload_lease_seconds = 60;
+  uint64_t orphan_grace_seconds = 600;  // For job output that an earlier leader placed.
+  uint64_t quarantine_seconds = 86'400;
+  uint64_t scrub_interval_seconds = 7 * 86'400;
+  // An ingest's ID is remembered, and the ingest can be undone, within both limits. The count is per dataset.
+  uint64_t batch_retention_seconds = 35 * 86'400;
+  uint64_t batch_retention_count = 16'000'000;
+  uint64_t index_buffer_entry_count = 4096;
+  uint64_t groups_per_worker = 32;
+};
+
+struct CopysetSlot {
+  WorkerId owner = 0;
+  WorkerId worker = 0;  // The owner, or its substitute while the owner is lost.
+  bool operator==(const CopysetSlot&) const = default;
+};
+
+// The sets of workers that hold groups together.
+struct CopysetTable {
+  std::vector<std::vector<CopysetSlot>> copysets;
+  uint64_t membership_hash = 0;  // Of the workers, machines and racks that the owners were chosen from.
+  bool operator==(const CopysetTable&) const = default;
+};
+
+// A replicated file that is not part of a dataset's records.
+struct PlacedFile {
+  SegmentInfo info;
+  GroupPlacement placement;
+};
+
+struct IndexShard {
+  ShardLayout layout;
+  PlacedFile file;
+  uint64_t last_ordinal = 0;  // The highest of its entries.
+};
+
+// The first change of each leader.
+struct StartTerm {
+  uint64_t nonce = 0;
+  uint64_t recovered_generation = 0;  // If not 0, uploads, job output and the recorders are discarded too.
+};
+struct SetClusterSeed {
+  uint64_t seed = 0;
+};
+struct OpenUpload {
+  UploadId upload = 0;
+};
+struct CloseUpload {
+  UploadId upload = 0;
+};
+struct CommitIngest {
+  std::string dataset;
+  Schema schema;
+  uint32_t replica_count = 0;
+  IngestRecord ingest;
+  IngestProvenance provenance;
+  RecordSummary summary;
+  std::vector<DatasetGroup> groups;
+};
+// Compaction, expiry, undo or the restoration of an ingest.
+struct ReplaceGroups {
+  std::string dataset;
+  std::vector<GroupId> removed;
+  std::vector<DatasetGroup> added;
+  Word watermark = 0;  // If not 0, the new watermark.
+  // If not 0, records of the ingests up to this sequence are replaced by their net records: all of them, or with a
+  // `watermark` those below it.
+  uint64_t netted_sequence = 0;
+  std::string netting_job_id;
+  std::optional<IndexEntry> undone_ingest;
+};
+struct DropDataset {
+  std::string dataset;
+};
+// Releases what was removed at or before `sequence` and no pinned snapshot sees, and forgets the ingests beyond the
+// retention limits.
+struct PurgeHistory {
+  uint64_t sequence = 0;
+  int64_t time = 0;
+  std::map<std::string, std::vector<uint64_t>> pinned_sequences;  // By dataset; ascending.
+};
+// Replaces the shard that starts at the first hash of `shards`.
+struct FlushIngestIndex {
+  std::string dataset;
+  std::vector<IndexShard> shards;
+  uint64_t change_index = 0;  // The shards hold their buffered entries up to this change.
+};
+struct CommitOutput {
+  std::string job_id;
+  std::vector<PlacedFile> parts;
+};
+struct DeleteOutput {
+  std::string job_id;
+};
+// The workers that keep the commit records.
+struct SetRecorders {
+  std::vector<WorkerId> ids;
+  std::vector<WorkerId> previous_ids;  // Set until the change is witnessed; nothing is acknowledged meanwhile.
+};
+
+// The order of the alternatives is part of the stored format.
+using CatalogChange = std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups,
+                                   DropDataset, PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput,
+                                   StorageSettings, SetRecorders, CopysetTable>;
+
+}  // namespace tercet

@@ -1,0 +1,246 @@
+#include "catalog/dataset.h"
+
+#include <ranges>
+
+namespace tercet {
+namespace {
+
+constexpr size_t kMaxSummaryCount = 64;
+constexpr size_t kMaxExporterNameCount = 16'384;
+constexpr size_t kRecentIngestCount = 100;
+constexpr uint64_t kPeriodsPerRetentionTime = 256;
+
+GroupId get_group_id(const DatasetGroup& group) { return group.info.id; }
+
+void report_shard(const IndexShard& shard, bool is_referenced, const GroupObserver& observer) {
+  if (shard.layout.page_count == 0) return;
+  observer(make_single_segment_group(shard.file.info), is_referenced ? shard.file.placement : GroupPlacement{});
+}
+
+// Starts a partition whenever the last one holds 1/16 of the records.
+void add_summary(std::vector<SummaryPartition>& summaries, const CommitIngest& change, uint64_t sequence) {
+  if (change.ingest.record_count == 0) return;
+  uint64_t total_count = 0;
+  for (const SummaryPartition& partition : summaries) total_count += partition.record_count;
+  if (summaries.empty() || summaries.back().removed_sequence != kNeverRemoved ||
+      (summaries.back().record_count * 16 >= total_count && summaries.size() < kMaxSummaryCount)) {
+    summaries.push_back({.added_sequence = sequence});
+  }
+  summaries.back().summary.merge_summary(change.summary);
+  summaries.back().record_count += change.ingest.record_count;
+}
+
+void apply_watermark(Dataset& dataset, const ReplaceGroups& change, uint64_t sequence) {
+  dataset.watermarks[sequence] = change.watermark;
+  for (SummaryPartition& partition : dataset.summaries) {
+    Word& last_time = partition.summary.bounds[*find_time_word(dataset.schema)].maximum;
+    if (last_time >= change.watermark) continue;
+    if (change.netted_sequence == 0) {
+      partition.removed_sequence = std::min(partition.removed_sequence, sequence);
+    } else {
+      last_time = change.watermark - 1;  // The time of the net records that replace the partition's.
+    }
+  }
+}
+
+// New IDs are near the end, so this does not move the whole list.
+void add_groups(Dataset& dataset, std::vector<DatasetGroup> added, uint64_t sequence, const GroupObserver& observer) {
+  if (added.empty()) return;
+  auto& groups = dataset.groups;
+  const GroupId lowest_id = std::ranges::min(added | std::views::transform(get_group_id));
+  const auto first_index = std::ranges::lower_bound(groups, lowest_id, {}, get_group_id) - groups.begin();
+  for (DatasetGroup& group : added) {
+    group.added_sequence = sequence;
+    dataset.totals.add_group(group.info);
+    observer(group.info, group.placement);
+    groups.push_back(std::move(group));
+  }
+  std::ranges::sort(groups | std::views::drop(first_index), {}, get_group_id);
+}
+
+void remove_groups(Dataset& dataset, uint64_t sequence, const std::function<bool(GroupId)>& is_removed) {
+  dataset.totals = {};
+  for (DatasetGroup& group : dataset.groups) {
+    if (is_removed(group.info.id)) {
+      group.removed_sequence = sequence;
+      dataset.removed_groups.push_back(group);
+    } else {
+      dataset.totals.add_group(group.info);
+    }
+  }
+  std::erase_if(dataset.groups, [&](const DatasetGroup& group) { return group.removed_sequence == sequence; });
+}
+
+}  // namespace
+
+void IngestHistory::add_ingest(const IngestRecord& ingest, std::span<const InputFileDigest> files,
+                               uint64_t change_index, const StorageSettings& settings) {
+  const uint64_t ordinal = ingest_count++;
+  buffer[{hash_ingest_id(ingest.id, hash_seed), ordinal}] = {change_index, ingest};
+  for (const InputFileDigest& file : files) {
+    buffer[{hash_file_digest(file, hash_seed), ordinal}] = {change_index, IngestedFile{file, ingest.id}};
+  }
+  if (recent_ingests.size() == kRecentIngestCount) recent_ingests.erase(recent_ingests.begin());
+  recent_ingests.push_back(ingest);
+  last_commit_time = ingest.commit_time;
+  const auto period_duration = static_cast<int64_t>(1000 * settings.batch_retention_seconds / kPeriodsPerRetentionTime);
+  if (periods.empty() || ingest.commit_time - periods.back().first_time > period_duration) {
+    periods.push_back({.first_time = ingest.commit_time});
+  }
+  periods.back().last_time = std::max(periods.back().last_time, ingest.commit_time);
+  periods.back().end_ordinal = ingest_count;
+}
+
+void IngestHistory::mark_undone(IndexEntry entry, uint64_t change_index) {
+  auto& ingest = std::get<IngestRecord>(entry.second.content);
+  ingest.is_undone = true;
+  const auto recent = std::ranges::find(recent_ingests, ingest.sequence, &IngestRecord::sequence);
+  if (recent != recent_ingests.end()) recent->is_undone = true;
+  buffer[entry.first] = {change_index, std::move(ingest)};
+}
+
+void IngestHistory::flush_buffer(const FlushIngestIndex& change, const GroupObserver& observer) {
+  const auto old_shard = shards.begin() + (&get_shard(change.shards.front().layout.first_hash) - shards.data());
+  for (auto entry = buffer.lower_bound({.hash = old_shard->layout.first_hash});
+       entry != buffer.end() && entry->first.hash <= old_shard->layout.last_hash;) {
+    entry = entry->second.change_index <= change.change_index ? buffer.erase(entry) : std::next(entry);
+  }
+  report_shard(*old_shard, false, observer);
+  for (const IndexShard& shard : change.shards) report_shard(shard, true, observer);
+  shards.insert_range(shards.erase(old_shard), change.shards);
+}
+
+uint64_t IngestHistory::count_expired_ingests(const StorageSettings& settings, int64_t time, uint64_t slack) const {
+  uint64_t count = ingest_count - std::min(ingest_count, settings.batch_retention_count + slack);
+  for (const IngestPeriod& period : periods) {
+    if (time - period.last_time <= static_cast<int64_t>(1000 * settings.batch_retention_seconds)) break;
+    count = std::max(count, period.end_ordinal);
+  }
+  return std::max(count, forgotten_count);
+}
+
+void IngestHistory::forget_ingests(uint64_t count, const GroupObserver& observer) {
+  if (std::exchange(forgotten_count, count) == count) return;
+  std::erase_if(periods, [&](const IngestPeriod& period) { return period.end_ordinal <= count; });
+  std::erase_if(buffer, [&](const auto& entry) { return entry.first.ordinal < count; });
+  const uint64_t recent_count = std::min<uint64_t>(recent_ingests.size(), ingest_count - count);
+  recent_ingests.erase(recent_ingests.begin(), recent_ingests.end() - static_cast<ptrdiff_t>(recent_count));
+  for (IndexShard& shard : shards) {
+    if (shard.last_ordinal >= count) continue;
+    report_shard(shard, false, observer);
+    shard = {.layout = {.first_hash = shard.layout.first_hash, .last_hash = shard.layout.last_hash}};
+  }
+}
+
+const IndexShard& IngestHistory::get_shard(uint64_t hash) const {
+  return *std::ranges::lower_bound(shards, hash, {}, [](const IndexShard& shard) { return shard.layout.last_hash; });
+}
+
+void DatasetTotals::add_group(const GroupInfo& group) {
+  segment_count += group.member_count;
+  size += group.size;
+  record_count += group.record_count;
+  retraction_count += group.retraction_count;
+  time_bounds = merge_bounds(time_bounds, group.time_bounds);
+}
+
+Word Dataset::get_watermark(uint64_t sequence) const {
+  const auto next = watermarks.upper_bound(sequence);
+  return next == watermarks.begin() ? 0 : std::prev(next)->second;
+}
+
+bool Dataset::is_readable(uint64_t sequence) const {
+  return sequence >= oldest_readable_sequence || std::ranges::binary_search(pinned_sequences, sequence);
+}
+
+DatasetSnapshot Dataset::make_snapshot(uint64_t sequence) const {
+  DatasetSnapshot snapshot{.schema = schema, .sequence = sequence, .watermark = get_watermark(sequence)};
+  const auto select_visible = std::views::filter(
+      [&](const auto& item) { return item.added_sequence <= sequence && sequence < item.removed_sequence; });
+  std::vector<GroupInfo>& infos = snapshot.groups;
+  infos.reserve(groups.size());
+  for (const DatasetGroup& group : removed_groups | select_visible) infos.push_back(group.info);
+  std::ranges::sort(infos, {}, &GroupInfo::id);
+  const auto removed_count = std::ssize(infos);
+  for (const DatasetGroup& group : groups | select_visible) infos.push_back(group.info);
+  std::ranges::inplace_merge(infos, infos.begin() + removed_count, {}, &GroupInfo::id);
+  for (const auto& partition : summaries | select_visible) snapshot.summary.merge_summary(partition.summary);
+  return snapshot;
+}
+
+void Dataset::visit_groups(const GroupObserver& observer) const {
+  for (const DatasetGroup& group : groups) observer(group.info, group.placement);
+  for (const DatasetGroup& group : removed_groups) observer(group.info, group.placement);
+  for (const IndexShard& shard : ingests.shards) report_shard(shard, true, observer);
+}
+
+void Dataset::commit_ingest(const CommitIngest& change, const HistoryPosition& position,
+                            const StorageSettings& settings, const GroupObserver& observer) {
+  IngestRecord ingest = change.ingest;
+  ingest.sequence = position.sequence;
+  ingests.add_ingest(ingest, change.provenance.files, position.index, settings);
+  if (!change.provenance.timezone.empty()) timezone = change.provenance.timezone;
+  for (const auto& entry : change.provenance.exporter_names) {
+    if (exporter_names.size() < kMaxExporterNameCount) exporter_names.insert(entry);
+  }
+  std::vector<DatasetGroup> added = change.groups;
+  for (DatasetGroup& group : added) group.ingest_sequences = {.first = position.sequence, .last = position.sequence};
+  add_groups(*this, std::move(added), position.sequence, observer);
+  add_summary(summaries, change, position.sequence);
+}
+
+void Dataset::replace_groups(const ReplaceGroups& change, const HistoryPosition& position,
+                             const GroupObserver& observer) {
+  std::vector<GroupId> removed = change.removed;
+  std::ranges::sort(removed);
+  remove_groups(*this, position.sequence, [&](GroupId id) { return std::ranges::binary_search(removed, id); });
+  add_groups(*this, change.added, position.sequence, observer);
+  if (change.watermark != 0 || change.undone_ingest || change.netted_sequence != 0) {
+    last_deletion_sequence = position.sequence;
+  }
+  if (change.undone_ingest) ingests.mark_undone(*change.undone_ingest, position.index);
+  netted_sequence = std::max(netted_sequence, change.netted_sequence);
+  if (!change.netting_job_id.empty()) netting_job_id = change.netting_job_id;
+  if (change.watermark != 0) apply_watermark(*this, change, position.sequence);
+}
+
+void Dataset::drop_groups(uint64_t sequence) {
+  dropped_sequence = sequence;
+  remove_groups(*this, sequence, [](GroupId) { return true; });
+}
+
+bool is_purgeable(uint64_t added_sequence, uint64_t removed_sequence, uint64_t purge_sequence,
+                  std::span<const uint64_t> pins) {
+  if (removed_sequence > purge_sequence) return false;
+  const auto pin = std::ranges::lower_bound(pins, added_sequence);
+  return pin == pins.end() || *pin >= removed_sequence;
+}
+
+bool Dataset::has_purgeable_group(uint64_t sequence, std::span<const uint64_t> pins) const {
+  return std::ranges::any_of(removed_groups, [&](const DatasetGroup& group) {
+    return is_purgeable(group.added_sequence, group.removed_sequence, sequence, pins);
+  });
+}
+
+void Dataset::purge_groups(uint64_t sequence, std::span<const uint64_t> pins, const GroupObserver& observer) {
+  // A pin cannot make a snapshot readable again.
+  pinned_sequences =
+      pins | std::views::filter([&](uint64_t pin) { return is_readable(pin); }) | std::ranges::to<std::vector>();
+  const auto release_item = [&](const auto& item) {
+    if (!is_purgeable(item.added_sequence, item.removed_sequence, sequence, pins)) return false;
+    oldest_readable_sequence = std::max(oldest_readable_sequence, item.removed_sequence);
+    return true;
+  };
+  std::erase_if(summaries, release_item);
+  std::erase_if(removed_groups, [&](const DatasetGroup& group) {
+    const bool is_released = release_item(group);
+    if (is_released) observer(group.info, {});
+    return is_released;
+  });
+  const uint64_t oldest_sequence = std::min(oldest_readable_sequence, pins.empty() ? sequence : pins.front());
+  while (watermarks.size() > 1 && std::next(watermarks.begin())->first <= oldest_sequence) {
+    watermarks.erase(watermarks.begin());
+  }
+}
+
+}  // namespace tercet

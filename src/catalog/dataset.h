@@ -1,0 +1,103 @@
+// One dataset of the catalog. These types are stored; see dataset_catalog.h.
+#pragma once
+
+#include "catalog/catalog_change.h"
+#include "catalog/dataset_history.h"
+#include "storage/block_packer.h"
+
+namespace tercet {
+
+// Receives a group that the catalog now references; `placement.replica_count` is 0 when it no longer does.
+using GroupObserver = std::function<void(const GroupInfo& info, const GroupPlacement& placement)>;
+
+// The summary of consecutive ingests. Several are kept so that expired records stop counting.
+struct SummaryPartition {
+  RecordSummary summary;
+  uint64_t record_count = 0;
+  uint64_t added_sequence = 0;
+  uint64_t removed_sequence = kNeverRemoved;
+};
+
+// Consecutive ingests, which are forgotten together once the last is beyond the retention time.
+struct IngestPeriod {
+  int64_t first_time = 0;
+  int64_t last_time = 0;
+  uint64_t end_ordinal = 0;
+};
+
+// The catalog's part of a dataset's ingest index; see ingest_index_file.h.
+struct IngestHistory {
+  uint64_t hash_seed = 0;
+  uint64_t ingest_count = 0;
+  uint64_t forgotten_count = 0;  // An entry with a lower ordinal is ignored.
+  int64_t last_commit_time = 0;
+  std::vector<IngestPeriod> periods;
+  std::vector<IngestRecord> recent_ingests;  // For `dataset describe`; oldest first.
+  std::map<IndexKey, IndexValue> buffer;     // Overrides the shards.
+  std::vector<IndexShard> shards{1};         // They cover all hashes, in order.
+
+  void add_ingest(const IngestRecord& ingest, std::span<const InputFileDigest> files, uint64_t change_index,
+                  const StorageSettings& settings);
+  void mark_undone(IndexEntry entry, uint64_t change_index);
+  void flush_buffer(const FlushIngestIndex& change, const GroupObserver& observer);
+  // Returns the `forgotten_count` that the retention limits demand at `time`, with `slack` ingests above the count.
+  uint64_t count_expired_ingests(const StorageSettings& settings, int64_t time, uint64_t slack) const;
+  void forget_ingests(uint64_t count, const GroupObserver& observer);
+  const IndexShard& get_shard(uint64_t hash) const;
+};
+
+// Of a dataset's live groups.
+struct DatasetTotals {
+  uint64_t segment_count = 0;
+  uint64_t size = 0;
+  uint64_t record_count = 0;
+  uint64_t retraction_count = 0;
+  WordBounds time_bounds = kEmptyBounds;
+
+  void add_group(const GroupInfo& group);
+};
+
+struct Dataset {
+  Schema schema;
+  uint32_t replica_count = 0;
+  uint64_t created_sequence = 0;
+  uint64_t dropped_sequence = kNeverRemoved;
+  std::string timezone;
+  std::map<uint32_t, std::string> exporter_names;
+
+  // A snapshot is readable from this sequence on, and at `pinned_sequences`.
+  uint64_t oldest_readable_sequence = 0;
+  std::vector<uint64_t> pinned_sequences;
+  uint64_t last_deletion_sequence = 0;  // Of the last change that deleted records.
+  uint64_t netted_sequence = 0;         // The ingests up to this sequence cannot be undone.
+  std::string netting_job_id;
+  std::map<uint64_t, Word> watermarks;  // By the sequence from which each applies.
+
+  std::vector<DatasetGroup> groups;          // The live ones, ascending by ID.
+  std::vector<DatasetGroup> removed_groups;  // Until they are purged.
+  DatasetTotals totals;
+  std::vector<SummaryPartition> summaries;
+  IngestHistory ingests;
+
+  Word get_watermark(uint64_t sequence = kNeverRemoved) const;
+  bool is_readable(uint64_t sequence) const;
+  DatasetSnapshot make_snapshot(uint64_t sequence) const;
+  // Visits every group and file that the dataset references.
+  void visit_groups(const GroupObserver& observer) const;
+
+  // `position` is that of the change.
+  void commit_ingest(const CommitIngest& change, const HistoryPosition& position, const StorageSettings& settings,
+                     const GroupObserver& observer);
+  void replace_groups(const ReplaceGroups& change, const HistoryPosition& position, const GroupObserver& observer);
+  void drop_groups(uint64_t sequence);
+  // Returns whether purge_groups would release a group.
+  bool has_purgeable_group(uint64_t sequence, std::span<const uint64_t> pins) const;
+  // Releases what was removed at or before `sequence` and is invisible at each of the ascending `pins`.
+  void purge_groups(uint64_t sequence, std::span<const uint64_t> pins, const GroupObserver& observer);
+};
+
+// Returns whether something that existed in [`added_sequence`, `removed_sequence`) can be released.
+bool is_purgeable(uint64_t added_sequence, uint64_t removed_sequence, uint64_t purge_sequence,
+                  std::span<const uint64_t> pins);
+
+}  // namespace tercet

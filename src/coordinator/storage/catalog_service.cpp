@@ -1,0 +1,167 @@
+#include "coordinator/storage/catalog_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "coordinator/storage/recorder_set.h"
+
+namespace tercet {
+namespace {
+
+constexpr uint64_t kSeedLimit = uint64_t{1} << 53;  // Every JSON reader keeps a lower integer exact.
+
+}  // namespace
+
+CatalogService::CatalogService(const ProcessConfig& config, MetadataStore& store, ReplicaMap& replicas)
+    : replicas_(replicas),
+      configured_worker_count_(config.workers.size()),
+      position_file_(config.data_directory),
+      log_(store, mutex_, std::bind_front(&ReplicaMap::set_reference, &replicas), [this] { notify_record_listener(); }),
+      continuity_(config, store, [this] {
+        const Lock lock(mutex_);
+        return is_serving();
+      }) {
+  const Lock lock(mutex_);
+  if (const HistoryPosition& position = position_file_.get_position(); !get_catalog().includes_position(position)) {
+    report_divergence("the leading coordinator", position.sequence);
+  }
+  append_change(StartTerm{generate_random_bits()});
+  start_catalog();
+}
+
+void CatalogService::start_catalog() {
+  replicas_.reset_groups();
+  replicas_.set_copyset_table(get_catalog().copyset_table);
+  get_catalog().visit_groups(std::bind_front(&ReplicaMap::set_reference, &replicas_));
+  if (get_catalog().seed_change_index == 0) append_change(SetClusterSeed{generate_random_bits() % kSeedLimit});
+}
+
+void CatalogService::install_catalog(Lock& lock, DatasetCatalog catalog) {
+  log_.replace_catalog(lock, std::move(catalog));
+  start_catalog();
+  recorded_position_ = {};
+  awaited_index_ = 0;
+  was_seed_awaited_ = false;
+  is_history_confirmed_ = false;
+  is_history_accepted_ = true;
+  divergence_.reset();
+}
+
+void CatalogService::notify_record_listener() const {
+  if (record_listener_) record_listener_();
+}
+
+Lock CatalogService::lock_for_serving() {
+  Lock lock(mutex_);
+  progress_condition_.wait_for(lock, 2500ms, [&] { return is_history_confirmed_ || divergence_; });
+  check_serving();
+  if (!is_history_confirmed_) throw Error(ErrorCode::kUnavailable, describe_missing_confirmation());
+  return lock;
+}
+
+std::string CatalogService::describe_missing_confirmation() {
+  const auto workers = replicas_.get_workers() | std::views::values;
+  if (std::ranges::none_of(workers, &StorageWorker::has_matching_history)) {
+    return "no worker has confirmed the catalog's history yet";
+  }
+  const bool is_report_expected = replicas_.get_leader_age() < kWorkerReportTimeout;
+  // A new etcd cluster can also be the replacement of a lost one.
+  const bool may_be_replacement = is_report_expected && get_catalog().position.sequence == 0;
+  if (is_history_accepted_ || (continuity_.is_continuous() && !may_be_replacement)) return "";
+  // Every acknowledged change is on two recorders, so one may be down. A late one is waited for, since the other can
+  // have been rolled back together with etcd.
+  const std::string missing =
+      describe_missing_witnesses(get_catalog(), replicas_, configured_worker_count_, is_report_expected ? 0 : 1);
+  if (missing.empty()) return "";
+  return std::format(
+      "etcd has restarted, and {} must confirm that it was not rolled back; start them, or run "
+      "`tercet cluster recover --force` to proceed without the batches that only they may have recorded",
+      missing);
+}
+
+void CatalogService::check_serving() const {
+  if (divergence_) throw Error(ErrorCode::kConflict, *divergence_);
+}
+
+void CatalogService::report_divergence(std::string_view source, uint64_t sequence) {
+  if (divergence_) return;
+  divergence_ = std::format(
+      "{} has a commit record with sequence={} that is not in the catalog, whose history ends at sequence={}; "
+      "the metadata was lost or rolled back, so run `tercet cluster recover`",
+      source, sequence, get_catalog().position.sequence);
+  spdlog::error("catalog_diverged reason={}", *divergence_);
+  progress_condition_.notify_all();
+}
+
+bool CatalogService::wait_until_recorded(Lock& lock, uint64_t index) {
+  awaited_index_ = std::max(awaited_index_, index);
+  if (index <= log_.get_durable_position().index) notify_record_listener();
+  const bool is_recorded = recorded_condition_.wait_for(lock, kRequestWaitTime, [&] {
+    return recorded_position_.index >= index && get_catalog().recorders.previous_ids.empty();
+  });
+  check_serving();
+  return is_recorded;
+}
+
+// Recovery gives the sequence of a change that no worker has recorded to another change, so no job may report it.
+void CatalogService::wait_until_recoverable(Lock& lock, const HistoryPosition& position) {
+  if (recorded_position_.sequence >= position.sequence || wait_until_recorded(lock, position.index)) return;
+  // Jobs also run while only one machine is up.
+  const auto has_record = [&](const StorageWorker& worker) {
+    return worker.commit_log.position.sequence >= position.sequence;
+  };
+  if (std::ranges::none_of(replicas_.get_workers() | std::views::values, has_record)) {
+    throw_error(ErrorCode::kUnavailable, "no worker has stored the commit record of sequence={} yet",
+                position.sequence);
+  }
+}
+
+// Jobs also run while only one machine is up, so each leader waits once, and then serves the seed in any case.
+uint64_t CatalogService::get_cluster_seed(Lock& lock) {
+  if (!was_seed_awaited_ && get_catalog().position.sequence > 0) {
+    wait_until_recorded(lock, get_catalog().seed_change_index);
+    was_seed_awaited_ = true;
+  }
+  if (log_.get_durable_position().index < get_catalog().seed_change_index) wait_until_durable(lock);
+  return get_catalog().cluster_seed;
+}
+
+void CatalogService::check_worker_history(const SyncStorageRequest& request) {
+  StorageWorker& worker = replicas_.get_worker(request.worker);
+  worker.known_position = request.known_position;
+  worker.commit_log = request.commit_log;
+  const DatasetCatalog& catalog = get_catalog();
+  worker.has_matching_history =
+      catalog.includes_position(request.known_position) && catalog.includes_position(request.commit_log.position);
+  if (!worker.has_matching_history) {
+    report_divergence(std::format("worker {}", request.worker),
+                      std::max(request.known_position.sequence, request.commit_log.position.sequence));
+  }
+  if (!divergence_ && std::ranges::contains(catalog.recorders.ids, request.worker)) advance_recorded_position();
+}
+
+void CatalogService::update_witnesses() {
+  if (divergence_) return;
+  if (!is_history_confirmed_) {
+    if (!describe_missing_confirmation().empty()) return;
+    is_history_confirmed_ = true;
+    notify_progress();
+  }
+  const std::optional<SetRecorders> change = plan_recorder_change(get_catalog(), replicas_);
+  if (!change) return;
+  append_change(*change);
+  awaited_index_ = get_catalog().position.index;
+  advance_recorded_position();
+  recorded_condition_.notify_all();
+}
+
+void CatalogService::advance_recorded_position() {
+  const std::optional<HistoryPosition> position = find_recorded_position(get_catalog(), replicas_);
+  if (!position || position->index <= recorded_position_.index) return;
+  recorded_position_ = *position;
+  position_file_.store_position(recorded_position_);
+  recorded_condition_.notify_all();
+}
+
+}  // namespace tercet

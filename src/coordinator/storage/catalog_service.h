@@ -1,0 +1,88 @@
+#pragma once
+
+#include "coordinator/storage/catalog_log.h"
+#include "coordinator/storage/position_file.h"
+#include "coordinator/storage/replica_map.h"
+#include "metadata/continuity_monitor.h"
+
+namespace tercet {
+
+// How long a request may block before it answers "not finished" and is repeated.
+inline constexpr Duration kRequestWaitTime = 1500ms;
+
+// The leader's catalog: whether its history can be trusted, and how far it is durable in etcd and recorded on the
+// workers. It keeps `replicas` informed of the groups that the catalog references.
+//
+// Its mutex guards every part of the storage service. All methods but the first two need the lock, and those that take
+// a `lock` release it while they wait.
+class CatalogService {
+ public:
+  // Loads the catalog and starts this leader's term.
+  CatalogService(const ProcessConfig& config, MetadataStore& store, ReplicaMap& replicas);
+
+  Lock acquire_lock() { return Lock(mutex_); }
+  // Returns the lock once enough workers have confirmed the history. Throws as check_serving, or kUnavailable.
+  Lock lock_for_serving();
+
+  const DatasetCatalog& get_catalog() const { return log_.get_catalog(); }
+  const CatalogLog& get_log() const { return log_; }
+  void append_change(const CatalogChange& change) { log_.append_change(change); }
+  // Waits until etcd has all changes appended so far.
+  void wait_until_durable(Lock& lock) { log_.wait_until_durable(lock); }
+  // Waits up to kRequestWaitTime until recorders in two domains have the change with `index`; returns whether they do.
+  bool wait_until_recorded(Lock& lock, uint64_t index);
+  // Waits until a loss of etcd cannot undo the changes to datasets up to `position`, or throws kUnavailable.
+  void wait_until_recoverable(Lock& lock, const HistoryPosition& position);
+  uint64_t get_cluster_seed(Lock& lock);
+  // Progress is a finished task, inventory or operation.
+  void wait_for_progress(Lock& lock, Duration timeout) { progress_condition_.wait_for(lock, timeout); }
+  void notify_progress() { progress_condition_.notify_all(); }
+
+  bool is_serving() const { return is_history_confirmed_ && !divergence_; }
+  // Throws kConflict if a worker disagrees with the catalog's history.
+  void check_serving() const;
+  // Returns why the leader refuses to serve, if a worker disagrees.
+  const std::optional<std::string>& get_divergence() const { return divergence_; }
+  // Returns why the history is not confirmed yet, or "" if it can be.
+  std::string describe_missing_confirmation();
+  // Stores what a worker knows of the history, and stops serving if the catalog lacks any of it.
+  void check_worker_history(const SyncStorageRequest& request);
+  // Confirms the history if it can be, and replaces recorders that are down.
+  void update_witnesses();
+
+  const HistoryPosition& get_recorded_position() const { return recorded_position_; }
+  // Commit records above this index can wait for a recorder's next regular call.
+  uint64_t get_awaited_index() const { return awaited_index_; }
+  // `listener` is called, with the lock, when there are commit records to send.
+  void set_record_listener(std::function<void()> listener) { record_listener_ = std::move(listener); }
+
+  // These three are for `cluster recover`.
+  const HistoryPosition& get_acknowledged_position() const { return position_file_.get_position(); }
+  // Ends the wait for witnesses.
+  void accept_history() { is_history_accepted_ = true; }
+  void install_catalog(Lock& lock, DatasetCatalog catalog);
+
+ private:
+  void report_divergence(std::string_view source, uint64_t sequence);
+  void advance_recorded_position();
+  void start_catalog();
+  void notify_record_listener() const;
+
+  ReplicaMap& replicas_;
+  const size_t configured_worker_count_;
+  std::mutex mutex_;
+  std::condition_variable_any progress_condition_;
+  std::condition_variable_any recorded_condition_;
+  std::function<void()> record_listener_;
+  PositionFile position_file_;
+  HistoryPosition recorded_position_;
+  uint64_t awaited_index_ = 0;
+  bool was_seed_awaited_ = false;
+  bool is_history_confirmed_ = false;
+  bool is_history_accepted_ = false;
+  std::optional<std::string> divergence_;
+  CatalogLog log_;
+  ContinuityMonitor continuity_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,85 @@
+#include "coordinator/storage/garbage_collector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "base/failpoint.h"
+#include "base/parallel.h"
+
+namespace tercet {
+namespace {
+
+constexpr Duration kCollectionInterval = 250ms;
+
+}  // namespace
+
+std::shared_ptr<const uint64_t> GarbageCollector::add_hold(uint64_t sequence, std::optional<std::string> dataset) {
+  return holds_.emplace_back(std::move(dataset), std::make_shared<const uint64_t>(sequence)).sequence;
+}
+
+void GarbageCollector::start_collection() {
+  thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    while (sleep_unless_stopped(kCollectionInterval, stop_token)) {
+      try {
+        collect_garbage();
+      } catch (const Error& error) {
+        spdlog::warn("collection_failed error={}", error.what());
+      }
+    }
+  });
+}
+
+void GarbageCollector::purge_history() {
+  std::erase_if(holds_, [](const Hold& hold) { return hold.sequence.use_count() == 1; });
+  std::ranges::sort(holds_, {}, [](const Hold& hold) { return *hold.sequence; });
+  PurgeHistory purge{.sequence = catalog_.get_log().get_durable_position().sequence, .time = get_unix_milliseconds()};
+  for (const auto& [dataset, sequence] : holds_) {
+    if (!dataset) {
+      purge.sequence = std::min(purge.sequence, *sequence);
+    } else if (auto& pins = purge.pinned_sequences[*dataset]; pins.empty() || pins.back() != *sequence) {
+      pins.push_back(*sequence);
+    }
+  }
+  if (catalog_.get_catalog().is_purge_effective(purge)) catalog_.append_change(purge);
+}
+
+// Such a group can never be referenced again, because a closed upload never reopens.
+std::vector<GroupId> GarbageCollector::list_garbage() {
+  const std::set<UploadId> open_outputs = outputs_.list_open_uploads();
+  const auto adoption_start_time =
+      Clock::now() - std::chrono::seconds(catalog_.get_catalog().settings.orphan_grace_seconds);
+  std::vector<GroupId> garbage;
+  for (const auto& [id, time] : replicas_.get_unreferenced_groups()) {
+    const UploadId upload = get_upload_id(id);
+    GroupState& group = *replicas_.find_group(id);
+    const bool is_open = uploads_.is_open(upload) || open_outputs.contains(upload);
+    group.has_known_origin = group.has_known_origin || is_open || uploads_.is_recently_closed(upload);
+    const bool may_be_adopted =
+        JobOutputStore::is_output_upload(upload) && !group.has_known_origin && time > adoption_start_time;
+    if (!is_open && !may_be_adopted) garbage.push_back(id);
+  }
+  return garbage;
+}
+
+void GarbageCollector::collect_garbage() {
+  Lock lock = catalog_.acquire_lock();
+  if (!catalog_.is_serving()) return;
+  uploads_.expire_leases();
+  purge_history();
+  const std::vector<GroupId> garbage = list_garbage();
+  const HistoryPosition position = catalog_.get_catalog().position;
+  // Neither a recovery nor a newer leader may bring back a reference to a deleted file.
+  if (garbage.empty() || !catalog_.wait_until_recorded(lock, position.index)) return;
+  lock.unlock();
+  const GroupSet confirmed(garbage.begin(), garbage.end());
+  evaluate_failpoint("collection.before_delete");
+  store_.confirm_leadership();
+  lock.lock();
+  if (catalog_.get_divergence() || catalog_.get_catalog().position.generation != position.generation) return;
+  for (const GroupId id : list_garbage()) {
+    if (confirmed.contains(id)) replicas_.collect_group(id);
+  }
+}
+
+}  // namespace tercet

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "coordinator/storage/job_output_store.h"
+
+namespace tercet {
+
+// Keeps what snapshots can read, and deletes every group that neither the catalog nor an open upload references.
+class GarbageCollector {
+ public:
+  GarbageCollector(CatalogService& catalog, ReplicaMap& replicas, UploadTable& uploads, const JobOutputStore& outputs,
+                   MetadataStore& store)
+      : catalog_(catalog), replicas_(replicas), uploads_(uploads), outputs_(outputs), store_(store) {}
+
+  // Needs the catalog's lock. Keeps `dataset`, or by default every dataset, readable as of `sequence` while the pointer
+  // exists.
+  std::shared_ptr<const uint64_t> add_hold(uint64_t sequence, std::optional<std::string> dataset = {});
+  void start_collection();
+
+ private:
+  struct Hold {
+    std::optional<std::string> dataset;
+    std::shared_ptr<const uint64_t> sequence;  // The hold is released when this is its only owner.
+  };
+
+  void purge_history();
+  std::vector<GroupId> list_garbage();
+  void collect_garbage();
+
+  CatalogService& catalog_;
+  ReplicaMap& replicas_;
+  UploadTable& uploads_;
+  const JobOutputStore& outputs_;
+  MetadataStore& store_;
+  std::vector<Hold> holds_;
+  std::jthread thread_;
+};
+
+}  // namespace tercet

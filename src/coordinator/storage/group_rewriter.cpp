@@ -1,0 +1,255 @@
+#include "coordinator/storage/group_rewriter.h"
+
+#include <ranges>
+
+#include "base/parallel.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kRunningStepsPerWorker = 4;
+constexpr Duration kPollInterval = 10ms;
+constexpr size_t kStepsPerPollInterval = 500;
+// How long an assembly waits for its slower replicas, which would otherwise have to copy the group.
+constexpr Duration kSlowReplicaTimeout = 5s;
+// A new segment that lacks its second copy for this long is written again elsewhere.
+constexpr Duration kSecondCopyTimeout = 5s;
+
+}  // namespace
+
+GroupRewriter::GroupRewriter(const RewriteServices& services, Lock& lock, std::stop_token stop_token,
+                             const Dataset& dataset, Duration timeout)
+    : services_(services),
+      lock_(lock),
+      stop_token_(std::move(stop_token)),
+      timeout_(timeout),
+      word_count_(dataset.schema.get_word_count()),
+      time_word_(find_time_word(dataset.schema).value_or(0)),
+      replica_count_(dataset.replica_count) {
+  services_.placement.refresh_copysets();
+}
+
+GroupPlacement GroupRewriter::get_current_placement(const DatasetGroup& group) const {
+  return {.copyset_index = services_.replicas.get_copyset_index(group.info.id, group.placement),
+          .copyset_count = static_cast<uint32_t>(services_.replicas.get_copyset_table().copysets.size()),
+          .replica_count = group.placement.replica_count};
+}
+
+void GroupRewriter::queue_rewrite(std::vector<RewriteInput> inputs, const DeletionRule& rule,
+                                  const GroupPlacement& placement, std::vector<GroupId> replaced) {
+  RewriteTask task{.word_count = word_count_, .time_word = time_word_, .rule = rule, .inputs = std::move(inputs)};
+  steps_.push_back({.task = std::move(task), .placement = placement, .replaced = std::move(replaced)});
+}
+
+void GroupRewriter::delete_rows(const DatasetGroup& group, const DeletionRule& rule) {
+  const GroupId id = group.info.id;
+  if (rule.deletes_all_rows(group)) {
+    deleted_groups_.push_back(id);
+  } else if (group.info.is_single_segment()) {
+    queue_rewrite({{.group = id, .member = group.get_single_member()}}, rule, get_current_placement(group), {id});
+  } else {
+    steps_.push_back({.task = AssembleTask{.sources = {group}, .rule = rule},
+                      .placement = get_current_placement(group),
+                      .replaced = {id}});
+  }
+}
+
+void GroupRewriter::merge_segments(std::span<const DatasetGroup> segments) {
+  std::vector<RewriteInput> inputs;
+  std::vector<GroupId> replaced;
+  uint32_t replica_count = 0;
+  for (const DatasetGroup& segment : segments) {
+    inputs.push_back({.group = segment.info.id, .member = segment.get_single_member()});
+    replaced.push_back(segment.info.id);
+    replica_count = std::max(replica_count, segment.placement.replica_count);
+  }
+  queue_rewrite(std::move(inputs), {}, services_.placement.choose_placement(replica_count), std::move(replaced));
+}
+
+void GroupRewriter::merge_groups(std::vector<DatasetGroup> groups) {
+  Step& step = steps_.emplace_back(Step{.placement = get_current_placement(groups.front())});
+  for (const DatasetGroup& group : groups) step.replaced.push_back(group.info.id);
+  step.task = AssembleTask{.sources = std::move(groups)};
+}
+
+void GroupRewriter::split_group(const DatasetGroup& group, uint32_t slice_count) {
+  deleted_groups_.push_back(group.info.id);
+  for (uint32_t index = 0; index < slice_count; ++index) {
+    steps_.push_back({.task = AssembleTask{.sources = {group}, .slice_index = index, .slice_count = slice_count},
+                      .placement = services_.placement.choose_placement(group.placement.replica_count)});
+  }
+}
+
+void GroupRewriter::import_part(const SegmentInfo& part, std::optional<Word> inserted_time) {
+  if (part.record_count == 0) return;
+  const GroupMember member{.info = part, .runs = {{.sequence = 0, .row_count = part.record_count}}};
+  queue_rewrite({{.group = part.id, .member = member}}, {}, services_.placement.choose_placement(replica_count_), {});
+  std::get<RewriteTask>(steps_.back().task).inserted_time = inserted_time;
+}
+
+WorkerList GroupRewriter::list_up_holders(GroupId id) {
+  WorkerList holders;
+  if (const GroupState* group = services_.replicas.find_group(id)) {
+    std::ranges::copy_if(group->holders, std::back_inserter(holders),
+                         [&](WorkerId holder) { return services_.replicas.get_worker(holder).is_up; });
+  }
+  if (holders.empty()) last_error_ = std::format("no worker that holds group {:016x} is up", id);
+  return holders;
+}
+
+// A rewrite may use a disk's reserve, so when all disks are full it still finds a writer.
+std::optional<WorkerId> GroupRewriter::choose_writer(const Step& step, std::span<const WorkerId> holders) {
+  ReplicaMap& replicas = services_.replicas;
+  for (const bool is_selective : {true, false}) {
+    const auto is_usable = [&](const StorageWorker& worker) {
+      return worker.is_keeping_copies() && !replicas.is_backing_off(worker) &&
+             (!is_selective || (worker.has_free_space() && worker.failure_count == 0));
+    };
+    const WorkerList candidates =
+        replicas.choose_workers(step.placement.copyset_index, holders, step.start_count + 1, is_usable);
+    if (!candidates.empty()) return candidates[step.start_count % candidates.size()];
+  }
+  return std::nullopt;
+}
+
+void GroupRewriter::start_attempts(Step& step, RewriteTask task) {
+  ReplicaMap& replicas = services_.replicas;
+  for (RewriteInput& input : task.inputs) {
+    const WorkerList holders = list_up_holders(input.group);
+    if (holders.empty()) return;
+    const auto first = static_cast<ptrdiff_t>((mix_bits(input.member.info.id) + step.start_count) % holders.size());
+    std::ranges::rotate_copy(holders, holders.begin() + first, std::back_inserter(input.holders));
+    for (const WorkerId holder : holders) task.addresses[holder] = replicas.get_worker(holder).info.description.address;
+  }
+  const std::optional<WorkerId> writer = choose_writer(step, task.inputs.front().holders);
+  if (!writer) return;
+  task.retry_count = step.start_count;
+  task.placement = {upload_->allocate_id(),
+                    services_.placement.list_peer_addresses(step.placement.copyset_index, *writer)};
+  if (task.placement.peer_addresses.empty()) {
+    for (const auto& [holder, address] : task.addresses) {
+      if (replicas.get_worker(holder).domain == replicas.get_worker(*writer).domain) continue;
+      task.placement.peer_addresses.push_back(address);
+    }
+  }
+  step.attempts = {services_.dispatcher.queue_attempt(*writer, std::move(task))};
+}
+
+void GroupRewriter::start_attempts(Step& step, AssembleTask task) {
+  std::map<WorkerId, size_t> source_counts;
+  for (const DatasetGroup& source : task.sources) {
+    for (const WorkerId holder : list_up_holders(source.info.id)) ++source_counts[holder];
+  }
+  std::erase_if(source_counts, [&](const auto& entry) { return entry.second < task.sources.size(); });
+  if (source_counts.empty()) return;
+  task.id = upload_->allocate_id();
+  for (const WorkerId holder : source_counts | std::views::keys) {
+    step.attempts.push_back(services_.dispatcher.queue_attempt(holder, task));
+  }
+}
+
+void GroupRewriter::collect_attempts(Step& step) {
+  const StorageTaskResult* success = nullptr;
+  std::vector<ReplicaReceipt> receipts;
+  bool is_running = false;
+  for (const auto& attempt : step.attempts) {
+    if (!attempt->result) {
+      is_running = true;
+    } else if (attempt->result->error) {
+      last_error_ = *attempt->result->error;
+    } else {
+      success = &*attempt->result;
+      receipts.append_range(success->receipts);
+    }
+  }
+  if (success != nullptr && !step.success_time) step.success_time = Clock::now();
+  if (is_running && (success == nullptr || Clock::now() - *step.success_time < kSlowReplicaTimeout)) return;
+  step.state = StepState::kWaiting;
+  if (success != nullptr) finish_step(step, *success, receipts);
+  step.attempts.clear();
+}
+
+void GroupRewriter::finish_step(Step& step, const StorageTaskResult& result, std::span<const ReplicaReceipt> receipts) {
+  step.state = StepState::kFinished;
+  step.success_time = Clock::now();
+  step.output = result.group;
+  if (step.output) {
+    step.output->placement = step.placement;
+    services_.replicas.stage_group(step.output->info, step.placement, receipts);
+  }
+  if (step.was_finished) return;
+  step.was_finished = true;
+  progress_time_ = Clock::now();
+  if (result.is_source_unchanged) step.replaced.clear();
+  for (const GroupMember& member : result.split_members) {
+    const auto& assembly = std::get<AssembleTask>(step.task);
+    queue_rewrite({{.group = assembly.sources.front().info.id, .member = member}}, assembly.rule, step.placement, {});
+  }
+}
+
+bool GroupRewriter::check_output(Step& step) {
+  ReplicaMap& replicas = services_.replicas;
+  if (!step.output || replicas.is_durable(step.output->info.id)) {
+    step.success_time = Clock::now();
+    return true;
+  }
+  last_error_ = std::format("the new group {:016x} has no second copy", step.output->info.id);
+  GroupState& group = replicas.get_group(step.output->info.id);
+  const bool is_rewrite = std::holds_alternative<RewriteTask>(step.task);
+  if (replicas.count_up_copies(group) == 0 || (is_rewrite && Clock::now() - *step.success_time > kSecondCopyTimeout)) {
+    group.is_staged = false;
+    step.output.reset();
+    step.state = StepState::kWaiting;
+  } else if (!is_rewrite && group.copy_target && replicas.get_worker(*group.copy_target).failure_count == 0) {
+    progress_time_ = Clock::now();  // The copy of a large group can take longer than the timeout.
+  }
+  return false;
+}
+
+bool GroupRewriter::advance_steps() {
+  services_.catalog.check_serving();
+  if (steps_.empty()) return true;
+  if (!upload_) {
+    upload_.emplace(services_.uploads, lock_);
+    return false;
+  }
+  upload_->check_open();
+  services_.placement.refresh_workers();
+  auto running_count = static_cast<size_t>(std::ranges::count(steps_, StepState::kRunning, &Step::state));
+  bool is_complete = true;
+  for (Step& step : steps_) {
+    if (step.state == StepState::kRunning) collect_attempts(step);
+    if (step.state == StepState::kFinished && check_output(step)) continue;
+    is_complete = false;
+    if (step.state != StepState::kWaiting ||
+        running_count >= kRunningStepsPerWorker * services_.replicas.get_worker_count()) {
+      continue;
+    }
+    std::visit([&](const auto& task) { start_attempts(step, task); }, step.task);
+    if (step.attempts.empty()) continue;
+    step.state = StepState::kRunning;
+    step.success_time.reset();
+    ++step.start_count;
+    ++running_count;
+  }
+  if (is_complete) return true;
+  if (Clock::now() - progress_time_ > timeout_) {
+    throw_error(ErrorCode::kIo, "cannot rewrite the dataset's segments, so it is unchanged: {}", last_error_);
+  }
+  lock_.unlock();
+  const bool is_stopped =
+      !sleep_unless_stopped(kPollInterval * (1 + steps_.size() / kStepsPerPollInterval), stop_token_);
+  lock_.lock();
+  if (is_stopped) throw Error(ErrorCode::kCancelled, "the rewrite was cancelled");
+  return false;
+}
+
+void GroupRewriter::describe_change(ReplaceGroups& change) const {
+  change.removed.append_range(deleted_groups_);
+  for (const Step& step : steps_) {
+    change.removed.append_range(step.replaced);
+    if (step.output) change.added.push_back(*step.output);
+  }
+}
+
+}  // namespace tercet

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <list>
+
+#include "coordinator/storage/placement_service.h"
+#include "coordinator/storage/task_dispatcher.h"
+#include "coordinator/storage/upload_table.h"
+
+namespace tercet {
+
+// What a GroupRewriter works through.
+struct RewriteServices {
+  CatalogService& catalog;
+  ReplicaMap& replicas;
+  PlacementService& placement;
+  UploadTable& uploads;
+  TaskDispatcher& dispatcher;
+};
+
+// Has the workers make new groups of one dataset from existing ones. The new groups are safe from collection while
+// this object exists. All methods need the catalog's lock.
+class GroupRewriter {
+ public:
+  // `timeout` is how long no step may finish.
+  GroupRewriter(const RewriteServices& services, Lock& lock, std::stop_token stop_token, const Dataset& dataset,
+                Duration timeout = 60s);
+  GroupRewriter(const GroupRewriter&) = delete;
+
+  // The next five methods only queue their steps.
+  // Replaces `group` by the rows that `rule` keeps. Of a large group, only the members that lose rows are rewritten.
+  void delete_rows(const DatasetGroup& group, const DeletionRule& rule);
+  // Replaces single segments by one.
+  void merge_segments(std::span<const DatasetGroup> segments);
+  // Replaces groups that the same workers hold by one, without copying data.
+  void merge_groups(std::vector<DatasetGroup> groups);
+  // Replaces `group` by `slice_count` groups, each for another copyset.
+  void split_group(const DatasetGroup& group, uint32_t slice_count);
+  // Adds the rows of a part of a job's output. See RewriteTask for `inserted_time`.
+  void import_part(const SegmentInfo& part, std::optional<Word> inserted_time);
+
+  // Returns true, without releasing the lock, if every step has finished and every new group is durable now.
+  // Otherwise it starts or repeats steps, and releases the lock for a moment. Throws after the timeout.
+  bool advance_steps();
+  // Appends the replaced and the new groups to `change`. Valid right after advance_steps has returned true.
+  void describe_change(ReplaceGroups& change) const;
+
+ private:
+  enum class StepState : uint8_t { kWaiting, kRunning, kFinished };
+
+  struct Step {
+    std::variant<RewriteTask, AssembleTask> task;
+    GroupPlacement placement;
+    std::vector<GroupId> replaced;
+    StepState state = StepState::kWaiting;
+    uint32_t start_count = 0;
+    bool was_finished = false;
+    std::vector<std::shared_ptr<const StorageAttempt>> attempts;  // An assembly has one on each replica.
+    std::optional<Clock::time_point> success_time;                // Of the first of `attempts`, or when last durable.
+    std::optional<DatasetGroup> output;
+  };
+
+  void queue_rewrite(std::vector<RewriteInput> inputs, const DeletionRule& rule, const GroupPlacement& placement,
+                     std::vector<GroupId> replaced);
+  GroupPlacement get_current_placement(const DatasetGroup& group) const;
+  WorkerList list_up_holders(GroupId id);
+  std::optional<WorkerId> choose_writer(const Step& step, std::span<const WorkerId> holders);
+  void start_attempts(Step& step, RewriteTask task);
+  void start_attempts(Step& step, AssembleTask task);
+  void collect_attempts(Step& step);
+  void finish_step(Step& step, const StorageTaskResult& result, std::span<const ReplicaReceipt> receipts);
+  // Returns whether the step's output is durable, and repeats the step if it is unlikely to become so.
+  bool check_output(Step& step);
+
+  RewriteServices services_;
+  Lock& lock_;
+  std::stop_token stop_token_;
+  Duration timeout_;
+  uint32_t word_count_;
+  uint32_t time_word_;
+  uint32_t replica_count_;
+  std::optional<LeaderUpload> upload_;
+  std::list<Step> steps_;
+  std::vector<GroupId> deleted_groups_;
+  Clock::time_point progress_time_ = Clock::now();
+  std::string last_error_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,250 @@
+#include "coordinator/storage/ingest_index.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "base/failpoint.h"
+#include "base/parallel.h"
+
+namespace tercet {
+namespace {
+
+// Every ingest needs the index, so a shard has more copies than a segment.
+constexpr uint32_t kShardReplicaCount = 5;
+constexpr size_t kIdleConnectionBytes = 16 * kMiB;
+constexpr Duration kFlushInterval = 200ms;
+constexpr Duration kSecondCopyTimeout = 10s;
+// With the default `index_buffer_entry_count`, a shard has at most 4 MiB and the buffer grows by 32 entries per shard.
+// A flush then still moves about 64 entries.
+constexpr uint64_t kBuffersPerShard = 6;
+constexpr uint64_t kShardsPerBuffer = 128;
+// Of the ingests that stored one file again and again, the latest are kept.
+constexpr size_t kMaxEntriesPerHash = 8;
+
+bool is_flush_due(const IngestHistory& ingests, const StorageSettings& settings) {
+  const uint64_t limit = settings.index_buffer_entry_count;
+  return ingests.buffer.size() > limit + limit * ingests.shards.size() / kShardsPerBuffer;
+}
+
+// Of two entries with one key, the buffer's is the newer.
+std::vector<IndexEntry> merge_entries(std::vector<IndexEntry> buffered, std::vector<IndexEntry> stored,
+                                      uint64_t forgotten_count) {
+  std::vector<IndexEntry> entries;
+  entries.reserve(buffered.size() + stored.size());
+  std::ranges::set_union(std::views::as_rvalue(buffered), std::views::as_rvalue(stored), std::back_inserter(entries),
+                         {}, &IndexEntry::first, &IndexEntry::first);
+  std::vector<IndexEntry> kept;
+  kept.reserve(entries.size());
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const IndexKey& key = entries[index].first;
+    const bool is_superseded =
+        index + kMaxEntriesPerHash < entries.size() && entries[index + kMaxEntriesPerHash].first.hash == key.hash;
+    if (key.ordinal >= forgotten_count && !is_superseded) kept.push_back(std::move(entries[index]));
+  }
+  return kept;
+}
+
+std::vector<IndexEntry> list_buffered_entries(const IngestHistory& ingests, uint64_t first_hash, uint64_t last_hash) {
+  return {ingests.buffer.lower_bound({.hash = first_hash}), ingests.buffer.upper_bound({last_hash, UINT64_MAX})};
+}
+
+}  // namespace
+
+IngestIndex::IngestIndex(CatalogService& catalog, ReplicaMap& replicas, PlacementService& placement,
+                         UploadTable& uploads, const Credentials& credentials)
+    : catalog_(catalog),
+      replicas_(replicas),
+      placement_(placement),
+      uploads_(uploads),
+      client_(credentials, kIdleConnectionBytes),
+      flush_thread_(std::bind_front(&IngestIndex::run_flush_loop, this)) {}
+
+std::vector<IndexEntry> IngestIndex::read_pages(Lock& lock, const std::string& dataset, SegmentId id,
+                                                uint32_t first_page_index, uint32_t page_count) {
+  std::vector<IndexEntry> entries;
+  if (page_count == 0) return entries;
+  std::vector<ReplicaSource> sources;
+  for (const WorkerId holder : replicas_.get_group(id).holders) {
+    const StorageWorker& worker = replicas_.get_worker(holder);
+    if (!replicas_.is_down_for(worker, 0s)) sources.push_back({holder, worker.info.description.address});
+  }
+  const ReadGroupFileRequest request{
+      .group = id, .member = id, .offset = first_page_index * kIndexPageBytes, .size = page_count * kIndexPageBytes};
+  std::vector<std::pair<GroupId, WorkerId>> damaged_sources;
+  std::optional<Error> failure;
+  try {
+    const ScopedUnlock unlock(lock);
+    const ReplicaReader reader(client_, peer_failures_, {}, damaged_sources);
+    reader.read_file(request, sources, [&](uint64_t, const ByteSource& source) {
+      Bytes pages(request.size);
+      source(pages);
+      entries = decode_index_pages(id, first_page_index, pages);
+    });
+  } catch (const Error& error) {
+    failure = error;
+  }
+  for (const auto& [group, worker] : damaged_sources) replicas_.suspect_copy(group, worker);
+  if (failure) {
+    throw_error(ErrorCode::kUnavailable,
+                "cannot read the batch IDs of dataset \"{}\": {}. If every copy is lost, lower batch_retention_count "
+                "until those IDs are forgotten",
+                dataset, failure->what());
+  }
+  return entries;
+}
+
+IndexShard IngestIndex::write_shard(Lock& lock, SegmentId id, ShardLayout layout, std::span<const IndexEntry> entries) {
+  IndexShard shard{.layout = layout};
+  if (entries.empty()) return shard;
+  for (const IndexEntry& entry : entries) shard.last_ordinal = std::max(shard.last_ordinal, entry.first.ordinal);
+  const PlacementOffer offer = placement_.offer_placements(1).front();
+  std::vector<ReplicaReceipt> receipts;
+  {
+    const ScopedUnlock unlock(lock);
+    const Bytes file = encode_index_file(id, entries, shard.layout);
+    shard.file = {.info = {.id = id, .size = file.size()}, .placement = offer.placement};
+    const auto read_chunk = [&](uint64_t offset) {
+      return ByteSpan(file).subspan(offset, std::min<uint64_t>(kSegmentChunkBytes, file.size() - offset));
+    };
+    for (std::span addresses(offer.addresses); !addresses.empty() && receipts.size() < kDefaultReplicaCount;) {
+      const auto targets = addresses.first(std::min(addresses.size(), kDefaultReplicaCount - receipts.size()));
+      addresses = addresses.subspan(targets.size());
+      for (const auto& outcome :
+           write_replicas(client_, {.id = id, .size = file.size()}, targets, read_chunk, {kPeerTimeout})) {
+        if (outcome) receipts.push_back(*outcome);
+      }
+    }
+  }
+  shard.file.placement.replica_count = kShardReplicaCount;
+  replicas_.stage_group(make_single_segment_group(shard.file.info), shard.file.placement, receipts);
+  return shard;
+}
+
+void IngestIndex::wait_for_second_copies(Lock& lock, std::span<const IndexShard> shards) {
+  const auto is_durable = [&](const IndexShard& shard) {
+    return shard.layout.page_count == 0 || replicas_.is_durable(shard.file.info.id);
+  };
+  for (const auto deadline = Clock::now() + kSecondCopyTimeout; !std::ranges::all_of(shards, is_durable);) {
+    if (Clock::now() > deadline) throw Error(ErrorCode::kUnavailable, "a new shard has no second copy");
+    catalog_.wait_for_progress(lock, kFlushInterval);
+  }
+}
+
+void IngestIndex::flush_shard(Lock& lock, const std::string& name) {
+  LeaderUpload upload(uploads_, lock);
+  const DatasetCatalog& catalog = catalog_.get_catalog();
+  const uint64_t created_sequence = catalog.get_dataset(name).created_sequence;
+  const IngestHistory& ingests = catalog.get_dataset(name).ingests;
+  if (ingests.buffer.empty()) return;
+  const auto next_entry = ingests.buffer.lower_bound({.hash = next_hashes_[name]});
+  const IndexShard old_shard =
+      ingests.get_shard((next_entry == ingests.buffer.end() ? ingests.buffer.begin() : next_entry)->first.hash);
+  const auto [first_hash, last_hash, page_count] = old_shard.layout;
+  next_hashes_[name] = last_hash + 1;
+  FlushIngestIndex change{.dataset = name, .change_index = catalog.position.index};
+  const uint64_t forgotten_count = ingests.forgotten_count;
+  const uint64_t max_entry_count = kBuffersPerShard * catalog.settings.index_buffer_entry_count;
+  std::vector<IndexEntry> entries = list_buffered_entries(ingests, first_hash, last_hash);
+  {
+    std::vector<IndexEntry> stored = read_pages(lock, name, old_shard.file.info.id, 0, page_count);
+    const ScopedUnlock unlock(lock);
+    entries = merge_entries(std::move(entries), std::move(stored), forgotten_count);
+  }
+  const Uint128 hash_count = Uint128{last_hash - first_hash} + 1;
+  const Uint128 shard_count = std::clamp<Uint128>(divide_rounding_up(entries.size(), max_entry_count), 1, hash_count);
+  std::span remaining(entries);
+  for (uint64_t index = 0; index < shard_count; ++index) {
+    const ShardLayout layout{
+        .first_hash = first_hash + static_cast<uint64_t>(hash_count * index / shard_count),
+        .last_hash = first_hash + static_cast<uint64_t>(hash_count * (index + 1) / shard_count - 1)};
+    const auto end =
+        std::ranges::upper_bound(remaining, IndexKey{layout.last_hash, UINT64_MAX}, {}, &IndexEntry::first);
+    change.shards.push_back(write_shard(lock, upload.allocate_id(), layout, std::span(remaining.begin(), end)));
+    remaining = {end, remaining.end()};
+  }
+  wait_for_second_copies(lock, change.shards);
+  upload.check_open();
+  if (catalog.get_dataset(name).created_sequence != created_sequence) return;
+  evaluate_failpoint("index.before_commit");
+  catalog_.append_change(change);
+}
+
+void IngestIndex::run_flush_loop(const std::stop_token& stop_token) {
+  for (bool has_flushed = false; sleep_unless_stopped(has_flushed ? 0ms : kFlushInterval, stop_token);) {
+    has_flushed = false;
+    Lock lock = catalog_.acquire_lock();
+    if (!catalog_.is_serving() || replicas_.is_inventory_pending()) continue;
+    const DatasetCatalog& catalog = catalog_.get_catalog();
+    std::erase_if(next_hashes_, [&](const auto& entry) { return !catalog.datasets.contains(entry.first); });
+    std::vector<std::string> names;
+    for (const auto& [name, dataset] : catalog.datasets) {
+      if (dataset.dropped_sequence == kNeverRemoved && is_flush_due(dataset.ingests, catalog.settings))
+        names.push_back(name);
+    }
+    for (const std::string& name : names) {
+      try {
+        flush_shard(lock, name);
+        has_flushed = true;
+      } catch (const Error& error) {
+        spdlog::warn("index_flush_failed dataset={} error={}", name, error.what());
+        const ScopedUnlock unlock(lock);
+        sleep_unless_stopped(kPeerTimeout, stop_token);
+      }
+      if (!catalog_.is_serving()) break;
+    }
+  }
+}
+
+std::vector<IndexEntry> IngestLookup::find_entries(const std::function<uint64_t(uint64_t)>& hash_key) {
+  while (true) {
+    index_.catalog_.check_serving();
+    const Dataset* dataset = index_.catalog_.get_catalog().find_dataset(dataset_);
+    if (dataset == nullptr) return {};
+    const IngestHistory& ingests = dataset->ingests;
+    const uint64_t hash = hash_key(ingests.hash_seed);
+    const IndexShard& shard = ingests.get_shard(hash);
+    const std::pair key(shard.file.info.id, hash);
+    const auto stored = shard_entries_.find(key);
+    if (shard.layout.page_count == 0 || stored != shard_entries_.end()) {
+      std::vector<IndexEntry> entries = merge_entries(
+          list_buffered_entries(ingests, hash, hash),
+          stored == shard_entries_.end() ? std::vector<IndexEntry>() : stored->second, ingests.forgotten_count);
+      std::ranges::reverse(entries);
+      return entries;
+    }
+    std::vector<IndexEntry> page = index_.read_pages(lock_, dataset_, key.first, shard.layout.get_page_index(hash), 1);
+    std::erase_if(page, [&](const IndexEntry& entry) { return entry.first.hash != hash; });
+    page.shrink_to_fit();
+    shard_entries_.emplace(key, std::move(page));
+  }
+}
+
+std::optional<IndexEntry> IngestLookup::find_ingest(const std::string& id) {
+  for (IndexEntry& entry : find_entries([&](uint64_t seed) { return hash_ingest_id(id, seed); })) {
+    const auto* ingest = std::get_if<IngestRecord>(&entry.second.content);
+    if (ingest != nullptr && ingest->id == id) return std::move(entry);
+  }
+  return std::nullopt;
+}
+
+std::optional<IngestedFile> IngestLookup::find_live_file(const InputFileDigest& digest) {
+  for (const auto& [key, value] : find_entries([&](uint64_t seed) { return hash_file_digest(digest, seed); })) {
+    const auto* file = std::get_if<IngestedFile>(&value.content);
+    if (file == nullptr || file->digest.record_count != digest.record_count ||
+        file->digest.checksum != digest.checksum) {
+      continue;
+    }
+    const std::optional<IndexEntry> ingest = find_ingest(file->ingest_id);
+    if (ingest && ingest->first.ordinal == key.ordinal && !std::get<IngestRecord>(ingest->second.content).is_undone) {
+      return *file;
+    }
+  }
+  return std::nullopt;
+}
+
+void IngestLookup::run_atomically(const std::function<void()>& lookups) {
+  for (size_t read_count = SIZE_MAX; read_count != shard_entries_.size(); lookups()) read_count = shard_entries_.size();
+}
+
+}  // namespace tercet

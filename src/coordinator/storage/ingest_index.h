@@ -1,0 +1,61 @@
+#pragma once
+
+#include "catalog/replica_reader.h"
+#include "coordinator/storage/placement_service.h"
+#include "coordinator/storage/upload_table.h"
+
+namespace tercet {
+
+// Reads the shards of the ingest indexes from the workers, and in the background moves buffered entries into them. See
+// catalog/ingest_index_file.h. The leader keeps nothing per shard entry, so a new one needs no warm-up.
+class IngestIndex {
+ public:
+  IngestIndex(CatalogService& catalog, ReplicaMap& replicas, PlacementService& placement, UploadTable& uploads,
+              const Credentials& credentials);
+
+ private:
+  friend class IngestLookup;
+
+  // These four release `lock` while they wait for workers.
+  std::vector<IndexEntry> read_pages(Lock& lock, const std::string& dataset, SegmentId id, uint32_t first_page_index,
+                                     uint32_t page_count);
+  void flush_shard(Lock& lock, const std::string& name);
+  IndexShard write_shard(Lock& lock, SegmentId id, ShardLayout layout, std::span<const IndexEntry> entries);
+  void wait_for_second_copies(Lock& lock, std::span<const IndexShard> shards);
+  void run_flush_loop(const std::stop_token& stop_token);
+
+  CatalogService& catalog_;
+  ReplicaMap& replicas_;
+  PlacementService& placement_;
+  UploadTable& uploads_;
+  RpcClient client_;
+  PeerFailures peer_failures_;
+  std::map<std::string, uint64_t> next_hashes_;  // By dataset. Shards are flushed in rotation.
+  std::jthread flush_thread_;
+};
+
+// One request's lookups in the ingest index of one dataset. A lookup that needs a shard releases the lock, and throws
+// kUnavailable if no replica answers.
+class IngestLookup {
+ public:
+  IngestLookup(IngestIndex& index, Lock& lock, std::string dataset)
+      : index_(index), lock_(lock), dataset_(std::move(dataset)) {}
+
+  // Returns the entry, whose content is an IngestRecord, of the remembered ingest `id`.
+  std::optional<IndexEntry> find_ingest(const std::string& id);
+  // Returns a file with the content of `digest` that a remembered ingest has stored, unless that was undone.
+  std::optional<IngestedFile> find_live_file(const InputFileDigest& digest);
+  // Repeats `lookups` until they have not released the lock, so that their results all hold now.
+  void run_atomically(const std::function<void()>& lookups);
+
+ private:
+  // Returns the remembered entries with the hash that `hash_key(seed)` returns, newest first.
+  std::vector<IndexEntry> find_entries(const std::function<uint64_t(uint64_t)>& hash_key);
+
+  IngestIndex& index_;
+  Lock& lock_;
+  std::string dataset_;
+  std::map<std::pair<SegmentId, uint64_t>, std::vector<IndexEntry>> shard_entries_;  // By file and hash.
+};
+
+}  // namespace tercet

@@ -1,0 +1,82 @@
+#include "coordinator/storage/ingest_rules.h"
+
+#include <set>
+
+namespace tercet {
+namespace {
+
+constexpr size_t kMaxNameLength = 128;
+constexpr size_t kMaxIngestIdLength = 256;
+
+}  // namespace
+
+void validate_ingest(const OpenUploadRequest& request) {
+  const auto is_name_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '_' || character == '-' || character == '.';
+  };
+  const std::string& name = request.dataset;
+  check_input(!name.empty() && name.size() <= kMaxNameLength && !name.starts_with('.') &&
+                  std::ranges::all_of(name, is_name_character),
+              "dataset name \"{}\" must have 1 to {} letters, digits, '_', '-' or '.', and not start with '.'",
+              name.substr(0, kMaxNameLength), kMaxNameLength);
+  check_input(!request.ingest_id.empty() && request.ingest_id.size() <= kMaxIngestIdLength,
+              "a batch ID must have 1 to {} bytes, not {}", kMaxIngestIdLength, request.ingest_id.size());
+  check_input(request.replica_count == 0 ||
+                  (request.replica_count >= kAcknowledgedCopyCount && request.replica_count <= kMaxReplicaCount),
+              "replicas={} must be from {} to {}", request.replica_count, kAcknowledgedCopyCount, kMaxReplicaCount);
+  parse_schema(format_schema(request.schema));
+}
+
+void validate_commit(const CommitUploadRequest& request) {
+  validate_ingest(request.ingest);
+  std::set<GroupId> ids;
+  uint64_t record_count = 0;
+  for (const auto& [info, placement, receipts] : request.groups) {
+    check_input(get_upload_id(info.id) == request.upload && ids.insert(info.id).second && info.record_count > 0 &&
+                    info.member_count > 0 && placement.copyset_index < placement.copyset_count,
+                "segment {} is empty, repeated, misplaced or not of upload {}", info.id, request.upload);
+    record_count += info.record_count;
+  }
+  check_input(record_count <= request.input_record_count &&
+                  (record_count == 0 || request.summary.bounds.size() == request.ingest.schema.get_word_count()),
+              "the segments of upload {} do not match its record count or summary", request.upload);
+  const auto check_length = [](std::string_view field, const std::string& text, size_t limit) {
+    check_input(text.size() <= limit, "{} has {} bytes; the limit is {}", field, text.size(), limit);
+  };
+  const IngestProvenance& provenance = request.provenance;
+  check_length("the time zone", provenance.timezone, kMaxNameLength);
+  for (const InputFileDigest& file : provenance.files) check_length("a file name", file.name, kMaxInputFileNameBytes);
+  for (const auto& [id, name] : provenance.exporter_names)
+    check_length("an exporter name", name, kMaxExporterNameBytes);
+}
+
+void check_exporter_names(const Dataset& dataset, const IngestProvenance& provenance) {
+  for (const auto& [id, name] : provenance.exporter_names) {
+    const auto known = dataset.exporter_names.find(id);
+    if (known == dataset.exporter_names.end() || known->second == name) continue;
+    throw_error(ErrorCode::kInvalidInput,
+                "exporters \"{}\" and \"{}\" both have exporter_id {}; pass --set exporter_id=NUMBER or --map "
+                "exporter_id=FIELD",
+                known->second, name, id);
+  }
+}
+
+void check_repeat(const CommitUploadRequest& request, const IngestRecord& ingest) {
+  check_input(
+      ingest.input_record_count == request.input_record_count && ingest.input_checksum == request.input_checksum,
+      "batch ID \"{}\" was already used for other records: {} with checksum {:016x}, not {} with {:016x}{}", ingest.id,
+      ingest.input_record_count, ingest.input_checksum, request.input_record_count, request.input_checksum,
+      ingest.is_undone ? "; that batch was undone, but its ID stays reserved, so use another" : "");
+  check_input(ingest.upload == request.upload || !ingest.is_undone,
+              "batch \"{}\" was undone; use another batch ID to ingest its records again", ingest.id);
+}
+
+void refuse_duplicate_file(const InputFileDigest& file, const IngestedFile& earlier_file) {
+  const std::string& earlier_name = earlier_file.digest.name;
+  throw_error(ErrorCode::kInvalidInput,
+              "{} has the same {} records as {}batch \"{}\", so nothing is stored; pass a new --batch-id to store them "
+              "again",
+              file.name, file.record_count, earlier_name.empty() ? "" : earlier_name + " of ", earlier_file.ingest_id);
+}
+
+}  // namespace tercet

@@ -1,0 +1,16 @@
+// What the leader requires of an ingest. Each function throws kInvalidInput.
+#pragma once
+
+#include "catalog/dataset.h"
+
+namespace tercet {
+
+void validate_ingest(const OpenUploadRequest& request);
+void validate_commit(const CommitUploadRequest& request);
+// Requires that no exporter ID of `provenance` stands for another name in `dataset`.
+void check_exporter_names(const Dataset& dataset, const IngestProvenance& provenance);
+// Requires that `request` repeats the records of `ingest`, which has the same ID, and that it was not undone.
+void check_repeat(const CommitUploadRequest& request, const IngestRecord& ingest);
+[[noreturn]] void refuse_duplicate_file(const InputFileDigest& file, const IngestedFile& earlier_file);
+
+}  // namespace tercet

@@ -1,0 +1,95 @@
+#include "coordinator/storage/job_output_store.h"
+
+#include <ranges>
+
+namespace tercet {
+namespace {
+
+// How long commit_output waits for a worker that has yet to reconcile with this leader.
+constexpr Duration kReconciliationTimeout = 8s;
+constexpr UploadId kOutputUploadBit = UploadId{1} << 40;
+
+}  // namespace
+
+bool JobOutputStore::is_output_upload(UploadId upload) { return (upload & kOutputUploadBit) != 0; }
+
+std::set<UploadId> JobOutputStore::list_open_uploads() const {
+  std::set<UploadId> uploads;
+  for (const OpenOutput& output : open_outputs_ | std::views::values) {
+    uploads.insert(output.upload);
+    uploads.insert_range(output.adopted_uploads);
+  }
+  return uploads;
+}
+
+SegmentPlacement JobOutputStore::place_segment(const std::string& job_id, WorkerId writer) {
+  placement_.refresh_workers();
+  OpenOutput& output = open_outputs_[job_id];
+  if (output.upload == 0) output.upload = kOutputUploadBit | generate_random_bits() % kOutputUploadBit;
+  const SegmentId id = make_segment_id(output.upload, output.next_index++);
+  check_invariant(get_upload_id(id) == output.upload, "job \"{}\" has too many output segments", job_id);
+  return {id, placement_.list_peer_addresses(writer)};
+}
+
+std::vector<size_t> JobOutputStore::stage_segments(const std::string& job_id, std::span<const StoredSegment> segments) {
+  placement_.refresh_workers();
+  OpenOutput& output = open_outputs_[job_id];
+  std::vector<size_t> missing_indexes;
+  for (const auto& [index, segment] : std::views::enumerate(segments)) {
+    const SegmentId id = segment.info.id;
+    // An earlier leader may have collected the files, so only the workers' own reports count for them.
+    const bool is_placed_here = get_upload_id(id) == output.upload;
+    if (!is_placed_here) output.adopted_uploads.insert(get_upload_id(id));
+    if (!replicas_.get_group(id).is_staged) {
+      replicas_.stage_group(make_single_segment_group(segment.info), placement_.match_placement(segment),
+                            is_placed_here ? std::span(segment.receipts) : std::span<const ReplicaReceipt>());
+    }
+    if (!replicas_.is_durable(id)) missing_indexes.push_back(index);
+  }
+  return missing_indexes;
+}
+
+std::vector<size_t> JobOutputStore::commit_output(Lock& lock, const std::string& job_id,
+                                                  std::span<const StoredSegment> segments) {
+  // Copying from a surviving replica is cheaper than recomputing.
+  const auto is_report_expected = [&](size_t index) {
+    return std::ranges::any_of(segments[index].receipts, [&](const ReplicaReceipt& receipt) {
+      const StorageWorker& worker = replicas_.get_worker(receipt.worker);
+      return !worker.is_reconciled && !replicas_.is_down_for(worker, kReconciliationTimeout / 2);
+    });
+  };
+  for (const auto start_time = Clock::now();; catalog_.wait_for_progress(lock, 50ms)) {
+    catalog_.check_serving();
+    if (catalog_.get_catalog().outputs.contains(job_id)) break;
+    std::vector<size_t> missing_indexes = stage_segments(job_id, segments);
+    if (missing_indexes.empty()) {
+      CommitOutput change{job_id};
+      for (const StoredSegment& segment : segments) {
+        change.parts.push_back({segment.info, replicas_.get_group(segment.info.id).placement});
+        change.parts.back().placement.replica_count = kDefaultReplicaCount;
+      }
+      catalog_.append_change(change);
+      break;
+    }
+    const Duration timeout =
+        std::ranges::any_of(missing_indexes, is_report_expected) ? kReconciliationTimeout : kRequestWaitTime;
+    if (Clock::now() - start_time > timeout) return missing_indexes;
+  }
+  close_output(job_id);
+  catalog_.wait_until_durable(lock);
+  return {};
+}
+
+void JobOutputStore::delete_output(Lock& lock, const std::string& job_id) {
+  close_output(job_id);
+  if (!catalog_.get_catalog().outputs.contains(job_id)) return;
+  catalog_.check_serving();
+  catalog_.append_change(DeleteOutput{job_id});
+  catalog_.wait_until_durable(lock);
+}
+
+void JobOutputStore::close_output(const std::string& job_id) {
+  if (const auto output = open_outputs_.extract(job_id)) uploads_.close_upload(output.mapped().upload);
+}
+
+}  // namespace tercet

@@ -1,0 +1,221 @@
+#include "worker/storage/group_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/scope/scope_exit.hpp>
+#include <ranges>
+
+#include "base/failpoint.h"
+
+namespace tercet {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kGroupSuffix = ".group";
+constexpr std::string_view kMemberListName = "members";
+constexpr uint64_t kMemberListMagic = 0x3130'5052'4754'4354;  // "TCTGRP01"
+
+// The stored form of a member list.
+struct MemberListFile {
+  uint64_t magic = kMemberListMagic;
+  uint64_t checksum = 0;  // Of `members`, seeded with the group's ID.
+  Bytes members;
+};
+
+bool is_damage(const Error& error) {
+  return error.get_code() == ErrorCode::kCorrupt || error.get_code() == ErrorCode::kNotFound;
+}
+
+}  // namespace
+
+Bytes encode_member_list(GroupId id, const std::vector<GroupMember>& members) {
+  MemberListFile file{.members = encode_message(members)};
+  file.checksum = hash_bytes(file.members, id);
+  return encode_message(file);
+}
+
+std::vector<GroupMember> decode_member_list(GroupId id, ByteSpan file) {
+  const auto list = decode_message<MemberListFile>(file);
+  if (list.magic != kMemberListMagic || list.checksum != hash_bytes(list.members, id)) {
+    throw_error(ErrorCode::kCorrupt, "the member list of group {:016x} is damaged", id);
+  }
+  return decode_message<std::vector<GroupMember>>(list.members);
+}
+
+GroupStore::GroupStore(const Path& data_directory, const SegmentStore& segments)
+    : segments_(segments), group_directory_(data_directory / "groups"), trash_directory_(data_directory / "trash") {
+  for (const Path& directory : {group_directory_, trash_directory_}) fs::create_directories(directory);
+  sync_directory(data_directory);
+  for (const auto& entry : fs::directory_iterator(group_directory_)) {
+    const std::optional<GroupId> id = parse_stored_name(entry.path().filename(), kGroupSuffix);
+    if (!id) continue;
+    groups_[*id] = measure_group(*id);
+  }
+  // The last process may have died between a rename and its fsync.
+  if (!groups_.empty()) sync_directory(group_directory_);
+}
+
+Path GroupStore::get_directory(GroupId id) const { return group_directory_ / format_stored_name(id, kGroupSuffix); }
+
+Path GroupStore::get_member_path(GroupId group, SegmentId member) const {
+  return group == member ? segments_.get_segment_path(member) : get_directory(group) / format_stored_name(member);
+}
+
+Path GroupStore::get_member_list_path(GroupId id) const { return get_directory(id) / kMemberListName; }
+
+bool GroupStore::has_group(GroupId id) const {
+  const std::scoped_lock lock(mutex_);
+  return groups_.contains(id);
+}
+
+std::vector<GroupMember> GroupStore::read_members(GroupId id) const {
+  return decode_member_list(id, view_bytes(read_file(get_member_list_path(id))));
+}
+
+std::vector<GroupMember> GroupStore::read_verified_members(const GroupInfo& expected) const {
+  std::vector<GroupMember> members = read_members(expected.id);
+  const GroupInfo actual = summarize_members(expected.id, members).info;
+  if (std::tie(actual.member_count, actual.record_count, actual.digest) !=
+      std::tie(expected.member_count, expected.record_count, expected.digest)) {
+    throw_error(ErrorCode::kCorrupt, "group {:016x} has member_count={} and digest={:016x}; expected {} and {:016x}",
+                expected.id, actual.member_count, actual.digest, expected.member_count, expected.digest);
+  }
+  return members;
+}
+
+ReplicaReport GroupStore::measure_group(GroupId id) const {
+  const ReplicaReport partial{.id = id, .is_partial = true};
+  try {
+    ReplicaReport report{.id = id};
+    for (const GroupMember& member : read_members(id)) {
+      if (!has_member(id, member.info)) return partial;
+      report.size += member.info.size;
+    }
+    sync_directory(get_directory(id));
+    return report;
+  } catch (const Error& error) {
+    spdlog::warn("group_unreadable group={:016x} error={}", id, error.what());
+    return partial;
+  }
+}
+
+bool GroupStore::inspect_group(GroupId id) {
+  const ReplicaReport report = measure_group(id);
+  sync_directory(group_directory_);
+  const std::scoped_lock lock(mutex_);
+  if (fs::exists(get_directory(id))) {
+    changes_.push_back(groups_[id] = report);
+    return !report.is_partial;
+  }
+  if (groups_.erase(id) > 0) changes_.push_back({.id = id});
+  return false;
+}
+
+bool GroupStore::create_group(GroupId id, const std::vector<GroupMember>& members, std::span<const Path> paths) {
+  const Path directory = segments_.get_incoming_path(id, generate_random_bits());
+  const boost::scope::scope_exit cleanup([&] {
+    std::error_code error;
+    fs::remove_all(directory, error);
+  });
+  fs::create_directory(directory);
+  for (const auto& [member, path] : std::views::zip(members, paths)) {
+    fs::create_hard_link(path, directory / format_stored_name(member.info.id));
+  }
+  write_file_durably(directory / kMemberListName, encode_member_list(id, members));
+  evaluate_failpoint("group.before_publish");
+  fs::rename(directory, get_directory(id));
+  return inspect_group(id);
+}
+
+void GroupStore::write_member_list(GroupId id, const std::vector<GroupMember>& members) {
+  fs::create_directory(get_directory(id));
+  write_file_durably(get_member_list_path(id), encode_member_list(id, members));
+  inspect_group(id);
+}
+
+bool GroupStore::has_member(GroupId id, const SegmentInfo& member) const {
+  std::error_code error;
+  return fs::file_size(get_member_path(id, member.id), error) == member.size;
+}
+
+void GroupStore::add_member(GroupId id, SegmentId member, const Path& path) {
+  segments_.verify_identity(path, member);
+  File::open_for_reading(path).sync_data();
+  fs::rename(path, get_member_path(id, member));
+}
+
+void GroupStore::verify_member(GroupId id, SegmentId member) {
+  const Path path = get_member_path(id, member);
+  try {
+    segments_.verify_identity(path, member);
+  } catch (const Error& error) {
+    if (!is_damage(error)) throw;
+    spdlog::warn("segment_unreadable group={:016x} segment={} error={}", id, member, error.what());
+    if (fs::exists(path)) {
+      fs::last_write_time(path, fs::file_time_type::clock::now());
+      const Path destination = segments_.get_quarantine_directory() / path.filename();
+      fs::remove(destination);  // Renaming one link of a file onto another does nothing.
+      fs::rename(path, destination);
+    }
+    inspect_group(id);
+  }
+}
+
+void GroupStore::verify_group(GroupId id) {
+  try {
+    for (const GroupMember& member : read_members(id)) verify_member(id, member.info.id);
+  } catch (const Error& error) {
+    if (!is_damage(error)) throw;
+  }
+  inspect_group(id);
+}
+
+void GroupStore::remove_group(GroupId id, const Path& destination) {
+  const std::scoped_lock lock(mutex_);
+  if (const Path directory = get_directory(id); fs::exists(directory)) {
+    fs::last_write_time(directory, fs::file_time_type::clock::now());
+    fs::rename(directory, destination);
+  }
+  groups_.erase(id);
+  changes_.push_back({.id = id});
+}
+
+void GroupStore::delete_group(GroupId id) { remove_group(id, trash_directory_ / generate_random_id()); }
+
+bool GroupStore::free_deleted_group() {
+  const fs::directory_iterator entry(trash_directory_);
+  return entry != fs::directory_iterator() && fs::remove_all(*entry) > 0;
+}
+
+void GroupStore::quarantine_group(GroupId id) {
+  const Path destination = segments_.get_quarantine_directory() / get_directory(id).filename();
+  fs::remove_all(destination);
+  remove_group(id, destination);
+}
+
+void GroupStore::restore_quarantined_groups() {
+  for (const auto& entry : fs::directory_iterator(segments_.get_quarantine_directory())) {
+    const std::optional<GroupId> id = parse_stored_name(entry.path().filename(), kGroupSuffix);
+    if (!id || fs::exists(get_directory(*id))) continue;
+    fs::rename(entry, get_directory(*id));
+    inspect_group(*id);
+  }
+}
+
+std::vector<ReplicaReport> GroupStore::list_groups() const {
+  const std::scoped_lock lock(mutex_);
+  return {std::from_range, groups_ | std::views::values};
+}
+
+std::vector<ReplicaReport> GroupStore::take_changes() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(changes_, {});
+}
+
+bool GroupStore::has_changes() const {
+  const std::scoped_lock lock(mutex_);
+  return !changes_.empty();
+}
+
+}  // namespace tercet
