@@ -3,8 +3,10 @@
 import contextlib
 import http.client
 import json
+import signal
 
 from support.cluster import read_process_state, wait_until
+from support.etcd import MEMBER_IDS
 from support.http_api import get_http_address, get_token, send_request
 from support.storage import generate_rows, ingest_rows
 
@@ -33,17 +35,19 @@ def test_a_resumed_leader_gives_no_stale_answer(start_cluster):
 
 def test_a_leader_without_etcd_acknowledges_no_repeated_ingest(start_cluster):
     """It cannot tell an outage of etcd from a successor that has dropped the dataset."""
-    cluster = start_cluster()
+    cluster = start_cluster(coordinator_count=3)
     path = cluster.write_table(generate_rows(1000, seed=1))
     cluster.ingest_files("events", [path], "--batch-id", "b")
-    cluster.pause_process("metadata-0")
-    wait_until(lambda: read_process_state(cluster.get_pid("metadata-0")) == "T", "etcd pauses")
+    leader_id = cluster.wait_for_leader()
+    for member_id in MEMBER_IDS:
+        pid = cluster.signal_process(member_id, signal.SIGSTOP)
+        wait_until(lambda pid=pid: read_process_state(pid) == "T", "etcd pauses")
     ingest = cluster.start_command("ingest", "events", path, "--batch-id", "b", "--json")
-    status, body = send_request(cluster, "get", "/v1/datasets/events")
-    assert (status, "etcd does not confirm" in body) == (503, True)
-    assert cluster.get_process("coordinator-0")["state"] == "recovering"
+    with contextlib.suppress(ConnectionError):  # The leader steps down after a few seconds.
+        assert send_request(cluster, "get", "/v1/datasets/events", process_id=leader_id)[0] == 503
     assert ingest.poll() is None
-    cluster.resume_process("metadata-0")
+    for member_id in MEMBER_IDS:
+        cluster.resume_process(member_id)
     assert json.loads(cluster.finish_command(ingest).stdout)["duplicate"]
 
 

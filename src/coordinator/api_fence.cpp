@@ -13,17 +13,17 @@ constexpr Duration kJoinPollInterval = 10ms;
 }  // namespace
 
 void add_api_fence(HttpServer& server, MetadataStore& store, const Membership& membership,
-                   size_t configured_worker_count) {
-  server.set_interceptor([&store, &membership, configured_worker_count, join_deadline = Clock::now() + kJoinTimeout](
+                   const ProcessConfig& config) {
+  server.set_interceptor([&store, &membership, &config, join_deadline = Clock::now() + kJoinTimeout](
                              std::string_view path, const std::function<HttpResponse()>& run_handler) {
     // /v1/cluster has to describe an outage of etcd too, so it reports the confirmation in a field.
     if (!path.starts_with("/v1/") || path == "/v1/cluster") return run_handler();
     const auto start_time = Clock::now();
-    while (Clock::now() < join_deadline && membership.list_workers().size() < configured_worker_count) {
+    while (Clock::now() < join_deadline && membership.list_workers().size() < config.workers.size()) {
       std::this_thread::sleep_for(kJoinPollInterval);
     }
     HttpResponse response = run_handler();
-    if (!store.wait_for_confirmation(start_time, kConfirmationTimeout)) {
+    if (config.coordinator_addresses.size() > 1 && !store.wait_for_confirmation(start_time, kConfirmationTimeout)) {
       throw Error(ErrorCode::kUnavailable, "etcd does not confirm that this coordinator still leads");
     }
     return response;

@@ -40,7 +40,7 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   control_view.set_leader_epoch(store.get_epoch());
   Membership membership(store);
   WorkerSessions sessions(store.get_epoch(), membership, rpc_server);
-  add_api_fence(http_server, store, membership, config.workers.size());
+  add_api_fence(http_server, store, membership, config);
   store.seal_old_entries();
   evaluate_failpoint("leader.before_load");
   StorageService storage(config, store, membership, rpc_server, http_server);
