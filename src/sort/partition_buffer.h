@@ -8,36 +8,67 @@
 
 namespace tercet {
 
-// Collects packed rows, and passes them to a sink grouped by range. Rows never move: only their indexes are scattered.
+struct PartitionBufferOptions {
+  size_t row_capacity = 0;
+  size_t max_sink_row_count = 0;  // A power of two, at most kMaxBlockRowCount.
+  // Rows outside the ranges [first_range, end_range) are dropped.
+  size_t first_range = 0;
+  size_t end_range = 0;
+};
+
+// Collects packed rows by range, in small pages. When no page is free, the next few ranges in cyclic order are flushed.
+// Each has then waited for a whole cycle, and has twice its share of the capacity.
 class PartitionBuffer {
  public:
-  // Called for each non-empty range, ascending. `indexes` ascend and select from `rows`; the sink may change them.
+  // `indexes` select from `rows`; the sink may change them.
   using Sink = std::function<void(size_t range, const Word* rows, std::span<uint32_t> indexes)>;
 
-  // `finish_flush` is called after the last range of each flush.
-  PartitionBuffer(MemoryBudget& budget, const RowLayout& layout, const SplitterTree& tree, size_t row_capacity,
-                  Sink sink, std::function<void()> finish_flush);
-  static size_t get_bytes_per_row(size_t stride) { return stride * sizeof(Word) + sizeof(uint16_t) + sizeof(uint32_t); }
-  static constexpr size_t kBytesPerRange = sizeof(uint32_t);
+  PartitionBuffer(MemoryBudget& budget, const RowLayout& layout, const SplitterTree& tree,
+                  const PartitionBufferOptions& options, Sink sink);
+  static size_t get_bytes_per_row(size_t stride) { return stride * sizeof(Word) + 1; }
+  // Returns the memory apart from that of the rows.
+  static size_t get_fixed_bytes(size_t stride, size_t range_count);
+  // Returns the mean number of rows that the sink gets from a long, unordered input.
+  static double estimate_sink_row_count(size_t row_capacity, size_t range_count);
 
-  // Flushes whenever the buffer is full.
   void add_block(BlockView& block);
   void flush_rows();
-  // For the sink: returns `indexes`, a part of its argument, and those after it in this flush, which it may prefetch.
+  // For the sink: returns `indexes`, a part of its argument, and those of its next calls, which it may prefetch.
   std::span<const uint32_t> extend_indexes(std::span<const uint32_t> indexes) const {
-    return {indexes.data(), indexes_.data() + row_count_};
+    return {indexes.data(), indexes_.data() + index_count_};
   }
 
  private:
+  // A range has a page exactly if it has rows.
+  struct PageList {
+    uint32_t first_page = 0;
+    uint32_t page_count = 0;
+  };
+
+  template <size_t kStride>
+  void scatter_rows(size_t row_count);
+  // Appends a page to a range whose last page is full, and returns its first row.
+  uint32_t add_page(size_t range);
+  size_t count_rows(size_t range) const;
+  // Flushes ranges from `first_range` on, until `min_row_count` rows are flushed. Returns the range after the last.
+  size_t flush_ranges(size_t first_range, size_t min_row_count);
+
   const RowLayout& layout_;
   const SplitterTree& tree_;
+  PartitionBufferOptions options_;
   Sink sink_;
-  std::function<void()> finish_flush_;
+  // In the remaining members, ranges are counted from options_.first_range.
+  Array<uint32_t> next_rows_;
+  Array<PageList> page_lists_;
+  uint32_t page_row_count_;
   ScratchArray<Word> rows_;
-  ScratchArray<uint16_t> ranges_;
-  ScratchArray<uint32_t> indexes_;
-  Array<uint32_t> range_sizes_;
-  size_t row_count_ = 0;
+  ScratchArray<uint32_t> next_pages_;
+  Array<Word> batch_rows_;
+  Array<uint16_t> batch_ranges_;
+  Array<uint32_t> indexes_;
+  size_t index_count_ = 0;
+  uint32_t first_free_page_ = 0;  // The number of pages if none is free.
+  size_t next_flushed_range_ = 0;
 };
 
 }  // namespace tercet

@@ -1,29 +1,41 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
+#include <set>
 
 #include "base/file.h"
-#include "base/page_pool.h"
+#include "base/page_chains.h"
 #include "sort/slice.h"
 
 namespace tercet {
 
-// Groups slices by range, still encoded: in memory while they fit, and otherwise in a spill file.
+// Groups slices by range, still encoded: in memory while they fit, and otherwise in a spill file. Thread-safe.
 class SliceStore {
  public:
   static constexpr size_t kMaxSliceBytes = 256 * kKiB;
-  static constexpr size_t kMinMemoryBytes = 4 * kMaxSliceBytes;
+  static constexpr size_t kReadBufferBytes = 2 * kMaxSliceBytes;
+  static constexpr size_t kMinMemoryBytes = 768 * kKiB;
   static constexpr size_t kMaxRangeCount = 4096;
 
-  // Charges `memory_bytes`, at least kMinMemoryBytes, to `budget`. Every slice must have at least `word_count` words.
+  // Charges up to `memory_bytes`, at least kMinMemoryBytes, to `budget`. Every slice has at least `word_count` words.
   SliceStore(MemoryBudget& budget, size_t memory_bytes, size_t range_count, size_t word_count,
              std::function<File()> create_spill_file);
+  // Returns the memory_bytes that hold `slice_bytes`, with the bounds and the unused ends of pages.
+  static size_t get_memory_bytes(size_t slice_bytes) { return kMinMemoryBytes + slice_bytes + slice_bytes / 16; }
 
-  void add_slice(size_t range, ByteSpan slice);
-  // Passes each slice of `range` to `consume`, in a padded buffer and in no particular order.
-  void visit_slices(size_t range, const std::function<void(ByteSpan)>& consume);
+  // `source` replaces the slice's tag.
+  void add_slice(size_t range, ByteSpan slice, uint32_t source);
+  // Makes take_slices skip the slices of `source`. Must not overlap a call of it.
+  void discard_source(uint32_t source) { discarded_sources_.insert(source); }
+  // Passes each slice of `range` to `consume`, in no particular order, and frees their memory. `buffer` is padded, and
+  // has kReadBufferBytes.
+  void take_slices(size_t range, MutableByteSpan buffer, const std::function<void(ByteSpan)>& consume);
+
+  // The remaining methods follow the last add_slice, and count discarded slices too.
   // Returns bounds for the leading words of the records of `range`, as many as the store tracks, which may be none.
   std::span<const WordBounds> get_bounds(size_t range) const;
+  uint64_t get_row_count(size_t range) const { return ranges_[range].row_count; }
   uint64_t get_spilled_bytes() const { return spill_size_; }
 
  private:
@@ -33,23 +45,27 @@ class SliceStore {
     uint64_t size = 0;
   };
   struct Range {
-    uint64_t last_slice_offset = 0;  // In the arena, or 0. Each slice is preceded by the offset of the one before.
+    PageChain chain;
     Extent last_extent;
-    bool has_slices() const { return last_slice_offset != 0 || last_extent.size > 0; }
+    uint64_t row_count = 0;
   };
 
-  void visit_buffered_slices(uint64_t last_slice_offset, const std::function<void(ByteSpan)>& consume);
-  void spill_slices();
+  void spill_chains();
+  void append_spilled_bytes(ByteSpan bytes);
+  void finish_extent(Range& range, uint64_t size);
+  void flush_spilled_bytes();
 
   std::function<File()> create_spill_file_;
+  std::set<uint32_t> discarded_sources_;
+  std::mutex mutex_;
   Array<Range> ranges_;
   size_t bounded_word_count_;
   Array<WordBounds> bounds_;  // By range, then by word.
-  Array<uint8_t> io_buffer_;
-  ScratchArray<uint8_t> arena_;
-  size_t arena_size_ = 0;
+  PageArena arena_;
+  Reservation spill_reservation_;
+  Bytes spill_buffer_;
   File spill_file_;
-  uint64_t spill_size_ = 0;
+  uint64_t spill_size_ = 0;  // Includes spill_buffer_.
 };
 
 }  // namespace tercet

@@ -21,13 +21,14 @@ void shorten_splitter(const Word* predecessor, std::span<Word> splitter) {
 }  // namespace
 
 Array<Word> select_splitters(MemoryBudget& budget, const RowLayout& layout, ExternalSorter& sample,
-                             uint64_t sample_count, size_t range_count) {
+                             uint64_t sample_count, size_t range_count, const BlockSink& inspect_block) {
   const size_t stride = layout.get_stride();
   Array<Word> splitters(budget, (range_count - 1) * stride);
   Array<Word> predecessor(budget, stride);
   size_t range = 1;
   uint64_t first_rank = 0;
   while (BlockView* block = sample.read_next_block()) {
+    if (inspect_block) inspect_block(*block);
     const uint64_t end_rank = first_rank + block->get_row_count();
     for (; range < range_count; ++range) {
       const uint64_t rank = sample_count * range / range_count;

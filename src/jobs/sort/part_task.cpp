@@ -1,169 +1,195 @@
+#include <condition_variable>
+
 #include "base/failpoint.h"
 #include "base/message.h"
+#include "base/parallel.h"
+#include "jobs/sort/range_refiner.h"
 #include "jobs/sort/slice_exchange.h"
-#include "jobs/sort/tasks.h"
+#include "jobs/sort/sorted_output.h"
 #include "jobs/task_sorter.h"
-#include "sort/slice_store.h"
 
 namespace tercet {
 namespace {
 
 static_assert(SliceStore::kMaxSliceBytes >= kMaxChunkBytes);
 
-size_t get_part_word_count(const SortSpec& spec) { return spec.output_words.size() + (spec.has_rank ? 1 : 0); }
-
-// Converts ascending sort records to the part's rows, and describes them in `report`.
-class PartWriter {
- public:
-  PartWriter(TaskContext& context, const SortSpec& spec, PartReport& report)
-      : spec_(spec),
-        report_(report),
-        writer_(context.open_part()),
-        ranks_(context.get_memory(), kMaxBlockRowCount),
-        rows_(get_part_word_count(spec)) {}
-
-  void write_block(BlockView& block) {
-    const size_t row_count = block.get_row_count();
-    if (spec_.has_rank) compute_ranks(block);
-    if (report_.first_record.empty()) {
-      report_.first_record.resize(spec_.get_word_count());
-      report_.last_record.resize(spec_.get_word_count());
-      copy_record(block, 0, report_.first_record);
-    }
-    copy_record(block, row_count - 1, report_.last_record);
-    report_.output.add_block(spec_, block);
-
-    const size_t capacity = get_block_capacity(get_part_word_count(spec_));
-    for (size_t first_row = 0; first_row < row_count; first_row += capacity) {
-      rows_.project_block(block, spec_.output_words, first_row, std::min(capacity, row_count - first_row));
-      if (spec_.has_rank) {
-        const size_t rank_word = spec_.output_words.size() - 1;
-        rows_.set_words(rank_word + 1, rows_.get_words(rank_word));
-        rows_.set_words(rank_word, ranks_.data() + first_row);
-      }
-      writer_.append_block(rows_);
-    }
-  }
-
- private:
-  void compute_ranks(BlockView& block) {
-    const size_t row_count = block.get_row_count();
-    // First each entry is non-zero if the row's key differs from its predecessor's.
-    Word* __restrict differences = ranks_.data();
-    std::fill_n(differences, row_count, 0);
-    for (size_t word = 0; word < spec_.key_word_count; ++word) {
-      const Word* __restrict words = block.get_words(word);
-      differences[0] |= report_.last_record.empty() ? 1 : words[0] ^ report_.last_record[word];
-      for (size_t row = 1; row < row_count; ++row) differences[row] |= words[row] ^ words[row - 1];
-    }
-    const uint64_t first_rank = report_.output.record_count + 1;
-    uint64_t rank = report_.last_rank;
-    for (size_t row = 0; row < row_count; ++row) {
-      rank = std::max(rank, (first_rank + row) * static_cast<uint64_t>(differences[row] != 0));
-      differences[row] = rank;
-    }
-    report_.last_rank = rank;
-  }
-
-  const SortSpec& spec_;
-  PartReport& report_;
-  SegmentWriter& writer_;
-  Array<Word> ranks_;
-  BlockProjection rows_;
+// A range whose rows are all copies of one record.
+struct CountedRange {
+  std::vector<Word> record;
+  uint64_t insertion_count = 0;
+  uint64_t retraction_count = 0;
+  uint64_t share = 0;
+  uint64_t share_count = 0;
 };
 
-// Sorts the part's ranges one after another. The first range's slices go straight to the sorter, and the others wait
-// in the store, still encoded.
+// What a part receives besides slices of rows.
+struct ReceivedCounts {
+  std::vector<RecordTotals> input_totals;  // One per output.
+  std::map<size_t, CountedRange> counted_ranges;
+};
+
+// Receives a part's slices into the store, still encoded. Its threads then sort one range each, and output them in
+// turn.
 class PartSorter {
  public:
   PartSorter(TaskContext& context, const PartParameters& parameters)
       : context_(context),
         parameters_(parameters),
         spec_(parameters.spec),
-        writer_(context, spec_, report_),
-        slice_(context.get_memory(), spec_.get_word_count()),
-        sorter_(create_task_sorter(context, spec_.job, spec_.bounds, 0, parameters.sorter_bytes)) {
-    if (parameters.range_count > 1) {
-      store_.emplace(context.get_memory(), parameters.store_bytes, parameters.range_count, spec_.get_word_count(),
-                     [&context] { return context.create_spill_file(); });
-    }
-    if (spec_.is_net) {
-      canceller_.emplace(context.get_memory(), spec_.get_word_count(), spec_.unmatched_policy == UnmatchedPolicy::kKeep,
-                         std::bind_front(&PartWriter::write_block, &writer_),
-                         [this](BlockView& block) { report_.removed.add_block(spec_, block); });
-      counted_slice_.emplace(context.get_memory(), spec_.get_word_count() + kCountWordCount);
-    }
+        range_count_(std::max(parameters.range_count, parameters.refined_range_count)),
+        outputs_(context, spec_),
+        counts_{.input_totals = std::vector<RecordTotals>(spec_.outputs.size())} {
+    if (parameters.store_bytes == 0) return;
+    const size_t input_range_count = parameters.refined_range_count > 0 ? RangeRefiner::kInputRangeCount : 0;
+    store_.emplace(context.get_memory(), parameters.store_bytes, range_count_ + input_range_count,
+                   spec_.get_word_count(), [&context] { return context.create_spill_file(); });
   }
 
-  void receive_slices(ChunkReader& reader) {
+  std::vector<PartReport> sort_part(ChunkReader& reader) {
+    if (store_) {
+      store_slices(reader, *store_);
+      sort_stored_ranges(*store_);
+      context_.record_spilled_bytes(spec_.get_first_job(), store_->get_spilled_bytes());
+    } else {
+      sort_single_range(reader);
+    }
+    std::vector<PartReport> reports = outputs_.finish_parts();
+    for (size_t index = 0; index < reports.size(); ++index) reports[index].input = counts_.input_totals[index];
+    return reports;
+  }
+
+ private:
+  std::unique_ptr<ExternalSorter> create_sorter(size_t memory_bytes) const {
+    return create_task_sorter(context_, spec_.get_first_job(), spec_.bounds, 0, memory_bytes);
+  }
+
+  // Calls `add_rows(range, slice)` for each slice of rows.
+  void receive_chunks(ChunkReader& reader, const std::function<void(size_t, ByteSpan)>& add_rows) {
     while (const Chunk* chunk = reader.read_next_chunk()) {
+      if (chunk->producer_index != producer_index_) committed_counts_ = counts_;
+      producer_index_ = chunk->producer_index;
       if (chunk->partition.index == kTotalsPartition) {
-        report_.input.add_totals(decode_message<RecordTotals>(chunk->bytes));
+        const auto totals = decode_message<std::vector<RecordTotals>>(chunk->bytes);
+        for (size_t index = 0; index < totals.size(); ++index) counts_.input_totals.at(index).add_totals(totals[index]);
         continue;
       }
       visit_chunk_slices(chunk->bytes, [&](const SliceHeader& header, ByteSpan slice) {
         const uint32_t range = header.tag & ~kCountedTag;
-        if (range == 0) return load_slice(slice);
-        store_.value().add_slice(range, slice);
+        range == header.tag ? add_rows(range, slice) : add_counted_slice(range, slice);
       });
     }
   }
 
-  const PartReport& sort_ranges() {
-    for (size_t range = 0; range < parameters_.range_count; ++range) {
-      if (range > 0) {
-        sorter_->narrow_bounds(store_->get_bounds(range));
-        store_->visit_slices(range, std::bind_front(&PartSorter::load_slice, this));
-      }
-      if (!counted_record_.empty()) output_counted_record();
-      while (BlockView* block = sorter_->read_next_block()) {
-        canceller_ ? canceller_->add_block(*block) : writer_.write_block(*block);
-      }
-    }
-    if (canceller_) report_.unmatched = canceller_->finish_records();
-    if (store_) context_.record_spilled_bytes(spec_.job, store_->get_spilled_bytes());
-    return report_;
+  void add_counted_slice(size_t range, ByteSpan slice) {
+    const size_t word_count = spec_.get_word_count();
+    if (!counted_slice_) counted_slice_.emplace(context_.get_memory(), word_count + kCountWordCount);
+    decode_slice(slice, *counted_slice_);
+    CountedRange& counted = counts_.counted_ranges[range];
+    counted.record.resize(word_count);
+    copy_record(*counted_slice_, 0, counted.record);
+    counted.insertion_count += *counted_slice_->get_words(word_count);
+    counted.retraction_count += *counted_slice_->get_words(word_count + 1);
+    counted.share = *counted_slice_->get_words(word_count + 2);
+    counted.share_count = *counted_slice_->get_words(word_count + 3);
   }
 
- private:
-  void load_slice(ByteSpan slice) {
-    if ((read_slice_header(slice).tag & kCountedTag) == 0) {
-      decode_slice(slice, slice_);
-      return sorter_->add_block(slice_);
+  void sort_single_range(ChunkReader& reader) {
+    const auto sorter = create_sorter(parameters_.sorter_bytes);
+    Block block(context_.get_memory(), spec_.get_word_count());
+    receive_chunks(reader, [&](size_t, ByteSpan slice) {
+      decode_slice(slice, block);
+      sorter->add_block(block);
+    });
+    output_range(0, *sorter);
+  }
+
+  void store_slices(ChunkReader& reader, SliceStore& store) {
+    reader.set_discard_handler([this, &store](uint32_t producer_index) {
+      store.discard_source(producer_index);
+      counts_ = committed_counts_;
+    });
+    if (parameters_.refined_range_count == 0) {
+      return receive_chunks(reader,
+                            [&](size_t range, ByteSpan slice) { store.add_slice(range, slice, producer_index_); });
     }
-    decode_slice(slice, counted_slice_.value());
-    counted_record_.resize(counted_slice_->get_word_count());
-    copy_record(*counted_slice_, 0, counted_record_);
-    insertion_count_ += counted_record_[spec_.get_word_count()];
-    retraction_count_ += counted_record_[spec_.get_word_count() + 1];
+    RangeRefiner refiner(context_, parameters_, store);
+    receive_chunks(reader, [&](size_t, ByteSpan slice) { refiner.add_slice(slice, producer_index_); });
+    refiner.divide_rows();
+  }
+
+  // A range that exceeds the plan takes what the store has left unused.
+  size_t choose_sorter_bytes(const SliceStore& store, size_t thread_count) const {
+    uint64_t row_count = 0;
+    for (size_t range = 0; range < range_count_; ++range) row_count = std::max(row_count, store.get_row_count(range));
+    const size_t available_bytes = context_.get_memory().get_available_bytes() / thread_count -
+                                   get_block_bytes(spec_.get_word_count()) - SliceStore::kReadBufferBytes;
+    if (evaluate_failpoint("sort.force_spill")) return parameters_.sorter_bytes;
+    return std::max(parameters_.sorter_bytes,
+                    std::min(available_bytes, ExternalSorter::get_memory_bytes(spec_.bounds, row_count)));
+  }
+
+  void sort_stored_ranges(SliceStore& store) {
+    const size_t thread_count = std::min(context_.get_thread_count(), range_count_);
+    const size_t sorter_bytes = choose_sorter_bytes(store, thread_count);
+    std::atomic<size_t> next_range = 0;
+    run_in_parallel(thread_count, [&](size_t) {
+      try {
+        const auto sorter = create_sorter(sorter_bytes);
+        Block block(context_.get_memory(), spec_.get_word_count());
+        ScratchArray<uint8_t> buffer(context_.get_memory(), SliceStore::kReadBufferBytes);
+        for (size_t range = next_range++; range < range_count_ && !failure_.stop_requested(); range = next_range++) {
+          sorter->narrow_bounds(store.get_bounds(range));
+          store.take_slices(range, buffer, [&](ByteSpan slice) {
+            decode_slice(slice, block);
+            sorter->add_block(block);
+          });
+          output_range(range, *sorter);
+        }
+      } catch (...) {
+        failure_.request_stop();
+        throw;
+      }
+    });
+  }
+
+  // Sorts the range, and outputs it once the ranges before it are. Returns early if another thread has failed.
+  void output_range(size_t range, ExternalSorter& sorter) {
+    BlockView* block = sorter.read_next_block();
+    std::unique_lock lock(output_mutex_);
+    if (!output_condition_.wait(lock, failure_.get_token(), [&] { return next_output_range_ == range; })) return;
+    if (const auto entry = counts_.counted_ranges.find(range); entry != counts_.counted_ranges.end()) {
+      output_counted_range(entry->second);
+    }
+    for (; block != nullptr; block = sorter.read_next_block()) outputs_.add_block(*block);
+    ++next_output_range_;
+    output_condition_.notify_all();
   }
 
   // Each share has the same number of cancelling pairs, and of the remaining copies, to within one.
-  void output_counted_record() {
-    const uint64_t share = counted_record_[counted_record_.size() - 2];
-    const uint64_t share_count = counted_record_.back();
-    const auto get_share = [&](uint64_t count) { return count / share_count + (share < count % share_count ? 1 : 0); };
-    const uint64_t pair_count = std::min(insertion_count_, retraction_count_);
-    canceller_->add_copies(counted_record_,
-                           get_share(pair_count) + get_share(std::exchange(insertion_count_, 0) - pair_count),
-                           get_share(pair_count) + get_share(std::exchange(retraction_count_, 0) - pair_count));
-    counted_record_.clear();
+  void output_counted_range(const CountedRange& counted) {
+    const auto get_share = [&](uint64_t count) {
+      return count / counted.share_count + (counted.share < count % counted.share_count ? 1 : 0);
+    };
+    const uint64_t pair_count = std::min(counted.insertion_count, counted.retraction_count);
+    outputs_.add_copies(counted.record, get_share(pair_count) + get_share(counted.insertion_count - pair_count),
+                        get_share(pair_count) + get_share(counted.retraction_count - pair_count));
   }
 
   TaskContext& context_;
   const PartParameters& parameters_;
   const SortSpec& spec_;
-  PartReport report_;
-  PartWriter writer_;
-  Block slice_;
-  std::unique_ptr<ExternalSorter> sorter_;
+  const size_t range_count_;
+  SortedOutputs outputs_;
   std::optional<SliceStore> store_;
-  std::optional<RetractionCanceller> canceller_;
-  // The frequent record of the current range, if it has one.
   std::optional<Block> counted_slice_;
-  std::vector<Word> counted_record_;
-  uint64_t insertion_count_ = 0;
-  uint64_t retraction_count_ = 0;
+  uint32_t producer_index_ = UINT32_MAX;  // Of the last chunk.
+  ReceivedCounts counts_;
+  ReceivedCounts committed_counts_;  // Without the chunks of producer_index_.
+
+  std::stop_source failure_;
+  std::mutex output_mutex_;
+  std::condition_variable_any output_condition_;
+  size_t next_output_range_ = 0;
 };
 
 }  // namespace
@@ -172,35 +198,30 @@ Bytes sort_part(TaskContext& context) {
   auto parameters = decode_message<PartParameters>(context.get_stage_parameters());
   if (evaluate_failpoint("sort.force_spill")) {
     parameters.sorter_bytes = ExternalSorter::get_min_memory_bytes(parameters.spec.get_word_count());
-    parameters.store_bytes = SliceStore::kMinMemoryBytes;
+    // Alternate parts spill in the store and in the sorter alone.
+    const bool has_store = parameters.range_count > 1 || context.get_task_index() % 2 == 0;
+    parameters.store_bytes = has_store ? std::min(parameters.store_bytes, SliceStore::kMinMemoryBytes) : 0;
   }
+  const uint32_t part = parameters.first_part + context.get_task_index();
   const auto reader =
-      context.open_input(parameters.route_stage, list_part_ranges(parameters.spec.job, context.get_task_index()));
-  PartSorter sorter(context, parameters);
-  sorter.receive_slices(*reader);
-  return encode_message(sorter.sort_ranges());
+      context.open_input(parameters.route_stage, list_window_partitions(parameters.spec, {part, part + 1}));
+  return encode_message(PartSorter(context, parameters).sort_part(*reader));
 }
 
-std::vector<PartitionRange> list_part_ranges(JobIndex job, uint32_t part) {
-  std::vector<PartitionRange> ranges = {{job, part, part + 1}};
-  if (part == 0) ranges.push_back({job, kTotalsPartition, kTotalsPartition + 1});
-  return ranges;
-}
-
-size_t get_part_task_bytes(const SortSpec& spec) {
+size_t get_part_task_bytes(const Schema& schema, const SortSpec& spec, size_t thread_count,
+                           size_t refined_range_count) {
   const size_t word_count = spec.get_word_count();
-  const size_t net_bytes =
-      spec.is_net ? RetractionCanceller::get_memory_bytes(word_count) + get_block_bytes(word_count + kCountWordCount)
-                  : 0;
-  return ChunkReader::kMemoryBytes + SegmentWriter::get_memory_bytes(get_part_word_count(spec), false) +
-         kMaxBlockRowCount * sizeof(Word) + get_block_bytes(word_count) + net_bytes;
+  return ChunkReader::kMemoryBytes + SortedOutputs::get_memory_bytes(schema, spec) +
+         (spec.is_net ? get_block_bytes(word_count + kCountWordCount) : 0) +
+         (refined_range_count > 0 ? RangeRefiner::get_memory_bytes(spec, thread_count, refined_range_count) : 0) +
+         thread_count * (get_block_bytes(word_count) + SliceStore::kReadBufferBytes);
 }
 
 size_t get_max_part_report_size(const SortSpec& spec) {
   const std::vector<Word> record(spec.get_word_count());
   PartReport report{.first_record = record, .last_record = record};
   if (spec.is_net) report.unmatched.examples.assign(kMaxUnmatchedExampleCount, record);
-  return encode_message(report).size();
+  return encode_message(std::vector(spec.outputs.size(), report)).size();
 }
 
 }  // namespace tercet

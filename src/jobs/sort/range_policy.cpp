@@ -9,7 +9,6 @@ namespace {
 // with kMinPipelinedPartRowCount rows each. Parts are equal in rows, not in bytes, since IPv6 flows are twice the size
 // of IPv4 flows; a worker's second part, from another region of the keys, evens that out.
 constexpr uint64_t kMinPartsPerWorker = 2;
-constexpr uint64_t kMinPartRowCount = 2048;
 constexpr uint64_t kMinPipelinedPartRowCount = 65536;
 constexpr uint64_t kPipelinedPartsPerSlot = 4;
 // A smaller sort makes as many requests as one of this size, since their cost is then negligible.
@@ -20,6 +19,8 @@ constexpr uint64_t kMinChargedRowCount = uint64_t{1} << 24;
 constexpr uint64_t kSamplesPerWorker = 1024;
 constexpr uint64_t kSamplesPerPart = 128;
 constexpr uint64_t kSamplesPerRange = 24;
+// A larger sample, where the stored ones allow it, halves the memory that tasks reserve for its error.
+constexpr uint64_t kPreferredSamplesPerPart = 512;
 
 }  // namespace
 
@@ -43,11 +44,16 @@ RangeCounts RangePolicy::choose_range_counts(uint64_t row_count) const {
           static_cast<uint32_t>(std::min(ranges_per_part, max_range_count / part_count))};
 }
 
-uint64_t RangePolicy::choose_sample_count(uint64_t row_count) const {
+uint64_t RangePolicy::count_required_samples(uint64_t row_count) const {
   const RangeCounts counts = choose_range_counts(row_count);
   return std::min(max_sample_count,
                   std::max({kSamplesPerWorker * std::min(counts.part_count, worker_count),
                             kSamplesPerPart * counts.part_count, kSamplesPerRange * counts.get_range_count()}));
+}
+
+uint64_t RangePolicy::choose_sample_count(uint64_t row_count) const {
+  return std::clamp(kPreferredSamplesPerPart * choose_range_counts(row_count).part_count,
+                    count_required_samples(row_count), max_sample_count);
 }
 
 }  // namespace tercet

@@ -6,6 +6,8 @@
 
 namespace tercet {
 
+inline constexpr uint64_t kMinPartRowCount = 2048;
+
 struct RangeCounts {
   uint32_t part_count = 1;
   uint32_t ranges_per_part = 1;
@@ -28,6 +30,7 @@ struct RangePolicy {
   uint64_t min_rows_per_request = 1024;
 
   RangeCounts choose_range_counts(uint64_t row_count) const;
+  uint64_t count_required_samples(uint64_t row_count) const;
   uint64_t choose_sample_count(uint64_t row_count) const;
 };
 

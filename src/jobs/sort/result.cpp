@@ -58,13 +58,15 @@ Json format_record(const SortSpec& spec, const Schema& schema, std::span<const W
 
 }  // namespace
 
-void finish_sort_job(PlanContext& context, const SortSpec& spec, const Schema& schema, StageId round,
-                     std::span<const PartReport> parts) {
+void finish_sort_job(PlanContext& context, const SortSpec& spec, const SortOutput& sort_output, const Schema& schema,
+                     StageId round, std::span<const PartReport> parts) {
   // The planted bug lets the fault harness prove that its own checks detect wrong output.
   const std::string violation = evaluate_failpoint("bug.skip_sort_verification") ? "" : find_violation(parts);
   if (!violation.empty()) {
-    return context.fail_job(spec.job, "the sorted output failed verification: " + violation);
+    return context.fail_job(sort_output.job, "the sorted output failed verification: " + violation);
   }
+  const RecordTotals& input = parts.front().input;
+  context.record_selected_count(sort_output.job, static_cast<int64_t>(input.record_count - 2 * input.retraction_count));
   RecordTotals output;
   uint64_t unmatched_count = 0;
   Json examples = Json::array();
@@ -78,22 +80,23 @@ void finish_sort_job(PlanContext& context, const SortSpec& spec, const Schema& s
       if (examples.empty() || examples.back() != example) examples.push_back(std::move(example));
     }
   }
-  if (unmatched_count > 0 && spec.unmatched_policy == UnmatchedPolicy::kFail) {
+  if (unmatched_count > 0 && sort_output.unmatched_policy == UnmatchedPolicy::kFail) {
     return context.fail_job(
-        spec.job,
+        sort_output.job,
         std::format("unmatched_count={} retractions have no equal record, such as {}; set \"on_unmatched\" to "
                     "\"drop\" or \"keep\" to accept them",
                     unmatched_count, format_json(examples)));
   }
   Json result = {{"record_count", output.record_count},
+                 {"retraction_count", output.retraction_count},
                  {"part_count", parts.size()},
                  {"checksum", std::format("{:016x}", output.checksum)}};
-  if (spec.unmatched_policy != UnmatchedPolicy::kFail) {
+  if (sort_output.unmatched_policy != UnmatchedPolicy::kFail) {
     result["unmatched_count"] = unmatched_count;
     result["unmatched_examples"] = examples;
   }
-  context.finish_job_with_parts(spec.job, std::move(result), round,
-                                spec.has_rank ? compute_rank_offsets(spec, parts) : std::vector<RankOffsets>{});
+  context.finish_job_with_parts(sort_output.job, std::move(result), round,
+                                sort_output.has_rank ? compute_rank_offsets(spec, parts) : std::vector<RankOffsets>{});
 }
 
 }  // namespace tercet

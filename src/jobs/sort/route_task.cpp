@@ -1,142 +1,122 @@
 #include <deque>
-#include <ranges>
 
 #include "base/failpoint.h"
 #include "base/hash.h"
 #include "base/message.h"
-#include "base/parallel.h"
 #include "jobs/sort/slice_exchange.h"
+#include "jobs/sort/sort_selector.h"
 #include "jobs/sort/tasks.h"
-#include "record/filter.h"
 #include "sort/partition_buffer.h"
-#include "sort/row_sort.h"
 
 namespace tercet {
 namespace {
 
 // Consecutive multiples of this constant are spread evenly modulo 2^32.
-constexpr uint64_t kPositionIncrement = 0x9E3779B9;
-constexpr size_t kSortedRunRowCount = 16384;
-// The first flush of a prefetched scan gives each range this many rows. The link then starts early, and since the
-// scan is faster than the link, it stays busy while the flushes double up to the buffer's size.
-constexpr uint64_t kFirstSliceRowCount = 128;
-// Up to this stride, the key is a large share of a row.
-constexpr size_t kMaxNarrowStride = 4;
-
-// Returns the first row word by which slices are sorted. Their order matters only to the codec, and a key that fits
-// one word is nearly constant within a range, so the words after it gain more from being in order.
-size_t choose_slice_sort_word(const SortSpec& spec, const RowLayout& layout) {
-  const RowLayout key_layout(std::span(spec.bounds).first(spec.key_word_count));
-  return key_layout.get_stride() == 1 && layout.get_stride() > kMaxNarrowStride ? 1 : 0;
-}
+constexpr uint32_t kPositionIncrement = 0x9E3779B9;
 
 // What the threads share about one sort.
 struct RoutingTable {
   RoutingTable(MemoryBudget& budget, const RoutedSort& sort)
       : sort(sort),
         layout(sort.spec.list_routing_bounds()),
-        tree(budget, sort.splitters, layout.get_stride(), sort.counts.get_range_count()) {}
+        tree(budget, sort.splitters, layout.get_stride(), sort.shape.counts.get_range_count()) {}
+
+  // Such a range has no rows of its own. Under `net`, it outputs a share of the copies of its splitter.
+  bool is_counted_range(size_t range) const {
+    return sort.spec.is_net && range > 0 && range < tree.get_range_count() - 1 &&
+           is_row_equal(tree.get_splitter(range - 1), tree.get_splitter(range), layout.get_stride());
+  }
+
+  PartitionBufferOptions get_buffer_options() const {
+    const size_t first_range = size_t{sort.window.first_part} * sort.shape.counts.ranges_per_part;
+    size_t end_range = first_range + sort.get_window_range_count();
+    // The copies for counted ranges fall into the range after them, which can belong to a later window.
+    while (is_counted_range(end_range - 1)) ++end_range;
+    return {.row_capacity = sort.buffer_row_count,
+            .max_sink_row_count = SliceWriter::get_max_row_count(sort.spec.get_word_count()),
+            .first_range = first_range,
+            .end_range = end_range};
+  }
 
   const RoutedSort& sort;
   RowLayout layout;
   SplitterTree tree;
-  size_t slice_sort_word = choose_slice_sort_word(sort.spec, layout);
   // A planted bug, for tests of the verification: every range ends one splitter late.
   bool has_wrong_splitters = evaluate_failpoint("bug.mix_splitters");
+};
+
+struct CopyCounts {
+  uint64_t insertion_count = 0;
+  uint64_t retraction_count = 0;
 };
 
 // One thread's routing of one sort.
 class Router {
  public:
-  // Slices are sorted, in runs of the size of `sort_scratch`, unless that is empty.
-  Router(MemoryBudget& budget, const RoutingTable& table, SliceWriter& writer, std::span<Word> sort_scratch,
-         bool is_prefetched)
+  Router(MemoryBudget& budget, const RoutingTable& table, SliceWriter& writer)
       : table_(table),
         spec_(table.sort.spec),
         writer_(writer),
-        sort_scratch_(sort_scratch),
         slice_(budget, spec_.get_word_count()),
-        buffer_(budget, table.layout, table.tree, table.sort.buffer_row_count,
-                std::bind_front(&Router::write_range, this), std::bind_front(&Router::finish_flush, this)),
-        is_prefetched_(is_prefetched),
-        flush_row_count_(kFirstSliceRowCount * table.sort.counts.get_range_count()) {}
+        copy_counts_(budget, spec_.is_net ? table.tree.get_range_count() : 0),
+        buffer_(budget, table.layout, table.tree, table.get_buffer_options(),
+                std::bind_front(&Router::write_range, this)) {}
 
   // `records` holds sort records, then their positions.
-  void route_block(BlockView& records) {
-    totals_.add_block(spec_, records);
-    buffer_.add_block(records);
-    if (is_prefetched_ && totals_.record_count >= flush_row_count_ && flush_row_count_ < table_.sort.buffer_row_count) {
-      buffer_.flush_rows();
-      flush_row_count_ += flush_row_count_ + kFirstSliceRowCount * table_.sort.counts.get_range_count();
-    }
-  }
+  void route_block(BlockView& records) { buffer_.add_block(records); }
 
-  void finish_routing(ChunkWriter& output) {
+  void finish_routing() {
     buffer_.flush_rows();
-    output.write_chunk({spec_.job, kTotalsPartition}, encode_message(totals_));
+    for (size_t range = 0; range < copy_counts_.size(); ++range) {
+      if (copy_counts_[range].insertion_count + copy_counts_[range].retraction_count > 0) write_copy_counts(range);
+    }
   }
 
  private:
-  void finish_flush() { is_prefetched_ ? writer_.publish_chunks() : writer_.finish_chunk(); }
-
   void write_slice(size_t range, uint32_t flags, BlockView& block, size_t word_count) {
     if (table_.has_wrong_splitters && range > 0) --range;
-    const uint32_t ranges_per_part = table_.sort.counts.ranges_per_part;
-    writer_.write_slice({spec_.job, static_cast<uint32_t>(range / ranges_per_part)}, flags | range % ranges_per_part,
-                        block, word_count);
+    const uint32_t ranges_per_part = table_.sort.shape.counts.ranges_per_part;
+    const auto part = static_cast<uint32_t>(range / ranges_per_part);
+    if (part < table_.sort.window.first_part || part >= table_.sort.window.end_part) return;
+    writer_.write_slice({spec_.get_first_job(), part}, flags | range % ranges_per_part, block, word_count);
   }
 
   void write_range(size_t range, const Word* rows, std::span<uint32_t> indexes) {
-    if (spec_.is_net && is_between_equal_splitters(range - 1)) indexes = count_frequent_record(range, rows, indexes);
-    // Sorting trades CPU time for bytes, which pays only while the link is the limit.
-    if (!sort_scratch_.empty() && !writer_.has_idle_readers()) {
-      const size_t stride = table_.layout.get_stride();
-      for (const auto run : std::views::chunk(indexes, sort_scratch_.size())) {
-        sort_row_indexes(rows + table_.slice_sort_word, stride, stride - table_.slice_sort_word, run, sort_scratch_);
-      }
-    }
-    const size_t max_row_count = SliceWriter::get_max_row_count(spec_.get_word_count());
-    while (!indexes.empty()) {
-      const size_t row_count = divide_rounding_up(indexes.size(), divide_rounding_up(indexes.size(), max_row_count));
-      table_.layout.unpack_rows(rows, buffer_.extend_indexes(indexes), row_count, slice_);
-      write_slice(range, 0, slice_, spec_.get_word_count());
-      indexes = indexes.subspan(row_count);
-    }
-  }
-
-  bool is_between_equal_splitters(size_t range) const {
-    const SplitterTree& tree = table_.tree;
-    return range > 0 && range < tree.get_range_count() - 1 &&
-           is_row_equal(tree.get_splitter(range - 1), tree.get_splitter(range), table_.layout.get_stride());
+    if (table_.is_counted_range(range - 1)) indexes = count_frequent_record(range, rows, indexes);
+    if (indexes.empty()) return;
+    table_.layout.unpack_rows(rows, buffer_.extend_indexes(indexes), indexes.size(), slice_);
+    write_slice(range, 0, slice_, spec_.get_word_count());
   }
 
   // A record that equals several splitters would overload the range after them, since `net` has no position. Its
-  // copies are counted instead, and each empty range between those splitters outputs a share of the net count.
-  // Returns the indexes of the other rows.
+  // copies are counted instead. Returns the indexes of the other rows.
   std::span<uint32_t> count_frequent_record(size_t range, const Word* rows, std::span<uint32_t> indexes) {
     const size_t stride = table_.layout.get_stride();
     const Word* retraction = table_.tree.get_splitter(range - 1);
     std::vector<Word> insertion(retraction, retraction + stride);
     const RowField& sign_field = table_.layout.get_last_field();
     insertion[sign_field.row_word] |= Word{1} << sign_field.row_shift;
-    uint64_t insertion_count = 0;
-    uint64_t retraction_count = 0;
     size_t other_count = 0;
     for (const uint32_t index : indexes) {
       if (is_row_equal(rows + index * stride, insertion.data(), stride)) {
-        ++insertion_count;
+        ++copy_counts_[range].insertion_count;
       } else if (is_row_equal(rows + index * stride, retraction, stride)) {
-        ++retraction_count;
+        ++copy_counts_[range].retraction_count;
       } else {
         indexes[other_count++] = index;
       }
     }
-    size_t first_range = range - 1;
-    while (is_between_equal_splitters(first_range - 1)) --first_range;
+    return indexes.first(other_count);
+  }
 
-    table_.layout.unpack_rows(retraction, std::array{uint32_t{0}}, 1, slice_);
+  // Sends the counts of `range` to each of the counted ranges before it.
+  void write_copy_counts(size_t range) {
+    size_t first_range = range - 1;
+    while (table_.is_counted_range(first_range - 1)) --first_range;
+    table_.layout.unpack_rows(table_.tree.get_splitter(range - 1), std::array{uint32_t{0}}, 1, slice_);
     std::vector<Word> record(spec_.get_word_count());
     copy_record(slice_, 0, record);
+    const auto [insertion_count, retraction_count] = copy_counts_[range];
     record.append_range(std::array<Word, kCountWordCount>{insertion_count, retraction_count, 0, range - first_range});
     BlockProjection block(record.size());
     for (size_t word = 0; word < record.size(); ++word) block.set_words(word, &record[word]);
@@ -144,85 +124,146 @@ class Router {
     for (Word& share = record[record.size() - 2]; first_range + share < range; ++share) {
       write_slice(first_range + share, kCountedTag, block, record.size());
     }
-    return indexes.first(other_count);
   }
 
   const RoutingTable& table_;
   const SortSpec& spec_;
   SliceWriter& writer_;
-  std::span<Word> sort_scratch_;
   Block slice_;
+  Array<CopyCounts> copy_counts_;  // By range.
   PartitionBuffer buffer_;
-  bool is_prefetched_;
-  uint64_t flush_row_count_;  // The number of routed rows at which the next early flush is due.
-  RecordTotals totals_;
 };
 
-std::vector<std::string> list_filters(std::span<const SortSpec> specs) {
-  return specs | std::views::transform(&SortSpec::where) | std::ranges::to<std::vector>();
-}
-
-void route_thread_share(TaskContext& context, ScanPass& pass, std::span<const SortSpec> specs,
-                        const std::deque<RoutingTable>& tables, const RouteParameters& parameters) {
-  MemoryBudget& budget = context.get_memory();
-  ChunkWriter& output = context.open_output();
-  SliceWriter writer(output);
-  Array<Word> sort_scratch(budget, parameters.sorts_slices ? kSortedRunRowCount : 0);
-  std::deque<Router> routers;
-  for (const RoutingTable& table : tables)
-    routers.emplace_back(budget, table, writer, sort_scratch, parameters.is_prefetched);
-  FilterSet filters(budget, context.get_schema(), list_filters(specs));
-  Block selected(budget, context.get_schema().get_word_count());
-  Array<Word> positions(budget, kMaxBlockRowCount);
-
-  const auto cursor = pass.open_cursor();
-  while (const ScannedBlock* scanned = cursor->read_next_block()) {
-    BlockView& block = *scanned->block;
-    const uint64_t first_position = mix_bits(scanned->segment_id) + scanned->first_row * kPositionIncrement;
-    filters.start_block(block);
-    for (size_t index = 0; index < specs.size(); ++index) {
-      const SortSpec& spec = specs[index];
-      const std::span<const uint16_t> rows = filters.select_rows(index);
-      if (rows.empty()) continue;
-      const bool is_whole_block = rows.size() == block.get_row_count();
-      if (!is_whole_block) {
-        for (const uint32_t word : spec.source_words) {
-          gather_words(block.get_words(word), rows, selected.get_mutable_words(word));
-        }
-      }
-      std::ranges::transform(rows, positions.begin(),
-                             [&](uint16_t row) { return (first_position + row * kPositionIncrement) & kMaxPosition; });
-      BlockProjection records(spec.get_word_count() + 1);
-      records.project_block(is_whole_block ? block : selected, spec.source_words, 0, rows.size());
-      records.set_words(spec.get_word_count(), positions.data());
-      routers[index].route_block(records);
+class RouteThread final : public ScanThread {
+ public:
+  RouteThread(TaskContext& context, const RouteParameters& parameters, const std::deque<RoutingTable>& tables)
+      : sorts_(parameters.sorts),
+        output_(context.open_output()),
+        writer_(output_),
+        selector_(context.get_memory()),
+        selected_(context.get_memory(), context.get_schema().get_word_count()),
+        records_(selected_.get_word_count() + 1),
+        positions_(context.get_memory(), kMaxBlockRowCount) {
+    output_.use_run_buffer(parameters.run_buffer);
+    for (const RoutingTable& table : tables) {
+      routers_.emplace_back(context.get_memory(), table, writer_);
+      totals_.emplace_back(table.sort.window.first_part == 0 ? table.sort.spec.outputs.size() : 0);
     }
   }
-  for (Router& router : routers) router.finish_routing(output);
-}
+
+  void add_block(const ScannedBlock& scanned, ScanFilters& filters) override {
+    size_t first_filter = 0;
+    for (size_t index = 0; index < sorts_.size(); first_filter += sorts_[index++].spec.outputs.size()) {
+      const SortSpec& spec = sorts_[index].spec;
+      const std::span<const uint16_t> rows = selector_.select_rows(spec, filters, first_filter);
+      if (rows.empty()) continue;
+      load_records(spec, *scanned.block, rows);
+      if (!spec.is_net) records_.set_words(spec.get_word_count(), compute_positions(scanned, rows));
+      routers_[index].route_block(records_);
+      add_totals(spec, *scanned.block, filters, first_filter, totals_[index]);
+    }
+  }
+
+  void finish_scan() override {
+    for (Router& router : routers_) router.finish_routing();
+    writer_.finish_chunk();
+    for (size_t index = 0; index < sorts_.size(); ++index) {
+      if (totals_[index].empty()) continue;
+      output_.write_chunk({sorts_[index].spec.get_first_job(), kTotalsPartition}, encode_message(totals_[index]));
+    }
+  }
+
+ private:
+  // Makes records_ the sort records of `rows`.
+  void load_records(const SortSpec& spec, BlockView& block, std::span<const uint16_t> rows) {
+    if (rows.size() == block.get_row_count()) return records_.project_block(block, spec.source_words);
+    for (const uint32_t word : spec.source_words)
+      gather_words(block.get_words(word), rows, selected_.get_mutable_words(word));
+    records_.project_block(selected_, spec.source_words, 0, rows.size());
+  }
+
+  // A row has the same position in every attempt and window, so it always belongs to the same range.
+  const Word* compute_positions(const ScannedBlock& scanned, std::span<const uint16_t> rows) {
+    constexpr size_t kGroupSize = 8;  // A fixed count lets the compiler vectorize; both arrays are padded.
+    const auto first_position =
+        static_cast<uint32_t>(mix_bits(scanned.segment_id) + scanned.first_row * kPositionIncrement);
+    const uint16_t* input = rows.data();
+    Word* output = positions_.data();
+    for (size_t first = 0; first < rows.size(); first += kGroupSize) {
+      for (size_t lane = 0; lane < kGroupSize; ++lane)
+        output[first + lane] = first_position + input[first + lane] * kPositionIncrement;
+    }
+    return output;
+  }
+
+  // On entry, records_ has the rows that any output selects.
+  void add_totals(const SortSpec& spec, BlockView& block, ScanFilters& filters, size_t first_filter,
+                  std::span<RecordTotals> totals) {
+    const size_t routed_count = records_.get_row_count();
+    RecordTotals routed_totals;
+    for (size_t index = 0; index < totals.size(); ++index) {
+      if (filters.count_rows(first_filter + index) < routed_count) continue;
+      if (routed_totals.record_count == 0) routed_totals.add_block(spec, records_);
+      totals[index].add_totals(routed_totals);
+    }
+    for (size_t index = 0; index < totals.size(); ++index) {
+      const size_t count = filters.count_rows(first_filter + index);
+      if (count == 0 || count == routed_count) continue;
+      load_records(spec, block, filters.select_rows(first_filter + index));
+      totals[index].add_block(spec, records_);
+    }
+  }
+
+  std::span<const RoutedSort> sorts_;
+  ChunkWriter& output_;
+  SliceWriter writer_;
+  SortSelector selector_;
+  Block selected_;
+  BlockProjection records_;
+  Array<Word> positions_;
+  std::deque<Router> routers_;
+  std::vector<std::vector<RecordTotals>> totals_;  // By sort, then by output. Only a sort's first window has them.
+};
+
+class RouteConsumer final : public ScanConsumer {
+ public:
+  explicit RouteConsumer(TaskContext& context)
+      : context_(context), parameters_(decode_message<RouteParameters>(context.get_stage_parameters())) {
+    for (const RoutedSort& sort : parameters_.sorts) tables_.emplace_back(context.get_memory(), sort);
+  }
+
+  ScanDeclaration declare_scan() const override {
+    ScanDeclaration declaration;
+    for (const RoutedSort& sort : parameters_.sorts) declare_sort(sort.spec, declaration);
+    return declaration;
+  }
+
+  std::unique_ptr<ScanThread> open_thread(size_t /*thread_index*/) override {
+    return std::make_unique<RouteThread>(context_, parameters_, tables_);
+  }
+
+ private:
+  TaskContext& context_;
+  RouteParameters parameters_;
+  std::deque<RoutingTable> tables_;
+};
 
 }  // namespace
 
-Bytes route_records(TaskContext& context) {
-  const auto parameters = decode_message<RouteParameters>(context.get_stage_parameters());
-  std::vector<SortSpec> specs;
-  std::deque<RoutingTable> tables;
-  for (const RoutedSort& sort : parameters.sorts) {
-    specs.push_back(sort.spec);
-    tables.emplace_back(context.get_memory(), sort);
-  }
-  const auto pass = context.start_pass(BlockKind::kRecords);
-  run_in_parallel(context.get_thread_count(),
-                  [&](size_t) { route_thread_share(context, *pass, specs, tables, parameters); });
-  return {};
+std::unique_ptr<ScanConsumer> create_route_consumer(TaskContext& context) {
+  return std::make_unique<RouteConsumer>(context);
 }
 
 size_t get_route_thread_bytes(const Schema& schema, std::span<const SortSpec> specs) {
-  size_t size = SegmentReader::get_memory_bytes(schema.get_word_count()) + ChunkWriter::kMemoryBytes +
-                FilterSet::get_memory_bytes(schema, list_filters(specs)) + get_block_bytes(schema.get_word_count()) +
-                (kMaxBlockRowCount + kSortedRunRowCount) * sizeof(Word);
-  for (const SortSpec& spec : specs) size += get_block_bytes(spec.get_word_count());
-  return size;
+  ScanDeclaration declaration;
+  for (const SortSpec& spec : specs) declare_sort(spec, declaration);
+  return get_scan_driver_thread_bytes(schema, declaration.filters) + ChunkWriter::kMemoryBytes +
+         SortSelector::kMemoryBytes + get_block_bytes(schema.get_word_count()) + kMaxBlockRowCount * sizeof(Word);
+}
+
+size_t get_router_bytes(const SortSpec& spec, size_t range_count) {
+  return get_block_bytes(spec.get_word_count()) + (spec.is_net ? range_count * sizeof(CopyCounts) : 0) +
+         PartitionBuffer::get_fixed_bytes(RowLayout(spec.list_routing_bounds()).get_stride(), range_count);
 }
 
 }  // namespace tercet

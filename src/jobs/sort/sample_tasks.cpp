@@ -1,13 +1,12 @@
 #include <deque>
-#include <ranges>
 
 #include "base/hash.h"
 #include "base/message.h"
-#include "base/parallel.h"
 #include "jobs/sort/slice_exchange.h"
+#include "jobs/sort/sort_selector.h"
 #include "jobs/sort/tasks.h"
 #include "jobs/task_sorter.h"
-#include "record/filter.h"
+#include "record/codec.h"
 #include "sort/splitters.h"
 
 namespace tercet {
@@ -19,17 +18,18 @@ size_t get_sample_slice_row_count(const SortSpec& spec) {
   return std::min(kSampleSliceRowCount, SliceWriter::get_max_row_count(spec.get_word_count() + 1));
 }
 
-std::vector<std::string> list_filters(const SampleParameters& parameters) {
-  return parameters.sorts | std::views::transform(&SampledSort::spec) | std::views::transform(&SortSpec::where) |
-         std::ranges::to<std::vector>();
+ScanDeclaration declare_sample(const SampleParameters& parameters) {
+  ScanDeclaration declaration{.block_kind = parameters.source};
+  for (const SampledSort& sort : parameters.sorts) declare_sort(sort.spec, declaration);
+  return declaration;
 }
 
 // Samples by position: a hash of the content would select all copies of a record or none.
-class Sampler {
+class Sampler final : public ScanThread {
  public:
   Sampler(TaskContext& context, const SampleParameters& parameters)
       : parameters_(parameters),
-        filters_(context.get_memory(), context.get_schema(), list_filters(parameters)),
+        selector_(context.get_memory()),
         writer_(context.open_output()),
         hashes_(context.get_memory(), kMaxBlockRowCount),
         positions_(context.get_memory(), kMaxBlockRowCount),
@@ -38,26 +38,27 @@ class Sampler {
     for (const SampledSort& sort : parameters.sorts) {
       const size_t word_count = sort.spec.list_routing_bounds().size();
       for (uint32_t tier = 0; tier < sort.tier_rates.size(); ++tier) {
-        const Partition partition{sort.spec.job, tier};
+        const Partition partition = sort.get_partition(tier);
         builders_.emplace_back(context.get_memory(), word_count, get_sample_slice_row_count(sort.spec),
                                [=, this](BlockView& block) { writer_.write_slice(partition, 0, block, word_count); });
       }
     }
   }
-  static constexpr size_t kArrayBytes = kMaxBlockRowCount * (3 * sizeof(Word) + sizeof(uint16_t));
+  static constexpr size_t kArrayBytes =
+      SortSelector::kMemoryBytes + kMaxBlockRowCount * (3 * sizeof(Word) + sizeof(uint16_t));
 
-  void sample_block(const ScannedBlock& scanned) {
+  void add_block(const ScannedBlock& scanned, ScanFilters& filters) override {
     const uint64_t first_position = mix_bits(scanned.segment_id) + scanned.first_row;
     for (size_t row = 0; row < scanned.block->get_row_count(); ++row) {
       const uint64_t hash = mix_bits(first_position + row);
       hashes_[row] = hash >> 1;
       positions_[row] = mix_bits(hash) & kMaxPosition;
     }
-    filters_.start_block(*scanned.block);
     auto builder = builders_.begin();
-    for (size_t index = 0; index < parameters_.sorts.size(); ++index) {
-      const SampledSort& sort = parameters_.sorts[index];
-      const std::span<const uint16_t> selected_rows = filters_.select_rows(index);
+    size_t first_filter = 0;
+    for (const SampledSort& sort : parameters_.sorts) {
+      const std::span<const uint16_t> selected_rows = selector_.select_rows(sort.spec, filters, first_filter);
+      first_filter += sort.spec.outputs.size();
       uint64_t begin_hash = 0;
       for (const double rate : sort.tier_rates) {
         const auto end_hash = static_cast<uint64_t>(rate * 0x1p63);
@@ -73,7 +74,7 @@ class Sampler {
     }
   }
 
-  void finish_sample() {
+  void finish_scan() override {
     for (BlockBuilder& builder : builders_) builder.flush_rows();
     writer_.finish_chunk();
   }
@@ -89,7 +90,7 @@ class Sampler {
   }
 
   const SampleParameters& parameters_;
-  FilterSet filters_;
+  SortSelector selector_;
   SliceWriter writer_;
   Array<uint64_t> hashes_;
   Array<Word> positions_;
@@ -98,9 +99,59 @@ class Sampler {
   std::deque<BlockBuilder> builders_;  // By sort, then by tier.
 };
 
+class SampleConsumer final : public ScanConsumer {
+ public:
+  explicit SampleConsumer(TaskContext& context)
+      : context_(context), parameters_(decode_message<SampleParameters>(context.get_stage_parameters())) {}
+
+  ScanDeclaration declare_scan() const override { return declare_sample(parameters_); }
+  std::unique_ptr<ScanThread> open_thread(size_t /*thread_index*/) override {
+    return std::make_unique<Sampler>(context_, parameters_);
+  }
+
+ private:
+  TaskContext& context_;
+  SampleParameters parameters_;
+};
+
+// Estimates the encoded size of rows from the sorted sample. It varies with the key: IPv6 flows are the larger ones.
+class RowSizeEstimator {
+ public:
+  explicit RowSizeEstimator(const SortSpec& spec) : spec_(spec) {}
+
+  void add_block(BlockView& block) {
+    std::array<uint8_t, get_max_encoded_size(kSampleSliceRowCount) + kArrayPaddingBytes> encoded;
+    for (size_t first_row = 0; first_row < block.get_row_count(); first_row += kSampleSliceRowCount) {
+      const size_t row_count = std::min(kSampleSliceRowCount, block.get_row_count() - first_row);
+      size_t size = 0;
+      for (size_t word = 0; word < spec_.get_word_count(); ++word) {
+        size += encode_words({block.get_words(word) + first_row, row_count}, encoded.data());
+      }
+      total_bytes_ += size;
+      if (2 * row_count >= kSampleSliceRowCount) max_row_bytes_ = std::max(max_row_bytes_, 1.0 * size / row_count);
+    }
+  }
+
+  void estimate_row_bytes(SortShape& shape) const {
+    const double packed_bytes = RowLayout(spec_.bounds).get_stride() * sizeof(Word);
+    shape.mean_row_bytes =
+        std::min((kUnsortedSizeRatio * total_bytes_ + packed_bytes) / (shape.sample_count + 1), packed_bytes);
+    shape.max_row_bytes = std::clamp(kUnsortedSizeRatio * max_row_bytes_, shape.mean_row_bytes, packed_bytes);
+  }
+
+ private:
+  // The rows of a shuffled slice are in scan order.
+  static constexpr double kUnsortedSizeRatio = 1.1;
+
+  const SortSpec& spec_;
+  uint64_t total_bytes_ = 0;
+  double max_row_bytes_ = 0;
+};
+
 uint64_t read_sample_tier(TaskContext& context, const SplitterParameters& parameters, uint32_t tier, Block& block,
                           ExternalSorter& sorter) {
-  const PartitionRange range{parameters.sort.spec.job, tier, tier + 1};
+  const auto [job, index] = parameters.sort.get_partition(tier);
+  const PartitionRange range{job, index, index + 1};
   const auto reader = context.open_input(parameters.sample_stage, {&range, 1});
   uint64_t count = 0;
   while (const Chunk* chunk = reader->read_next_chunk()) {
@@ -114,21 +165,13 @@ uint64_t read_sample_tier(TaskContext& context, const SplitterParameters& parame
 
 }  // namespace
 
-Bytes sample_records(TaskContext& context) {
-  const auto parameters = decode_message<SampleParameters>(context.get_stage_parameters());
-  const auto pass = context.start_pass(parameters.source);
-  run_in_parallel(context.get_thread_count(), [&](size_t) {
-    Sampler sampler(context, parameters);
-    const auto cursor = pass->open_cursor();
-    while (const ScannedBlock* scanned = cursor->read_next_block()) sampler.sample_block(*scanned);
-    sampler.finish_sample();
-  });
-  return {};
+std::unique_ptr<ScanConsumer> create_sample_consumer(TaskContext& context) {
+  return std::make_unique<SampleConsumer>(context);
 }
 
 size_t get_sample_thread_bytes(const Schema& schema, const SampleParameters& parameters) {
-  size_t size = SegmentReader::get_memory_bytes(schema.get_word_count()) + ChunkWriter::kMemoryBytes +
-                FilterSet::get_memory_bytes(schema, list_filters(parameters)) + Sampler::kArrayBytes;
+  size_t size = get_scan_driver_thread_bytes(schema, declare_sample(parameters).filters) + ChunkWriter::kMemoryBytes +
+                Sampler::kArrayBytes;
   for (const SampledSort& sort : parameters.sorts) {
     size += sort.tier_rates.size() *
             BlockBuilder::get_memory_bytes(sort.spec.get_word_count() + 1, get_sample_slice_row_count(sort.spec));
@@ -142,26 +185,29 @@ Bytes choose_splitters(TaskContext& context) {
   MemoryBudget& budget = context.get_memory();
   const std::vector<WordBounds> bounds = spec.list_routing_bounds();
   const size_t sorter_bytes = budget.get_available_bytes() - get_splitter_task_bytes(spec, parameters.policy);
-  const auto sorter = create_task_sorter(context, spec.job, bounds, 0, sorter_bytes);
+  const auto sorter = create_task_sorter(context, spec.get_first_job(), bounds, 0, sorter_bytes);
   Block block(budget, bounds.size());
 
   SplitterReport report;
-  uint64_t sample_count = 0;
+  uint64_t& sample_count = report.shape.sample_count;
   for (uint32_t tier = 0; tier < tier_rates.size(); ++tier) {
     sample_count += read_sample_tier(context, parameters, tier, block, *sorter);
-    report.estimated_row_count =
+    report.shape.row_count =
         static_cast<uint64_t>(static_cast<double>(sample_count) / tier_rates[tier] * parameters.records_per_source_row);
-    if (2 * sample_count >= parameters.policy.choose_sample_count(report.estimated_row_count)) break;
+    if (2 * sample_count >= parameters.policy.choose_sample_count(report.shape.row_count)) break;
   }
 
-  RangeCounts& counts = report.counts;
-  counts = parameters.policy.choose_range_counts(report.estimated_row_count);
+  RangeCounts& counts = report.shape.counts;
+  counts = parameters.policy.choose_range_counts(report.shape.row_count);
   const auto halve_range_count = [&] {
     (counts.ranges_per_part > 1 ? counts.ranges_per_part : counts.part_count) /= 2;
   };
   while (counts.get_range_count() > std::max<uint64_t>(sample_count, 1)) halve_range_count();
   const RowLayout layout(bounds);
-  const Array<Word> splitters = select_splitters(budget, layout, *sorter, sample_count, counts.get_range_count());
+  RowSizeEstimator sizes(spec);
+  const Array<Word> splitters = select_splitters(budget, layout, *sorter, sample_count, counts.get_range_count(),
+                                                 std::bind_front(&RowSizeEstimator::add_block, &sizes));
+  sizes.estimate_row_bytes(report.shape);
   while (true) {
     report.splitters = encode_splitters(budget, splitters, layout.get_stride(), counts.get_range_count());
     if (report.splitters.size() <= parameters.max_splitter_bytes || counts.get_range_count() == 1) break;

@@ -1,12 +1,12 @@
-// journal/sort-ranges.md has the measurements behind the constants.
+// journal/sort-ranges.md and journal/shuffle-write-once.md have the measurements behind the constants.
 #include "jobs/sort/sizing.h"
 
 #include <cmath>
-#include <numeric>
 
 #include "base/failpoint.h"
 #include "base/message.h"
 #include "base/units.h"
+#include "exchange/run_buffer.h"
 #include "planning/time_estimate.h"
 #include "sort/partition_buffer.h"
 #include "sort/slice_store.h"
@@ -17,152 +17,192 @@ namespace {
 
 // A range of this size is sorted within the L2 cache.
 constexpr size_t kRangeBytes = 768 * kKiB;
-// The codec has a cost per slice, so ranges grow until each gets this many rows from a flush of a partition buffer.
-constexpr uint64_t kPreferredSliceRowCount = 512;
+constexpr size_t kRefinedRangeBytes = 4 * kMiB;
 // Slices shrink to this size before a range is allowed to exceed the sorter's memory.
 constexpr uint64_t kMinSliceRowCount = 64;
+constexpr size_t kSliceOverheadBytesPerWord = 8;
 // In packed rows. Short tasks balance the threads, are cheap to retry, and let the export start early.
 constexpr size_t kPartBytes = 32 * kMiB;
-constexpr size_t kMaxRouteBufferBytes = 256 * kMiB;  // Per thread.
-constexpr size_t kMinRouteBufferBytes = 1 * kMiB;    // Per thread.
-constexpr uint64_t kMinBufferRowCount = 128;         // Per sort.
-constexpr uint64_t kMinRowsPerThread = 65536;
-// Rows can be prefetched only after their flush, so such a scan flushes this often unless its slices would be small.
-constexpr uint64_t kPrefetchedFlushRowCount = 1'000'000;
+// Parts grow beyond that until a disk read has 256 KiB, with a margin for the sorts that share the scan.
+constexpr double kExtentBytes = 320 * kKiB;
+constexpr uint64_t kMinPartsPerWindow = 4;
+// Of the memory of a part's thread.
+constexpr double kMaxSorterShare = 0.3;
 // Without a position, a record with just under two ranges' worth of copies still goes to one range.
 constexpr uint32_t kMinNetRangesPerWorker = 8;
 // A request with a TLS handshake takes as much CPU as sorting and exporting about 5,000 rows.
 constexpr uint64_t kMinRowsPerHandshake = 8192;
 constexpr size_t kMaxSampleBytes = 512 * kMiB;  // In packed rows.
-// The splitters of one sort take at most this fraction of a worker's task memory.
+// The splitters of one sort take at most this fraction of a worker's task memory, and their tree the second.
 constexpr size_t kSplitterMemoryDivisor = 12;
+constexpr size_t kTreeMemoryDivisor = 8;
+// The parts' reports may exceed the parameter limit on machines so large that they take this fraction of a cap.
+constexpr size_t kReportMemoryDivisor = 1024;
 // Below this size a filtered sort samples the records themselves, which takes a few milliseconds.
 constexpr uint64_t kMaxScannedSampleRecordCount = 4'000'000;
 constexpr size_t kFilteredTierCount = 3;
 constexpr double kTierRateFactor = 8;
-// Allow for sampling error in the sizes of ranges and parts.
+// Before the sample exists, this allows for its error and for regions of the keys with larger rows.
 constexpr double kSizeMargin = 1.35;
-constexpr uint64_t kMaxRangeSizeFactor = 3;
+// An estimate from a small sample can be far too low.
+constexpr uint64_t kMinPlannedRowCount = 4096;
 
-// Sorting a slice takes kSliceSortSeconds per row, and saves about kSliceSortSavedBytes per row.
-bool should_sort_slices(const ClusterProfile& cluster) {
-  constexpr double kSliceSortSeconds = 35e-9;
-  constexpr double kSliceSortSavedBytes = 2.2;
-  if (evaluate_failpoint("sort.force_slow_link")) return true;
-  return !cluster.is_single_host &&
-         kSliceSortSavedBytes / cluster.network_bytes_per_second > kSliceSortSeconds / cluster.thread_count;
+// Returns a bound on the rows of one of `divisor` equal shares of the sample, which holds with probability 0.9999.
+uint64_t bound_row_count(const SortShape& shape, size_t divisor) {
+  const double sample_count = std::max(static_cast<double>(shape.sample_count) / static_cast<double>(divisor), 1.0);
+  const double margin = 1 + 4 / std::sqrt(sample_count) + 5 / sample_count;
+  return std::max(static_cast<uint64_t>(margin * static_cast<double>(shape.row_count)), kMinPlannedRowCount) / divisor +
+         1;
 }
 
-// On loopback a copy only adds CPU time. A small worker has too few prefetch threads to keep a link busy.
-bool can_prefetch(const ClusterProfile& cluster) {
-  constexpr uint64_t kMinMemoryCapBytes = 512 * kMiB;
-  if (evaluate_failpoint("sort.force_prefetch")) return true;
-  return !cluster.is_single_host && cluster.memory_cap_bytes >= kMinMemoryCapBytes;
+size_t get_min_part_bytes(const Schema& schema, const SortSpec& spec) {
+  return get_part_task_bytes(schema, spec, 1, 0) + 2 * ExternalSorter::get_min_memory_bytes(spec.get_word_count()) +
+         SliceStore::kMinMemoryBytes;
 }
 
-size_t get_routing_stride(const SortSpec& spec) { return RowLayout(spec.list_routing_bounds()).get_stride(); }
-
-size_t get_min_part_buffer_bytes(const SortSpec& spec) {
-  return 2 * ExternalSorter::get_min_memory_bytes(spec.get_word_count()) + SliceStore::kMinMemoryBytes;
-}
-
-uint32_t choose_scan_thread_count(uint64_t row_count, size_t min_thread_bytes, size_t memory_bytes,
-                                  const ClusterProfile& cluster) {
-  return std::min<uint64_t>({cluster.thread_count, memory_bytes / min_thread_bytes,
-                             1 + row_count / cluster.worker_count / kMinRowsPerThread});
+// Returns the expected number of outputs that take a record.
+double estimate_output_multiple(const SortSpec& spec) {
+  if (!spec.has_different_filters()) return static_cast<double>(spec.outputs.size());
+  double multiple = 0;
+  for (const SortOutput& output : spec.outputs) multiple += output.where.empty() ? 1 : kAssumedSelectivity;
+  return std::max(multiple, 1.0);
 }
 
 }  // namespace
 
 size_t SortSizing::get_min_task_bytes(const SortSpec& spec, const Schema& schema) {
-  const size_t scan_bytes =
-      std::max(get_route_thread_bytes(schema, {&spec, 1}) + kMinRouteBufferBytes,
-               get_sample_thread_bytes(schema, {.sorts = {{spec, std::vector<double>(kFilteredTierCount)}}}));
-  return std::max(scan_bytes, get_part_task_bytes(spec) + get_min_part_buffer_bytes(spec)) * 3 / 2;
+  const size_t route_bytes =
+      get_route_thread_bytes(schema, {&spec, 1}) + get_router_bytes(spec, 1) + RunBuffer::get_min_memory_bytes(1);
+  const size_t sample_bytes =
+      get_sample_thread_bytes(schema, {.sorts = {{spec, std::vector<double>(kFilteredTierCount)}}});
+  return std::max({route_bytes, sample_bytes, get_min_part_bytes(schema, spec)}) * 3 / 2;
 }
 
-SortSizing::SortSizing(SortSpec spec, const DatasetProfile& dataset, const ClusterProfile& cluster)
+SortSizing::SortSizing(SortSpec spec, bool has_filter, double scanned_share, const DatasetProfile& dataset,
+                       const ClusterProfile& cluster)
     : spec_(std::move(spec)),
-      schema_(dataset.schema),
-      record_count_(dataset.record_count),
-      stored_bytes_(static_cast<double>(dataset.stored_bytes)),
+      has_filter_(has_filter),
+      dataset_{
+          .schema = dataset.schema,
+          .record_count = static_cast<uint64_t>(std::ceil(scanned_share * static_cast<double>(dataset.record_count))),
+          .stored_bytes = static_cast<uint64_t>(scanned_share * static_cast<double>(dataset.stored_bytes))},
       cluster_(cluster),
-      routing_stride_(get_routing_stride(spec_)),
-      sorter_bytes_per_row_(ExternalSorter::get_memory_bytes(spec_.bounds, 1) -
-                            ExternalSorter::get_memory_bytes(spec_.bounds, 0)) {
-  const size_t packed_bytes_per_row = routing_stride_ * sizeof(Word);
-  encoded_bytes_per_row_ = std::clamp(stored_bytes_ / static_cast<double>(std::max<uint64_t>(record_count_, 1)), 1.0,
-                                      static_cast<double>(packed_bytes_per_row));
-
-  const size_t fixed_bytes = get_part_task_bytes(spec_);
-  const size_t task_bytes =
-      std::max(cluster.task_memory_bytes / cluster.thread_count, fixed_bytes + get_min_part_buffer_bytes(spec_));
-  part_buffer_bytes_ = task_bytes - fixed_bytes;
-  const size_t row_bytes =
-      part_buffer_bytes_ - ExternalSorter::get_min_memory_bytes(spec_.get_word_count()) - SliceStore::kMinMemoryBytes;
-  const auto sorter_row_count = static_cast<uint64_t>(
-      static_cast<double>(std::min(row_bytes / sorter_bytes_per_row_, ExternalSorter::kMaxRowCapacity)) / kSizeMargin);
-
+      packed_row_bytes_(RowLayout(spec_.list_routing_bounds()).get_stride() * sizeof(Word)),
+      sorter_row_bytes_(ExternalSorter::get_memory_bytes(spec_.bounds, 1) -
+                        ExternalSorter::get_memory_bytes(spec_.bounds, 0)),
+      encoded_row_bytes_(std::clamp(
+          static_cast<double>(dataset.stored_bytes) / static_cast<double>(std::max<uint64_t>(dataset.record_count, 1)),
+          1.0, static_cast<double>(packed_row_bytes_))) {
+  const size_t tree_range_bytes = SplitterTree::get_memory_bytes(packed_row_bytes_ / sizeof(Word), 1);
+  const uint64_t max_report_bytes =
+      std::max(cluster.max_parameter_bytes, cluster.memory_cap_bytes / kReportMemoryDivisor);
   policy_.worker_count = cluster.worker_count;
-  policy_.slot_count = cluster.worker_count * (cluster.task_memory_bytes / task_bytes);
   policy_.max_range_count =
-      std::clamp<size_t>(cluster.task_memory_bytes / kSplitterMemoryDivisor / packed_bytes_per_row, 1, kMaxRangeCount);
-  policy_.max_range_count = std::min<size_t>(
-      policy_.max_range_count, cluster.task_memory_bytes / 4 / SplitterTree::get_memory_bytes(routing_stride_, 1));
+      std::clamp<size_t>(std::min(cluster.task_memory_bytes / kSplitterMemoryDivisor / packed_row_bytes_,
+                                  cluster.task_memory_bytes / kTreeMemoryDivisor / tree_range_bytes),
+                         1, kMaxRangeCount);
   policy_.max_part_count =
-      std::clamp<uint64_t>(cluster.max_parameter_bytes / get_max_part_report_size(spec_), 1, policy_.max_range_count);
-  policy_.rows_per_range = choose_rows_per_range(sorter_row_count);
-  // If ranges need a merge anyway, storing their slices first would only add a pass.
-  policy_.max_ranges_per_part = policy_.rows_per_range > sorter_row_count ? 1 : SliceStore::kMaxRangeCount;
+      std::clamp<uint64_t>(max_report_bytes / get_max_part_report_size(spec_), 1, policy_.max_range_count);
+  policy_.rows_per_range = choose_rows_per_range();
+  // A range that exceeds a sorter is divided again or merged, and that is better done once for the whole part.
+  policy_.max_ranges_per_part = policy_.rows_per_range > count_max_sorter_rows() ? 1 : SliceStore::kMaxRangeCount;
   policy_.min_ranges_per_worker = spec_.is_net ? kMinNetRangesPerWorker : 1;
-  const size_t store_bytes = row_bytes - std::min(row_bytes, 2 * policy_.rows_per_range * sorter_bytes_per_row_);
-  const auto store_row_count =
-      static_cast<uint64_t>(static_cast<double>(store_bytes) / encoded_bytes_per_row_ / kSizeMargin);
-  policy_.rows_per_part =
-      std::max(policy_.rows_per_range, std::min(store_row_count, kPartBytes / packed_bytes_per_row));
+  policy_.rows_per_part = choose_rows_per_part();
+  const size_t part_bytes =
+      std::max(get_part_share_bytes(1),
+               static_cast<size_t>(2 * encoded_row_bytes_ * static_cast<double>(policy_.rows_per_part)));
+  policy_.slot_count =
+      cluster.worker_count * std::clamp<size_t>(cluster.task_memory_bytes / part_bytes, 1, cluster.thread_count);
   policy_.rows_per_memory_cap =
-      static_cast<uint64_t>(static_cast<double>(cluster.memory_cap_bytes) / encoded_bytes_per_row_);
+      static_cast<uint64_t>(static_cast<double>(cluster.memory_cap_bytes) / encoded_row_bytes_);
   if (needs_handshakes(cluster)) policy_.min_rows_per_request = kMinRowsPerHandshake;
-  policy_.max_sample_count = kMaxSampleBytes / packed_bytes_per_row;
-  policy_.max_range_count = std::min<uint64_t>(
-      policy_.max_range_count, 2 * policy_.choose_range_counts(record_count_).get_range_count() + cluster.worker_count);
+  policy_.max_sample_count = kMaxSampleBytes / packed_row_bytes_;
+  if (evaluate_failpoint("sort.force_refinement")) policy_.max_ranges_per_part = policy_.min_ranges_per_worker = 1;
+  policy_.max_range_count =
+      std::min<uint64_t>(policy_.max_range_count, 2 * estimate_shape().counts.get_range_count() + cluster.worker_count +
+                                                      kMaxWindowCount * kMinPartsPerWindow);
   policy_.max_part_count = std::min(policy_.max_part_count, policy_.max_range_count);
 }
 
-uint64_t SortSizing::choose_rows_per_range(uint64_t sorter_row_count) const {
-  const size_t thread_bytes = cluster_.task_memory_bytes / cluster_.thread_count;
-  const size_t buffer_bytes =
-      std::clamp(thread_bytes - std::min(thread_bytes, get_route_thread_bytes(schema_, {&spec_, 1})),
-                 kMinRouteBufferBytes, kMaxRouteBufferBytes);
-  const uint64_t rows_per_worker = record_count_ / cluster_.worker_count;
-  const uint64_t rows_per_flush =
-      std::min(buffer_bytes / PartitionBuffer::get_bytes_per_row(routing_stride_),
-               std::max(rows_per_worker / cluster_.thread_count, std::min(rows_per_worker, kMinRowsPerThread)));
-  const auto count_flushes = [&](uint64_t row_count) { return record_count_ / std::max<uint64_t>(row_count, 1); };
-  const uint64_t flush_count = count_flushes(rows_per_flush);
-  const uint64_t preferred_flush_count =
-      std::max(flush_count, can_prefetch(cluster_) ? count_flushes(kPrefetchedFlushRowCount) : 0);
-  const uint64_t preferred_row_count =
-      std::max(kRangeBytes / sorter_bytes_per_row_, preferred_flush_count * kPreferredSliceRowCount);
-  return std::max({std::min(preferred_row_count, sorter_row_count), flush_count * kMinSliceRowCount,
-                   divide_rounding_up(record_count_, policy_.max_range_count), uint64_t{1}});
+void SortSizing::limit_part_size(double window_bytes) {
+  const double row_count = window_bytes / kMinPartsPerWindow / (kSizeMargin * encoded_row_bytes_);
+  policy_.rows_per_part = static_cast<uint64_t>(std::clamp(row_count, 1.0, static_cast<double>(policy_.rows_per_part)));
 }
 
-double SortSizing::estimate_shuffle_bytes(uint64_t row_count) const {
-  return static_cast<double>(row_count) * encoded_bytes_per_row_;
+// One share more than the threads lets one task receive its input while the others compute.
+size_t SortSizing::get_part_share_bytes(size_t thread_count) const {
+  return std::max(cluster_.task_memory_bytes * thread_count / (cluster_.thread_count + 1),
+                  get_min_part_bytes(dataset_.schema, spec_) * 3 / 2);
+}
+
+uint64_t SortSizing::count_max_sorter_rows() const {
+  const size_t buffer_bytes = get_part_share_bytes(1) - get_min_part_bytes(dataset_.schema, spec_);
+  return std::min(static_cast<uint64_t>(kMaxSorterShare / kSizeMargin * static_cast<double>(buffer_bytes)) /
+                      sorter_row_bytes_,
+                  ExternalSorter::kMaxRowCapacity / 2) +
+         1;
+}
+
+RouteBuffers SortSizing::get_route_buffers() const {
+  const size_t thread_bytes = get_route_thread_bytes(dataset_.schema, {&spec_, 1}) + get_router_bytes(spec_, 1);
+  return choose_route_buffers(std::min(cluster_.thread_count * thread_bytes, cluster_.task_memory_bytes / 2), cluster_);
+}
+
+double SortSizing::estimate_slice_row_count(size_t range_count) const {
+  const size_t row_capacity = get_route_buffers().partition_bytes / cluster_.thread_count /
+                              PartitionBuffer::get_bytes_per_row(packed_row_bytes_ / sizeof(Word));
+  const uint64_t worker_row_count = dataset_.record_count / cluster_.worker_count + 1;
+  const uint64_t thread_row_count =
+      std::max(worker_row_count / cluster_.thread_count, std::min(worker_row_count, kMinRowsPerThread));
+  return std::min(PartitionBuffer::estimate_sink_row_count(row_capacity + 1, range_count),
+                  static_cast<double>(thread_row_count) / static_cast<double>(range_count));
+}
+
+double SortSizing::estimate_run_count(double shuffle_bytes) const {
+  const size_t buffer_bytes = RunBuffer::get_min_memory_bytes(0) + get_route_buffers().run_bytes;
+  return cluster_.worker_count + shuffle_bytes / RunBuffer::estimate_run_bytes(buffer_bytes, 0);
+}
+
+uint64_t SortSizing::choose_rows_per_range() const {
+  const double slices_per_range = static_cast<double>(dataset_.record_count) / estimate_slice_row_count(1);
+  const auto count_range_rows = [&](uint64_t slice_row_count) {
+    return static_cast<uint64_t>(slices_per_range * static_cast<double>(slice_row_count));
+  };
+  const uint64_t preferred_row_count =
+      std::max(kRangeBytes / sorter_row_bytes_, count_range_rows(kPreferredSliceRowCount));
+  return std::max({std::min(preferred_row_count, count_max_sorter_rows()), count_range_rows(kMinSliceRowCount),
+                   divide_rounding_up(dataset_.record_count, policy_.max_range_count), uint64_t{1}});
+}
+
+uint64_t SortSizing::choose_rows_per_part() const {
+  const double sorter_bytes =
+      kSizeMargin * static_cast<double>(std::min(policy_.rows_per_range, count_max_sorter_rows()) * sorter_row_bytes_);
+  const double thread_bytes = sorter_bytes + static_cast<double>(get_min_part_bytes(dataset_.schema, spec_));
+  const auto count_fitting_rows = [&](size_t thread_count) {
+    return (static_cast<double>(get_part_share_bytes(thread_count)) -
+            static_cast<double>(thread_count) * thread_bytes) /
+           (encoded_row_bytes_ * (kSizeMargin + kSortedSizeRatio * estimate_output_multiple(spec_)));
+  };
+  const double preferred_row_count = static_cast<double>(kPartBytes) / static_cast<double>(packed_row_bytes_);
+  const double extent_row_count = kExtentBytes / encoded_row_bytes_ *
+                                  estimate_run_count(encoded_row_bytes_ * static_cast<double>(dataset_.record_count));
+  const double row_count =
+      std::max({std::min(preferred_row_count, count_fitting_rows(1)),
+                std::min(extent_row_count, count_fitting_rows(std::max(cluster_.thread_count / 2, 1U))), 1.0});
+  return std::max(policy_.rows_per_range, static_cast<uint64_t>(row_count));
 }
 
 bool SortSizing::needs_record_sample() const {
-  return record_count_ / kSampleInterval < policy_.choose_sample_count(record_count_) ||
-         (!spec_.where.empty() && record_count_ <= kMaxScannedSampleRecordCount);
+  return dataset_.record_count / kSampleInterval < policy_.count_required_samples(dataset_.record_count) ||
+         (has_filter_ && dataset_.record_count <= kMaxScannedSampleRecordCount);
 }
 
 SampledSort SortSizing::plan_sample(BlockKind source) const {
-  const uint64_t source_row_count = std::max<uint64_t>(record_count_ / get_records_per_source_row(source), 1);
+  const uint64_t source_row_count = std::max<uint64_t>(dataset_.record_count / get_records_per_source_row(source), 1);
   const double rate =
-      static_cast<double>(policy_.choose_sample_count(record_count_)) / static_cast<double>(source_row_count);
+      static_cast<double>(policy_.choose_sample_count(dataset_.record_count)) / static_cast<double>(source_row_count);
   SampledSort sort{spec_, {std::min(rate, 1.0)}};
-  while (!spec_.where.empty() && sort.tier_rates.size() < kFilteredTierCount && sort.tier_rates.back() < 1) {
+  while (has_filter_ && sort.tier_rates.size() < kFilteredTierCount && sort.tier_rates.back() < 1) {
     sort.tier_rates.push_back(std::min(sort.tier_rates.back() * kTierRateFactor, 1.0));
   }
   return sort;
@@ -170,134 +210,144 @@ SampledSort SortSizing::plan_sample(BlockKind source) const {
 
 size_t SortSizing::get_splitter_stage_bytes() const {
   // A further tier is read when the sample has less than half the required size.
-  const double factor = spec_.where.empty() ? kSizeMargin : kTierRateFactor / 2;
+  const double factor = has_filter_ ? kTierRateFactor / 2 : kSizeMargin;
   const auto row_count =
-      static_cast<uint64_t>(factor * static_cast<double>(policy_.choose_sample_count(record_count_)));
+      static_cast<uint64_t>(factor * static_cast<double>(policy_.choose_sample_count(dataset_.record_count)));
   const size_t sorter_bytes =
-      ExternalSorter::get_memory_bytes(spec_.list_routing_bounds(), std::min(row_count, record_count_));
+      ExternalSorter::get_memory_bytes(spec_.list_routing_bounds(), std::min(row_count, dataset_.record_count));
   return std::min(cluster_.task_memory_bytes, get_splitter_task_bytes(spec_, policy_) + sorter_bytes);
 }
 
-StageSpec SortSizing::plan_part_stage(StageId route_stage, RangeCounts counts, uint64_t row_count) const {
-  PartParameters parameters{.route_stage = route_stage, .spec = spec_, .range_count = counts.ranges_per_part};
-  // An estimate from a small sample can be far too low.
-  row_count = std::max(row_count, std::min(record_count_, kMinRowsPerThread / 16));
-  const uint64_t rows_per_range = divide_rounding_up(row_count, counts.get_range_count());
-  const auto get_sorter_bytes = [&](uint64_t factor) {
-    return ExternalSorter::get_memory_bytes(spec_.bounds, std::min(record_count_, factor * rows_per_range));
-  };
-  size_t buffer_bytes = part_buffer_bytes_;
-  if (counts.ranges_per_part > 1) {
-    const uint64_t rows_per_part = row_count / counts.part_count;
-    const size_t fixed_bytes = SliceStore::kMinMemoryBytes + get_sorter_bytes(2);
-    // With two tasks per thread, one computes while the other waits for the network or the disk.
-    const size_t halved_bytes = (buffer_bytes - std::min(buffer_bytes, get_part_task_bytes(spec_))) / 2;
-    if (fixed_bytes + static_cast<size_t>(kSizeMargin * estimate_shuffle_bytes(rows_per_part)) <= halved_bytes) {
-      buffer_bytes = halved_bytes;
-    }
-    parameters.store_bytes =
-        SliceStore::kMinMemoryBytes + std::min<size_t>(2 * rows_per_part * routing_stride_ * sizeof(Word),
-                                                       buffer_bytes - std::min(buffer_bytes, fixed_bytes));
-  }
-  parameters.sorter_bytes = std::min(get_sorter_bytes(kMaxRangeSizeFactor), buffer_bytes - parameters.store_bytes);
-  return {.function = "sort.part",
-          .parameters = encode_message(parameters),
-          .memory_bytes = get_part_task_bytes(spec_) + parameters.sorter_bytes + parameters.store_bytes};
+size_t SortSizing::estimate_store_bytes(const SortShape& shape) const {
+  const double slice_row_count =
+      std::max(1.0, std::min(estimate_slice_row_count(shape.counts.get_range_count()),
+                             static_cast<double>(shape.row_count) /
+                                 static_cast<double>(shape.counts.get_range_count() * cluster_.worker_count *
+                                                     cluster_.thread_count)));
+  const double row_bytes =
+      shape.max_row_bytes + static_cast<double>(kSliceOverheadBytesPerWord * spec_.get_word_count()) / slice_row_count;
+  const uint64_t row_count = std::min(bound_row_count(shape, shape.counts.part_count), dataset_.record_count);
+  return SliceStore::get_memory_bytes(static_cast<size_t>(row_bytes * static_cast<double>(row_count)));
 }
 
-JobEstimate SortSizing::estimate_job() const {
-  const RangeCounts counts = policy_.choose_range_counts(record_count_);
-  const uint64_t sample_count = std::min(record_count_, policy_.choose_sample_count(record_count_));
-  const double shuffle_bytes = estimate_shuffle_bytes(record_count_);
-  const double part_bytes = shuffle_bytes / counts.part_count;
-  const bool is_merged = policy_.max_ranges_per_part == 1;
-  const bool is_spilled = is_merged || record_count_ / counts.part_count > 2 * policy_.rows_per_part;
-  const double seconds_per_row = cpu_cost::kSortScanPerWord * static_cast<double>(schema_.get_word_count()) +
-                                 cpu_cost::kSortPerRow +
-                                 (cpu_cost::kSortPerWord + (is_merged ? cpu_cost::kSortMergePerWord : 0)) *
-                                     static_cast<double>(spec_.get_word_count());
+StageSpec SortSizing::plan_part_stage(PartParameters parameters, const SortShape& shape) const {
+  parameters.range_count = shape.counts.ranges_per_part;
+  parameters.store_bytes = estimate_store_bytes(shape);
+  parameters.expected_row_count = shape.row_count / shape.counts.part_count;
+  uint64_t range_row_count = std::min(bound_row_count(shape, shape.counts.get_range_count()), dataset_.record_count);
+  if (parameters.range_count == 1 &&
+      (parameters.expected_row_count > 2 * count_max_sorter_rows() || evaluate_failpoint("sort.force_refinement"))) {
+    const uint64_t preferred_row_count = std::min(kRefinedRangeBytes / sorter_row_bytes_, count_max_sorter_rows());
+    parameters.refined_range_count = std::clamp<uint64_t>(
+        divide_rounding_up(parameters.expected_row_count, preferred_row_count), 2, SliceStore::kMaxRangeCount);
+    // The sorter's memory first serves as a partition buffer.
+    range_row_count =
+        std::max(2 * parameters.expected_row_count / parameters.refined_range_count,
+                 std::min(kPreferredSliceRowCount * parameters.refined_range_count, count_max_sorter_rows()));
+  }
+  parameters.sorter_bytes = ExternalSorter::get_memory_bytes(spec_.bounds, range_row_count);
 
-  JobEstimate estimate{.plan_name = "sample, route", .planned_rounds = 2, .full_shuffle_count = 1};
+  // A task that takes the memory of several threads does their work too.
+  const double output_bytes = estimate_output_multiple(spec_) * static_cast<double>(shape.estimate_part_bytes());
+  const double share_count =
+      (static_cast<double>(parameters.store_bytes) + output_bytes) / static_cast<double>(get_part_share_bytes(1));
+  uint32_t thread_count =
+      std::min({static_cast<uint32_t>(std::clamp<double>(std::round(share_count), 1, cluster_.thread_count)),
+                std::max(parameters.range_count, parameters.refined_range_count)});
+  if (evaluate_failpoint("sort.force_threads")) thread_count = cluster_.thread_count;
+  const auto get_task_bytes = [&] {
+    return get_part_task_bytes(dataset_.schema, spec_, thread_count, parameters.refined_range_count) +
+           thread_count * parameters.sorter_bytes + parameters.store_bytes;
+  };
+  while (thread_count > 1 && get_task_bytes() > cluster_.task_memory_bytes) --thread_count;
+  if (get_task_bytes() > cluster_.task_memory_bytes) {
+    // The part spills whatever it gets. A single range is then merged, since storing it first would only add a pass.
+    parameters.refined_range_count = 0;
+    const size_t task_bytes = std::max(cluster_.task_memory_bytes / cluster_.thread_count, get_part_share_bytes(1));
+    const size_t buffer_bytes = task_bytes - get_part_task_bytes(dataset_.schema, spec_, 1, 0);
+    parameters.sorter_bytes = parameters.range_count == 1
+                                  ? buffer_bytes
+                                  : std::min(parameters.sorter_bytes, buffer_bytes - SliceStore::kMinMemoryBytes);
+    parameters.store_bytes = buffer_bytes - parameters.sorter_bytes;
+  }
+  return {.function = "sort.part",
+          .parameters = encode_message(parameters),
+          .memory_bytes = get_task_bytes(),
+          .thread_count = thread_count};
+}
+
+SortShape SortSizing::estimate_shape() const {
+  return {.row_count = dataset_.record_count,
+          .sample_count = std::min(dataset_.record_count, policy_.choose_sample_count(dataset_.record_count)),
+          .mean_row_bytes = kSortedSizeRatio * encoded_row_bytes_,
+          .max_row_bytes = encoded_row_bytes_,
+          .counts = policy_.choose_range_counts(dataset_.record_count)};
+}
+
+bool SortSizing::is_spill_expected() const {
+  const SortShape shape = estimate_shape();
+  return decode_message<PartParameters>(plan_part_stage({}, shape).parameters).store_bytes <
+         estimate_store_bytes(shape);
+}
+
+JobEstimate SortSizing::estimate_job(uint32_t window_count) const {
+  const SortShape shape = estimate_shape();
+  const RangeCounts& counts = shape.counts;
+  const StageSpec part_stage = plan_part_stage({}, shape);
+  const auto part = decode_message<PartParameters>(part_stage.parameters);
+  const bool is_spilled = is_spill_expected();
+  const auto row_count = static_cast<double>(shape.row_count);
+  const double shuffle_bytes = row_count * shape.mean_row_bytes;
+  const double part_bytes = row_count * shape.max_row_bytes / counts.part_count;
+  const bool has_second_pass = part.store_bytes == 0 || part.refined_range_count > 0;
+  const double seconds_per_row =
+      cpu_cost::kSortScanPerWord * static_cast<double>(window_count * dataset_.schema.get_word_count()) +
+      cpu_cost::kSortPerRow +
+      (cpu_cost::kSortPerWord + (has_second_pass ? cpu_cost::kSortMergePerWord : 0)) *
+          static_cast<double>(spec_.get_word_count());
+
+  JobEstimate estimate{.plan_name = "sample, route",
+                       .planned_rounds = kSortRoundCount,
+                       .full_shuffle_count = 1,
+                       .window_count = window_count};
   estimate.explanation = std::format(
       "{} a sample of {} records divides the data into {} parts of about {}, sorted {}",
-      spec_.where.empty() ? "In round 1," : "If the filter selects every record,", sample_count, counts.part_count,
+      has_filter_ ? "If the filter selects every record," : "In round 1,", shape.sample_count, counts.part_count,
       format_byte_size(part_bytes),
-      is_merged ? "by merging runs on disk" : std::format("in memory as {} ranges each", counts.ranges_per_part));
+      is_spilled ? "with a second pass on disk"
+                 : std::format("in memory as {} ranges each", std::max(part.range_count, part.refined_range_count)));
+  if (window_count > 1)
+    estimate.explanation += std::format(". Scratch space is short, so it runs in {} key windows", window_count);
   if (2 * counts.part_count < cluster_.worker_count && part_bytes > static_cast<double>(cluster_.memory_cap_bytes)) {
     estimate.explanation +=
         ". Records this wide limit the number of parts, so a worker can receive more than its cap and twice the mean";
   }
-  const RouteParameters route{{{.spec = spec_, .counts = counts}}};
-  const uint64_t concurrent_part_count = std::min<uint64_t>(
-      divide_rounding_up(counts.part_count, cluster_.worker_count), policy_.slot_count / cluster_.worker_count);
+  const RoutedSort routed{.spec = spec_, .shape = shape, .window = {0, counts.part_count}};
+  const uint64_t concurrent_part_count =
+      std::min<uint64_t>({divide_rounding_up(counts.part_count, cluster_.worker_count), cluster_.thread_count,
+                          cluster_.task_memory_bytes / part_stage.memory_bytes});
   estimate.memory_bytes =
-      std::max({get_splitter_stage_bytes(),
-                plan_route_stage(route, {&record_count_, 1}, record_count_, schema_, cluster_)->memory_bytes,
-                plan_part_stage(0, counts, record_count_).memory_bytes * concurrent_part_count});
-  estimate.sample_bytes = sample_count * routing_stride_ * sizeof(Word);
-  estimate.network_bytes = kSortedSizeRatio * shuffle_bytes + static_cast<double>(estimate.sample_bytes);
-  estimate.disk_bytes = shuffle_bytes + (is_spilled ? part_bytes * std::min(counts.part_count, policy_.slot_count) : 0);
-  const double expected_row_count =
-      (spec_.where.empty() ? 1 : kAssumedSelectivity) * static_cast<double>(record_count_);
-  estimate.task_count = policy_.choose_range_counts(static_cast<uint64_t>(expected_row_count)).part_count;
+      std::max({get_splitter_stage_bytes(), plan_route_stage({routed}, true, dataset_, cluster_).value().memory_bytes,
+                part_stage.memory_bytes * concurrent_part_count});
+  estimate.sample_bytes = shape.sample_count * packed_row_bytes_;
+  estimate.network_bytes = shuffle_bytes + static_cast<double>(estimate.sample_bytes);
+  estimate.disk_bytes = part_bytes * (1.0 * counts.part_count / window_count +
+                                      (is_spilled ? std::min(counts.part_count, policy_.slot_count) : 0));
+  estimate.task_count =
+      policy_.choose_range_counts(static_cast<uint64_t>((has_filter_ ? kAssumedSelectivity : 1) * row_count))
+          .part_count;
   estimate.request_count = (estimate.task_count + 1) * cluster_.worker_count;
-  estimate.sample_seconds = seconds_per_row * static_cast<double>(sample_count);
-  estimate.scanned_bytes = stored_bytes_;
-  estimate.temporary_bytes = 2 * kSortedSizeRatio * shuffle_bytes;  // The shuffle files and the packed parts.
-  estimate.output_bytes = kSortedSizeRatio * shuffle_bytes;
-  estimate.cpu_seconds = seconds_per_row * static_cast<double>(record_count_);
+  estimate.sample_seconds = seconds_per_row * static_cast<double>(shape.sample_count);
+  estimate.scan_count = window_count;
+  estimate.scanned_bytes = static_cast<double>(window_count * dataset_.stored_bytes);
+  estimate.temporary_bytes = (is_spilled ? 2 : 1) * shuffle_bytes;
+  estimate.disk_operation_count =
+      estimate_run_count(shuffle_bytes / window_count) * counts.part_count +
+      shuffle_bytes / static_cast<double>(RunBuffer::get_write_bytes(get_route_buffers().run_bytes)) +
+      (is_spilled ? 2 * shuffle_bytes / SliceStore::kMaxSliceBytes : 0);
+  estimate.output_bytes = shuffle_bytes;
+  estimate.cpu_seconds = seconds_per_row * row_count;
   return estimate;
-}
-
-std::optional<StageSpec> plan_sample_stage(const SampleParameters& parameters, const DatasetProfile& dataset,
-                                           const ClusterProfile& cluster) {
-  const size_t thread_bytes = get_sample_thread_bytes(dataset.schema, parameters);
-  const uint32_t thread_count =
-      choose_scan_thread_count(dataset.record_count / get_records_per_source_row(parameters.source), thread_bytes,
-                               cluster.task_memory_bytes, cluster);
-  if (thread_count == 0) return std::nullopt;
-  return StageSpec{"sort.sample", encode_message(parameters), thread_count * thread_bytes, thread_count};
-}
-
-std::optional<StageSpec> plan_route_stage(RouteParameters parameters, std::span<const uint64_t> row_counts,
-                                          uint64_t scanned_row_count, const Schema& schema,
-                                          const ClusterProfile& cluster) {
-  std::vector<SortSpec> specs;
-  std::vector<size_t> bytes_per_row;
-  size_t shared_bytes = 0;
-  size_t thread_bytes = 0;
-  double selected_bytes = 1;
-  for (size_t index = 0; index < row_counts.size(); ++index) {
-    const RoutedSort& sort = parameters.sorts[index];
-    const size_t stride = get_routing_stride(specs.emplace_back(sort.spec));
-    bytes_per_row.push_back(PartitionBuffer::get_bytes_per_row(stride));
-    shared_bytes += SplitterTree::get_memory_bytes(stride, sort.counts.get_range_count()) + sort.splitters.size();
-    thread_bytes +=
-        sort.counts.get_range_count() * PartitionBuffer::kBytesPerRange + kMinBufferRowCount * bytes_per_row.back();
-    selected_bytes += static_cast<double>(row_counts[index]) * static_cast<double>(bytes_per_row.back());
-  }
-  thread_bytes += get_route_thread_bytes(schema, specs);
-  const size_t available_bytes = cluster.task_memory_bytes - std::min(shared_bytes, cluster.task_memory_bytes);
-  // Several sorts share a scan only if at least half of the memory remains for their buffers.
-  const size_t min_thread_bytes = specs.size() > 1 ? 2 * thread_bytes : thread_bytes + kMinRouteBufferBytes / 2;
-  const uint32_t thread_count = choose_scan_thread_count(scanned_row_count, min_thread_bytes, available_bytes, cluster);
-  if (thread_count == 0) return std::nullopt;
-
-  parameters.is_prefetched = can_prefetch(cluster);
-  const double buffer_bytes =
-      std::min(static_cast<double>(std::min(available_bytes / thread_count - thread_bytes, kMaxRouteBufferBytes)),
-               kSizeMargin * selected_bytes / cluster.worker_count / thread_count);
-  for (size_t index = 0; index < row_counts.size(); ++index) {
-    auto row_count = static_cast<uint64_t>(buffer_bytes / selected_bytes * static_cast<double>(row_counts[index]));
-    if (parameters.is_prefetched) {
-      const uint64_t range_count = parameters.sorts[index].counts.get_range_count();
-      row_count = std::min(row_count, std::max(kPrefetchedFlushRowCount, range_count * kPreferredSliceRowCount));
-    }
-    parameters.sorts[index].buffer_row_count = kMinBufferRowCount + row_count;
-    thread_bytes += row_count * bytes_per_row[index];
-  }
-  parameters.sorts_slices = should_sort_slices(cluster);
-  return StageSpec{"sort.route", encode_message(parameters), shared_bytes + thread_count * thread_bytes, thread_count};
 }
 
 }  // namespace tercet

@@ -1,55 +1,57 @@
-// The planner's model of a sort: memory, ranges, sample and cost, from the profiles alone.
+// The planner's model of a sort: ranges, sample, the memory of its parts, and cost.
 #pragma once
 
-#include "jobs/sort/tasks.h"
+#include "jobs/sort/scan_sizing.h"
 
 namespace tercet {
 
 class SortSizing {
  public:
-  SortSizing(SortSpec spec, const DatasetProfile& dataset, const ClusterProfile& cluster);
+  // `scanned_share` of the dataset remains after pruning.
+  SortSizing(SortSpec spec, bool has_filter, double scanned_share, const DatasetProfile& dataset,
+             const ClusterProfile& cluster);
 
   // Returns the smallest ClusterProfile::task_memory_bytes with which the sort runs. Below it, no other method applies.
   static size_t get_min_task_bytes(const SortSpec& spec, const Schema& schema);
 
+  const SortSpec& get_spec() const { return spec_; }
   const RangePolicy& get_policy() const { return policy_; }
-  // Returns the size of `row_count` records in the shuffle.
-  double estimate_shuffle_bytes(uint64_t row_count) const;
+  // Makes parts small enough for the sort to be divided evenly into key windows of `window_bytes`.
+  void limit_part_size(double window_bytes);
+
   // Returns whether the segments' stored samples are too few to balance the ranges.
   bool needs_record_sample() const;
   SampledSort plan_sample(BlockKind source) const;
   size_t get_splitter_stage_bytes() const;
-  // Returns the stage of the tasks that sort the parts.
-  StageSpec plan_part_stage(StageId route_stage, RangeCounts counts, uint64_t row_count) const;
-  // Assumes that the filter selects every record.
-  JobEstimate estimate_job() const;
+  // Returns the stage of the tasks that sort the parts. `parameters` has the route stage, the spec and the first part.
+  StageSpec plan_part_stage(PartParameters parameters, const SortShape& shape) const;
+
+  // The remaining methods assume that the filter selects every record.
+  SortShape estimate_shape() const;
+  // Returns whether the parts' tasks write their rows to disk again.
+  bool is_spill_expected() const;
+  JobEstimate estimate_job(uint32_t window_count) const;
 
  private:
-  uint64_t choose_rows_per_range(uint64_t sorter_row_count) const;
+  // Returns the memory with which a part's task, and its output, leave room for the worker's other threads.
+  size_t get_part_share_bytes(size_t thread_count) const;
+  uint64_t count_max_sorter_rows() const;
+  RouteBuffers get_route_buffers() const;
+  double estimate_slice_row_count(size_t range_count) const;
+  // Returns the number of runs in the whole cluster, each of which has one extent for each part.
+  double estimate_run_count(double shuffle_bytes) const;
+  size_t estimate_store_bytes(const SortShape& shape) const;
+  uint64_t choose_rows_per_range() const;
+  uint64_t choose_rows_per_part() const;
 
   SortSpec spec_;
-  Schema schema_;
-  uint64_t record_count_;
-  double stored_bytes_;
+  bool has_filter_;
+  DatasetProfile dataset_;  // Has only the schema, and the counts after pruning.
   ClusterProfile cluster_;
-  size_t routing_stride_;
-  size_t sorter_bytes_per_row_;
-  double encoded_bytes_per_row_;
-  size_t part_buffer_bytes_;  // What a part's sorter and store may share.
+  size_t packed_row_bytes_;
+  size_t sorter_row_bytes_;
+  double encoded_row_bytes_;
   RangePolicy policy_;
 };
-
-constexpr uint32_t get_records_per_source_row(BlockKind source) {
-  return source == BlockKind::kSample ? kSampleInterval : 1;
-}
-
-// Returns nullopt if the sorts do not fit a worker together.
-std::optional<StageSpec> plan_sample_stage(const SampleParameters& parameters, const DatasetProfile& dataset,
-                                           const ClusterProfile& cluster);
-// Divides the buffer memory in proportion to `row_counts`, one per sort. Returns nullopt if the sorts do not fit a
-// worker together.
-std::optional<StageSpec> plan_route_stage(RouteParameters parameters, std::span<const uint64_t> row_counts,
-                                          uint64_t scanned_row_count, const Schema& schema,
-                                          const ClusterProfile& cluster);
 
 }  // namespace tercet

@@ -16,11 +16,6 @@ class SliceWriter {
   void write_slice(Partition partition, uint32_t tag, BlockView& block, size_t word_count);
   // Must be called before any other use of the chunk writer, and at the end.
   void finish_chunk();
-  void publish_chunks() {
-    finish_chunk();
-    writer_.publish_chunks();
-  }
-  bool has_idle_readers() const { return writer_.has_idle_readers(); }
 
  private:
   ChunkWriter& writer_;

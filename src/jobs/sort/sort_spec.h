@@ -6,20 +6,32 @@ namespace tercet {
 
 enum class UnmatchedPolicy : uint8_t { kFail, kDrop, kKeep };
 
-// A sort job in terms of words. A *sort record* is the dataset's words in the order in which they are compared: the
-// key, the other output columns, for `net` the remaining columns, and the sign.
-struct SortSpec {
+// What is particular to one job of a sort.
+struct SortOutput {
   JobIndex job = 0;
   std::string where;
+  UnmatchedPolicy unmatched_policy = UnmatchedPolicy::kFail;
+  bool has_rank = false;
+};
+
+// One shuffle and one local sort, in terms of words. It takes the records that any of its outputs selects.
+//
+// A *sort record* is the dataset's words in the order in which they are compared: the key, the other output columns,
+// for `net` the remaining columns, and the sign. If the outputs' filters differ, their other words follow.
+struct SortSpec {
+  std::vector<SortOutput> outputs;
   std::vector<uint32_t> source_words;  // For each word of a sort record, its index in the dataset's record.
   std::vector<WordBounds> bounds;      // For each word of a sort record.
   uint32_t key_word_count = 0;
   std::vector<uint32_t> output_words;  // For each word of an output record less its rank, its index in the sort record.
   bool is_net = false;
-  UnmatchedPolicy unmatched_policy = UnmatchedPolicy::kFail;
-  bool has_rank = false;
 
+  // Returns the job that names the sort's partitions.
+  JobIndex get_first_job() const { return outputs.front().job; }
   size_t get_word_count() const { return source_words.size(); }
+  std::vector<JobIndex> list_jobs() const;
+  std::vector<std::string> list_filters() const;
+  bool has_different_filters() const;
   // Returns the bounds of the words that are compared with the splitters: the sort record, then a pseudo-random
   // position that spreads identical records over ranges. `net` has no position, since equal records must meet.
   std::vector<WordBounds> list_routing_bounds() const;
@@ -28,11 +40,20 @@ struct SortSpec {
 inline constexpr Word kMaxPosition = UINT32_MAX;
 
 struct SortJob {
-  SortSpec spec;
+  SortSpec spec;  // Has one output.
   PartLayout layout;
+  bool has_filter = false;  // Its own or the batch's.
+  bool has_spare_round = false;
+  double scanned_share = 1;
 };
+
+inline constexpr uint32_t kSortRoundCount = 2;
 
 // Throws kInvalidInput naming the field.
 SortJob parse_sort_job(const JobSpec& job, const DatasetProfile& dataset);
+
+// Returns the sort that serves all `jobs` and `added_job`, or nullopt if they cannot share one.
+std::optional<SortSpec> merge_sort_jobs(std::span<const SortJob> jobs, const SortJob& added_job,
+                                        const DatasetProfile& dataset);
 
 }  // namespace tercet

@@ -1,7 +1,7 @@
 // The four task functions of a sort, with their parameters and reports.
 //
-//   round 1   sample_records (scan)  ->  choose_splitters (one task per job)
-//   round 2   route_records (scan)   ->  sort_part (one task per part)
+//   round 1   the sample scan   ->  choose_splitters (one task per sort)
+//   round 2   the routing scan  ->  sort_part (one task per part)
 #pragma once
 
 #include "jobs/sort/range_policy.h"
@@ -15,6 +15,8 @@ namespace tercet {
 struct SampledSort {
   SortSpec spec;
   std::vector<double> tier_rates;
+
+  Partition get_partition(uint32_t tier) const;
 };
 
 struct SampleParameters {
@@ -22,7 +24,7 @@ struct SampleParameters {
   std::vector<SampledSort> sorts;
 };
 
-Bytes sample_records(TaskContext& context);
+std::unique_ptr<ScanConsumer> create_sample_consumer(TaskContext& context);
 size_t get_sample_thread_bytes(const Schema& schema, const SampleParameters& parameters);
 
 // A task's parameters.
@@ -34,9 +36,22 @@ struct SplitterParameters {
   uint64_t max_splitter_bytes = 0;
 };
 
-struct SplitterReport {
-  uint64_t estimated_row_count = 0;
+// What the sample shows of a sort's records.
+struct SortShape {
+  uint64_t row_count = 0;
+  uint64_t sample_count = 0;
+  // Encoded bytes per row: over all keys, and in the region of the keys where rows are the largest.
+  double mean_row_bytes = 0;
+  double max_row_bytes = 0;
   RangeCounts counts;
+
+  uint64_t estimate_part_bytes() const {
+    return static_cast<uint64_t>(static_cast<double>(row_count) * mean_row_bytes / counts.part_count);
+  }
+};
+
+struct SplitterReport {
+  SortShape shape;
   Bytes splitters;
 };
 
@@ -44,29 +59,48 @@ Bytes choose_splitters(TaskContext& context);
 // Returns the task's memory apart from its sorter, which takes the rest.
 size_t get_splitter_task_bytes(const SortSpec& spec, const RangePolicy& policy);
 
+inline constexpr uint32_t kMaxWindowCount = 16;
+
+// The parts [first_part, end_part) of a sort, which one scan routes and one stage sorts.
+struct KeyWindow {
+  uint32_t first_part = 0;
+  uint32_t end_part = 0;
+
+  uint32_t get_part_count() const { return end_part - first_part; }
+};
+
 struct RoutedSort {
   SortSpec spec;
-  RangeCounts counts;
+  SortShape shape;
   Bytes splitters;
+  KeyWindow window;
   uint64_t buffer_row_count = 0;  // Per thread.
+
+  size_t get_window_range_count() const { return size_t{window.get_part_count()} * shape.counts.ranges_per_part; }
+  double estimate_window_row_count() const {
+    return static_cast<double>(shape.row_count) * window.get_part_count() / shape.counts.part_count;
+  }
 };
 
 struct RouteParameters {
   std::vector<RoutedSort> sorts;
-  bool sorts_slices = false;   // Sorted slices cost CPU time and encode in fewer bytes.
-  bool is_prefetched = false;  // The first flushes are then small, and every flush is published.
+  RunBufferOptions run_buffer;
 };
 
 // Partition p of the route stage holds the slices of part p, each tagged with its range within the part. A tag with
 // kCountedTag marks one record followed by its insertion and retraction counts, to be summed over the range's slices.
 inline constexpr uint32_t kCountedTag = uint32_t{1} << 31;
 inline constexpr size_t kCountWordCount = 4;  // The two counts, the range's share, and the number of shares.
-// Holds the RecordTotals of the selected records. The first part's task reads it.
+// Holds, for each output, the RecordTotals of its records in all windows. The first part's task reads it.
 inline constexpr uint32_t kTotalsPartition = uint32_t{1} << 30;
+
+// Returns the partitions of the route stage that belong to the parts of `window`.
+std::vector<PartitionRange> list_window_partitions(const SortSpec& spec, KeyWindow window);
 
 // Of records in the form of output records.
 struct RecordTotals {
-  uint64_t record_count = 0;
+  uint64_t record_count = 0;  // Includes retractions.
+  uint64_t retraction_count = 0;
   uint64_t checksum = 0;
 
   // `block` holds sort records.
@@ -75,18 +109,26 @@ struct RecordTotals {
   bool operator==(const RecordTotals&) const = default;
 };
 
-Bytes route_records(TaskContext& context);
-// Returns a thread's memory apart from its partition buffers.
+std::unique_ptr<ScanConsumer> create_route_consumer(TaskContext& context);
+// Returns a thread's memory apart from its routers.
 size_t get_route_thread_bytes(const Schema& schema, std::span<const SortSpec> specs);
+// Returns the memory of one thread's router for one sort, apart from its buffer_row_count rows.
+size_t get_router_bytes(const SortSpec& spec, size_t range_count);
 
+// A stage's parameters.
 struct PartParameters {
   StageId route_stage = 0;
   SortSpec spec;
-  uint32_t range_count = 0;  // Per part.
-  uint64_t sorter_bytes = 0;
-  uint64_t store_bytes = 0;  // Unused if range_count is 1.
+  uint32_t first_part = 0;
+  uint32_t range_count = 0;   // Per part.
+  uint64_t sorter_bytes = 0;  // Per thread.
+  uint64_t store_bytes = 0;   // If 0, the part is one range that goes straight to one sorter.
+  // If not 0, the part arrives as one range, which the task divides into this many.
+  uint32_t refined_range_count = 0;
+  uint64_t expected_row_count = 0;  // Per part.
 };
 
+// A task reports one for each output.
 struct PartReport {
   RecordTotals input;  // Of the whole job, in the first part's report.
   RecordTotals output;
@@ -99,10 +141,8 @@ struct PartReport {
 };
 
 Bytes sort_part(TaskContext& context);
-// Returns the partitions of the route stage that the task of `part` reads.
-std::vector<PartitionRange> list_part_ranges(JobIndex job, uint32_t part);
-// Returns the task's memory apart from its sorter and its store.
-size_t get_part_task_bytes(const SortSpec& spec);
+// Returns the task's memory apart from its store and its sorters.
+size_t get_part_task_bytes(const Schema& schema, const SortSpec& spec, size_t thread_count, size_t refined_range_count);
 size_t get_max_part_report_size(const SortSpec& spec);
 
 }  // namespace tercet

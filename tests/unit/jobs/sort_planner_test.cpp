@@ -62,7 +62,7 @@ TEST(SortPlannerTest, FitsEveryClusterAndDatasetSize) {
 TEST(SortPlannerTest, UsesFewReducersWithinTheLoadBoundWhenFetchesWouldBeTiny) {
   const DatasetProfile dataset = build_flows(100'000'000);
   const ClusterProfile cluster = build_cluster_profile(1000, 1, 32 * kMiB);
-  const SortSizing sizing(parse_sort_job(build_job(dataset), dataset).spec, dataset, cluster);
+  const SortSizing sizing(parse_sort_job(build_job(dataset), dataset).spec, false, 1, dataset, cluster);
   const uint32_t part_count = sizing.get_policy().choose_range_counts(dataset.record_count).part_count;
   EXPECT_LT(part_count, 200U);
   EXPECT_LT(dataset.stored_bytes / part_count, cluster.memory_cap_bytes);
@@ -78,19 +78,39 @@ TEST(SortPlannerTest, UsesFewerPartsWhenEachFetchNeedsAHandshake) {
   EXPECT_LT(estimate_job(job, dataset, cluster).request_count, plaintext_request_count / 2);
 }
 
-TEST(SortPlannerTest, GivesEveryProductionThreadAPart) {
-  const ClusterProfile cluster = build_cluster_profile(1000, 32, 64 * kGiB);
-  for (const DatasetProfile& dataset : {build_flows(30'000'000'000'000, 2), build_flows(2'000'000'000'000, 30)}) {
-    const SortSizing sizing(parse_sort_job(build_job(dataset), dataset).spec, dataset, cluster);
-    EXPECT_EQ(sizing.get_policy().choose_range_counts(dataset.record_count).part_count % 32'000, 0U);
+TEST(SortPlannerTest, WritesOnceAndReadsLargeExtentsBeyondMemory) {
+  const std::array cases = {
+      std::pair(build_flows(30'000'000'000'000, 29), build_cluster_profile(1000, 16, 64'000'000'000)),
+      std::pair(build_flows(30'000'000'000'000, 2), build_cluster_profile(1000, 32, 64 * kGiB)),
+      std::pair(build_flows(2'000'000'000'000, 30), build_cluster_profile(1000, 32, 64 * kGiB)),
+      std::pair(build_flows(640'000'000, 26), build_cluster_profile(16, 2, 512 * kMiB))};
+  for (const auto& [dataset, cluster] : cases) {
+    for (const bool is_net : {false, true}) {
+      const JobEstimate estimate = estimate_job(build_job(dataset, is_net), dataset, cluster);
+      SCOPED_TRACE(estimate.explanation);
+      EXPECT_EQ(estimate.temporary_bytes, estimate.output_bytes);
+      // The operations include the writes.
+      EXPECT_GE(2 * estimate.temporary_bytes / estimate.disk_operation_count, 256.0 * kKiB);
+      EXPECT_EQ(estimate.window_count, 1U);
+      EXPECT_EQ(static_cast<uint64_t>(estimate.task_count) % cluster.worker_count, 0U);
+    }
   }
 }
 
-TEST(SortPlannerTest, RefusesAShuffleLargerThanTheFreeDisk) {
+TEST(SortPlannerTest, UsesKeyWindowsUntilSixteenAreTooFew) {
   const DatasetProfile dataset = build_flows(1'000'000'000);
   ClusterProfile cluster = build_cluster_profile(4, 1, 256 * kMiB);
-  cluster.free_disk_bytes = kGiB;
-  EXPECT_THAT(estimate_job(build_job(dataset), dataset, cluster).refusal_reason, HasSubstr("4.0 GiB free"));
+  for (const uint64_t divisor : {1, 4, 12}) {
+    cluster.free_disk_bytes = dataset.stored_bytes / divisor / cluster.worker_count;
+    const JobEstimate estimate = estimate_job(build_job(dataset), dataset, cluster);
+    EXPECT_EQ(estimate.refusal_reason, "");
+    EXPECT_EQ(estimate.planned_rounds, 2U);
+    EXPECT_GT(estimate.window_count, divisor);
+    EXPECT_LE(estimate.window_count, 16U);
+    EXPECT_LT(estimate.disk_bytes, dataset.stored_bytes / divisor);
+  }
+  cluster.free_disk_bytes = 256 * kMiB;
+  EXPECT_THAT(estimate_job(build_job(dataset), dataset, cluster).refusal_reason, HasSubstr("1.0 GiB free"));
 }
 
 TEST(SortPlannerTest, CountsTheStoredOutputOfEarlierSorts) {

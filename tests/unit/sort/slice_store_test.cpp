@@ -9,6 +9,8 @@
 namespace tercet {
 namespace {
 
+constexpr uint32_t kDiscardedSource = 3;
+
 TEST(SliceStoreTest, ReturnsEachRangesSlicesWithAndWithoutSpilling) {
   for (uint64_t seed = 0; seed < 12; ++seed) {
     std::mt19937_64 random(seed);
@@ -21,17 +23,19 @@ TEST(SliceStoreTest, ReturnsEachRangesSlicesWithAndWithoutSpilling) {
     for (size_t total_size = 0; total_size < 8 * kMiB;) {
       const size_t size = random() % 8 == 0 ? max_size : std::max(random() % max_size, sizeof(SliceHeader));
       Bytes slice(size, static_cast<uint8_t>(random()));
-      const SliceHeader header{static_cast<uint32_t>(size), static_cast<uint32_t>(random())};
+      const SliceHeader header{static_cast<uint32_t>(size), static_cast<uint32_t>(random() % 10)};
       std::memcpy(slice.data(), &header, sizeof(header));
       const size_t range = random() % range_count;
-      store.add_slice(range, slice);
-      expected[range].insert(slice);
+      store.add_slice(range, slice, header.tag);
+      if (header.tag != kDiscardedSource) expected[range].insert(slice);
       total_size += size;
     }
     EXPECT_EQ(store.get_spilled_bytes() > 0, budget.get_limit_bytes() < 8 * kMiB);
+    store.discard_source(kDiscardedSource);
+    Array<uint8_t> buffer(get_unlimited_budget(), SliceStore::kReadBufferBytes);
     for (size_t range = 0; range < range_count; ++range) {
       std::multiset<Bytes> slices;
-      store.visit_slices(range, [&](ByteSpan slice) { slices.emplace(slice.begin(), slice.end()); });
+      store.take_slices(range, buffer, [&](ByteSpan slice) { slices.emplace(slice.begin(), slice.end()); });
       ASSERT_TRUE(slices == expected[range]) << "seed=" << seed << " range=" << range;
     }
   }
@@ -50,15 +54,16 @@ TEST(SliceStoreTest, BoundsLetOneSorterSortEveryRange) {
     for (const size_t range : {0, 3, 1, 3}) {
       const RecordSet set = generate_records(random, word_count, 1 + random() % 1000);
       visit_blocks(set.records, word_count, [&](BlockView& block) {
-        store.add_slice(range, {slice.data(), encode_slice(block, word_count, 0, slice.data())});
+        store.add_slice(range, {slice.data(), encode_slice(block, word_count, 0, slice.data())}, 0);
       });
       ranges[range].append_range(set.records);
     }
     ExternalSorter sorter(budget, {.bounds = std::vector<WordBounds>(word_count), .memory_bytes = 4 * kMiB});
+    Array<uint8_t> buffer(budget, SliceStore::kReadBufferBytes);
     Block decoded(budget, word_count);
     for (size_t range = 0; range < ranges.size(); ++range) {
       sorter.narrow_bounds(store.get_bounds(range));
-      store.visit_slices(range, [&](ByteSpan input) {
+      store.take_slices(range, buffer, [&](ByteSpan input) {
         decode_slice(input, decoded);
         sorter.add_block(decoded);
       });

@@ -32,7 +32,8 @@ std::vector<std::vector<Record>> partition_records(const RecordSet& set, ByteSpa
     layout.unpack_rows(rows, indexes, indexes.size(), block);
     append_records(block, word_count, ranges[range]);
   };
-  PartitionBuffer buffer(get_unlimited_budget(), layout, tree, 1000, collect_range, [] {});
+  PartitionBuffer buffer(get_unlimited_budget(), layout, tree,
+                         {.row_capacity = 1000, .max_sink_row_count = 256, .end_range = range_count}, collect_range);
   visit_blocks(set.records, word_count, [&](BlockView& input) { buffer.add_block(input); });
   buffer.flush_rows();
   return ranges;

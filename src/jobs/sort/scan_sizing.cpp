@@ -1,0 +1,138 @@
+// journal/shuffle-write-once.md has the measurements behind the constants.
+#include "jobs/sort/scan_sizing.h"
+
+#include "base/message.h"
+#include "exchange/run_buffer.h"
+#include "sort/partition_buffer.h"
+
+namespace tercet {
+namespace {
+
+// Of the task memory. The rest is for the statistics that share the scan, and for the previous sort's parts.
+constexpr double kRouteShare = 0.35;
+// A small worker gives up that overlap, until each thread has kSmallWorkerThreadBytes.
+constexpr double kMaxRouteShare = 0.55;
+constexpr size_t kSmallWorkerThreadBytes = 48 * kMiB;
+// The run buffer grows to this share if the worker's whole output then stays in memory.
+constexpr double kMaxResidentShare = 0.55;
+// The partition buffers take the first share of the buffer memory, or up to the second to reach kMinPartitionBytes.
+constexpr double kPartitionShare = 1.0 / 3;
+constexpr double kMaxPartitionShare = 0.75;
+constexpr size_t kMinPartitionBytes = 32 * kMiB;
+constexpr uint64_t kMinBufferRowCount = 128;  // Per sort and thread.
+// Allows for sampling error, and for workers that scan more than the mean.
+constexpr double kOutputMargin = 1.5;
+constexpr double kMinOutputMargin = 1.1;
+
+size_t scale_bytes(double factor, size_t size) { return static_cast<size_t>(factor * static_cast<double>(size)); }
+
+uint32_t choose_scan_thread_count(uint64_t row_count, size_t min_thread_bytes, size_t memory_bytes,
+                                  const ClusterProfile& cluster) {
+  return std::min<uint64_t>({cluster.thread_count, memory_bytes / min_thread_bytes,
+                             1 + row_count / cluster.worker_count / kMinRowsPerThread});
+}
+
+size_t get_routing_stride(const SortSpec& spec) { return RowLayout(spec.list_routing_bounds()).get_stride(); }
+
+// Gives the ranges of all sorts slices of equal length, within `thread_bytes`. Returns the bytes that it has used.
+size_t divide_partition_memory(std::span<RoutedSort> sorts, size_t thread_bytes, size_t cluster_thread_count) {
+  double preferred_bytes = 1;
+  for (RoutedSort& sort : sorts) {
+    const double thread_row_count =
+        kOutputMargin * sort.estimate_window_row_count() / static_cast<double>(cluster_thread_count);
+    sort.buffer_row_count =
+        std::min(static_cast<uint64_t>(thread_row_count), kPreferredSliceRowCount * sort.get_window_range_count());
+    preferred_bytes +=
+        static_cast<double>(sort.buffer_row_count * PartitionBuffer::get_bytes_per_row(get_routing_stride(sort.spec)));
+  }
+  const double share = std::min(static_cast<double>(thread_bytes) / preferred_bytes, 1.0);
+  for (RoutedSort& sort : sorts) sort.buffer_row_count = kMinBufferRowCount + scale_bytes(share, sort.buffer_row_count);
+  return std::min(thread_bytes, static_cast<size_t>(preferred_bytes));
+}
+
+RunBufferOptions describe_output(std::span<const RoutedSort> sorts, const ClusterProfile& cluster) {
+  RunBufferOptions options;
+  for (const RoutedSort& sort : sorts) {
+    options.partitions.append_range(list_window_partitions(sort.spec, sort.window));
+    options.expected_bytes +=
+        static_cast<uint64_t>(sort.estimate_window_row_count() * sort.shape.mean_row_bytes / cluster.worker_count);
+  }
+  std::ranges::stable_sort(options.partitions, {}, &PartitionRange::job);
+  return options;
+}
+
+}  // namespace
+
+RouteBuffers choose_route_buffers(size_t fixed_bytes, const ClusterProfile& cluster) {
+  const size_t route_bytes =
+      std::clamp(cluster.thread_count * kSmallWorkerThreadBytes, scale_bytes(kRouteShare, cluster.task_memory_bytes),
+                 scale_bytes(kMaxRouteShare, cluster.task_memory_bytes));
+  const size_t remaining_bytes = cluster.task_memory_bytes - std::min(fixed_bytes, cluster.task_memory_bytes);
+  const size_t buffer_bytes =
+      std::max(route_bytes - std::min(fixed_bytes, route_bytes), scale_bytes(kRouteShare, remaining_bytes));
+  const size_t partition_bytes = std::clamp(kMinPartitionBytes, scale_bytes(kPartitionShare, buffer_bytes),
+                                            scale_bytes(kMaxPartitionShare, buffer_bytes));
+  return {.partition_bytes = partition_bytes, .run_bytes = buffer_bytes - partition_bytes};
+}
+
+std::optional<StageSpec> plan_sample_stage(const SampleParameters& parameters, const DatasetProfile& dataset,
+                                           const ClusterProfile& cluster) {
+  const size_t thread_bytes = get_sample_thread_bytes(dataset.schema, parameters);
+  const uint32_t thread_count =
+      choose_scan_thread_count(dataset.record_count / get_records_per_source_row(parameters.source), thread_bytes,
+                               cluster.task_memory_bytes, cluster);
+  if (thread_count == 0) return std::nullopt;
+  std::set<JobIndex> jobs;
+  for (const SampledSort& sort : parameters.sorts) jobs.insert_range(sort.spec.list_jobs());
+  return StageSpec{.function = "sort.sample",
+                   .parameters = encode_message(parameters),
+                   .memory_bytes = thread_count * thread_bytes,
+                   .thread_count = thread_count,
+                   .jobs = {jobs.begin(), jobs.end()},
+                   .block_kind = parameters.source};
+}
+
+std::optional<StageSpec> plan_route_stage(std::vector<RoutedSort> sorts, bool may_stay_in_memory,
+                                          const DatasetProfile& dataset, const ClusterProfile& cluster) {
+  StageSpec stage{.function = "sort.route"};
+  std::vector<SortSpec> specs;
+  size_t partition_count = 0;
+  size_t shared_bytes = 0;
+  size_t thread_bytes = 0;
+  for (const RoutedSort& sort : sorts) {
+    const size_t stride = get_routing_stride(specs.emplace_back(sort.spec));
+    const size_t range_count = sort.shape.counts.get_range_count();
+    stage.jobs.append_range(sort.spec.list_jobs());
+    partition_count += sort.window.get_part_count() + 1;
+    shared_bytes += SplitterTree::get_memory_bytes(stride, range_count) + sort.splitters.size();
+    thread_bytes +=
+        get_router_bytes(sort.spec, range_count) + kMinBufferRowCount * PartitionBuffer::get_bytes_per_row(stride);
+  }
+  std::ranges::sort(stage.jobs);
+  const size_t min_run_bytes = RunBuffer::get_min_memory_bytes(partition_count);
+  shared_bytes += min_run_bytes;
+  thread_bytes += get_route_thread_bytes(dataset.schema, specs);
+  const size_t available_bytes = cluster.task_memory_bytes - std::min(shared_bytes, cluster.task_memory_bytes);
+  // Further sorts and threads must leave half of the memory to the buffers.
+  stage.thread_count = choose_scan_thread_count(dataset.record_count, 2 * thread_bytes, available_bytes, cluster);
+  if (stage.thread_count == 0 && (sorts.size() > 1 || thread_bytes > available_bytes)) return std::nullopt;
+  stage.thread_count = std::max(stage.thread_count, 1U);
+  stage.memory_bytes = shared_bytes + stage.thread_count * thread_bytes;
+
+  const RouteBuffers buffers = choose_route_buffers(stage.memory_bytes, cluster);
+  stage.memory_bytes +=
+      stage.thread_count * divide_partition_memory(sorts, buffers.partition_bytes / stage.thread_count,
+                                                   size_t{cluster.worker_count} * stage.thread_count);
+  RunBufferOptions output = describe_output(sorts, cluster);
+  output.may_stay_in_memory = may_stay_in_memory;
+  const size_t resident_bytes = std::min(scale_bytes(kMaxResidentShare, cluster.task_memory_bytes),
+                                         cluster.task_memory_bytes - stage.memory_bytes);
+  const bool is_resident = may_stay_in_memory && scale_bytes(kMinOutputMargin, output.expected_bytes) <= resident_bytes;
+  output.memory_bytes = min_run_bytes + std::min(scale_bytes(kOutputMargin, output.expected_bytes),
+                                                 is_resident ? resident_bytes : buffers.run_bytes);
+  stage.memory_bytes += output.memory_bytes;
+  stage.parameters = encode_message(RouteParameters{std::move(sorts), std::move(output)});
+  return stage;
+}
+
+}  // namespace tercet

@@ -1,0 +1,32 @@
+// The threads and memory of a sort's two scans.
+#pragma once
+
+#include "jobs/sort/tasks.h"
+
+namespace tercet {
+
+// The codec has a cost per slice, so a partition buffer should give each range this many rows at a time.
+inline constexpr uint64_t kPreferredSliceRowCount = 384;
+inline constexpr uint64_t kMinRowsPerThread = 65536;
+
+// The buffers of one worker's routing scan, if its input is large.
+struct RouteBuffers {
+  size_t partition_bytes = 0;  // Of all threads.
+  size_t run_bytes = 0;
+};
+
+// `fixed_bytes` is what the scan needs besides.
+RouteBuffers choose_route_buffers(size_t fixed_bytes, const ClusterProfile& cluster);
+
+constexpr uint32_t get_records_per_source_row(BlockKind source) {
+  return source == BlockKind::kSample ? kSampleInterval : 1;
+}
+
+// These two return nullopt if the sorts do not fit a worker together.
+std::optional<StageSpec> plan_sample_stage(const SampleParameters& parameters, const DatasetProfile& dataset,
+                                           const ClusterProfile& cluster);
+// Chooses each sort's buffer_row_count.
+std::optional<StageSpec> plan_route_stage(std::vector<RoutedSort> sorts, bool may_stay_in_memory,
+                                          const DatasetProfile& dataset, const ClusterProfile& cluster);
+
+}  // namespace tercet

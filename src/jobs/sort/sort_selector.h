@@ -1,0 +1,24 @@
+#pragma once
+
+#include "jobs/sort/sort_spec.h"
+#include "task/scan_consumer.h"
+
+namespace tercet {
+
+// Adds the words of `spec`, and one filter for each of its outputs.
+void declare_sort(const SortSpec& spec, ScanDeclaration& declaration);
+
+// Finds the rows of a scanned block that any output of a sort selects.
+class SortSelector {
+ public:
+  static constexpr size_t kMemoryBytes = kMaxBlockRowCount * sizeof(uint16_t);
+  explicit SortSelector(MemoryBudget& budget) : rows_(budget, kMaxBlockRowCount) {}
+
+  // The sort's filters begin at `first_filter`. The result is valid until the next selection, also by `filters`.
+  std::span<const uint16_t> select_rows(const SortSpec& spec, ScanFilters& filters, size_t first_filter);
+
+ private:
+  Array<uint16_t> rows_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,136 @@
+#include "jobs/sort/sorted_output.h"
+
+namespace tercet {
+namespace {
+
+size_t get_part_word_count(const SortSpec& spec, const SortOutput& output) {
+  return spec.output_words.size() + (output.has_rank ? 1 : 0);
+}
+
+}  // namespace
+
+OutputPartBuilder::OutputPartBuilder(TaskContext& context, const SortSpec& spec, size_t output_index)
+    : spec_(spec),
+      output_(spec.outputs[output_index]),
+      writer_(context.open_part(output_index)),
+      ranks_(context.get_memory(), kMaxBlockRowCount),
+      rows_(get_part_word_count(spec, output_)) {
+  if (!spec.is_net) return;
+  canceller_.emplace(context.get_memory(), spec.get_word_count(), output_.unmatched_policy == UnmatchedPolicy::kKeep,
+                     std::bind_front(&OutputPartBuilder::write_block, this),
+                     [this](BlockView& block) { report_.removed.add_block(spec_, block); });
+}
+
+size_t OutputPartBuilder::get_memory_bytes(const SortSpec& spec, const SortOutput& output) {
+  return get_part_writer_bytes(get_part_word_count(spec, output)) + kMaxBlockRowCount * sizeof(Word) +
+         (spec.is_net ? RetractionCanceller::get_memory_bytes(spec.get_word_count()) : 0);
+}
+
+PartReport OutputPartBuilder::finish_part() {
+  if (canceller_) report_.unmatched = canceller_->finish_records();
+  return report_;
+}
+
+void OutputPartBuilder::write_block(BlockView& block) {
+  const size_t row_count = block.get_row_count();
+  if (output_.has_rank) compute_ranks(block);
+  if (report_.first_record.empty()) {
+    report_.first_record.resize(spec_.get_word_count());
+    report_.last_record.resize(spec_.get_word_count());
+    copy_record(block, 0, report_.first_record);
+  }
+  copy_record(block, row_count - 1, report_.last_record);
+  report_.output.add_block(spec_, block);
+
+  const size_t capacity = get_block_capacity(get_part_word_count(spec_, output_));
+  for (size_t first_row = 0; first_row < row_count; first_row += capacity) {
+    rows_.project_block(block, spec_.output_words, first_row, std::min(capacity, row_count - first_row));
+    if (output_.has_rank) {
+      const size_t rank_word = spec_.output_words.size() - 1;
+      rows_.set_words(rank_word + 1, rows_.get_words(rank_word));
+      rows_.set_words(rank_word, ranks_.data() + first_row);
+    }
+    writer_.append_block(rows_);
+  }
+}
+
+void OutputPartBuilder::compute_ranks(BlockView& block) {
+  const size_t row_count = block.get_row_count();
+  // First each entry is non-zero if the row's key differs from its predecessor's.
+  Word* __restrict differences = ranks_.data();
+  std::fill_n(differences, row_count, 0);
+  for (size_t word = 0; word < spec_.key_word_count; ++word) {
+    const Word* __restrict words = block.get_words(word);
+    differences[0] |= report_.last_record.empty() ? 1 : words[0] ^ report_.last_record[word];
+    for (size_t row = 1; row < row_count; ++row) differences[row] |= words[row] ^ words[row - 1];
+  }
+  const uint64_t first_rank = report_.output.record_count + 1;
+  uint64_t rank = report_.last_rank;
+  for (size_t row = 0; row < row_count; ++row) {
+    rank = std::max(rank, (first_rank + row) * static_cast<uint64_t>(differences[row] != 0));
+    differences[row] = rank;
+  }
+  report_.last_rank = rank;
+}
+
+SortedOutputs::SortedOutputs(TaskContext& context, const SortSpec& spec)
+    : spec_(spec), source_record_(context.get_schema().get_word_count()) {
+  for (size_t index = 0; index < spec.outputs.size(); ++index) builders_.emplace_back(context, spec, index);
+  if (!spec.has_different_filters()) return;
+  filters_.emplace(context.get_memory(), context.get_schema(), spec.list_filters());
+  selected_.emplace(context.get_memory(), spec.get_word_count());
+}
+
+size_t SortedOutputs::get_memory_bytes(const Schema& schema, const SortSpec& spec) {
+  size_t size = 0;
+  for (const SortOutput& output : spec.outputs) size += OutputPartBuilder::get_memory_bytes(spec, output);
+  if (!spec.has_different_filters()) return size;
+  return size + FilterSet::get_memory_bytes(schema, spec.list_filters()) + get_block_bytes(spec.get_word_count());
+}
+
+void SortedOutputs::start_filters(BlockView& block) {
+  for (size_t word = 0; word < spec_.get_word_count(); ++word) {
+    source_record_.set_words(spec_.source_words[word], block.get_words(word));
+  }
+  source_record_.set_row_count(block.get_row_count());
+  filters_.value().start_block(source_record_);
+}
+
+void SortedOutputs::add_block(BlockView& block) {
+  if (filters_) start_filters(block);
+  for (size_t index = 0; index < builders_.size(); ++index) {
+    const size_t row_count = filters_ ? filters_->count_rows(index) : block.get_row_count();
+    if (row_count == block.get_row_count()) {
+      builders_[index].add_block(block);
+    } else if (row_count > 0) {
+      const std::span<const uint16_t> rows = filters_.value().select_rows(index);
+      Block& selected = selected_.value();
+      for (size_t word = 0; word < spec_.get_word_count(); ++word) {
+        gather_words(block.get_words(word), rows, selected.get_mutable_words(word));
+      }
+      selected.set_row_count(row_count);
+      builders_[index].add_block(selected);
+    }
+  }
+}
+
+void SortedOutputs::add_copies(std::span<const Word> record, uint64_t insertion_count, uint64_t retraction_count) {
+  if (selected_) {
+    for (size_t word = 0; word < spec_.get_word_count(); ++word) *selected_->get_mutable_words(word) = record[word];
+    selected_->set_row_count(1);
+    start_filters(*selected_);
+  }
+  for (size_t index = 0; index < builders_.size(); ++index) {
+    if (!filters_ || filters_->count_rows(index) > 0)
+      builders_[index].add_copies(record, insertion_count, retraction_count);
+  }
+}
+
+std::vector<PartReport> SortedOutputs::finish_parts() {
+  std::vector<PartReport> reports;
+  reports.reserve(builders_.size());
+  for (OutputPartBuilder& builder : builders_) reports.push_back(builder.finish_part());
+  return reports;
+}
+
+}  // namespace tercet

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+
+#include "jobs/sort/tasks.h"
+#include "record/filter.h"
+
+namespace tercet {
+
+// Turns one part's ascending sort records into one output's rows: it cancels retractions, and adds ranks.
+class OutputPartBuilder {
+ public:
+  OutputPartBuilder(TaskContext& context, const SortSpec& spec, size_t output_index);
+  static size_t get_memory_bytes(const SortSpec& spec, const SortOutput& output);
+
+  void add_block(BlockView& block) { canceller_ ? canceller_->add_block(block) : write_block(block); }
+  void add_copies(std::span<const Word> record, uint64_t insertion_count, uint64_t retraction_count) {
+    canceller_.value().add_copies(record, insertion_count, retraction_count);
+  }
+  PartReport finish_part();
+
+ private:
+  void write_block(BlockView& block);
+  void compute_ranks(BlockView& block);
+
+  const SortSpec& spec_;
+  const SortOutput& output_;
+  PartReport report_;
+  BlockWriter& writer_;
+  Array<Word> ranks_;
+  BlockProjection rows_;
+  std::optional<RetractionCanceller> canceller_;
+};
+
+// Passes one part's ascending sort records to each output whose filter selects them. Threads may call it in turn.
+class SortedOutputs {
+ public:
+  SortedOutputs(TaskContext& context, const SortSpec& spec);
+  static size_t get_memory_bytes(const Schema& schema, const SortSpec& spec);
+
+  void add_block(BlockView& block);
+  // Nets the copies of `record`, whose sign is ignored, among themselves.
+  void add_copies(std::span<const Word> record, uint64_t insertion_count, uint64_t retraction_count);
+  std::vector<PartReport> finish_parts();
+
+ private:
+  void start_filters(BlockView& block);
+
+  const SortSpec& spec_;
+  std::deque<OutputPartBuilder> builders_;
+  // If the outputs' filters differ.
+  std::optional<FilterSet> filters_;
+  std::optional<Block> selected_;
+  BlockProjection source_record_;
+};
+
+}  // namespace tercet
