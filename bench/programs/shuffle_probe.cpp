@@ -26,6 +26,7 @@ constexpr AttemptId kRouteAttempt = 2;
 // The requests that a producer has in flight: every worker runs two parts, each with four requests.
 constexpr size_t kReaderCount = 8;
 constexpr int kRepetitionCount = 3;
+constexpr size_t kIoThreadCount = 6;  // Of a worker with 16 threads.
 
 struct ProbeOptions {
   Path segment_directory;
@@ -41,7 +42,8 @@ struct ProbeOptions {
 
 struct ProbeWorker {
   ProbeWorker(const Path& directory, uint64_t memory_cap_bytes)
-      : server(std::make_unique<RpcServer>("127.0.0.1:0", credentials, RpcServerOptions{.io_thread_count = 2})),
+      : server(std::make_unique<RpcServer>("127.0.0.1:0", credentials,
+                                           RpcServerOptions{.io_thread_count = kIoThreadCount})),
         store(*server, {.directory = directory, .memory_cap_bytes = memory_cap_bytes}) {}
   ~ProbeWorker() { server.reset(); }
 
@@ -153,7 +155,7 @@ class ShuffleProbe {
       ReadChunksRequest request{.attempt_id = kRouteAttempt, .ranges = {{0, part, part + 1}}};
       for (LoadedChunks chunks; !chunks.response.is_last; request.position = chunks.response.next_position) {
         chunks = output->load_chunks(request, [] { return true; });
-        extent_count += chunks.payload.extents.size();
+        extent_count += chunks.read_count;
       }
     }
     const Path path = output->get_file_path(0);

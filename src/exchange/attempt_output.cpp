@@ -90,29 +90,47 @@ LoadedChunks AttemptOutput::load_chunks(const ReadChunksRequest& request,
     chunks.payload.source = std::make_shared<ResidentChunks>(shared_from_this(), buffer_->open_chains(request.ranges));
     return chunks;
   }
+  const auto reads = std::make_shared<DirectReads>(read_pool_);
   uint64_t payload_size = 0;
+  // A response consists either of direct reads or of cached extents.
+  const std::optional<FetchPosition> end = visit_extents(request, [&](const StoredRun& run, const FileExtent& extent) {
+    if (payload_size >= kMaxResponseBytes || (payload_size > 0 && !should_continue())) return false;
+    payload_size += extent.size;
+    const File* direct_file = chunks.payload.extents.empty() ? run.get_direct_file() : nullptr;
+    if (direct_file != nullptr && reads->try_add_read(*direct_file, extent.offset, extent.size)) return true;
+    if (reads->has_reads()) return false;
+    load_into_page_cache(*extent.file, extent.offset, extent.size);
+    chunks.payload.extents.push_back(extent);
+    return true;
+  });
+  chunks.response.is_last = !end;
+  chunks.response.next_position = end.value_or(FetchPosition{});
+  chunks.read_count = reads->get_read_count() + chunks.payload.extents.size();
+  if (reads->has_reads()) {
+    chunks.payload.spans = reads->execute_reads();
+    chunks.payload.owner = reads;
+  }
+  return chunks;
+}
+
+std::optional<FetchPosition> AttemptOutput::visit_extents(
+    const ReadChunksRequest& request,
+    const std::function<bool(const StoredRun&, const FileExtent&)>& try_add_extent) const {
   uint64_t skipped_size = request.position.offset;
   for (uint32_t run_index = request.position.run_index; run_index < runs_.size(); ++run_index) {
     uint64_t run_offset = 0;
     for (const FileExtent& extent : runs_[run_index].find_extents(request.ranges)) {
-      uint64_t offset = std::min(skipped_size, extent.size);
-      skipped_size -= offset;
-      while (offset < extent.size) {
-        if (payload_size >= kMaxResponseBytes || (payload_size > 0 && !should_continue())) {
-          chunks.response.is_last = false;
-          chunks.response.next_position = {.run_index = run_index, .offset = run_offset + offset};
-          return chunks;
+      for (uint64_t offset = skipped_size; offset < extent.size; offset += kMaxDiskReadBytes) {
+        if (!try_add_extent(runs_[run_index],
+                            {extent.file, extent.offset + offset, std::min(extent.size - offset, kMaxDiskReadBytes)})) {
+          return FetchPosition{.run_index = run_index, .offset = run_offset + offset};
         }
-        const uint64_t size = std::min(extent.size - offset, kMaxDiskReadBytes);
-        load_into_page_cache(*extent.file, extent.offset + offset, size);
-        chunks.payload.extents.push_back({extent.file, extent.offset + offset, size});
-        offset += size;
-        payload_size += size;
       }
+      skipped_size -= std::min(skipped_size, extent.size);
       run_offset += extent.size;
     }
   }
-  return chunks;
+  return std::nullopt;
 }
 
 uint64_t AttemptOutput::evict_resident_run() {

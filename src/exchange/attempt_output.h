@@ -2,6 +2,7 @@
 
 #include <shared_mutex>
 
+#include "exchange/direct_read.h"
 #include "exchange/fetch_protocol.h"
 #include "exchange/run_buffer.h"
 
@@ -10,6 +11,7 @@ namespace tercet {
 struct LoadedChunks {
   ReadChunksRequest::Response response;
   ResponsePayload payload;
+  size_t read_count = 0;  // Of files.
 };
 
 // The chunks of one attempt: runs in files, or one run in memory. Its files are deleted with it. Thread-safe.
@@ -18,8 +20,12 @@ class AttemptOutput : public std::enable_shared_from_this<AttemptOutput> {
   static constexpr std::string_view kManifestExtension = ".output";
 
   // The names of the output's files begin with `path_prefix`.
-  AttemptOutput(Path path_prefix, uint64_t parameter_hash, MemoryBudget& index_budget)
-      : path_prefix_(std::move(path_prefix)), parameter_hash_(parameter_hash), index_budget_(index_budget) {}
+  AttemptOutput(Path path_prefix, uint64_t parameter_hash, MemoryBudget& index_budget,
+                std::shared_ptr<DirectReadPool> read_pool)
+      : path_prefix_(std::move(path_prefix)),
+        parameter_hash_(parameter_hash),
+        index_budget_(index_budget),
+        read_pool_(std::move(read_pool)) {}
 
   uint64_t get_parameter_hash() const { return parameter_hash_; }
   MemoryBudget& get_index_budget() const { return index_budget_; }
@@ -28,7 +34,7 @@ class AttemptOutput : public std::enable_shared_from_this<AttemptOutput> {
   void publish_output(const Coverage& coverage, std::vector<StoredRun> runs, std::unique_ptr<RunBuffer> buffer);
 
   // Returns the next piece of the request's stream, which is then in memory or in the page cache. Calls
-  // `should_continue` after each disk read. Throws kNotFound before publish_output, and kCorrupt.
+  // `should_continue` between disk reads. Throws kNotFound before publish_output, and kCorrupt.
   LoadedChunks load_chunks(const ReadChunksRequest& request, const std::function<bool()>& should_continue) const;
 
   size_t get_resident_bytes() const { return resident_bytes_; }
@@ -44,11 +50,16 @@ class AttemptOutput : public std::enable_shared_from_this<AttemptOutput> {
 
  private:
   class ResidentChunks;
+  // Passes the extents of the request's stream to `try_add_extent`. Returns the position of the first that it refuses.
+  std::optional<FetchPosition> visit_extents(
+      const ReadChunksRequest& request,
+      const std::function<bool(const StoredRun&, const FileExtent&)>& try_add_extent) const;
   Path get_manifest_path() const { return Path(path_prefix_).concat(kManifestExtension); }
 
   const Path path_prefix_;
   const uint64_t parameter_hash_;
   MemoryBudget& index_budget_;
+  const std::shared_ptr<DirectReadPool> read_pool_;
   std::atomic<size_t> resident_bytes_ = 0;
 
   mutable std::shared_mutex mutex_;

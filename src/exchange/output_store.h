@@ -38,6 +38,7 @@ class OutputStore {
 
   const OutputStoreOptions options_;
   MemoryBudget index_budget_;
+  const std::shared_ptr<DirectReadPool> read_pool_;
   std::vector<Bytes> loaded_statuses_;
   std::mutex eviction_mutex_;  // Taken before mutex_.
 

@@ -8,8 +8,6 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kDirectIoAlignment = 4 * kKiB;
-
 uint32_t compute_page_checksum(std::span<const RunIndexEntry> entries) { return hash_bytes(view_bytes(entries)); }
 
 std::span<const RunIndexEntry> select_entries(std::span<const RunIndexEntry> entries, Partition begin, Partition end) {
@@ -87,17 +85,21 @@ RunFileWriter::RunFileWriter(MemoryBudget& budget, MemoryBudget& index_budget, P
               std::bind_front(&RunFileWriter::write_bytes, this)),
       entries_(budget, options.max_entry_count) {}
 
-const std::shared_ptr<File>& RunFileWriter::open_file() {
+File& RunFileWriter::open_file() {
   if (!file_) {
     file_ = share_scratch_file(File::create_file(path_));
     disable_read_ahead(*file_);
-    if (is_direct_) set_direct_io(*file_, true);
+    if (is_direct_) {
+      direct_file_ = std::make_shared<File>(File::open_for_reading(path_));
+      set_direct_io(*direct_file_, true);
+      set_direct_io(*file_, true);
+    }
   }
-  return file_;
+  return *file_;
 }
 
 void RunFileWriter::write_bytes(uint64_t offset, ByteSpan bytes) {
-  File& file = *open_file();
+  File& file = open_file();
   if (is_direct_ && (reinterpret_cast<uintptr_t>(bytes.data()) | bytes.size()) % kDirectIoAlignment != 0) {
     set_direct_io(file, false);
   }
@@ -128,7 +130,8 @@ void RunFileWriter::finish_run() {
     std::ranges::copy(view_bytes(page), buffer_.start_append());
     buffer_.finish_append(page.size_bytes());
   }
-  runs_.emplace_back(open_file(), std::move(pages)).cache_index(index_budget_, entries);
+  open_file();
+  runs_.emplace_back(file_, std::move(pages), direct_file_).cache_index(index_budget_, entries);
 }
 
 std::vector<StoredRun> RunFileWriter::finish_file() {

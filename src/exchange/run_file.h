@@ -25,10 +25,13 @@ struct RunIndexPage {
 
 class StoredRun {
  public:
-  StoredRun(std::shared_ptr<const File> file, std::vector<RunIndexPage> pages)
-      : file_(std::move(file)), pages_(std::move(pages)) {}
+  StoredRun(std::shared_ptr<const File> file, std::vector<RunIndexPage> pages,
+            std::shared_ptr<const File> direct_file = nullptr)
+      : file_(std::move(file)), direct_file_(std::move(direct_file)), pages_(std::move(pages)) {}
 
   const File& get_file() const { return *file_; }
+  // Returns the file opened for direct I/O if it was written so, and otherwise null.
+  const File* get_direct_file() const { return direct_file_.get(); }
   const std::vector<RunIndexPage>& get_pages() const { return pages_; }
   // Keeps `entries`, the whole index, in memory if `budget` has room. Otherwise every lookup reads an index page.
   void cache_index(MemoryBudget& budget, std::span<const RunIndexEntry> entries);
@@ -41,6 +44,7 @@ class StoredRun {
   void read_page(const RunIndexPage& page, std::span<RunIndexEntry> entries) const;
 
   std::shared_ptr<const File> file_;
+  std::shared_ptr<const File> direct_file_;
   std::vector<RunIndexPage> pages_;
   Reservation reservation_;
   std::vector<RunIndexEntry> cached_entries_;
@@ -74,13 +78,14 @@ class RunFileWriter {
   uint64_t get_file_size() const { return buffer_.get_file_size(); }
 
  private:
-  const std::shared_ptr<File>& open_file();
+  File& open_file();
   void write_bytes(uint64_t offset, ByteSpan bytes);
 
   MemoryBudget& index_budget_;
   Path path_;
   bool is_direct_;
   std::shared_ptr<File> file_;
+  std::shared_ptr<File> direct_file_;
   WriteBuffer buffer_;
   Array<RunIndexEntry> entries_;  // Of the open run.
   size_t entry_count_ = 0;

@@ -19,6 +19,11 @@ struct WorkerMemory {
   uint64_t task_bytes = 0;
 };
 
+// Returns the memory from which a worker serves shuffle files that bypass the page cache.
+constexpr uint64_t get_fetch_buffer_bytes(uint64_t cap_bytes) {
+  return std::min((cap_bytes - std::min(cap_bytes, 128 * kMiB)) / 32, 128 * kMiB);
+}
+
 constexpr WorkerMemory divide_worker_memory(uint64_t cap_bytes, uint32_t thread_count, bool has_tls = false) {
   WorkerMemory memory{
       .server_bytes = std::clamp(cap_bytes / 24, 2 * kMiB, 256 * kMiB),
@@ -31,7 +36,8 @@ constexpr WorkerMemory divide_worker_memory(uint64_t cap_bytes, uint32_t thread_
   const uint64_t tls_bytes = has_tls ? 3 * kMiB : 0;
   const uint64_t overhead_bytes = 9 * kMiB + tls_bytes + cap_bytes / 32 + thread_count * (512 * kKiB);
   const uint64_t fixed_bytes = overhead_bytes + memory.server_bytes + memory.client_bytes + memory.storage_bytes +
-                               memory.parameter_bytes + memory.interactive_bytes + memory.scan_bytes;
+                               memory.parameter_bytes + memory.interactive_bytes + memory.scan_bytes +
+                               get_fetch_buffer_bytes(cap_bytes);
   memory.task_bytes = cap_bytes - std::min(cap_bytes, fixed_bytes);
   return memory;
 }

@@ -40,9 +40,9 @@ ChunkList generate_chunks(uint32_t unit, size_t chunk_count) {
 }
 
 struct TestWorker {
-  explicit TestWorker(const Path& directory) {
+  explicit TestWorker(const Path& directory, uint64_t memory_cap_bytes = 160 * kMiB) {
     server.emplace("127.0.0.1:0", Credentials{"token"}, RpcServerOptions{});
-    store.emplace(*server, OutputStoreOptions{directory, 32 * kMiB, [this] { return idle_bytes.load(); }});
+    store.emplace(*server, OutputStoreOptions{directory, memory_cap_bytes, [this] { return idle_bytes.load(); }});
   }
   ~TestWorker() { server.reset(); }
 
@@ -148,7 +148,8 @@ TEST_F(OutputStoreTest, ReturnsRequestedPartitionsInWriteOrder) {
   const std::vector<PartitionRange> ranges = {{1, 17, 40}, {2, 499, 9999}, {7, 0, 10}};
   std::multiset<ChunkMap> expected;
   uint32_t unit = 0;
-  for (TestWorker* worker : {&local_, &remote_}) {
+  TestWorker small(directory_ / "small", 32 * kMiB);  // It has no buffers for direct reads, and few for indexes.
+  for (TestWorker* worker : {&local_, &remote_, &small}) {
     for (const auto& buffer :
          std::vector<std::optional<RunBufferOptions>>{{}, build_buffer(kMiB), direct_buffer, build_buffer(kGiB)}) {
       for (const size_t chunk_count : {0, 1, 20'000}) {
