@@ -2,10 +2,13 @@
 
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 from support.cluster import wait_until
 from support.storage import assert_dataset_equals, build_sort_job, generate_rows, ingest_rows
+
+from bench.oracle import read_sorted_output
 
 UNSHARE = ["unshare", "--map-root-user", "--mount"]
 MOUNT_AND_START = """
@@ -38,7 +41,7 @@ def list_outcomes(report):
 
 
 def test_stored_output_that_would_fill_the_disks_is_refused(cluster):
-    ingest_rows(cluster, "t", generate_rows(550_000, seed=1))
+    ingest_rows(cluster, "t", generate_rows(700_000, seed=1))
     wait_until(lambda: max(list_free_bytes(cluster)) < 8 << 20, "the workers report the stored segments")
     filters = {"all": {}, "most": {"where": "value > 1000"}, "few": {"where": f"value < {2**53}"}}
     jobs = [build_sort_job("t") | {"name": name} | fields for name, fields in filters.items()]
@@ -55,9 +58,29 @@ def test_work_that_would_fill_the_disks_is_refused(cluster):
     wait_until(lambda: max(list_free_bytes(cluster)) < 4 << 20, "the workers report the stored segments")
 
     filters = {"all": {}, "most": {"where": "value > 1000"}, "few": {"where": f"value < {2**53}"}}
-    jobs = [build_sort_job("t") | {"name": name} | fields for name, fields in filters.items()]
-    report = cluster.run_batch(jobs, cluster.create_path(), expected_status=3)
-    assert list_outcomes(report) == [("refused", 0, True), ("failed", 1, True), ("succeeded", 2, False)]
+    # Without a spare round, no shuffle stays in memory.
+    jobs = [build_sort_job("t") | {"name": name, "rounds": 2} | fields for name, fields in filters.items()]
+    output_directory = cluster.create_path()
+    report = cluster.run_batch(jobs, output_directory)
+    assert list_outcomes(report) == [("succeeded", 2, False)] * 3
+    assert [job["window_count"] > 1 for job in report["jobs"]] == [True, True, False]
+    assert report["io"]["scratch_written_bytes"] > 2 * max(list_free_bytes(cluster))
+    assert sorted(read_sorted_output(output_directory / "all")["value"].to_pylist()) == sorted(
+        table["value"].to_pylist()
+    )
+
+    worker_directories = [
+        Path(f"/proc/{worker['pid']}/root{worker['data_directory']}") for worker in cluster.list_processes("worker")
+    ]
+    for directory in worker_directories:
+        wait_until(lambda directory=directory: not list(directory.rglob("*.chunks")), "the shuffle files are deleted")
+        (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - (256 << 10)))
+    wait_until(lambda: max(list_free_bytes(cluster)) <= 320 << 10, "the workers report the filler")
+    report = cluster.run_batch(jobs[:1], cluster.create_path(), expected_status=3)
+    for directory in worker_directories:
+        (directory / "filler").unlink()
+    assert "16 key windows" in report["jobs"][0]["error"]
+    assert list_outcomes(report) == [("refused", 0, True)]
 
     assert f"batch delete {report['batch_id']}" in cluster.run_command("dataset", "drop", "t").stderr
     cluster.run_command("batch", "delete", report["batch_id"])

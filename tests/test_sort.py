@@ -205,15 +205,66 @@ def test_parts_and_ranges_larger_than_memory_spill(threaded_cluster, request):
         assert shuffle["bytes_spilled"] > shuffle["bytes_sent"]
 
 
-def test_slow_link_encoding_sends_fewer_bytes(threaded_cluster, request):
-    jobs = [
-        build_sort("plain", "flows", FLOW_KEY),
-        build_sort("time", "flows", ["exporter_id", "start_time"], rank_column=True),
-        build_sort("net", "flows", ["src_addr", "start_time"], net=True),
-        build_sort("filtered", "flows", ["dst_addr"], where="protocol = 17", columns=["dst_addr", "bytes"]),
-    ]
-    default_reports = threaded_cluster.run_batch(jobs)["jobs"]
+@pytest.mark.parametrize("failpoints", [["sort.force_threads"], ["sort.force_threads", "sort.force_refinement"]])
+def test_threads_sort_one_part_together(threaded_cluster, request, failpoints):
     request.addfinalizer(threaded_cluster.clear_failpoints)
-    threaded_cluster.set_failpoint("sort.force_slow_link", "enable")
-    for report, default_report in zip(threaded_cluster.run_checked_batch(jobs)["jobs"], default_reports, strict=True):
-        assert get_shuffle_round(report)["bytes_sent"] < get_shuffle_round(default_report)["bytes_sent"]
+    for failpoint in failpoints:
+        threaded_cluster.set_failpoint(failpoint, "enable")
+    jobs = [
+        build_sort("plain", "flows", FLOW_KEY, rank_column=True),
+        build_sort("tcp", "flows", FLOW_KEY, where="protocol = 6"),
+        build_sort("net", "flows", ["protocol"], net=True, rank_column=True),
+        build_sort("empty", "flows", ["bytes"], where="protocol = 255"),
+    ]
+    for report in threaded_cluster.run_checked_batch(jobs)["jobs"]:
+        assert get_shuffle_round(report)["bytes_spilled"] == 0
+
+
+@pytest.mark.parametrize("fields", [{}, {"net": True}, {"columns": ["bytes", "dst_addr"]}])
+def test_sorts_with_one_order_share_a_shuffle(threaded_cluster, fields):
+    filters = ["protocol = 6", "protocol = 6", "dst_port != 443", "packets > 1 or protocol = 17", "protocol = 255"]
+    jobs = [
+        build_sort(f"sort-{index}", "flows", ["dst_addr"], where=where, rank_column=index % 2 == 1, **fields)
+        for index, where in enumerate(filters)
+    ]
+    report = threaded_cluster.run_checked_batch(jobs)
+    unfiltered = threaded_cluster.run_checked_batch([build_sort("all", "flows", ["dst_addr"], **fields)])["jobs"][0]
+    shuffled_bytes = sum(get_shuffle_round(job)["bytes_sent"] for job in report["jobs"])
+    # Alone, the sorts would send 3 times as much. With a column list, the filters' columns travel too.
+    assert shuffled_bytes < (1.4 if "columns" in fields else 1.05) * get_shuffle_round(unfiltered)["bytes_sent"]
+    assert [job["rounds"]["used"] for job in report["jobs"]] == [2] * len(jobs)
+    assert report["jobs"][-1]["result"]["part_count"] == 1
+    assert get_comparable_results(threaded_cluster.run_batch(jobs)) == get_comparable_results(report)
+
+
+def test_key_windows_are_one_round(cluster, flows, request):
+    # The copies of the frequent record span several windows.
+    indexes = np.where(np.arange(150_000) % 3 == 0, 0, np.arange(150_000))
+    signs = np.where(np.arange(150_000) % 15 == 0, -1, 1)
+    cluster.ingest_table("windows", set_signs(flows.take(indexes), signs), FLOW_SCHEMA)
+    jobs = [
+        build_sort("plain", "flows", ["protocol"], rank_column=True),
+        build_sort("tcp", "flows", ["protocol"], where="protocol = 6"),
+        build_sort("frequent", "windows", FLOW_KEY),
+        build_sort("frequent-net", "windows", FLOW_KEY, net=True, rank_column=True),
+    ]
+    unlimited_reports = cluster.run_batch(jobs, cluster.create_path())["jobs"]
+    request.addfinalizer(cluster.clear_failpoints)
+    cluster.set_failpoint("sort.limit_scratch", "enable")
+    reports = cluster.run_checked_batch([job | {"rounds": 2} for job in jobs])["jobs"]
+    for report, unlimited in zip(reports, unlimited_reports, strict=True):
+        assert unlimited["window_count"] == 1 and 4 < report["window_count"] <= 16
+        assert report["rounds"] == {"budget": 2, "planned": 2, "used": 2, "full_shuffles": 1}
+    assert get_shuffle_round(reports[2])["bytes_sent"] < 1.1 * get_shuffle_round(unlimited_reports[2])["bytes_sent"]
+
+
+def test_net_by_columns_ignores_the_other_columns(cluster):
+    table = build_table(PAIR_SCHEMA, {"left": [1, 1, 1, 2, 2, 3], "right": range(6)}, [1, 1, -1, 1, -1, -1])
+    cluster.ingest_table("events", table, PAIR_SCHEMA)
+    job = build_sort("state", "events", ["left"], columns=["left"], net=True, net_by="columns", on_unmatched="keep")
+    output_directory = cluster.create_path()
+    jobs = [job, job | {"name": "invalid", "key": ["right"]}]
+    report, invalid_report = cluster.run_batch(jobs, output_directory, expected_status=1)["jobs"]
+    assert read_sorted_output(output_directory / "state").to_pydict() == {"left": [1, 3], "sign": [1, -1]}
+    assert (report["result"]["record_count"], report["result"]["retraction_count"]) == (2, 1)
+    assert '"net_by"' in invalid_report["error"]

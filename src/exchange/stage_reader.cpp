@@ -110,12 +110,12 @@ bool StageReader::open_next_stream() {
 void StageReader::start_reading() {
   ++chunk_.producer_index;
   const uint64_t size = open_stream_.value().get_remaining_size();
-  if (size == 0 || size > kBufferBytes) return;
-  fill_buffer(size);
-  if (!open_stream_.value().is_local()) return;
+  if (size <= kBufferBytes) fill_buffer(size);
+  delivery_count_ = 1;
+  if (size == 0 || !open_stream_.value().is_local()) return;
   // Planted bugs that bypass the coverage check, to prove that the fault harness detects a wrong sum.
-  if (evaluate_failpoint("bug.duplicate_partial")) repeated_bytes_ = unparsed_bytes_;
-  if (evaluate_failpoint("bug.drop_partial")) unparsed_bytes_ = {};
+  if (evaluate_failpoint("bug.duplicate_partial")) delivery_count_ = 2;
+  if (evaluate_failpoint("bug.drop_partial")) delivery_count_ = 0;
 }
 
 // Extends unparsed_bytes_ to at least `size` bytes. Reading one header ahead leaves little to move after a large chunk.
@@ -127,6 +127,7 @@ void StageReader::fill_buffer(size_t size) {
   if (kept_size > 0) std::memmove(buffer.data(), unparsed_bytes_.data(), kept_size);
   const size_t end = std::min(kBufferBytes, std::max(kept_size + kMinReadBytes, size + sizeof(ChunkHeader)));
   SourceStream& stream = open_stream_.value();
+  if (!traffic_.empty() && !stream.is_local()) evaluate_failpoint("exchange.during_read");
   inputs_.awaited_source_ = stream.get_source_id();
   const size_t read_size = stream.read_bytes(buffer.first(end).subspan(kept_size));
   inputs_.awaited_source_ = 0;
@@ -137,7 +138,6 @@ void StageReader::fill_buffer(size_t size) {
 
 bool StageReader::parse_chunk() {
   const SourceStream& stream = open_stream_.value();
-  if (unparsed_bytes_.empty()) std::swap(unparsed_bytes_, repeated_bytes_);
   if (unparsed_bytes_.empty() && stream.get_remaining_size() == 0) return false;
   ChunkHeader header;
   fill_buffer(sizeof(header));
@@ -205,7 +205,7 @@ void StageReader::check_cancelled() const {
 }
 
 const Chunk* StageReader::read_next_chunk() {
-  while (true) {
+  while (pending_delivery_count_ == 0) {
     check_cancelled();
     const bool is_new_stream = !open_stream_;
     if (is_new_stream && !open_next_stream()) return nullptr;
@@ -213,12 +213,17 @@ const Chunk* StageReader::read_next_chunk() {
     if (!buffer_ && open_stream_->get_remaining_size() > 0) buffer_.emplace(options_.budget, kBufferBytes);
     try {
       if (is_new_stream) start_reading();
-      if (parse_chunk()) return &chunk_;
-      finish_stream();
+      if (parse_chunk()) {
+        pending_delivery_count_ = delivery_count_;
+      } else {
+        finish_stream();
+      }
     } catch (const Error& error) {
       abandon_stream(error);
     }
   }
+  --pending_delivery_count_;
+  return &chunk_;
 }
 
 }  // namespace tercet

@@ -51,8 +51,9 @@ class StageReader final : public ChunkReader {
   // Of the open stream.
   std::optional<ScratchArray<uint8_t>> buffer_;
   ByteSpan unparsed_bytes_;
-  ByteSpan repeated_bytes_;
   Chunk chunk_;
+  int delivery_count_ = 1;  // Of each chunk. Only a planted bug changes it.
+  int pending_delivery_count_ = 0;
   std::map<JobIndex, JobTraffic> traffic_;  // Empty until a chunk is returned.
 };
 

@@ -51,8 +51,6 @@ class ChunkWriter {
   // Returns an 8-byte-aligned, padded buffer of `max_size` <= kMaxChunkBytes bytes to fill.
   virtual uint8_t* start_chunk(size_t max_size) = 0;
   virtual void finish_chunk(Partition partition, size_t size) = 0;
-  virtual void publish_chunks() {}
-  virtual bool has_idle_readers() const { return false; }
   void write_chunk(Partition partition, ByteSpan bytes) {
     std::ranges::copy(bytes, start_chunk(bytes.size()));
     finish_chunk(partition, bytes.size());

@@ -9,9 +9,7 @@ namespace tercet {
 // The cluster's free disk space, and what the accepted sorts need of it.
 class DiskBudget {
  public:
-  explicit DiskBudget(const ClusterProfile& cluster)
-      : free_bytes_(static_cast<double>(cluster.free_disk_bytes) * cluster.worker_count),
-        stores_output_(cluster.stores_output) {}
+  DiskBudget(double free_bytes, bool stores_output) : free_bytes_(free_bytes), stores_output_(stores_output) {}
 
   // Returns the size that the shuffle files of all open windows should not exceed.
   double get_window_bytes() const;

@@ -1,5 +1,6 @@
 #include <ranges>
 
+#include "base/failpoint.h"
 #include "base/units.h"
 #include "jobs/sort/plan_run.h"
 #include "task/worker_memory.h"
@@ -7,10 +8,15 @@
 namespace tercet {
 namespace {
 
+double count_free_disk_bytes(const DatasetProfile& dataset, const ClusterProfile& cluster) {
+  if (evaluate_failpoint("sort.limit_scratch")) return static_cast<double>(dataset.stored_bytes) / 5;
+  return static_cast<double>(cluster.free_disk_bytes) * cluster.worker_count;
+}
+
 class SortPlanner {
  public:
   SortPlanner(const DatasetProfile& dataset, const ClusterProfile& cluster)
-      : dataset_(dataset), cluster_(cluster), disk_(cluster) {}
+      : dataset_(dataset), cluster_(cluster), disk_(count_free_disk_bytes(dataset, cluster), cluster.stores_output) {}
 
   // Accepts the job unless the estimate has a refusal.
   JobEstimate add_job(const JobSpec& job) {

@@ -30,11 +30,13 @@ class Sampler final : public ScanThread {
   Sampler(TaskContext& context, const SampleParameters& parameters)
       : parameters_(parameters),
         selector_(context.get_memory()),
-        writer_(context.open_output()),
+        output_(context.open_output()),
+        writer_(output_),
         hashes_(context.get_memory(), kMaxBlockRowCount),
         positions_(context.get_memory(), kMaxBlockRowCount),
         zeros_(context.get_memory(), kMaxBlockRowCount),
         sampled_rows_(context.get_memory(), kMaxBlockRowCount) {
+    output_.use_run_buffer(parameters.run_buffer);
     for (const SampledSort& sort : parameters.sorts) {
       const size_t word_count = sort.spec.list_routing_bounds().size();
       for (uint32_t tier = 0; tier < sort.tier_rates.size(); ++tier) {
@@ -91,6 +93,7 @@ class Sampler final : public ScanThread {
 
   const SampleParameters& parameters_;
   SortSelector selector_;
+  ChunkWriter& output_;
   SliceWriter writer_;
   Array<uint64_t> hashes_;
   Array<Word> positions_;

@@ -15,6 +15,7 @@ constexpr double kMaxRouteShare = 0.55;
 constexpr size_t kSmallWorkerThreadBytes = 48 * kMiB;
 // The run buffer grows to this share if the worker's whole output then stays in memory.
 constexpr double kMaxResidentShare = 0.55;
+constexpr double kMaxSampleBufferShare = 0.15;
 // The partition buffers take the first share of the buffer memory, or up to the second to reach kMinPartitionBytes.
 constexpr double kPartitionShare = 1.0 / 3;
 constexpr double kMaxPartitionShare = 0.75;
@@ -75,18 +76,28 @@ RouteBuffers choose_route_buffers(size_t fixed_bytes, const ClusterProfile& clus
   return {.partition_bytes = partition_bytes, .run_bytes = buffer_bytes - partition_bytes};
 }
 
-std::optional<StageSpec> plan_sample_stage(const SampleParameters& parameters, const DatasetProfile& dataset,
+std::optional<StageSpec> plan_sample_stage(SampleParameters parameters, const DatasetProfile& dataset,
                                            const ClusterProfile& cluster) {
-  const size_t thread_bytes = get_sample_thread_bytes(dataset.schema, parameters);
-  const uint32_t thread_count =
-      choose_scan_thread_count(dataset.record_count / get_records_per_source_row(parameters.source), thread_bytes,
-                               cluster.task_memory_bytes, cluster);
-  if (thread_count == 0) return std::nullopt;
+  const uint64_t source_row_count = dataset.record_count / get_records_per_source_row(parameters.source);
+  RunBufferOptions& output = parameters.run_buffer;
   std::set<JobIndex> jobs;
-  for (const SampledSort& sort : parameters.sorts) jobs.insert_range(sort.spec.list_jobs());
+  for (const SampledSort& sort : parameters.sorts) {
+    jobs.insert_range(sort.spec.list_jobs());
+    output.expected_bytes += scale_bytes(sort.tier_rates.back() / cluster.worker_count, source_row_count) *
+                             get_routing_stride(sort.spec) * sizeof(Word);
+  }
+  for (const JobIndex job : jobs) output.partitions.push_back({job, 0, kSamplePartitionsPerJob});
+  output.memory_bytes = RunBuffer::get_min_memory_bytes(jobs.size() * kSamplePartitionsPerJob) +
+                        std::min(output.expected_bytes, scale_bytes(kMaxSampleBufferShare, cluster.task_memory_bytes));
+  output.may_stay_in_memory = true;  // A lost sample is cheap to take again.
+  const size_t thread_bytes = get_sample_thread_bytes(dataset.schema, parameters);
+  const uint32_t thread_count = choose_scan_thread_count(
+      source_row_count, thread_bytes,
+      cluster.task_memory_bytes - std::min(output.memory_bytes, cluster.task_memory_bytes), cluster);
+  if (thread_count == 0) return std::nullopt;
   return StageSpec{.function = "sort.sample",
                    .parameters = encode_message(parameters),
-                   .memory_bytes = thread_count * thread_bytes,
+                   .memory_bytes = thread_count * thread_bytes + output.memory_bytes,
                    .thread_count = thread_count,
                    .jobs = {jobs.begin(), jobs.end()},
                    .block_kind = parameters.source};
@@ -130,7 +141,7 @@ std::optional<StageSpec> plan_route_stage(std::vector<RoutedSort> sorts, bool ma
   const bool is_resident = may_stay_in_memory && scale_bytes(kMinOutputMargin, output.expected_bytes) <= resident_bytes;
   output.memory_bytes = min_run_bytes + std::min(scale_bytes(kOutputMargin, output.expected_bytes),
                                                  is_resident ? resident_bytes : buffers.run_bytes);
-  stage.memory_bytes += output.memory_bytes;
+  stage.memory_bytes += output.memory_bytes - min_run_bytes;
   stage.parameters = encode_message(RouteParameters{std::move(sorts), std::move(output)});
   return stage;
 }

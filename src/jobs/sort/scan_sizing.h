@@ -23,7 +23,7 @@ constexpr uint32_t get_records_per_source_row(BlockKind source) {
 }
 
 // These two return nullopt if the sorts do not fit a worker together.
-std::optional<StageSpec> plan_sample_stage(const SampleParameters& parameters, const DatasetProfile& dataset,
+std::optional<StageSpec> plan_sample_stage(SampleParameters parameters, const DatasetProfile& dataset,
                                            const ClusterProfile& cluster);
 // Chooses each sort's buffer_row_count.
 std::optional<StageSpec> plan_route_stage(std::vector<RoutedSort> sorts, bool may_stay_in_memory,

@@ -40,7 +40,6 @@ constexpr size_t kTreeMemoryDivisor = 8;
 constexpr size_t kReportMemoryDivisor = 1024;
 // Below this size a filtered sort samples the records themselves, which takes a few milliseconds.
 constexpr uint64_t kMaxScannedSampleRecordCount = 4'000'000;
-constexpr size_t kFilteredTierCount = 3;
 constexpr double kTierRateFactor = 8;
 // Before the sample exists, this allows for its error and for regions of the keys with larger rows.
 constexpr double kSizeMargin = 1.35;
@@ -74,7 +73,8 @@ size_t SortSizing::get_min_task_bytes(const SortSpec& spec, const Schema& schema
   const size_t route_bytes =
       get_route_thread_bytes(schema, {&spec, 1}) + get_router_bytes(spec, 1) + RunBuffer::get_min_memory_bytes(1);
   const size_t sample_bytes =
-      get_sample_thread_bytes(schema, {.sorts = {{spec, std::vector<double>(kFilteredTierCount)}}});
+      RunBuffer::get_min_memory_bytes(kSamplePartitionsPerJob) +
+      get_sample_thread_bytes(schema, {.sorts = {{spec, std::vector<double>(kMaxSampleTierCount)}}});
   return std::max({route_bytes, sample_bytes, get_min_part_bytes(schema, spec)}) * 3 / 2;
 }
 
@@ -202,7 +202,7 @@ SampledSort SortSizing::plan_sample(BlockKind source) const {
   const double rate =
       static_cast<double>(policy_.choose_sample_count(dataset_.record_count)) / static_cast<double>(source_row_count);
   SampledSort sort{spec_, {std::min(rate, 1.0)}};
-  while (has_filter_ && sort.tier_rates.size() < kFilteredTierCount && sort.tier_rates.back() < 1) {
+  while (has_filter_ && sort.tier_rates.size() < kMaxSampleTierCount && sort.tier_rates.back() < 1) {
     sort.tier_rates.push_back(std::min(sort.tier_rates.back() * kTierRateFactor, 1.0));
   }
   return sort;

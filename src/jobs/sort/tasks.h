@@ -10,6 +10,9 @@
 
 namespace tercet {
 
+inline constexpr uint32_t kMaxSampleTierCount = 3;
+inline constexpr uint32_t kSamplePartitionsPerJob = 2 * kMaxSampleTierCount;
+
 // The sample is written in tiers, of which the splitter task reads as many as the filter's selectivity requires.
 // Tiers 0 to t together hold each selected row of the source with probability tier_rates[t].
 struct SampledSort {
@@ -22,6 +25,7 @@ struct SampledSort {
 struct SampleParameters {
   BlockKind source = BlockKind::kSample;
   std::vector<SampledSort> sorts;
+  RunBufferOptions run_buffer;
 };
 
 std::unique_ptr<ScanConsumer> create_sample_consumer(TaskContext& context);

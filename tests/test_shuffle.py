@@ -1,0 +1,89 @@
+"""What a sort's shuffle writes, and what a slow or lost producer costs. Every result is compared with the oracle."""
+
+import pytest
+from support.cluster import wait_until
+from support.data import generate_flows
+from support.failpoint_gate import FailpointGate
+
+from bench.oracle import FLOW_SCHEMA
+
+SORT = {"name": "sorted", "kind": "sort", "dataset": "flows", "key": ["src_addr"]}
+NET_SORT = SORT | {"key": ["dst_port"], "net": True, "rank_column": True}
+SMALL_SORT = SORT | {"where": "dst_port = 53"}
+
+
+@pytest.fixture(scope="module")
+def loaded_cluster(start_module_cluster):
+    """Each worker's share of a full shuffle exceeds its run buffer."""
+    cluster = start_module_cluster(worker_count=3, memory="32MiB")
+    cluster.ingest_table("flows", generate_flows(1_200_000), FLOW_SCHEMA)
+    cluster.wait_until_healthy()
+    return cluster
+
+
+@pytest.fixture
+def cluster(loaded_cluster):
+    yield loaded_cluster
+    loaded_cluster.clear_failpoints()
+    loaded_cluster.run_command("cluster", "up")
+    loaded_cluster.wait_until_healthy()
+    wait_until(lambda: not list(loaded_cluster.cluster_directory.rglob("*.chunks")), "the shuffle files are deleted")
+
+
+def get_shuffle_round(report):
+    return report["jobs"][0]["round_details"][1]
+
+
+def test_shuffle_beyond_memory_is_written_and_read_once(cluster):
+    report = cluster.run_checked_batch([SORT])
+    shuffle = get_shuffle_round(report)
+    assert shuffle["bytes_spilled"] == 0
+    assert shuffle["bytes_sent"] < report["io"]["scratch_written_bytes"] < 1.1 * shuffle["bytes_sent"]
+    assert (
+        shuffle["bytes_sent"]
+        <= report["io"]["scratch_read_bytes"]
+        < 1.1 * shuffle["bytes_sent"] + shuffle["retry_bytes"]
+    )
+    cluster.check_peak_memory(32 << 20)
+
+
+@pytest.mark.parametrize("round_budget", [2, 3])
+def test_small_shuffle_stays_in_memory_only_with_a_spare_round(cluster, round_budget):
+    report = cluster.run_checked_batch([SMALL_SORT | {"rounds": round_budget}])
+    if round_budget == 3:
+        assert report["io"]["scratch_written_bytes"] == 0
+    else:
+        assert report["io"]["scratch_written_bytes"] > get_shuffle_round(report)["bytes_sent"]
+
+
+def test_busy_producer_is_not_taken_for_dead(cluster):
+    """With four requests for its two disk threads, the last waits longer than the fetch timeout of about 4 s."""
+    sample_barrier = FailpointGate(cluster, "round.after_barrier")
+    output_directory = cluster.create_path()
+    process = cluster.start_batch([SMALL_SORT], output_directory)
+    sample_barrier.wait_for_thread()
+    cluster.set_failpoint("exchange.before_serve", "sleep 2400")
+    sample_barrier.release_thread()
+    report = cluster.finish_batch(process)
+    cluster.oracle.check_batch([SMALL_SORT], report, output_directory)
+    assert get_shuffle_round(report)["task_count"] == 6
+    assert not any("no answer within" in path.read_text() for path in cluster.cluster_directory.glob("logs/worker-*"))
+
+
+@pytest.mark.parametrize("job", [SORT, NET_SORT])
+def test_failed_read_repeats_only_that_source(cluster, job):
+    path = cluster.set_failpoint("exchange.during_read", "once error")
+    shuffle = get_shuffle_round(cluster.run_checked_batch([job]))
+    assert not path.exists(), "the failpoint was never reached"
+    assert 0 < shuffle["retry_bytes"] < shuffle["bytes_sent"] / 3
+
+
+def test_producer_is_lost_in_the_middle_of_a_read(cluster):
+    gate = FailpointGate(cluster, f"exchange.during_read@{cluster.get_pid('worker-0')}")
+    output_directory = cluster.create_path()
+    process = cluster.start_batch([NET_SORT], output_directory)
+    gate.wait_for_thread()
+    for worker_id in ("worker-1", "worker-2"):
+        cluster.kill_process(worker_id)
+    gate.release_thread()
+    cluster.oracle.check_batch([NET_SORT], cluster.finish_batch(process), output_directory)
