@@ -11,8 +11,19 @@ namespace {
 
 using Rows = std::vector<std::vector<std::string>>;
 
+Json get_labelled_result(const Json& job) {
+  Json result = Json::object();
+  for (const std::string& name : get_job_kind(job["kind"].get<std::string>()).reported_fields) {
+    if (job.contains(name)) result[name] = job[name];
+  }
+  result.update(job["result"]);
+  return result;
+}
+
 std::string summarize_result(const Json& job) {
-  return job.contains("result") ? get_job_kind(job["kind"].get<std::string>()).summarize_result(job["result"]) : "";
+  return job.contains("result")
+             ? get_job_kind(job["kind"].get<std::string>()).summarize_result(get_labelled_result(job))
+             : "";
 }
 
 std::string format_errors(const Json& jobs) {
@@ -125,7 +136,7 @@ std::string format_job(const Json& job) {
       format_result_value(job["rounds"]["budget"]), format_result_value(job["snapshot"]["record_count"]),
       format_result_value(job["snapshot"]["sequence"])));
   text += '\n' + format_errors(Json::array({job}));
-  if (job.contains("result")) text += format_result(job["result"]);
+  if (job.contains("result")) text += format_result(get_labelled_result(job));
   Rows rows = {{"ROUND", "TASKS", "SENT", "SPILLED", "RETRIED", "BUSIEST WORKER", "DURATION"}};
   for (const Json& round : job["round_details"]) {
     rows.push_back({round["name"], format_result_value(round["task_count"]), format_byte_size(round["bytes_sent"]),
@@ -134,6 +145,11 @@ std::string format_job(const Json& job) {
                     format_seconds(round["duration_seconds"])});
   }
   return rows.size() > 1 ? text + '\n' + format_table(rows) : text;
+}
+
+std::string format_run(const Json& batch) {
+  if (batch["jobs"].size() != 1) return format_batch(batch);
+  return format_job(batch["jobs"][0]) + format_slow_machines(batch["slow_machines"]);
 }
 
 std::string format_plan(const Json& plan) {

@@ -17,6 +17,8 @@ std::string format_unix_time(int64_t unix_ms);
 std::string format_batch(const Json& batch, bool is_filtered = false);
 // Returns a job's whole result and its rounds.
 std::string format_job(const Json& job);
+// Returns a batch of one job as that job, and any other as a batch.
+std::string format_run(const Json& batch);
 std::string format_plan(const Json& plan);
 
 }  // namespace tercet

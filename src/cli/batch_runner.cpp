@@ -159,7 +159,7 @@ void follow_batch(CommandContext& context, Json batch, const ExportOptions& outp
   }
   for (const std::string& warning : list_batch_warnings(batch)) print_warning(warning);
   report_export_problems(problems, batch["batch_id"], output.output_directory);
-  context.print_result(batch, context.is_json ? "" : jobs.size() == 1 ? format_job(jobs[0]) : format_batch(batch));
+  context.print_result(batch, context.is_json ? "" : format_run(batch));
 }
 
 }  // namespace tercet

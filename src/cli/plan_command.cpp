@@ -97,7 +97,6 @@ ClusterProfile build_hypothetical_cluster(const PlanArguments& arguments) {
   cluster.machine_core_count = arguments.core_count.value_or(machine_worker_count * cluster.thread_count);
   cluster.machine_memory_bytes =
       arguments.machine_memory.transform(parse_byte_size).value_or(machine_worker_count * memory_bytes);
-  cluster.is_single_host = cluster.machine_count == 1;
   cluster.has_tls = cluster.machine_count > 1;
   cluster.free_disk_bytes = parse_byte_size(arguments.free_disk) / machine_worker_count;
   cluster.file_system_worker_count = machine_worker_count;

@@ -38,6 +38,16 @@ std::vector<JobKind> list_sort_kinds() {
            .summarize_result = summarize_result}};
 }
 
+std::string summarize_percentiles(const Json& result) {
+  if (!result.contains("percentiles")) return format_member(result, "values");  // A report stored by version 0.1.
+  std::vector<std::string> elements;
+  for (const Json& value : result.at("values")) {
+    const Json& percentile = result["percentiles"].at(elements.size());
+    elements.push_back(std::format("p{}={}", format_result_value(percentile), format_result_value(value)));
+  }
+  return boost::join(elements, ", ");
+}
+
 std::vector<JobKind> list_quantile_kinds() {
   static const JobFamily family{
       .schedule_rank = kQuantilesRank, .plan_jobs = plan_order_jobs, .task_functions = list_order_task_functions()};
@@ -47,7 +57,8 @@ std::vector<JobKind> list_quantile_kinds() {
            .example = "flows --column bytes --percentiles 50,99.9",
            .fields = {column, {"percentiles", kNumberList, "From 0 to 100"}},
            .family = &family,
-           .summarize_result = [](const Json& result) { return format_member(result, "values"); }},
+           .reported_fields = {"percentiles"},
+           .summarize_result = summarize_percentiles},
           {.name = "ranks",
            .description = "Exact counts below and at given values",
            .example = "flows --column bytes --values 64,1500",
@@ -68,7 +79,8 @@ std::vector<JobKind> list_sketch_kinds() {
   const auto summarize_estimate = [](const Json& result) { return format_member(result, "estimate"); };
   const auto summarize_items = [](const Json& result) -> std::string {
     const Json& items = result.at("items");
-    return items.empty() ? "0 keys" : std::format("{} keys, top {}", items.size(), format_member(items[0], "key"));
+    return items.empty() ? std::format("0 keys of total weight {}", format_member(result, "total_weight"))
+                         : std::format("{} keys, top {}", items.size(), format_member(items[0], "key"));
   };
   return {{.name = "f2",
            .description = "Estimate the sum of squared key weights",

@@ -20,8 +20,6 @@ JobSpec resolve_job(JobSpec job, const DatasetProfile& dataset, TimePruner& prun
                 format_time(bounds.minimum), format_time(*dataset.watermark));
   }
   job.scanned_share = pruner.estimate_scanned_share(bounds);
-  if (!job.batch_where.empty())
-    job.where = job.where.empty() ? job.batch_where : std::format("({}) and ({})", job.where, job.batch_where);
   return job;
 }
 

@@ -14,7 +14,7 @@ struct JobSpec {
   std::string kind;
   std::string dataset;
   uint32_t round_budget = 3;
-  std::string where;  // Includes the batch's filter; empty selects every record.
+  std::string where;  // The job's own filter; empty selects every record.
   uint64_t seed = 0;
   double deadline_seconds = 0;    // 0 for none.
   int priority = 0;               // Higher runs first.

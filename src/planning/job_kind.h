@@ -34,7 +34,9 @@ struct JobKind {
   const JobFamily* family = nullptr;
   // Returns whether a job with these unvalidated fields has rows to export. Null if no job of the kind has.
   bool (*has_parts)(const Json& fields) = nullptr;
-  // Returns a job's result as one line of text.
+  // The fields that a job's report repeats, because its result cannot be read without them.
+  std::vector<std::string> reported_fields;
+  // Returns a job's result, with its `reported_fields` added, as one line of text.
   std::string (*summarize_result)(const Json& result) = nullptr;
 };
 

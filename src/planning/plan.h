@@ -28,7 +28,6 @@ struct ClusterProfile {
   uint64_t max_parameter_bytes = 0;
   uint64_t free_disk_bytes = 0;  // Per worker; workers on one file system divide it.
   double network_bytes_per_second = 0;
-  bool is_single_host = false;
   // Whether parts are stored with replicas rather than streamed. free_disk_bytes then excludes the disks' reserve.
   bool stores_output = false;
   uint32_t file_system_worker_count = 1;  // The workers that share one file system.
@@ -53,8 +52,7 @@ struct DatasetProfile {
   uint64_t retraction_count = 0;
   uint64_t stored_bytes = 0;  // Of one replica.
   uint64_t segment_count = 0;
-  RecordSummary summary;  // Empty for a hypothetical dataset.
-  std::optional<size_t> time_column;
+  RecordSummary summary;          // Empty for a hypothetical dataset.
   std::optional<Word> watermark;  // Records below this time have expired.
   std::vector<TimeBucketProfile> time_buckets;
 };
@@ -86,10 +84,8 @@ struct RoundSpec {
   std::vector<StageId> inputs;              // Scans, or earlier rounds whose tasks wrote chunks.
   StageSpec stage;
   std::vector<Bytes> task_parameters;  // One per task. Tasks are spread evenly over the workers.
-  // If set, task i writes part i. Parts are exported or stored as they finish.
-  std::optional<PartOutput> part_output;
+  // Parts are exported or stored as they finish.
   std::vector<PartOutput> part_outputs;  // A task writes to entry k through open_part(k).
-  std::optional<PrefetchSpec> prefetch;
   // A round can consist of several stages, called windows, none of which depends on another's results. Window 0 opens
   // the round and fixes their number. The others follow in order, for jobs of window 0, and are not charged.
   uint32_t window_index = 0;
@@ -100,7 +96,7 @@ class PlanContext {
  public:
   virtual ~PlanContext() = default;
 
-  // Defines a scan of the snapshot, normally one task per worker. It runs when a round first needs it.
+  // Defines a scan of the snapshot. It runs when a round first needs it.
   virtual StageId define_scan(StageSpec stage) = 0;
   // Records the round in the ledger and starts it. A round past a job's budget aborts the job and throws.
   // Rounds that are open together are scheduled in the order of their start.

@@ -60,6 +60,8 @@ void read_repair(BatchRun& original, MetadataStore& store, FieldReader& reader, 
 
 BatchRequest parse_batch_request(BatchService& batches, const std::string& batch_id, const Json& body) {
   check_input(body.is_object(), "the body must be an object with \"manifest\", \"rerun_of\" or \"repair_of\"");
+  check_input(!batch_id.starts_with(kNetSortBatchPrefix), "batch IDs that start with \"{}\" are reserved",
+              kNetSortBatchPrefix);
   FieldReader reader(body);
   BatchRequest request{.id = batch_id,
                        .request_id = reader.read_string("request_id", ""),

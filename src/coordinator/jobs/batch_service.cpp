@@ -90,9 +90,12 @@ std::shared_ptr<BatchRun> BatchService::load_batch(const BatchSummary& summary) 
 }
 
 void BatchService::restore_batch(BatchSummary summary) {
+  if (summary.id.starts_with(kNetSortBatchPrefix)) orphaned_ids_.insert(summary.id);
   if (summary.end_unix_ms == 0) {
     spdlog::info("batch_resumed batch={}", summary.id);
     const auto run = load_batch(summary);
+    // Without a snapshot, its jobs abort.
+    if (orphaned_ids_.contains(summary.id)) return start_batch(run, {}, true);
     return start_batch(run, pin_readable_snapshots(services_.storage, run->get_summary()), true);
   }
   // A summary of version 2 has neither counters nor held_datasets.
@@ -229,7 +232,8 @@ void BatchService::expire_batches() {
     KeptTotals& totals = summary.is_evictable ? evictable_totals : retained_totals;
     ++totals.batch_count;
     totals.byte_count += summary.stored_bytes;
-    if ((summary.is_evictable && totals.is_past_limits()) || get_age_seconds(summary) > summary.retention_seconds) {
+    if ((summary.is_evictable && totals.is_past_limits()) || get_age_seconds(summary) > summary.retention_seconds ||
+        orphaned_ids_.contains(summary.id)) {
       try {
         delete_batch(summary.id);
       } catch (const Error& error) {  // A leader that refuses to serve deletes no output.

@@ -66,14 +66,12 @@ class BatchService final : public JobGateway {
 
   LeaderServices services_;
   BatchStore store_;
+  std::set<std::string> orphaned_ids_;  // Of the dataset operations of earlier leaders. Constant after construction.
   std::array<std::mutex, 251> batch_mutexes_;  // Serialize the creation and deletion of one ID.
   std::mutex mutex_;                           // Taken after those, and before a JobTable's.
   std::map<std::string, Entry> entries_;
   size_t running_count_ = 0;
   bool is_retention_full_ = false;  // Whether the batches that are not evictable reach a limit by themselves.
 };
-
-// Adds the routes under /v1/batches, /v1/jobs and /v1/plan.
-void add_batch_routes(HttpServer& server, BatchService& batches);
 
 }  // namespace tercet

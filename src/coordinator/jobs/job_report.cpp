@@ -100,7 +100,9 @@ Json build_job_report(const JobTable& table, JobEntry& job, bool has_outcome, Sc
     report["output_bytes"] = output_bytes;
   }
   report.update(job.report_fields);
-  if (has_outcome && job.lifecycle.has_succeeded()) report["result"] = outcome.result;
+  if (!has_outcome || !job.lifecycle.has_succeeded()) return report;
+  for (const std::string& name : get_job_kind(spec.kind).reported_fields) report[name] = spec.fields.at(name);
+  report["result"] = outcome.result;
   return report;
 }
 

@@ -179,7 +179,6 @@ StageId PlanRun::start_round(RoundSpec round) {
     start_round({.name = "extra", .jobs = round.jobs, .stage = round.stage});
     is_opening_extra_round_ = false;
   }
-  if (round.part_output) round.part_outputs = {*round.part_output};
   std::ranges::sort(round.jobs);
   if (const auto lock = table_->lock_jobs(); round.window_index == 0) check_budgets(round);
   StageDefinition definition = define_round_stage(round);

@@ -76,7 +76,6 @@ ClusterProfile measure_cluster_profile(const LeaderServices& services, bool stor
   ClusterProfile profile = build_cluster_profile(workers.size(), thread_count, memory_cap_bytes);
   profile.task_memory_bytes = divide_worker_memory(memory_cap_bytes, thread_count, has_tls).task_bytes;
   profile.stores_output = stores_output;
-  profile.is_single_host = hosts.size() == 1;
   profile.machine_count = hosts.size();
   profile.machine_core_count = core_count;
   profile.machine_memory_bytes = machine_memory_bytes;
