@@ -177,6 +177,24 @@ def test_a_machine_lost_just_before_the_publication_does_not_fail_the_job(cluste
     check_local_export(cluster, JOB, report, machines_directory, tmp_path / "output/sorted")
 
 
+def test_key_windows_fit_two_rounds_although_an_exporter_loses_its_disk(cluster, export_root, tmp_path, monkeypatch):
+    machines_directory = Path(tempfile.mkdtemp(dir=export_root))
+    monkeypatch.chdir(tmp_path)
+    job = JOB | {"rounds": 2}
+    manifest_path = cluster.write_json({"jobs": [job]})
+    with run_exporters_in(cluster, machines_directory):
+        cluster.set_failpoint("sort.limit_scratch", "enable")
+        cluster.set_failpoint("export.before_publish", "once pause")
+        process = cluster.start_command("run", manifest_path, "--json", "--output", MACHINE_LOCAL_PATH, "--distributed")
+        wait_until(lambda: read_process_state(process.pid) == "T", "the client pauses after the last window")
+        shutil.rmtree(next(machines_directory.glob("*/output/sorted/_staging-*/0-*")).parents[2])
+        process.send_signal(signal.SIGCONT)
+        (report,) = cluster.finish_batch(process)["jobs"]
+
+    assert report["window_count"] > 1 and report["rounds"]["used"] == 2 and report["retry_bytes"] > 0
+    check_local_export(cluster, job, report, machines_directory, tmp_path / "output/sorted")
+
+
 def test_a_silent_exporter_does_not_fail_the_jobs_of_a_batch(cluster, export_root, tmp_path, monkeypatch):
     machines_directory = Path(tempfile.mkdtemp(dir=export_root))
     monkeypatch.chdir(tmp_path)

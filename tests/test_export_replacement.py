@@ -50,7 +50,11 @@ def test_a_repeated_run_is_marked_and_fails_without_its_export(cluster, tmp_path
     assert "had already finished" in cluster.run_command(*run, "--output", tmp_path, expected_status=1).stderr
 
 
-def test_repair_computes_only_the_missing_parts(cluster, tmp_path):
+@pytest.mark.parametrize("has_windows", [False, True])
+def test_repair_computes_only_the_missing_parts(cluster, tmp_path, request, has_windows):
+    request.addfinalizer(cluster.clear_failpoints)
+    if has_windows:
+        cluster.set_failpoint("sort.limit_scratch", "enable")
     jobs = [
         JOB,
         make_sort_job(name="intact"),
@@ -58,11 +62,12 @@ def test_repair_computes_only_the_missing_parts(cluster, tmp_path):
         make_sort_job(name="sizes", key=["bytes"]),
     ]
     report = cluster.run_batch(jobs, tmp_path)
+    assert (report["jobs"][0]["window_count"] > 1) == has_windows
     (tmp_path / "sorted/part-000001.parquet").unlink()
-    shutil.rmtree(tmp_path / "tcp")
+    shutil.rmtree(tmp_path / "sizes")
     inodes = {path: path.stat().st_ino for path in tmp_path.rglob("part-*")}
     repair = cluster.run_json("batch", "repair", report["batch_id"], "--output", tmp_path)
-    assert [job["name"] for job in repair["jobs"]] == ["sorted", "tcp"]
+    assert [job["name"] for job in repair["jobs"]] == ["sorted", "sizes"]
     assert 0 < repair["jobs"][0]["output_bytes"] < report["jobs"][0]["output_bytes"] / 2
     assert inodes == {path: path.stat().st_ino for path in inodes}
     for job, job_report in zip(jobs, report["jobs"], strict=True):

@@ -29,6 +29,13 @@ def test_resource_times_follow_from_the_bytes_and_the_rates():
     assert read_plan([SORT], "--disk-operations", 1)["estimated_seconds"] > plan["estimated_seconds"]
 
 
+def test_free_disk_space_decides_the_key_windows():
+    ample, short, refused = (read_plan([SORT], "--disk", size)["jobs"][0] for size in ("10TB", "500GB", "20GB"))
+    assert ample["window_count"] == 1 < short["window_count"] <= 16
+    assert short["disk_bytes"] <= 1000 * 500e9 and short["rounds"]["planned"] == 2
+    assert refused["state"] == "refused"
+
+
 def test_a_smaller_graph_takes_less_time():
     jobs = [{"name": "graph", "kind": "components", "dataset": "links"}]
 

@@ -41,7 +41,7 @@ void WorkEstimate::add_job(const JobSpec& job, const JobFamily& family, const Jo
     if (job.where.empty()) family_scans.unfiltered_scan_count += job_scan_count;
   }
   scans.scan_count = std::max({scans.scan_count, job_scan_count, family_scans.unfiltered_scan_count,
-                               std::ceil(family_scans.total_selectivity / kMaxScanSelectivity)});
+                               family_scans.total_selectivity / kMaxScanSelectivity});
 }
 
 IoEstimate WorkEstimate::estimate_io() const {
