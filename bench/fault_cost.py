@@ -1,14 +1,17 @@
-"""Time a batch without a fault, then with processes killed or paused at moments spread over its run."""
+"""Time a batch without a fault, then with processes killed or paused at moments spread over its run.
+
+With --steady, alternate runs without faults and runs with a steady rate of kills and pauses and one slow worker.
+"""
 
 import argparse
 import contextlib
+import functools
 import json
 import os
 import random
 import signal
 import statistics
 import threading
-import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -17,9 +20,12 @@ from bench.latency import create_ingest_function, run_client
 from bench.oracle.mismatch import check_condition
 from bench.runners import TercetRunner
 from bench.values import Document
+from bench.worker_faults import Fault, WorkerFaults, run_checked_batch, wait_until_up
 
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 PROBE_INTERVAL_SECONDS = 0.25
+STEADY_RESTART_SECONDS = 1
+STEADY_PAUSE_SECONDS = 2
 
 
 def read_results(runner: TercetRunner) -> list[Document]:
@@ -58,9 +64,36 @@ def measure_fault(runner: TercetRunner, fault: str, targets: list[Document], del
         signal_targets(signal.SIGCONT)
     for target in targets if fault == "kill" else []:
         runner.cluster.run_command("cluster", "start", target["id"])
-    while any(process["state"] != "up" for process in runner.cluster.list_processes()):
-        time.sleep(0.5)
+    wait_until_up(runner.cluster)
     return measurement.elapsed_seconds
+
+
+def measure_steady_faults(runner: TercetRunner, fault_count: int, pair_count: int) -> None:
+    """`fault_count` is the mean number of faults within the duration of the preceding fault-free run."""
+    faults = WorkerFaults(runner.cluster, random.Random())
+    kinds: list[Fault] = [
+        functools.partial(faults.kill_worker, restart_seconds=STEADY_RESTART_SECONDS),
+        functools.partial(faults.pause_worker, seconds=STEADY_PAUSE_SECONDS),
+    ]
+
+    def time_batch(injection: contextlib.AbstractContextManager[None]) -> float:
+        report = run_checked_batch(runner, injection)
+        rounds = [details for job in report["jobs"] for details in job["round_details"]]
+        retry_bytes, sent_bytes = (sum(details[field] for details in rounds) for field in ("retry_bytes", "bytes_sent"))
+        print(
+            f"{faults.fault_count:3} faults: {report['elapsed_seconds']:.1f} s,",
+            f"{retry_bytes / sent_bytes:.2%} repeated, slow machines: {report.get('slow_machines')}",
+            flush=True,
+        )
+        return float(report["elapsed_seconds"])
+
+    reference_seconds, fault_seconds = [], []
+    for _ in range(pair_count):
+        reference_seconds.append(time_batch(faults.inject_faults(kinds, [])))
+        delays = faults.draw_delays(reference_seconds[-1] / fault_count)
+        fault_seconds.append(time_batch(faults.inject_faults(kinds, delays, slow_worker_count=1)))
+    ratio = statistics.median(fault_seconds) / statistics.median(reference_seconds)
+    print(f"The faults cost {ratio:.3f} times, by the medians.")
 
 
 def main() -> None:
@@ -69,7 +102,11 @@ def main() -> None:
     parser.add_argument("--target-count", type=int, default=1, help="workers that fail at once")
     parser.add_argument("--leader", action="store_true", help="fail the leader instead; needs 3 coordinators")
     parser.add_argument("--reference-runs", type=int, default=3, help="runs without a fault, at most --repeat")
+    parser.add_argument("--steady", type=int, metavar="COUNT", help="kills and pauses per fault-free duration")
     options = parse_options(parser)
+    if options.steady:
+        with contextlib.ExitStack() as stack:
+            return measure_steady_faults(start_tercet(options, stack), options.steady, options.repeat)
     seconds: dict[str, list[float]] = {name: [] for name in ["none", *options.faults]}
     reference_indexes = {index * options.repeat // options.reference_runs for index in range(options.reference_runs)}
     with contextlib.ExitStack() as stack:

@@ -16,7 +16,7 @@ CAP_BYTES = 32 << 20
 
 
 def test_many_small_workers_survive_simultaneous_faults(start_cluster):
-    cluster = start_cluster(130, "32MiB")  # From 128 workers, only a subset scans a small dataset.
+    cluster = start_cluster(130, "32MiB")
     workers = cluster.list_processes("worker")
     assert len({os.getsid(worker["pid"]) for worker in workers}) == 1
     cluster.ingest_table("flows", generate_flows(300_000), FLOW_SCHEMA)

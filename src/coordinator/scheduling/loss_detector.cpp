@@ -79,16 +79,15 @@ void LossDetector::check_unreachable_source(AttemptId reader, AttemptId source) 
   LinkFailure& failure = link_failures_.try_emplace({reader_id, producer.description.id}, time.now).first->second;
   failure.last_time = time.now;
   // A dead producer would have become suspect by then.
-  if (time.now - failure.first_time < time.heartbeat_timeout) return;
+  if (time.now - failure.first_time < get_suspicion_timeout(time.heartbeat_timeout) + kHeartbeatInterval) return;
 
   workers_.record_broken_link(reader_id, producer.description.id, time.now);
   const ScheduledWorker& reader_worker = workers_.get_worker(reader_id);
   const std::string cause =
       std::format("{} cannot reach {}", reader_worker.description.name, producer.description.name);
-  graph_.record_failure(*stage, cause, failure.first_time);
+  graph_.record_failure(*stage, cause, graph_.get_tasks().get_attempt_task(reader).assign_time);
   if (producer.is_isolated) graph_.abandon_attempt(source);
   if (reader_worker.is_isolated) graph_.discard_attempt(reader);
-  failure.first_time = time.now;
 }
 
 }  // namespace tercet

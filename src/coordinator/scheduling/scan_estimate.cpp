@@ -6,6 +6,8 @@ namespace tercet {
 namespace {
 
 constexpr double kMinMeasurementSeconds = 1;
+// After this share of its records, a task that has claimed all its units may be writing its output instead of reading.
+constexpr double kMaxMeasuredShare = 0.9;
 // The order of magnitude of a scan that serves many jobs. It only scales delays until a measurement exists.
 constexpr double kNominalRecordsPerThreadSecond = 2e6;
 // Keeps the estimates for a task that has stopped finite.
@@ -33,8 +35,10 @@ double ScanEstimate::count_remaining_records(const ScheduledTask& task) const {
 }
 
 bool ScanEstimate::is_measured(const ScheduledTask& task) {
-  return task.progress.run_seconds >= kMinMeasurementSeconds &&
-         task.progress.claimed_unit_count < task.get_units().size();
+  if (task.progress.run_seconds < kMinMeasurementSeconds) return false;
+  if (task.progress.claimed_unit_count <= task.get_units().size()) return true;
+  const double record_count = task.get_first_stage().get_scan_input()->estimate_record_count(task.get_units());
+  return static_cast<double>(task.progress.scanned_record_count) < kMaxMeasuredShare * record_count;
 }
 
 double ScanEstimate::get_worker_rate(WorkerId worker) const {

@@ -1,5 +1,7 @@
 #include "coordinator/scheduling/scan_sharing.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "coordinator/scheduling/scan_estimate.h"
@@ -42,8 +44,10 @@ const Stage* find_last_scan(const ScheduledPlan& plan) {
 bool is_plan_blocked(const ScheduledPlan& plan) {
   const auto stages = plan.stages | std::views::values;
   return std::ranges::none_of(stages, &Stage::has_running_attempts) &&
-         std::ranges::any_of(stages,
-                             [](const Stage& stage) { return stage.has_started() && stage.has_pending_units(); });
+         std::ranges::any_of(stages, [](const Stage& stage) {
+           const bool has_waiting_parts = stage.has_started() && !stage.get_parts().are_all_delivered();
+           return has_waiting_parts || !stage.get_retry_policy().get_blockage_cause().empty();
+         });
 }
 
 }  // namespace
@@ -125,6 +129,13 @@ std::vector<SharedScan> ScanSharing::select_scans(std::span<const Stage* const> 
       const bool is_next = !is_shareable(first) || decided_keys.insert(get_key(first.get_plan())).second;
       if (!is_next || (is_shareable(first) && should_hold(scan, active_stages, hold_times))) continue;
       scan.units.assign_range(first.get_units().get_pending_units().at(0));
+      for (const Stage* stage : scan.stages) {
+        const StageDefinition& definition = stage->get_definition();
+        spdlog::log(first.get_plan().is_interactive ? spdlog::level::debug : spdlog::level::info,
+                    "scan_started plan={} function={} memory_bytes={} thread_count={} stage_count={}",
+                    stage->get_plan().id, definition.function, definition.memory_bytes, definition.thread_count,
+                    scan.stages.size());
+      }
     }
     selected_scans.push_back(std::move(scan));
   }
