@@ -16,6 +16,12 @@ struct ScanDeclaration {
   std::vector<std::string> filters;
 };
 
+struct ScannedBlock {
+  BlockView* block = nullptr;
+  SegmentId segment_id = 0;
+  uint64_t first_row = 0;  // The index of the block's first row among the segment's rows of its kind.
+};
+
 // The results of one consumer's filters for the current block, by their index in its declaration. See FilterSet.
 class ScanFilters {
  public:

@@ -24,27 +24,6 @@ struct PrefetchSpec {
   uint64_t max_stored_bytes = 0;                         // Per worker, apart from the input of running tasks.
 };
 
-struct ScannedBlock {
-  BlockView* block = nullptr;
-  SegmentId segment_id = 0;
-  uint64_t first_row = 0;  // The index of the block's first row among the segment's rows of its kind.
-};
-
-// One thread's share of a pass. Charges SegmentReader::get_memory_bytes to the task's budget.
-class ScanCursor {
- public:
-  virtual ~ScanCursor() = default;
-  // Returns a block that is valid until the next call, or nullptr at the end.
-  virtual const ScannedBlock* read_next_block() = 0;
-};
-
-// One pass over the task's segments. Its cursors together return each block once.
-class ScanPass {
- public:
-  virtual ~ScanPass() = default;
-  virtual std::unique_ptr<ScanCursor> open_cursor() = 0;
-};
-
 // All methods are thread-safe. Reads and writes throw when the attempt is cancelled or an input is lost; a task
 // function lets every exception propagate.
 class TaskContext {
@@ -62,10 +41,6 @@ class TaskContext {
   // Throws kCancelled if the attempt is no longer needed. Long computations call it periodically.
   virtual void check_cancelled() const = 0;
 
-  // Scan stages only. A task may make any number of passes.
-  virtual std::span<const SegmentInfo> get_segments() const { return {}; }
-  virtual std::unique_ptr<ScanPass> start_pass(BlockKind /*kind*/) { return nullptr; }
-
   // Rounds only. `stage` is one of the round's inputs. The first requests are sent at once, so opening the next
   // reader early overlaps its transfer with computation. Each reader costs one request per producer.
   virtual std::unique_ptr<ChunkReader> open_input(StageId stage, std::span<const PartitionRange> ranges) = 0;
@@ -74,8 +49,7 @@ class TaskContext {
   virtual ChunkWriter& open_output() = 0;
   // Returns the writer of this task's part of the round's PartOutput `output_index`. The context finishes it. The
   // part's rows must be the same in every attempt.
-  virtual BlockWriter& open_part(size_t /*output_index*/) { return open_part(); }
-  virtual SegmentWriter& open_part() { throw Error(ErrorCode::kInternal, "this task has no part output"); }
+  virtual BlockWriter& open_part(size_t output_index) = 0;
 
   // Returns an unnamed file on the worker's disk.
   virtual File create_spill_file() = 0;

@@ -1,7 +1,6 @@
 #include "worker/task_attempt.h"
 
 #include "base/failpoint.h"
-#include "worker/segment_scan.h"  // LEGACY
 
 namespace tercet {
 namespace {
@@ -23,6 +22,18 @@ void describe_failure(const std::exception_ptr& failure, AttemptStatus& status) 
     status.state = is_permanent ? AttemptState::kFailed : AttemptState::kFailedTransiently;
     status.error_message = error.what();
   }
+}
+
+std::unique_ptr<SegmentEncoder> create_part_writer(MemoryBudget& budget, AttemptId attempt_id,
+                                                   const PartAssignment& part, SegmentEncoder::Sink sink) {
+  const PartLayout& layout = part.layout;
+  // The exporter offsets ranks, so it needs their words.
+  if (!part.placement && !layout.has_rank && is_page_stream_supported(layout.schema)) {
+    return std::make_unique<PageStreamWriter>(budget, attempt_id, layout.schema, layout.has_sign, std::move(sink));
+  }
+  const SegmentId id = part.placement ? part.placement->id : attempt_id;
+  return std::make_unique<SegmentWriter>(budget, id, layout.schema.get_word_count(), /*has_sample=*/false,
+                                         std::move(sink));
 }
 
 }  // namespace
@@ -101,10 +112,6 @@ void TaskAttempt::check_cancelled() const {
   work_count_.fetch_add(1, std::memory_order_relaxed);
 }
 
-std::unique_ptr<ScanPass> TaskAttempt::start_pass(BlockKind kind) {                                    // LEGACY
-  return std::make_unique<SegmentScan>(*this, environment_.storage, kind, [](const SegmentInfo&) {});  // LEGACY
-}  // LEGACY
-
 std::unique_ptr<ChunkReader> TaskAttempt::open_input(StageId stage, std::span<const PartitionRange> ranges) {
   for (const PartitionRange& range : ranges) {
     check_invariant(range.job == kSharedJob || std::ranges::binary_search(task_.ledger_jobs, range.job),
@@ -114,15 +121,13 @@ std::unique_ptr<ChunkReader> TaskAttempt::open_input(StageId stage, std::span<co
   return inputs_.open_reader(stage, ranges);
 }
 
-SegmentWriter& TaskAttempt::open_part(size_t output_index) {
+SegmentEncoder& TaskAttempt::open_part(size_t output_index) {
   const std::scoped_lock lock(mutex_);
   check_invariant(output_index < parts_.size(), "this round has no part output {}", output_index);
   OpenPart& part = parts_[output_index];
   if (!part.writer) {
-    const PartAssignment& assignment = task_.parts[output_index];
-    const SegmentId id = assignment.placement ? assignment.placement->id : assignment_.name.id;
     part.writer =
-        std::make_unique<SegmentWriter>(budget_, id, assignment.word_count, false, [this, &part](ByteSpan bytes) {
+        create_part_writer(budget_, assignment_.name.id, task_.parts[output_index], [this, &part](ByteSpan bytes) {
           check_cancelled();
           part.file->append_bytes(bytes);
           work_count_ += bytes.size();

@@ -45,20 +45,16 @@ class TaskAttempt final : public TaskContext {
   MemoryBudget& get_memory() override { return budget_; }
   size_t get_thread_count() const override { return task_.thread_count; }
   void check_cancelled() const override;
-  std::span<const SegmentInfo> get_segments() const override { return segments; }  // LEGACY
-  std::unique_ptr<ScanPass> start_pass(BlockKind kind) override;                   // LEGACY
-  std::vector<SegmentInfo> segments;                                               // LEGACY
   std::unique_ptr<ChunkReader> open_input(StageId stage, std::span<const PartitionRange> ranges) override;
   ChunkWriter& open_output() override { return output_writer_->open_writer(); }
-  SegmentWriter& open_part(size_t output_index) override;
-  SegmentWriter& open_part() override { return open_part(0); }  // LEGACY
+  SegmentEncoder& open_part(size_t output_index) override;
   File create_spill_file() override { return File::create_temporary(environment_.scratch_directory); }
   void record_spilled_bytes(JobIndex job, uint64_t size) override;
 
  private:
   struct OpenPart {
     std::shared_ptr<PartBuffer> file;
-    std::unique_ptr<SegmentWriter> writer;
+    std::unique_ptr<SegmentEncoder> writer;
   };
   AttemptPart finish_part(uint32_t output_index);
 

@@ -63,43 +63,6 @@ class UnitSegmentSource final : public SegmentSource {
   GroupId unresolved_group_ = 0;
 };
 
-// LEGACY BEGIN
-// Runs scan functions that are not consumers yet, one after another.
-ScanOutcome run_plain_scans(std::deque<TaskAttempt>& attempts, std::span<const ScanTask> tasks,
-                            const ScanEnvironment& environment) {
-  struct ListSource final : SegmentSource {
-    std::vector<ScanSegment> segments;
-    size_t index = 0;
-    std::optional<ScanSegment> claim_segment() override {
-      return index < segments.size() ? std::optional(segments[index++]) : std::nullopt;
-    }
-  } source;
-  while (auto segment = environment.segments.claim_segment()) source.segments.push_back(*segment);
-  ScanOutcome outcome;
-  for (auto [attempt, task] : std::views::zip(attempts, tasks)) {
-    outcome.errors.push_back(capture_exception([&] {
-      if (find_scan_consumer(attempt.get_assignment().function) != nullptr) {
-        source.index = 0;
-        const ScanOutcome own = run_scan(
-            {&task, 1}, {source, environment.counters, environment.read_buffer_budget, environment.batch_filter});
-        if (own.errors[0]) std::rethrow_exception(own.errors[0]);
-        return;
-      }
-      for (const ScanSegment& segment : source.segments) attempt.segments.push_back(segment.info);
-      attempt.prepare_attempt();
-      find_task_function(attempt.get_assignment().function)(attempt);
-    }));
-    if (!outcome.errors.back() || attempt.is_cancelled()) continue;
-    for (const ScanSegment& segment : source.segments) {
-      if (capture_exception(
-              [&] { check_invariant(verify_segment_file(segment.path).id == segment.info.id, "wrong ID"); }))
-        outcome.damaged_segments.push_back(segment.info.id);
-    }
-  }
-  return outcome;
-}
-// LEGACY END
-
 }  // namespace
 
 WorkerTask::WorkerTask(const TaskEnvironment& environment, TaskAssignment assignment)
@@ -146,11 +109,7 @@ std::vector<AttemptStatus> WorkerTask::run_scan_attempts() {
   ScanOutcome outcome;
   const std::exception_ptr scan_error = capture_exception([&] {
     evaluate_failpoint("task.scan.before_start");
-    const auto is_plain = [](const auto& attempt) { return !find_scan_consumer(attempt.function); };  // LEGACY
-    if (std::ranges::any_of(assignment_.attempts, is_plain))                                          // LEGACY
-      outcome = run_plain_scans(attempts_, tasks, environment);                                       // LEGACY
-    else                                                                                              // LEGACY
-      outcome = run_scan(tasks, environment);
+    outcome = run_scan(tasks, environment);
     if (source.get_error()) std::rethrow_exception(source.get_error());
   });
   scan_units_.close_queue();
