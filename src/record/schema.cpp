@@ -134,6 +134,7 @@ Schema parse_schema(const Json& document) {
   check_input(document.contains("columns") && document["columns"].is_array() && !document["columns"].empty(),
               "a schema needs a non-empty array \"columns\"");
   Schema schema;
+  size_t length_bytes = 0;
   for (const Json& column : document["columns"]) {
     check_input(
         column.contains("name") && column["name"].is_string() && column.contains("type") && column["type"].is_string(),
@@ -145,8 +146,12 @@ Schema parse_schema(const Json& document) {
         std::ranges::none_of(schema.columns, [&](const Column& other) { return boost::iequals(other.name, name); }),
         "column name \"{}\" appears twice", name);
     schema.columns.push_back({name, parse_column_type(column["type"].get<std::string>())});
-    check_input(schema.get_word_count() <= kMaxRecordWordCount, "a record is limited to {} words of 8 bytes",
-                kMaxRecordWordCount);
+    if (schema.columns.back().type.kind == TypeKind::kString) length_bytes += sizeof(Word);
+    const size_t size = schema.get_sign_word() * sizeof(Word);
+    check_input(size - length_bytes <= kMaxRecordBytes && size <= kMaxRecordBytesWithLengths,
+                "column \"{}\" exceeds the limit of a record: {} bytes with each value rounded up to 8, and {} with 8 "
+                "more for each string",
+                name, kMaxRecordBytes, kMaxRecordBytesWithLengths);
   }
   return schema;
 }
