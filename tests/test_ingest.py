@@ -1,4 +1,4 @@
-"""`tercet ingest` and `tercet generate` on a real cluster. tests/unit/formats/input_test.cpp covers text spellings."""
+"""`tercet ingest` and `tercet generate` on a real cluster. tests/unit/formats/ covers text spellings."""
 
 import csv
 import datetime
@@ -145,6 +145,12 @@ def test_retract_negates_each_sign(cluster):
         (pa.array([datetime.date(2024, 2, 29)]), "timestamp", "2024-02-29T00:00:00.000Z"),
         (pa.array(["10.0.0.1"]).dictionary_encode(), "ip", "10.0.0.1"),
         (pa.array([0x0A000001], pa.uint32()), "ipv4", "10.0.0.1"),
+        (pa.array([0xC000022C], pa.uint32()), "ip", "192.0.2.44"),
+        (pa.array([b"ABCD"], pa.binary(4)), "ip", "65.66.67.68"),
+        (pa.array([b"2001:db8:10::100"]), "ip", "2001:db8:10::100"),
+        (pa.array([b"192.0.2.1".ljust(16, b"\0")], pa.binary(16)), "ip", "192.0.2.1"),
+        (pa.array([b"443"]), "u16", 443),
+        (pa.array([decimal.Decimal("50.000")]), "u64", 50),
         (pa.array([b"ab"]), "bytes(2)", "6162"),
         (pa.array([" '=a"]), "string(4)", " '=a"),
     ],
@@ -167,6 +173,9 @@ def test_parquet_value_converts_exactly(cluster, array, column_type, expected):
         (pa.array([1, 2**53 + 1]), "f64"),
         (pa.array([1000, 1001], pa.timestamp("us")), "timestamp"),
         (pa.array([bytes(16), bytes(15)]), "ip"),
+        (pa.array([b"10.0.0.1", b"NULL"]), "ip"),
+        (pa.array([1, 2**32]), "ip"),
+        (pa.array([decimal.Decimal("1.000"), decimal.Decimal("1.500")]), "u64"),
         (pa.array([b"a", b"\xff"]), "string(4)"),
         (pa.array(["a", "abcde"]), "string(4)"),
     ],
@@ -301,3 +310,50 @@ def test_parquet_nulls_stay_in_their_rows(cluster, tmp_path):
     records = sort_dataset(cluster, "nulls", ["start_time"])[1]
     assert records["src_port"].to_pylist() == numbers[has_data].tolist()
     assert records["bytes"].to_pylist() == (numbers[has_data] + 1).tolist()
+
+
+@pytest.mark.parametrize(
+    "addresses",
+    [
+        pa.array([0xC0000201, None, 0xC0000202], pa.uint32()),
+        pa.array([b"192.0.2.1", None, b"192.0.2.2"]),
+        pa.array(
+            [host and ipaddress.ip_address(f"::ffff:192.0.2.{host}").packed for host in (1, None, 2)], pa.binary(16)
+        ),
+        pa.array([host and bytes([192, 0, 2, host]) + bytes(12) for host in (1, None, 2)], pa.binary(16)),
+    ],
+)
+def test_collector_fields_may_have_any_parquet_type(cluster, addresses):
+    columns = {name: addresses for name in ("SrcAddr", "DstAddr")} | {
+        "TimeReceived": pa.array([1_700_000_000] * 3, pa.timestamp("s", "UTC")),
+        "ExporterAddress": pa.array([ipaddress.ip_address("::ffff:0.0.1.1").packed] * 3, pa.binary(16)),
+        "EType": [0x800] * 3,
+        "Proto": [b"TCP"] * 3,
+        "Bytes": [decimal.Decimal("70.000")] * 3,
+        "SamplingRate": [10] * 3,
+    }
+    records = cluster.run_json("ingest", "preview", cluster.write_table(pa.table(columns)), "--dry-run")["records"]
+    values = [[record[name] for name in ("dst_addr", "protocol", "bytes", "exporter_id")] for record in records]
+    assert values == [["192.0.2.1", 6, 700, 257], ["192.0.2.2", 6, 700, 257]]
+
+
+def test_parquet_duration_has_its_own_unit(cluster):
+    durations = pa.array([datetime.timedelta(seconds=2)], pa.duration("us"))
+    zeek_columns = {
+        "ts": [1.7e9],
+        "id.orig_h": ["::1"],
+        "id.resp_h": ["::2"],
+        "orig_ip_bytes": [1],
+        "duration": durations,
+    }
+    for table in (generate_flows(1).set_column(1, "duration_ms", durations), pa.table(zeek_columns)):
+        preview = cluster.run_json("ingest", "preview", cluster.write_table(table), "--dry-run")
+        assert preview["records"][0]["duration_ms"] == 2000
+
+
+def test_hive_partitions_give_the_same_batch(cluster, tmp_path):
+    table = generate_flows(5000)
+    pq.write_to_dataset(table, tmp_path, partition_cols=["sign", "protocol"], use_deprecated_int96_timestamps=True)
+    # The dataset's zone must not shift INT96 times.
+    cluster.ingest_files("hive", [cluster.write_table(table)], "--batch-id", "day", "--timezone", "Asia/Tokyo")
+    assert cluster.ingest_files("hive", [tmp_path], "--batch-id", "day")["duplicate"]

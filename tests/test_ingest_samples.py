@@ -1,6 +1,8 @@
 """Real files of each collector against the ground truth in their directory's README.md. Skipped without it."""
 
+import csv
 import hashlib
+import json
 import re
 import zlib
 
@@ -23,7 +25,7 @@ def read_ground_truth(samples_directory, heading):
 def ingest_sample(cluster, path, *options):
     """Return the name of the new dataset, and the acknowledgement."""
     dataset = f"sample_{cluster.create_path().name}"
-    return dataset, cluster.ingest_files(dataset, [path], *options)
+    return dataset, cluster.ingest_files(dataset, [path], "--timezone", "UTC", *options)
 
 
 def read_dataset(cluster, dataset, key):
@@ -101,3 +103,42 @@ def test_sort_benchmark_records(cluster, samples_directory):
 )
 def test_unreadable_file_names_the_remedy(cluster, samples_directory, name, advice):
     assert advice in cluster.run_command("ingest", "unreadable", samples_directory / name, expected_status=2).stderr
+
+
+def compute_case_figure(rows, name):
+    """Return "record_count", "sum COLUMN" net of retractions, or the distinct "values COLUMN"."""
+    function, _, column = name.partition(" ")
+    if function == "sum":
+        return sum(int(row[column]) * int(row["sign"]) for row in rows)
+    return sorted({row[column] for row in rows}) if function == "values" else len(rows)
+
+
+def test_regression_cases(cluster, samples_directory, subtests):
+    directory = samples_directory.parent / "regressions"
+    if not directory.is_dir():
+        pytest.skip(f"{directory} does not exist")
+    for index, case in enumerate(json.loads((directory / "cases.json").read_text())):
+        with subtests.test(case["input"]):
+            dataset, expected = f"case_{index}", case["expected"]
+            receipt = cluster.run_json(
+                "ingest", dataset, directory / case["input"], "--timezone", "UTC", expected_status=None
+            )
+            if "error" in receipt:
+                assert "refusal_pattern" in case and re.search(case["refusal_pattern"], receipt["error"]["message"])
+                continue
+            if "component_count" in expected:
+                report = cluster.run_batch([{"name": "graph", "kind": "components", "dataset": dataset}])
+                assert report["jobs"][0]["result"].items() >= expected.items()
+                continue
+            output_directory = cluster.create_path()
+            columns = [
+                column["name"] for column in cluster.run_json("dataset", "describe", dataset)["schema"]["columns"]
+            ]
+            cluster.run_command("sort", dataset, "--key", columns[0], "--output", output_directory, "--format", "csv")
+            parts = [path.read_text().splitlines() for path in output_directory.rglob("part-*.csv")]
+            rows = [row for lines in parts for row in csv.DictReader(lines)]
+            for name, value in expected.items():
+                if name.partition(" ")[2] in ["", *columns]:
+                    assert compute_case_figure(rows, name) == value, name
+                else:
+                    assert re.search(case["note_pattern"], "\n".join(receipt["notes"]))

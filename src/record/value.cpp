@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/number.h"
 #include "record/address.h"
+#include "record/ascii.h"
 #include "record/decimal.h"
 #include "record/timestamp.h"
 
@@ -19,6 +20,20 @@ using enum TypeKind;
 
 template <class Number>
 bool parse_number(std::string_view text, Number& value) {
+  if constexpr (std::is_unsigned_v<Number>) {
+    // So few digits cannot overflow, which from_chars tests after each one.
+    if (!text.empty() && text.size() <= std::numeric_limits<uint64_t>::digits10 && text[0] != '+') {
+      uint64_t sum = 0;
+      bool has_only_digits = true;
+      for (const char character : text) {
+        const auto digit = static_cast<uint8_t>(character - '0');
+        has_only_digits &= digit < 10;
+        sum = 10 * sum + digit;
+      }
+      value = static_cast<Number>(sum);
+      return has_only_digits && value == sum;
+    }
+  }
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
   const auto number = try_parse_number<Number>(text);
   if (number) value = *number;
@@ -35,6 +50,7 @@ bool parse_number_word(std::string_view text, Word* word, Word (*encode)(Number)
 
 bool is_utf8(std::string_view text) {
   namespace utf = boost::nowide::utf;
+  if (is_ascii(text)) return true;
   for (const char* cursor = text.begin(); cursor != text.end();) {
     const utf::code_point code_point = utf::utf_traits<char>::decode(cursor, text.end());
     if (code_point == utf::illegal || code_point == utf::incomplete) return false;
@@ -57,10 +73,14 @@ bool parse_hexadecimal_bytes(ColumnType type, std::string_view text, Word* words
 
 bool encode_bytes(ColumnType type, std::string_view bytes, Word* words, size_t stride) {
   if (type.kind == kString ? bytes.size() > type.length || !is_utf8(bytes) : bytes.size() != type.length) return false;
-  for (size_t offset = 0; offset < type.length; offset += sizeof(Word), words += stride) {
+  size_t offset = 0;
+  for (; offset < bytes.size(); offset += sizeof(Word), words += stride) {
     Word word = 0;
     if (offset + sizeof(Word) <= bytes.size()) {
       std::memcpy(&word, bytes.data() + offset, sizeof(Word));
+    } else if (offset > 0) {
+      std::memcpy(&word, bytes.data() + bytes.size() - sizeof(Word), sizeof(Word));
+      word >>= 8 * (offset + sizeof(Word) - bytes.size());
     } else {
       for (size_t index = offset; index < bytes.size(); ++index) {
         word |= Word{static_cast<uint8_t>(bytes[index])} << (8 * (index - offset));
@@ -68,6 +88,7 @@ bool encode_bytes(ColumnType type, std::string_view bytes, Word* words, size_t s
     }
     *words = std::byteswap(word) >> (64 - 8 * std::min(type.length - offset, sizeof(Word)));
   }
+  for (; offset < type.length; offset += sizeof(Word), words += stride) *words = 0;
   if (type.kind == kString) *words = bytes.size();
   return true;
 }

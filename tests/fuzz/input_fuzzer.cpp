@@ -9,7 +9,7 @@ void tercet::run_input(FuzzedDataProvider& input) {
   InputReader reader(
       {.paths = {write_input_file(view_bytes(content))}, .values = {.timezone = "Europe/Paris", .year = 2024}});
   try {
-    reader.read_blocks(1, [](Block&) {});
+    reader.read_blocks(1, [](Block&, size_t) {});
   } catch (const Error& error) {
     check_invariant(std::string_view(error.what()).starts_with("/proc/"), "the error does not name the file: {}",
                     error.what());

@@ -1,15 +1,18 @@
 // `tercet ingest`.
 #include <boost/algorithm/string/join.hpp>
 #include <print>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/file.h"
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "cli/command.h"
+#include "cli/files/ingest_digests.h"
 #include "cli/terminal.h"
 #include "client/ingest_session.h"
 #include "formats/input/input_reader.h"
+#include "record/checksum.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -17,6 +20,9 @@ namespace {
 
 constexpr size_t kMaxThreadCount = 16;  // Bounds the client's memory.
 constexpr size_t kPreviewRowCount = 10;
+// Limits on the exporters that the leader compares with those of earlier ingests.
+constexpr size_t kMaxReportedExporterCount = 4096;
+constexpr size_t kMaxReportedExporterSize = 64;
 
 struct IngestArguments {
   std::string dataset;
@@ -55,28 +61,50 @@ std::string describe_columns(const Schema& schema) {
   return boost::join(columns, ", ");
 }
 
+// The dataset must have the columns of --schema, if any, followed by those of --keep.
+void check_dataset_schema(const IngestArguments& arguments, std::optional<Schema> expected, const Schema& schema) {
+  const auto names = schema.columns | std::views::transform(&Column::name) | std::ranges::to<std::vector>();
+  std::set<size_t> kept_indexes;
+  for (const std::string& name : arguments.input.kept_fields) {
+    const std::vector<size_t> indexes = match_field_name(names, name);
+    check_input(!indexes.empty(), "--keep {} cannot add a column to the existing dataset \"{}\": {}", name,
+                arguments.dataset, describe_columns(schema));
+    kept_indexes.insert(indexes[0]);
+  }
+  if (!expected) return;
+  for (const size_t index : kept_indexes) {
+    if (!expected->find_column(names[index])) expected->columns.push_back(schema.columns[index]);
+  }
+  check_input(*expected == schema, "--schema {} does not match the schema of dataset \"{}\": {}", arguments.schema_name,
+              arguments.dataset, describe_columns(schema));
+}
+
 InputOptions resolve_input_options(const IngestArguments& arguments, CommandContext& context) {
   InputOptions options = arguments.input;
   options.field_names = parse_assignments("--map", arguments.mappings);
   options.constants = parse_assignments("--set", arguments.constants);
   if (!arguments.schema_name.empty()) options.schema = load_schema(arguments.schema_name);
   if (arguments.is_dry_run && context.cluster_location.empty()) return options;
-  if (const auto schema = find_dataset_schema(context.get_cluster(), arguments.dataset)) {
-    check_input(options.schema.value_or(*schema) == *schema,
-                "--schema {} does not match the schema of dataset \"{}\": {}", arguments.schema_name, arguments.dataset,
-                describe_columns(*schema));
-    options.schema = schema;
+  const auto defaults = find_dataset_defaults(context.get_cluster(), arguments.dataset);
+  if (!defaults) {
+    check_input(!options.is_retraction || options.schema,
+                "--retract: dataset \"{}\" does not exist; to create it with retractions, pass --schema",
+                arguments.dataset);
+    return options;
   }
+  check_dataset_schema(arguments, options.schema, defaults->schema);
+  options.schema = defaults->schema;
+  options.kept_fields.clear();
+  options.dataset_timezone = defaults->timezone;
   return options;
 }
 
-InputReport read_with_progress(InputReader& reader, size_t thread_count,
-                               const std::function<void(Block&)>& consume_block) {
+InputReport read_with_progress(InputReader& reader, size_t thread_count, const BlockConsumer& consume_block) {
   ProgressLine progress_line;
   std::atomic<uint64_t> record_count = 0;
   const auto start_time = Clock::now();
-  return reader.read_blocks(thread_count, [&](Block& block) {
-    consume_block(block);
+  return reader.read_blocks(thread_count, [&](Block& block, size_t file_index) {
+    consume_block(block, file_index);
     const uint64_t total_count = record_count += block.get_row_count();
     const auto fraction = reader.get_progress();
     progress_line.show_text(std::format("ingest: {}{} records, {:.1f}M/s",
@@ -112,15 +140,18 @@ Json format_record(const Schema& schema, Block& block, size_t row) {
   return record;
 }
 
-void preview_input(InputReader& reader, const CommandContext& context) {
+void preview_input(InputReader& reader, bool has_batch_id, const CommandContext& context) {
   const Schema& schema = reader.get_schema();
   Json records = Json::array();
+  FileDigests digests(reader.list_paths());
   // One thread keeps the records in input order.
-  const InputReport report = read_with_progress(reader, 1, [&](Block& block) {
+  const InputReport report = read_with_progress(reader, 1, [&](Block& block, size_t file_index) {
+    digests.add_block(file_index, block.get_row_count(), compute_multiset_checksum(block, schema.get_word_count()));
     for (size_t row = 0; row < block.get_row_count() && records.size() < kPreviewRowCount; ++row) {
       records.push_back(format_record(schema, block, row));
     }
   });
+  if (!has_batch_id) digests.check_files_differ();
   const MappingDescription& mapping = reader.get_mapping();
   Json document = {{"format", mapping.format_name},
                    {"schema", format_schema(schema)},
@@ -150,29 +181,40 @@ void preview_input(InputReader& reader, const CommandContext& context) {
 
 void run_ingest(const IngestArguments& arguments, CommandContext& context) {
   InputReader reader(resolve_input_options(arguments, context));
-  if (arguments.is_dry_run) return preview_input(reader, context);
+  const bool has_batch_id = !arguments.batch_id.empty();
+  if (arguments.is_dry_run) return preview_input(reader, has_batch_id, context);
   if (reader.is_schema_inferred())
     std::println(stderr, "note: inferred the schema {}", describe_columns(reader.get_schema()));
-  const std::string batch_id = arguments.batch_id.empty() ? generate_random_id() : arguments.batch_id;
-  if (arguments.batch_id.empty()) std::println(stderr, "batch_id: {}", batch_id);
+  const std::string batch_id = has_batch_id ? arguments.batch_id : generate_random_id();
+  if (!has_batch_id) std::println(stderr, "batch_id: {}", batch_id);
 
   IngestSession session(context.get_cluster(), {.dataset = arguments.dataset,
                                                 .batch_id = batch_id,
                                                 .schema = reader.get_schema(),
                                                 .replica_count = arguments.replica_count,
-                                                .estimated_record_count = reader.estimate_record_count()});
-  const InputReport report =
-      read_with_progress(reader, arguments.thread_count, [&](Block& block) { session.append_block(block); });
-  const IngestReceipt receipt = session.commit_batch();
+                                                .estimated_record_count = reader.estimate_record_count(),
+                                                .has_explicit_batch_id = has_batch_id});
+  FileDigests digests(reader.list_paths());
+  const InputReport report = read_with_progress(reader, arguments.thread_count, [&](Block& block, size_t file_index) {
+    digests.add_block(file_index, block.get_row_count(), session.append_block(block));
+  });
+  if (!has_batch_id) digests.check_files_differ();
+  IngestProvenance provenance{.files = digests.list_digests(), .timezone = arguments.input.values.timezone};
+  for (const auto& [id, name] : report.exporter_names | std::views::take(kMaxReportedExporterCount)) {
+    provenance.exporter_names.emplace(id, name.substr(0, kMaxReportedExporterSize));
+  }
+  const IngestReceipt receipt = session.commit_batch(provenance);
 
   Json document = {{"batch_id", batch_id},
                    {"sequence", receipt.sequence},
                    {"record_count", receipt.record_count},
                    {"duplicate", receipt.is_duplicate},
+                   {"restored", receipt.is_restored},
                    {"expired_record_count", receipt.expired_record_count}};
   std::string text = std::format("{} {} records in {} as batch {}, sequence {}.\n",
                                  receipt.is_duplicate ? "Already stored:" : "Stored", receipt.record_count,
                                  arguments.dataset, escape_control_characters(batch_id), receipt.sequence);
+  if (receipt.is_restored) text += "Restored the records of this batch that the cluster had lost.\n";
   text += report_input(report, document);
   if (receipt.expired_record_count > 0)
     text += std::format("Skipped {} records below the dataset's expiry watermark.\n", receipt.expired_record_count);
@@ -195,19 +237,29 @@ void add_input_options(CLI::App& command, IngestArguments& arguments) {
   command.option_defaults()->group("Input");
   command.add_option("--format", input.format, "File format; by default, recognized from the content")
       ->check(CLI::IsMember({"csv", "json", "parquet", "arrow", "gensort", "raw"}));
-  command.add_option("--map", arguments.mappings, "Read a column from a field of another name")
+  command
+      .add_option("--map", arguments.mappings,
+                  "Read a column from a field of another name, or from a nested key such as a.b")
       ->type_name("COLUMN=FIELD")
       ->allow_extra_args(false);
   command.add_option("--set", arguments.constants, "Give a column one value in every record")
       ->type_name("COLUMN=VALUE")
       ->allow_extra_args(false);
+  command
+      .add_option("--keep", input.kept_fields,
+                  "Also store src_as, dst_as, in_if or out_if, or other fields by their names")
+      ->type_name("FIELD,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_flag("--allow-truncated", input.allows_truncation,
+                   "Store the complete rows of a collector's unfinished file");
   add_choice<char>(command, "--separator", input.separator,
                    {{",", ','}, {";", ';'}, {"|", '|'}, {"tab", '\t'}, {"space", ' '}},
                    "Field separator; by default, recognized");
   command.add_flag("--header,!--no-header", input.has_header,
                    "Whether the first row names the fields; by default, recognized");
   command.add_option("--timezone", values.timezone,
-                     "Zone of times without an offset, such as Europe/Paris or +05:30; default UTC");
+                     "Zone of times without an offset, such as Europe/Paris or +05:30; the dataset remembers it");
   add_choice(command, "--repeated-hour", values.repeated_hour,
              {{"first", std::chrono::choose::earliest}, {"second", std::chrono::choose::latest}},
              "Meaning of a local time that occurs twice");
@@ -222,8 +274,8 @@ void add_input_options(CLI::App& command, IngestArguments& arguments) {
   command.add_option("--year", values.year, "Year of dates without one")->check(CLI::Range(1970, 9999));
   command.add_flag("--decimal-comma", values.has_decimal_comma, "Numbers are written as 1,5");
   command.add_flag("!--no-sampling-rate", input.applies_sampling_rate, "Store sampled counters as written");
-  command.add_flag("!--keep-apostrophes", input.removes_formula_guards,
-                   "Keep the apostrophe of a CSV string such as '=1");
+  command.add_flag("--remove-apostrophes,!--keep-apostrophes", input.removes_formula_guards,
+                   "Whether a CSV string such as '=1 loses its apostrophe; by default, only in Tercet's exports");
 }
 
 void add_ingest_command(CLI::App& app, CommandContext& context) {

@@ -9,12 +9,13 @@ namespace tercet {
 namespace {
 
 // Fills `batch` from `rows`, which has either every field or only the selected ones.
-void fill_batch(const arrow::RecordBatch& rows, const std::vector<bool>& is_field_selected, FieldBatch& batch) {
+void fill_batch(const arrow::RecordBatch& rows, const std::vector<bool>& is_field_selected, size_t field_count,
+                FieldBatch& batch) {
   batch = {.row_count = static_cast<size_t>(rows.num_rows())};
-  batch.texts.resize(is_field_selected.size());
-  batch.arrays.resize(is_field_selected.size());
-  const bool has_every_field = std::ssize(is_field_selected) == rows.num_columns();
-  for (size_t field_index = 0, selected_count = 0; field_index < is_field_selected.size(); ++field_index) {
+  batch.texts.resize(field_count);
+  batch.arrays.resize(field_count);
+  const bool has_every_field = std::cmp_equal(field_count, rows.num_columns());
+  for (size_t field_index = 0, selected_count = 0; field_index < field_count; ++field_index) {
     if (!is_field_selected[field_index]) continue;
     batch.arrays[field_index] = simplify_array(rows.column(has_every_field ? field_index : selected_count++));
   }
@@ -25,7 +26,8 @@ void fill_batch(const arrow::RecordBatch& rows, const std::vector<bool>& is_fiel
 FieldBatch make_sample(const std::shared_ptr<arrow::Schema>& schema, RecordBatchPointer rows) {
   if (!rows) rows = take_read_result(arrow::RecordBatch::MakeEmpty(schema));
   FieldBatch sample;
-  fill_batch(*rows->Slice(0, kArrowChunkRowCount), std::vector<bool>(schema->num_fields(), true), sample);
+  fill_batch(*rows->Slice(0, kArrowChunkRowCount), std::vector<bool>(schema->num_fields(), true), schema->num_fields(),
+             sample);
   return sample;
 }
 
@@ -42,7 +44,7 @@ ChunkStream make_chunk_stream(const Table& table, uint64_t first_row_number,
     offset += slice->num_rows();
     row_number += slice->num_rows();
     return [&table, slice, first_row_number = row_number - slice->num_rows()](ChunkContext& context) {
-      fill_batch(*slice, table.is_field_selected, context.batch);
+      fill_batch(*slice, table.is_field_selected, table.stored_field_count, context.batch);
       context.batch.first_row_number = first_row_number;
       context.consume_batch();
       context.batch = {};

@@ -9,8 +9,11 @@
 #include <cmath>
 #include <cstring>
 
+#include "formats/input/arrow_text.h"
 #include "formats/input/byte_stream.h"
 #include "formats/input/table.h"
+#include "formats/input/time_zone.h"
+#include "record/address.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -22,16 +25,6 @@ using arrow::Type;
 std::shared_ptr<arrow::Array> cast_array(const arrow::Array& array, const std::shared_ptr<arrow::DataType>& type) {
   arrow::compute::ExecContext context(arrow::system_memory_pool());
   return take_read_result(arrow::compute::Cast(array, type, arrow::compute::CastOptions::Safe(), &context));
-}
-
-bool is_binary(const arrow::Array& array) {
-  return array.type_id() == Type::FIXED_SIZE_BINARY || array.type_id() == Type::LARGE_BINARY;
-}
-
-std::string_view get_bytes(const arrow::Array& array, size_t row) {
-  return array.type_id() == Type::FIXED_SIZE_BINARY
-             ? static_cast<const arrow::FixedSizeBinaryArray&>(array).GetView(row)
-             : static_cast<const arrow::LargeBinaryArray&>(array).GetView(row);
 }
 
 // Calls `convert(value, word)` for each value, and returns the index of the first for which it is false.
@@ -102,6 +95,11 @@ size_t convert_addresses(const uint8_t* __restrict bytes, size_t row_count, Word
   return row_count;
 }
 
+// Turns the words of `ipv4` values into those of `ip` values.
+void map_ipv4_addresses(Word* words, size_t row_count, size_t stride) {
+  for (size_t row = 0; row < row_count; ++row) words[stride + row] = map_ipv4_address(std::exchange(words[row], 0));
+}
+
 template <class BinaryArray>
 size_t convert_binary(const BinaryArray& array, ColumnType type, Word* __restrict words, size_t stride) {
   const size_t row_count = array.length();
@@ -109,6 +107,9 @@ size_t convert_binary(const BinaryArray& array, ColumnType type, Word* __restric
     const std::string_view bytes = array.GetView(row);
     if (type.kind == kIp && bytes.size() == sizeof(Uint128)) {
       decode_address(bytes.data(), words + row, stride);
+    } else if ((type.kind == kIp || type.kind == kIpv4) && bytes.size() == sizeof(uint32_t)) {
+      encode_bytes({kBytes, sizeof(uint32_t)}, bytes, words + row);
+      if (type.kind == kIp) map_ipv4_addresses(words + row, 1, stride);
     } else if (type.kind < kBytes || !encode_bytes(type, bytes, words + row, stride)) {
       return row;
     }
@@ -126,6 +127,11 @@ std::optional<size_t> convert_valid_values(const arrow::Array& array, ColumnType
   }
   if (array.type_id() == Type::LARGE_BINARY)
     return convert_binary(static_cast<const arrow::LargeBinaryArray&>(array), type, words, stride);
+  if (type.kind == kIp && arrow::is_integer(array.type_id())) {
+    const auto row_count = convert_valid_values(array, {kIpv4}, options, words, stride);
+    map_ipv4_addresses(words, row_count.value_or(0), stride);
+    return row_count;
+  }
   // The digits of a number must not be read as hexadecimal.
   if (type.kind == kBytes && array.type_id() != Type::LARGE_STRING) return 0;
   switch (array.type_id()) {
@@ -151,7 +157,8 @@ std::optional<size_t> convert_valid_values(const arrow::Array& array, ColumnType
       return convert_numbers<double>(array, type, words);
     case Type::TIMESTAMP: {
       const auto& time_type = static_cast<const arrow::TimestampType&>(*array.type());
-      if (type.kind != kTimestamp || (time_type.timezone().empty() && !options.timezone.empty())) return std::nullopt;
+      if (type.kind != kTimestamp || (time_type.timezone().empty() && !reads_times_as_utc(options)))
+        return std::nullopt;
       return convert_timestamps(array, time_type.unit(), words);
     }
     default:
@@ -215,6 +222,13 @@ std::optional<size_t> convert_array(const arrow::Array& array, ColumnType type, 
   size_t row = 0;
   while (row < *converted_count && array.IsValid(row)) ++row;
   return row;
+}
+
+std::shared_ptr<arrow::Array> cast_to_milliseconds(const arrow::Array& durations) {
+  const auto milliseconds = arrow::compute::Cast(durations, arrow::duration(arrow::TimeUnit::MILLI));
+  check_input(milliseconds.ok(), "a duration is not a whole number of milliseconds: {}",
+              milliseconds.status().message());
+  return *milliseconds;
 }
 
 std::optional<ColumnType> find_column_type(const arrow::DataType& type) {

@@ -15,26 +15,23 @@ class SequentialTable final : public Table {
   // `read_rows` returns null at the end.
   SequentialTable(std::string name, std::shared_ptr<arrow::Schema> schema,
                   std::move_only_function<RecordBatchPointer()> read_rows)
-      : schema_(std::move(schema)),
-        read_rows_(std::move(read_rows)),
-        first_rows_(read_rows_()),
-        is_empty_(!first_rows_) {
+      : schema_(std::move(schema)), read_rows_(std::move(read_rows)), first_rows_(read_rows_()) {
+    is_empty = !first_rows_;
     format_name = std::move(name);
     set_field_names(schema_->field_names());
   }
 
-  FieldBatch read_sample() override { return make_sample(schema_, first_rows_); }
-
   ChunkStream open_stream(size_t /*stream_index*/) override {
     return make_chunk_stream(
-        *this, 1, [this] { return first_rows_ || is_empty_ ? std::exchange(first_rows_, nullptr) : read_rows_(); });
+        *this, 1, [this] { return first_rows_ || is_empty ? std::exchange(first_rows_, nullptr) : read_rows_(); });
   }
 
  private:
+  FieldBatch read_first_rows() override { return make_sample(schema_, first_rows_); }
+
   std::shared_ptr<arrow::Schema> schema_;
   std::move_only_function<RecordBatchPointer()> read_rows_;
   RecordBatchPointer first_rows_;
-  bool is_empty_;
 };
 
 }  // namespace

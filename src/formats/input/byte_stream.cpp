@@ -37,6 +37,13 @@ std::shared_ptr<ByteStream> ByteStream::open_path(const std::string& path, std::
   return stream;
 }
 
+std::shared_ptr<ByteStream> ByteStream::open_temporary(File file) {
+  auto stream = std::make_shared<ByteStream>();
+  stream->descriptor_ = file.get_descriptor();
+  stream->file_ = std::move(file);
+  return stream;
+}
+
 size_t ByteStream::read_source(char* output, size_t size) {
   if (decompressor_) return take_read_result(decompressor_->Read(size, output));
   size_t total_size = 0;
@@ -46,7 +53,7 @@ size_t ByteStream::read_source(char* output, size_t size) {
     if (read_size < 0 && errno != EINTR) throw_error(ErrorCode::kIo, "read failed: {}", std::strerror(errno));
     total_size += std::max<ssize_t>(read_size, 0);
   }
-  *progress_bytes_ += total_size;
+  if (progress_bytes_ != nullptr) *progress_bytes_ += total_size;
   return total_size;
 }
 

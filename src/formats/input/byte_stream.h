@@ -24,6 +24,8 @@ class ByteStream final : public arrow::io::InputStream {
  public:
   // Opens `path`, or stdin for "-". Adds the number of bytes read from it to `progress_bytes`.
   static std::shared_ptr<ByteStream> open_path(const std::string& path, std::atomic<uint64_t>& progress_bytes);
+  // Takes an uncompressed file whose offset is 0.
+  static std::shared_ptr<ByteStream> open_temporary(File file);
 
   // Returns the next `size` bytes, or all that remain, without consuming them.
   std::string_view peek_bytes(size_t size);

@@ -5,19 +5,29 @@
 
 #include "base/error.h"
 #include "formats/input/arrow_column.h"
+#include "formats/input/arrow_text.h"
 #include "formats/input/mapper.h"
+#include "record/digit_scanner.h"
+#include "record/protocol_names.h"
 #include "record/value.h"
 
 namespace tercet {
 namespace {
 
-// Other names for the two ends of a link.
-constexpr auto kDeviceFieldNames = std::to_array<std::array<std::string_view, 2>>({{"StartDevice", "EndDevice"},
-                                                                                   {"FromNodeId", "ToNodeId"},
-                                                                                   {"source", "target"},
-                                                                                   {"src", "dst"},
-                                                                                   {"from", "to"},
-                                                                                   {"column1", "column2"}});
+// Returns true if `schema` is `edge`, or the same columns with other types.
+bool is_edge_list(const Schema& schema) {
+  return std::ranges::equal(schema.columns, kDeviceNames[0].names, {}, &Column::name);
+}
+
+// A code such as 007, which a numeric column does not keep as written.
+bool has_leading_zero(std::string_view text) {
+  if (text.starts_with(' ')) text = trim_spaces(text);
+  return text.size() > 1 && text[0] == '0' && is_digit(text[1]);
+}
+
+bool is_too_long_for_double(std::string_view text) {
+  return text.size() > std::numeric_limits<double>::digits10 && text.find_first_not_of("-0123456789") == text.npos;
+}
 
 bool has_formula_guard(std::string_view text) {
   const size_t offset = text.find_first_not_of('\'');
@@ -34,13 +44,20 @@ class ColumnMapper final : public RecordMapper {
   ColumnMapper(Table& table, const Schema& schema, const InputOptions& options)
       : options_(options),
         sign_word_(schema.get_sign_word()),
-        removes_formula_guards_(table.is_delimited_text && options.removes_formula_guards) {
+        default_sign_(get_default_sign(options)),
+        is_export_part_(table.is_export_part),
+        removes_formula_guards_(table.is_delimited_text &&
+                                options.removes_formula_guards.value_or(table.is_export_part)) {
+    value_options = resolve_value_options(options, table.has_utc_times);
     description.format_name = table.format_name;
     const std::vector<std::string> original_names = table.field_names;
     std::vector<std::string> missing_names;
     for (size_t index = 0; index < schema.columns.size(); ++index) {
       const Column& column = schema.columns[index];
-      Source source{column.type, schema.get_first_word(index)};
+      Source source{.type = column.type,
+                    .first_word = schema.get_first_word(index),
+                    .is_protocol = column.name == "protocol" && column.type.is_unsigned(),
+                    .is_in_milliseconds = column.name.ends_with("_ms")};
       if (const auto constant = options.constants.find(column.name); constant != options.constants.end()) {
         source.constant = parse_constant(column, constant->second, options);
         source.name = "constant " + constant->second;
@@ -65,24 +82,19 @@ class ColumnMapper final : public RecordMapper {
     table.is_any_row_a_record =
         std::ranges::all_of(schema.columns,
                             [](const Column& column) { return column.type.kind == TypeKind::kString; }) &&
-        !sign_ && !is_edge_list(schema);
-    std::vector<std::string> ignored_names;
-    for (size_t index = 0; index < original_names.size(); ++index) {
-      if (!table.is_field_selected[index] && !original_names[index].empty())
-        ignored_names.push_back(original_names[index]);
-    }
-    if (!ignored_names.empty())
-      description.notes.insert(std::format("fields not stored: {:.1000}", boost::join(ignored_names, ", ")));
+        !sign_;
+    note_unstored_fields(table, description);
   }
 
   // Converts a column at a time; a failure shortens the range, so that the error reported is in the first bad row.
-  void map_rows(ChunkContext& context, size_t begin, size_t end, FieldParser& parser, Block& block) override {
-    FieldBatch& batch = context.batch;
+  void map_rows(MappingContext& context, size_t begin, size_t end, Block& block) override {
+    FieldBatch& batch = context.chunk.batch;
+    if (begin == 0) prepare_arrays(batch);
     Failure failure{.row = end};
     for (const Source& source : sources_) {
       Word* words = block.get_mutable_words(source.first_word) + block.get_row_count();
       if (source.field_index) {
-        map_column(source, batch, begin, parser, words, block.get_stride(), failure);
+        map_column(source, batch, begin, context.parser, words, block.get_stride(), failure);
         continue;
       }
       for (size_t offset = 0; offset < source.constant.size(); ++offset) {
@@ -98,9 +110,8 @@ class ColumnMapper final : public RecordMapper {
   }
 
   void finish_file() override {
-    if (!has_removed_guard_) return;
-    description.notes.insert(
-        "an apostrophe before =, +, - or @ was read as a spreadsheet's formula guard; --keep-apostrophes stores it");
+    if (has_dropped_zero_)
+      description.notes.insert("numbers such as 007 lost their leading zeros; a string column keeps them");
   }
 
  private:
@@ -110,6 +121,8 @@ class ColumnMapper final : public RecordMapper {
     std::optional<size_t> field_index;
     std::vector<Word> constant;
     std::string name;
+    bool is_protocol = false;
+    bool is_in_milliseconds = false;
   };
 
   struct Failure {
@@ -119,7 +132,7 @@ class ColumnMapper final : public RecordMapper {
   };
 
   bool is_positional(const Table& table, const Schema& schema) const {
-    return !table.has_header && options_.has_header == false && table.field_names.size() - schema.columns.size() <= 1;
+    return !table.has_header && options_.has_header == false && table.stored_field_count - schema.columns.size() <= 1;
   }
 
   std::optional<size_t> select_column_field(Table& table, const Schema& schema, size_t column_index) const {
@@ -132,9 +145,13 @@ class ColumnMapper final : public RecordMapper {
                                                                                        : table.select_field(name);
     }
     if (is_positional(table, schema)) return table.select_field(table.field_names[column_index]);
-    for (const auto& names : kDeviceFieldNames) {
-      if (is_edge_list(schema) && table.find_field(names[0]) && table.find_field(names[1]))
-        return table.select_field(names[column_index]);
+    if (table.has_field(name)) return table.select_field(name);  // A nested key.
+    const size_t end_index = std::ranges::find(kDeviceNames[0].names, name) - kDeviceNames[0].names.begin();
+    for (const auto& [names, is_specific] : kDeviceNames) {
+      if (end_index < names.size() && table.has_field(names[0]) && table.has_field(names[1]) &&
+          (table.has_header || end_index == column_index)) {
+        return table.select_field(names[end_index]);
+      }
     }
     return std::nullopt;
   }
@@ -144,8 +161,9 @@ class ColumnMapper final : public RecordMapper {
     const bool is_column = named_index && !options_.field_names.contains("sign") &&
                            belongs_to_other_column(table.field_names[*named_index], "sign", schema);
     auto field_index = is_column ? std::nullopt : select_sign_field(table, options_);
-    const size_t last_index = table.field_names.size() - 1;
-    if (!field_index && is_positional(table, schema) && !is_edge_list(schema) && !table.is_field_selected[last_index]) {
+    const size_t last_index = table.stored_field_count - 1;
+    if (!field_index && !options_.constants.contains("sign") && is_positional(table, schema) && !is_edge_list(schema) &&
+        !table.is_field_selected[last_index]) {
       field_index = table.select_field(table.field_names[last_index]);
     }
     if (field_index) sign_ = Source{{TypeKind::kI32}, sign_word_, field_index, {}, table.field_names[*field_index]};
@@ -153,10 +171,20 @@ class ColumnMapper final : public RecordMapper {
       description.column_sources.emplace_back("sign", sign_->name);
   }
 
+  void prepare_arrays(FieldBatch& batch) const {
+    for (const Source& source : sources_) {
+      if (!source.field_index || batch.find_array(*source.field_index) == nullptr) continue;
+      auto& array = batch.arrays[*source.field_index];
+      if (source.is_in_milliseconds && find_duration_unit(*array)) array = cast_to_milliseconds(*array);
+      if (source.type.kind != TypeKind::kString && !is_export_part_)
+        array = decode_text_values(array, source.type.kind);
+    }
+  }
+
   // Returns the number of rows from `begin` that were converted from a typed array, if they can be.
   std::optional<size_t> convert_typed_rows(const Source& source, const FieldBatch& batch, size_t begin, size_t end,
                                            Word* words, size_t stride) const {
-    if (batch.arrays.empty()) return std::nullopt;
+    if (batch.find_array(*source.field_index) == nullptr) return std::nullopt;
     return convert_array(*batch.arrays[*source.field_index]->Slice(begin, end - begin), source.type, options_.values,
                          words, stride);
   }
@@ -177,7 +205,14 @@ class ColumnMapper final : public RecordMapper {
       const bool removes_guards = removes_formula_guards_ && source.type.kind == TypeKind::kString;
       for (const size_t end = failure.row; row < end; ++row) {
         std::string_view text = texts[row];
-        if (removes_guards && has_formula_guard(text)) text.remove_prefix(1), has_removed_guard_ = true;
+        if (removes_guards && has_formula_guard(text)) text.remove_prefix(1);
+        if (source.type.kind <= TypeKind::kF64) check_number_is_kept(source.type, text);
+        if (source.is_protocol && !std::ranges::all_of(text, is_digit)) [[unlikely]] {
+          if (const auto number = find_protocol_number(trim_spaces(text))) {
+            words[row - begin] = *number;
+            continue;
+          }
+        }
         parser.parse_field(source.type, text, words + row - begin, stride);
       }
     } catch (const Error& error) {
@@ -185,11 +220,23 @@ class ColumnMapper final : public RecordMapper {
     }
   }
 
+  // A type that was inferred from the first rows must not change a value that would have given another type.
+  void check_number_is_kept(ColumnType type, std::string_view text) {
+    const bool is_code = has_leading_zero(text);
+    if (!is_code && (type.kind != TypeKind::kF64 || !is_too_long_for_double(text))) [[likely]]
+      return;
+    check_input(!options_.has_inferred_types,
+                "the first rows gave this column the type {}, which would change the value; pass a --schema, with a "
+                "string column to keep it as written",
+                format_column_type(type));
+    if (is_code && !has_dropped_zero_) has_dropped_zero_ = true;
+  }
+
   void map_signs(FieldBatch& batch, size_t begin, Word* words, Failure& failure) const {
     const size_t row_count = failure.row - begin;
     const Word insertion_word = options_.is_retraction ? 0 : 1;
     if (!sign_) {
-      std::fill_n(words, row_count, insertion_word);
+      std::fill_n(words, row_count, default_sign_);
       return;
     }
     const size_t typed_count = convert_typed_rows(*sign_, batch, begin, failure.row, words, 1).value_or(0);
@@ -200,7 +247,7 @@ class ColumnMapper final : public RecordMapper {
     if (index == row_count) return;
     const auto texts = batch.get_texts(*sign_->field_index).subspan(begin);
     try {
-      for (; index < row_count; ++index) words[index] = parse_sign(texts[index], options_.is_retraction);
+      for (; index < row_count; ++index) words[index] = parse_sign(texts[index], options_);
     } catch (const Error& error) {
       failure = {begin + index, &*sign_, error.what()};
     }
@@ -208,11 +255,13 @@ class ColumnMapper final : public RecordMapper {
 
   const InputOptions& options_;
   size_t sign_word_;
+  Word default_sign_;
+  bool is_export_part_;
   bool removes_formula_guards_;
 
   std::vector<Source> sources_;
   std::optional<Source> sign_;
-  std::atomic<bool> has_removed_guard_ = false;
+  std::atomic<bool> has_dropped_zero_ = false;
 };
 
 }  // namespace

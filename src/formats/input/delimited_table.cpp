@@ -10,7 +10,7 @@ class DelimitedTable final : public TextTable {
  public:
   DelimitedTable(std::shared_ptr<ByteStream> stream, const InputOptions& options,
                  const HeaderPredicate& is_known_header)
-      : TextTable(std::move(stream)) {
+      : TextTable(std::move(stream), options.allows_truncation) {
     std::string_view head = stream_->peek_bytes(kHeadSize);
     if (head.size() == kHeadSize) head = head.substr(0, head.find_last_of("\r\n") + 1);
     check_input(!head.empty(), "the first line exceeds {} bytes", kHeadSize);
@@ -18,6 +18,8 @@ class DelimitedTable final : public TextTable {
     dialect_ = layout.dialect;
     header_line_ = layout.header_line;
     has_header = layout.has_header;
+    has_header_line = !header_line_.empty();
+    is_empty = trim_spaces(head.substr(layout.data_offset)).empty();
     is_delimited_text = true;
     line_end_ = dialect_.line_end;
     format_name = dialect_.separator == ' '    ? "space-separated text"
@@ -36,7 +38,7 @@ class DelimitedTable final : public TextTable {
   void decode_batch(std::string_view& text, uint64_t& line_number, ChunkContext& context) const override {
     FieldBatch& batch = context.batch;
     std::vector<size_t> selected_indexes;
-    for (size_t index = 0; index < field_names.size(); ++index) {
+    for (size_t index = 0; index < stored_field_count; ++index) {
       if (is_field_selected[index]) selected_indexes.push_back(index);
     }
     std::vector<std::string_view> fields;
@@ -58,12 +60,13 @@ class DelimitedTable final : public TextTable {
   // Returns false for a row to skip, and throws for a malformed one.
   bool is_record(std::string_view row, std::span<const std::string_view> fields, ChunkContext& context) const {
     const auto is_blank = [](std::string_view field) { return trim_spaces(field).empty(); };
-    const size_t field_count = field_names.size();
+    const size_t field_count = stored_field_count;
     const bool has_field_count =
         fields.size() >= field_count && std::ranges::all_of(fields.subspan(field_count), is_blank);
-    if (row.starts_with('#') && (dialect_.has_comments || !has_field_count)) {
+    if (row.starts_with(dialect_.comment_prefix) && (dialect_.has_comments || !has_field_count)) {
       check_input(!row.starts_with("#fields") || trim_spaces(row) == header_line_,
                   "this #fields line differs from the first; ingest the logs as separate files");
+      if (read_trailer_line) read_trailer_line(fields);
       return false;
     }
     if (has_field_count && is_any_row_a_record && !(field_count == 1 && is_blank(row))) return true;
@@ -75,10 +78,16 @@ class DelimitedTable final : public TextTable {
       context.count_skipped_row("repeated header");
       return false;
     }
-    if (has_field_count) return true;
-    check_input(read_trailer_line && read_trailer_line(fields), "expected {} fields of {}, found {}: \"{:.80}\"",
-                field_count, format_name, fields.size(), trim_spaces(row));
-    return false;
+    if ((!has_field_count || fields[field_count - 1].empty()) && read_trailer_line && read_trailer_line(fields))
+      return false;
+    if (requires_line_end && !row.ends_with('\n') && !row.ends_with('\r')) {
+      check_input(allows_truncation_, "{}", kMissingLineEndMessage);
+      context.count_skipped_row(kTruncatedRowReason);
+      return false;
+    }
+    check_input(has_field_count, "expected {} fields of {}, found {}: \"{:.80}\"", field_count, format_name,
+                fields.size(), trim_spaces(row));
+    return true;
   }
 
   Dialect dialect_;

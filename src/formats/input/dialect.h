@@ -11,7 +11,8 @@ struct Dialect {
   char line_end = '\n';
   bool has_quotes = true;     // As in RFC 4180.
   bool is_padded = false;     // Spaces around a field are not part of it.
-  bool has_comments = false;  // Every line that starts with '#' is a comment.
+  bool has_comments = false;  // Every line that starts with comment_prefix is a comment.
+  char comment_prefix = '#';
 
   // Removes the first row from `text` and splits it into `fields`. Returns the number of lines that it had.
   // `text_storage` receives the fields that contain an escaped quote.

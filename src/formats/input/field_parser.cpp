@@ -1,15 +1,13 @@
 #include "formats/input/field_parser.h"
 
 #include <algorithm>
-#include <array>
-#include <boost/algorithm/string.hpp>
-#include <charconv>
 #include <regex>
 
 #include "base/error.h"
 #include "formats/input/table.h"
 #include "record/address.h"
 #include "record/digit_scanner.h"
+#include "record/time_notation.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -54,120 +52,31 @@ std::optional<ScaledNumber> parse_scaled_number(std::string_view text, int scale
 }
 
 std::optional<ScaledNumber> parse_milliseconds(std::string_view text, TimeUnit unit, const ValueOptions& options) {
-  const auto decimal = parse_scaled_number(text, 3 - 3 * static_cast<int>(unit), options.has_decimal_comma ? ',' : '.');
-  return decimal && decimal->value == static_cast<int64_t>(decimal->value) ? decimal : std::nullopt;
+  return parse_scaled_number(text, 3 - 3 * static_cast<int>(unit), options.has_decimal_comma ? ',' : '.');
 }
 
 // Throws if `value`, as milliseconds, is far less plausible than in another notation.
 void check_unit_is_milliseconds(int64_t value) {
-  struct Notation {
-    double minimum, maximum;
-    std::string_view name;
-  };
-  static constexpr auto kNotations = std::to_array<Notation>({{3e4, 6e4, "a spreadsheet's day number"},
-                                                              {1.9e7, 2.1e7, "YYYYMMDD"},
-                                                              {5e8, 4e9, "Unix seconds"},
-                                                              {1.9e13, 2.1e13, "YYYYMMDDhhmmss"},
-                                                              {5e14, 4e15, "Unix microseconds"},
-                                                              {5e17, 4e18, "Unix nanoseconds"}});
-  for (const auto& [minimum, maximum, name] : kNotations) {
-    check_input(value < minimum || value >= maximum,
-                "the time looks like {}, not Unix milliseconds; pass --time-unit s|ms|us|ns, or write ISO 8601", name);
-  }
+  const auto notation = find_other_time_notation(value);
+  check_input(!notation,
+              "the time looks like {}, not Unix milliseconds; pass --time-unit s|ms|us|ns, or write ISO 8601",
+              notation.value_or(""));
 }
 
-// A date and time in a notation other than ISO 8601.
-struct DateSpelling {
-  int year = -1;  // -1 if absent.
-  int month = 0;
-  int day = 0;
-  bool is_order_ambiguous = false;  // `month` and `day` are in the order written.
-  int hour = 0;
-  std::string_view clock_suffix = ":00";  // What follows the hour.
-};
-
-// Removes a number or an English month name from `text`. Returns its digit count, which is 0 for a name, or -1.
-int take_date_part(std::string_view& text, int& value) {
-  static constexpr auto kMonths =
-      std::to_array<std::string_view>({"january", "february", "march", "april", "may", "june", "july", "august",
-                                       "september", "october", "november", "december"});
-  const size_t digit_count = std::ranges::find_if_not(text, is_digit) - text.begin();
-  if (digit_count > 0) {
-    std::from_chars(text.begin(), text.end(), value);
-    text.remove_prefix(digit_count);
-    return digit_count <= 4 ? static_cast<int>(digit_count) : -1;
+// Parses a Unix time in the largest unit that puts it before the year 5138, which is the right unit from 1973 on.
+std::optional<ScaledNumber> parse_recent_time(std::string_view text, const ValueOptions& options) {
+  constexpr Int128 kMaxMilliseconds = 100'000'000'000'000;
+  constexpr int64_t kMinMilliseconds = 100'000'000'000;
+  auto number = parse_milliseconds(text, TimeUnit::kSeconds, options);
+  if (!number || (number->value >= kMinMilliseconds && number->value < kMaxMilliseconds)) return number;
+  const std::string_view notation =
+      find_other_time_notation(static_cast<int64_t>(number->value / 1000)).value_or("Unix");
+  check_input(notation.starts_with("Unix"),
+              "the time looks like {}, not a Unix time; write ISO 8601, or pass --time-unit s|ms|us|ns", notation);
+  for (const TimeUnit unit : {TimeUnit::kMilliseconds, TimeUnit::kMicroseconds, TimeUnit::kNanoseconds}) {
+    if (number && number->value >= kMaxMilliseconds) number = parse_milliseconds(text, unit, options);
   }
-  const std::string_view name(text.begin(),
-                              std::ranges::find_if_not(text, [](uint8_t byte) { return std::isalpha(byte); }));
-  const auto month = std::ranges::find_if(
-      kMonths, [&](auto full_name) { return name.size() >= 3 && boost::istarts_with(full_name, name); });
-  value = static_cast<int>(month - kMonths.begin()) + 1;
-  text.remove_prefix(name.size());
-  return month == kMonths.end() ? -1 : 0;
-}
-
-bool read_clock(std::string_view text, DateSpelling& date) {
-  if (text.empty()) return true;
-  if (take_date_part(text, date.hour) <= 0 || !text.starts_with(':')) return false;
-  if (const bool is_afternoon = text.ends_with("PM") || text.ends_with("pm");
-      is_afternoon || text.ends_with("AM") || text.ends_with("am")) {
-    if (date.hour < 1 || date.hour > 12) return false;
-    date.hour = date.hour % 12 + (is_afternoon ? 12 : 0);
-    text = trim_spaces(text.substr(0, text.size() - 2));
-  }
-  date.clock_suffix = text;
-  return true;
-}
-
-// Recognizes 2024/01/31, 31.01.2024, 01/02/2024, 31 Jan 2024, Jan 31, 2024 and Argus's 01/31.23:59:59.
-std::optional<DateSpelling> parse_date_spelling(std::string_view text) {
-  const auto skip_separators = [&](std::string_view separators) {
-    const char separator = text.empty() ? '\0' : text[0];
-    text.remove_prefix(std::min(text.find_first_not_of(separators), text.size()));
-    return separator;
-  };
-  std::array<int, 3> parts{};
-  const int first_size = take_date_part(text, parts[0]);
-  const char separator = skip_separators("/.-, ");
-  const int second_size = take_date_part(text, parts[1]);
-  skip_separators("/.-, ");
-  if (first_size < 0 || second_size < 0 || text.empty()) return std::nullopt;
-  DateSpelling date{.month = parts[0], .day = parts[1]};
-  if (separator == '/' && first_size <= 2 && text.substr(0, 3).contains(':')) {
-    return read_clock(text, date) ? std::optional(date) : std::nullopt;
-  }
-  const int third_size = take_date_part(text, parts[2]);
-  if (first_size == 4 && third_size >= 1 && third_size <= 2) {
-    date = {parts[0], parts[1], parts[2]};
-  } else if (first_size <= 2 && third_size == 4 && first_size + second_size > 0) {
-    date.year = parts[2];
-    if (second_size == 0 || (first_size > 0 && separator == '.')) {
-      std::swap(date.month, date.day);
-    } else {
-      date.is_order_ambiguous = first_size > 0;
-    }
-  } else {
-    return std::nullopt;
-  }
-  skip_separators("T., ");
-  return read_clock(text, date) ? std::optional(date) : std::nullopt;
-}
-
-std::optional<ParsedTime> convert_date_spelling(const DateSpelling& date) {
-  if (std::max({date.month, date.day, date.hour}) > 99 || date.clock_suffix.size() > 40) return std::nullopt;
-  std::array<char, 64> text{};
-  char* end = text.data();
-  const auto append_digits = [&](int value, char prefix) {
-    if (prefix != 0) *end++ = prefix;
-    *end++ = static_cast<char>('0' + value / 10);
-    *end++ = static_cast<char>('0' + value % 10);
-  };
-  append_digits(date.year / 100, 0);
-  append_digits(date.year % 100, 0);
-  append_digits(date.month, '-');
-  append_digits(date.day, '-');
-  append_digits(date.hour, 'T');
-  return parse_iso_time({text.data(), std::ranges::copy(date.clock_suffix, end).out});
+  return number;
 }
 
 }  // namespace
@@ -181,7 +90,7 @@ TypeKind classify_text(std::string_view text) {
     return try_parse_value({kU64}, text, &word) ? kU64 : try_parse_value({kI64}, text, &word) ? kI64 : kString;
   }
   if (parse_ip_address(text)) return kIp;
-  return parse_iso_time(text) || parse_date_spelling(text) ? kTimestamp : kString;
+  return parse_iso_time(text) || is_spelled_time(text) ? kTimestamp : kString;
 }
 
 bool has_number_separators(std::string_view text) {
@@ -211,21 +120,6 @@ void reject_value(ColumnType type, std::string_view text) {
 
 void validate_value_options(const ValueOptions& options) { const FieldParser parser(options); }
 
-FieldParser::FieldParser(const ValueOptions& options) : options_(options) {
-  if (options.timezone.empty()) return;
-  if (const auto time = parse_iso_time("1970-01-01T00:00 " + options.timezone); time && time->has_offset) {
-    period_.offset = std::chrono::seconds(-time->milliseconds / 1000);
-    return;
-  }
-  try {
-    zone_ = std::chrono::locate_zone(options.timezone);
-  } catch (const std::runtime_error&) {
-    throw_error(ErrorCode::kInvalidInput,
-                "unknown --timezone \"{}\"; use a name such as Europe/Paris or an offset such as +05:30",
-                options.timezone);
-  }
-}
-
 Word FieldParser::parse_integer(ColumnType type, std::string_view text) const {
   const auto decimal = parse_scaled_number(text, 0, options_.has_decimal_comma ? ',' : '.');
   Word word = 0;
@@ -252,7 +146,7 @@ void FieldParser::parse_field(ColumnType type, std::string_view text, Word* word
   if (is_null(text)) reject_value(type, text);
   if (type.kind != kString) text = trim_spaces(text);
   if (type.kind == kTimestamp) {
-    const ParsedTime time = parse_time(text, options_.time_unit, options_.date_order);
+    const ParsedTime time = parse_time(text);
     check_input(!time.is_truncated,
                 "a timestamp holds whole milliseconds; truncate the time, or store it as i64 or text");
     *words = encode_i64(time.milliseconds);
@@ -268,54 +162,32 @@ void FieldParser::parse_field(ColumnType type, std::string_view text, Word* word
   }
 }
 
-ParsedTime FieldParser::parse_time(std::string_view text, std::optional<TimeUnit> unit,
-                                   std::optional<DateOrder> date_order) {
+ParsedTime FieldParser::parse_time(std::string_view text) {
   std::optional<ParsedTime> time = parse_iso_time(text);
   if (!time) {
-    if (const auto number = parse_milliseconds(text, unit.value_or(TimeUnit::kMilliseconds), options_)) {
+    const auto number = options_.infers_time_unit && !options_.time_unit
+                            ? parse_recent_time(text, options_)
+                            : parse_milliseconds(text, options_.time_unit.value_or(TimeUnit::kMilliseconds), options_);
+    if (number && number->value == static_cast<int64_t>(number->value)) {
       const auto milliseconds = static_cast<int64_t>(number->value);
-      if (!unit) check_unit_is_milliseconds(milliseconds);
+      if (!options_.time_unit && !options_.infers_time_unit) check_unit_is_milliseconds(milliseconds);
       check_input(number->exponent <= number->fraction_digit_count,
                   "the exponent form omits digits, so the time may be rounded; write it in full");
-      return {milliseconds, true, number->is_truncated};
+      return {.milliseconds = milliseconds, .has_offset = true, .is_truncated = number->is_truncated};
     }
-    if (auto date = parse_date_spelling(text)) {
-      check_input(date->year >= 0 || options_.year, "the date has no year; pass --year YYYY");
-      check_input(!date->is_order_ambiguous || date_order,
-                  "the order of day and month is ambiguous; pass --date-order dmy|mdy");
-      if (date->year < 0) date->year = *options_.year;
-      if (date->is_order_ambiguous && date_order == DateOrder::kDayFirst) std::swap(date->month, date->day);
-      time = convert_date_spelling(*date);
-    }
+    time = date_parser_.parse_time(text);
     if (!time) reject_value({kTimestamp}, text);
   }
-  if (!time->has_offset) time->milliseconds = convert_local_time(time->milliseconds);
+  if (!time->has_offset) time->milliseconds = local_time_converter_.convert_time(time->milliseconds);
   return *time;
 }
 
 int64_t FieldParser::parse_duration(std::string_view text, TimeUnit unit) const {
   const auto decimal = parse_milliseconds(text, unit, options_);
   if (!decimal) reject_value({kF64}, text);
-  return static_cast<int64_t>(decimal->value);
-}
-
-int64_t FieldParser::convert_local_time(int64_t local_milliseconds) {
-  using namespace std::chrono;
-  if (options_.timezone.empty()) return local_milliseconds;
-  check_input(local_milliseconds > -(int64_t{1} << 49) && local_milliseconds < int64_t{1} << 49,
-              "the year is out of range for --timezone");
-  const auto time = floor<seconds>(Duration(local_milliseconds));
-  // More than two days from either end of a period, no other period contains the local time.
-  if (zone_ != nullptr && (sys_seconds(time - days(2)) < period_.begin || sys_seconds(time + days(2)) >= period_.end)) {
-    const local_info info = zone_->get_info(local_seconds(time));
-    check_input(info.result != local_info::nonexistent,
-                "the time does not exist in {}, because the clocks moved forward", options_.timezone);
-    const bool is_repeated = info.result == local_info::ambiguous;
-    check_input(!is_repeated || options_.repeated_hour,
-                "the time occurs twice in {}; pass --repeated-hour first|second", options_.timezone);
-    period_ = is_repeated && options_.repeated_hour == choose::latest ? info.second : info.first;
-  }
-  return local_milliseconds - Duration(period_.offset).count();
+  // nfdump subtracts unsigned times, so a negative duration is close to 2^64 ms, rounded to a double.
+  if (decimal->value > INT64_MAX && static_cast<double>(decimal->value) <= 0x1p64) return 0;
+  return static_cast<int64_t>(std::clamp<Int128>(decimal->value, 0, INT64_MAX));
 }
 
 }  // namespace tercet

@@ -1,8 +1,8 @@
 // Parses values as files spell them, beyond the canonical text of record/value.h.
 #pragma once
 
-#include "formats/input/options.h"
-#include "record/timestamp.h"
+#include "formats/input/date_parser.h"
+#include "formats/input/time_zone.h"
 
 namespace tercet {
 
@@ -18,24 +18,24 @@ void validate_value_options(const ValueOptions& options);
 // Each method throws kInvalidInput with the reason, but not the value or its position. Not thread-safe.
 class FieldParser {
  public:
-  explicit FieldParser(const ValueOptions& options);
+  explicit FieldParser(const ValueOptions& options)
+      : options_(options), date_parser_(options), local_time_converter_(options) {}
 
   // Writes the words of `text`, `stride` apart. Accepts only what `type` holds exactly.
   void parse_field(ColumnType type, std::string_view text, Word* words, size_t stride);
   // Accepts spellings of a whole number such as 1810.0 and 1.5E7.
   Word parse_unsigned(TypeKind kind, std::string_view text) const;
-  // Returns Unix milliseconds. A number is in `unit`, which without one must be milliseconds beyond doubt.
-  ParsedTime parse_time(std::string_view text, std::optional<TimeUnit> unit, std::optional<DateOrder> date_order);
-  // Returns whole milliseconds.
+  // Returns Unix milliseconds. Unless the options give or infer its unit, a number must be milliseconds beyond doubt.
+  ParsedTime parse_time(std::string_view text);
+  // Returns whole milliseconds, or 0 for a negative duration.
   int64_t parse_duration(std::string_view text, TimeUnit unit) const;
 
  private:
   Word parse_integer(ColumnType type, std::string_view text) const;
-  int64_t convert_local_time(int64_t local_milliseconds);
 
   const ValueOptions& options_;
-  const std::chrono::time_zone* zone_ = nullptr;
-  std::chrono::sys_info period_{};  // The zone's offset, and the latest period in which it applied.
+  DateParser date_parser_;
+  LocalTimeConverter local_time_converter_;
 };
 
 // Throws kInvalidInput stating the values of `type` and, if `text` shows it, the cause.

@@ -5,11 +5,26 @@
 
 namespace tercet {
 
+// Where a collector writes ICMP's type and code. They are stored as dst_port = type * 256 + code.
+enum class PortLayout : uint8_t {
+  kNetFlow,  // In dst_port, as that number or as "3.13", or else in the fields icmp_type and icmp_code.
+  kZeek,     // The type in src_port. dst_port has the code, or the type of the matching request or reply.
+  kArgus,    // code * 256 + type in src_port, but for ICMPv6 one in each port. IPsec's SPI is in dst_port.
+};
+
+enum class FlagNotation : uint8_t {
+  kDecimalOrLetters,
+  kHexadecimal,
+  kArgusState,  // "SPA_FA", or a state's name, which has no underscore.
+};
+
 // Each field list is of the form "a|b+c": the first alternative that has a value in the row, and there the sum of b and
-// c. Names are compared after normalize_name. A column without a field is 0.
+// c. Names are compared after normalize_name, and "a.b" is also the key b of the JSON object a. A column without a
+// field is 0.
 struct FlowFormat {
   std::string_view name;
-  std::string_view signature;  // Space-separated lists that a header must all match.
+  // Space-separated lists that a header must all match. "=a" matches only that spelling, and "!a" the absence of a.
+  std::string_view signature;
   std::string_view start_time;
   std::string_view end_time;
   std::string_view duration;  // Takes precedence over end_time.
@@ -17,31 +32,55 @@ struct FlowFormat {
   std::string_view dst_addr;
   std::string_view src_port;
   std::string_view dst_port;
-  std::string_view icmp_type;  // Without a dst_port, that is icmp_type * 256 + icmp_code.
+  std::string_view icmp_type;
   std::string_view icmp_code;
   std::string_view protocol;
   std::string_view tcp_flags;
   std::string_view packets;
   std::string_view bytes;
   std::string_view exporter;
-  std::string_view sampling_rate;  // Only for collectors whose counters are not yet scaled.
-  std::string_view status;         // NODATA or SKIPDATA in a row without a flow.
-  TimeUnit time_unit = TimeUnit::kSeconds;
+  std::string_view src_as;
+  std::string_view dst_as;
+  std::string_view in_if;
+  std::string_view out_if;
+  std::string_view sampling_rate;    // Only for collectors whose counters are not yet scaled.
+  std::string_view export_protocol;  // If it is NetFlow v5, the top two bits of sampling_rate are the sampling mode.
+  std::string_view ethernet_type;    // If it is IPv4, an address may be in the first 4 of 16 bytes.
+  std::string_view packet_rate;      // Per second. It shows whether duration is in microseconds after all.
+  std::string_view event_type;       // A row is a flow only if this equals flow_event_type.
+  std::string_view flow_event_type;
+  std::string_view status;  // A row without bytes is skipped if this is one of empty_statuses.
+  std::string_view empty_statuses;
+  std::string_view protocol_aliases;  // "name=number|...", which take precedence over find_protocol_number.
+  std::string_view marker_prefixes;   // Of lines that the collector writes between its rows.
+  std::optional<TimeUnit> time_unit;  // By default, it follows from a time's magnitude.
   TimeUnit duration_unit = TimeUnit::kSeconds;
   std::optional<DateOrder> date_order;
+  PortLayout port_layout = PortLayout::kNetFlow;
+  FlagNotation flag_notation = FlagNotation::kDecimalOrLetters;
   uint64_t default_packet_count = 0;
   bool has_local_times = false;
-  bool has_flags_in_state = false;  // tcp_flags is "SPA_FA", or a state's name, which has no underscore.
+  bool has_utc_times = false;  // Although they are written without an offset.
   bool has_base64_exporter = false;
   bool has_summary_trailer = false;
+  bool has_close_line = false;
   std::string_view note;  // Shown to the user.
 };
+
+// A u32 column that --keep can add to `flow`, under one name for all collectors.
+struct OptionalFlowColumn {
+  std::string_view name;
+  std::string_view FlowFormat::* fields;
+};
+
+// Returns the column of that name, or null.
+const OptionalFlowColumn* find_optional_flow_column(std::string_view name);
 
 // Returns the format that has these fields, or null.
 const FlowFormat* find_flow_format(std::span<const std::string> field_names);
 
-// Returns the field names of a format without a header if `values` is one of its rows, and otherwise none.
-std::vector<std::string> find_default_field_names(std::span<const std::string> values);
+// Returns true for the line that nfdump prints, in every format, for an interval without flows.
+bool is_no_flows_message(std::string_view line);
 
 std::vector<std::string> split_names(std::string_view list, char separator);
 

@@ -1,58 +1,22 @@
-#include <arrow/util/base64.h>
-
-#include <atomic>
-#include <boost/algorithm/string.hpp>
+#include <algorithm>
 #include <mutex>
 #include <ranges>
 
-#include "base/error.h"
-#include "base/hash.h"
-#include "base/number.h"
-#include "formats/input/mapper.h"
-#include "record/address.h"
-#include "record/protocol_names.h"
-#include "record/value.h"
+#include "formats/input/arrow_text.h"
+#include "formats/input/collector_trailer.h"
+#include "formats/input/flow_row_reader.h"
 
 namespace tercet {
 namespace {
 
 using enum TypeKind;
-
-// The words of a `flow` record.
-enum FlowWord : uint8_t {
-  kStartTime,
-  kDuration,
-  kSrcAddr,
-  kDstAddr = 4,
-  kSrcPort = 6,
-  kDstPort,
-  kProtocol,
-  kTcpFlags,
-  kPackets,
-  kByteCount,
-  kExporter,
-  kSign,
-  kFlowWordCount
-};
 using FlowRecord = std::array<Word, kFlowWordCount>;
 
-// The field indexes of a FlowFormat list: alternatives, each a sum.
-using FieldList = std::vector<std::vector<size_t>>;
-
-struct FlowFields {
-  FieldList start_time, end_time, duration, src_addr, dst_addr, src_port, dst_port, icmp_type, icmp_code, protocol,
-      tcp_flags, packets, bytes, exporter, sampling_rate, status;
-};
-
-bool is_unset(std::string_view text) { return text.empty() || text == "-" || is_null(text); }
-// Collectors write an unknown time or exporter as zero.
-bool is_zero(std::string_view text) { return text == "0" || text == "0.0.0.0" || text.starts_with("0000-00-00"); }
-
+// Argus's names; "man" is its management record.
 bool is_link_layer_protocol(std::string_view name) {
-  // Argus's names; "man" is its management record.
-  static const std::set<std::string_view> kNames = {"arp",  "rarp",    "llc",    "man",   "lldp", "isis",
-                                                    "loop", "ipx/spx", "decnet", "eapol", "slow", "unkn"};
-  return !name.empty() && !std::isdigit(static_cast<uint8_t>(name[0])) && kNames.contains(name);
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"arp", "rarp", "llc", "man", "lldp", "isis", "loop", "ipx/spx", "decnet", "eapol", "slow", "unkn"});
+  return std::ranges::any_of(kNames, [&](std::string_view other) { return equals_ignoring_case(name, other); });
 }
 
 bool is_mac_address(std::string_view text) {
@@ -60,365 +24,277 @@ bool is_mac_address(std::string_view text) {
          text.find_first_not_of("0123456789abcdefABCDEF:") == text.npos;
 }
 
-// Reads one row's fields, and remembers the last one for an error message.
-class RowReader {
- public:
-  RowReader(const FlowFormat& format, const InputOptions& options,
-            std::span<const std::span<const std::string_view>> texts, FieldParser& parser)
-      : format_(format), options_(options), texts_(texts), parser_(parser) {}
-
-  size_t row = 0;
-  size_t field_index = 0;
-
-  std::string_view read_field(size_t index) { return trim_spaces(texts_[field_index = index][row]); }
-
-  // Returns the first alternative with a value, or null.
-  const std::vector<size_t>* find_alternative(const FieldList& list, bool is_zero_unset = false) {
-    for (const auto& indexes : list) {
-      const std::string_view text = read_field(indexes[0]);
-      if (!is_unset(text) && !(is_zero_unset && is_zero(text))) return &indexes;
-    }
-    return nullptr;
+ProtocolAliases parse_protocol_aliases(std::string_view list) {
+  ProtocolAliases aliases;
+  for (const std::string& alias : split_names(list, '|')) {
+    const std::vector<std::string> parts = split_names(alias, '=');
+    aliases.emplace_back(parts[0], std::stoi(parts[1]));
   }
+  return aliases;
+}
 
-  // Returns an empty text if no alternative has a value.
-  std::string_view read_text(const FieldList& list, bool is_zero_unset = false) {
-    return find_alternative(list, is_zero_unset) != nullptr ? read_field(field_index) : "";
+// What a range of rows contributes to the checks and notes at the end of its file.
+struct RowStatistics {
+  RowTotals totals;
+  std::optional<size_t> empty_field_index;  // A required field that a row with a source address lacked.
+  bool has_unknown_protocol = false;
+  bool has_missing_counter = false;
+
+  void merge_statistics(const RowStatistics& other) {
+    totals += other.totals;
+    empty_field_index = std::max(empty_field_index, other.empty_field_index);
+    has_unknown_protocol |= other.has_unknown_protocol;
+    has_missing_counter |= other.has_missing_counter;
   }
-
-  Word parse_number(TypeKind kind, std::string_view text) const {
-    if (text.empty()) return 0;
-    if (!text.starts_with("0x")) return parser_.parse_unsigned(kind, text);
-    const auto value = try_parse_number<uint16_t>(text.substr(2), 16);
-    if (!value || (kind == kU8 && *value > UINT8_MAX)) reject_value({kind}, text);
-    return *value;
-  }
-
-  std::optional<Word> read_counter(const FieldList& list) {
-    const auto* indexes = find_alternative(list);
-    if (indexes == nullptr) return std::nullopt;
-    Word sum = 0;
-    for (const size_t index : *indexes) {
-      const std::string_view text = read_field(index);
-      check_input(text.size() < 3 || text[text.size() - 2] != ' ',
-                  "the counter is rounded; print exact numbers, with nfdump -N");
-      check_input(is_unset(text) || !__builtin_add_overflow(sum, parser_.parse_unsigned(kU64, text), &sum),
-                  "the sum of both directions exceeds 2^64 - 1");
-    }
-    return sum;
-  }
-
-  std::optional<int64_t> read_time(const FieldList& list) {
-    const std::string_view text = read_text(list, /*is_zero_unset=*/true);
-    if (text.empty()) return std::nullopt;
-    const ValueOptions& values = options_.values;
-    const int64_t time = parser_
-                             .parse_time(text, values.time_unit.value_or(format_.time_unit),
-                                         values.date_order ? values.date_order : format_.date_order)
-                             .milliseconds;
-    constexpr int64_t kYear10000 = 253'402'300'800'000;
-    check_input(time >= 0 && time < kYear10000,
-                "the time is outside the years 1970 to 9999; if it is a number, pass --time-unit s|ms|us|ns");
-    return time;
-  }
-
-  Word read_duration(const FlowFields& fields, std::optional<int64_t> start_time) {
-    int64_t duration = 0;
-    if (const std::string_view text = read_text(fields.duration); !text.empty()) {
-      duration = parser_.parse_duration(text, format_.duration_unit);
-    } else if (start_time) {
-      duration = read_time(fields.end_time).value_or(0) - *start_time;
-    }
-    check_input(duration <= UINT32_MAX, "the flow lasts longer than duration_ms holds, 2^32 - 1");
-    return std::max<int64_t>(duration, 0);  // Some exporters report an end before the start.
-  }
-
-  void read_address(const FieldList& list, Word* words) {
-    const std::string_view text = read_text(list);
-    check_input(list.empty() || try_parse_value({kIp}, text, words),
-                "expected an IPv4 or IPv6 address; have the tool print addresses in full and not resolve names");
-  }
-
-  // nfdump writes ICMP's type and code as "3.13".
-  Word read_port(const FieldList& list, Word protocol) {
-    const std::string_view text = read_text(list);
-    const size_t point = protocol == 1 || protocol == 58 ? text.find('.') : text.npos;
-    if (point != text.npos)
-      return parse_number(kU8, text.substr(0, point)) << 8 | parse_number(kU8, text.substr(point + 1));
-    check_input(text.empty() || !std::isalpha(static_cast<uint8_t>(text[0])),
-                "expected a port number; have the tool print numbers, with ra -n");
-    return parse_number(kU16, text);
-  }
-
-  Word read_protocol(const FieldList& list, bool is_ipv6) {
-    const std::string_view text = read_text(list);
-    if (text.empty() || std::isdigit(static_cast<uint8_t>(text[0]))) return parse_number(kU8, text);
-    // Zeek's and Argus's names for what they do not tell apart.
-    if (text == "unknown_transport") return 0;
-    if (text == "icmp" && is_ipv6) return 58;
-    if (text == "rtp" || text == "rtcp" || text == "udt") return 17;
-    const auto number = find_protocol_number(text);
-    check_input(number.has_value(),
-                "unknown protocol name; have the tool print protocol numbers, with nfdump -N or ra -nn");
-    return *number;
-  }
-
-  Word read_tcp_flags(const FieldList& list) {
-    const std::string_view text = read_text(list);
-    if (format_.has_flags_in_state) {
-      if (!text.contains('_')) return 0;
-    } else if (text.empty() || std::isdigit(static_cast<uint8_t>(text[0]))) {
-      return parse_number(kU16, text) & 0xFF;  // IPFIX has 12 bits, of which the upper four are not flags in use.
-    }
-    Word flags = 0;
-    for (const char letter : text) {
-      const size_t bit =
-          std::string_view("FSRPAUEC. _").find(static_cast<char>(std::toupper(static_cast<uint8_t>(letter))));
-      check_input(bit != text.npos, "expected TCP flags, as a number or letters of FSRPAUEC");
-      flags |= Word{1} << bit;
-    }
-    return flags & 0xFF;
-  }
-
-  // A number or IPv4 address is its own ID, and any other address or name is hashed.
-  Word read_exporter(const FieldList& list) {
-    const std::string_view text = read_text(list, /*is_zero_unset=*/true);
-    Word word = 0;
-    if (text.empty() || try_parse_value({kU32}, text, &word)) return word;
-    std::optional<Uint128> address = parse_ip_address(text);
-    if (!address && format_.has_base64_exporter && text.ends_with("==") && (text.size() == 8 || text.size() == 24)) {
-      address = text.size() == 8 ? 0xFFFF : 0;
-      for (const uint8_t byte : decode_base64(text)) *address = *address << 8 | byte;
-    }
-    if (address && is_ipv4_mapped(*address)) return static_cast<uint32_t>(*address);
-    return static_cast<uint32_t>(address ? hash_bytes(view_bytes(std::array{std::byteswap(*address)}))
-                                         : hash_bytes(view_bytes(text)));
-  }
-
- private:
-  static std::string decode_base64(std::string_view text) {
-    const arrow::Result<std::string> bytes = arrow::util::base64_decode(text);
-    check_input(bytes.ok(), "expected an address in base64");
-    return *bytes;
-  }
-
-  const FlowFormat& format_;
-  const InputOptions& options_;
-  std::span<const std::span<const std::string_view>> texts_;
-  FieldParser& parser_;
 };
 
 class FlowMapper final : public RecordMapper {
  public:
-  FlowMapper(Table& table, const FlowFormat& format, const InputOptions& options)
-      : format_(format), options_(options), schema_(*find_builtin_schema("flow")) {
-    description.format_name = std::format("{}, {}", format.name, table.format_name);
-    const bool has_duration_override = options.field_names.contains("duration_ms");
-    if (has_duration_override) format_.duration_unit = TimeUnit::kMilliseconds;
-    if (options.field_names.contains("tcp_flags")) format_.has_flags_in_state = false;
-    fields_.start_time = select_column(table, "start_time", format.start_time, /*is_required=*/true);
-    fields_.duration = select_column(table, "duration_ms", format.duration);
-    if (fields_.duration.empty() && !options.constants.contains("duration_ms")) {
-      fields_.end_time = select_fields(table, format.end_time);
-      if (!fields_.end_time.empty())
-        description.column_sources.back().second = describe_fields(table, fields_.end_time) + " minus the start";
-    }
-    fields_.src_addr = select_column(table, "src_addr", format.src_addr, /*is_required=*/true);
-    fields_.dst_addr = select_column(table, "dst_addr", format.dst_addr, /*is_required=*/true);
-    fields_.src_port = select_column(table, "src_port", format.src_port);
-    fields_.dst_port = select_column(table, "dst_port", format.dst_port);
-    fields_.protocol = select_column(table, "protocol", format.protocol);
-    fields_.tcp_flags = select_column(table, "tcp_flags", format.tcp_flags);
-    fields_.packets = select_column(table, "packets", format.packets);
-    fields_.bytes = select_column(table, "bytes", format.bytes, /*is_required=*/true);
-    fields_.exporter = select_column(table, "exporter_id", format.exporter);
-    fields_.icmp_type = select_fields(table, format.icmp_type);
-    fields_.icmp_code = select_fields(table, format.icmp_code);
-    fields_.status = select_fields(table, format.status);
-    if (options.applies_sampling_rate) fields_.sampling_rate = select_fields(table, format.sampling_rate);
-    sign_field_ = select_sign_field(table, options);
-    field_names_ = table.field_names;
-    is_field_selected_ = table.is_field_selected;
-    table.read_trailer_line = [this](std::span<const std::string_view> values) { return read_trailer_line(values); };
-    add_notes(table);
+  FlowMapper(Table& table, const FlowFormat& format, const Schema& schema, const InputOptions& options)
+      : options_(options),
+        binding_(bind_flow_columns(table, format, schema, options)),
+        protocol_aliases_(parse_protocol_aliases(format.protocol_aliases)),
+        empty_statuses_(split_names(format.empty_statuses, '|')),
+        field_names_(table.field_names),
+        is_field_selected_(table.is_field_selected),
+        sign_word_(schema.get_sign_word()),
+        default_sign_(get_default_sign(options)),
+        has_header_line_(table.has_header_line),
+        trailer_(format) {
+    description = binding_.description;
+    note_unstored_fields(table, description);
+    value_options = resolve_value_options(options, table.has_utc_times || format.has_utc_times);
+    if (!value_options.time_unit) value_options.time_unit = format.time_unit;
+    if (!value_options.date_order) value_options.date_order = format.date_order;
+    value_options.infers_time_unit = true;
+    table.requires_line_end = true;
+    table.read_trailer_line = [this](std::span<const std::string_view> values) { return trailer_.read_line(values); };
   }
 
-  void map_rows(ChunkContext& context, size_t begin, size_t end, FieldParser& parser, Block& block) override {
+  void map_rows(MappingContext& context, size_t begin, size_t end, Block& block) override {
+    FieldBatch& batch = context.chunk.batch;
+    if (begin == 0 && !batch.arrays.empty()) convert_arrays_to_text(batch);
     std::vector<std::span<const std::string_view>> texts(field_names_.size());
     for (size_t index = 0; index < texts.size(); ++index) {
-      if (is_field_selected_[index]) texts[index] = context.batch.get_texts(index);
+      if (is_field_selected_[index]) texts[index] = batch.get_texts(index);
     }
-    RowReader reader(format_, options_, texts, parser);
-    uint64_t byte_count = 0;
+    FlowRowReader reader(binding_, protocol_aliases_, texts, context);
+    if (const arrow::Array* array = fields_.duration.empty() ? nullptr : batch.find_array(fields_.duration[0][0])) {
+      reader.duration_unit = find_duration_unit(*array).value_or(reader.duration_unit);
+    }
+    RowStatistics statistics{.totals = {.row_count = end - begin}};
     try {
       for (reader.row = begin; reader.row < end; ++reader.row) {
         FlowRecord record{};
-        if (const std::string reason = read_record(reader, record); !reason.empty()) {
-          context.count_skipped_row(reason);
-          continue;
+        if (const std::string reason = read_record(reader, record, statistics); !reason.empty()) {
+          context.chunk.count_skipped_row(reason);
+        } else {
+          append_record(reader, record, context.parser, block);
         }
-        byte_count += record[kByteCount];
-        for (const auto& [word, value] : constants_) record[word] = value;
-        for (size_t word = 0; word < record.size(); ++word)
-          block.get_mutable_words(word)[block.get_row_count()] = record[word];
-        block.set_row_count(block.get_row_count() + 1);
       }
     } catch (const Error& error) {
-      reject_field(context.batch, reader.row, field_names_[reader.field_index], texts[reader.field_index][reader.row],
+      reject_field(batch, reader.row, field_names_[reader.field_index], texts[reader.field_index][reader.row],
                    error.what());
     }
-    row_count_ += end - begin;
-    byte_count_ += byte_count;
+    statistics.has_unknown_protocol = reader.has_unknown_protocol;
+    statistics.has_missing_counter = reader.has_missing_counter;
+    const std::scoped_lock lock(mutex_);
+    statistics_.merge_statistics(statistics);
   }
 
-  // Aggregation changes the row count and `bytes` may be mapped, so either total confirms the file.
   void finish_file() override {
-    if (!format_.has_summary_trailer || row_count_ == 0) return;
-    if (summary_row_count_ == 0) {
-      description.notes.insert("an nfdump CSV file has no Summary trailer, so it may be incomplete");
-      return;
+    const std::scoped_lock lock(mutex_);
+    const RowTotals& totals = statistics_.totals;
+    if (totals.record_count == 0 && statistics_.empty_field_index) {
+      throw_error(ErrorCode::kInvalidInput,
+                  "no row of this {} file is a complete flow: the field {} has no value; pass --map COLUMN=FIELD or "
+                  "--set COLUMN=VALUE",
+                  format_.name, field_names_[*statistics_.empty_field_index]);
     }
-    check_input(summary_row_count_ == row_count_ || summary_byte_count_ == byte_count_,
-                "the Summary trailer states {} flows and {} bytes, but the rows hold {} and {}; if rows were removed "
-                "on purpose, remove the trailer",
-                summary_row_count_.load(), summary_byte_count_.load(), row_count_.load(), byte_count_.load());
+    auto& notes = description.notes;
+    // nfdump -q omits both the header and the trailer.
+    if (format_.has_summary_trailer && has_header_line_ && !trailer_.has_summary()) {
+      check_input(options_.allows_truncation,
+                  "this nfdump CSV file has no Summary trailer, so it is truncated or still being written; "
+                  "--allow-truncated stores its complete rows");
+      notes.insert("an nfdump CSV file has no Summary trailer, so it may be incomplete");
+    }
+    const bool has_all_bytes =
+        !fields_.bytes.empty() && !options_.field_names.contains("bytes") && totals.record_count == totals.row_count;
+    trailer_.check_summary(totals, has_all_bytes, options_.allows_truncation);
+    if (format_.has_close_line && has_header_line_ && !trailer_.has_close_line())
+      notes.insert(std::format("a {} has no #close line, so it may be incomplete", format_.name));
+    if (statistics_.has_unknown_protocol)
+      notes.insert(std::format("some {} rows do not identify their protocol; stored as 0", format_.name));
+    if (statistics_.has_missing_counter)
+      notes.insert(std::format("some {} rows lack their packet count, or the counter of one direction", format_.name));
   }
 
  private:
-  static FieldList select_fields(Table& table, std::string_view list) {
-    FieldList alternatives;
-    for (const std::string& sum : split_names(list, '|')) {
-      std::vector<size_t> indexes;
-      for (const std::string& name : split_names(sum, '+')) {
-        if (const auto index = table.select_field(name)) indexes.push_back(*index);
-      }
-      if (!indexes.empty()) alternatives.push_back(std::move(indexes));
+  // Rows are read as text, which Arrow's own rendering of binary values, integer addresses and decimals does not give.
+  void convert_arrays_to_text(FieldBatch& batch) const {
+    std::vector<TypeKind> kinds(batch.arrays.size(), kU64);
+    const auto set_kind = [&](const FieldList& list, TypeKind kind) {
+      for (const auto& indexes : list) kinds[indexes[0]] = kind;
+    };
+    for (const ExtraColumn& column : binding_.extra_columns) {
+      if (column.conversion == Conversion::kNone) set_kind(column.fields, column.type.kind);
     }
-    return alternatives;
+    for (const FieldList* list : {&fields_.src_addr, &fields_.dst_addr}) set_kind(*list, kIp);
+    for (const auto& indexes : fields_.exporter) {
+      const arrow::Array* array = batch.find_array(indexes[0]);
+      if (array != nullptr && is_binary(*array) && !holds_printable_text(*array)) kinds[indexes[0]] = kIp;
+    }
+    for (size_t index = 0; index < kinds.size(); ++index) {
+      auto& array = batch.arrays[index];
+      if (!array) continue;
+      array = decode_text_values(array, kinds[index]);
+      if (kinds[index] == kIp || kinds[index] == kIpv4) array = render_addresses(array);
+    }
   }
 
-  static std::string describe_fields(const Table& table, const FieldList& list) {
-    std::string text;
-    for (const auto& indexes : list) {
-      for (const size_t& index : indexes)
-        text += (&index != indexes.data() ? " + " : text.empty() ? "" : ", else ") + table.field_names[index];
+  // Each of these returns the reason to skip the row, or an empty string.
+
+  std::string check_row_type(FlowRowReader& reader) const {
+    if (!fields_.event_type.empty()) {
+      const std::string_view type = reader.read_text(fields_.event_type);
+      if (!equals_ignoring_case(type, format_.flow_event_type)) return std::format("not a flow ({:.32})", type);
     }
-    return text.empty() ? "0" : text;
+    const std::string_view status = reader.read_text(fields_.status);
+    if (!std::ranges::contains(empty_statuses_, status)) return {};
+    const bool has_bytes = std::ranges::any_of(fields_.bytes | std::views::join, [&](size_t index) {
+      return try_parse_number<Word>(reader.read_field(index)).value_or(0) > 0;
+    });
+    return std::string(has_bytes ? "" : status);
   }
 
-  FieldList select_column(Table& table, const std::string& column_name, std::string_view default_list,
-                          bool is_required = false) {
-    if (const auto constant = options_.constants.find(column_name); constant != options_.constants.end()) {
-      const size_t index = schema_.get_column_index(column_name);
-      for (const auto entry : std::views::zip(schema_.list_words(index),
-                                              parse_constant(schema_.columns[index], constant->second, options_))) {
-        constants_.emplace_back(entry);
-      }
-      description.column_sources.emplace_back(column_name, "constant " + constant->second);
-      return {};
-    }
-    const auto mapped = options_.field_names.find(column_name);
-    FieldList list = mapped == options_.field_names.end()
-                         ? select_fields(table, default_list)
-                         : FieldList{{select_mapped_field(table, column_name, mapped->second)}};
-    check_input(!is_required || !list.empty(),
-                "this {0} file has no field {1} for the column {2}; pass --map {2}=FIELD or --set {2}=VALUE",
-                format_.name, default_list, column_name);
-    description.column_sources.emplace_back(column_name, describe_fields(table, list));
-    return list;
-  }
-
-  void add_notes(const Table& table) {
-    std::vector<std::string> zero_columns;
-    for (const auto& [column_name, source] : description.column_sources) {
-      if (source == "0") zero_columns.push_back(column_name);
-    }
-    auto& notes = description.notes;
-    if (!zero_columns.empty())
-      notes.insert(std::format("the {} input has no {}; stored as 0", format_.name, boost::join(zero_columns, ", ")));
-    if (format_.has_local_times && options_.values.timezone.empty()) {
-      notes.insert(
-          std::format("{} writes local times, which were read as UTC; pass --timezone if they are not", format_.name));
-    }
-    if (!fields_.sampling_rate.empty()) {
-      notes.insert(
-          std::format("packets and bytes are multiplied by a non-zero {}; --no-sampling-rate stores them as written",
-                      describe_fields(table, fields_.sampling_rate)));
-    }
-    if (!format_.note.empty()) notes.emplace(format_.note);
-  }
-
-  // Returns the reason to skip the row, or an empty string.
-  std::string read_record(RowReader& reader, FlowRecord& record) const {
-    if (const std::string_view status = reader.read_text(fields_.status); status == "NODATA" || status == "SKIPDATA")
-      return std::string(status);
-    if (const std::string_view protocol = reader.read_text(fields_.protocol); is_link_layer_protocol(protocol))
-      return std::format("not IP ({})", protocol);
+  // For a row without two addresses and an IP protocol. Throws if it should have them.
+  std::string explain_missing_flow(FlowRowReader& reader, RowStatistics& statistics) const {
+    const std::string_view protocol = reader.read_text(fields_.protocol);
+    // With -nn, Argus prints the Ethernet type.
+    const bool is_ethernet_type =
+        format_.port_layout == PortLayout::kArgus && try_parse_number<uint16_t>(protocol) > UINT8_MAX;
+    if (is_ethernet_type || is_link_layer_protocol(protocol)) return std::format("not IP ({})", protocol);
     if (is_mac_address(reader.read_text(fields_.src_addr))) return "not IP";
+    for (const FieldList* list : {&fields_.src_addr, &fields_.dst_addr}) {
+      if (std::array<Word, 2> words{}; reader.try_read_address(*list, words.data())) continue;
+      check_input(reader.read_text(*list).empty(),
+                  "expected an IPv4 or IPv6 address; have the tool print addresses in full and not resolve names");
+      const bool lacks_key =
+          list == &fields_.dst_addr && reader.read_untrimmed_field(list->front()[0]).data() == nullptr;
+      return lacks_key ? report_empty_field(*list, statistics) : "empty " + field_names_[list->front()[0]];
+    }
+    reader.read_protocol(fields_.protocol, /*is_ipv6=*/false);
+    throw_error(ErrorCode::kInternal, "the row has addresses and a protocol");
+  }
+
+  std::string report_empty_field(const FieldList& list, RowStatistics& statistics) const {
+    statistics.empty_field_index = list[0][0];
+    return "empty " + field_names_[list[0][0]];
+  }
+
+  std::string read_record(FlowRowReader& reader, FlowRecord& record, RowStatistics& statistics) const {
+    if (!fields_.event_type.empty() || !fields_.status.empty()) {
+      if (std::string reason = check_row_type(reader); !reason.empty()) return reason;
+    }
+    const bool has_addresses = reader.try_read_address(fields_.src_addr, &record[kSrcAddr]) &&
+                               reader.try_read_address(fields_.dst_addr, &record[kDstAddr]);
+    const auto protocol = has_addresses ? reader.find_protocol(fields_.protocol, record[kDstAddr] != 0) : std::nullopt;
+    if (!protocol) return explain_missing_flow(reader, statistics);
     const auto start_time = reader.read_time(fields_.start_time);
-    if (!start_time && !fields_.start_time.empty()) return "empty " + field_names_[fields_.start_time[0][0]];
-    for (const FieldList* list : {&fields_.src_addr, &fields_.dst_addr, &fields_.bytes}) {
-      if (!list->empty() && reader.find_alternative(*list) == nullptr) return "empty " + field_names_[list->front()[0]];
-    }
+    if (!start_time && !fields_.start_time.empty()) return report_empty_field(fields_.start_time, statistics);
+    const auto bytes = fields_.bytes.empty() ? FlowRowReader::Counter{} : reader.read_counter(fields_.bytes);
+    if (!bytes) return report_empty_field(fields_.bytes, statistics);
     record[kStartTime] = encode_i64(start_time.value_or(0));
-    record[kDuration] = reader.read_duration(fields_, start_time);
-    reader.read_address(fields_.src_addr, &record[kSrcAddr]);
-    reader.read_address(fields_.dst_addr, &record[kDstAddr]);
-    record[kProtocol] = reader.read_protocol(fields_.protocol, record[kDstAddr] != 0);
-    record[kSrcPort] = reader.read_port(fields_.src_port, record[kProtocol]);
-    record[kDstPort] = reader.read_port(fields_.dst_port, record[kProtocol]);
-    if (record[kDstPort] == 0) {
-      record[kDstPort] = reader.parse_number(kU8, reader.read_text(fields_.icmp_type)) << 8;
-      record[kDstPort] |= reader.parse_number(kU8, reader.read_text(fields_.icmp_code));
-    }
+    record[kDuration] = reader.read_duration(start_time);
+    record[kProtocol] = *protocol;
+    std::tie(record[kSrcPort], record[kDstPort]) = reader.read_ports(*protocol);
     record[kTcpFlags] = reader.read_tcp_flags(fields_.tcp_flags);
-    record[kPackets] = reader.read_counter(fields_.packets).value_or(format_.default_packet_count);
-    record[kByteCount] = reader.read_counter(fields_.bytes).value_or(0);
-    const Word sampling_rate = std::max<Word>(reader.read_counter(fields_.sampling_rate).value_or(1), 1);
-    for (const FlowWord word : {kPackets, kByteCount}) {
-      check_input(!__builtin_mul_overflow(record[word], sampling_rate, &record[word]),
-                  "a counter times this sampling rate exceeds 2^64 - 1");
-    }
-    record[kExporter] = reader.read_exporter(fields_.exporter);
-    record[kSign] = parse_sign(sign_field_ ? reader.read_field(*sign_field_) : "1", options_.is_retraction);
+    record[kExporterId] = reader.read_exporter();
+    const auto packets = reader.read_counter(fields_.packets);
+    const Word sampling_rate = reader.read_sampling_rate();
+    record[kPacketCount] =
+        FlowRowReader::scale_counter(packets ? packets->total : format_.default_packet_count, sampling_rate);
+    record[kByteCount] = FlowRowReader::scale_counter(bytes->total, sampling_rate);
+    reader.has_missing_counter |= !packets && !fields_.packets.empty();
+    ++statistics.totals.record_count;
+    statistics.totals.byte_count += bytes->total;
+    statistics.totals.reverse_byte_count += bytes->reverse;
     return {};
   }
 
-  bool read_trailer_line(std::span<const std::string_view> values) {
-    const std::string_view first = trim_spaces(values[0]);
-    if (first == "No matching flows" || first == "No matched flows") return true;
-    if (!format_.has_summary_trailer) return false;
-    if (first == "Summary" || first == "flows") return true;
-    constexpr size_t kSummaryFieldCount = 6;
-    Word row_count = 0;
-    Word byte_count = 0;
-    if (values.size() < kSummaryFieldCount || !try_parse_value({kU64}, first, &row_count) ||
-        !try_parse_value({kU64}, trim_spaces(values[1]), &byte_count)) {
-      return false;
+  void append_record(FlowRowReader& reader, const FlowRecord& record, FieldParser& parser, Block& block) const {
+    Word* const words = block.get_mutable_words(0) + block.get_row_count();
+    const size_t stride = block.get_stride();
+    for (const auto& [word, flow_word] : binding_.copied_words) words[word * stride] = record[flow_word];
+    for (const auto& [word, value] : binding_.constant_words) words[word * stride] = value;
+    for (const ExtraColumn& column : binding_.extra_columns) {
+      read_extra_column(reader, record, column, parser, words + column.first_word * stride, stride);
     }
-    summary_row_count_ += row_count;
-    summary_byte_count_ += byte_count;
-    return true;
+    words[sign_word_ * stride] =
+        binding_.sign_field ? parse_sign(reader.read_field(*binding_.sign_field), options_) : default_sign_;
+    block.set_row_count(block.get_row_count() + 1);
   }
 
-  FlowFormat format_;
+  static void read_extra_column(FlowRowReader& reader, const FlowRecord& record, const ExtraColumn& column,
+                                FieldParser& parser, Word* words, size_t stride) {
+    const auto cast_value = [&](TypeKind kind, const Word* value) {
+      std::array<char, kMaxScalarTextSize> text{};
+      parser.parse_field(column.type, {text.data(), write_scalar_text(kind, value, text.data())}, words, stride);
+    };
+    const auto cast_number = [&](Word number) {
+      if (column.type.kind != kU64) return cast_value(kU64, &number);
+      *words = number;
+    };
+    const std::string_view text = reader.read_text(column.fields);
+    switch (column.conversion) {
+      case Conversion::kCast:
+        return cast_value(column.flow_kind, &record[column.flow_word]);
+      case Conversion::kTime:
+        *words = encode_i64(reader.read_time(column.fields).value_or(0));
+        return;
+      case Conversion::kProtocol:
+        return cast_number(reader.read_protocol(column.fields, record[kDstAddr] != 0));
+      case Conversion::kTcpFlags:
+        return cast_number(reader.read_tcp_flags(column.fields));
+      case Conversion::kCounter: {
+        const Word sampling_rate = reader.read_sampling_rate();
+        return cast_number(FlowRowReader::scale_counter(reader.read_total(column.fields), sampling_rate));
+      }
+      case Conversion::kNone:
+        break;
+    }
+    if (column.type.kind == kString) {
+      const std::string_view value = column.fields.empty() ? "" : reader.read_untrimmed_field(reader.field_index);
+      parser.parse_field(column.type, is_null(value) ? "" : value, words, stride);
+    } else if (!text.empty() || column.type.kind <= kF64) {
+      parser.parse_field(column.type, text.empty() ? "0" : text, words, stride);
+    } else {
+      for (size_t offset = 0; offset < column.type.get_word_count(); ++offset) words[offset * stride] = 0;
+    }
+  }
+
   const InputOptions& options_;
-  Schema schema_;
-  FlowFields fields_;
-  std::optional<size_t> sign_field_;
-  std::vector<std::pair<uint32_t, Word>> constants_;  // Word index and value.
-  std::vector<std::string> field_names_;
-  std::vector<bool> is_field_selected_;
-  std::atomic<uint64_t> row_count_ = 0;
-  std::atomic<uint64_t> byte_count_ = 0;
-  std::atomic<uint64_t> summary_row_count_ = 0;
-  std::atomic<uint64_t> summary_byte_count_ = 0;
+  const FlowBinding binding_;
+  const FlowFormat& format_ = binding_.format;
+  const FlowFields& fields_ = binding_.fields;
+  const ProtocolAliases protocol_aliases_;
+  const std::vector<std::string> empty_statuses_;
+  const std::vector<std::string> field_names_;
+  const std::vector<bool> is_field_selected_;
+  const size_t sign_word_;
+  const Word default_sign_;
+  const bool has_header_line_;
+  CollectorTrailer trailer_;
+  std::mutex mutex_;  // Guards statistics_.
+  RowStatistics statistics_;
 };
 
 }  // namespace
 
-std::unique_ptr<RecordMapper> create_flow_mapper(Table& table, const FlowFormat& format, const InputOptions& options) {
-  return std::make_unique<FlowMapper>(table, format, options);
+std::unique_ptr<RecordMapper> create_flow_mapper(Table& table, const FlowFormat& format, const Schema& schema,
+                                                 const InputOptions& options) {
+  return std::make_unique<FlowMapper>(table, format, schema, options);
 }
 
 }  // namespace tercet

@@ -1,18 +1,28 @@
 #include "formats/input/input_files.h"
 
+#include <arrow/util/uri.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <cstring>
+#include <map>
+#include <set>
 
 #include "base/error.h"
+#include "formats/input/table.h"
 
 namespace tercet {
 namespace {
 
 namespace filesystem = std::filesystem;
 
-std::vector<std::string> list_directory(const std::string& directory) {
+bool is_temporary_file(const Path& path) {
+  return contains_word({".tmp", ".part", ".partial", ".inprogress", ".crdownload", "._COPYING_"},
+                       path.extension().native()) ||
+         path.filename().native().starts_with("nfcapd.current");
+}
+
+std::vector<std::string> list_directory(const std::string& directory, std::vector<std::string>& temporary_paths) {
   std::vector<std::string> paths;
   for (filesystem::recursive_directory_iterator
            entry(directory, filesystem::directory_options::follow_directory_symlink),
@@ -22,41 +32,72 @@ std::vector<std::string> list_directory(const std::string& directory) {
     if (name.starts_with('.') || name.starts_with('_')) {
       entry.disable_recursion_pending();
     } else if (!entry->is_directory()) {
-      paths.push_back(entry->path());
+      (is_temporary_file(entry->path()) ? temporary_paths : paths).push_back(entry->path());
     }
   }
-  check_input(!paths.empty(), "{}: the directory has no files", directory);
+  check_input(!paths.empty(), "{}: the directory has no files, other than hidden and temporary ones", directory);
   std::ranges::sort(paths);
   return paths;
+}
+
+// Of two directories with one name, the inner one counts.
+std::vector<PartitionField> list_partition_fields(const Path& directory) {
+  std::vector<PartitionField> fields;
+  for (const Path& component : directory) {
+    const std::string_view text = component.native();
+    const size_t offset = text.find('=');
+    if (offset == 0 || offset == text.npos) continue;
+    PartitionField field{arrow::util::UriUnescape(text.substr(0, offset)),
+                         arrow::util::UriUnescape(text.substr(offset + 1))};
+    if (field.value == "__HIVE_DEFAULT_PARTITION__") field.value.reset();
+    std::erase_if(fields, [&](const PartitionField& other) { return other.name == field.name; });
+    fields.push_back(std::move(field));
+  }
+  return fields;
+}
+
+// A partitioned export has one manifest, above its NAME=VALUE directories.
+std::shared_ptr<const Schema> find_export_schema(const Path& directory) {
+  const Path manifest_path = directory / "_manifest.json";
+  if (!filesystem::exists(manifest_path)) {
+    return directory.filename().native().contains('=') ? find_export_schema(directory.parent_path()) : nullptr;
+  }
+  const Json manifest = parse_json(read_file(manifest_path), manifest_path.string());
+  return manifest.contains("schema") && manifest["schema"].contains("columns")
+             ? std::make_shared<Schema>(parse_schema(manifest["schema"]))
+             : nullptr;
 }
 
 }  // namespace
 
 InputFiles list_input_files(const std::vector<std::string>& arguments) {
-  InputFiles files;
+  check_input(!arguments.empty(), "no input file is named");
+  InputFiles input;
+  std::set<Path> absolute_paths;
+  std::map<Path, std::shared_ptr<const Schema>> export_schemas;  // By directory.
   for (const std::string& argument : arguments) {
     std::error_code error;
     const bool is_directory = argument != "-" && filesystem::is_directory(argument, error);
-    const std::vector<std::string> paths = is_directory ? list_directory(argument) : std::vector{argument};
-    for (const std::string& path : paths) {
+    for (const std::string& path :
+         is_directory ? list_directory(argument, input.temporary_paths) : std::vector{argument}) {
       struct stat status{};
       if (path != "-" && ::stat(path.c_str(), &status) != 0)
         throw_error(ErrorCode::kInvalidInput, "{}: {}", path, std::strerror(errno));
-      files.total_size = S_ISREG(status.st_mode) && files.total_size ? std::optional(*files.total_size + status.st_size)
+      input.total_size = S_ISREG(status.st_mode) && input.total_size ? std::optional(*input.total_size + status.st_size)
                                                                      : std::nullopt;
-      files.paths.push_back(path);
+      const Path absolute_path = path == "-" ? Path("stdin") : filesystem::absolute(path).lexically_normal();
+      check_input(absolute_paths.insert(absolute_path).second, "{} is named twice", path == "-" ? "stdin" : path);
+      const Path directory = absolute_path.parent_path();
+      const bool is_part = absolute_path.filename().native().starts_with("part-");
+      if (is_part && !export_schemas.contains(directory)) export_schemas[directory] = find_export_schema(directory);
+      // A sole input without any byte is more likely the output of a failed command than an empty interval.
+      input.files.push_back({.path = path,
+                             .partition_fields = list_partition_fields(directory),
+                             .export_schema = is_part ? export_schemas[directory] : nullptr,
+                             .may_be_empty = is_part || is_directory || arguments.size() > 1});
     }
   }
-  check_input(!files.paths.empty(), "no input file is named");
-  check_input(std::ranges::count(files.paths, "-") <= 1, "stdin is named twice");
-  return files;
-}
-
-std::optional<Schema> find_export_schema(const Path& path) {
-  const Path manifest_path = path.parent_path() / "_manifest.json";
-  if (!path.filename().string().starts_with("part-") || !filesystem::exists(manifest_path)) return std::nullopt;
-  const Json manifest = parse_json(read_file(manifest_path), manifest_path.string());
-  return manifest.contains("schema") ? std::optional(parse_schema(manifest["schema"])) : std::nullopt;
+  return input;
 }
 
 }  // namespace tercet

@@ -1,20 +1,33 @@
 #pragma once
 
+#include <memory>
+
 #include "base/file.h"
 #include "record/schema.h"
 
 namespace tercet {
 
+// A directory NAME=VALUE of Hive's layout, which gives every row beneath it a field.
+struct PartitionField {
+  std::string name;
+  std::optional<std::string> value;  // Absent for a null.
+};
+
+struct InputFile {
+  std::string path;
+  std::vector<PartitionField> partition_fields;  // Outermost first.
+  std::shared_ptr<const Schema> export_schema;   // Set for a part of a Tercet export.
+  bool may_be_empty = true;
+};
+
 struct InputFiles {
-  std::vector<std::string> paths;
-  std::optional<uint64_t> total_size = 0;  // Unknown with a pipe.
+  std::vector<InputFile> files;
+  std::vector<std::string> temporary_paths;  // Skipped, because their names mark them as unfinished.
+  std::optional<uint64_t> total_size = 0;    // Unknown with a pipe.
 };
 
 // Replaces each directory by the files beneath it, in name order and without those that start with '.' or '_'. Throws
-// kInvalidInput for a missing path or an empty directory.
+// kInvalidInput for a missing path, an empty directory or a file that is listed twice.
 InputFiles list_input_files(const std::vector<std::string>& arguments);
-
-// Returns the schema of the export that `path` is a part of, if it is.
-std::optional<Schema> find_export_schema(const Path& path);
 
 }  // namespace tercet

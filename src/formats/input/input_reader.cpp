@@ -2,10 +2,12 @@
 
 #include <malloc.h>
 
+#include <boost/algorithm/string/join.hpp>
 #include <cmath>
 #include <condition_variable>
 #include <future>
 #include <mutex>
+#include <ranges>
 
 #include "base/parallel.h"
 #include "formats/input/input_files.h"
@@ -16,12 +18,16 @@ namespace {
 
 // Bounds the estimated memory of the open streams; one stream may always open.
 constexpr size_t kStreamMemoryLimit = 192 * kMiB;
+// Bounds the files with a header but no rows that stay open during the search for a schema.
+constexpr size_t kMaxLeadingFileCount = 256;
 
 struct OpenFile {
   size_t index = 0;
   std::unique_ptr<Table> table;
-  std::shared_ptr<RecordMapper> mapper;
+  std::shared_ptr<RecordMapper> mapper;  // Null without content.
   size_t next_stream_index = 0;
+
+  bool has_content() const { return table->get_stream_count() > 0 || table->has_known_fields; }
 };
 
 struct Stream {
@@ -48,11 +54,12 @@ struct ConsumerFailure {
 // an open one: one thread at a time takes a chunk, and all decode theirs in parallel.
 struct InputReader::State {
   InputOptions options;  // Has a schema once the first file is open.
-  InputFiles files;
+  InputFiles input;
   bool is_schema_inferred = false;
   MappingDescription first_mapping;
   uint64_t estimated_record_count = 0;
   std::atomic<uint64_t> progress_bytes = 0;
+  ExporterRegistry exporters;
 
   std::mutex mutex;  // Guards the rest.
   std::condition_variable condition;
@@ -65,9 +72,10 @@ struct InputReader::State {
   std::optional<Position> error_position;
   std::exception_ptr error;
   InputReport report;
+  std::set<std::string> unstored_keys;
 
   Error name_file_in_error(size_t file_index, const std::exception& exception) const {
-    const std::string& path = files.paths[file_index];
+    const std::string& path = input.files[file_index].path;
     // Arrow and Parquet throw their own exceptions for some damaged files.
     const Error original = convert_exception(exception);
     const ErrorCode code = original.get_code() == ErrorCode::kInternal ? ErrorCode::kInvalidInput : original.get_code();
@@ -75,27 +83,58 @@ struct InputReader::State {
   }
 
   bool is_known_header(std::span<const std::string> names) const {
-    static const Schema kFlowSchema = *find_builtin_schema("flow");
     static const Schema kEdgeSchema = *find_builtin_schema("edge");
-
-    if ((!options.schema || options.schema == kFlowSchema) &&
-        (has_all_columns(names, kFlowSchema, options) || find_flow_format(names) != nullptr))
-      return true;
-    return has_all_columns(names, options.schema ? *options.schema : kEdgeSchema, options);
+    if (has_all_columns(names, options.schema ? *options.schema : kEdgeSchema, options)) return true;
+    return (!options.schema && has_all_columns(names, get_flow_schema(), options)) ||
+           find_flow_format(names) != nullptr;
   }
 
-  // The first file may determine the schema.
   std::shared_ptr<OpenFile> open_file(size_t index) {
-    auto file = std::make_shared<OpenFile>(index);
-    file->table =
-        open_table(files.paths[index], options, [this](auto names) { return is_known_header(names); }, progress_bytes);
+    return std::make_shared<OpenFile>(
+        index,
+        open_table(input.files[index], options, [this](auto names) { return is_known_header(names); }, progress_bytes));
+  }
+
+  void attach_mapper(OpenFile& file) const {
+    if (file.has_content()) file.mapper = create_mapper(*file.table, *options.schema, options);
+  }
+
+  void resolve_schema(Table& table) {
     if (!options.schema) {
-      options.schema = infer_schema(*file->table, options);
-      is_schema_inferred =
-          options.schema != find_builtin_schema("flow") && options.schema != find_builtin_schema("edge");
+      options.schema = infer_schema(table, options);
+      is_schema_inferred = options.schema != get_flow_schema() && options.schema != find_builtin_schema("edge");
+      options.has_inferred_types = options.schema != get_flow_schema();
     }
-    file->mapper = create_mapper(*file->table, *options.schema, options);
-    return file;
+    if (!options.kept_fields.empty()) options.schema = add_kept_columns(*options.schema, table, options);
+  }
+
+  // Opens the files up to the first that has rows. That one determines the schema, or else the one with most fields.
+  void open_first_files() {
+    const auto run_for_file = [&](size_t index, auto&& action) {
+      run_at_position({index, 0, 0}, action);
+      if (error) std::rethrow_exception(error);
+    };
+    std::vector<std::shared_ptr<OpenFile>> files;
+    size_t descriptor_count = 0;
+    while (next_file_index < input.files.size() && descriptor_count < kMaxLeadingFileCount &&
+           (files.empty() || files.back()->table->is_empty)) {
+      const size_t index = next_file_index++;
+      run_for_file(index, [&] { files.push_back(open_file(index)); });
+      descriptor_count += files.back()->has_content() ? 1 : 0;
+    }
+    OpenFile& first = *std::ranges::max(files, {}, [](const auto& file) {
+      return std::pair(!file->table->is_empty,
+                       file->table->stored_field_count + (file->table->is_empty_interval ? 1 : 0));
+    });
+    run_for_file(first.index, [&] { resolve_schema(*first.table); });
+    for (const auto& file : files) {
+      run_for_file(file->index, [&] { attach_mapper(*file); });
+      add_file(file);
+    }
+    first_mapping = first.mapper ? first.mapper->description : MappingDescription{first.table->format_name};
+    if (const double row_size = first.table->estimated_row_size.value_or(0); row_size > 0) {
+      estimated_record_count = std::llround(input.total_size.value_or(0) / row_size);
+    }
   }
 
   // Runs `action` without the lock, and keeps its error if it is the earliest.
@@ -134,7 +173,7 @@ struct InputReader::State {
           stream_memory_size += memory_size;
           return streams.emplace_back(std::make_shared<Stream>(file, index, memory_size));
         }
-      } else if (next_file_index < files.paths.size() && !error) {
+      } else if (next_file_index < input.files.size() && !error) {
         open_next_file(lock);
         continue;
       }
@@ -152,7 +191,11 @@ struct InputReader::State {
     ++opening_file_count;
     lock.unlock();
     std::shared_ptr<OpenFile> file;
-    run_at_position({index, 0, 0}, [&] { file = open_file(index); });
+    run_at_position({index, 0, 0}, [&] {
+      auto opened_file = open_file(index);
+      attach_mapper(*opened_file);
+      file = std::move(opened_file);
+    });
     lock.lock();
     --opening_file_count;
     if (file) add_file(std::move(file));
@@ -160,7 +203,7 @@ struct InputReader::State {
   }
 
   void add_file(std::shared_ptr<OpenFile> file) {
-    mappers[file->index] = file->mapper;
+    if (file->mapper) mappers[file->index] = file->mapper;
     pending_files.push_back(std::move(file));
   }
 
@@ -189,30 +232,34 @@ struct InputReader::State {
     return {};
   }
 
-  void read_streams(const std::function<void(Block&)>& consume_block, const std::function<void()>& on_chunk_taken) {
+  void read_streams(const BlockConsumer& consume_block, const std::function<void()>& on_chunk_taken) {
     Block block(get_unlimited_budget(), options.schema->get_word_count());
-    FieldParser parser(options.values);
+    size_t file_index = 0;  // Of the records in `block`.
     uint64_t record_count = 0;
     const auto flush_block = [&] {
       record_count += block.get_row_count();
       try {
-        if (block.get_row_count() > 0) consume_block(block);
+        if (block.get_row_count() > 0) consume_block(block, file_index);
       } catch (...) {
         block.set_row_count(0);
         throw ConsumerFailure{std::current_exception()};
       }
       block.set_row_count(0);
     };
-    std::shared_ptr<Stream> stream;
     ChunkContext context;
-    context.consume_batch = [&] {
-      for (size_t begin = 0, end = 0; begin < context.batch.row_count; begin = end) {
-        end = std::min(context.batch.row_count, begin + block.get_capacity() - block.get_row_count());
-        stream->file->mapper->map_rows(context, begin, end, parser, block);
-        if (block.get_row_count() == block.get_capacity()) flush_block();
-      }
-    };
-    while ((stream = acquire_stream())) {
+    while (const std::shared_ptr<Stream> stream = acquire_stream()) {
+      const OpenFile& file = *stream->file;
+      if (file.index != file_index) run_at_position({}, flush_block);
+      file_index = file.index;
+      MappingContext mapping{context, FieldParser(file.mapper->value_options), ExporterCache(exporters)};
+      context.consume_batch = [&] {
+        file.table->fill_constant_fields(context.batch);
+        for (size_t begin = 0, end = 0; begin < context.batch.row_count; begin = end) {
+          end = std::min(context.batch.row_count, begin + block.get_capacity() - block.get_row_count());
+          file.mapper->map_rows(mapping, begin, end, block);
+          if (block.get_row_count() == block.get_capacity()) flush_block();
+        }
+      };
       while (true) {
         auto [chunk, position] = take_chunk(*stream);
         if (!chunk) break;
@@ -227,21 +274,17 @@ struct InputReader::State {
     lock.lock();
     report.record_count += record_count;
     for (const auto& [reason, count] : context.skipped_row_counts) report.skipped_row_counts[reason] += count;
+    unstored_keys.merge(context.unstored_keys);
   }
 };
 
 InputReader::InputReader(InputOptions options) : state_(std::make_unique<State>(std::move(options))) {
   State& state = *state_;
   validate_value_options(state.options.values);
-  state.files = list_input_files(state.options.paths);
-  if (!state.options.schema) state.options.schema = find_export_schema(state.files.paths[0]);
-  state.run_at_position({}, [&] { state.add_file(state.open_file(state.next_file_index++)); });
-  if (state.error) std::rethrow_exception(state.error);
-  const OpenFile& file = *state.pending_files.front();
-  state.first_mapping = file.mapper->description;
-  if (const auto row_size = file.table->estimated_row_size; row_size > 0) {
-    state.estimated_record_count = std::llround(state.files.total_size.value_or(0) / *row_size);
-  }
+  state.input = list_input_files(state.options.paths);
+  if (const auto& schema = state.input.files[0].export_schema; schema && !state.options.schema)
+    state.options.schema = *schema;
+  state.open_first_files();
 }
 
 InputReader::~InputReader() = default;
@@ -249,14 +292,18 @@ InputReader::~InputReader() = default;
 const Schema& InputReader::get_schema() const { return *state_->options.schema; }
 bool InputReader::is_schema_inferred() const { return state_->is_schema_inferred; }
 
+std::vector<std::string> InputReader::list_paths() const {
+  return state_->input.files | std::views::transform(&InputFile::path) | std::ranges::to<std::vector>();
+}
+
 const MappingDescription& InputReader::get_mapping() const { return state_->first_mapping; }
 uint64_t InputReader::estimate_record_count() const { return state_->estimated_record_count; }
 
 std::optional<double> InputReader::get_progress() const {
-  return state_->files.total_size.transform([&](double size) { return std::min(state_->progress_bytes / size, 1.0); });
+  return state_->input.total_size.transform([&](double size) { return std::min(state_->progress_bytes / size, 1.0); });
 }
 
-InputReport InputReader::read_blocks(size_t thread_count, const std::function<void(Block&)>& consume_block) {
+InputReport InputReader::read_blocks(size_t thread_count, const BlockConsumer& consume_block) {
   // The other threads start with the second chunk, since they would cost more than an input of one chunk does.
   std::future<void> other_threads;
   const auto run_other_threads = [&] {
@@ -273,7 +320,13 @@ InputReport InputReader::read_blocks(size_t thread_count, const std::function<vo
     state_->report.notes.merge(mapper->description.notes);
   }
   if (state_->error) std::rethrow_exception(state_->error);
-  return std::move(state_->report);
+  InputReport& report = state_->report;
+  if (!state_->unstored_keys.empty())
+    report.notes.insert(describe_unstored_fields({std::from_range, state_->unstored_keys}));
+  if (const auto& paths = state_->input.temporary_paths; !paths.empty())
+    report.notes.insert(std::format("temporary files not read: {:.1000}", boost::join(paths, ", ")));
+  report.exporter_names = state_->exporters.take_names();
+  return std::move(report);
 }
 
 }  // namespace tercet

@@ -10,20 +10,25 @@ struct InputReport {
   uint64_t record_count = 0;
   SkippedRowCounts skipped_row_counts;
   std::set<std::string> notes;
+  ExporterNames exporter_names;
 };
+
+// Receives records of one file, which `file_index` identifies in InputReader::list_paths.
+using BlockConsumer = std::function<void(Block& block, size_t file_index)>;
 
 // Reads files of any supported format as records of one schema, in parallel and in bounded memory. Bad input throws
 // kInvalidInput naming the file and, for a bad row, its line, column and value.
 class InputReader {
  public:
-  // Lists the files and opens the first.
+  // Lists the files and opens the first that has rows.
   explicit InputReader(InputOptions options);
   ~InputReader();
 
   const Schema& get_schema() const;
   bool is_schema_inferred() const;
 
-  // Describes the first file.
+  std::vector<std::string> list_paths() const;
+  // Describes the first file that has rows.
   const MappingDescription& get_mapping() const;
   // Returns 0 if the size is unknown.
   uint64_t estimate_record_count() const;
@@ -32,7 +37,7 @@ class InputReader {
 
   // Calls `consume_block` from up to `thread_count` threads at once; with one thread, in input order. Of several bad
   // rows, the first is reported. Call it once.
-  InputReport read_blocks(size_t thread_count, const std::function<void(Block&)>& consume_block);
+  InputReport read_blocks(size_t thread_count, const BlockConsumer& consume_block);
 
  private:
   struct State;

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
+#include "formats/input/flow_formats.h"
 #include "formats/input/readers.h"
 #include "formats/input/text_table.h"
 
@@ -12,7 +14,14 @@ namespace {
 
 namespace ondemand = simdjson::ondemand;
 
+// A member should stay in registers. Unwrapping it, or passing it to a function that is not inlined, copies it through
+// memory, and that copy stalls on store forwarding for a third of the time.
+using Member = simdjson::simdjson_result<ondemand::field>;
+
 constexpr size_t kNotFound = std::string_view::npos;
+constexpr size_t kMaxNestingDepth = 8;  // Of the keys that are listed in nested_field_names.
+constexpr size_t kMaxNestedFieldCount = 4096;
+constexpr size_t kMaxUnstoredKeyCount = 200;
 
 // Returns the size of the object that `text` starts with, or kNotFound if it is incomplete.
 size_t find_object_end(std::string_view text) {
@@ -46,9 +55,32 @@ std::string_view read_value_text(ondemand::value value, std::deque<std::string>&
                              : text.substr(1, text.size() - 2);
 }
 
+void list_nested_keys(ondemand::value value, const std::string& path, size_t depth, std::set<std::string>& paths) {
+  if (depth == kMaxNestingDepth || value.type() != ondemand::json_type::object) return;
+  for (Member field : value.get_object()) {
+    if (paths.size() == kMaxNestedFieldCount) return;
+    const std::string& nested_path = *paths.insert(std::format("{}.{}", path, field.unescaped_key().value())).first;
+    list_nested_keys(field.value(), nested_path, depth + 1, paths);
+  }
+}
+
+// What to do with a key's value. The root stands for the record.
+struct KeyNode {
+  std::string_view key;  // As written.
+  std::optional<size_t> field_index;
+  bool has_selected_members = false;
+  // Records mostly repeat their keys in order, so a key is first compared with the one that last followed its
+  // predecessor. Unlike a key's position, that still predicts the keys after an optional one.
+  KeyNode* next_key = nullptr;
+  KeyNode* first_member = nullptr;
+  std::string member_prefix;  // The key's path, and a dot.
+  boost::unordered_flat_map<std::string_view, std::unique_ptr<KeyNode>> members;
+};
+
 class JsonTable final : public TextTable {
  public:
-  explicit JsonTable(std::shared_ptr<ByteStream> stream) : TextTable(std::move(stream)) {
+  JsonTable(std::shared_ptr<ByteStream> stream, bool allows_truncation)
+      : TextTable(std::move(stream), allows_truncation) {
     static_assert(kPaddingSize >= simdjson::SIMDJSON_PADDING);
     const std::string_view start = trim_spaces(stream_->peek_bytes(kHeadSize));
     is_array_ = start.starts_with('[');
@@ -64,16 +96,22 @@ class JsonTable final : public TextTable {
     size_t record_count = 0;
     std::vector<std::string> previous_keys;
     std::set<std::string> known_keys;  // In lower case.
+    std::set<std::string> nested_keys;
+    ChunkContext context;
     for (uint64_t line_number = 1; !text.empty(); ++record_count) {
       size_t position = 0;
-      visit_record(text, line_number, [&](ondemand::field& field) {
+      visit_record(text, line_number, context, [&](Member& field) {
         const std::string_view key = field.unescaped_key();
+        if (field.value().type() == ondemand::json_type::object)
+          list_nested_keys(field.value(), std::string(key), 1, nested_keys);
         if (position == previous_keys.size()) previous_keys.emplace_back("\"");
         if (std::exchange(previous_keys[position++], key) == key) return;
         if (known_keys.insert(boost::to_lower_copy(std::string(key))).second) names.emplace_back(key);
       });
     }
+    is_empty = names.empty();
     set_field_names(std::move(names));
+    nested_field_names.assign_range(nested_keys);
     estimated_row_size = static_cast<double>(head_size) / record_count;
   }
 
@@ -90,23 +128,44 @@ class JsonTable final : public TextTable {
   }
 
   void check_last_character(char character) const override {
-    check_input(!is_array_ || character == ']', "the JSON array has no closing bracket; the file is truncated");
+    check_input(!is_array_ || allows_truncation_ || character == ']',
+                "the JSON array has no closing bracket; the file is truncated");
   }
 
-  // Removes the next record from `text` and visits its fields. Returns its line number, or 0 if none is left.
+  // Removes the next record from `text` and visits its fields. Returns its line number, or 0 if it found none.
   template <class Visitor>
-  uint64_t visit_record(std::string_view& text, uint64_t& line_number, Visitor&& visit_field) const {
+  uint64_t visit_record(std::string_view& text, uint64_t& line_number, ChunkContext& context,
+                        Visitor&& visit_field) const {
     const size_t start = std::min(text.find_first_not_of(is_array_ ? " \t\r\n[]," : " \t\r\n"), text.size());
     line_number += count_character(text.substr(0, start), '\n');
     text.remove_prefix(start);
     if (text.empty()) return 0;
-    const std::string_view record = text.substr(0, is_line_delimited_ ? text.find('\n') : find_object_end(text));
-    check_input(text[0] == '{', "line {}: expected a JSON object, found \"{:.80}\"", line_number,
-                text.substr(0, text.find('\n')));
+    if (text[0] != '{') {
+      const std::string_view line = trim_spaces(text.substr(0, text.find('\n')));
+      check_input(is_no_flows_message(line), "line {}: expected a JSON object, found \"{:.80}\"", line_number, line);
+      text.remove_prefix(line.size());
+      return 0;
+    }
+    const size_t size = is_line_delimited_ ? text.find('\n') : find_object_end(text);
+    if (size == kNotFound) {
+      // One object without any line ending is a complete JSON document.
+      check_input(allows_truncation_ || !requires_line_end || line_number == 1, "line {}: {}", line_number,
+                  kMissingLineEndMessage);
+      if (find_object_end(text) == kNotFound) {
+        check_input(allows_truncation_,
+                    "line {}: invalid or truncated JSON (the last object is not closed); --allow-truncated stores the "
+                    "complete rows",
+                    line_number);
+        context.count_skipped_row(kTruncatedRowReason);
+        text = {};
+        return 0;
+      }
+    }
+    const std::string_view record = text.substr(0, size);
     thread_local ondemand::parser parser;
     try {
       ondemand::document document = parser.iterate(record.data(), record.size(), record.size() + kPaddingSize);
-      for (ondemand::field field : document.get_object()) visit_field(field);
+      for (Member field : document.get_object().value()) visit_field(field);
       if (!document.at_end()) throw simdjson::simdjson_error(simdjson::TRAILING_CONTENT);
     } catch (const simdjson::simdjson_error& error) {
       throw_error(ErrorCode::kInvalidInput, "line {}: invalid or truncated JSON ({})", line_number, error.what());
@@ -118,32 +177,62 @@ class JsonTable final : public TextTable {
   void decode_batch(std::string_view& text, uint64_t& line_number, ChunkContext& context) const override {
     FieldBatch& batch = context.batch;
     for (auto& texts : batch.texts) std::ranges::fill(texts, std::string_view());
-    // Records mostly repeat their keys in order, so a key is first compared with the last one at its position.
-    using KeyEntry = std::pair<const std::string_view, std::optional<size_t>>;
-    std::unordered_map<std::string_view, std::optional<size_t>> field_indexes;
-    std::vector<const KeyEntry*> previous_keys;
-    const auto look_up_key = [&](ondemand::field& field, size_t position) {
-      const std::string_view key = field.escaped_key();
-      if (position == previous_keys.size()) previous_keys.push_back(nullptr);
-      if (previous_keys[position] == nullptr || previous_keys[position]->first != key) {
-        const auto [entry, is_new] = field_indexes.try_emplace(key);
-        if (is_new) entry->second = find_selected_field(field.unescaped_key());
-        previous_keys[position] = &*entry;
-      }
-      return previous_keys[position]->second;
-    };
+    KeyNode root;
     while (!text.empty() && batch.row_count < FieldBatch::kMaxTextRowCount) {
-      size_t position = 0;
-      batch.line_numbers[batch.row_count] = visit_record(text, line_number, [&](ondemand::field& field) {
-        const auto field_index = look_up_key(field, position++);
-        if (!field_index) return;
-        std::string_view& value = batch.texts[*field_index][batch.row_count];
-        check_input(value.data() == nullptr, "line {}: key \"{}\" appears twice", line_number,
-                    field_names[*field_index]);
-        value = read_value_text(field.value(), batch.text_storage);
+      KeyNode** expected = &root.first_member;
+      batch.line_numbers[batch.row_count] = visit_record(text, line_number, context, [&](Member& field) {
+        read_member(root, *expected, field, line_number, context);
+        expected = &(*expected)->next_key;
       });
       if (batch.line_numbers[batch.row_count] != 0) ++batch.row_count;
     }
+  }
+
+  // `node` is the expected key, and is set to the actual one.
+  [[gnu::always_inline]] void read_member(KeyNode& parent, KeyNode*& node, Member& field, uint64_t line_number,
+                                          ChunkContext& context) const {
+    const std::string_view key = field.escaped_key();
+    if (node == nullptr || node->key != key) node = &resolve_key(parent, key, field.unescaped_key(), context);
+    if (node->has_selected_members && field.value().type() == ondemand::json_type::object) {
+      read_object(*node, field.value().get_object(), line_number, context);
+    } else if (node->field_index) {
+      store_text(*node->field_index, read_value_text(field.value(), context.batch.text_storage), line_number,
+                 context.batch);
+    }
+  }
+
+  void read_object(KeyNode& node, ondemand::object object, uint64_t line_number, ChunkContext& context) const {
+    if (node.field_index) {
+      store_text(*node.field_index, trim_spaces(object.raw_json()), line_number, context.batch);
+      object.reset().value();
+    }
+    KeyNode** expected = &node.first_member;
+    for (Member field : object) {
+      read_member(node, *expected, field, line_number, context);
+      expected = &(*expected)->next_key;
+    }
+  }
+
+  void store_text(size_t field_index, std::string_view text, uint64_t line_number, FieldBatch& batch) const {
+    std::string_view& value = batch.texts[field_index][batch.row_count];
+    check_input(value.data() == nullptr, "line {}: key \"{}\" appears twice", line_number, field_names[field_index]);
+    value = text;
+  }
+
+  KeyNode& resolve_key(KeyNode& parent, std::string_view key, std::string_view unescaped_key,
+                       ChunkContext& context) const {
+    std::unique_ptr<KeyNode>& node = parent.members[key];
+    if (node) return *node;
+    const std::string path = parent.member_prefix + std::string(unescaped_key);
+    node = std::make_unique<KeyNode>(key, find_selected_field(path));
+    node->member_prefix = path + '.';
+    for (size_t index = 0; index < field_names.size(); ++index) {
+      const std::string_view prefix = std::string_view(field_names[index]).substr(0, node->member_prefix.size());
+      node->has_selected_members |= is_field_selected[index] && equals_ignoring_case(prefix, node->member_prefix);
+    }
+    if (!node->field_index && !node->has_selected_members && context.unstored_keys.size() < kMaxUnstoredKeyCount)
+      context.unstored_keys.insert(path);
+    return *node;
   }
 
   std::optional<size_t> find_selected_field(std::string_view key) const {
@@ -159,8 +248,8 @@ class JsonTable final : public TextTable {
 
 }  // namespace
 
-std::unique_ptr<Table> open_json_table(std::shared_ptr<ByteStream> stream) {
-  return std::make_unique<JsonTable>(std::move(stream));
+std::unique_ptr<Table> open_json_table(std::shared_ptr<ByteStream> stream, const InputOptions& options) {
+  return std::make_unique<JsonTable>(std::move(stream), options.allows_truncation);
 }
 
 }  // namespace tercet

@@ -1,30 +1,32 @@
 #include "formats/input/mapper.h"
 
 #include <boost/algorithm/string/join.hpp>
+#include <ranges>
 
 #include "base/error.h"
+#include "formats/input/link_states.h"
 #include "record/value.h"
 
 namespace tercet {
 namespace {
 
-// An edge list's third field is ignored as a weight, which would turn retractions into insertions if it is the sign.
-void check_has_no_sign_field(Table& table) {
-  if (table.field_names.size() < 3) return;
-  FieldBatch sample = table.read_sample();
-  const auto values = sample.get_texts(2);
-  const bool is_sign = std::ranges::contains(values, "-1") && std::ranges::all_of(values, [](std::string_view text) {
-                         return text == "1" || text == "+1" || text == "-1";
-                       });
-  check_input(!is_sign,
-              "the third field holds only 1 and -1; pass --map sign=column3 if it is the sign, or else --map "
-              "src_device=column1 to ignore it");
+// Returns the indexes of the two ends of a link, if `schema` is that of links.
+std::optional<std::array<size_t, 2>> find_device_columns(const Schema& schema) {
+  const auto column_names = schema.columns | std::views::transform(&Column::name) | std::ranges::to<std::vector>();
+  for (const auto& [names, is_specific] : kDeviceNames) {
+    if (!is_specific && column_names.size() > names.size()) continue;
+    const std::vector<size_t> sources = match_field_name(column_names, names[0]);
+    const std::vector<size_t> destinations = match_field_name(column_names, names[1]);
+    if (!sources.empty() && !destinations.empty()) return std::array{sources[0], destinations[0]};
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
-bool is_edge_list(const Schema& schema) {
-  return std::ranges::equal(schema.columns, find_builtin_schema("edge")->columns, {}, &Column::name, &Column::name);
+const Schema& get_flow_schema() {
+  static const Schema kSchema = find_builtin_schema("flow").value();
+  return kSchema;
 }
 
 bool has_all_columns(std::span<const std::string> field_names, const Schema& schema, const InputOptions& options) {
@@ -40,27 +42,52 @@ std::unique_ptr<RecordMapper> create_mapper(Table& table, const Schema& schema, 
     if (column_name != "sign") schema.get_column_index(column_name);
   }
   for (const auto& [column_name, text] : options.constants) {
-    schema.get_column_index(column_name);
+    if (column_name != "sign") schema.get_column_index(column_name);
     check_input(!options.field_names.contains(column_name), "column \"{}\" has both --map and --set", column_name);
   }
-  if (!table.has_header && is_edge_list(schema) && options.field_names.empty()) check_has_no_sign_field(table);
+  if (table.is_export_part) return create_column_mapper(table, schema, options);
   // The unmapped names decide, so that --map can adjust a collector's format and keep its units.
-  const bool is_converted = schema == find_builtin_schema("flow") && !has_all_columns(table.field_names, schema, {});
-  const FlowFormat* format = is_converted ? find_flow_format(table.field_names) : nullptr;
-  return format != nullptr ? create_flow_mapper(table, *format, options) : create_column_mapper(table, schema, options);
+  const FlowFormat* format =
+      has_all_columns(table.field_names, get_flow_schema(), {}) ? nullptr : find_flow_format(table.list_known_names());
+  if (format != nullptr) return create_flow_mapper(table, *format, schema, options);
+  const auto device_columns = find_device_columns(schema);
+  return device_columns ? create_link_mapper(table, schema, *device_columns, options)
+                        : create_column_mapper(table, schema, options);
+}
+
+ValueOptions resolve_value_options(const InputOptions& options, bool has_utc_times) {
+  ValueOptions values = options.values;
+  if (values.timezone.empty()) values.timezone = has_utc_times ? "UTC" : options.dataset_timezone;
+  return values;
+}
+
+std::string describe_unstored_fields(const std::vector<std::string>& field_names) {
+  constexpr size_t kMaxListSize = 2000;
+  const std::string list = boost::join(field_names, ", ");
+  return std::format("fields not stored: {:.{}}{}", list, kMaxListSize, list.size() > kMaxListSize ? "..." : "");
+}
+
+void note_unstored_fields(const Table& table, MappingDescription& description) {
+  std::vector<std::string> names;
+  for (size_t index = table.has_optional_fields ? table.stored_field_count : 0; index < table.field_names.size();
+       ++index) {
+    if (!table.is_field_selected[index] && !table.field_names[index].empty()) names.push_back(table.field_names[index]);
+  }
+  if (!names.empty()) description.notes.insert(describe_unstored_fields(names));
 }
 
 size_t select_mapped_field(Table& table, const std::string& column_name, const std::string& field_name) {
-  check_input(table.find_field(field_name) || (table.has_optional_fields && !table.has_known_fields),
+  check_input(table.has_field(field_name) || (table.has_optional_fields && !table.has_known_fields),
               "--map {}={} names no field; the fields are {:.1000}", column_name, field_name,
-              boost::join(table.field_names, ", "));
+              boost::join(table.list_known_names(), ", "));
   return table.select_field(field_name).value();
 }
 
 std::vector<Word> parse_constant(const Column& column, const std::string& text, const InputOptions& options) {
   std::vector<Word> words(column.type.get_word_count());
   try {
-    FieldParser(options.values).parse_field(column.type, text, words.data(), 1);
+    FieldParser(resolve_value_options(options, /*has_utc_times=*/false))
+        .parse_field(column.type, text, words.data(), 1);
   } catch (const Error& error) {
     throw_error(error.get_code(), "--set {}={}: {}", column.name, text, error.what());
   }
@@ -68,17 +95,26 @@ std::vector<Word> parse_constant(const Column& column, const std::string& text, 
 }
 
 std::optional<size_t> select_sign_field(Table& table, const InputOptions& options) {
+  if (options.constants.contains("sign")) return std::nullopt;
   const auto mapped = options.field_names.find("sign");
   return mapped == options.field_names.end() ? table.select_field("sign")
                                              : select_mapped_field(table, "sign", mapped->second);
 }
 
-Word parse_sign(std::string_view text, bool is_retraction) {
-  Word word = encode_f64(1);
-  const bool is_number =
-      text.data() == nullptr || text == "1" || try_parse_value({TypeKind::kF64}, trim_spaces(text), &word);
-  check_input(is_number && (word == encode_f64(1) || word == encode_f64(-1)), "a sign is 1 or -1");
-  return (word == encode_f64(1)) != is_retraction ? 1 : 0;
+Word parse_sign(std::string_view text, const InputOptions& options) {
+  const auto encode_sign = [&](bool is_positive) -> Word { return is_positive != options.is_retraction ? 1 : 0; };
+  if (text.data() == nullptr || text == "1" || text == "-1") return encode_sign(text != "-1");
+  text = trim_spaces(text);
+  if (Word word = 0; try_parse_value({TypeKind::kF64}, text, &word) && std::abs(decode_f64(word)) == 1)
+    return encode_sign(decode_f64(word) > 0);
+  check_input(options.field_names.contains("sign"), "a sign is 1 or -1");
+  check_input(means_link_up(text) || means_link_down(text), "a sign is 1 or -1, or a word such as up or down");
+  return encode_sign(means_link_up(text));
+}
+
+Word get_default_sign(const InputOptions& options) {
+  const auto constant = options.constants.find("sign");
+  return parse_sign(constant == options.constants.end() ? "1" : constant->second, options);
 }
 
 void reject_field(const FieldBatch& batch, size_t row, std::string_view field_name, std::string_view text,

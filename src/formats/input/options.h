@@ -13,12 +13,13 @@ enum class DateOrder : uint8_t { kDayFirst, kMonthFirst };
 
 // How to read values that do not describe themselves.
 struct ValueOptions {
-  std::string timezone;                              // For times without an offset; empty for UTC.
+  std::string timezone;                              // For times without an offset; empty if unknown.
   std::optional<std::chrono::choose> repeated_hour;  // For a local time that occurs twice.
   std::optional<TimeUnit> time_unit;                 // For times written as numbers.
   std::optional<DateOrder> date_order;               // For dates such as 01/02/2024.
   std::optional<int> year;                           // For dates without one.
   bool has_decimal_comma = false;
+  bool infers_time_unit = false;  // From a time's magnitude, without a time_unit. A flow's time is recent.
 };
 
 struct InputOptions {
@@ -29,10 +30,15 @@ struct InputOptions {
   std::optional<bool> has_header;
   std::map<std::string, std::string> field_names;  // The input field of a column.
   std::map<std::string, std::string> constants;    // The value of a column in every record.
+  std::vector<std::string> kept_fields;            // Stored as further columns.
   ValueOptions values;
+  std::string dataset_timezone;     // That of an earlier ingest; values.timezone takes precedence.
+  bool has_inferred_types = false;  // Set by the reader if it chose the types from the first rows.
+  bool allows_truncation = false;
   bool is_retraction = false;
   bool applies_sampling_rate = true;
-  bool removes_formula_guards = true;  // The apostrophe that a CSV export writes before =, +, - or @.
+  // Whether to remove the apostrophe that a CSV export writes before =, +, - or @. By default, only in an export.
+  std::optional<bool> removes_formula_guards;
 };
 
 }  // namespace tercet

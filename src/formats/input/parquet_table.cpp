@@ -23,6 +23,11 @@ class ParquetTable final : public Table {
     check_read_status(reader->GetSchema(&schema_));
     format_name = "Parquet";
     set_field_names(schema_->field_names());
+    is_empty = metadata_->num_rows() == 0;
+    // Spark and Hive write instants as INT96.
+    has_utc_times = std::ranges::any_of(std::views::iota(0, metadata_->num_columns()), [&](int leaf) {
+      return metadata_->schema()->Column(leaf)->physical_type() == parquet::Type::INT96;
+    });
     first_row_numbers_ = {1};
     for (int index = 0; index < metadata_->num_row_groups(); ++index) {
       first_row_numbers_.push_back(first_row_numbers_.back() + metadata_->RowGroup(index)->num_rows());
@@ -31,7 +36,7 @@ class ParquetTable final : public Table {
       estimated_row_size = static_cast<double>(take_read_result(file_->GetSize())) / metadata_->num_rows();
   }
 
-  FieldBatch read_sample() override {
+  FieldBatch read_first_rows() override {
     if (metadata_->num_row_groups() == 0) return make_sample(schema_, nullptr);
     const auto row_groups = std::views::iota(0, metadata_->num_row_groups()) | std::ranges::to<std::vector>();
     const auto leaves = std::views::iota(0, metadata_->num_columns()) | std::ranges::to<std::vector>();

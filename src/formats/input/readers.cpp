@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <array>
 
+#include "formats/input/embedded_rows.h"
+#include "formats/input/flow_formats.h"
+
 namespace tercet {
 namespace {
 
 using namespace std::string_view_literals;
 
+constexpr size_t kProbeSize = 4 * kKiB;
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kUtf16Advice = "the file is UTF-16; convert it with: iconv -f UTF-16 -t UTF-8 FILE";
 
@@ -60,26 +64,88 @@ std::string_view detect_format(const Path& path, std::string_view head, const In
   return is_json || extension == ".json" || extension == ".jsonl" || extension == ".ndjson" ? "json" : "csv";
 }
 
-}  // namespace
+class EmptyTable final : public Table {
+ public:
+  explicit EmptyTable(bool is_collector_output) {
+    format_name = "no rows";
+    is_empty = true;
+    is_empty_interval = is_collector_output;
+  }
 
-std::unique_ptr<Table> open_table(const std::string& path, const InputOptions& options,
-                                  const HeaderPredicate& is_known_header, std::atomic<uint64_t>& progress_bytes) {
-  const auto stream = ByteStream::open_path(path, progress_bytes);
-  const std::string_view head = stream->peek_bytes(4 * kKiB);
+  size_t get_stream_count() const override { return 0; }
+  ChunkStream open_stream(size_t /*stream_index*/) override { return {}; }
+
+ private:
+  FieldBatch read_first_rows() override { return {}; }
+};
+
+// Recognizes what nfdump, Azure, `aws logs` and pmacct write for an interval without flows.
+bool is_empty_interval(std::string_view content) {
+  const size_t start = content.find_first_not_of("[ \t\r\n");
+  if (start == content.npos) return false;
+  if (is_no_flows_message(content.substr(start, content.find_last_not_of("] \t\r\n") + 1 - start))) return true;
+  if (content[start] != '{') return false;
+  const Json document = Json::parse(content, nullptr, /*allow_exceptions=*/false);
+  if (document == Json{{"records", Json::array()}}) return true;
+  if (document.contains("events") && document["events"] == Json::array()) {
+    return document.size() == 1 || document.contains("searchedLogStreams") || document.contains("nextForwardToken");
+  }
+  return std::ranges::all_of(split_names(trim_spaces(content), '\n'), [](const std::string& line) {
+    return line.contains("\"purge_init\"") != line.contains("\"purge_close\"") && !line.contains("\"bytes\"");
+  });
+}
+
+std::unique_ptr<Table> open_embedded_table(const EmbeddedRows& rows, const HeaderPredicate& is_known_header) {
+  if (rows.stream->peek_bytes(1).empty()) return std::make_unique<EmptyTable>(/*is_collector_output=*/true);
+  auto table = open_delimited_table(rows.stream, {.separator = rows.separator, .has_header = false}, is_known_header);
+  check_input(table->has_header, "the rows in \"{}\" have {} fields in an unknown layout", rows.field_name,
+              table->stored_field_count);
+  table->format_name += std::format(" in \"{}\"", rows.field_name);
+  return table;
+}
+
+std::unique_ptr<Table> open_content(const InputFile& file, const InputOptions& options,
+                                    const HeaderPredicate& is_known_header, std::atomic<uint64_t>& progress_bytes) {
+  const auto stream = ByteStream::open_path(file.path, progress_bytes);
+  const std::string_view head = stream->peek_bytes(kProbeSize);
   const bool has_byte_order_mark = head.starts_with(kByteOrderMark);
-  const std::string_view format = options.format.empty() ? detect_format(path, head, options) : options.format;
+  const std::string_view format = options.format.empty() ? detect_format(file.path, head, options) : options.format;
   if (format == "gensort" || format == "raw") {
     const Schema gensort_schema{{{"key", {TypeKind::kBytes, 10}}, {"value", {TypeKind::kBytes, 90}}}};
     return open_raw_table(stream, is_raw_schema(options.schema) ? *options.schema : gensort_schema);
   }
-  check_input(!head.empty(), "the file is empty");
+  if (head.size() < kProbeSize) {
+    const std::string_view content = trim_spaces(head.substr(has_byte_order_mark ? kByteOrderMark.size() : 0));
+    check_input(!content.empty() || file.may_be_empty || stream->is_compressed(), "the file is empty");
+    if (content.empty() || is_empty_interval(content)) return std::make_unique<EmptyTable>(!content.empty());
+  }
   if (format == "parquet") return open_parquet_table(*stream, progress_bytes);
   if (format == "arrow") return open_ipc_table(stream);
   if (has_byte_order_mark) stream->skip_bytes(kByteOrderMark.size());
   if (format == "lldp") return open_lldp_table(*stream);
-  auto table = format == "json" ? open_json_table(stream) : open_delimited_table(stream, options, is_known_header);
+  if (const auto rows = format == "json" ? extract_json_rows(*stream, options) : std::nullopt)
+    return open_embedded_table(*rows, is_known_header);
+  auto table =
+      format == "json" ? open_json_table(stream, options) : open_delimited_table(stream, options, is_known_header);
   constexpr double kTypicalCompressionRatio = 5;
   if (stream->is_compressed()) *table->estimated_row_size /= kTypicalCompressionRatio;
+  return table;
+}
+
+}  // namespace
+
+std::unique_ptr<Table> open_table(const InputFile& file, const InputOptions& options,
+                                  const HeaderPredicate& is_known_header, std::atomic<uint64_t>& progress_bytes) {
+  const auto is_known_with_partitions = [&](std::span<const std::string> header) {
+    std::vector<std::string> names(std::from_range, header);
+    for (const PartitionField& field : file.partition_fields) names.push_back(field.name);
+    return is_known_header(names);
+  };
+  std::unique_ptr<Table> table = open_content(file, options, is_known_with_partitions, progress_bytes);
+  if (const auto rows = file.export_schema ? std::nullopt : extract_table_rows(*table, options))
+    table = open_embedded_table(*rows, is_known_header);
+  for (const PartitionField& field : file.partition_fields) table->add_constant_field(field.name, field.value);
+  table->is_export_part = file.export_schema != nullptr;
   return table;
 }
 

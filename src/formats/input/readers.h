@@ -3,17 +3,19 @@
 
 #include "formats/input/byte_stream.h"
 #include "formats/input/dialect.h"
+#include "formats/input/input_files.h"
 
 namespace tercet {
 
-// Opens `path` in the format that `options` names or that its first bytes identify.
-std::unique_ptr<Table> open_table(const std::string& path, const InputOptions& options,
+// Opens `file` in the format that `options` names or that its first bytes identify. A file without a header
+// and rows gives a table without streams.
+std::unique_ptr<Table> open_table(const InputFile& file, const InputOptions& options,
                                   const HeaderPredicate& is_known_header, std::atomic<uint64_t>& progress_bytes);
 
 std::unique_ptr<Table> open_delimited_table(std::shared_ptr<ByteStream> stream, const InputOptions& options,
                                             const HeaderPredicate& is_known_header);
 // Objects in an array, one per line, or concatenated.
-std::unique_ptr<Table> open_json_table(std::shared_ptr<ByteStream> stream);
+std::unique_ptr<Table> open_json_table(std::shared_ptr<ByteStream> stream, const InputOptions& options);
 std::unique_ptr<Table> open_parquet_table(ByteStream& stream, std::atomic<uint64_t>& progress_bytes);
 // The Arrow IPC stream and file formats.
 std::unique_ptr<Table> open_ipc_table(std::shared_ptr<ByteStream> stream);

@@ -4,6 +4,8 @@
 
 #include "base/error.h"
 #include "formats/input/arrow_column.h"
+#include "formats/input/arrow_text.h"
+#include "formats/input/header_inference.h"
 #include "formats/input/mapper.h"
 
 namespace tercet {
@@ -42,8 +44,19 @@ ColumnType infer_text_type(std::span<const std::string_view> texts, bool is_type
           static_cast<uint32_t>(std::clamp(std::bit_ceil(2 * maximum_size), kMinStringLength, kMaxValueBytes))};
 }
 
+// Binary values are text if they spell addresses, or are printable and too uneven for bytes(N).
+ArrayPointer decode_unannotated_text(const ArrayPointer& array) {
+  if (!is_binary(*array) || !holds_printable_text(*array)) return array;
+  for (int64_t row = 1; row < array->length(); ++row) {
+    if (get_bytes(*array, row).size() != get_bytes(*array, 0).size()) return decode_text_values(array, kString);
+  }
+  return decode_text_values(array, kIp);
+}
+
 ColumnType infer_field_type(const Table& table, FieldBatch& sample, size_t field_index) {
-  if (sample.arrays.empty()) return infer_text_type(sample.get_texts(field_index), /*is_typed_as_text=*/false);
+  if (sample.find_array(field_index) == nullptr)
+    return infer_text_type(sample.get_texts(field_index), /*is_typed_as_text=*/false);
+  sample.arrays[field_index] = decode_unannotated_text(sample.arrays[field_index]);
   const arrow::DataType& arrow_type = *sample.arrays[field_index]->type();
   const std::string& name = table.field_names[field_index];
   std::optional<ColumnType> type = find_column_type(arrow_type);
@@ -72,8 +85,7 @@ std::optional<std::array<size_t, 2>> find_device_fields(const Table& table, cons
   };
   std::vector<std::array<std::string, 2>> candidates = {{get_name("src_device"), get_name("dst_device")},
                                                         {"StartDevice", "EndDevice"}};
-  constexpr size_t kMaxEdgeListFieldCount = 4;  // Two devices, a weight and a time.
-  if (!table.has_header && table.field_names.size() <= kMaxEdgeListFieldCount)
+  if (!table.has_header && table.stored_field_count <= kMaxEdgeListFieldCount)
     candidates.push_back({"column1", "column2"});
   for (const auto& [source_name, destination_name] : candidates) {
     const auto source = table.find_field(source_name);
@@ -89,7 +101,10 @@ std::optional<Schema> infer_edge_schema(const Table& table, FieldBatch& sample, 
   ColumnType type = infer_field_type(table, sample, (*fields)[0]);
   const ColumnType other_type = infer_field_type(table, sample, (*fields)[1]);
   if (sample.row_count == 0 || (type.kind <= kF64 && other_type.kind <= kF64)) return find_builtin_schema("edge");
-  if (type.kind != other_type.kind || type.kind == kTimestamp) return std::nullopt;
+  // Names may look like numbers or addresses in most rows of one field.
+  if (table.has_header && other_type.kind == kString) type.kind = kString;
+  if ((type.kind != other_type.kind && !(table.has_header && type.kind == kString)) || type.kind == kTimestamp)
+    return std::nullopt;
   if (type.kind == kString) type.length = std::max<uint32_t>({type.length, other_type.length, kMinDeviceNameLength});
   return Schema{{{"src_device", type}, {"dst_device", type}}};
 }
@@ -111,9 +126,15 @@ std::string make_column_name(std::string_view field_name) {
 }  // namespace
 
 Schema infer_schema(Table& table, const InputOptions& options) {
-  Schema flow_schema = *find_builtin_schema("flow");
-  if (has_all_columns(table.field_names, flow_schema, options) || find_flow_format(table.field_names) != nullptr)
-    return flow_schema;
+  const std::vector<std::string> known_names = table.list_known_names();
+  if (table.is_empty_interval || has_all_columns(known_names, get_flow_schema(), options) ||
+      find_flow_format(known_names) != nullptr) {
+    return get_flow_schema();
+  }
+  // A nested key becomes a field when it is selected.
+  for (const auto& [column_name, field_name] : options.field_names) {
+    if (table.has_field(field_name)) table.select_field(field_name);
+  }
   FieldBatch sample = table.read_sample();
   if (auto schema = infer_edge_schema(table, sample, options)) return *schema;
   check_input(table.has_header || options.has_header == false,
@@ -127,14 +148,36 @@ Schema infer_schema(Table& table, const InputOptions& options) {
     const auto mapped = std::ranges::find_if(
         options.field_names, [&](const auto& entry) { return table.find_field(entry.second) == index; });
     const std::string name = mapped != options.field_names.end() ? mapped->first : make_column_name(field_name);
-    if (!name.empty() && !boost::iequals(name, "sign"))
+    const bool has_mapped_member = mapped == options.field_names.end() && table.has_optional_fields &&
+                                   std::ranges::any_of(options.field_names, [&](const auto& entry) {
+                                     return entry.second.starts_with(field_name + '.');
+                                   });
+    if (!name.empty() && !has_mapped_member && !boost::iequals(name, "sign"))
       schema.columns.push_back({name, infer_field_type(table, sample, index)});
   }
   for (const auto& [name, text] : options.constants) {
-    if (!schema.find_column(name))
+    if (name != "sign" && !schema.find_column(name))
       schema.columns.push_back({name, infer_text_type(std::array{std::string_view(text)}, false)});
   }
   return parse_schema(format_schema(schema));  // Validates the names and the record's size.
+}
+
+Schema add_kept_columns(Schema schema, Table& table, const InputOptions& options) {
+  for (const std::string& name : options.kept_fields) {
+    Column column{make_column_name(name), {kU32}};
+    if (schema.find_column(column.name)) continue;
+    if (find_optional_flow_column(name) == nullptr) {
+      const std::string& field_name = options.field_names.contains(name) ? options.field_names.at(name) : name;
+      check_input(table.has_field(field_name),
+                  "--keep {} names neither src_as, dst_as, in_if, out_if nor a field; the fields are {:.1000}", name,
+                  boost::join(table.list_known_names(), ", "));
+      const size_t field_index = table.select_field(field_name).value();
+      FieldBatch sample = table.read_sample();
+      column.type = infer_field_type(table, sample, field_index);
+    }
+    schema.columns.push_back(std::move(column));
+  }
+  return parse_schema(format_schema(schema));
 }
 
 }  // namespace tercet

@@ -1,5 +1,7 @@
 #include "formats/input/table.h"
 
+#include <arrow/array/array_base.h>
+
 #include <algorithm>
 
 #include "base/error.h"
@@ -43,11 +45,16 @@ void FieldBatch::reset_texts(const std::vector<bool>& is_field_selected) {
     texts[index].resize(is_field_selected[index] ? kMaxTextRowCount : 0);
 }
 
-std::span<const std::string_view> FieldBatch::get_texts(size_t field_index) {
+std::span<std::string_view> FieldBatch::get_texts(size_t field_index) {
   if (texts[field_index].empty() && row_count > 0) {
     texts[field_index] = render_texts(*arrays[field_index], text_storage.emplace_back());
   }
   return std::span(texts[field_index]).first(row_count);
+}
+
+bool FieldBatch::has_texts(size_t field_index) const {
+  const arrow::Array* array = find_array(field_index);
+  return array == nullptr || array->num_fields() == 0;
 }
 
 std::string FieldBatch::describe_row(size_t row) const {
@@ -68,17 +75,53 @@ std::optional<size_t> Table::select_field(std::string_view name) {
   auto index = find_field(name);
   if (!index && has_optional_fields) {
     index = field_names.size();
-    field_names.emplace_back(name);
+    const std::vector<size_t> nested_indexes = match_field_name(nested_field_names, name);
+    field_names.emplace_back(nested_indexes.size() == 1 ? nested_field_names[nested_indexes[0]] : name);
     is_field_selected.push_back(false);
   }
   if (index) is_field_selected[*index] = true;
   return index;
 }
 
+std::vector<std::string> Table::list_known_names() const {
+  std::vector<std::string> names = field_names;
+  names.append_range(nested_field_names);
+  return names;
+}
+
+bool Table::has_field(std::string_view name) const {
+  return !match_field_name(field_names, name).empty() || !match_field_name(nested_field_names, name).empty();
+}
+
+void Table::add_constant_field(const std::string& name, std::optional<std::string> value) {
+  if (has_field(name)) return;
+  constant_fields_.emplace(field_names.size(), std::move(value));
+  field_names.push_back(name);
+  is_field_selected.push_back(false);
+}
+
+void Table::fill_constant_fields(FieldBatch& batch) const {
+  batch.texts.resize(field_names.size());
+  if (!batch.arrays.empty()) batch.arrays.resize(field_names.size());
+  for (const auto& [index, value] : constant_fields_) {
+    if (is_field_selected[index])
+      batch.texts[index].assign(batch.row_count, value ? std::string_view(*value) : kNullText);
+  }
+}
+
+FieldBatch Table::read_sample() {
+  is_field_selected.assign(field_names.size(), true);
+  FieldBatch sample = read_first_rows();
+  fill_constant_fields(sample);
+  is_field_selected.assign(field_names.size(), false);
+  return sample;
+}
+
 void Table::set_field_names(std::vector<std::string> names) {
   constexpr size_t kMaxFieldCount = 4096;
   check_input(names.size() <= kMaxFieldCount, "the input has {} fields; the limit is {}", names.size(), kMaxFieldCount);
   has_known_fields = !names.empty();
+  stored_field_count = names.size();
   field_names = std::move(names);
   is_field_selected.assign(field_names.size(), false);
 }

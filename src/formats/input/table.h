@@ -3,14 +3,17 @@
 
 #include <arrow/type_fwd.h>
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/types.h"
+#include "record/ascii.h"
 
 namespace tercet {
 
@@ -28,6 +31,13 @@ inline std::string_view trim_spaces(std::string_view text) {
   return text;
 }
 
+using WordList = std::initializer_list<std::string_view>;
+
+// Ignores case.
+inline bool contains_word(WordList words, std::string_view text) {
+  return std::ranges::any_of(words, [&](std::string_view word) { return equals_ignoring_case(word, text); });
+}
+
 // Returns `name` in lower case without ASCII spaces and punctuation, the form in which names are compared.
 std::string normalize_name(std::string_view name);
 
@@ -37,7 +47,7 @@ struct FieldBatch {
 
   size_t row_count = 0;
   std::vector<std::vector<std::string_view>> texts;
-  std::vector<std::shared_ptr<arrow::Array>> arrays;  // Empty for a text format.
+  std::vector<std::shared_ptr<arrow::Array>> arrays;  // Empty for a text format; null for a constant field.
   std::vector<uint64_t> line_numbers;                 // Empty for a typed format,
   uint64_t first_row_number = 0;                      // which has this instead.
   std::deque<std::string> text_storage;               // Backs the texts that are not in the input as they are.
@@ -45,7 +55,12 @@ struct FieldBatch {
   // Empties the batch and sizes it for kMaxTextRowCount rows.
   void reset_texts(const std::vector<bool>& is_field_selected);
   // Returns a field's values as text, which a typed format renders on first use.
-  std::span<const std::string_view> get_texts(size_t field_index);
+  std::span<std::string_view> get_texts(size_t field_index);
+  // Returns false for a field of a nested type, which has no text.
+  bool has_texts(size_t field_index) const;
+  const arrow::Array* find_array(size_t field_index) const {
+    return arrays.empty() ? nullptr : arrays[field_index].get();
+  }
   // Returns "line 7" or "row 7".
   std::string describe_row(size_t row) const;
 };
@@ -57,6 +72,7 @@ struct ChunkContext {
   FieldBatch batch;
   std::function<void()> consume_batch;
   SkippedRowCounts skipped_row_counts;
+  std::set<std::string> unstored_keys;  // Of JSON records.
 
   void count_skipped_row(std::string_view reason) { ++skipped_row_counts[std::string(reason)]; }
 };
@@ -76,8 +92,16 @@ class Table {
   // The same, and has the field decoded. JSON always has the field, since any record can introduce a key.
   std::optional<size_t> select_field(std::string_view name);
 
-  // Returns all fields of the first rows. Call it before select_field and open_stream.
-  virtual FieldBatch read_sample() = 0;
+  // Returns field_names and nested_field_names.
+  std::vector<std::string> list_known_names() const;
+  bool has_field(std::string_view name) const;
+  // Adds a field with one value, or a null, in every row, unless the file has a field of that name.
+  void add_constant_field(const std::string& name, std::optional<std::string> value);
+  // Completes a batch that a chunk has decoded.
+  void fill_constant_fields(FieldBatch& batch) const;
+
+  // Returns all fields of the first rows, and deselects all fields. Call it before open_stream.
+  FieldBatch read_sample();
   // Streams are the parts of a file that can be read independently.
   virtual size_t get_stream_count() const { return 1; }
   virtual size_t estimate_stream_memory(size_t /*stream_index*/) const { return 4 * kMiB; }
@@ -86,18 +110,31 @@ class Table {
   std::string format_name;
   std::vector<std::string> field_names;
   std::vector<bool> is_field_selected;
-  bool has_header = true;  // Otherwise the fields are named column1, column2...
+  size_t stored_field_count = 0;                // The first field_names, which the file itself has.
+  std::vector<std::string> nested_field_names;  // Paths such as "a.b". select_field adds them to field_names.
+  bool is_empty = false;                        // The start of the file has no rows.
+  bool is_empty_interval = false;               // It has no fields either, but a flow collector wrote it.
+  bool is_export_part = false;                  // Tercet wrote it.
+  bool has_utc_times = false;                   // Although their type names no zone.
+  bool has_header_line = false;                 // Delimited text only.
+  bool requires_line_end = false;               // Text only. A last row without one is truncated.
+  bool has_header = true;                       // Otherwise the fields are named column1, column2...
   bool has_optional_fields = false;
   bool has_known_fields = false;  // False for an empty JSON array.
   bool is_delimited_text = false;
   std::optional<double> estimated_row_size;  // In bytes of the file.
   // Delimited text only. Whether a row of empty fields, or one equal to the header, is a record.
   bool is_any_row_a_record = false;
-  // Delimited text only. Receives each line with too few fields, and returns true if it belongs to a trailer.
+  // Delimited text only. Receives each line that may not be a row, and returns true if it belongs to a trailer.
   std::function<bool(std::span<const std::string_view>)> read_trailer_line;
 
  protected:
   void set_field_names(std::vector<std::string> names);
+  // Returns the first rows, without the constant fields.
+  virtual FieldBatch read_first_rows() = 0;
+
+ private:
+  std::map<size_t, std::optional<std::string>> constant_fields_;  // By field index.
 };
 
 // Returns the indexes of the `field_names` that equal `name` after normalize_name.

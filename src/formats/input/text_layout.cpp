@@ -5,7 +5,8 @@
 #include "base/error.h"
 #include "formats/input/dialect.h"
 #include "formats/input/field_parser.h"
-#include "formats/input/flow_formats.h"
+#include "formats/input/header_inference.h"
+#include "formats/input/headerless_layouts.h"
 
 namespace tercet {
 namespace {
@@ -19,8 +20,8 @@ struct Row {
   std::vector<std::string> fields;  // Without surrounding spaces.
   std::string_view line;
   size_t end_offset = 0;
+  bool is_comment = false;
 
-  bool is_comment() const { return line.starts_with('#'); }
   size_t count_values() const { return fields.size() - std::ranges::count(fields, ""); }
 };
 
@@ -30,26 +31,39 @@ struct Candidate {
   std::vector<Row> rows;
 };
 
+// KONECT and Matrix Market files start with a '%' comment. A header may start with a name such as %cpu.
+char detect_comment_prefix(std::string_view head) {
+  head = trim_spaces(head);
+  const std::string_view line = head.substr(0, head.find_first_of("\r\n"));
+  const bool is_comment = line.starts_with("% ") || line.starts_with("%%") ||
+                          (line.starts_with('%') && line.find_first_of(",\t;|") == line.npos);
+  return is_comment ? '%' : '#';
+}
+
 Candidate split_head(std::string_view head, char separator, size_t row_count) {
   const char line_end = !head.contains('\n') && head.contains('\r') ? '\r' : '\n';
-  Candidate candidate{
-      {.separator = separator, .line_end = line_end, .has_quotes = separator != ' ', .is_padded = true}};
+  Candidate candidate{{.separator = separator,
+                       .line_end = line_end,
+                       .has_quotes = separator != ' ',
+                       .is_padded = true,
+                       .comment_prefix = detect_comment_prefix(head)}};
   std::vector<std::string_view> fields;
   std::deque<std::string> text_storage;
   for (std::string_view text = head; !text.empty() && row_count > 0;) {
     const std::string_view line = text.substr(0, text.find(line_end));
     const std::string_view next_text = text.substr(std::min(line.size() + 1, text.size()));
+    const bool is_comment = line.starts_with(candidate.dialect.comment_prefix);
     // A header can be written as a comment.
-    text.remove_prefix(line.starts_with(kZeekHeaderPrefix) ? kZeekHeaderPrefix.size() : line.starts_with('#') ? 1 : 0);
+    text.remove_prefix(line.starts_with(kZeekHeaderPrefix) ? kZeekHeaderPrefix.size() : is_comment ? 1 : 0);
     try {
       candidate.dialect.split_row(text, fields, text_storage);
     } catch (const Error&) {
       fields = {line};  // The quotes do not fit this separator.
       text = next_text;
     }
-    Row row{{fields.begin(), fields.end()}, line, head.size() - text.size()};
+    Row row{{fields.begin(), fields.end()}, line, head.size() - text.size(), is_comment};
     if (row.count_values() == 0) continue;
-    row_count -= row.is_comment() ? 0 : 1;
+    row_count -= row.is_comment ? 0 : 1;
     candidate.rows.push_back(std::move(row));
   }
   return candidate;
@@ -62,7 +76,7 @@ TextLayout build_header_layout(const Candidate& candidate, size_t header_index) 
   TextLayout layout{candidate.dialect, header.fields, true, std::string(trim_spaces(header.line)), header.end_offset};
   while (layout.field_names.back().empty()) layout.field_names.pop_back();
   for (const Row& row : std::span(candidate.rows).first(header_index)) {
-    if (row.is_comment()) continue;
+    if (row.is_comment) continue;
     check_input(row.count_values() < header.count_values() || !is_typed_value(row.fields[0]),
                 "the data row \"{:.80}\" precedes the header", row.line);
     ++layout.title_line_count;
@@ -74,8 +88,12 @@ TextLayout build_header_layout(const Candidate& candidate, size_t header_index) 
   return layout;
 }
 
-TextLayout build_headerless_layout(const Candidate& candidate, const Row& first_row) {
-  TextLayout layout{.dialect = candidate.dialect, .field_names = find_default_field_names(first_row.fields)};
+TextLayout build_headerless_layout(const Candidate& candidate, const Row& first_row, const InputOptions& options) {
+  TextLayout layout{.dialect = candidate.dialect};
+  const bool is_positional =
+      options.has_header == false && options.schema && first_row.fields.size() - options.schema->columns.size() <= 1;
+  if (!is_positional) layout.field_names = find_default_field_names(first_row.fields);
+  if (candidate.rows[0].line.starts_with("sep=")) layout.data_offset = candidate.rows[0].end_offset;  // For Excel.
   layout.dialect.has_comments = true;
   // Edge lists mix tabs and spaces.
   const bool is_numeric =
@@ -103,27 +121,22 @@ std::pair<size_t, std::pair<size_t, size_t>> score_rows(std::span<const Row> row
   return *std::ranges::max_element(scores, {}, [](const auto& entry) { return entry.second.first; });
 }
 
-bool infer_has_header(const Candidate& candidate, std::span<const Row> rows) {
-  const auto& names = rows[0].fields;
-  if (std::ranges::any_of(names, is_typed_value) || !find_default_field_names(names).empty()) return false;
-  bool has_repeated_name = false;
-  for (const Row& row : rows.subspan(1)) {
-    if (std::ranges::any_of(row.fields, is_typed_value)) return true;
-    has_repeated_name |= row.fields != names && std::ranges::find_first_of(row.fields, names) != row.fields.end();
-  }
-  check_input(!has_repeated_name && candidate.dialect.separator != ' ',
-              "cannot tell whether \"{:.80}\" is a header or a record; pass --header or --no-header", rows[0].line);
-  return true;
-}
-
-TextLayout infer_layout(std::string_view head, std::string_view separators, std::optional<bool> has_header) {
+TextLayout infer_layout(std::string_view head, std::string_view separators, const InputOptions& options) {
   Candidate best;
   size_t field_count = 0;
   std::pair<size_t, size_t> best_score;
   for (const char separator : separators) {
     Candidate candidate = split_head(head, separator, kSampleRowCount);
-    std::erase_if(candidate.rows, [](const Row& row) { return row.is_comment(); });
+    std::erase_if(candidate.rows, [](const Row& row) { return row.is_comment; });
     check_input(!candidate.rows.empty(), "the file has no header and no rows");
+    if (options.has_header != true && !find_default_field_names(candidate.rows[0].fields).empty()) {
+      return build_headerless_layout(candidate, candidate.rows[0], options);
+    }
+    // The space in a date and time separates no fields.
+    const auto is_one_value = [](const Row& row) { return is_typed_value(row.line); };
+    if (separator == ' ' && field_count > 0 &&
+        2 * std::ranges::count_if(candidate.rows, is_one_value) >= std::ssize(candidate.rows))
+      continue;
     auto [count, score] = score_rows(candidate.rows);
     if (count == 1 || (separator == ' ' && 2 * score.first <= candidate.rows.size())) score = {};
     if (field_count == 0 || score > best_score) best = std::move(candidate), field_count = count, best_score = score;
@@ -134,10 +147,16 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, std:
            2 * row.count_values() > std::min<size_t>(field_count, 2 * field_count - 2);
   });
   check_input(first_row != best.rows.end(), "the file has no header: most fields of its first rows are empty");
-  if (has_header ? *has_header : infer_has_header(best, {first_row, best.rows.end()})) {
+  const auto rows = std::ranges::subrange(first_row, best.rows.end()) | std::views::transform(&Row::fields) |
+                    std::ranges::to<std::vector>();
+  const auto has_header = options.has_header ? options.has_header : infer_has_header(rows, best.dialect.separator);
+  check_input(has_header.has_value(),
+              "cannot tell whether \"{:.80}\" is a header or a record; pass --header or --no-header",
+              trim_spaces(first_row->line));
+  if (has_header == true) {
     return build_header_layout(best, first_row - best.rows.begin());
   }
-  return build_headerless_layout(best, *first_row);
+  return build_headerless_layout(best, *first_row, options);
 }
 
 }  // namespace
@@ -145,20 +164,27 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, std:
 TextLayout detect_text_layout(std::string_view head, const InputOptions& options,
                               const HeaderPredicate& is_known_header) {
   const std::string separators(options.separator ? std::string_view(&*options.separator, 1) : kSeparators);
-  if (options.has_header == false) return infer_layout(head, separators, options.has_header);
+  if (head.starts_with("%%MatrixMarket")) {
+    // The first row has the matrix's dimensions.
+    const std::vector<Row> rows = split_head(head, ' ', 1).rows;
+    TextLayout layout = infer_layout(head.substr(rows.back().end_offset), separators, options);
+    layout.data_offset += rows.back().end_offset;
+    return layout;
+  }
+  if (options.has_header == false) return infer_layout(head, separators, options);
   for (const char separator : separators) {
     const Candidate candidate = split_head(head, separator, kMaxHeaderRowIndex);
     for (const auto& [index, row] : std::views::enumerate(candidate.rows)) {
       const bool is_zeek_header = row.line.starts_with(kZeekHeaderPrefix);
       // A comment is a header only if the next row has as many fields.
-      const bool is_prose = row.is_comment() && index + 1 < std::ssize(candidate.rows) &&
+      const bool is_prose = row.is_comment && index + 1 < std::ssize(candidate.rows) &&
                             candidate.rows[index + 1].fields.size() != row.fields.size();
       if (is_zeek_header ? separator == '\t' : !is_prose && is_known_header(row.fields)) {
         return build_header_layout(candidate, index);
       }
     }
   }
-  return infer_layout(head, separators, options.has_header);
+  return infer_layout(head, separators, options);
 }
 
 }  // namespace tercet

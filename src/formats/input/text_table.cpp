@@ -15,9 +15,8 @@ std::string_view TextTable::read_head() {
   return std::string_view(head_).substr(0, head_.size() - kPaddingSize);
 }
 
-FieldBatch TextTable::read_sample() {
+FieldBatch TextTable::read_first_rows() {
   std::string_view text = read_head();
-  is_field_selected.assign(field_names.size(), true);
   FieldBatch sample;
   sample.texts.resize(field_names.size());
   ChunkContext context;
@@ -35,7 +34,6 @@ FieldBatch TextTable::read_sample() {
   } catch (const Error&) {
     if (sample.row_count == 0) throw;  // Otherwise the rows so far suffice, and reading reports the error.
   }
-  is_field_selected.assign(field_names.size(), false);
   return sample;
 }
 

@@ -12,14 +12,21 @@ inline constexpr size_t kHeadSize = 256 * kKiB;
 // A text file, which one thread at a time cuts between records.
 class TextTable : public Table {
  public:
-  FieldBatch read_sample() override;
   ChunkStream open_stream(size_t stream_index) override;
 
  protected:
   // A chunk's text is followed by this many readable bytes.
   static constexpr size_t kPaddingSize = 64;
 
-  explicit TextTable(std::shared_ptr<ByteStream> stream) : stream_(std::move(stream)) {}
+  static constexpr std::string_view kTruncatedRowReason = "truncated";
+  static constexpr std::string_view kMissingLineEndMessage =
+      "the last row has no line ending, so the file is truncated or still being written; --allow-truncated stores its "
+      "complete rows";
+
+  TextTable(std::shared_ptr<ByteStream> stream, bool allows_truncation)
+      : stream_(std::move(stream)), allows_truncation_(allows_truncation) {}
+
+  FieldBatch read_first_rows() override;
 
   // Returns the size of the complete records that `text` starts with.
   virtual size_t find_chunk_end(std::string_view text) const = 0;
@@ -31,6 +38,7 @@ class TextTable : public Table {
   std::string_view read_head();
 
   std::shared_ptr<ByteStream> stream_;
+  bool allows_truncation_;
   uint64_t line_number_ = 1;  // Of the next unread byte.
   char line_end_ = '\n';
   SkippedRowCounts preamble_counts_;

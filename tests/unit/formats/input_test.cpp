@@ -1,95 +1,12 @@
 #include <arrow/util/compression.h>
-#include <gmock/gmock.h>
-#include <gtest/gtest.h>
 
-#include <mutex>
 #include <random>
 
-#include "base/error.h"
-#include "base/file.h"
-#include "base/hash.h"
-#include "formats/input/input_reader.h"
+#include "formats/input_fixture.h"
 #include "formats/output/record_writer.h"
-#include "record/value.h"
 
 namespace tercet {
 namespace {
-
-using testing::ElementsAre;
-using testing::HasSubstr;
-using testing::IsEmpty;
-using testing::Pair;
-using Records = std::vector<std::string>;
-
-// Parses "name:type name:type".
-Schema make_schema(std::string_view text) {
-  Schema schema;
-  for (const std::string& column : split_names(text, ' ')) {
-    const auto parts = split_names(column, ':');
-    schema.columns.push_back({parts[0], parse_column_type(parts[1])});
-  }
-  return schema;
-}
-
-// Returns each row as its values and sign, separated by '|'.
-Records format_records(const Schema& schema, Block& block) {
-  Records records(block.get_row_count());
-  for (size_t row = 0; row < records.size(); ++row) {
-    for (size_t index = 0; index < schema.columns.size(); ++index) {
-      std::vector<Word> words;
-      for (const uint32_t word : schema.list_words(index)) words.push_back(block.get_words(word)[row]);
-      append_value_text(schema.columns[index].type, words, records[row]);
-      records[row] += '|';
-    }
-    records[row] += block.get_words(schema.get_sign_word())[row] == 1 ? '+' : '-';
-  }
-  return records;
-}
-
-class InputTest : public testing::Test {
- protected:
-  InputTest() { create_directory(directory); }
-  ~InputTest() override { remove_all(directory); }
-
-  std::string write_input(std::string_view content, const std::string& name = "input") {
-    File::create_file(directory / name).write_at(0, view_bytes(content));
-    return directory / name;
-  }
-
-  Records read_paths(const std::vector<std::string>& paths, size_t thread_count = 1) {
-    options.paths = paths;
-    InputReader reader(options);
-    schema = reader.get_schema();
-    Records records;
-    std::mutex mutex;
-    report = reader.read_blocks(thread_count, [&](Block& block) {
-      const Records block_records = format_records(schema, block);
-      const std::scoped_lock lock(mutex);
-      records.append_range(block_records);
-    });
-    EXPECT_EQ(report.record_count, records.size());
-    return records;
-  }
-
-  Records read_text(std::string_view content, size_t thread_count = 1) {
-    return read_paths({write_input(content)}, thread_count);
-  }
-
-  std::string read_error(std::string_view content, size_t thread_count = 1) {
-    try {
-      read_text(content, thread_count);
-    } catch (const Error& error) {
-      EXPECT_EQ(error.get_code(), ErrorCode::kInvalidInput);
-      return error.what();
-    }
-    return "no error";
-  }
-
-  const Path directory = std::filesystem::temp_directory_path() / ("input_test-" + generate_random_id());
-  InputOptions options;
-  Schema schema;
-  InputReport report;
-};
 
 TEST_F(InputTest, SpellingsOfAFileGiveTheSameRecords) {
   for (const bool has_schema : {true, false}) {
@@ -123,6 +40,76 @@ TEST_F(InputTest, TimeSpellingsGiveTheSameInstant) {
   options.values = {.time_unit = TimeUnit::kSeconds, .date_order = DateOrder::kDayFirst, .year = 2024};
   EXPECT_EQ(read_text("time\n03/02/2024 16:05\n1706976300\n02/03.16:05:00\n"),
             Records(3, "2024-02-03T16:05:00.000Z|+"));
+}
+
+TEST_F(InputTest, DateOrderAppliesToEverySeparator) {
+  options.schema = make_schema("time:timestamp");
+  EXPECT_EQ(read_text("time\n17/01/2024\n1/17/2024\n17-Jan-2024\n2024.1.17 0:00\n"),
+            Records(4, "2024-01-17T00:00:00.000Z|+"));
+  for (const char* time : {"30/02/2024", "17/01/24", "17/01/20245", "17/01/2024 25:00"})
+    EXPECT_THAT(read_error(std::format("time\n17/01/2024\n{}\n", time)), HasSubstr("line 3")) << time;
+  const std::string content = "time\n01.02.2024\n01/02/2024\n01-02-2024 12:00 AM\n";
+  options.values.date_order = DateOrder::kMonthFirst;
+  EXPECT_EQ(read_text(content), Records(3, "2024-01-02T00:00:00.000Z|+"));
+  EXPECT_THAT(read_error("time\n17.01.2024\n"), HasSubstr("expected timestamp"));
+  options.values.date_order = DateOrder::kDayFirst;
+  EXPECT_EQ(read_text(content), Records(3, "2024-02-01T00:00:00.000Z|+"));
+}
+
+TEST_F(InputTest, SpaceInATimeIsNoSeparator) {
+  std::string content = "time\n";
+  for (int row = 0; row < 10; ++row) content += "2026-07-15 12:00:00\n";
+  EXPECT_EQ(read_text(content), Records(10, "2026-07-15T12:00:00.000Z|+"));
+}
+
+TEST_F(InputTest, LateValuesAndKeysAreNotChangedUnseen) {
+  std::string json;
+  std::string csv = "circuit,ratio\n";
+  for (int row = 0; row < 50'000; ++row) json += "{\"circuit\":7}\n", csv += "7,0.5\n";
+  EXPECT_THAT(read_error(json + "{\"circuit\":\"007\"}\n"), HasSubstr("line 50001, column \"circuit\""));
+  EXPECT_THAT(read_error(csv + "007,1\n"), HasSubstr("line 50002, column \"circuit\""));
+  EXPECT_THAT(read_error(csv + "7,9007199254740993\n"), HasSubstr("line 50002, column \"ratio\""));
+  read_text(json + "{\"circuit\":7,\"drop_count\":5}\n", 4);
+  EXPECT_THAT(report.notes, ElementsAre("fields not stored: drop_count"));
+  options.schema = make_schema("circuit:u16");
+  EXPECT_THAT(read_text("circuit\n007\n"), ElementsAre("7|+"));
+  EXPECT_THAT(report.notes, ElementsAre(HasSubstr("leading zeros")));
+}
+
+TEST_F(InputTest, MapReachesNestedKeys) {
+  const std::string content = R"({"id":1,"net":{"src":{"ip":"::1"},"proto":"GRE","ttl":4}})";
+  options.field_names = {{"host", "net.src.ip"}};
+  EXPECT_THAT(read_text(content), ElementsAre("1|::1|+"));
+  EXPECT_THAT(report.notes, ElementsAre("fields not stored: net.proto, net.ttl"));
+  options.schema = make_schema("host:ip protocol:u8 source:string(20)");
+  options.field_names.insert({{"protocol", "net.proto"}, {"source", "net.src"}});
+  EXPECT_THAT(read_text(content), ElementsAre(R"(::1|47|{"ip":"::1"}|+)"));
+  options.field_names["host"] = "net.dst.ip";
+  EXPECT_THAT(read_error(content), HasSubstr("names no field"));
+}
+
+TEST_F(InputTest, PartitionDirectoriesAreFields) {
+  write_input("", "data/sign=-1/site=a%2Fb+c/part-0.csv");
+  write_input("id\n", "data/sign=-1/site=a%2Fb+c/part-1.csv");
+  write_input("id\n1\n", "data/sign=-1/site=a%2Fb+c/part-2.csv");
+  write_input("[]", "data/sign=1/site=d/part-0.json");
+  write_input("{\"id\":2}\n", "data/sign=1/site=d/part-1.json");
+  write_input("id,site\n3,own\n", "data/sign=1/site=d/part-2.csv");
+  EXPECT_THAT(read_paths({directory / "data"}), ElementsAre("1|a/b+c|-", "2|d|+", "3|own|+"));
+  EXPECT_THAT(read_paths({directory / "data/sign=-1"}), ElementsAre("1|a/b+c|-"));
+  EXPECT_THROW(read_paths({write_input("id\n1\n", "site=__HIVE_DEFAULT_PARTITION__/part-0.csv")}), Error);
+  options.schema = make_schema("id:u8");
+  EXPECT_THAT(read_paths({directory / "data/sign=-1"}), ElementsAre("1|-"));
+  EXPECT_THAT(report.notes, ElementsAre("fields not stored: site"));
+}
+
+TEST_F(InputTest, SkipsTemporaryFilesAndRefusesARepeatedPath) {
+  const std::string path = write_input("id\n1\n", "spool/a.csv");
+  write_input("id\n2\n", "spool/b.csv.tmp");
+  EXPECT_THAT(read_paths({directory / "spool"}), ElementsAre("1|+"));
+  EXPECT_THAT(report.notes, ElementsAre(HasSubstr("b.csv.tmp")));
+  EXPECT_THAT([&] { read_paths({directory / "./spool", path}); },
+              testing::ThrowsMessage<Error>(HasSubstr("a.csv is named twice")));
 }
 
 TEST_F(InputTest, TimezoneAppliesOnlyToTimesWithoutAnOffset) {
@@ -221,9 +208,12 @@ TEST_F(InputTest, SimilarNamesRemainDistinctColumns) {
 TEST_F(InputTest, StringsKeepSpacesEmptyValuesAndHeaderText) {
   options.schema = make_schema("a:string(8) b:string(8)");
   EXPECT_THAT(read_text("a,b\n x ,5\" \n,\na,b\n#c,null\n'=1,'x\n"),
-              ElementsAre(" x |5\" |+", "||+", "a|b|+", "#c|null|+", "=1|'x|+"));
+              ElementsAre(" x |5\" |+", "||+", "a|b|+", "#c|null|+", "'=1|'x|+"));
+  write_input(format_json({{"schema", format_schema(*options.schema)}}), "export/_manifest.json");
+  const std::string part = write_input("a,b\n'=1,'x\n", "export/day=1/part-000000.csv");
+  EXPECT_THAT(read_paths({part}), ElementsAre("=1|'x|+"));
   options.removes_formula_guards = false;
-  EXPECT_THAT(read_text("a,b\n'=1,x\n"), ElementsAre("'=1|x|+"));
+  EXPECT_THAT(read_paths({part}), ElementsAre("'=1|'x|+"));
 }
 
 TEST_F(InputTest, InfersSchemas) {
@@ -235,96 +225,6 @@ TEST_F(InputTest, InfersSchemas) {
   EXPECT_THAT(read_error("id,size\n1,2\n2,n/a\n3,4\n"), HasSubstr("line 3, column \"size\""));
   EXPECT_THAT(read_error("src_device;dst_device\n1.234.567;2.345.678\n"), HasSubstr("thousands separators"));
   EXPECT_THAT(read_error("id;size\n1;1.234,5\n2;12.000\n"), HasSubstr("--decimal-comma"));
-}
-
-TEST_F(InputTest, ReadsEdgeLists) {
-  EXPECT_THAT(read_text("# Nodes: 3\r\n# FromNodeId\tToNodeId\r\n0\t1\r\n1 2\r\n"), ElementsAre("0|1|+", "1|2|+"));
-  EXPECT_EQ(schema, find_builtin_schema("edge"));
-  EXPECT_THAT(read_text("Oslo,+NO1 Bergen,+NO2 7\nBergen,+NO2 Oslo,+NO1 7\n"),
-              ElementsAre("Oslo,+NO1|Bergen,+NO2|+", "Bergen,+NO2|Oslo,+NO1|+"));
-  EXPECT_EQ(schema, make_schema("src_device:string(64) dst_device:string(64)"));
-  EXPECT_THAT(read_text("StartDevice,StartPort,EndDevice,EndPort\nr1,e0,r2,e1\n"), ElementsAre("r1|r2|+"));
-  EXPECT_THAT(read_text("r1# show lldp neighbors\nDevice ID  Local Intf\nlong.example\n    Eth1/1\nr2  Eth1/2\nTotal "
-                        "entries displayed: 2\n"),
-              ElementsAre("r1|long.example|+", "r1|r2|+"));
-  EXPECT_THAT(read_error("r1 r2\nr2 r3\n"), HasSubstr("--header or --no-header"));
-  EXPECT_THAT(read_error("1 2 1\n1 2 -1\n"), HasSubstr("--map sign=column3"));
-  options.has_header = false;
-  EXPECT_THAT(read_text("r1 r2\nr2 r3\n"), ElementsAre("r1|r2|+", "r2|r3|+"));
-}
-
-// One flow as each collector writes it.
-TEST_F(InputTest, CollectorFormatsGiveTheSameFlow) {
-  const std::vector<std::pair<std::string, std::string>> cases = {
-      // Content, and the flags to the exporter.
-      {"ts,te,td,sa,da,sp,dp,pr,flg,ipkt,ibyt,ra\n2024-02-03 16:05:00,2024-02-03 16:05:02,  "
-       "2.000,10.0.0.1,10.0.0.2,80,443,TCP,...A..S.,6,900,0.0.1.1\n"
-       "Summary\nflows,bytes,packets,avg_bps,avg_pps,avg_bpp\n1,900,6,0,0,0\n",
-       "18|6|900|257"},
-      {"firstSeen,duration,proto,srcAddr,srcPort,dstAddr,dstPort,packets,bytes\n2024-02-03 "
-       "16:05:00.000,2.000,6,10.0.0.1,80,10.0.0.2,443,6,900\n",
-       "0|6|900|0"},
-      {R"([{"first":"2024-02-03T16:05:00.000","last":"2024-02-03T16:05:02.000","src4_addr":"10.0.0.1","dst4_addr":"10.0.0.2","src_port":80,
-         "dst_port":443,"proto":6,"tcp_flags":"...A..S.","in_packets":6,"in_bytes":900,"export_sysid":3}])",
-       "18|6|900|3"},
-      {"   sIP|   dIP|sPort|dPort|pro|packets|bytes|flags|sTime|duration|sen|\n 10.0.0.1| 10.0.0.2| 80|443| 6|6|900| S "
-       " A |2024/02/03T16:05:00.000|2.000| 3|\n",
-       "18|6|900|3"},
-      {"#separator "
-       "\\x09\n#fields\tts\tid.orig_h\tid.orig_p\tid.resp_h\tid.resp_p\tproto\tduration\torig_pkts\torig_ip_"
-       "bytes\tresp_pkts\tresp_ip_bytes\n#types\ttime\n"
-       "1706976300.000999\t10.0.0.1\t80\t10.0.0.2\t443\ttcp\t2.0004\t2\t100\t4\t800\n#close\t2024\n",
-       "0|6|900|0"},
-      {"2 1 3 10.0.0.1 10.0.0.2 80 443 6 6 900 1706976300 1706976302 ACCEPT OK\n", "0|6|900|3"},
-      {R"({"time_flow_start_ns":1706976300000999999,"time_flow_end_ns":1706976302000000000,"src_addr":"10.0.0.1","dst_addr":"10.0.0.2",)"
-       R"("src_port":80,"dst_port":443,"proto":"TCP","bytes":150,"sampling_rate":6})",
-       "0|6|900|0"},
-      {R"({"TimeFlowStart":0,"TimeReceived":1706976300,"TimeFlowEnd":1706976302,"SrcAddr":"10.0.0.1","DstAddr":"10.0.0.2","SrcPort":80,)"
-       R"("DstPort":443,"Proto":6,"Packets":6,"Bytes":900,"SamplingRate":0,"SamplerAddress":"AAABAQ=="})",
-       "0|6|900|257"},
-      {"SRC_IP,DST_IP,SRC_PORT,DST_PORT,TCP_FLAGS,PROTOCOL,SAMPLING_RATE,TIMESTAMP_START,TIMESTAMP_END,PACKETS,BYTES\n"
-       "10.0.0.1,10.0.0.2,80,443,18,tcp,3,2024-02-03 16:05:00.000000,2024-02-03 16:05:02.000000,2,300\n",
-       "18|6|900|0"},
-      {"StartTime,Dur,Proto,SrcAddr,Sport,Dir,DstAddr,Dport,State,SrcPkts,DstPkts,SrcBytes,DstBytes\n"
-       "2024/02/03 16:05:00.000100,2.000000,tcp,10.0.0.1,80, ->,10.0.0.2,0x01bb,S_SA,2,4,100,800\n",
-       "18|6|900|0"},
-      {"Src IP,Src Port,Dst IP,Dst Port,Protocol,Timestamp,Flow Duration,Tot Fwd Pkts,Tot Bwd Pkts,TotLen Fwd "
-       "Pkts,TotLen Bwd Pkts,Flow Byts/s\n"
-       "10.0.0.1,80,10.0.0.2,443,6,03/02/2024 04:05:00 PM,2000400,2,4,100.0,800.0,Infinity\n",
-       "0|6|900|0"}};
-  for (const auto& [content, suffix] : cases) {
-    EXPECT_THAT(read_text(content),
-                ElementsAre("2024-02-03T16:05:00.000Z|2000|10.0.0.1|10.0.0.2|80|443|6|" + suffix + "|+"))
-        << content;
-    EXPECT_THAT(report.skipped_row_counts, IsEmpty());
-  }
-  options.applies_sampling_rate = false;
-  EXPECT_THAT(read_text(cases[6].first), ElementsAre(HasSubstr("|0|1|150|0|+")));
-}
-
-TEST_F(InputTest, IcmpTypeAndCodeBecomeTheDestinationPort) {
-  for (
-      const char* content :
-      {"firstSeen,proto,srcAddr,dstAddr,dstPort,bytes\n2024-02-03 16:05,1,10.0.0.1,10.0.0.2,3.13,1\n",
-       R"({"first":"2024-02-03T16:05","proto":1,"src4_addr":"10.0.0.1","dst4_addr":"10.0.0.2","icmp_type":3,"icmp_code":13,"in_bytes":1})"}) {
-    EXPECT_THAT(read_text(content), ElementsAre(HasSubstr("|0|781|1|")));
-  }
-}
-
-TEST_F(InputTest, CountsRowsWithoutAFlowAndChecksTheTrailer) {
-  EXPECT_THAT(read_text("2 1 e - - - - - - - 1 2 - NODATA\n2 1 e - - - - - - - 1 2 - SKIPDATA\n"), IsEmpty());
-  EXPECT_THAT(report.skipped_row_counts, ElementsAre(Pair("NODATA", 1), Pair("SKIPDATA", 1)));
-  EXPECT_THAT(read_text("StartTime,Proto,SrcAddr,DstAddr,TotBytes\n2024/02/03 "
-                        "16:05,arp,10.0.0.1,10.0.0.2,1\n2024/02/03 16:05,udp,10.0.0.1,,1\n"),
-              IsEmpty());
-  EXPECT_THAT(report.skipped_row_counts, ElementsAre(Pair("empty DstAddr", 1), Pair("not IP (arp)", 1)));
-  EXPECT_THAT(read_text("firstSeen,srcAddr,dstAddr,bytes\nNo matching flows\n"), IsEmpty());
-  const std::string rows = "ts,te,td,sa,da,ipkt,ibyt\n2024-02-03 16:05,,0,10.0.0.1,10.0.0.2,1,";
-  EXPECT_THAT(read_error(rows + "40\nSummary\nflows,bytes,packets,avg_bps,avg_pps,avg_bpp\n2,80,2,0,0,0\n"),
-              HasSubstr("states 2 flows"));
-  EXPECT_THAT(read_error(rows + "4.5 M\n"), HasSubstr("nfdump -N"));
-  EXPECT_EQ(read_text(rows + "40\n").size(), 1);
-  EXPECT_THAT(report.notes, testing::Contains(HasSubstr("no Summary trailer")));
 }
 
 TEST_F(InputTest, EveryTruncationOfACompressedFileIsRejected) {
@@ -350,6 +250,7 @@ TEST_F(InputTest, EveryTruncationOfACompressedFileIsRejected) {
 // The input spans many chunks, which end inside quoted text unless they are cut correctly.
 TEST_F(InputTest, WrittenRecordsReadBackOnAnyThreadCount) {
   options.schema = make_schema("text:string(20) ratio:f64 time:timestamp host:ip blob:bytes(9) delta:i64 small:u8");
+  options.removes_formula_guards = true;
   std::mt19937_64 random(1);
   Block block(get_unlimited_budget(), options.schema->get_word_count());
   block.set_row_count(block.get_capacity());
@@ -411,7 +312,7 @@ TEST_F(InputTest, ReadsDirectoriesAndPassesOnTheConsumersError) {
   EXPECT_EQ(read_paths({directory}, 8).size(), 40);
   EXPECT_EQ(read_paths({directory}).back(), "39|1|+");
   try {
-    InputReader(options).read_blocks(4, [](Block&) { throw Error(ErrorCode::kUnavailable, "no worker"); });
+    InputReader(options).read_blocks(4, [](Block&, size_t) { throw Error(ErrorCode::kUnavailable, "no worker"); });
     FAIL();
   } catch (const Error& error) {
     EXPECT_EQ(error.get_code(), ErrorCode::kUnavailable);

@@ -1,0 +1,21 @@
+// Cloud services wrap a collector's rows, as strings, in JSON or in another table. These functions copy the rows to a
+// temporary file, one to a line, which is then read as delimited text without a header.
+#pragma once
+
+#include "formats/input/byte_stream.h"
+#include "formats/input/options.h"
+#include "formats/input/table.h"
+
+namespace tercet {
+
+struct EmbeddedRows {
+  std::string_view field_name;  // That held them.
+  char separator = ' ';
+  std::shared_ptr<ByteStream> stream;
+};
+
+// Each returns nothing, and consumes no input, unless the input wraps rows and `options` do not ask for them as text.
+std::optional<EmbeddedRows> extract_json_rows(ByteStream& stream, const InputOptions& options);
+std::optional<EmbeddedRows> extract_table_rows(Table& table, const InputOptions& options);
+
+}  // namespace tercet

@@ -1,0 +1,42 @@
+// Converts exporters to `exporter_id`. A number or an IPv4 address is its own ID, and any other address or name is
+// hashed. An ID depends on nothing else, because a retraction has to repeat its record.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <mutex>
+#include <string>
+
+namespace tercet {
+
+using ExporterNames = std::map<uint32_t, std::string>;  // By ID.
+
+// The exporters of one ingest. Thread-safe.
+class ExporterRegistry {
+ public:
+  // Returns the ID of `text`. Throws kInvalidInput if another exporter has it.
+  uint32_t register_exporter(std::string_view text, bool may_be_base64);
+  ExporterNames take_names();
+
+ private:
+  std::mutex mutex_;
+  ExporterNames names_;
+};
+
+// One thread's cache of a registry.
+class ExporterCache {
+ public:
+  explicit ExporterCache(ExporterRegistry& registry) : registry_(registry) {}
+
+  uint32_t get_exporter_id(std::string_view text, bool may_be_base64);
+
+ private:
+  struct TextHash : boost::hash<std::string_view> {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+  };
+
+  ExporterRegistry& registry_;
+  boost::unordered_flat_map<std::string, uint32_t, TextHash, std::equal_to<>> ids_;
+};
+
+}  // namespace tercet

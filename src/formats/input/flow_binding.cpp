@@ -1,0 +1,239 @@
+#include "formats/input/flow_binding.h"
+
+#include <boost/algorithm/string/join.hpp>
+#include <ranges>
+
+#include "base/error.h"
+
+namespace tercet {
+namespace {
+
+using enum TypeKind;
+
+constexpr std::string_view kZeroSource = "0";
+
+struct FlowColumn {
+  std::string_view FlowFormat::* names;
+  FieldList FlowFields::* fields;
+  bool is_required = false;
+};
+
+// In the order of the `flow` schema.
+constexpr auto kFlowColumns = std::to_array<FlowColumn>({
+    {.names = &FlowFormat::start_time, .fields = &FlowFields::start_time, .is_required = true},
+    {.names = &FlowFormat::duration, .fields = &FlowFields::duration},
+    {.names = &FlowFormat::src_addr, .fields = &FlowFields::src_addr, .is_required = true},
+    {.names = &FlowFormat::dst_addr, .fields = &FlowFields::dst_addr, .is_required = true},
+    {.names = &FlowFormat::src_port, .fields = &FlowFields::src_port},
+    {.names = &FlowFormat::dst_port, .fields = &FlowFields::dst_port},
+    {.names = &FlowFormat::protocol, .fields = &FlowFields::protocol},
+    {.names = &FlowFormat::tcp_flags, .fields = &FlowFields::tcp_flags},
+    {.names = &FlowFormat::packets, .fields = &FlowFields::packets},
+    {.names = &FlowFormat::bytes, .fields = &FlowFields::bytes, .is_required = true},
+    {.names = &FlowFormat::exporter, .fields = &FlowFields::exporter},
+});
+
+bool is_number(TypeKind kind) { return kind <= kF64; }
+
+bool can_cast(TypeKind flow_kind, TypeKind kind) {
+  return kind == flow_kind || (is_number(flow_kind) && is_number(kind)) || (flow_kind == kIp && kind == kIpv4);
+}
+
+bool contains_field(std::string_view list, std::string_view field_name) {
+  return std::ranges::any_of(split_names(list, '|'), [&](const std::string& sum) {
+    return !match_field_name(split_names(sum, '+'), field_name).empty();
+  });
+}
+
+class FlowBinder {
+ public:
+  FlowBinder(Table& table, const FlowFormat& format, const InputOptions& options)
+      : table_(table), options_(options), binding_{.format = format} {}
+
+  FlowBinding bind_schema(const Schema& schema) && {
+    binding_.description.format_name = std::format("{}, {}", format_.name, table_.format_name);
+    for (const auto& [index, column] : std::views::enumerate(schema.columns)) {
+      binding_.description.column_sources.emplace_back(column.name, bind_column(column, schema.get_first_word(index)));
+    }
+    select_supporting_fields();
+    binding_.sign_field = select_sign_field(table_, options_);
+    add_notes();
+    return std::move(binding_);
+  }
+
+ private:
+  // A sum needs its first field.
+  FieldList select_fields(std::string_view list) {
+    FieldList alternatives;
+    for (const std::string& sum : split_names(list, '|')) {
+      std::vector<size_t> indexes;
+      for (const std::string& name : split_names(sum, '+')) {
+        const auto index = table_.select_field(name);
+        if (!index) break;
+        indexes.push_back(*index);
+      }
+      if (!indexes.empty()) alternatives.push_back(std::move(indexes));
+    }
+    return alternatives;
+  }
+
+  FieldList select_column_fields(const std::string& column_name, std::string_view default_list, bool is_required) {
+    if (const auto mapped = options_.field_names.find(column_name); mapped != options_.field_names.end()) {
+      return {{select_mapped_field(table_, column_name, mapped->second)}};
+    }
+    FieldList list = select_fields(default_list);
+    check_column_has_field(!is_required || !list.empty(), column_name, default_list);
+    return list;
+  }
+
+  void check_column_has_field(bool has_field, std::string_view column_name, std::string_view list) const {
+    check_input(has_field, "this {0} file has no field {1} for the column {2}; pass --map {2}=FIELD or --set {2}=VALUE",
+                format_.name, list, column_name);
+  }
+
+  std::string describe_fields(const FieldList& list) const {
+    std::string text;
+    for (const auto& indexes : list) {
+      for (const size_t& index : indexes)
+        text += (&index != indexes.data() ? " + " : text.empty() ? "" : ", else ") + table_.field_names[index];
+    }
+    return text.empty() ? std::string(kZeroSource) : text;
+  }
+
+  // Each of these returns a description of the column's source.
+  std::string bind_column(const Column& column, size_t first_word) {
+    if (const auto constant = options_.constants.find(column.name); constant != options_.constants.end()) {
+      for (const Word word : parse_constant(column, constant->second, options_))
+        binding_.constant_words.emplace_back(first_word++, word);
+      return "constant " + constant->second;
+    }
+    for (const auto& [index, flow_column] : std::views::enumerate(flow_schema_.columns)) {
+      if (normalize_name(flow_column.name) != normalize_name(column.name)) continue;
+      if (can_cast(flow_column.type.kind, column.type.kind) && (fields_.*kFlowColumns[index].fields).empty()) {
+        return bind_flow_column(column, first_word, index);
+      }
+    }
+    return bind_extra_column(column, first_word);
+  }
+
+  std::string bind_flow_column(const Column& column, size_t first_word, size_t flow_index) {
+    const FlowColumn& flow_column = kFlowColumns[flow_index];
+    const std::string_view default_list = format_.*flow_column.names;
+    FieldList& list = fields_.*flow_column.fields;
+    // A field with the column's own name stands in for the collector's, if the file lacks those.
+    const auto has_field = [&](const std::string& name) { return contains_field(default_list, name); };
+    const bool uses_own_name = table_.has_field(column.name) && std::ranges::none_of(known_names_, has_field);
+    list = select_column_fields(column.name, uses_own_name ? column.name : default_list, flow_column.is_required);
+    const TypeKind flow_kind = flow_schema_.columns[flow_index].type.kind;
+    if (column.type.kind == flow_kind || (column.type.is_unsigned() && column.type.kind > flow_kind)) {
+      for (const uint32_t word : flow_schema_.list_words(flow_index))
+        binding_.copied_words.emplace_back(first_word++, word);
+    } else {
+      binding_.extra_columns.push_back({.type = column.type,
+                                        .first_word = first_word,
+                                        .fields = list,
+                                        .conversion = Conversion::kCast,
+                                        .flow_kind = flow_kind,
+                                        .flow_word = flow_schema_.get_first_word(flow_index)});
+    }
+    // The collector's units and notations apply only to its own fields.
+    if (!list.empty() && !contains_field(default_list, table_.field_names[list[0][0]])) {
+      if (&list == &fields_.duration) format_.duration_unit = TimeUnit::kMilliseconds, format_.packet_rate = {};
+      if (&list == &fields_.tcp_flags) format_.flag_notation = FlagNotation::kDecimalOrLetters;
+      if (&list == &fields_.src_port || &list == &fields_.dst_port) format_.port_layout = PortLayout::kNetFlow;
+    }
+    if (&list != &fields_.duration || !list.empty()) return describe_fields(list);
+    fields_.end_time = select_fields(format_.end_time);
+    return describe_fields(fields_.end_time) + (fields_.end_time.empty() ? "" : " minus the start");
+  }
+
+  std::string bind_extra_column(const Column& column, size_t first_word) {
+    const OptionalFlowColumn* optional_column = find_optional_flow_column(column.name);
+    const bool has_field = table_.has_field(column.name) || options_.field_names.contains(column.name);
+    // In a log of several event types, the first records need not have the keys of a flow.
+    check_column_has_field(has_field || optional_column != nullptr || !format_.event_type.empty(), column.name,
+                           column.name);
+    const std::string_view default_list =
+        has_field || optional_column == nullptr ? column.name : format_.*optional_column->fields;
+    const FieldList list = select_column_fields(column.name, default_list, /*is_required=*/false);
+    binding_.extra_columns.push_back(
+        {.type = column.type,
+         .first_word = first_word,
+         .fields = list,
+         .conversion = list.empty() ? Conversion::kNone : choose_conversion(table_.field_names[list[0][0]], column)});
+    return describe_fields(list);
+  }
+
+  Conversion choose_conversion(std::string_view field_name, const Column& column) const {
+    const auto is_in = [&](std::string_view list) { return contains_field(list, field_name); };
+    if (column.type.kind == kTimestamp) return Conversion::kTime;
+    if (!is_number(column.type.kind)) return Conversion::kNone;
+    if (is_in(format_.protocol)) return Conversion::kProtocol;
+    if (is_in(format_.tcp_flags)) return Conversion::kTcpFlags;
+    return is_in(format_.packets) || is_in(format_.bytes) ? Conversion::kCounter : Conversion::kNone;
+  }
+
+  // Selects the fields that no column stores, but on which a conversion depends.
+  void select_supporting_fields() {
+    const auto select_if = [&](bool is_needed, FieldList& list, std::string_view names) {
+      if (is_needed && list.empty()) list = select_fields(names);
+    };
+    const bool has_counters =
+        !fields_.packets.empty() || !fields_.bytes.empty() ||
+        std::ranges::contains(binding_.extra_columns, Conversion::kCounter, &ExtraColumn::conversion);
+    const bool has_addresses = !fields_.src_addr.empty() || !fields_.dst_addr.empty();
+    const bool has_ports = !fields_.src_port.empty() || !fields_.dst_port.empty();
+    const auto is_constant = [&](const char* name) { return options_.constants.contains(name); };
+    binding_.selects_flows = has_counters || has_addresses;
+    select_if(!fields_.end_time.empty() && !is_constant("start_time"), fields_.start_time, format_.start_time);
+    select_if((has_ports || binding_.selects_flows) && !is_constant("protocol"), fields_.protocol, format_.protocol);
+    select_if(has_ports && format_.port_layout != PortLayout::kNetFlow && !is_constant("src_port"), fields_.src_port,
+              format_.src_port);
+    select_if(has_ports, fields_.icmp_type, format_.icmp_type);
+    select_if(has_ports, fields_.icmp_code, format_.icmp_code);
+    select_if(has_addresses, fields_.ethernet_type, format_.ethernet_type);
+    select_if(has_counters && options_.applies_sampling_rate, fields_.sampling_rate, format_.sampling_rate);
+    select_if(!fields_.sampling_rate.empty(), fields_.export_protocol, format_.export_protocol);
+    select_if(!fields_.duration.empty(), fields_.packet_rate, format_.packet_rate);
+    select_if(!fields_.packet_rate.empty(), fields_.packets, format_.packets);
+    select_if(binding_.selects_flows, fields_.event_type, format_.event_type);
+    select_if(binding_.selects_flows, fields_.status, format_.status);
+  }
+
+  void add_notes() {
+    std::vector<std::string> zero_columns;
+    for (const auto& [column_name, source] : binding_.description.column_sources) {
+      if (source == kZeroSource) zero_columns.push_back(column_name);
+    }
+    auto& notes = binding_.description.notes;
+    if (!zero_columns.empty())
+      notes.insert(std::format("the {} input has no {}; stored as 0", format_.name, boost::join(zero_columns, ", ")));
+    if (format_.has_local_times && !fields_.start_time.empty() && options_.values.timezone.empty()) {
+      notes.insert(std::format("{} writes local times, which were read as {}; pass --timezone if they are not",
+                               format_.name, options_.dataset_timezone.empty() ? "UTC" : options_.dataset_timezone));
+    }
+    if (!fields_.sampling_rate.empty()) {
+      notes.insert(
+          std::format("packets and bytes are multiplied by a non-zero {}; --no-sampling-rate stores them as written",
+                      describe_fields(fields_.sampling_rate)));
+    }
+    if (!format_.note.empty()) notes.emplace(format_.note);
+  }
+
+  Table& table_;
+  const InputOptions& options_;
+  const std::vector<std::string> known_names_ = table_.list_known_names();  // Before any is selected.
+  const Schema& flow_schema_ = get_flow_schema();
+  FlowBinding binding_;
+  FlowFormat& format_ = binding_.format;
+  FlowFields& fields_ = binding_.fields;
+};
+
+}  // namespace
+
+FlowBinding bind_flow_columns(Table& table, const FlowFormat& format, const Schema& schema,
+                              const InputOptions& options) {
+  return FlowBinder(table, format, options).bind_schema(schema);
+}
+
+}  // namespace tercet

@@ -1,0 +1,69 @@
+// Binds the columns of a schema to the fields of a collector's file.
+#pragma once
+
+#include "formats/input/mapper.h"
+
+namespace tercet {
+
+// The words of a `flow` record, without its sign.
+enum FlowWord : uint8_t {
+  kStartTime,
+  kDuration,
+  kSrcAddr,
+  kDstAddr = 4,
+  kSrcPort = 6,
+  kDstPort,
+  kProtocol,
+  kTcpFlags,
+  kPacketCount,
+  kByteCount,
+  kExporterId,
+  kFlowWordCount
+};
+
+// The field indexes of a FlowFormat list: alternatives, each a sum.
+using FieldList = std::vector<std::vector<size_t>>;
+
+// A list is empty if the file lacks its fields, or if the schema does not need them.
+struct FlowFields {
+  FieldList start_time, end_time, duration, src_addr, dst_addr, src_port, dst_port, icmp_type, icmp_code, protocol,
+      tcp_flags, packets, bytes, exporter, sampling_rate, export_protocol, ethernet_type, packet_rate, event_type,
+      status;
+};
+
+enum class Conversion : uint8_t {
+  kNone,      // The field as written.
+  kCast,      // A column of `flow`, in another type.
+  kTime,      // These four read the field as start_time,
+  kProtocol,  // protocol,
+  kTcpFlags,  // tcp_flags,
+  kCounter,   // or packets and bytes are read.
+};
+
+// A column that `flow` lacks, or has with another type.
+struct ExtraColumn {
+  ColumnType type;
+  size_t first_word = 0;
+  FieldList fields;
+  Conversion conversion = Conversion::kNone;
+  TypeKind flow_kind = TypeKind::kU64;  // The source of a kCast.
+  size_t flow_word = 0;
+};
+
+struct FlowBinding {
+  FlowFormat format;  // Adjusted for --map.
+  FlowFields fields;
+  std::vector<std::pair<uint32_t, uint32_t>> copied_words;  // A word of the schema, and its FlowWord.
+  std::vector<std::pair<uint32_t, Word>> constant_words;    // A word of the schema, and its value.
+  std::vector<ExtraColumn> extra_columns;
+  std::optional<size_t> sign_field;
+  // False for a schema without addresses and counters, which also takes the rows that are not flows.
+  bool selects_flows = false;
+  MappingDescription description;
+};
+
+// Selects the fields of `table` that `schema` needs. Throws kInvalidInput if a required one is missing.
+FlowBinding bind_flow_columns(Table& table, const FlowFormat& format, const Schema& schema,
+                              const InputOptions& options);
+
+}  // namespace tercet

@@ -1,0 +1,74 @@
+#include "formats/input/header_inference.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "formats/input/field_parser.h"
+#include "formats/input/flow_formats.h"
+#include "formats/input/table.h"
+#include "record/digit_scanner.h"
+
+namespace tercet {
+namespace {
+
+using Rows = std::span<const std::vector<std::string>>;
+
+// Words that are common in the names of fields, and rare in the names of devices.
+constexpr std::string_view kHeaderWords =
+    "category child city class code comment country customer description dest destination device dst end first from "
+    "group host hostname id interface item key kind label left local message name neighbor neighbour node note owner "
+    "parent peer port region remote right role router second service site source src start state status switch tag "
+    "target text title to type user value word";
+
+bool is_typed_value(std::string_view text) { return classify_text(text) != TypeKind::kString; }
+bool has_digit(std::string_view text) { return std::ranges::any_of(text, is_digit); }
+bool is_long(std::string_view text) { return text.size() > 1; }
+
+// Splits at underscores and spaces, and within camel case. Returns the words in lower case.
+std::vector<std::string> split_words(std::string_view name) {
+  std::string text;
+  for (uint8_t previous = 0; const uint8_t character : name) {
+    if (std::islower(std::exchange(previous, character)) && std::isupper(character)) text += ' ';
+    text += character == '_' ? ' ' : static_cast<char>(std::tolower(character));
+  }
+  return split_names(text, ' ');
+}
+
+bool has_mostly_typed_field(Rows records, size_t field_count) {
+  return std::ranges::any_of(std::views::iota(size_t{0}, field_count), [&](size_t index) {
+    int balance = 0;
+    for (const auto& values : records) {
+      if (index < values.size() && !values[index].empty()) balance += is_typed_value(values[index]) ? 1 : -1;
+    }
+    return balance > 0;
+  });
+}
+
+// Returns true if `names` differ in kind from the values below them.
+bool has_header_names(std::span<const std::string> names, Rows records) {
+  const auto values = records | std::views::join;
+  if (std::ranges::none_of(names, is_long) && std::ranges::all_of(values, is_long) && !records.empty()) return true;
+  auto header_words = split_names(kHeaderWords, ' ') | std::ranges::to<std::set>();
+  for (const std::string& word : values | std::views::transform(split_words) | std::views::join)
+    header_words.erase(word);
+  return std::ranges::any_of(names | std::views::transform(split_words) | std::views::join,
+                             [&](const std::string& word) { return header_words.contains(word); });
+}
+
+}  // namespace
+
+std::optional<bool> infer_has_header(Rows rows, char separator) {
+  const std::vector<std::string>& names = rows[0];
+  const Rows records = rows.subspan(1);
+  if (std::ranges::any_of(names, is_typed_value)) return false;
+  if (has_mostly_typed_field(records, names.size())) return true;
+  const bool has_repeated_name = std::ranges::any_of(records, [&](const auto& values) {
+    return values != names && std::ranges::find_first_of(values, names) != values.end();
+  });
+  if (has_repeated_name || separator == ' ') return std::nullopt;
+  const bool may_be_link =
+      names.size() == 2 || (names.size() > 2 && names.size() <= kMaxEdgeListFieldCount && has_digit(names[0]));
+  return may_be_link && !has_header_names(names, records) ? std::nullopt : std::optional(true);
+}
+
+}  // namespace tercet
