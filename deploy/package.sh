@@ -27,11 +27,22 @@ chmod -R u+w "$root"
 "$(uname -m)-conda-linux-gnu-strip" --strip-debug "$root"/lib/* "$root"/bin/tercet*
 # --force-rpath keeps LD_LIBRARY_PATH from substituting other builds of the libraries.
 patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$root"/bin/tercet* "$root"/lib/*
+# OpenSSL loads its configuration and modules from the environment's path, which on the target may belong to any user.
+# Nobody can create those files under /proc, so only OPENSSL_CONF names a configuration. Slashes pad the new path.
+python - "$env_directory" "$root/lib/libcrypto.so.3" <<'PYTHON'
+import os
+import sys
+from pathlib import Path
+
+prefix, library = os.fsencode(sys.argv[1]), Path(sys.argv[2])
+library.write_bytes(library.read_bytes().replace(prefix, b"/proc".ljust(len(prefix), b"/")))
+PYTHON
 
 cp "$source_directory"/deploy/{tercet@.service,tercet-exporter@.service,tercet.target,install.sh} "$root/systemd"
-for path in README.md LICENSE docs examples; do
+for path in README.md CHANGELOG.md LICENSE docs examples; do
   if [[ -e $source_directory/$path ]]; then cp -r "$source_directory/$path" "$root"; fi
 done
+(cd "$source_directory" && cp --parents python/pyproject.toml python/tercet/{*.py,py.typed} "$root")
 python - "$env_directory" "$root" >"$root/THIRD_PARTY.txt" <<'PYTHON'
 import json
 import sys

@@ -2,7 +2,10 @@
 # Starts a local cluster, ingests generated data, runs one job of each kind, and removes everything.
 # Usage: examples/demo.sh [TERCET_PROGRAM]
 set -euo pipefail
-tercet=${1:-build/bin/tercet}
+root_directory=$(dirname "$(dirname "$(realpath "$0")")")
+# The package has its programs in bin/, and a checkout in build/bin/.
+if [[ -x $root_directory/bin/tercet ]]; then program_directory=bin; else program_directory=build/bin; fi
+tercet=${1:-$root_directory/$program_directory/tercet}
 work_directory=$(mktemp -d)
 export TERCET_CLUSTER=$work_directory/cluster
 trap '"$tercet" cluster down || true; rm -rf "$work_directory"' EXIT

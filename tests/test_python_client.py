@@ -1,11 +1,16 @@
+import datetime
 import pickle
+import shutil
+import subprocess
+import sys
+import zipfile
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
 from support.cluster import TERCET_PROGRAM
-from support.data import generate_flows
+from support.data import REPOSITORY_DIRECTORY, generate_flows
 from tercet import Client, TercetError
 
 COMPONENTS = {"name": "topology", "kind": "components"}
@@ -76,3 +81,48 @@ def test_failed_ingest_stores_nothing(client):
     copy = pickle.loads(pickle.dumps(error.value))
     assert (copy.code, str(copy)) == ("invalid_input", str(error.value))
     assert "does not exist" in client.run_batch({"jobs": [COMPONENTS | {"dataset": "partial"}]})["jobs"][0]["error"]
+
+
+def test_params_fill_the_manifest(client):
+    client.ingest_table("sites", pa.table({"site": ["o'hare=1,2", "other"], "number": [1, 2]}))
+    job = {"name": "${name}", "kind": "percentiles", "dataset": "sites", "column": "number", "percentiles": [100]}
+    manifest = {"jobs": [job | {"where": "site = '${site}'"}]}
+    report = client.run_batch(manifest, params={"name": 7, "site": "o'hare=1,2"})["jobs"][0]
+    assert (report["name"], report["result"]["values"]) == ("7", [1])
+    with pytest.raises(TercetError, match="site"):
+        client.plan_batch(manifest, params={"name": 7})
+
+
+def test_files_are_ingested_undone_and_expired(client, tmp_path):
+    paths = [tmp_path / f"{day}.csv" for day in (1, 2, 3)]
+    for path in paths:
+        path.write_text(f"time,octets\n2024-01-0{path.stem} 00:30,5\n")
+    options = {"timezone": "Europe/Paris", "map": {"size": "octets"}}
+    assert client.ingest_files("days", paths[:2], **options)["record_count"] == 2
+    client.ingest_files("days", paths[2], batch_id="third", **options)
+    assert "days" in [dataset["name"] for dataset in client.list_datasets()]
+    client.undo_ingest("days", "third")
+    client.expire_records("days", before=datetime.datetime(2024, 1, 1, tzinfo=datetime.timezone.utc))
+    assert client.describe_dataset("days")["record_count"] == 1
+
+
+def test_additional_column_is_kept_or_warned_about(client):
+    table = generate_flows(10).append_column("customer_id", pa.array(range(10), pa.uint16()))
+    with pytest.warns(UserWarning, match="customer_id"):
+        client.ingest_table("plain_flows", table)
+    client.ingest_table("customer_flows", table, keep=["customer_id"])
+    assert client.describe_dataset("customer_flows")["schema"]["columns"][-1] == {"name": "customer_id", "type": "u16"}
+
+
+def test_repository_and_python_directory_build_the_same_wheel(tmp_path):
+    shutil.copy(REPOSITORY_DIRECTORY / "pyproject.toml", tmp_path)
+    shutil.copytree(REPOSITORY_DIRECTORY / "python", tmp_path / "python", ignore=shutil.ignore_patterns("build"))
+    (tmp_path / "build/lib").mkdir(parents=True)
+    (tmp_path / "build/lib/libarrow.so").touch()
+    wheels = []
+    for directory in (tmp_path, tmp_path / "python"):
+        program = "from setuptools.build_meta import build_wheel; build_wheel('dist')"
+        subprocess.run([sys.executable, "-c", program], cwd=directory, check=True)
+        with zipfile.ZipFile(next(directory.glob("dist/tercet-*.whl"))) as wheel:
+            wheels.append({name: wheel.read(name) for name in wheel.namelist()})
+    assert wheels[0] == wheels[1] and {"tercet/client.py", "tercet/py.typed"} <= wheels[0].keys()

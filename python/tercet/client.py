@@ -4,8 +4,10 @@ import json
 import os
 import subprocess
 import tempfile
-from collections.abc import Callable, Iterator, Mapping
+import warnings
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from datetime import date
 from pathlib import Path
 from typing import IO, Any, cast
 
@@ -35,6 +37,17 @@ def _convert_numpy_value(value: Any) -> Any:
     return value.tolist()
 
 
+def _format_option(name: str, value: object) -> list[str]:
+    """Return the arguments for an option. A list repeats it, and a mapping repeats it with KEY=VALUE."""
+    if value is None or isinstance(value, bool):
+        return [f"--{name}"] if value else []
+    if isinstance(value, Mapping):
+        return [f"--{name}={key}={item}" for key, item in value.items()]
+    if isinstance(value, list | tuple):
+        return [f"--{name}={item}" for item in value]
+    return [f"--{name}={os.fspath(value) if isinstance(value, os.PathLike) else value}"]
+
+
 class Client:
     """`cluster` is a cluster directory or URL, by default TERCET_CLUSTER. `program` is looked up in PATH."""
 
@@ -50,11 +63,14 @@ class Client:
         schema: PathLike | None = None,
         batch_id: str | None = None,
         retract: bool = False,
+        keep: Sequence[str] = (),
+        timezone: str | None = None,
     ) -> IngestReceipt:
         """Store an Arrow table or stream, or a pandas or Polars DataFrame, as one atomic batch.
 
         `schema` is "flow", "edge" or a schema file. If reading `table` raises, nothing is stored.
         A named pandas index is stored as a column, and an unnamed one is ignored.
+        A column that the schema lacks gives a warning, unless `keep` adds it to the schema.
         """
         if hasattr(table, "reset_index"):
             names = [name for name in table.index.names if name is not None and name not in table.columns]
@@ -67,22 +83,69 @@ class Client:
                 writer.write_batch(batch)
             writer.close()
 
-        options = {"schema": schema, "batch-id": batch_id, "retract": retract}
-        return cast(IngestReceipt, self._run_command(["ingest"], [dataset, "-"], options, write_records))
+        options = {"schema": schema, "batch-id": batch_id, "retract": retract, "keep": keep, "timezone": timezone}
+        receipt = cast(IngestReceipt, self._run_command(["ingest"], [dataset, "-"], options, write_records))
+        for note in receipt["notes"]:
+            if note.startswith("fields not stored"):
+                warnings.warn(note, stacklevel=2)
+        return receipt
+
+    def ingest_files(
+        self,
+        dataset: str,
+        paths: PathLike | Iterable[PathLike],
+        *,
+        schema: PathLike | None = None,
+        batch_id: str | None = None,
+        retract: bool = False,
+        **options: object,
+    ) -> IngestReceipt:
+        """Store files and directories as one atomic batch.
+
+        `options` are those of `tercet ingest`, with underscores: timezone="Europe/Paris", keep=["src_as"],
+        map={"bytes": "octets"} or allow_truncated=True.
+        """
+        arguments = [dataset, *map(os.fspath, [paths] if isinstance(paths, str | os.PathLike) else paths)]
+        options |= {"schema": schema, "batch_id": batch_id, "retract": retract}
+        flags = {name.replace("_", "-"): value for name, value in options.items()}
+        return cast(IngestReceipt, self._run_command(["ingest"], arguments, flags))
+
+    def list_datasets(self) -> list[dict[str, Any]]:
+        return cast(list[dict[str, Any]], self._run_command(["dataset", "list"], [])["datasets"])
+
+    def describe_dataset(self, dataset: str) -> dict[str, Any]:
+        return self._run_command(["dataset", "describe"], [dataset])
+
+    def undo_ingest(self, dataset: str, batch_id: str) -> dict[str, Any]:
+        """Remove the records of one ingest."""
+        return self._run_command(["dataset", "undo"], [dataset, batch_id])
+
+    def expire_records(self, dataset: str, *, before: str | date) -> dict[str, Any]:
+        """Remove the records whose time is earlier than `before`, which is in UTC unless it has an offset."""
+        return self._run_command(["dataset", "expire"], [dataset], {"before": before})
 
     def run_batch(
-        self, manifest: Document, *, output_directory: PathLike | None = None, run_id: str | None = None
+        self,
+        manifest: Document,
+        *,
+        output_directory: PathLike | None = None,
+        run_id: str | None = None,
+        params: Document | None = None,
     ) -> BatchReport:
-        """Run a batch and wait for it. A job that does not succeed raises nothing: check each `state`."""
+        """Run a batch and wait for it. A job that does not succeed raises nothing: check each `state`.
+
+        `params` has the value of each ${NAME} in the manifest. Without it, ${NAME} is plain text.
+        """
         options = {"output": output_directory, "run-id": run_id}
-        return cast(BatchReport, self._send_manifest("run", manifest, options))
+        return cast(BatchReport, self._send_manifest("run", manifest, params, options))
 
-    def submit_batch(self, manifest: Document, *, run_id: str | None = None) -> str:
+    def submit_batch(self, manifest: Document, *, run_id: str | None = None, params: Document | None = None) -> str:
         """Start a batch and return its ID."""
-        return cast(str, self._send_manifest("run", manifest, {"run-id": run_id, "no-wait": True})["batch_id"])
+        options = {"run-id": run_id, "no-wait": True}
+        return cast(str, self._send_manifest("run", manifest, params, options)["batch_id"])
 
-    def plan_batch(self, manifest: Document) -> dict[str, Any]:
-        return self._send_manifest("plan", manifest, {})
+    def plan_batch(self, manifest: Document, *, params: Document | None = None) -> dict[str, Any]:
+        return self._send_manifest("plan", manifest, params, {})
 
     def get_batch(self, batch_id: str) -> BatchReport:
         """Return the batch with the results so far."""
@@ -103,10 +166,12 @@ class Client:
                 # An empty batch carries the schema of an empty output.
                 yield from table.to_batches() or [pa.RecordBatch.from_pylist([], table.schema)]
 
-    def _send_manifest(self, command: str, manifest: Document, options: Document) -> dict[str, Any]:
-        # The program would read ${NAME} as a parameter.
-        content = json.dumps(manifest, default=_convert_numpy_value).replace("${", "$${").encode()
-        return self._run_command([command], ["-"], options, lambda stream: stream.write(content))
+    def _send_manifest(
+        self, command: str, manifest: Document, params: Document | None, options: Document
+    ) -> dict[str, Any]:
+        text = json.dumps(manifest, default=_convert_numpy_value)
+        content = (text.replace("${", "$${") if params is None else text).encode()
+        return self._run_command([command], ["-"], {**options, "param": params}, lambda stream: stream.write(content))
 
     def _run_command(
         self,
@@ -115,13 +180,8 @@ class Client:
         options: Document | None = None,
         write_input: Callable[[IO[bytes]], object] = lambda stream: None,
     ) -> dict[str, Any]:
-        flags = [
-            f"--{name}"
-            if value is True
-            else f"--{name}={os.fspath(value) if isinstance(value, os.PathLike) else value}"
-            for name, value in {"cluster": self.cluster, "json": True, **(options or {})}.items()
-            if value is not None and value is not False
-        ]
+        options = {"cluster": self.cluster, "json": True, **(options or {})}
+        flags = [flag for name, value in options.items() for flag in _format_option(name, value)]
         with tempfile.TemporaryFile() as stderr:
             process = subprocess.Popen(
                 [self.program, *command, *flags, "--", *arguments],

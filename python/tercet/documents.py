@@ -8,7 +8,10 @@ class IngestReceipt(TypedDict):
     sequence: int
     record_count: int
     duplicate: bool
+    restored: bool
     expired_record_count: int
+    skipped_row_count: int
+    skipped_rows: dict[str, int]
     notes: list[str]
 
 
