@@ -211,7 +211,7 @@ SignedWeights apply_signs(WeightHalves weights, const uint64_t* insertions, size
                  kWordTag, output + first_row + offset);
     }
   }
-  return {.words = output, .insertions = can_negate ? nullptr : insertions, .has_small_sums = weights.high == nullptr};
+  return {.words = output, .insertions = can_negate ? nullptr : insertions};
 }
 
 bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* output) {
@@ -253,30 +253,6 @@ uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> b
   }
   return (uint64_t{hn::ReduceSum(kCodeTag, high_sums)} << 16) +
          hn::ReduceSum(kCodeTag, hn::Sub(wrapped_sums, hn::ShiftLeft<16>(high_sums)));
-}
-
-Word sum_selected_words(const Word* words, std::span<const uint64_t> bitmap) {
-  WordVector sums = hn::Zero(kWordTag);
-  for (const uint64_t bits : bitmap) {
-    WordVector group_sums = hn::Zero(kWordTag);
-    TERCET_UNROLL(8) for (size_t offset = 0; offset < 64; offset += kLaneCount) {
-      group_sums = hn::MaskedAddOr(group_sums, convert_bits_to_mask(kWordTag, bits >> offset), group_sums,
-                                   hn::LoadU(kWordTag, words + offset));
-    }
-    sums = hn::Add(sums, group_sums);
-    words += 64;
-  }
-  return hn::ReduceSum(kWordTag, sums);
-}
-
-void match_hashes(const uint64_t* hashes, const uint64_t* second_hashes, size_t row_count,
-                  std::array<uint64_t, 2> expected, uint64_t* bitmap) {
-  for (size_t group = 0; 64 * group < row_count; ++group) {
-    bitmap[group] = collect_group_bits(kWordTag, group, [&](size_t row) HWY_ATTR {
-      return hn::And(hn::Eq(hn::LoadU(kWordTag, hashes + row), hn::Set(kWordTag, expected[0])),
-                     hn::Eq(hn::LoadU(kWordTag, second_hashes + row), hn::Set(kWordTag, expected[1])));
-    });
-  }
 }
 
 void stream_values(std::span<const uint32_t> values, size_t value_bytes, void* output) {
@@ -413,8 +389,6 @@ HWY_EXPORT(narrow_words);
 HWY_EXPORT(sum_selected_values);
 HWY_EXPORT(compute_rarities);
 HWY_EXPORT(match_bytes_at_most);
-HWY_EXPORT(sum_selected_words);
-HWY_EXPORT(match_hashes);
 HWY_EXPORT(stream_values);
 HWY_EXPORT(map_codes);
 HWY_EXPORT(apply_code_signs);
@@ -446,15 +420,6 @@ bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* o
 
 uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> bitmap) {
   return HWY_DYNAMIC_DISPATCH(sum_selected_values)(values, bitmap);
-}
-
-Word sum_selected_words(const Word* words, std::span<const uint64_t> bitmap) {
-  return HWY_DYNAMIC_DISPATCH(sum_selected_words)(words, bitmap);
-}
-
-void match_hashes(const uint64_t* hashes, const uint64_t* second_hashes, size_t row_count,
-                  std::array<uint64_t, 2> expected, uint64_t* bitmap) {
-  HWY_DYNAMIC_DISPATCH(match_hashes)(hashes, second_hashes, row_count, expected, bitmap);
 }
 
 void stream_values(std::span<const uint32_t> values, size_t value_bytes, void* output) {

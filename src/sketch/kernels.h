@@ -52,13 +52,6 @@ bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* o
 // Returns the sum of the values whose bits are set.
 uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> bitmap);
 
-// The same for words, modulo 2^64.
-Word sum_selected_words(const Word* words, std::span<const uint64_t> bitmap);
-
-// Stores one bit for each row: whether its two hashes are `expected`.
-void match_hashes(const uint64_t* hashes, const uint64_t* second_hashes, size_t row_count,
-                  std::array<uint64_t, 2> expected, uint64_t* bitmap);
-
 // Copies the low `value_bytes`, 2 or 4, of each value to whole cache lines, without loading those into the cache.
 void stream_values(std::span<const uint32_t> values, size_t value_bytes, void* output);
 

@@ -11,9 +11,6 @@ namespace {
 template <bool kIsWide>
 constexpr size_t kSlotWordCount = NetLayout{kIsWide}.get_slot_word_count();
 
-// Prefetching pays unless the rows share a few slots: the table has few entries, and few rows have a new key.
-constexpr size_t kMinPrefetchedEntryCount = 1024;
-constexpr ptrdiff_t kRowsPerTolerableMiss = 128;
 constexpr size_t kMissesPerMove = 8;
 constexpr size_t kMergedBatchSize = 128;
 
@@ -88,9 +85,8 @@ std::span<uint16_t> NetTable::add_to_first_slots(const uint64_t* hashes, const u
   constexpr size_t kSlotBytes = kSlotWordCount<kIsWide> * sizeof(Word);
   const auto get_first_slot = [bytes = view_mutable_bytes(slots_).data(), mask = (slot_count_ - 1) * kSlotBytes](
                                   uint64_t hash) { return reinterpret_cast<Word*>(bytes + (hash & mask)); };
-  if (entry_count_ >= kMinPrefetchedEntryCount || has_many_misses_) {
-    for (const size_t row : rows) prefetch_to_second_level(get_first_slot(hashes[row]));
-  }
+#pragma GCC unroll 4
+  for (const size_t row : rows) __builtin_prefetch(get_first_slot(hashes[row]));
   uint16_t* missed_end = rows.data();
 #pragma GCC unroll 4
   for (const size_t row : rows) {
@@ -107,7 +103,6 @@ std::span<uint16_t> NetTable::add_to_first_slots(const uint64_t* hashes, const u
       *missed_end++ = row;
     }
   }
-  has_many_misses_ = (missed_end - rows.data()) * kRowsPerTolerableMiss > std::ssize(rows);
   return {rows.data(), missed_end};
 }
 

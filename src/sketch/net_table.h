@@ -86,7 +86,6 @@ class NetTable {
   size_t slot_count_;
   size_t entry_count_ = 0;
   size_t miss_count_ = 0;           // The records whose key was in a later slot.
-  bool has_many_misses_ = false;    // In the last call of add_to_first_slots.
   std::span<Word> slots_;           // The hash and weight; if wide, then the weight's high word and the second hash.
   std::span<uint32_t> used_slots_;  // One per entry.
   std::span<Word> keys_;            // By slot, but apart, so that a slot is within one cache line.

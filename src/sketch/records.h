@@ -34,7 +34,6 @@ struct SignedWeights {
   const Word* words = nullptr;
   // Null if the words are in two's complement. Otherwise some weight exceeds INT64_MAX, and they are magnitudes.
   const uint64_t* insertions = nullptr;
-  bool has_small_sums = false;  // If so, any sum of the words fits 64 bits.
 
   Int128 get_weight(size_t row) const {
     if (insertions == nullptr) return static_cast<int64_t>(words[row]);

@@ -25,6 +25,14 @@ void prefetch_bytes(const void* bytes, size_t size) {
     prefetch_to_second_level(static_cast<const uint8_t*>(bytes) + offset);
 }
 
+// A CPU may drop a long burst of prefetches, but not of loads.
+void load_cache_lines(std::span<const volatile uint32_t> counters) {
+#pragma GCC unroll 8
+  for (size_t index = 0; index < counters.size(); index += kCacheLineBytes / sizeof(uint32_t)) {
+    [[maybe_unused]] const uint32_t counter = counters[index];
+  }
+}
+
 template <class Index>
 void add_amounts(const CounterArray& array, std::span<const Index> indexes, const uint32_t* amounts,
                  uint32_t constant_amount, bool should_prefetch) {
@@ -108,7 +116,7 @@ void UpdateLog::apply_updates(size_t table_index) {
   Table& table = tables_[table_index];
   const std::span<uint32_t> counters = table.array.counters;
   const bool is_dense = std::exchange(table.update_count, 0) * kCacheLineBytes > counters.size_bytes();
-  if (is_dense) prefetch_bytes(counters.data(), counters.size_bytes());
+  if (is_dense) load_cache_lines(counters);
   for (size_t index = 0; index < table.entries.size(); ++index) {
     const Entry& entry = table.entries[index];
     if (index + 1 < table.entries.size()) {

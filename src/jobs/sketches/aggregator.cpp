@@ -8,8 +8,6 @@ namespace {
 
 // A table of this size stays in the first-level cache. Wider filters are applied in full to the rows that pass it.
 constexpr size_t kMaxRejectionTableSize = size_t{1} << 14;
-// A vector sum over a block costs about as much as this many table probes.
-constexpr size_t kMinSummedRowCount = 48;
 // A net table that fills with fewer records per key does not pay for itself. It then keeps its keys, and this multiple
 // of their number in other records bypass it, before it is drained and tried again.
 constexpr uint64_t kMinRecordsPerEntry = 2;
@@ -123,6 +121,7 @@ class NettingAggregator final : public Aggregator {
 
   void add_rows(const BlockKeys& keys, RowSet rows) override {
     RowBitmap matches;
+    std::span<const uint64_t> bitmap(matches.data(), rows.bitmap.size());
 
     if (rejection_bit_ != 0) {
       match_rows_at_most(keys.rejections, rejection_bit_, 0, rows.bitmap, matches.data());
@@ -130,13 +129,9 @@ class NettingAggregator final : public Aggregator {
       match_rows_at_most(keys.hashed.halves[hash_half_].prefixes, UINT16_MAX, max_hash_ >> 48, rows.bitmap,
                          matches.data());
     } else {
-      std::ranges::copy(rows.bitmap, matches.begin());
+      bitmap = rows.bitmap;
     }
     const SignedWeights weights = get_input().get_signed_weights(get_aggregation().weight_index);
-    const std::span<uint64_t> bitmap(matches.data(), rows.bitmap.size());
-    if (weights.has_small_sums && rows.count >= kMinSummedRowCount) {
-      for (const RowBitmap& key_rows : keys.hot_key_rows) net_hot_key(keys.hashed, weights, key_rows, bitmap);
-    }
     RowList listed_rows;
     net_records(keys.hashed, weights, list_rows(bitmap, listed_rows));
   }
@@ -148,20 +143,6 @@ class NettingAggregator final : public Aggregator {
   }
 
  private:
-  // If `bitmap` has many of `key_rows`, nets them as one record and clears their bits.
-  void net_hot_key(const HashedKeys& keys, SignedWeights weights, const RowBitmap& key_rows,
-                   std::span<uint64_t> bitmap) {
-    RowBitmap matches;
-    const RowSet rows = intersect_rows(bitmap, key_rows, false, matches);
-    if (rows.count < kMinSummedRowCount) return;
-    intersect_bitmaps(bitmap.data(), matches.data(), true, bitmap.size(), bitmap.data());
-    const size_t group = std::ranges::find_if(matches, [](uint64_t bits) { return bits != 0; }) - matches.begin();
-    uint16_t first_row = 64 * group + std::countr_zero(matches[group]);
-    std::array<Word, kMaxBlockRowCount> sums;
-    sums[first_row] = sum_selected_words(weights.words, rows.bitmap);
-    net_records(keys, {.words = sums.data()}, {&first_row, 1});
-  }
-
   // Applies what 16 bits per row leave undecided of the greatest hash and the bucket filters.
   Rows refine_rows(const HashedKeys& keys, std::span<uint16_t> rows) const {
     const auto remove_rows = [&](auto is_rejected) {

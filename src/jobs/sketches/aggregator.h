@@ -28,7 +28,6 @@ struct ThreadState {
 struct BlockKeys {
   HashedKeys hashed;
   const uint16_t* rejections = nullptr;  // The entry of the rejection table for each row.
-  std::span<const RowBitmap> hot_key_rows;
 };
 
 class Aggregator {

@@ -78,7 +78,7 @@ void GroupAggregator::add_block() {
       list_sparse_rows(KeyHasher::kMinRowInterval, listed_rows, [](const Member&) { return true; });
   if (hashed_rows && hashed_rows->empty()) return;
   alignas(64) RowList rejections;
-  BlockKeys keys{.hashed = hasher_.hash_keys(key_index_, demand, hashed_rows), .rejections = rejections.data()};
+  const BlockKeys keys{.hashed = hasher_.hash_keys(key_index_, demand, hashed_rows), .rejections = rejections.data()};
 
   const uint16_t* const prefixes = keys.hashed.halves[0].prefixes;
   if (const auto rows = list_sparse_rows(kMinLookupRowInterval, listed_rows, std::mem_fn(&Member::uses_rejections))) {
@@ -86,9 +86,6 @@ void GroupAggregator::add_block() {
   } else {
     look_up_prefixes(prefixes, input_.get_row_count(), rejection_table_, rejections.data());
   }
-  HotKeys::Bitmaps hot_key_rows;
-  if (!hashed_rows && demand.needs_hashes[0])
-    keys.hot_key_rows = hot_keys_.match_rows(keys.hashed, input_.get_row_count(), hot_key_rows);
   for (const Member& member : members_) {
     if (member.rows.count > 0) member.aggregator->add_rows(keys, member.rows);
   }

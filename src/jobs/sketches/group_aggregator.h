@@ -1,7 +1,6 @@
 #pragma once
 
 #include "jobs/sketches/aggregator.h"
-#include "sketch/hot_keys.h"
 
 namespace tercet::statistics {
 
@@ -32,7 +31,6 @@ class GroupAggregator {
   size_t key_index_;
   std::vector<Member> members_;
   std::span<uint16_t> rejection_table_;
-  HotKeys hot_keys_;
 };
 
 }  // namespace tercet::statistics

@@ -17,8 +17,8 @@ constexpr double kMaxMemoryShare = 0.75;
 constexpr size_t kMaxCachedCounterBytes = 2 * kMiB;
 constexpr size_t kMinUpdateLogBytes = kMiB;
 constexpr size_t kMaxUpdateLogBytes = 12 * kMiB;
-// A net table keeps up to this many slots when memory is short.
-constexpr uint32_t kMaxSmallSlotCount = 2048;
+// When memory is short, a net table stays sparse as long as it expects this many records per slot.
+constexpr double kMinRecordsPerSlot = 32;
 
 struct KeyedAggregation {
   const KeySpec* key = nullptr;
@@ -105,8 +105,9 @@ void compact_net_tables(std::span<KeyedAggregation> entries, double max_bytes) {
   for (KeyedAggregation& entry : entries) {
     if (auto* netting = std::get_if<NettingSpec>(&entry.aggregation.table)) {
       NetTableSize& size = netting->table_size;
-      size.slot_count = std::max(std::min(size.slot_count, kMaxSmallSlotCount),
-                                 NetTable::choose_size(netting->layout, size.max_entry_count, SIZE_MAX).slot_count);
+      const uint32_t min_slot_count = NetTable::choose_size(netting->layout, size.max_entry_count, SIZE_MAX).slot_count;
+      while (size.slot_count > min_slot_count && size.slot_count * kMinRecordsPerSlot > entry.step->local_record_count)
+        size.slot_count /= 2;
     }
   }
 }

@@ -17,6 +17,7 @@ constexpr double kMaxBufferBytes = 4 * kMiB;
 constexpr double kCombinerCapacity = 2048;
 constexpr double kMinCombinerCapacity = 256;
 constexpr double kMaxSlotsPerEntry = 8;
+constexpr double kRecordsPerHotKey = 512;  // In one producer; a low estimate.
 // Covers the error of an estimated key count.
 constexpr double kCapacityMargin = 1.1;
 constexpr uint64_t kMaxSparseTableBytes = 10 * kMiB;
@@ -148,6 +149,7 @@ Step build_netting_step(std::string name, const Query& query, const Resources& r
       netting.is_pilot ? 1 : std::max(kMinPartitionLimit, 2.0 * resources.cluster.worker_count);
   const double partition_count = std::clamp(std::ceil(step.expected_bytes / partition_bytes), 1.0, max_partition_count);
 
+  step.local_record_count = load.record_count / producer_count + kRecordsPerHotKey * load.hot_key_count;
   step.nets_all_keys = netting.max_hash == UINT64_MAX && netting.bucket_filters.empty();
   netting.sums_weights = reduction.phi > 0 && !reduction.total_weight;
   netting.table_size = choose_table_size(query, resources, load, netting);

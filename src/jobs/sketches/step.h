@@ -50,6 +50,7 @@ struct Step {
   std::vector<Reduction> reductions;  // Reduction i has partition index i.
   double expected_bytes = 0;          // Of the partials, over the cluster.
   uint64_t max_report_bytes = 0;      // Of the lists in all reports.
+  double local_record_count = 0;      // Expected in one producer's net table.
   bool is_full_shuffle = false;
   bool nets_all_keys = false;  // Unless it is a pilot with more keys than it keeps.
 
