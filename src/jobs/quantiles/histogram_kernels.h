@@ -27,7 +27,7 @@ void sum_value_weights(const Word* values, const uint64_t* weights, size_t row_c
 void sum_code_weights(const uint32_t* codes, size_t row_count, std::span<const Word> thresholds, uint64_t* sums);
 
 // Copies the codes with an offset in [first, last], in order. May write kArrayPaddingBytes past `row_count`
-// codes of `output`, and unspecified codes after the selected ones.
+// codes of `output`, and unspecified codes after the selected ones. The arrays may be the same.
 void select_code_range(const uint32_t* codes, size_t row_count, Word first, Word last, uint32_t* output);
 
 }  // namespace tercet

@@ -14,7 +14,7 @@ using enum OrderMethod;
 
 constexpr uint64_t kMaxNarrowValueCount = 65536;
 constexpr uint64_t kMaxSmallRecordCount = 131072;  // Up to here, a sample costs more than it saves.
-constexpr size_t kMaxSharedPercentileCount = 256;
+constexpr size_t kMaxSharedWordCount = 256;  // Of the percentiles or rank boundaries of a series with several jobs.
 constexpr size_t kMaxBucketCount = 32768;
 constexpr size_t kPreferredBufferRowCount = 256;
 
@@ -113,7 +113,7 @@ class OrderPlanner {
     // With two workers, any load is within twice the mean.
     const bool fits_one_worker = record_count * get_row_bytes(series) <= cluster_.memory_cap_bytes;
     if (!parsed.values.empty()) {
-      series.layout = build_rank_layout(parsed.values);
+      series.layout = build_rank_layout({&parsed, 1});
     } else if (is_narrow) {
       divide_narrow_range(series);
     } else if ((fits_one_worker && record_count <= kMaxSmallRecordCount) ||
@@ -127,9 +127,9 @@ class OrderPlanner {
     return series;
   }
 
-  static BucketLayout build_rank_layout(std::span<const ValueRange> values) {
+  static BucketLayout build_rank_layout(std::span<const OrderJob> jobs) {
     std::set<std::vector<Word>> boundaries;
-    for (const auto& [begin, end] : values) {
+    for (const auto& [begin, end] : jobs | std::views::transform(&OrderJob::values) | std::views::join) {
       if (begin) boundaries.insert(*begin);
       if (end) boundaries.insert(*end);
     }
@@ -152,17 +152,19 @@ class OrderPlanner {
     }
   }
 
-  // Percentile jobs with one column, filter and method become one series.
+  // Jobs with one column, filter and method become one series.
   void add_series(PlannedSeries series) {
     const std::tuple key(series.bounds.size(), series.where, series.first_word, series.method);
     const auto [first, end] = series_.equal_range(key);
-    const bool is_shared =
-        series.method != kCounters && first != end &&
-        (std::prev(end)->second.percentiles.size() + series.percentiles.size()) * series.bounds.size() <=
-            kMaxSharedPercentileCount;
+    const auto get_size = [](const PlannedSeries& member) {
+      return (member.percentiles.size() + (member.method == kCounters ? member.layout.is_spooled.size() : 0)) *
+             member.bounds.size();
+    };
+    const bool is_shared = first != end && get_size(std::prev(end)->second) + get_size(series) <= kMaxSharedWordCount;
     PlannedSeries& target = is_shared ? std::prev(end)->second : series_.emplace(key, series)->second;
     if (is_shared) {
       target.jobs.push_back(series.jobs[0]);
+      if (target.method == kCounters) target.layout = build_rank_layout(target.jobs);
       std::ranges::copy(series.percentiles, std::back_inserter(target.percentiles));
     }
     std::ranges::sort(target.percentiles, is_percentile_below);

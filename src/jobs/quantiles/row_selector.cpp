@@ -28,14 +28,20 @@ void RowSelector::select_rows(size_t first_word, std::span<const uint64_t> bitma
   row_count_ = row_count;
 }
 
-std::span<const uint32_t> RowSelector::get_codes() {
-  if (std::exchange(encoded_word_, first_word_) != first_word_) {
-    encode_rows(block_->get_words(first_word_), block_->get_words(sign_word_), block_->get_row_count(),
-                get_bounds().minimum, block_codes_.data());
+std::span<const uint32_t> RowSelector::get_codes(Word base) {
+  if (std::exchange(encoded_word_, first_word_) != first_word_ || code_base_ != base) {
+    code_base_ = base;
+    encode_rows(block_->get_words(first_word_), block_->get_words(sign_word_), block_->get_row_count(), code_base_,
+                block_codes_.data());
   }
   if (row_count_ == block_->get_row_count()) return {block_codes_.data(), row_count_};
   return {selected_codes_.data(),
           compress_values(block_codes_.data(), bitmap_.data(), bitmap_.size(), selected_codes_.data())};
+}
+
+std::span<const uint32_t> RowSelector::keep_codes_from(std::span<const uint32_t> codes, Word first, size_t row_count) {
+  select_code_range(codes.data(), codes.size(), first, kMaxCodeOffset, selected_codes_.data());
+  return {selected_codes_.data(), row_count};
 }
 
 void RowSelector::visit_ranges(std::span<const Word> thresholds,
@@ -81,8 +87,7 @@ const SeriesRows& RowSelector::gather_rows() {
 
 const SeriesRows& RowSelector::decode_range(std::span<const uint32_t> codes, Word first, Word last, size_t row_count) {
   select_code_range(codes.data(), codes.size(), first, last, range_codes_.data());
-  decode_rows(range_codes_.data(), row_count, get_bounds().minimum, scratch_.get_mutable_words(0),
-              scratch_.get_mutable_words(1));
+  decode_rows(range_codes_.data(), row_count, code_base_, scratch_.get_mutable_words(0), scratch_.get_mutable_words(1));
   rows_.values[0] = scratch_.get_words(0);
   rows_.row_count = row_count;
   return rows_;

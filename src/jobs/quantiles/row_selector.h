@@ -26,10 +26,12 @@ class RowSelector {
   // `bitmap` has `row_count` bits set, and must stay valid until the next call.
   void select_rows(size_t first_word, std::span<const uint64_t> bitmap, size_t row_count);
 
-  // Of the column's first word in the whole block. The base of the codes is the minimum.
+  // Of the column's first word in the whole block.
   WordBounds get_bounds() const { return block_->get_bounds(first_word_); }
   // Returns the codes of a column of one word. They are valid until the next call.
-  std::span<const uint32_t> get_codes();
+  std::span<const uint32_t> get_codes(Word base);
+  // Replaces those `codes` with the ones that have an offset of at least `first`, which number `row_count`.
+  std::span<const uint32_t> keep_codes_from(std::span<const uint32_t> codes, Word first, size_t row_count);
 
   // Divides the selected rows by `thresholds`, ascending values of the column's word count. For each range, in
   // descending order, selects its rows and calls `visit(range, weight)`. Range 0 is below the first threshold. Leaves
@@ -50,6 +52,7 @@ class RowSelector {
   Array<uint16_t> row_indexes_;
   SeriesRows rows_;
   BlockView* block_ = nullptr;
+  Word code_base_ = 0;
   std::optional<size_t> encoded_word_;  // The one in block_codes_.
   size_t first_word_ = 0;
   std::span<const uint64_t> bitmap_;

@@ -20,6 +20,7 @@ namespace {
 constexpr size_t kMaxThresholdCount = 192;
 constexpr size_t kMaxWideThresholdCount = 64;  // For a column of several words.
 
+constexpr size_t kRangeGroupSize = 7;  // Its thresholds, with the next group's first, fill one pass of a vector kernel.
 constexpr size_t kSearchBatchSize = 8;
 
 // Like count_boundaries for each of `values`. The searches advance together, so that their loads overlap.
@@ -63,7 +64,7 @@ class BucketAccumulator {
   const ScannedSeries& get_series() const { return series_; }
 
   void add_rows(RowSelector& selector) {
-    if (buckets_.size() == 1 && buckets_[0].counter_count != 0) return net_rows(selector.gather_rows());
+    if (buckets_.size() == 1 && buckets_[0].counter_count != 0 && word_count_ == 1) return net_rows(selector);
     if (word_count_ > 1) return add_wide_values(selector);
     // Only the ranges within the block's bounds can have rows.
     const auto [minimum, maximum] = selector.get_bounds();
@@ -80,6 +81,7 @@ class BucketAccumulator {
 
   // `scratch` has the words of a spooled row, and of a row of counts.
   void write_output(Block& scratch) {
+    std::ranges::for_each(increments_, apply_increment);
     for (size_t index = 0; index < buckets_.size(); ++index) {
       const Bucket& bucket = buckets_[index];
       write_buffered_rows(index);
@@ -114,25 +116,33 @@ class BucketAccumulator {
     }
   };
 
+  struct Increment {
+    Word* counter = nullptr;
+    Word amount = 0;
+  };
+
+  static void apply_increment(Increment increment) {
+    if (increment.counter != nullptr) *increment.counter += increment.amount;
+  }
+
   static void add_weight(Bucket& bucket, uint64_t weight) {
     bucket.count.insertion_count += weight % kRetractionWeight;
     bucket.count.retraction_count += weight / kRetractionWeight;
   }
 
+  static size_t count_rows(uint64_t weight) { return weight % kRetractionWeight + weight / kRetractionWeight; }
+
   bool is_spooled(size_t range) const { return buckets_[range_buckets_[range]].buffer != nullptr; }
 
-  // `sum_weights(sums)` stores the weight from the start of each range on. Counts the ranges that are not spooled, and
-  // calls `spool_range(range, row_count)` for the others that have rows.
-  void add_ranges(size_t first_range, size_t end_range, auto sum_weights, auto spool_range) {
-    std::array<uint64_t, kMaxThresholdCount + 1> sums;
-    sum_weights(sums.data());
-    sums[end_range - first_range] = 0;
+  // `sums` has the weight from the start of each range on, and from `end_range` on. Counts the ranges that are not
+  // spooled, and calls `spool_range(range, row_count)` for the others that have rows.
+  void add_ranges(size_t first_range, size_t end_range, std::span<const uint64_t> sums, auto spool_range) {
     for (size_t range = first_range; range < end_range; ++range) {
       const uint64_t weight = sums[range - first_range] - sums[range - first_range + 1];
       if (!is_spooled(range)) {
         add_weight(buckets_[range_buckets_[range]], weight);
       } else if (weight != 0) {
-        spool_range(range, weight % kRetractionWeight + weight / kRetractionWeight);
+        spool_range(range, count_rows(weight));
       }
     }
   }
@@ -155,41 +165,43 @@ class BucketAccumulator {
 
   void add_codes(RowSelector& selector, size_t first_range, size_t end_range) {
     const WordBounds bounds = selector.get_bounds();
-    const std::span<const uint32_t> codes = selector.get_codes();
+    std::span<const uint32_t> codes = selector.get_codes(bounds.minimum);
     const auto get_offset = [&](Word value) {
       return std::clamp(value, bounds.minimum, bounds.maximum) - bounds.minimum;
     };
-    std::array<Word, kMaxThresholdCount> offsets;
-    for (size_t range = first_range; range < end_range; ++range)
-      offsets[range - first_range] = get_offset(thresholds_[range]);
-    add_ranges(
-        first_range, end_range,
-        [&](uint64_t* sums) {
-          sum_code_weights(codes.data(), codes.size(), {offsets.data(), end_range - first_range}, sums);
-        },
-        [&](size_t range, size_t row_count) {
-          classify_rows(
-              selector.decode_range(codes, offsets[range - first_range], get_offset(get_last_value(range)), row_count),
-              range_buckets_[range], range_buckets_[range + 1]);
-        });
+    // Thresholds crowd in the upper tail, so each group of ranges leaves few rows to the next.
+    for (size_t begin = first_range; begin < end_range && !codes.empty(); begin += kRangeGroupSize) {
+      const size_t end = std::min(begin + kRangeGroupSize, end_range);
+      const size_t threshold_count = std::min(end + 1, end_range) - begin;
+      std::array<Word, kRangeGroupSize + 1> offsets{};
+      std::ranges::transform(std::span(thresholds_).subspan(begin, threshold_count), offsets.begin(), get_offset);
+      std::array<uint64_t, kRangeGroupSize + 1> sums{};
+      sum_code_weights(codes.data(), codes.size(), {offsets.data(), threshold_count}, sums.data());
+      add_ranges(begin, end, sums, [&](size_t range, size_t row_count) {
+        classify_rows(
+            selector.decode_range(codes, offsets[range - begin], get_offset(get_last_value(range)), row_count),
+            range_buckets_[range], range_buckets_[range + 1]);
+      });
+      if (const size_t row_count = count_rows(sums.back()); end < end_range && 4 * row_count < 3 * codes.size()) {
+        codes = selector.keep_codes_from(codes, offsets.back(), row_count);
+      }
+    }
   }
 
   void add_values(const SeriesRows& rows, size_t first_range, size_t end_range) {
     const size_t group_count = divide_rounding_up(rows.row_count, 64);
-    add_ranges(
-        first_range, end_range,
-        [&](uint64_t* sums) {
-          sum_value_weights(rows.values[0], rows.weights, rows.row_count,
-                            std::span(thresholds_).subspan(first_range, end_range - first_range), sums);
-        },
-        [&](size_t range, size_t row_count) {
-          RowBitmap bitmap{};
-          match_word_range(rows.values[0], group_count, thresholds_[range], get_last_value(range), bitmap.data());
-          // Bits past the last row follow the others in the list.
-          std::array<uint16_t, kMaxBlockRowCount + kArrayPaddingBytes> indexes;
-          list_set_bits(bitmap.data(), group_count, indexes.data());
-          classify_rows(rows, range_buckets_[range], range_buckets_[range + 1], std::span(indexes).first(row_count));
-        });
+    std::array<uint64_t, kMaxThresholdCount + 1> sums;
+    sum_value_weights(rows.values[0], rows.weights, rows.row_count,
+                      std::span(thresholds_).subspan(first_range, end_range - first_range), sums.data());
+    sums[end_range - first_range] = 0;
+    add_ranges(first_range, end_range, sums, [&](size_t range, size_t row_count) {
+      RowBitmap bitmap{};
+      match_word_range(rows.values[0], group_count, thresholds_[range], get_last_value(range), bitmap.data());
+      // Bits past the last row follow the others in the list.
+      std::array<uint16_t, kMaxBlockRowCount + kArrayPaddingBytes> indexes;
+      list_set_bits(bitmap.data(), group_count, indexes.data());
+      classify_rows(rows, range_buckets_[range], range_buckets_[range + 1], std::span(indexes).first(row_count));
+    });
   }
 
   std::vector<Word> get_bound(size_t boundary_index, Word WordBounds::* outer_bound) const {
@@ -213,17 +225,17 @@ class BucketAccumulator {
   }
 
   // For a series that is one bucket of counters.
-  void net_rows(const SeriesRows& rows) {
+  void net_rows(RowSelector& selector) {
     const Bucket bucket = buckets_[0];
-    const Word* last_words = rows.values.back();
-    const uint64_t* weights = rows.weights;
-    uint64_t total_weight = 0;
-    for (const Word word : std::span(last_words, rows.row_count)) prefetch_to_second_level(bucket.get_counter(word));
-    for (size_t row = 0, row_count = rows.row_count; row < row_count; ++row) {
-      total_weight += weights[row];
-      bucket.buffer[last_words[row] - bucket.counter_base] += 2 * (weights[row] & 1) - 1;
-    }
-    add_weight(buckets_[0], total_weight);
+    const std::span<const uint32_t> codes = selector.get_codes(bucket.counter_base);
+    std::array<uint64_t, 2> weights{};
+    sum_code_weights(codes.data(), codes.size(), std::array<Word, 2>{0, bucket.counter_count}, weights.data());
+    check_invariant(weights[1] == 0, "a value is outside the bounds of the dataset's summary");
+    add_weight(buckets_[0], weights[0]);
+#pragma GCC unroll 4
+    for (const uint32_t code : codes) __builtin_prefetch(bucket.buffer + code / 2);
+#pragma GCC unroll 4
+    for (const Word code : codes) bucket.buffer[code / 2] += 2 * (code % 2) - 1;
   }
 
   void classify_rows(const SeriesRows& rows, size_t first_bucket, size_t end_bucket) {
@@ -235,17 +247,6 @@ class BucketAccumulator {
     const auto boundaries = std::span(series_.layout.boundaries)
                                 .subspan(first_bucket * word_count_, (end_bucket - first_bucket - 1) * word_count_);
     const Word* last_words = rows.values.back();
-    // Counters are mostly out of cache, so their increments wait for a prefetch.
-    struct Increment {
-      Word* counter;
-      Word amount;
-    };
-    std::array<Increment, 64> increments;
-    size_t increment_count = 0;
-    const auto apply_increments = [&] {
-      for (const auto [counter, amount] : std::span(increments).first(std::exchange(increment_count, 0)))
-        *counter += amount;
-    };
     const auto add_row = [&](size_t row, size_t offset) __attribute__((always_inline)) {
       const size_t index = first_bucket + offset;
       Bucket& bucket = buckets_[index];
@@ -254,8 +255,8 @@ class BucketAccumulator {
       if (bucket.counter_count != 0) {
         Word* counter = bucket.get_counter(last_words[row]);
         prefetch_to_second_level(counter);
-        increments[increment_count++] = {counter, 2 * (weight & 1) - 1};
-        if (increment_count == increments.size()) apply_increments();
+        apply_increment(
+            std::exchange(increments_[increment_count_++ % increments_.size()], {counter, 2 * (weight & 1) - 1}));
       } else if (bucket.buffer != nullptr) {
         Word* output = bucket.buffer + bucket.row_count;
         for (const Word* words : rows.values) *std::exchange(output, output + row_capacity_) = words[row];
@@ -276,7 +277,6 @@ class BucketAccumulator {
         add_row(row, count_boundaries(boundaries, word_count_, [&](size_t word) { return rows.values[word][row]; }));
       }
     }
-    apply_increments();
   }
 
   Partition get_partition(size_t index) const {
@@ -312,6 +312,9 @@ class BucketAccumulator {
   Reservation reservation_;
   Array<Bucket> buckets_;
   Array<Word> buffers_;
+  // Counters are mostly out of cache, so their increments wait in this ring for a prefetch.
+  std::array<Increment, 32> increments_{};
+  size_t increment_count_ = 0;
   // A range is one bucket that is only counted, or a run of spooled buckets.
   std::vector<Word> thresholds_;         // The first value of each range.
   std::vector<uint32_t> range_buckets_;  // The first bucket of each range, and then the number of buckets.
