@@ -1,5 +1,7 @@
 """Every components plan on a real cluster, against SciPy."""
 
+import shutil
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -136,6 +138,18 @@ def test_wide_devices_larger_than_memory(small_cluster):
     assert jobs["forests-False"]["round_details"][-1]["bytes_spilled"] > 0
 
 
+def test_a_spare_round_sorts_the_membership_on_several_workers(small_cluster):
+    # The roots of these pairs exceed the table that labels them.
+    devices = np.arange(900_000)
+    table = build_links((devices[::2], devices[1::2], 1))
+    small_cluster.ingest_table("pairs", table, EDGE_SCHEMA)
+    jobs = [build_job("pairs", f"rounds-{rounds}", rounds=rounds, membership=True) for rounds in (3, 4)]
+    short_job, long_job = check_jobs(small_cluster, table, jobs)["jobs"]
+    assert short_job["result"]["part_count"] == 1 < long_job["result"]["part_count"]
+    assert long_job["rounds"]["used"] == 4
+    assert long_job["round_details"][-1]["busiest_worker_share"] < 0.6
+
+
 def test_a_table_that_overflows_gives_the_same_result(start_cluster):
     cluster = start_cluster(worker_count=3, memory="32MiB")
     cluster.set_failpoint("components.underestimate", "enable")
@@ -240,7 +254,8 @@ def test_contraction_survives_a_crash_after_each_barrier(start_cluster):
     table = build_graph("two_cycles", 1_500_000)
     cluster.ingest_table("links", table, EDGE_SCHEMA)
     cluster.wait_until_healthy()
-    # Each kill makes later tasks read some partitions from a first attempt and others from a second.
+    # A restart keeps finished outputs, so they are deleted.
+    # Each kill then makes later tasks read some partitions from a first attempt and others from a second.
     output_directory = cluster.create_path()
     jobs = [build_job("links", rounds=12, membership=True)]
     failpoint = cluster.set_failpoint("round.after_open", "once sleep 50")
@@ -249,6 +264,7 @@ def test_contraction_survives_a_crash_after_each_barrier(start_cluster):
         wait_until(lambda: not failpoint.exists() or process.poll() is not None, "a round opens")
         cluster.set_failpoint("round.after_open", "once sleep 50")
         cluster.kill_process(worker_id)
+        shutil.rmtree(cluster.get_data_directory(worker_id) / "scratch")
         cluster.start_process(worker_id)
     report = cluster.finish_batch(process)
     check_report(table, jobs, report, output_directory)

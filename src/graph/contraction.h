@@ -8,6 +8,7 @@
 
 #include <memory>
 
+#include "base/page_pool.h"
 #include "graph/device.h"
 #include "graph/row_buffer.h"
 
@@ -95,9 +96,9 @@ class DeviceForest {
   const GraphContext& context_;
   CompletedComponents& completed_;
   size_t max_device_count_;
-  Array<Word> slots_;  // Each is a state word and a device.
+  ScratchArray<Word> slots_;  // Each is a state word and a device.
   size_t slot_count_ = 0;
-  size_t stale_slot_count_ = 0;  // Cleared on the next use, so that the last use does not pay for it.
+
   size_t device_limit_ = 0;
   size_t device_count_ = 0;
   uint64_t pinned_count_ = 0;

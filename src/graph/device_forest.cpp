@@ -234,7 +234,6 @@ size_t DeviceForest::get_device_capacity(size_t width, size_t memory_bytes) {
 }
 
 void DeviceForest::reset_table(uint64_t device_count) {
-  if (device_count_ > 0) stale_slot_count_ = slot_count_;
   members_.reset();
   device_count_ = 0;
   pinned_count_ = 0;
@@ -244,7 +243,7 @@ void DeviceForest::reset_table(uint64_t device_count) {
 }
 
 size_t DeviceForest::add_rows(BlockView& block, size_t first_row) {
-  std::memset(slots_.data(), 0, std::exchange(stale_slot_count_, 0) * (context_.width + 1) * sizeof(Word));
+  if (device_count_ == 0) std::memset(slots_.data(), 0, slot_count_ * (context_.width + 1) * sizeof(Word));
   return dispatch_width(context_.width, [&](auto width) { return Table(*this, width).add_rows(block, first_row); });
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstring>
 
+#include "base/page_pool.h"
 #include "graph/device.h"
 
 namespace tercet {
@@ -23,7 +24,9 @@ class LinkCache {
       : width_(width),
         seed_(seed),
         set_count_(memory_bytes / sizeof(Word) / get_row_word_count(width) / 2 - kBatchRowCount),
-        words_(budget, 2 * (set_count_ + kBatchRowCount) * get_row_word_count(width)) {}
+        words_(budget, 2 * (set_count_ + kBatchRowCount) * get_row_word_count(width)) {
+    std::ranges::fill(words_, 0);
+  }
 
   // Ignores rows whose mask is 0. Calls `evict(row, width)`.
   template <class Evict>
@@ -34,8 +37,8 @@ class LinkCache {
       // Each batch is staged, and its sets are prefetched, while the previous one is applied.
       std::array<Batch, 2> batches;
       const size_t batch_word_count = kBatchRowCount * get_row_word_count(width);
-      batches[0].links = words_.end() - batch_word_count;
-      batches[1].links = words_.end() - 2 * batch_word_count;
+      batches[0].links = words_.last(batch_word_count).data();
+      batches[1].links = words_.last(2 * batch_word_count).data();
       for (size_t row = 0, index = 0; row < row_count + kBatchRowCount; row += kBatchRowCount, index ^= 1) {
         stage_links(reader, row, std::min(row + kBatchRowCount, row_count), width, batches[index]);
         const Batch& batch = batches[index ^ 1];
@@ -123,7 +126,7 @@ class LinkCache {
   size_t width_;
   uint64_t seed_;
   size_t set_count_;
-  Array<Word> words_;  // The sets, then two batches.
+  ScratchArray<Word> words_;  // The sets, then two batches.
 };
 
 }  // namespace tercet

@@ -88,13 +88,41 @@ class ComponentsExecution {
       memory_bytes = std::max(memory_bytes, get_step_memory_bytes(width_) + get_min_range_memory_bytes(width_));
     }
     if (!profile_.graph.has_membership) return memory_bytes;
-    const double sorted_bytes = 2 * profile_.device_count * (2 * width_ + 3) * sizeof(Word);
     return std::max(memory_bytes,
-                    static_cast<uint64_t>(std::min<double>(get_labelling_memory_bytes(width_) + sorted_bytes,
-                                                           profile_.get_shared_task_bytes())));
+                    get_membership_bytes(profile_.device_count, get_sort_thread_count(), plan_.part_count));
   }
 
-  // The same for an input with `endpoint_count` endpoints and an estimated `device_count`.
+  uint32_t get_sort_thread_count() const { return plan_.part_count > 1 ? 1 : profile_.choose_sort_thread_count(); }
+
+  uint64_t get_membership_bytes(double device_count, size_t thread_count, size_t part_count) const {
+    const double sorted_bytes = 2 * device_count * (2 * width_ + 3) * sizeof(Word);
+    return std::min<double>(get_labelling_memory_bytes(width_, thread_count, part_count) + sorted_bytes,
+                            profile_.get_shared_task_bytes());
+  }
+
+  PartOutput get_part_output() const {
+    return {.job = plan_.jobs[0],
+            .layout = {.schema = {{{"device", profile_.device_type}, {"component", profile_.device_type}}},
+                       .has_sign = false},
+            .part_bytes = static_cast<uint64_t>(profile_.device_count * profile_.get_link_bytes() / plan_.part_count)};
+  }
+
+  StageId start_membership_sort() {
+    RoundSpec spec{.name = "sort",
+                   .jobs = plan_.jobs,
+                   .inputs = {input_},
+                   .stage = {.function = "components.sort",
+                             .parameters = encode_message(MergeParameters{.graph = profile_.graph, .input = input_}),
+                             .memory_bytes = get_membership_bytes(profile_.device_count / plan_.part_count, 1, 1)},
+                   .part_outputs = {get_part_output()}};
+    for (uint32_t index = 0; index < plan_.part_count; ++index) {
+      spec.task_parameters.push_back(
+          encode_message(PartitionRange{.job = plan_.jobs[0], .begin = index, .end = index + 1}));
+    }
+    return context_.start_round(std::move(spec));
+  }
+
+  // Like size_step, for an input with `endpoint_count` endpoints and an estimated `device_count`.
   uint64_t size_step_by_endpoints(MergeStep& step, double endpoint_count, double device_count) const {
     const bool is_certain = endpoint_count <= kMaxCertainDeviceCount;
     step.row_count = static_cast<uint64_t>(std::min(endpoint_count, 2 * profile_.record_count + profile_.device_count));
@@ -145,12 +173,14 @@ class ComponentsExecution {
     }
     for (const auto& [job, graph] : next_graphs) spec.jobs.push_back(job);
     if (round.is_full_shuffle) spec.full_shuffle_jobs = spec.jobs;
+    uint32_t thread_count = 1;
     const MergeStep& first_step = round.tasks[0][0];
     if (profile_.graph.has_membership && first_step.partition_count == 0) {
-      const Schema schema{{{"device", profile_.device_type}, {"component", profile_.device_type}}};
-      spec.part_outputs = {{.job = plan_.jobs[0],
-                            .layout = {.schema = schema, .has_sign = false},
-                            .part_bytes = static_cast<uint64_t>(profile_.device_count * profile_.get_link_bytes())}};
+      if (plan_.part_count == 1) spec.part_outputs = {get_part_output()};
+      thread_count = get_sort_thread_count();
+      const ComponentSummary& summary = graphs_[plan_.jobs[0]].summary;
+      round.parameters.member_root_count = summary.component_count + summary.isolated_device_count;
+      round.parameters.part_count = plan_.part_count;
       round.parameters.member_inputs = member_inputs_;
       std::ranges::copy_if(member_inputs_, std::back_inserter(spec.inputs), [&](StageId id) { return id != input_; });
     }
@@ -158,7 +188,8 @@ class ComponentsExecution {
     round.parameters.input = input_;
     // Every step uses the round's largest buffers.
     spec.stage = {round.function, encode_message(round.parameters),
-                  std::min(round.memory_bytes + round.parameters.buffer_bytes, profile_.cluster.task_memory_bytes)};
+                  std::min(round.memory_bytes + round.parameters.buffer_bytes, profile_.cluster.task_memory_bytes),
+                  thread_count};
     const StageId stage = context_.start_round(std::move(spec));
     // No input is released before the plan ends. Recomputing one worker's lost output would otherwise repeat every
     // earlier round in full, which exceeds the round budget.
@@ -201,7 +232,8 @@ class ComponentsExecution {
                    {"isolated_device_count", graph.summary.isolated_device_count},
                    {"largest_component_sizes", graph.summary.largest_sizes}};
     if (profile_.graph.has_membership) {
-      result["part_count"] = 1;
+      result["part_count"] = plan_.part_count;
+      if (plan_.part_count > 1) input_ = start_membership_sort();
       context_.finish_job_with_parts(job, std::move(result), input_, {});
     } else {
       context_.finish_job(job, std::move(result));

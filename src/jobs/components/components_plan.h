@@ -38,7 +38,10 @@ struct GraphProfile {
   uint64_t get_buffer_bytes(uint32_t partition_count) const;
   // Returns the most partitions whose buffers fit a task.
   uint32_t get_max_partition_count() const;
-  // Returns the number of sketch columns that one pass of a scan can hold; 0 if sketches do not fit.
+  // These return among how many tasks, or threads of one task, the membership should be sorted.
+  uint32_t choose_part_count() const;
+  uint32_t choose_sort_thread_count() const;
+  // Returns the number of sketch columns that one scan can hold; 0 if sketches do not fit.
   uint32_t get_pass_column_count(const LinkSketchShape& shape, const std::string& where) const;
 };
 
@@ -46,12 +49,13 @@ struct ComponentsPlan {
   GraphProfile profile;
   ComponentsMethod method = ComponentsMethod::kForests;
   bool is_forced = false;    // By the "plan" field.
-  uint32_t round_count = 0;  // At most; includes the fallback.
+  uint32_t round_count = 0;  // At most; includes the fallback, but not the round that sorts the parts.
   std::vector<JobIndex> jobs;
   std::vector<std::string> filters;
   // With kSketches, which has one job.
   LinkSketchShape shape;
   std::optional<ComponentsMethod> fallback_method;
+  uint32_t part_count = 1;  // Of the membership. Several parts are sorted in a round of their own.
 };
 
 inline constexpr size_t kSketchCacheBytes = 512 * kKiB;

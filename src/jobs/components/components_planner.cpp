@@ -110,6 +110,7 @@ struct MethodCost {
   double shuffled_bytes = 0;
   double merged_bytes = 0;  // Received by the last task.
   double last_disk_bytes = 0;
+  uint32_t part_count = 1;  // Several take one more round than `round_count`.
 
   double estimate_seconds(const ClusterProfile& cluster) const {
     const double transfer_bytes = shuffled_bytes / cluster.worker_count + merged_bytes;
@@ -120,8 +121,9 @@ struct MethodCost {
 
 class JobPlanner {
  public:
-  JobPlanner(const JobSpec& job, const DatasetProfile& dataset, const ClusterProfile& cluster)
+  JobPlanner(const JobSpec& job, size_t job_count, const DatasetProfile& dataset, const ClusterProfile& cluster)
       : job_(job),
+        job_count_(job_count),
         parsed_(parse_components_job(job, dataset.schema)),
         profile_(build_graph_profile(job, parsed_, dataset, cluster)),
         cluster_(cluster),
@@ -138,6 +140,7 @@ class JobPlanner {
     const MethodCost cost = compute_cost(method, job_.round_budget);
     ComponentsPlan plan{profile_,     method, parsed_.forced_method.has_value(), cost.round_count, {job_.index},
                         {job_.where}, shape_};
+    plan.part_count = cost.part_count;
     MethodCost fallback_cost;
     if (method == kSketches && job_.round_budget >= 2) {
       plan.fallback_method = job_.round_budget >= 3 ? kForests : kSingle;
@@ -146,7 +149,7 @@ class JobPlanner {
     }
     estimate.plan_name = kMethodNames[static_cast<size_t>(method)];
     estimate.explanation = explain_method(plan, cost);
-    estimate.planned_rounds = plan.round_count;
+    estimate.planned_rounds = plan.round_count + (plan.part_count > 1 ? 1 : 0);
     estimate.full_shuffle_count = method != kSketches || plan.fallback_method ? 1 : 0;
     estimate.memory_bytes = static_cast<uint64_t>(std::min<double>(
         cluster_.task_memory_bytes,
@@ -213,6 +216,10 @@ class JobPlanner {
                     .parallel_seconds = get_width() * (profile_.record_count * cpu_cost::kNettingPerRecord +
                                                        profile_.link_count * cpu_cost::kGraphMergePerRow),
                     .shuffled_bytes = routed_row_count * link_bytes};
+    // A spare round saves more by sorting the membership than by contracting once more.
+    const uint32_t min_round_count = method == kSingle ? 1 : method == kForests ? 2 : 3;
+    if (parsed_.has_membership && round_budget > min_round_count) cost.part_count = profile_.choose_part_count();
+    if (cost.part_count > 1) --round_budget;
     double merged_row_count = forest_row_count;
     double merged_device_count = profile_.device_count;
     if (method == kSingle) {
@@ -235,8 +242,13 @@ class JobPlanner {
     const double member_count = parsed_.has_membership ? profile_.device_count : 0;
     merged_row_count += member_count;
     cost.merged_bytes = merged_row_count * link_bytes;
-    cost.serial_seconds = get_width() * (merged_row_count * cpu_cost::kGraphMergePerRow * pass_count +
-                                         2 * member_count * cpu_cost::kValueSort);
+    const double sort_seconds = get_width() * member_count * cpu_cost::kValueSort;
+    cost.serial_seconds = get_width() * merged_row_count * cpu_cost::kGraphMergePerRow * pass_count;
+    if (cost.part_count > 1) {
+      cost.parallel_seconds += sort_seconds;
+    } else {
+      cost.serial_seconds += sort_seconds / profile_.choose_sort_thread_count();
+    }
     if (pass_count > 1 || method == kSingle || parsed_.has_membership) {
       cost.last_disk_bytes = 2 * merged_row_count * get_row_bytes();
     }
@@ -252,8 +264,10 @@ class JobPlanner {
         compute_cost(kTwoLevelForests, 3).merged_bytes < merged_bytes / 2) {
       return kTwoLevelForests;
     }
-    return is_overloaded || profile_.device_count > std::min(kMinContractedDeviceCount, capacity_) ? kContraction
-                                                                                                   : kForests;
+    // Contraction shortens the last merge at the cost of more work, which pays less if other jobs merge beside it.
+    return is_overloaded || profile_.device_count > std::min(job_count_ * kMinContractedDeviceCount, capacity_)
+               ? kContraction
+               : kForests;
   }
 
   // Sketches can fail, so they are chosen only if they are faster or keep the last task within its load bound.
@@ -327,6 +341,7 @@ class JobPlanner {
   }
 
   const JobSpec& job_;
+  size_t job_count_;  // On the dataset.
   ComponentsJob parsed_;
   GraphProfile profile_;
   const ClusterProfile& cluster_;
@@ -357,7 +372,7 @@ PlanningResult plan_components_jobs(std::span<const JobSpec> jobs, const Dataset
   for (const JobSpec& job : jobs) {
     JobEstimate& estimate = result.estimates[job.index];
     try {
-      std::optional<ComponentsPlan> plan = JobPlanner(job, dataset, cluster).plan_job(estimate);
+      std::optional<ComponentsPlan> plan = JobPlanner(job, jobs.size(), dataset, cluster).plan_job(estimate);
       if (!plan) continue;
       const auto group = std::ranges::find_if(groups, [&](const auto& other) { return can_share_plan(other, *plan); });
       if (group == groups.end()) {
@@ -382,6 +397,7 @@ TaskFunctionTable list_components_task_functions() {
   return {{"components.scan", create_link_scan},
           {"components.net", net_links},
           {"components.merge", merge_graphs},
+          {"components.sort", sort_members},
           {"components.sketch", create_link_sketch_scan},
           {"components.decode", decode_sketches}};
 }

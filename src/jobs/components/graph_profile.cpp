@@ -58,6 +58,18 @@ uint64_t GraphProfile::get_device_capacity(uint64_t memory_bytes) const {
   return DeviceForest::get_device_capacity(width, memory_bytes - get_step_memory_bytes(width) - output_bytes);
 }
 
+uint32_t GraphProfile::choose_part_count() const {
+  uint32_t count = std::min<double>(choose_task_count(device_count), 1 + device_count / kMinContractedDeviceCount);
+  while (count > 1 && get_labelling_memory_bytes(graph.get_width(), 1, count) > get_shared_task_bytes()) count /= 2;
+  return count;
+}
+
+uint32_t GraphProfile::choose_sort_thread_count() const {
+  uint32_t count = std::min(choose_task_count(device_count), cluster.thread_count);
+  while (count > 1 && get_labelling_memory_bytes(graph.get_width(), count, 1) > get_shared_task_bytes()) --count;
+  return count;
+}
+
 uint32_t GraphProfile::get_pass_column_count(const LinkSketchShape& shape, const std::string& where) const {
   const size_t width = graph.get_width();
   const double fixed_bytes = LinkSketch::get_memory_bytes(width, shape, 0);

@@ -1,9 +1,8 @@
-// Runs contraction over the cluster's exchange or on the local disk, and writes the membership part.
+// Runs contraction over the cluster's exchange or on the local disk.
 #include "base/failpoint.h"
 #include "base/message.h"
 #include "graph/range_contraction.h"
 #include "jobs/components/task_support.h"
-#include "jobs/task_sorter.h"
 #include "sort/block_builder.h"
 
 namespace tercet {
@@ -41,48 +40,11 @@ class RoundExchange final : public KeyedExchange {
   uint64_t link_count_ = 0;
 };
 
-// Converts (root, device) rows to (device, smallest device of its component) rows, ascending by device.
-void write_membership(TaskContext& context, const MergeParameters& parameters, JobIndex job, RowFile& members) {
-  MemoryBudget& budget = context.get_memory();
-  const size_t width = parameters.graph.get_width();
-  BlockWriter& part = context.open_part(0);
-  std::vector<WordBounds> bounds = get_link_bounds(parameters.graph, 1);
-  bounds.pop_back();  // The mask's bounds remain, and are those of the sign word.
-  const size_t sorter_bytes = (budget.get_available_bytes() - get_step_memory_bytes(width)) / 2;
-  const auto by_device = create_task_sorter(context, job, bounds, 0, sorter_bytes);
-  bounds.pop_back();
-  const auto by_root = create_task_sorter(context, job, bounds, 0, sorter_bytes);
-  const auto add_members = [&](BlockView& block) { by_root->add_block(block); };
-  members.visit_blocks(add_members);
-  for (const StageId stage : parameters.member_inputs) {
-    read_row_chunks(context, stage, {job, kMemberPartition, kMemberPartition + 1}, 2 * width + 1, add_members);
-  }
-
-  RowBuffer labelled(budget, 2 * width + 1, kRowBufferBytes, [&](RowBuffer& rows) { by_device->add_block(rows); });
-  std::vector<Word> member(2 * width);
-  std::vector<Word> first_member;  // Of the current component.
-  while (BlockView* block = by_root->read_next_block()) {
-    const RowReader reader(*block, member.size());
-    for (size_t row = 0; row < block->get_row_count(); ++row) {
-      reader.copy_words(row, 0, member.size(), member.data());
-      if (first_member.empty() || !is_same_device(member.data(), first_member.data(), width)) first_member = member;
-      labelled.append_row(std::span(member).last(width), std::span(first_member).last(width), 1);
-    }
-  }
-  labelled.flush_rows();
-  while (BlockView* block = by_device->read_next_block()) part.append_block(*block);
-}
-
 }  // namespace
 
 size_t get_step_memory_bytes(size_t width) {
   return ChunkReader::kMemoryBytes + get_block_bytes(2 * width + 1) + 2 * kRowBufferBytes +
          4 * RowFile::get_page_bytes(width);
-}
-
-size_t get_labelling_memory_bytes(size_t width) {
-  return 2 * get_step_memory_bytes(width) + get_part_writer_bytes(2 * width + 1) +
-         2 * ExternalSorter::get_min_memory_bytes(2 * width + 1);
 }
 
 StepRunner::StepRunner(TaskContext& context, const MergeParameters& parameters)
@@ -154,7 +116,12 @@ MergeReport StepRunner::complete_graph(const MergeStep& step, const RowSource& s
   }
   if (parameters_.graph.has_membership) {
     forest_.reset();
-    write_membership(context_, parameters_, step.input.job, members);
+    const ComponentSummary& summary = completed_.summary;
+    write_membership(
+        context_, parameters_,
+        {.job = step.input.job,
+         .members = members,
+         .root_count = parameters_.member_root_count + summary.component_count + summary.isolated_device_count});
   }
   return {completed_.summary};
 }

@@ -64,6 +64,15 @@ class LinkScan final : public ScanConsumer {
   LinkScanParameters parameters_;
 };
 
+struct CompletedGraph {
+  JobIndex job = 0;
+  RowFile& members;         // The (root, device) rows of the components that this task has completed.
+  uint64_t root_count = 0;  // Includes those of earlier rounds.
+};
+
+// Writes the membership part, or with several parts one partition for each.
+void write_membership(TaskContext& context, const MergeParameters& parameters, const CompletedGraph& completed);
+
 // Runs a task's steps one after another, with one output and one table.
 class StepRunner {
  public:

@@ -62,6 +62,8 @@ struct MergeParameters {
   GraphParameters graph;
   StageId input = 0;
   std::vector<StageId> member_inputs;  // Rounds that have written kMemberPartition.
+  uint64_t member_root_count = 0;      // In those partitions.
+  uint32_t part_count = 1;             // Of the membership.
   uint64_t buffer_bytes = 0;           // Of the output.
   uint64_t cache_bytes = 0;            // In the netting round.
   // In the sketch round.
@@ -83,6 +85,8 @@ std::unique_ptr<ScanConsumer> create_link_scan(TaskContext& context);
 // Nets the links of the partition with the task's index, and runs one step for each filter of the scan.
 Bytes net_links(TaskContext& context);
 Bytes merge_graphs(TaskContext& context);
+// Sorts the labelled devices of the PartitionRange in its parameters into a part.
+Bytes sort_members(TaskContext& context);
 std::unique_ptr<ScanConsumer> create_link_sketch_scan(TaskContext& context);
 // Decodes the sketches, and runs the task's one step on the spanning forest that they yield.
 Bytes decode_sketches(TaskContext& context);
@@ -94,7 +98,7 @@ size_t get_netting_memory_bytes(size_t width);
 std::vector<WordBounds> get_link_bounds(const GraphParameters& graph, size_t job_count);
 // Returns the memory of a step, less its output and its DeviceForest or contract_ranges.
 size_t get_step_memory_bytes(size_t width);
-// Returns the least memory with which the last step can write the membership part.
-size_t get_labelling_memory_bytes(size_t width);
+// Returns the least memory with which the last step can write the membership.
+size_t get_labelling_memory_bytes(size_t width, size_t thread_count, size_t part_count);
 
 }  // namespace tercet
