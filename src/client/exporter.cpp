@@ -10,6 +10,9 @@ namespace {
 // While parts are being encoded, the client alternates between their outcomes and the leader's list.
 constexpr Duration kOutcomeWait = 10ms;
 constexpr Duration kLeaderWait = 200ms;
+// A listing costs the leader time for each part, so the client pauses longer after a large one.
+constexpr auto kPausePerListedPart = 20us;
+constexpr auto kPausePerScheduledPart = 200ns;
 // How often a stored job's replicas are listed again.
 constexpr Duration kReplicaRefreshInterval = 1s;
 
@@ -28,6 +31,15 @@ PublishRequest make_publish_request(const Json& manifest) {
     ++index;
   }
   return request;
+}
+
+Clock::duration get_listing_pause(const PartExchangeResponse& response) {
+  Clock::duration pause{};
+  for (const PartListing& job : response.jobs) {
+    if (job.state != ExportState::kRunning) continue;
+    pause += std::ssize(job.parts) * kPausePerListedPart + job.scheduled_part_count * kPausePerScheduledPart;
+  }
+  return std::min<Clock::duration>(pause, kLeaderWait);
 }
 
 std::string get_job_target(const std::string& job_id, std::string_view action) {
@@ -55,6 +67,7 @@ class BatchExport {
         }
       }
       if (ended_job_ids_.size() == response.jobs.size()) return problems_;
+      std::this_thread::sleep_for(get_listing_pause(response));
       request = collect_outcomes(response);
     }
   }

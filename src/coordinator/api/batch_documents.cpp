@@ -1,5 +1,7 @@
 #include "coordinator/api/batch_documents.h"
 
+#include "coordinator/jobs/batch_retention.h"
+
 namespace tercet {
 namespace {
 
@@ -44,11 +46,12 @@ Json split_result(const Json& result, const Json& parameters) {
 }  // namespace
 
 Json describe_batch_summary(const BatchSummary& summary) {
+  const bool has_snapshot = holds_snapshot(summary, get_unix_milliseconds());
   return {{"batch_id", summary.id},
           {"sequence", summary.sequence},
           {"is_finished", summary.end_unix_ms != 0},
-          {"holds_snapshot", holds_snapshot(summary)},
-          {"held_datasets", holds_snapshot(summary) ? Json(summary.held_datasets) : Json::array()},
+          {"holds_snapshot", has_snapshot},
+          {"held_datasets", has_snapshot ? Json(summary.held_datasets) : Json::array()},
           {"submit_unix_ms", summary.submit_unix_ms},
           {"elapsed_seconds", get_elapsed_seconds(summary)},
           {"state_counts", summary.state_counts}};

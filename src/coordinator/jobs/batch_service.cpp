@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/hash.h"
+#include "coordinator/jobs/batch_retention.h"
 #include "coordinator/jobs/profiles.h"
 #include "coordinator/storage_service.h"
 
@@ -13,22 +14,7 @@ namespace {
 
 constexpr size_t kMaxBatchIdBytes = 128;
 constexpr size_t kMaxRunningBatchCount = 1000;
-// These two apply to the evictable batches, and separately to all others.
-constexpr size_t kMaxKeptBatchCount = 20'000;
-constexpr uint64_t kMaxKeptBytes = 256 * kMiB;
-constexpr double kSnapshotHoldSeconds = 24 * 3600;
 constexpr Duration kStopPollInterval = 200ms;
-
-struct KeptTotals {
-  size_t batch_count = 0;
-  uint64_t byte_count = 0;
-
-  bool is_past_limits() const { return batch_count > kMaxKeptBatchCount || byte_count > kMaxKeptBytes; }
-};
-
-double get_age_seconds(const BatchSummary& summary) {
-  return summary.end_unix_ms == 0 ? 0 : (get_unix_milliseconds() - summary.end_unix_ms) / 1e3;
-}
 
 void validate_batch_id(const std::string& id) {
   const auto is_allowed = [](unsigned char character) {
@@ -72,10 +58,6 @@ DatasetSnapshots pin_manifest_snapshots(StorageService& storage, const Manifest&
 
 }  // namespace
 
-bool holds_snapshot(const BatchSummary& summary) {
-  return !summary.held_datasets.empty() && get_age_seconds(summary) < kSnapshotHoldSeconds;
-}
-
 BatchService::BatchService(const LeaderServices& services) : services_(services), store_(services.store) {
   for (BatchSummary& summary : store_.read_summaries()) restore_batch(std::move(summary));
   services_.storage.set_job_gateway(*this);
@@ -99,12 +81,13 @@ void BatchService::restore_batch(BatchSummary summary) {
     return start_batch(run, pin_readable_snapshots(services_.storage, run->get_summary()), true);
   }
   // A summary of version 2 has neither counters nor held_datasets.
-  if (summary.io_bytes.empty() && get_age_seconds(summary) < kSnapshotHoldSeconds &&
+  if (summary.io_bytes.empty() && is_within_rerun_period(summary, get_unix_milliseconds()) &&
       summary.state_counts.size() > summary.state_counts.count(get_outcome_name(OutcomeKind::kSucceeded))) {
     summary = load_batch(summary)->get_summary();
   }
   Entry entry{.summary = summary};
-  if (holds_snapshot(summary)) entry.snapshots = pin_readable_snapshots(services_.storage, summary);
+  if (holds_snapshot(summary, get_unix_milliseconds()))
+    entry.snapshots = pin_readable_snapshots(services_.storage, summary);
   const std::scoped_lock lock(mutex_);
   entries_[summary.id] = std::move(entry);
 }
@@ -137,7 +120,7 @@ void BatchService::check_capacity(const BatchSummary& summary) {
     throw_error(ErrorCode::kResourceExhausted,
                 "the retained results exceed {} batches or {} MiB; delete some with `tercet batch delete`, and set a "
                 "shorter retention_seconds",
-                kMaxKeptBatchCount, kMaxKeptBytes / kMiB);
+                kMaxKeptBatchCount, kMaxKeptResultBytes / kMiB);
   }
 }
 
@@ -225,21 +208,17 @@ void BatchService::delete_batch(const std::string& id) {
 }
 
 void BatchService::expire_batches() {
-  KeptTotals evictable_totals;
-  KeptTotals retained_totals;
-  for (const BatchSummary& summary : list_batches()) {
-    if (summary.end_unix_ms == 0) continue;
-    KeptTotals& totals = summary.is_evictable ? evictable_totals : retained_totals;
-    ++totals.batch_count;
-    totals.byte_count += summary.stored_bytes;
-    if ((summary.is_evictable && totals.is_past_limits()) || get_age_seconds(summary) > summary.retention_seconds ||
-        orphaned_ids_.contains(summary.id)) {
+  const int64_t now_unix_ms = get_unix_milliseconds();
+  const std::vector<BatchSummary> summaries = list_batches();
+  const RetentionDecision decision = apply_retention(summaries, now_unix_ms);
+  for (const BatchSummary& summary : summaries) {
+    if (decision.expired_ids.contains(summary.id) || orphaned_ids_.contains(summary.id)) {
       try {
         delete_batch(summary.id);
       } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
         spdlog::debug("expiry_postponed batch={} error={:?}", summary.id, std::string_view(error.what()));
       }
-    } else if (!summary.held_datasets.empty() && !holds_snapshot(summary)) {
+    } else if (!summary.held_datasets.empty() && !holds_snapshot(summary, now_unix_ms)) {
       DatasetSnapshots released_snapshots;
       const std::scoped_lock lock(mutex_);
       const auto entry = entries_.find(summary.id);
@@ -247,7 +226,7 @@ void BatchService::expire_batches() {
     }
   }
   const std::scoped_lock lock(mutex_);
-  is_retention_full_ = retained_totals.is_past_limits();
+  is_retention_full_ = decision.is_full;
 }
 
 std::string BatchService::run_job(const std::string& batch_id, const Json& manifest,

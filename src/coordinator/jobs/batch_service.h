@@ -19,9 +19,6 @@ struct BatchRequest {
   std::optional<BatchSubmission> repaired_submission;  // With `repair` set.
 };
 
-// Returns whether the batch keeps a snapshot readable: it runs, or has recently ended and may be rerun or repaired.
-bool holds_snapshot(const BatchSummary& summary);
-
 // The leader's batches: submission, lookup, resumption after a leader change, and expiry. Thread-safe; it lives as
 // long as the process.
 class BatchService final : public JobGateway {
@@ -41,7 +38,7 @@ class BatchService final : public JobGateway {
   std::shared_ptr<BatchRun> get_batch(const std::string& id);
   // Returns the newest first.
   std::vector<BatchSummary> list_batches();
-  // Deletes the batches past their retention, and the oldest evictable ones beyond the limits on count and size.
+  // Deletes results and releases snapshots, as batch_retention.h decides.
   void expire_batches();
 
   std::string run_job(const std::string& batch_id, const Json& manifest, const std::stop_token& stop_token) override;

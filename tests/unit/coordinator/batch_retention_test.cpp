@@ -1,0 +1,32 @@
+#include "coordinator/jobs/batch_retention.h"
+
+#include <gmock/gmock.h>
+
+namespace tercet {
+namespace {
+
+BatchSummary make_summary(std::string id, bool is_evictable) {
+  return {.id = std::move(id),
+          .end_unix_ms = 1000,
+          .retention_seconds = 10,
+          .is_evictable = is_evictable,
+          .stored_bytes = kMaxKeptResultBytes};
+}
+
+TEST(BatchRetentionTest, QueriesDisplaceOnlyOtherQueries) {
+  const std::vector summaries = {make_summary("new", true), make_summary("old", true), make_summary("nightly", false)};
+  const RetentionDecision decision = apply_retention(summaries, 2000);
+  EXPECT_THAT(decision.expired_ids, testing::ElementsAre("old"));
+  EXPECT_FALSE(decision.is_full);
+}
+
+TEST(BatchRetentionTest, NamedBatchesLastTheirWholeRetentionBeyondTheLimit) {
+  const std::vector summaries = {make_summary("second", false), make_summary("first", false)};
+  EXPECT_THAT(apply_retention(summaries, 11'000).expired_ids, testing::IsEmpty());
+  EXPECT_TRUE(apply_retention(summaries, 11'000).is_full);
+  EXPECT_THAT(apply_retention(summaries, 11'001).expired_ids, testing::SizeIs(2));
+  EXPECT_FALSE(apply_retention(summaries, 11'001).is_full);
+}
+
+}  // namespace
+}  // namespace tercet
