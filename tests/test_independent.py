@@ -73,8 +73,12 @@ def test_random_jobs_match_the_definitions_on_two_clusters(tmp_path, seed, shape
             job, predicate = generator.generate_job(random, records, kind)
             jobs.append(job | {"name": f"job-{len(jobs)}", "dataset": name})
             predicates.append(predicate)
-    first = run_on_cluster(tmp_path / "first", ["--workers", 2, "--memory", "32MiB"], datasets, {"jobs": jobs}, 1)
-    second = run_on_cluster(tmp_path / "second", ["--workers", 5, "--threads", 3], datasets, {"jobs": jobs[::-1]}, 3)
+    first = run_on_cluster(
+        tmp_path / "first", ["--workers", 2, "--memory", "32MiB"], datasets, {"seed": seed, "jobs": jobs}, 1
+    )
+    second = run_on_cluster(
+        tmp_path / "second", ["--workers", 5, "--threads", 3], datasets, {"seed": seed, "jobs": jobs[::-1]}, 3
+    )
     for job, predicate in zip(jobs, predicates, strict=True):
         name, records = job["name"], datasets[job["dataset"]]
         assert first[name]["snapshot"]["record_count"] == len(records), job

@@ -10,6 +10,7 @@ from dataclasses import asdict
 from functools import partial
 
 from support.cluster import Cluster, wait_until
+from support.storage import configure_storage
 
 from bench.cluster import CommandError
 from faults.checker import AVAILABILITY, DURABILITY, check_history
@@ -120,6 +121,8 @@ def run_schedule(schedule, directory, planted_bugs=()):
         cluster.start_cluster(schedule.worker_count, schedule.memory, schedule.thread_count, *options)
         cluster.get_status()
         cluster.timeout_seconds = COMMAND_TIMEOUT_SECONDS
+        if schedule.has_small_groups:
+            configure_storage(cluster, groups_per_worker=1, index_buffer_entry_count=2)
         for name, process_id in planted_bugs:
             cluster.set_failpoint(name, "enable", process_id)
         history = History(directory / "history.jsonl")

@@ -20,10 +20,12 @@ WORKER_FAILPOINTS = [
     "exchange.before_serve",
     "part.before_serve",
     "repair.before_copy",
+    "group.before_publish",
 ]
 LEADER_FAILPOINTS = [
     "commit.before_catalog",
     "catalog.after_write",
+    "index.before_commit",
     "commit.before_acknowledgement",
     "metadata.before_commit",
     "metadata.after_commit",
@@ -65,6 +67,7 @@ class Schedule:
     replica_count: int = 3
     stall_timeout_seconds: float = 60  # For a job without progress, and for a command that keeps failing.
     has_racks: bool = False
+    has_small_groups: bool = False  # Makes the small datasets use segment groups and the ingest index on disk.
     recovery_fault: Fault | None = None  # If set, etcd is lost after the last phase, and recovered under this fault.
 
 
@@ -166,4 +169,5 @@ def draw_schedule(seed, phase_count=4, has_partitions=True):
         replica_count=replica_count,
         has_racks=generator.random() < 0.3,
         recovery_fault=recovery_fault if generator.random() < 0.4 else None,
+        has_small_groups=generator.random() < 0.5,
     )

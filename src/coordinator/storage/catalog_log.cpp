@@ -8,45 +8,41 @@
 namespace tercet {
 namespace {
 
-constexpr const char* kCheckpointKey = "storage/v1/checkpoint";
-constexpr const char* kChangePrefix = "storage/v1/changes/";
 constexpr size_t kMinLogBytes = 64 * kKiB;
 constexpr size_t kMaxKeyPrefixCount = 32;
 
 std::string get_key_prefix(uint64_t index) { return std::format("{}{:016x}/", kChangePrefix, index); }
 
+// The first value is the checkpoint's record.
+WriteBatch make_checkpoint_batch(const DatasetCatalog& catalog) {
+  WriteBatch batch{.puts = {{kCheckpointKey, {}}, {kCheckpointHashKey, encode_message(catalog.position.history_hash)}}};
+  append_commit_record(batch.puts[0].second, catalog.position, encode_message(catalog));
+  return batch;
+}
+
 }  // namespace
 
 CatalogLog::CatalogLog(MetadataStore& store, std::mutex& mutex, GroupObserver observer,
-                       std::function<void()> on_durable)
+                       std::function<void()> on_durable, CatalogHistory history)
     : store_(store), mutex_(mutex), observer_(std::move(observer)), on_durable_(std::move(on_durable)) {
-  load_history();
+  adopt_history(std::move(history));
   write_thread_ = std::jthread(std::bind_front(&CatalogLog::run_write_loop, this));
   checkpoint_thread_ = std::jthread(std::bind_front(&CatalogLog::run_checkpoint_loop, this));
 }
 
-void CatalogLog::load_history() {
+void CatalogLog::adopt_history(CatalogHistory history) {
   const Clock::time_point start_time = Clock::now();
-  if (std::optional<Bytes> checkpoint = store_.read_value(kCheckpointKey)) {
-    stream_ = std::move(*checkpoint);
-  } else {
+  history.read_updates(store_);
+  if (history.stream.empty()) {
     catalog_.position.history_hash = generate_random_bits();
-    append_commit_record(stream_, catalog_.position, encode_message(catalog_));
-    store_.commit_writes({.puts = {{kCheckpointKey, stream_}}});
+    store_.commit_writes(make_checkpoint_batch(catalog_));
+    history.read_updates(store_);
   }
-  checkpoint_size_ = stream_.size();
-  ByteSpan checkpoint = stream_;
-  const HistoryPosition checkpoint_position = take_commit_record(checkpoint).header.position;
-  checkpoint_hash_ = checkpoint_position.history_hash;
-  store_.read_prefix(kChangePrefix, [&](const std::string& key, const Bytes& value) {
-    key_prefixes_.insert(key.substr(0, key.rfind('/') + 1));
-    for (ByteSpan records = value; !records.empty();) {
-      const ByteSpan remaining = records;
-      if (take_commit_record(records).header.position.index <= checkpoint_position.index) continue;
-      stream_.append_range(remaining.first(remaining.size() - records.size()));
-    }
-  });
-  catalog_ = replay_history(stream_);
+  catalog_ = std::move(history.catalog);
+  stream_ = std::move(history.stream);
+  checkpoint_size_ = history.checkpoint_size;
+  checkpoint_hash_ = history.checkpoint_position.history_hash;
+  key_prefixes_ = std::move(history.key_prefixes);
   // Changes of this version may follow older records, so a migration is only an early checkpoint.
   if (get_first_record_version(stream_) != kCommitRecordVersion) {
     migration_index_ = catalog_.position.index;
@@ -55,7 +51,8 @@ void CatalogLog::load_history() {
   durable_size_ = stream_.size();
   durable_position_ = catalog_.position;
   log_position_ = store_.get_log_position();
-  spdlog::info("catalog_loaded size={} seconds={:.3f}", stream_.size(), get_seconds_since(start_time));
+  spdlog::info("catalog_loaded size={} read_bytes={} seconds={:.3f}", stream_.size(), history.read_bytes,
+               get_seconds_since(start_time));
   if (key_prefixes_.empty()) key_prefixes_.insert(get_key_prefix(catalog_.position.index));
 }
 
@@ -113,9 +110,8 @@ void CatalogLog::write_checkpoint(Lock& lock, bool is_replacement) {
   is_checkpoint_running_ = true;
   const HistoryPosition position = catalog_.position;
   const size_t replaced_size = stream_.size();
-  WriteBatch batch{.puts = {{kCheckpointKey, {}}}};
+  WriteBatch batch = make_checkpoint_batch(catalog_);
   Bytes& checkpoint = batch.puts[0].second;
-  append_commit_record(checkpoint, position, encode_message(catalog_));
   std::set<std::string> old_prefixes = std::exchange(key_prefixes_, {get_key_prefix(position.index)});
   old_prefixes.erase(*key_prefixes_.begin());
   batch.deleted_prefixes =

@@ -3,9 +3,8 @@
 #include <condition_variable>
 #include <thread>
 
-#include "catalog/dataset_catalog.h"
 #include "catalog/dataset_replication.h"
-#include "metadata/metadata_store.h"
+#include "coordinator/storage/catalog_history.h"
 
 namespace tercet {
 
@@ -27,8 +26,9 @@ class ScopedUnlock {
 // change until it is durable. All methods need `mutex` to be held.
 class CatalogLog {
  public:
-  // Loads the catalog. Calls `on_durable`, with `mutex` held, whenever the durable stream changes.
-  CatalogLog(MetadataStore& store, std::mutex& mutex, GroupObserver observer, std::function<void()> on_durable);
+  // Loads what `history` lacks. Calls `on_durable`, with `mutex` held, whenever the durable stream changes.
+  CatalogLog(MetadataStore& store, std::mutex& mutex, GroupObserver observer, std::function<void()> on_durable,
+             CatalogHistory history = {});
 
   const DatasetCatalog& get_catalog() const { return catalog_; }
   void append_change(const CatalogChange& change);
@@ -43,7 +43,7 @@ class CatalogLog {
   void replace_catalog(Lock& lock, DatasetCatalog catalog);
 
  private:
-  void load_history();
+  void adopt_history(CatalogHistory history);
   bool is_checkpoint_due() const;
   void write_checkpoint(Lock& lock, bool is_replacement);
   void run_write_loop(const std::stop_token& stop_token);
