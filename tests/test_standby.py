@@ -6,7 +6,7 @@ from faults.injection import stop_process
 from support.cluster import wait_until
 from support.etcd import MEMBER_IDS
 from support.http_api import send_request
-from support.storage import assert_dataset_equals, generate_rows, ingest_rows
+from support.storage import assert_dataset_equals, configure_storage, generate_rows, ingest_rows
 
 
 def wait_for_standbys(cluster):
@@ -43,14 +43,16 @@ def test_a_takeover_reads_only_the_newest_changes(start_cluster):
     assert_dataset_equals(cluster, "events", tables)
 
 
-def test_a_standby_does_not_hide_a_rollback_of_etcd(start_cluster):
+def test_a_standby_discards_a_change_that_etcd_has_lost(start_cluster):
+    """Otherwise its next change would not continue the history in etcd, which no later leader could load."""
     cluster = start_cluster(coordinator_count=3)
-    tables = [generate_rows(1000, seed) for seed in range(2)]
-    ingest_rows(cluster, "events", tables[0])
-    cluster.stop_cluster()
+    configure_storage(cluster, quarantine_seconds=11)
+    cluster.set_failpoint("commit_record.before_write", "error")  # So no worker reveals the rollback.
+    for member_id in MEMBER_IDS:
+        stop_process(cluster, member_id)
     backups = {member_id: cluster.copy_data_directory(member_id) for member_id in MEMBER_IDS}
     cluster.run_command("cluster", "up")
-    ingest_rows(cluster, "events", tables[1])
+    configure_storage(cluster, quarantine_seconds=22)
     wait_for_standbys(cluster)
     leader_id = cluster.wait_for_leader()
     for member_id, backup_directory in backups.items():
@@ -59,6 +61,9 @@ def test_a_standby_does_not_hide_a_rollback_of_etcd(start_cluster):
     cluster.kill_process(leader_id)
     for member_id in MEMBER_IDS:
         cluster.start_process(member_id)
-    wait_until(lambda: cluster.get_status()["refusal"], "the new leader refuses to serve")
-    cluster.run_command("cluster", "recover")
-    assert_dataset_equals(cluster, "events", tables)
+    cluster.clear_failpoints()
+    assert cluster.run_json("storage", "status")["settings"]["quarantine_seconds"] == 11
+    ingest_rows(cluster, "events", table := generate_rows(1000, seed=1))
+    cluster.stop_cluster()
+    cluster.run_command("cluster", "up")
+    assert_dataset_equals(cluster, "events", [table])

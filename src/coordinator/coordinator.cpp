@@ -8,6 +8,7 @@
 #include "coordinator/control_view.h"
 #include "coordinator/isolation_detector.h"
 #include "coordinator/status_routes.h"
+#include "coordinator/storage/catalog_history.h"
 #include "coordinator/storage_service.h"
 
 namespace tercet {
@@ -35,6 +36,7 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   add_standby_routes(http_server, leader_batches);
   ControlView control_view(config, rpc_server, http_server);
 
+  CatalogFollower follower(config);
   IsolationDetector detector(rpc_server);
   MetadataStore store(config, restart_process, [&](uint64_t epoch) { return detector.is_leader_isolated(epoch); });
   control_view.set_leader_epoch(store.get_epoch());
@@ -43,7 +45,7 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   add_api_fence(http_server, store, membership, config);
   store.seal_old_entries();
   evaluate_failpoint("leader.before_load");
-  StorageService storage(config, store, membership, rpc_server, http_server);
+  StorageService storage(config, store, membership, rpc_server, http_server, follower.take_history());
   Scheduler scheduler(sessions, membership, storage);
   const LeaderServices services{
       store, membership, storage, scheduler, !config.credentials.certificate_path.empty(), config.rates};

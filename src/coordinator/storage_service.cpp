@@ -23,9 +23,9 @@ constexpr Duration kConfirmationTimeout = 20s;
 // Each part depends only on those above it.
 struct StorageService::State {
   State(const ProcessConfig& config, MetadataStore& store, Membership& membership, RpcServer& rpc_server,
-        HttpServer& http_server)
+        HttpServer& http_server, CatalogHistory history)
       : default_repair_rate(get_default_repair_rate(config.rates)),
-        catalog(config, store, replicas),
+        catalog(config, store, replicas, std::move(history)),
         placement(config, catalog, replicas, membership),
         uploads(catalog),
         planner(replicas),
@@ -102,8 +102,8 @@ void StorageService::State::run_scheduling_loop(const std::stop_token& stop_toke
 }
 
 StorageService::StorageService(const ProcessConfig& config, MetadataStore& store, Membership& membership,
-                               RpcServer& rpc_server, HttpServer& http_server)
-    : state_(std::make_unique<State>(config, store, membership, rpc_server, http_server)) {}
+                               RpcServer& rpc_server, HttpServer& http_server, CatalogHistory history)
+    : state_(std::make_unique<State>(config, store, membership, rpc_server, http_server, std::move(history))) {}
 
 StorageService::~StorageService() = default;
 

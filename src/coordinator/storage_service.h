@@ -8,13 +8,15 @@
 
 namespace tercet {
 
+struct CatalogHistory;
+
 // The leader's durable side: datasets, ingest, placement, repair, retention and stored job output. It registers its
 // own RPC methods and HTTP routes. Thread-safe, and never calls back into its caller.
 class StorageService {
  public:
   // Loads the catalog. No file is deleted before start_collection.
   StorageService(const ProcessConfig& config, MetadataStore& store, Membership& membership, RpcServer& rpc_server,
-                 HttpServer& http_server);
+                 HttpServer& http_server, CatalogHistory history);
   ~StorageService();
 
   // Pins one dataset as of `sequence`, which a hold or another pin of that dataset must have kept readable. Returns

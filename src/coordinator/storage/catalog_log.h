@@ -28,7 +28,7 @@ class CatalogLog {
  public:
   // Loads what `history` lacks. Calls `on_durable`, with `mutex` held, whenever the durable stream changes.
   CatalogLog(MetadataStore& store, std::mutex& mutex, GroupObserver observer, std::function<void()> on_durable,
-             CatalogHistory history = {});
+             CatalogHistory history);
 
   const DatasetCatalog& get_catalog() const { return catalog_; }
   void append_change(const CatalogChange& change);

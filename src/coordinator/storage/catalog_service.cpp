@@ -13,11 +13,14 @@ constexpr uint64_t kSeedLimit = uint64_t{1} << 53;  // Every JSON reader keeps a
 
 }  // namespace
 
-CatalogService::CatalogService(const ProcessConfig& config, MetadataStore& store, ReplicaMap& replicas)
+CatalogService::CatalogService(const ProcessConfig& config, MetadataStore& store, ReplicaMap& replicas,
+                               CatalogHistory history)
     : replicas_(replicas),
       configured_worker_count_(config.workers.size()),
       position_file_(config.data_directory),
-      log_(store, mutex_, std::bind_front(&ReplicaMap::set_reference, &replicas), [this] { notify_record_listener(); }),
+      log_(
+          store, mutex_, std::bind_front(&ReplicaMap::set_reference, &replicas), [this] { notify_record_listener(); },
+          std::move(history)),
       continuity_(config, store, [this] {
         const Lock lock(mutex_);
         return is_serving();

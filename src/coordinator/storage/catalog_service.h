@@ -18,7 +18,7 @@ inline constexpr Duration kRequestWaitTime = 1500ms;
 class CatalogService {
  public:
   // Loads the catalog and starts this leader's term.
-  CatalogService(const ProcessConfig& config, MetadataStore& store, ReplicaMap& replicas);
+  CatalogService(const ProcessConfig& config, MetadataStore& store, ReplicaMap& replicas, CatalogHistory history);
 
   Lock acquire_lock() { return Lock(mutex_); }
   // Returns the lock once enough workers have confirmed the history. Throws as check_serving, or kUnavailable.
