@@ -3,6 +3,7 @@
 import shutil
 import time
 
+import pytest
 from support.cluster import wait_until
 from support.data import generate_flows, generate_links
 from support.failpoint_gate import FailpointGate
@@ -68,3 +69,18 @@ def test_restarts_do_not_reset_the_retry_charge(start_cluster):
 
     wait_until(lambda: cluster.run_json("job", "show", "restarted.0")["state"] == "aborted", "the job aborts", 30)
     assert "repeated its full shuffle" in cluster.run_json("job", "show", "restarted.0")["error"]
+
+
+@pytest.mark.parametrize("is_streaming", [False, True])
+def test_a_failover_just_before_the_outcome_is_stored_costs_no_round(start_cluster, is_streaming):
+    cluster = start_cluster()
+    cluster.ingest_table("flows", generate_flows(100_000), FLOW_SCHEMA)
+    job = {"name": "sorted", "kind": "sort", "dataset": "flows", "key": ["bytes"], "rounds": 2}
+    cluster.set_failpoint("round.after_barrier", "sleep 300")  # The ledger gets a checkpoint of the whole shuffle.
+    failpoint_path = cluster.set_failpoint("job.before_store_outcome", "once sleep 60000")
+    process = cluster.start_batch([job], cluster.create_path() if is_streaming else None)
+    cluster.wait_for_failpoint(failpoint_path)
+    cluster.kill_process("coordinator-0")
+    cluster.start_process("coordinator-0")
+    (report,) = cluster.finish_batch(process)["jobs"]
+    assert (report["rounds"]["used"], report["result"]["record_count"]) == (2, 100_000)

@@ -122,8 +122,7 @@ std::string format_batch(const Json& batch, bool is_filtered) {
                                 format_result_value(job["rounds"]["budget"])),
                     format_byte_size(sent_bytes), std::format("{:.60}", summarize_result(job))});
   }
-  const std::string text =
-      format_table(rows) + format_errors(batch["jobs"]) + format_slow_machines(batch["slow_machines"]);
+  std::string text = format_table(rows) + format_errors(batch["jobs"]) + format_slow_machines(batch["slow_machines"]);
   if (is_filtered) return text;
   return std::format("{}{} of {} jobs succeeded in {}\n", text, succeeded_count, batch["jobs"].size(),
                      format_seconds(batch["elapsed_seconds"]));

@@ -147,7 +147,7 @@ void run_batch(CommandContext& context, Json request, RunOptions options) {
   for (const std::string& warning : options.warnings) print_warning(warning);
   if (options.is_detached) return context.print_result(batch, options.batch_id + '\n');
   if (batch["is_finished"] == false && !context.is_json) std::println(stderr, "Running batch {}", options.batch_id);
-  follow_batch(context, std::move(batch), has_export ? std::move(options.output) : ExportOptions());
+  follow_batch(context, std::move(batch), has_export ? options.output : ExportOptions());
 }
 
 void follow_batch(CommandContext& context, Json batch, const ExportOptions& output) {

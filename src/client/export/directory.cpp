@@ -261,9 +261,11 @@ bool ExportDirectory::try_exchange_directory() const {
 }
 
 void ExportDirectory::replace_files_in_place(const std::set<uint32_t>& indexes) const {
-  File::create_file(directory_ / kIncompleteMarkerName, 0666);
   // The manifest of this same export stays true while its missing parts are added.
-  if (!has_own_manifest(directory_)) remove_manifest(directory_);
+  if (!has_own_manifest(directory_)) {
+    remove_manifest(directory_);
+    File::create_file(directory_ / kIncompleteMarkerName, 0666);
+  }
   const std::set<std::string> names = list_part_names(indexes);
   remove_parts_except(directory_, names);
   for (const std::string& name : names) {

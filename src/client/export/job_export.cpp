@@ -1,6 +1,6 @@
 #include "client/export/job_export.h"
 
-#include <spdlog/spdlog.h>
+#include <print>
 
 #include "base/failpoint.h"
 #include "base/hash.h"
@@ -12,6 +12,16 @@ namespace {
 constexpr Duration kStallTimeout = 60s;
 // Six digits keep the order of names equal to the order of indexes.
 constexpr size_t kMaxPartCount = 1'000'000;
+
+// A failed clean-up must not hide the error that caused it.
+void try_clean_up(const std::function<void()>& clean_up) {
+  try {
+    clean_up();
+  } catch (const std::exception& exception) {
+    std::println(stderr, "tercet: warning: cannot remove an unfinished export: {:?}",
+                 std::string_view(exception.what()));
+  }
+}
 
 // Returns, for each part that a site has, the index of the first such site.
 std::map<uint32_t, size_t> locate_parts(const std::vector<DirectorySite>& sites) {
@@ -179,23 +189,22 @@ Json JobExport::publish_manifest(const PartListing& job, Duration timeout) {
 void JobExport::discard_parts(bool withdraws) {
   stop_source_.request_stop();
   if (is_publishing()) publication_.wait();
-  const ExportDirectoryRequest request{
-      .target = target_, .action = withdraws ? DirectoryAction::kWithdraw : DirectoryAction::kRemoveStaging};
-  try {
-    if (!lock_ && !(withdraws && ExportDirectory(target_).has_own_files())) return;
-    if (!lock_) lock_.emplace(target_.directory);
+  const auto remove_files = [&](const DirectorySite& site) {
     // Each site is tried alone, so that one which fails does not keep the others' manifests.
-    for (const DirectorySite& site : dispatcher_.list_sites(target_, DirectoryAction::kListPublishedParts)) {
-      try {
-        dispatcher_.apply_actions({&site, 1}, [&](const DirectorySite&) { return request; });
-      } catch (const std::exception& exception) {
-        spdlog::warn("export_not_removed machine={} error={:?}", site.machine, std::string_view(exception.what()));
-      }
-    }
-  } catch (const std::exception& exception) {
-    spdlog::warn("export_not_removed directory={:?} error={:?}", target_.directory, std::string_view(exception.what()));
-    if (lock_) ExportDirectory(target_).remove_staging();
-  }
+    try_clean_up([&] {
+      dispatcher_.apply_actions({&site, 1}, [&](const DirectorySite&) {
+        return ExportDirectoryRequest{target_,
+                                      withdraws ? DirectoryAction::kWithdraw : DirectoryAction::kRemoveStaging};
+      });
+    });
+  };
+  try_clean_up([&] {
+    if (!lock_ && withdraws && ExportDirectory(target_).has_own_files()) lock_.emplace(target_.directory);
+    if (!lock_) return;
+    remove_files({});
+    const std::vector<DirectorySite> sites = dispatcher_.list_sites(target_, DirectoryAction::kListPublishedParts);
+    std::ranges::for_each(std::span(sites).subspan(1), remove_files);
+  });
 }
 
 }  // namespace tercet

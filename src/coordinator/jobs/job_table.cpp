@@ -43,16 +43,20 @@ JobTable::JobTable(BatchSubmission submission, const std::vector<JobRecord>& end
   }
 }
 
-JobEntry& JobTable::get_job(JobIndex index) {
+JobEntry* JobTable::find_job(JobIndex index) {
   const auto entry = jobs_.find(index);
-  if (entry == jobs_.end())
-    throw_error(ErrorCode::kNotFound, "job {} does not exist", get_job_id(submission_.id, index));
-  return entry->second;
+  return entry == jobs_.end() ? nullptr : &entry->second;
+}
+
+JobEntry& JobTable::get_job(JobIndex index) {
+  JobEntry* job = find_job(index);
+  if (job == nullptr) throw_error(ErrorCode::kNotFound, "job {} does not exist", get_job_id(submission_.id, index));
+  return *job;
 }
 
 JobEntry* JobTable::find_active_job(JobIndex index) {
-  const auto entry = jobs_.find(index);
-  return entry == jobs_.end() || entry->second.lifecycle.has_outcome() ? nullptr : &entry->second;
+  JobEntry* job = find_job(index);
+  return job == nullptr || job->lifecycle.has_outcome() ? nullptr : job;
 }
 
 bool JobTable::wait_until(const std::function<bool()>& is_done, Clock::time_point deadline) const {

@@ -46,7 +46,9 @@ class JobTable {
   auto list_jobs() { return std::views::values(jobs_); }
   // Throws kNotFound.
   JobEntry& get_job(JobIndex index);
-  // Returns nullptr if the job has an outcome, or is not part of this repair.
+  // Returns nullptr if the job is not part of this repair.
+  JobEntry* find_job(JobIndex index);
+  // Also returns nullptr if the job has an outcome.
   JobEntry* find_active_job(JobIndex index);
 
   // Returns whether `is_done` became true before `deadline`. It runs under the lock, which the caller must not hold.

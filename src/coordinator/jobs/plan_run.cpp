@@ -62,8 +62,8 @@ void PlanRun::run_plan() {
 
 bool PlanRun::have_all_jobs_ended() {
   return std::ranges::all_of(plan_.jobs, [&](JobIndex index) {
-    return (submission_.repair && !submission_.repair->jobs.contains(index)) ||
-           table_->get_job(index).lifecycle.has_ended();
+    const JobEntry* job = table_->find_job(index);
+    return job == nullptr || job->lifecycle.has_ended();
   });
 }
 
@@ -77,9 +77,15 @@ bool PlanRun::is_stage_needed(const RoundStage& stage) {
 void PlanRun::check_stages() {
   const auto lock = table_->lock_jobs();
   if (have_all_jobs_ended()) return;
+  // Until a success is durable, a new leader needs the stage's attempts, or it would repeat and charge the shuffle.
+  const auto is_success_pending = [&](JobIndex index) {
+    const JobEntry* job = table_->find_job(index);
+    return job != nullptr && job->lifecycle.has_succeeded() && !job->lifecycle.has_ended();
+  };
   for (const auto& [id, stage] : stages_) {
     if (stage->get_status().is_cancelled) continue;
-    if (!is_stage_needed(*stage)) scheduler_.cancel_stage(id_, id);
+    if (!is_stage_needed(*stage) && std::ranges::none_of(stage->get_jobs(), is_success_pending))
+      scheduler_.cancel_stage(id_, id);
     stage->poll_status(scheduler_);
     const std::optional<StageFailure>& failure = stage->get_status().failure;
     if (!failure) continue;
