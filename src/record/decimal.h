@@ -4,10 +4,24 @@
 #include <charconv>
 #include <cstdint>
 #include <cstring>
+#include <optional>
+#include <string_view>
 
 namespace tercet {
 
 inline constexpr size_t kMaxDecimalSize = 20;
+
+// Returns nothing unless `text` is 1 to 19 digits. So few cannot overflow, which from_chars tests after each one.
+constexpr std::optional<uint64_t> parse_short_decimal(std::string_view text) {
+  if (text.empty() || text.size() >= kMaxDecimalSize) return std::nullopt;
+  uint64_t value = 0;
+  for (const char character : text) {
+    const auto digit = static_cast<uint8_t>(character - '0');
+    if (digit >= 10) return std::nullopt;
+    value = 10 * value + digit;
+  }
+  return value;
+}
 
 // Writes `value` to `output`, which has room for kMaxDecimalSize characters, and returns the end. Unlike to_chars, it
 // does not branch on the length of a value below 10^8.

@@ -21,17 +21,9 @@ using enum TypeKind;
 template <class Number>
 bool parse_number(std::string_view text, Number& value) {
   if constexpr (std::is_unsigned_v<Number>) {
-    // So few digits cannot overflow, which from_chars tests after each one.
-    if (!text.empty() && text.size() <= std::numeric_limits<uint64_t>::digits10 && text[0] != '+') {
-      uint64_t sum = 0;
-      bool has_only_digits = true;
-      for (const char character : text) {
-        const auto digit = static_cast<uint8_t>(character - '0');
-        has_only_digits &= digit < 10;
-        sum = 10 * sum + digit;
-      }
-      value = static_cast<Number>(sum);
-      return has_only_digits && value == sum;
+    if (const auto number = parse_short_decimal(text)) {
+      value = static_cast<Number>(*number);
+      return value == number;
     }
   }
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);

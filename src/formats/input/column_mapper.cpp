@@ -7,6 +7,7 @@
 #include "formats/input/arrow_column.h"
 #include "formats/input/arrow_text.h"
 #include "formats/input/mapper.h"
+#include "record/decimal.h"
 #include "record/digit_scanner.h"
 #include "record/protocol_names.h"
 #include "record/value.h"
@@ -203,15 +204,22 @@ class ColumnMapper final : public RecordMapper {
       }
       const auto texts = batch.get_texts(*source.field_index);
       const bool removes_guards = removes_formula_guards_ && source.type.kind == TypeKind::kString;
+      const bool is_unsigned = source.type.is_unsigned();
+      const Word maximum = ~Word{0} >> (64 - source.type.get_word_bit_count(0));
       for (const size_t end = failure.row; row < end; ++row) {
         std::string_view text = texts[row];
-        if (removes_guards && has_formula_guard(text)) text.remove_prefix(1);
-        if (source.type.kind <= TypeKind::kF64) check_number_is_kept(source.type, text);
-        if (source.is_protocol && !std::ranges::all_of(text, is_digit)) [[unlikely]] {
-          if (const auto number = find_protocol_number(trim_spaces(text))) {
+        if (is_unsigned) {
+          const auto number = parse_short_decimal(text);
+          if (number && *number <= maximum && (text[0] != '0' || text.size() == 1)) [[likely]] {
             words[row - begin] = *number;
             continue;
           }
+        }
+        if (removes_guards && has_formula_guard(text)) text.remove_prefix(1);
+        if (source.type.kind <= TypeKind::kF64) check_number_is_kept(source.type, text);
+        if (const auto number = source.is_protocol ? find_protocol_number(trim_spaces(text)) : std::nullopt) {
+          words[row - begin] = *number;
+          continue;
         }
         parser.parse_field(source.type, text, words + row - begin, stride);
       }
