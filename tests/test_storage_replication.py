@@ -1,5 +1,7 @@
 """Repair, scrubbing, orphan collection and rebalancing."""
 
+import time
+
 import pytest
 from support.cluster import wait_until
 from support.storage import (
@@ -31,6 +33,17 @@ def test_dead_worker_is_repaired_and_trimmed_on_return(start_cluster):
     cluster.start_process("worker-3")
     wait_for_copies(cluster, 3)
     assert_dataset_equals(cluster, "t", [table])
+
+
+def test_repair_keeps_to_its_rate(start_cluster):
+    cluster = start_cluster()
+    ingest_rows(cluster, "t", generate_rows(100_000, seed=1))
+    wait_for_copies(cluster, 3)
+    configure_storage(cluster, repair_bytes_per_second=measure_stored_bytes(cluster, "worker-0") // 3)
+    start_time = time.monotonic()
+    restart_worker(cluster, "worker-0")
+    wait_for_copies(cluster, 3)
+    assert time.monotonic() - start_time > 2.9
 
 
 def test_empty_and_old_disks_are_reconciled(start_cluster):

@@ -17,6 +17,14 @@ void report_shard(const IndexShard& shard, bool is_referenced, const GroupObserv
   observer(make_single_segment_group(shard.file.info), is_referenced ? shard.file.placement : GroupPlacement{});
 }
 
+void release_forgotten_shards(IngestHistory& ingests, const GroupObserver& observer) {
+  for (IndexShard& shard : ingests.shards) {
+    if (shard.last_ordinal >= ingests.forgotten_count) continue;
+    report_shard(shard, false, observer);
+    shard = {.layout = {.first_hash = shard.layout.first_hash, .last_hash = shard.layout.last_hash}};
+  }
+}
+
 // Starts a partition whenever the last one holds 1/16 of the records.
 void add_summary(std::vector<SummaryPartition>& summaries, const CommitIngest& change, uint64_t sequence) {
   if (change.ingest.record_count == 0) return;
@@ -108,6 +116,7 @@ void IngestHistory::flush_buffer(const FlushIngestIndex& change, const GroupObse
   report_shard(*old_shard, false, observer);
   for (const IndexShard& shard : change.shards) report_shard(shard, true, observer);
   shards.insert_range(shards.erase(old_shard), change.shards);
+  release_forgotten_shards(*this, observer);
 }
 
 uint64_t IngestHistory::count_expired_ingests(const StorageSettings& settings, int64_t time, uint64_t slack) const {
@@ -125,11 +134,7 @@ void IngestHistory::forget_ingests(uint64_t count, const GroupObserver& observer
   std::erase_if(buffer, [&](const auto& entry) { return entry.first.ordinal < count; });
   const uint64_t recent_count = std::min<uint64_t>(recent_ingests.size(), ingest_count - count);
   recent_ingests.erase(recent_ingests.begin(), recent_ingests.end() - static_cast<ptrdiff_t>(recent_count));
-  for (IndexShard& shard : shards) {
-    if (shard.last_ordinal >= count) continue;
-    report_shard(shard, false, observer);
-    shard = {.layout = {.first_hash = shard.layout.first_hash, .last_hash = shard.layout.last_hash}};
-  }
+  release_forgotten_shards(*this, observer);
 }
 
 const IndexShard& IngestHistory::get_shard(uint64_t hash) const {

@@ -70,12 +70,13 @@ void describe_dataset(CommandContext& context, const DatasetArguments& arguments
 }
 
 // A removal frees no disk space while a batch holds an earlier snapshot.
-void print_snapshot_holders(CommandContext& context, uint64_t sequence) {
+void print_snapshot_holders(CommandContext& context, const std::string& dataset, uint64_t sequence) {
   const Json response = context.get_cluster().call_api("GET", "/v1/batches?limit=1000");
   std::vector<std::string> batch_ids;
   for (const Json& batch : response.at("batches")) {
-    if (batch.at("holds_snapshot") == true && batch.at("sequence") < sequence)
+    if (std::ranges::contains(batch.at("held_datasets"), Json(dataset)) && batch.at("sequence") < sequence) {
       batch_ids.push_back(batch.at("batch_id"));
+    }
   }
   if (batch_ids.empty()) return;
   std::println(
@@ -96,7 +97,7 @@ void run_operation(CommandContext& context, const std::string& name, std::string
   }
   progress.erase_line();
   result.erase("is_finished");
-  if (result.at("removed_record_count") != 0) print_snapshot_holders(context, result.at("sequence"));
+  if (result.at("removed_record_count") != 0) print_snapshot_holders(context, name, result.at("sequence"));
   context.print_result(result, std::format("Removed {} records from {} at sequence {}\n",
                                            result.at("removed_record_count").get<uint64_t>(),
                                            escape_control_characters(name), result.at("sequence").get<uint64_t>()));

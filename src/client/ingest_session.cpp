@@ -9,7 +9,6 @@
 #include "record/checksum.h"
 #include "record/codec.h"
 #include "record/value.h"
-#include "rpc/http.h"
 #include "storage/block_packer.h"
 
 namespace tercet {
@@ -19,15 +18,18 @@ namespace {
 constexpr size_t kOpenSegmentBytes = 256 * kMiB;
 constexpr size_t kMaxSegmentBytes = 64 * kMiB;
 constexpr int64_t kDayMilliseconds = 86'400'000;
+constexpr size_t kTimeSampleCount = 15;
 constexpr size_t kMaxLateRowDivisor = 4;
 
 // Returns the start of the day of most rows, if a few rows are from earlier days, as late retractions are.
 std::optional<Word> find_late_time_limit(std::span<const Word> times) {
-  std::array samples{times[times.size() / 4], times[times.size() / 2], times[times.size() * 3 / 4]};
+  std::array<Word, kTimeSampleCount> samples{};
+  for (size_t index = 0; index < samples.size(); ++index) samples[index] = times[index * times.size() / samples.size()];
   std::ranges::sort(samples);
+  const Word median = samples[samples.size() / 2];
   const auto time_of_day =
-      static_cast<Word>((decode_i64(samples[1]) % kDayMilliseconds + kDayMilliseconds) % kDayMilliseconds);
-  const Word limit = samples[1] - std::min(samples[1], time_of_day);
+      static_cast<Word>((decode_i64(median) % kDayMilliseconds + kDayMilliseconds) % kDayMilliseconds);
+  const Word limit = median - std::min(median, time_of_day);
   const auto late_count = static_cast<size_t>(std::ranges::count_if(times, [&](Word time) { return time < limit; }));
   return late_count > 0 && late_count <= times.size() / kMaxLateRowDivisor ? std::optional(limit) : std::nullopt;
 }
@@ -72,7 +74,9 @@ struct IngestSession::State {
   // Late rows get segments of their own, or every segment would span many days, which defeats pruning and expiry.
   void pack_block(Encoder& encoder, BlockView& block) {
     const std::span times(block.get_words(filter.time_word), block.get_row_count());
-    const std::optional<Word> limit = has_time_word ? find_late_time_limit(times) : std::nullopt;
+    // A second file would double the cost of a tiny ingest, which compaction rewrites anyway.
+    const bool may_split = has_time_word && encoder.input_record_count >= kMaxBlockRowCount;
+    const std::optional<Word> limit = may_split ? find_late_time_limit(times) : std::nullopt;
     if (!limit) {
       encoder.packer.append_unordered(block);
       return;
@@ -133,15 +137,6 @@ struct IngestSession::State {
   std::map<std::pair<std::thread::id, bool>, Encoder> encoders;  // By thread, and whether for late rows.
   bool is_commit_sent = false;
 };
-
-std::optional<Schema> find_dataset_schema(ClusterClient& cluster, const std::string& dataset) {
-  try {
-    return parse_schema(cluster.call_api("GET", std::format("/v1/datasets/{}/schema", encode_url_component(dataset))));
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound) throw;
-    return std::nullopt;
-  }
-}
 
 std::optional<DatasetDefaults> find_dataset_defaults(ClusterClient& cluster, const std::string& dataset) {
   return call_upload_route(cluster, DescribeDatasetRequest{dataset});

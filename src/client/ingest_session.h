@@ -23,9 +23,6 @@ struct IngestReceipt {
   bool is_restored = false;  // A duplicate whose records had no copy left, and are stored again.
 };
 
-// Returns the schema of `dataset`, if it exists.
-std::optional<Schema> find_dataset_schema(ClusterClient& cluster, const std::string& dataset);
-
 // Returns nullopt if `dataset` does not exist.
 std::optional<DatasetDefaults> find_dataset_defaults(ClusterClient& cluster, const std::string& dataset);
 

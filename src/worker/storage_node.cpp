@@ -268,8 +268,6 @@ StorageNode::StorageNode(const ProcessConfig& config, uint64_t incarnation, size
 
 StorageNode::~StorageNode() = default;
 
-Path StorageNode::get_segment_path(SegmentId id) const { return state_->store.get_segment_path(id); }
-
 std::vector<LocalSegment> StorageNode::resolve_range(const GroupRange& range) const {
   const GroupInfo& group = range.group;
   check_invariant(uint64_t{range.first_member} + range.member_count <= group.member_count,

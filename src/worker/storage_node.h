@@ -16,7 +16,6 @@ class StorageNode {
               RpcClient& client, LeaderConnection& leader);
   ~StorageNode();
 
-  Path get_segment_path(SegmentId id) const;
   // Returns the members of `range` from the group's member list, which it verifies against `range.group`. It may read
   // the disk. Throws kNotFound or kCorrupt, after which the group is to be reported as a bad replica.
   std::vector<LocalSegment> resolve_range(const GroupRange& range) const;

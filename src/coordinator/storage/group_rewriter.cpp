@@ -7,6 +7,7 @@
 namespace tercet {
 namespace {
 
+constexpr Duration kProgressTimeout = 60s;
 constexpr size_t kRunningStepsPerWorker = 4;
 constexpr Duration kPollInterval = 10ms;
 constexpr size_t kStepsPerPollInterval = 500;
@@ -18,11 +19,10 @@ constexpr Duration kSecondCopyTimeout = 5s;
 }  // namespace
 
 GroupRewriter::GroupRewriter(const RewriteServices& services, Lock& lock, std::stop_token stop_token,
-                             const Dataset& dataset, Duration timeout)
+                             const Dataset& dataset)
     : services_(services),
       lock_(lock),
       stop_token_(std::move(stop_token)),
-      timeout_(timeout),
       word_count_(dataset.schema.get_word_count()),
       time_word_(find_time_word(dataset.schema).value_or(0)),
       replica_count_(dataset.replica_count) {
@@ -233,13 +233,12 @@ bool GroupRewriter::advance_steps() {
     ++running_count;
   }
   if (is_complete) return true;
-  if (Clock::now() - progress_time_ > timeout_) {
+  if (Clock::now() - progress_time_ > kProgressTimeout) {
     throw_error(ErrorCode::kIo, "cannot rewrite the dataset's segments, so it is unchanged: {}", last_error_);
   }
-  lock_.unlock();
+  const ScopedUnlock unlock(lock_);
   const bool is_stopped =
       !sleep_unless_stopped(kPollInterval * (1 + steps_.size() / kStepsPerPollInterval), stop_token_);
-  lock_.lock();
   if (is_stopped) throw Error(ErrorCode::kCancelled, "the rewrite was cancelled");
   return false;
 }

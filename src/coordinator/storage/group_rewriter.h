@@ -21,9 +21,7 @@ struct RewriteServices {
 // this object exists. All methods need the catalog's lock.
 class GroupRewriter {
  public:
-  // `timeout` is how long no step may finish.
-  GroupRewriter(const RewriteServices& services, Lock& lock, std::stop_token stop_token, const Dataset& dataset,
-                Duration timeout = 60s);
+  GroupRewriter(const RewriteServices& services, Lock& lock, std::stop_token stop_token, const Dataset& dataset);
   GroupRewriter(const GroupRewriter&) = delete;
 
   // The next five methods only queue their steps.
@@ -39,7 +37,7 @@ class GroupRewriter {
   void import_part(const SegmentInfo& part, std::optional<Word> inserted_time);
 
   // Returns true, without releasing the lock, if every step has finished and every new group is durable now.
-  // Otherwise it starts or repeats steps, and releases the lock for a moment. Throws after the timeout.
+  // Otherwise it starts or repeats steps, and releases the lock for a moment. Throws after a minute without progress.
   bool advance_steps();
   // Appends the replaced and the new groups to `change`. Valid right after advance_steps has returned true.
   void describe_change(ReplaceGroups& change) const;
@@ -74,7 +72,6 @@ class GroupRewriter {
   RewriteServices services_;
   Lock& lock_;
   std::stop_token stop_token_;
-  Duration timeout_;
   uint32_t word_count_;
   uint32_t time_word_;
   uint32_t replica_count_;

@@ -116,15 +116,16 @@ bool StorageRoutes::wait_until_recorder_replaced(Lock& lock, WorkerId id) {
 
 Json StorageRoutes::drain_worker(WorkerId id) {
   Lock lock = catalog_.lock_for_serving();
-  std::set<std::string> remaining_machines;
-  for (const WorkerInfo& info : membership_.list_workers()) {
-    if (info.description.id != id && !info.is_draining) remaining_machines.insert(info.description.machine);
+  placement_.refresh_workers();
+  std::set<uint32_t> remaining_domains;
+  for (const auto& [other_id, other] : replicas_.get_workers()) {
+    if (other_id != id && other.is_member && !other.info.is_draining) remaining_domains.insert(other.domain);
   }
   const std::optional<WorkerInfo> info = membership_.find_worker(id);
   if (!info) throw_error(ErrorCode::kNotFound, "worker {} is not a member", id);
-  if (remaining_machines.size() < kAcknowledgedCopyCount) {
-    throw_error(ErrorCode::kConflict, "without worker {}, fewer than {} machines would remain", id,
-                kAcknowledgedCopyCount);
+  if (remaining_domains.size() < kAcknowledgedCopyCount) {
+    throw_error(ErrorCode::kConflict, "without worker {}, fewer than {} {} would remain", id, kAcknowledgedCopyCount,
+                info->description.rack.empty() ? "machines" : "racks");
   }
   lock.unlock();
   if (!info->is_draining) membership_.set_draining(id, true);

@@ -1,0 +1,53 @@
+#include <gmock/gmock.h>
+
+#include "catalog/dataset_catalog.h"
+
+namespace tercet {
+namespace {
+
+template <class T>
+constexpr bool kIsVariant = false;
+template <class... Alternatives>
+constexpr bool kIsVariant<std::variant<Alternatives...>> = true;
+
+template <class T>
+std::string describe_layout();
+
+template <template <class...> class List, class... Elements>
+std::string describe_elements(const List<Elements...>& /*list*/) {
+  return (describe_layout<std::remove_cvref_t<Elements>>() + ...);
+}
+
+// Returns the nesting and the sizes of the fields of a message type.
+template <class T>
+std::string describe_layout() {
+  if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T>) {
+    return std::to_string(sizeof(T));
+  } else if constexpr (requires { typename T::value_type; }) {
+    return "[" + describe_layout<typename T::value_type>() + "]";
+  } else if constexpr (kIsVariant<T>) {
+    return "<" + describe_elements(T()) + ">";
+  } else if constexpr (MessageAggregate<T>) {
+    const T value{};
+    return "(" + describe_elements(boost::pfr::structure_tie(value)) + ")";
+  } else {
+    return describe_elements(T());
+  }
+}
+
+// A failure means that stored catalogs would no longer open. See catalog/dataset_catalog.h.
+TEST(StoredFormatTest, LayoutIsThatOfVersion3) {
+  ASSERT_EQ(kCommitRecordVersion, 3);
+  EXPECT_EQ(describe_layout<DatasetCatalog>(),
+            "((88888)[(888)]88(8888888888)([4][4])8([[(44)]]8)8[8][[1](([([1](14))])488[1][4[1]]8[8]88[1][88][((84888"
+            "(88)8)(444)(88)8[(88)]88)][((84888(88)8)(444)(88)8[(88)]88)](8888(88))[(([(88)][[1]][1])888)](8888[(888)"
+            "][([1]8888881)][(88)(8<([1]8888881)(([1]88)[1])>)][((884)((8888)(444))8)]))][[1][((8888)(444))]])");
+  EXPECT_EQ(describe_layout<CatalogChange>(),
+            "<(88)(8)(8)(8)([1]([([1](14))])4([1]8888881)([([1]88)][1][4[1]])([(88)][[1]][1])[((84888(88)8)(444)(88)8"
+            "[(88)]88)])([1][8][((84888(88)8)(444)(88)8[(88)]88)]88[1][(88)(8<([1]8888881)(([1]88)[1])>)])([1])(88[[1"
+            "][8]])([1][((884)((8888)(444))8)]8)([1][((8888)(444))])([1])(8888888888)([4][4])([[(44)]]8)>");
+  EXPECT_EQ(describe_layout<GroupMember>(), "((8888)(88)[(88)])");
+}
+
+}  // namespace
+}  // namespace tercet
