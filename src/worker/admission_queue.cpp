@@ -55,7 +55,13 @@ AdmissionQueue::Entry* AdmissionQueue::find_next_entry() {
   for (Entry& entry : entries_) {
     if (entry.pool == nullptr && (next == nullptr || get_rank(entry) < get_rank(*next))) next = &entry;
   }
-  return next;
+  if (next == nullptr || !next->is_scan || next->is_recovery) return next;
+  // A scan precedes the batch's tasks with parts only if they can then run beside it.
+  const auto displaced_entry = std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return entry.pool == nullptr && entry.has_parts && entry.batch_id == next->batch_id &&
+           entry.priority == next->priority && next->memory_bytes + entry.memory_bytes + entry.part_bytes > task_bytes_;
+  });
+  return displaced_entry == entries_.end() ? next : &*displaced_entry;
 }
 
 std::optional<TaskId> AdmissionQueue::admit_task(Clock::time_point now) {

@@ -29,16 +29,10 @@ ScanEstimate::ScanEstimate(const TaskGraph& graph, const Stage& stage)
                                : compute_upper_median(std::move(rates));
 }
 
-double ScanEstimate::count_remaining_records(const ScheduledTask& task) const {
-  const double record_count = stage_.get_scan_input()->estimate_record_count(task.get_units());
-  return std::max(0.0, record_count - static_cast<double>(task.progress.scanned_record_count));
-}
-
 bool ScanEstimate::is_measured(const ScheduledTask& task) {
   if (task.progress.run_seconds < kMinMeasurementSeconds) return false;
-  if (task.progress.claimed_unit_count <= task.get_units().size()) return true;
-  const double record_count = task.get_first_stage().get_scan_input()->estimate_record_count(task.get_units());
-  return static_cast<double>(task.progress.scanned_record_count) < kMaxMeasuredShare * record_count;
+  if (task.progress.claimed_unit_count != UINT32_MAX) return true;
+  return static_cast<double>(task.progress.scanned_record_count) < kMaxMeasuredShare * task.record_count;
 }
 
 double ScanEstimate::get_worker_rate(WorkerId worker) const {
@@ -52,7 +46,8 @@ double ScanEstimate::get_task_rate(const ScheduledTask& task) const {
 }
 
 double ScanEstimate::estimate_remaining_seconds(const ScheduledTask& task) const {
-  const double scan_seconds = count_remaining_records(task) / get_task_rate(task);
+  const double record_count = task.record_count - static_cast<double>(task.progress.scanned_record_count);
+  const double scan_seconds = std::max(record_count, 0.0) / get_task_rate(task);
   if (task.progress.scanned_record_count > 0) return scan_seconds;
   // A task that has read nothing yet is expected to wait for as long again.
   return scan_seconds + convert_to_seconds(graph_.get_time().now - task.assign_time);

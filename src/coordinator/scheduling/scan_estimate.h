@@ -24,8 +24,6 @@ class ScanEstimate {
   const std::vector<const ScheduledTask*>& get_tasks() const { return tasks_; }
 
  private:
-  double count_remaining_records(const ScheduledTask& task) const;
-
   const TaskGraph& graph_;
   const Stage& stage_;
   std::vector<const ScheduledTask*> tasks_;

@@ -78,10 +78,22 @@ std::vector<const ScheduledPlan*> ScanSharing::list_expected_plans(const SharedS
   return plans;
 }
 
+// Such a round runs first, so that its export starts earlier and its input leaves the memory or the scratch space.
+bool ScanSharing::would_displace(const SharedScan& scan, const Stage& round) const {
+  if (!round.has_parts() || !round.has_pending_units() || !round.has_all_inputs()) return false;
+  if (!round.has_running_attempts() || get_key(round.get_plan()) != get_key(scan.stages[0]->get_plan())) return false;
+  uint64_t memory_bytes = sum_memory_bytes(scan) + round.get_definition().memory_bytes;
+  for (const PartDefinition& part : round.get_definition().parts) {
+    if (part.stored_job_id.empty() && !part.is_export_deferred) memory_bytes += part.expected_bytes;
+  }
+  return memory_bytes > graph_.get_workers().get_task_memory_bytes();
+}
+
 bool ScanSharing::should_hold(const SharedScan& scan, std::span<const Stage* const> active_stages,
                               std::map<SharingKey, TimePoint>& hold_times) const {
   const SharingKey key = get_key(scan.stages[0]->get_plan());
   const std::vector<const ScheduledPlan*> expected_plans = list_expected_plans(scan);
+  if (std::ranges::any_of(active_stages, [&](const Stage* stage) { return would_displace(scan, *stage); })) return true;
   // The next scan starts when the first workers have finished the current one, unless its plans will join.
   for (const Stage* stage : active_stages) {
     if (!is_shareable(*stage) || !stage->has_started() || stage->has_completed()) continue;

@@ -28,6 +28,8 @@ class ScanSharing {
   bool can_join(const SharedScan& scan, const Stage& stage) const;
   // Returns the open plans whose next scan would probably fit beside `scan`.
   std::vector<const ScheduledPlan*> list_expected_plans(const SharedScan& scan) const;
+  // Returns whether `round` is writing parts, and none of its tasks would fit beside `scan`.
+  bool would_displace(const SharedScan& scan, const Stage& round) const;
   bool should_hold(const SharedScan& scan, std::span<const Stage* const> active_stages,
                    std::map<SharingKey, TimePoint>& hold_times) const;
 

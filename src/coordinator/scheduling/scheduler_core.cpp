@@ -63,10 +63,10 @@ std::vector<AddressedCommand> SchedulerCore::run_pass() {
     for (const Stage* stage : stages)
       stage->is_scan() ? rebalance_scan(graph_, *stage) : rebalance_round(graph_, *stage);
   }
-  for (const SharedScan& scan : scan_sharing_.select_scans(stages)) place_scan(graph_, scan);
   for (const Stage* stage : stages) {
     if (!stage->is_scan()) place_round(graph_, *stage);
   }
+  for (const SharedScan& scan : scan_sharing_.select_scans(stages)) place_scan(graph_, scan);
   return graph_.take_commands();
 }
 

@@ -114,10 +114,9 @@ void SpeedMonitor::check_serving_rates(std::span<const Stage* const> active_stag
   std::erase_if(bottleneck_times_, [&](const auto& entry) { return !bottlenecks.contains(entry.first); });
   for (const auto& [worker, sources] : bottlenecks) {
     const double seconds = convert_to_seconds(now - bottleneck_times_.try_emplace(worker, now).first->second);
-    if (seconds < kMinServingEvidenceSeconds) continue;
     if (!workers_.get_worker(worker).slowdown) {
       // Moving outputs helps only while most workers are faster.
-      if (!workers_.can_avoid_another_worker()) continue;
+      if (seconds < kMinServingEvidenceSeconds || !workers_.can_avoid_another_worker()) continue;
       mark_slow(worker, {SlowResource::kLink, serving_rates_.at(worker).bytes_per_second / median_peak});
     }
     workers_.start_quarantine(worker, now);

@@ -18,7 +18,9 @@ ScheduledTask& TaskGraph::add_attempt(const Stage& stage, WorkerId worker, TaskI
   get_mutable(stage).start_attempt(name.id, worker, name.units, time_.unix_ms);
   attempts_[name.id] = {&stage, worker};
   worker_attempts_[worker].insert(name.id);
-  return tasks_.add_attempt(task_id, worker, name.id, stage, time_.now);
+  ScheduledTask& task = tasks_.add_attempt(task_id, worker, name.id, stage, time_.now);
+  if (stage.is_scan()) task.record_count = stage.get_scan_input()->estimate_record_count(name.units);
+  return task;
 }
 
 // Leaves the stage unchanged.
@@ -53,6 +55,9 @@ void TaskGraph::start_task(std::span<const Stage* const> stages, WorkerId worker
 
 void TaskGraph::set_task_units(const ScheduledTask& task, const std::vector<uint32_t>& units) {
   for (const auto& [id, stage] : task.attempts) get_mutable(*stage).set_attempt_units(id, units);
+  if (const auto& input = task.get_first_stage().get_scan_input()) {
+    tasks_.find_task(task.id)->record_count = input->estimate_record_count(units);
+  }
 }
 
 void TaskGraph::add_scan_units(const ScheduledTask& task, std::span<const uint32_t> units) {

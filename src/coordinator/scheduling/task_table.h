@@ -21,6 +21,7 @@ struct ScheduledTask {
   TimePoint assign_time;
   TimePoint advance_time;  // When its progress counter last increased.
   TaskProgress progress;
+  double record_count = 0;          // A scan's estimated input.
   double records_per_second = 0;    // A scan's moving average.
   uint64_t pending_removal_id = 0;  // Of a ScanUpdate that the worker has not answered.
   bool is_recalled = false;

@@ -1,0 +1,77 @@
+#include "simulation/model_exchange.h"
+
+namespace tercet::simulation {
+
+std::shared_ptr<const ModelExchange::Sources> ModelExchange::resolve_sources(
+    const std::shared_ptr<const std::vector<StageInput>>& inputs) {
+  if (inputs == resolved_inputs_) return resolved_sources_;
+  auto sources = std::make_shared<Sources>();
+  for (const OutputSource& source : inputs->at(0).sources) sources->push_back(&outputs_.at(source.attempt_id));
+  resolved_inputs_ = inputs;
+  resolved_sources_ = sources;
+  return sources;
+}
+
+ModelReader::ModelReader(ModelExchange& exchange, const TaskAssignment& task, double input_bytes,
+                         double disk_seconds_per_byte)
+    : exchange_(exchange),
+      stage_(task.inputs->at(0).stage),
+      expected_coverage_(task.inputs->at(0).coverage),
+      bytes_per_record_(input_bytes / static_cast<double>(expected_coverage_.record_count)),
+      disk_seconds_per_byte_(disk_seconds_per_byte) {
+  const std::shared_ptr<const ModelExchange::Sources> sources = exchange.resolve_sources(task.inputs);
+  unread_sources_.resize(sources->size());
+  const auto offset = static_cast<ptrdiff_t>(mix_bits(task.get_id()) % sources->size());
+  std::ranges::rotate_copy(*sources, sources->begin() + offset, unread_sources_.begin());
+}
+
+std::optional<double> ModelReader::try_read_source(const ModelOutput& source, const ServingState& own_machine) {
+  ServingState& machine = *source.machine;
+  if (!machine.is_running || machine.is_partitioned != own_machine.is_partitioned) {
+    progress_.unreachable_sources.push_back(source.id);
+  } else if (!source.exists) {
+    progress_.lost_sources.push_back(source.id);
+  } else if (machine.link_bytes <= 0 || machine.disk_seconds <= 0) {
+    progress_.awaited_source = source.id;
+  } else {
+    const double size = bytes_per_record_ * static_cast<double>(source.coverage.record_count);
+    machine.link_bytes -= size;
+    machine.disk_seconds -= size * disk_seconds_per_byte_;
+    machine.served_bytes += size;
+    coverage_.add_coverage(source.coverage);
+    return size;
+  }
+  return std::nullopt;
+}
+
+double ModelReader::read_sources(const ServingState& own_machine, double max_bytes) {
+  progress_ = {};
+  double read_bytes = 0;
+  for (size_t index = unread_sources_.size(); index > 0 && read_bytes < max_bytes; --index) {
+    const std::optional<double> size = try_read_source(*unread_sources_[index - 1], own_machine);
+    if (!size) continue;
+    read_bytes += *size;
+    unread_sources_[index - 1] = unread_sources_.back();
+    unread_sources_.pop_back();
+  }
+  if (read_bytes >= max_bytes) progress_.awaited_source = 0;
+  return read_bytes;
+}
+
+void ModelReader::replace_source(const SourceReplacement& replacement) {
+  if (replacement.stage != stage_ || std::erase(unread_sources_, &exchange_.get_output(replacement.lost_id)) == 0)
+    return;
+  for (const OutputSource& source : replacement.sources) {
+    unread_sources_.push_back(&exchange_.get_output(source.attempt_id));
+  }
+  progress_ = {};
+}
+
+bool ModelReader::is_finished() const {
+  if (!unread_sources_.empty()) return false;
+  check_invariant(coverage_ == expected_coverage_, "a reader of stage {} covers {} records; expected {}", stage_,
+                  coverage_.record_count, expected_coverage_.record_count);
+  return true;
+}
+
+}  // namespace tercet::simulation

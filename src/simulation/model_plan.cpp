@@ -1,0 +1,124 @@
+#include "simulation/model_plan.h"
+
+#include "base/message.h"
+#include "simulation/model_task.h"
+
+namespace tercet::simulation {
+namespace {
+
+StageDefinition define_stage(StageId id, const StageModel& model, double record_count) {
+  return {.id = id,
+          .parameter_hash = mix_bits(id),
+          .parameters = std::make_shared<Bytes>(encode_message(ModelTask::StageWork{model, record_count})),
+          .memory_bytes = model.memory_bytes,
+          .thread_count = model.thread_count,
+          .is_scan = model.task_count == 0,
+          .block_kind = model.block_kind,
+          .task_parameters = std::vector<Bytes>(model.task_count)};
+}
+
+}  // namespace
+
+ModelPlan::ModelPlan(const PlanModel& model, PlanDefinition definition)
+    : model_(model), definition_(std::move(definition)) {
+  for (const GroupInfo& group : definition_.snapshot->groups) record_count_ += static_cast<double>(group.record_count);
+}
+
+void ModelPlan::attach_leader(TaskGraph& graph) {
+  has_started_ = true;
+  graph.add_plan(definition_);
+  for (size_t index = 0; index < scan_ids_.size(); ++index) add_step(graph, index);
+}
+
+void ModelPlan::add_step(TaskGraph& graph, size_t step_index) {
+  const StepModel& step = model_.steps[step_index];
+  const StageId scan_id = scan_ids_[step_index];
+  graph.add_stage(get_id(), define_stage(scan_id, step.scan, record_count_));
+  StageId id = scan_id;
+  for (const StageModel& round : step.rounds) {
+    StageDefinition definition = define_stage(++id, round, record_count_);
+    definition.inputs = {scan_id};
+    definition.has_stored_reports = step_index < closed_step_count_;
+    if (round.output_bytes > 0) {
+      definition.parts = {{.expected_bytes = static_cast<uint64_t>(round.output_bytes / round.task_count)}};
+    }
+    graph.add_stage(get_id(), std::move(definition));
+    for (const auto& [task_index, worker] : rounds_.try_emplace(id, step_index, &round).first->second.exported_parts) {
+      graph.acknowledge_part(graph.get_stage(get_id(), id), {0, task_index});
+    }
+  }
+  graph.release_stage(graph.get_stage(get_id(), scan_id));
+}
+
+void ModelPlan::apply_exports(TaskGraph& graph) {
+  for (const auto& [attempt, worker] : std::exchange(new_exports_, {})) {
+    rounds_.at(attempt.stage).exported_parts.try_emplace(attempt.units[0], worker);
+    graph.acknowledge_part(graph.get_stage(get_id(), attempt.stage), {0, attempt.units[0]});
+  }
+  // The parts of a published job are not repeated.
+  for (const WorkerId machine : std::exchange(lost_machines_, {})) {
+    for (auto& [id, round] : rounds_) {
+      if (round.step_index < delivered_step_count_) continue;
+      std::erase_if(round.exported_parts, [&](const auto& part) {
+        if (part.second == machine) graph.invalidate_part(graph.get_stage(get_id(), id), {0, part.first}, 0);
+        return part.second == machine;
+      });
+    }
+  }
+}
+
+bool ModelPlan::check_rounds(const TaskGraph& graph, size_t step_index, bool (Stage::*predicate)() const) const {
+  return std::ranges::all_of(rounds_, [&](const auto& entry) {
+    return entry.second.step_index != step_index || (graph.get_stage(get_id(), entry.first).*predicate)();
+  });
+}
+
+void ModelPlan::advance_plan(TaskGraph& graph, SimulationResult& result) {
+  apply_exports(graph);
+  for (const auto& [id, round] : rounds_) {
+    if (const auto& failure = graph.get_stage(get_id(), id).get_retry_policy().get_failure()) {
+      result.failure = failure->message;
+    }
+  }
+  const auto record_event = [&](size_t& step_count, std::string_view event) {
+    result.timeline.push_back(
+        std::format("{:8.1f} s  plan {} step {}: {}", result.seconds, get_id(), step_count, event));
+    ++step_count;
+  };
+  if (scanned_step_count_ < scan_ids_.size() &&
+      (scanned_step_count_ < closed_step_count_ ||
+       graph.get_stage(get_id(), scan_ids_[scanned_step_count_]).has_completed())) {
+    record_event(scanned_step_count_, "scanned");
+  }
+  while (closed_step_count_ < scan_ids_.size() && check_rounds(graph, closed_step_count_, &Stage::has_all_reports)) {
+    ++closed_step_count_;
+  }
+  while (delivered_step_count_ < closed_step_count_ && check_rounds(graph, delivered_step_count_, &Stage::is_settled)) {
+    record_event(delivered_step_count_, "finished");
+  }
+  while (scan_ids_.size() < model_.steps.size() &&
+         scan_ids_.size() <= closed_step_count_ + (model_.steps[scan_ids_.size()].overlaps_previous_step ? 1 : 0)) {
+    scan_ids_.push_back(scan_ids_.size() + rounds_.size());
+    add_step(graph, scan_ids_.size() - 1);
+  }
+  if (closed_step_count_ == model_.steps.size()) graph.close_plan(get_id());
+  if (!is_finished()) return;
+  record_usage(graph, result);
+  graph.remove_plan(get_id());
+}
+
+void ModelPlan::record_usage(const TaskGraph& graph, SimulationResult& result) {
+  for (auto& [id, round] : rounds_) {
+    for (const auto& [job, usage] : graph.get_stage(get_id(), id).get_usage().jobs) {
+      round.transferred_bytes += static_cast<double>(usage.received_bytes - usage.adopted_bytes + usage.retry_bytes);
+    }
+    if (!is_finished()) continue;
+    const double repeated_bytes = std::max(0.0, round.transferred_bytes - round.model->input_bytes);
+    result.shuffled_bytes += round.model->input_bytes;
+    result.repeated_bytes += repeated_bytes;
+    if (round.model->output_bytes == 0) continue;
+    result.max_repeated_share = std::max(result.max_repeated_share, repeated_bytes / round.model->input_bytes);
+  }
+}
+
+}  // namespace tercet::simulation

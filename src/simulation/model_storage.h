@@ -1,0 +1,27 @@
+#pragma once
+
+#include "coordinator/scheduling/replica_directory.h"
+#include "simulation/scenario.h"
+
+namespace tercet::simulation {
+
+// Returns the coverage of a range of a ModelStorage's group. Those of adjacent ranges add up.
+Coverage compute_range_coverage(const GroupRange& range);
+
+// The scenario's datasets, spread over copysets of three racks. Each worker is in about six copysets.
+class ModelStorage final : public ReplicaDirectory {
+ public:
+  explicit ModelStorage(const Scenario& scenario);
+
+  const std::shared_ptr<const DatasetSnapshot>& get_snapshot(size_t index) const { return snapshots_.at(index); }
+  std::vector<std::vector<WorkerId>> list_replicas(std::span<const GroupId> groups) const override;
+  // The model damages no segment and stores no output.
+  void report_bad_replica(GroupId group, WorkerId worker) override;
+  SegmentPlacement place_output_segment(const std::string& job_id, WorkerId writer) override;
+
+ private:
+  std::vector<std::vector<WorkerId>> copysets_;
+  std::vector<std::shared_ptr<const DatasetSnapshot>> snapshots_;
+};
+
+}  // namespace tercet::simulation

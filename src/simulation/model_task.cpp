@@ -1,0 +1,122 @@
+#include "simulation/model_task.h"
+
+#include "base/message.h"
+#include "simulation/model_storage.h"
+
+namespace tercet::simulation {
+namespace {
+
+constexpr double kWorkCountPerCpuSecond = 1e6;
+
+}  // namespace
+
+double compute_disk_seconds(const MachineModel& machine, double size, double extent_bytes) {
+  return size / std::min(machine.disk_bytes_per_second, machine.disk_operations_per_second * extent_bytes);
+}
+
+ModelTask::ModelTask(TaskAssignment assignment, const MachineModel& machine, ModelExchange& exchange)
+    : assignment_(std::move(assignment)), machine_(machine), scan_units_(assignment_.scan_units) {
+  for (const AttemptAssignment& attempt : assignment_.attempts) {
+    works_[attempt.name.id] = decode_message<StageWork>(attempt.stage_parameters.value());
+  }
+  if (assignment_.is_scan()) return;
+  const StageModel& stage = works_.begin()->second.stage;
+  reader_.emplace(exchange, assignment_, stage.input_bytes / stage.task_count,
+                  compute_disk_seconds(machine, 1, stage.extent_bytes));
+}
+
+void ModelTask::use_resources(ResourceAmounts& resources, const ServingState& own_machine) {
+  if (has_ended()) return;
+  if (!reader_) return scan_records(resources);
+  if (is_reading() && resources.link_bytes > 0) {
+    const double size = reader_->read_sources(own_machine, resources.link_bytes);
+    resources.link_bytes -= size;
+    input_bytes_ += size;
+  }
+  if (is_reading()) return;
+  const StageModel& stage = works_.begin()->second.stage;
+  const double remaining_seconds = stage.cpu_seconds / stage.task_count - cpu_seconds_;
+  is_finished_ = remaining_seconds <= resources.cpu_seconds;
+  const double seconds = std::min(remaining_seconds, resources.cpu_seconds);
+  resources.cpu_seconds -= seconds;
+  cpu_seconds_ += seconds;
+}
+
+// The stages of a shared scan add up their computation and output, but the widest one decides what is read.
+void ModelTask::scan_records(ResourceAmounts& resources) {
+  StageModel per_record;
+  for (const auto& [id, work] : works_) {
+    per_record.cpu_seconds += work.stage.cpu_seconds / work.record_count;
+    per_record.input_bytes = std::max(per_record.input_bytes, work.stage.input_bytes / work.record_count);
+    per_record.output_bytes += work.stage.output_bytes / work.record_count;
+    per_record.extent_bytes = std::min(per_record.extent_bytes, work.stage.extent_bytes);
+  }
+  const double disk_seconds = compute_disk_seconds(machine_, per_record.input_bytes, per_record.extent_bytes) +
+                              compute_disk_seconds(machine_, per_record.output_bytes);
+  const double cpu_limit = resources.cpu_seconds / per_record.cpu_seconds;
+  const double disk_limit = resources.disk_seconds / disk_seconds;
+  if (cpu_limit > 0) disk_wait_share_ = std::min(disk_wait_share_, std::max(0.0, 1 - disk_limit / cpu_limit));
+  const double end_count = scanned_record_count_ + std::min(cpu_limit, disk_limit);
+  while (!is_finished_ && static_cast<double>(coverage_.record_count) <= end_count) {
+    const std::optional<ScanUnit> unit = scan_units_.claim_unit();
+    if (unit) coverage_.add_coverage(compute_range_coverage(unit->range));
+    is_finished_ = !unit;
+  }
+  const double record_count = std::min(end_count, static_cast<double>(coverage_.record_count)) - scanned_record_count_;
+  scanned_record_count_ += record_count;
+  input_bytes_ += record_count * per_record.input_bytes;
+  resources.cpu_seconds -= record_count * per_record.cpu_seconds;
+  resources.disk_seconds -= record_count * disk_seconds;
+  if (coverage_.unit_count == 0) works_.clear();
+}
+
+void ModelTask::add_run_time(double seconds) {
+  run_seconds_ += seconds;
+  disk_wait_seconds_ += seconds * disk_wait_share_;
+  disk_wait_share_ = 1;
+}
+
+void ModelTask::cancel_attempt(AttemptId id) { works_.erase(id); }
+
+void ModelTask::replace_source(const SourceReplacement& replacement) {
+  if (reader_ && replacement.plan_id == assignment_.attempts[0].name.plan_id) reader_->replace_source(replacement);
+}
+
+TaskProgress ModelTask::get_progress() const {
+  TaskProgress progress{.id = assignment_.get_id(),
+                        .run_seconds = run_seconds_,
+                        .work_count = static_cast<uint64_t>(input_bytes_ + kWorkCountPerCpuSecond * cpu_seconds_),
+                        .scanned_record_count = static_cast<uint64_t>(scanned_record_count_),
+                        .disk_wait_seconds = disk_wait_seconds_};
+  if (reader_) {
+    progress.input = reader_->get_progress();
+  } else {
+    scan_units_.describe_progress(progress);
+  }
+  return progress;
+}
+
+std::vector<AttemptStatus> ModelTask::list_statuses() const {
+  std::vector<AttemptStatus> statuses;
+  for (const AttemptAssignment& attempt : assignment_.attempts) {
+    AttemptStatus& status = statuses.emplace_back(AttemptStatus{.name = attempt.name,
+                                                                .state = AttemptState::kCancelled,
+                                                                .task_id = assignment_.get_id(),
+                                                                .run_seconds = run_seconds_,
+                                                                .work_count = get_progress().work_count});
+    if (reader_) {
+      status.traffic[0].received_bytes = static_cast<uint64_t>(input_bytes_);
+    } else {
+      status.name.units = scan_units_.list_units();
+      statuses[0].io.storage_read_bytes = static_cast<uint64_t>(input_bytes_);
+    }
+    if (!works_.contains(attempt.name.id)) continue;
+    status.state = is_finished_ ? AttemptState::kSucceeded : AttemptState::kRunning;
+    for (const PartAssignment& part : assignment_.parts) {
+      status.parts.push_back({.segment = {.info = {.size = part.expected_bytes}}});
+    }
+  }
+  return statuses;
+}
+
+}  // namespace tercet::simulation

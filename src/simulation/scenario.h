@@ -1,0 +1,105 @@
+// The input and the result of a simulation. Every simulated time is an estimate.
+#pragma once
+
+#include "coordinator/scheduling/definitions.h"
+
+namespace tercet::simulation {
+
+struct MachineModel {
+  uint32_t thread_count = 0;
+  uint64_t memory_cap_bytes = 0;
+  double link_bytes_per_second = 0;  // In each direction.
+  double disk_bytes_per_second = 0;  // Reads and writes together.
+  double disk_operations_per_second = 0;
+};
+
+struct DatasetModel {
+  double record_count = 0;
+  uint32_t group_count = 0;
+  uint32_t members_per_group = 1;
+};
+
+// The size of a stage, and its work summed over the cluster.
+struct StageModel {
+  uint64_t memory_bytes = 0;
+  uint32_t thread_count = 1;
+  uint32_t task_count = 0;  // 0 for a scan.
+  BlockKind block_kind = BlockKind::kRecords;
+  double cpu_seconds = 0;
+  double input_bytes = 0;      // A scan reads them from its segments, and a round from the scan's outputs.
+  double output_bytes = 0;     // A scan writes them to scratch files, and a round's parts are exported with this size.
+  double extent_bytes = kMiB;  // The mean size of a disk read of the input.
+};
+
+// A scan, and the rounds that read it.
+struct StepModel {
+  StageModel scan;
+  std::vector<StageModel> rounds;
+  bool overlaps_previous_step = false;  // Otherwise it starts when all earlier steps have their reports.
+};
+
+// Stands for a plan's code, whose decisions depend on data that the simulation does not have.
+struct PlanModel {
+  std::string batch_id = "batch";
+  int32_t priority = 0;
+  double submit_seconds = 0;
+  size_t dataset_index = 0;
+  std::vector<StepModel> steps;
+};
+
+enum class FaultKind : uint8_t {
+  kCrash,  // The worker restarts after the duration, with its finished files.
+  kPause,
+  kSlowCpu,
+  kSlowDisk,
+  kSlowLink,
+  kPartition,  // The worker reaches the leader, and only those workers that have this fault too.
+  kLeaderCrash,
+};
+
+inline constexpr double kForever = std::numeric_limits<double>::infinity();
+inline constexpr double kStragglerSpeed = 0.1;
+
+struct InjectedFault {
+  FaultKind kind = FaultKind::kCrash;
+  WorkerId worker = 0;
+  double start_seconds = 0;
+  double duration_seconds = 0;  // A crash that lasts kForever also loses the machine's exported parts.
+};
+
+struct Scenario {
+  uint64_t seed = 0;
+  uint32_t worker_count = 0;
+  uint32_t rack_count = 0;  // At least 3, and a divisor of `worker_count`.
+  MachineModel machine;
+  std::vector<DatasetModel> datasets;
+  std::vector<PlanModel> plans;
+  std::vector<InjectedFault> faults;
+  double stall_timeout_seconds = 60;
+  double step_seconds = 0.25;  // The time resolution, and the latency of every message.
+  double max_seconds = 0;
+};
+
+struct SimulationResult {
+  std::string failure;  // Empty if every plan has succeeded.
+  double seconds = 0;
+  std::vector<double> plan_end_seconds;
+  double storage_read_bytes = 0;
+  double shuffled_bytes = 0;
+  double repeated_bytes = 0;
+  double max_repeated_share = 0;  // Of any round with parts. At 1, the round budget is charged a further round.
+  size_t scan_task_count = 0;
+  // The mean share of each resource's capacity that was used.
+  double cpu_utilization = 0;
+  double disk_utilization = 0;
+  double link_utilization = 0;
+  std::vector<SlowWorker> slow_workers;
+  std::vector<std::string> timeline;
+  uint64_t trace_hash = 0;  // Of every command with its time, so equal for equal executions.
+};
+
+// Runs the leader's SchedulerCore, and each worker's AdmissionQueue, against modelled machines. Deterministic. Throws
+// kInternal if a task's input is not covered exactly once, or if a worker keeps anything after the last plan.
+SimulationResult run_simulation(const Scenario& scenario);
+
+}  // namespace tercet::simulation
