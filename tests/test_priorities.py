@@ -44,9 +44,10 @@ def test_writes_are_paced_only_during_frequent_commits(cluster):
         cluster.run_checked_batch([build_sort_job("large")])
         return sum(read_metrics(cluster, f"worker-{index}")["tercet_paced_bytes_total"] for index in range(2))
 
-    def ingest_repeatedly(table):
+    def ingest_repeatedly(first_seed):
         tables = []
         while not stop.wait(0.1):
+            table = generate_rows(10, first_seed + len(tables))
             ingest_rows(cluster, "incoming", table)
             tables.append(table)
         return tables
@@ -55,7 +56,7 @@ def test_writes_are_paced_only_during_frequent_commits(cluster):
     assert run_sort() == 0
     stop = threading.Event()
     with ThreadPoolExecutor() as executor:
-        futures = [executor.submit(ingest_repeatedly, generate_rows(10, seed)) for seed in range(4)]
+        futures = [executor.submit(ingest_repeatedly, index << 20) for index in range(4)]
         try:
             wait_until(run_sort, "a sort's writes are paced")
         finally:

@@ -93,7 +93,7 @@ def test_straggler_gets_a_backup(cluster):
 
 
 def test_corrupt_shuffle_files_are_recomputed(cluster):
-    job = SORT | {"rounds": 5}
+    job = SORT | {"rounds": 2}  # Without a spare round, the shuffle does not stay in memory.
     path = cluster.set_failpoint("task.round.before_start", "sleep 500")
     output_directory = cluster.create_path()
     process = cluster.start_batch([job], output_directory)

@@ -21,8 +21,6 @@ constexpr double kLinksPerDevice = 10;
 constexpr double kRetractionShare = 0.05;
 constexpr uint64_t kSegmentRecordCount = 1 << 20;
 constexpr uint32_t kGroupsPerWorker = 64;
-// In each round that scans or shuffles the flows, one machine in this many fails.
-constexpr uint32_t kWorkersPerFault = 100;
 constexpr double kFaultSeconds = 300;
 constexpr uint32_t kFaultsPerPermanentFault = 10;
 constexpr double kFailoverSeconds = 5;
@@ -41,6 +39,7 @@ struct Options {
   double flows_per_worker = 3e10;
   double flow_bytes = 29;
   double link_events_per_worker = 1e8;
+  size_t faults_per_round = 10;
   uint64_t first_seed = 1;
   size_t seed_count = 1;
   size_t thread_count = 1;
@@ -115,16 +114,13 @@ void print_plans(const Scenario& scenario) {
   }
 }
 
-// Every round of every plan on the flows brings its own faults, even where plans share a scan.
-std::vector<InjectedFault> draw_faults(const Scenario& scenario, double fault_free_seconds) {
-  size_t round_count = 0;
-  for (const PlanModel& plan : scenario.plans) round_count += plan.dataset_index == 0 ? plan.steps.size() : 0;
+std::vector<InjectedFault> draw_faults(const Scenario& scenario, size_t fault_count, double fault_free_seconds) {
   std::mt19937_64 generator(scenario.seed);
   std::uniform_real_distribution<double> start_seconds(0, fault_free_seconds);
   // A third are crashes, a third pauses, and a third stragglers of the three kinds.
   std::discrete_distribution<int> kinds{3, 3, 1, 1, 1};
   std::vector<InjectedFault> faults = {{FaultKind::kLeaderCrash, 0, start_seconds(generator), kFailoverSeconds}};
-  for (size_t index = 1; index <= round_count * scenario.worker_count / kWorkersPerFault; ++index) {
+  for (size_t index = 1; index <= fault_count; ++index) {
     faults.push_back({.kind = static_cast<FaultKind>(kinds(generator)),
                       .worker = static_cast<WorkerId>(generator() % scenario.worker_count),
                       .start_seconds = start_seconds(generator),
@@ -133,19 +129,24 @@ std::vector<InjectedFault> draw_faults(const Scenario& scenario, double fault_fr
   return faults;
 }
 
+double count_flow_scans(const SimulationResult& result, const Options& options) {
+  return result.storage_read_bytes / (options.flow_bytes * options.flows_per_worker * options.worker_count);
+}
+
 SimulationResult run_scenario(const Scenario& scenario, const Options& options) {
   SimulationResult result = run_simulation(scenario);
   if (options.is_verbose) {
     for (const std::string& line : result.timeline) std::println("{}", line);
   }
   std::println(
-      "seed={} faults={} estimated_hours={:.3f} repeated={:.2f}% flow_scans={:.2f} scan_tasks={} slow_workers={} "
+      "seed={} faults={} estimated_hours={:.3f} recovery_wait_hours={:.3f} repeated={:.2f}% flow_scans={:.2f} "
+      "scan_tasks={} slow_workers={} "
       "cpu={:.0f}% disk={:.0f}% link={:.0f}% trace={:016x} {}",
       scenario.seed, scenario.faults.size(), result.seconds / kSecondsPerHour,
-      100 * result.repeated_bytes / result.shuffled_bytes,
-      result.storage_read_bytes / (options.flow_bytes * options.flows_per_worker * scenario.worker_count),
-      result.scan_task_count, result.slow_workers.size(), 100 * result.cpu_utilization, 100 * result.disk_utilization,
-      100 * result.link_utilization, result.trace_hash, result.failure);
+      result.recovery_wait_seconds / kSecondsPerHour, 100 * result.repeated_bytes / result.shuffled_bytes,
+      count_flow_scans(result, options), result.scan_task_count, result.slow_workers.size(),
+      100 * result.cpu_utilization, 100 * result.disk_utilization, 100 * result.link_utilization, result.trace_hash,
+      result.failure);
   std::fflush(stdout);
   return result;
 }
@@ -155,13 +156,14 @@ bool simulate_nights(const Options& options) {
   const Scenario fault_free_scenario = build_scenario(options);
   if (options.is_verbose) print_plans(fault_free_scenario);
   const SimulationResult reference = run_scenario(fault_free_scenario, options);
+  const auto round_count = static_cast<size_t>(std::round(count_flow_scans(reference, options)));
   std::vector<SimulationResult> results(options.seed_count);
   std::atomic<size_t> next_index = 0;
   run_in_parallel(options.thread_count, [&](size_t) {
     for (size_t index = next_index++; index < results.size(); index = next_index++) {
       Scenario scenario = fault_free_scenario;
       scenario.seed = options.first_seed + index;
-      scenario.faults = draw_faults(scenario, reference.seconds);
+      scenario.faults = draw_faults(scenario, options.faults_per_round * round_count, reference.seconds);
       results[index] = run_scenario(scenario, options);
     }
   });
@@ -194,6 +196,7 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--flows", options.flows_per_worker, "Per worker");
   app.add_option("--flow-bytes", options.flow_bytes, "The stored size of a flow");
   app.add_option("--link-events", options.link_events_per_worker, "Per worker");
+  app.add_option("--faults", options.faults_per_round, "For each scan of the flows with its shuffle");
   app.add_option("--first-seed", options.first_seed);
   app.add_option("--seeds", options.seed_count, "The number of runs with faults");
   app.add_option("--threads", options.thread_count, "The number of simultaneous runs");

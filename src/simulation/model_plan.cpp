@@ -80,6 +80,11 @@ void ModelPlan::advance_plan(TaskGraph& graph, SimulationResult& result) {
       result.failure = failure->message;
     }
   }
+  const double elapsed_seconds = result.seconds - std::exchange(advance_seconds_, result.seconds);
+  if (closed_step_count_ < scanned_step_count_ && model_.steps[closed_step_count_].rounds[0].output_bytes > 0 &&
+      !check_rounds(graph, closed_step_count_, &Stage::has_all_inputs)) {
+    result.recovery_wait_seconds += elapsed_seconds;
+  }
   const auto record_event = [&](size_t& step_count, std::string_view event) {
     result.timeline.push_back(
         std::format("{:8.1f} s  plan {} step {}: {}", result.seconds, get_id(), step_count, event));

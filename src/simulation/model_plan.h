@@ -40,6 +40,7 @@ class ModelPlan {
   const PlanModel& model_;
   const PlanDefinition definition_;
   double record_count_ = 0;
+  double advance_seconds_ = 0;  // The time of the last advance_plan.
   bool has_started_ = false;
   std::vector<StageId> scan_ids_;  // Of the started steps. Each one's rounds have the next IDs.
   std::map<StageId, RoundRecord> rounds_;

@@ -87,7 +87,8 @@ struct SimulationResult {
   double storage_read_bytes = 0;
   double shuffled_bytes = 0;
   double repeated_bytes = 0;
-  double max_repeated_share = 0;  // Of any round with parts. At 1, the round budget is charged a further round.
+  double max_repeated_share = 0;     // Of any round with parts. At 1, the round budget is charged a further round.
+  double recovery_wait_seconds = 0;  // While the oldest unfinished round with parts lacked a source.
   size_t scan_task_count = 0;
   // The mean share of each resource's capacity that was used.
   double cpu_utilization = 0;

@@ -56,7 +56,12 @@ TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, 
 PartMemory TaskRunner::build_part_memory() {
   const auto try_reserve_bytes = [this](TaskId id, int64_t size) {
     const std::scoped_lock lock(mutex_);
-    return queue_.try_reserve_part_bytes(id, size);
+    const int64_t idle_bytes = queue_.get_idle_bytes();
+    if (!queue_.try_reserve_part_bytes(id, size)) return false;
+    // Resident outputs may occupy the idle memory that an unexpectedly large part takes.
+    must_evict_outputs_ |= queue_.get_idle_bytes() < idle_bytes;
+    if (must_evict_outputs_) maintenance_condition_.notify_one();
+    return true;
   };
   const auto release_bytes = [this](int64_t size) {
     const std::scoped_lock lock(mutex_);
@@ -258,21 +263,24 @@ void TaskRunner::maintain_files() {
   lower_thread_priority();
   while (true) {
     std::unique_lock lock(mutex_);
-    maintenance_condition_.wait_for(lock, kMaintenanceInterval, [&] { return !unsaved_ids_.empty(); });
+    maintenance_condition_.wait_for(lock, kMaintenanceInterval,
+                                    [&] { return must_evict_outputs_ || !unsaved_ids_.empty(); });
     std::map<AttemptId, Bytes> statuses;
     for (const AttemptId id : std::exchange(unsaved_ids_, {})) {
       if (succeeded_attempts_.contains(id)) statuses[id] = encode_message(succeeded_attempts_.at(id));
     }
     const std::vector<AttemptId> discarded_ids = std::exchange(discarded_ids_, {});
     const bool must_spill_parts = must_spill_parts_;
+    const bool must_evict_outputs = std::exchange(must_evict_outputs_, false);
     lock.unlock();
     for (auto& [id, status] : statuses) outputs_.save_output(id, std::move(status));
     for (const AttemptId id : discarded_ids) parts_.delete_parts(id);
     try {
+      if (must_evict_outputs) outputs_.evict_outputs();
       if (must_spill_parts) parts_.move_parts_to_disk();
       parts_.close_released_files();
     } catch (const Error& error) {
-      spdlog::warn("parts_not_spilled error={:?}", std::string_view(error.what()));
+      spdlog::warn("memory_not_released error={:?}", std::string_view(error.what()));
     }
   }
 }

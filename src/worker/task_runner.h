@@ -58,6 +58,7 @@ class TaskRunner {
   std::vector<AttemptId> unsaved_ids_;         // Their outputs are to survive a restart.
   std::vector<AttemptId> discarded_ids_;       // They may have added parts after the command that deletes those.
   bool must_spill_parts_ = false;
+  bool must_evict_outputs_ = false;
   std::condition_variable ended_condition_;
   std::condition_variable admission_condition_;
   std::condition_variable maintenance_condition_;

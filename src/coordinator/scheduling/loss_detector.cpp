@@ -2,12 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordinator/scheduling/scan_estimate.h"
+
 namespace tercet {
 namespace {
 
-// A scan is repeated by all the workers that share a copyset with its own, and so about this many times faster.
-constexpr double kRescanSpeedup = 12;
 constexpr double kMaxGraceSeconds = 10;
+// Every reader waits for a source, and its repetition can still be cancelled, so that starts sooner.
+constexpr double kMaxSourceGraceSeconds = 2;
 // More suspects than one in this many workers point to the leader or its network instead.
 constexpr size_t kWorkersPerSuspect = 10;
 constexpr double kCorrelatedGraceSeconds = 1.5;
@@ -22,7 +24,8 @@ double compute_grace_seconds(const TaskGraph& graph, AttemptId id) {
   const auto& outputs = stage.get_units().get_outputs();
   const double run_seconds =
       outputs.contains(id) ? outputs.at(id).run_seconds : graph.get_tasks().get_attempt_task(id).progress.run_seconds;
-  return std::min(stage.is_scan() ? run_seconds / kRescanSpeedup : run_seconds, kMaxGraceSeconds);
+  return std::min(stage.is_scan() ? run_seconds / kRescanSpeedup : run_seconds,
+                  stage.has_completed() ? kMaxSourceGraceSeconds : kMaxGraceSeconds);
 }
 
 void LossDetector::check_suspect_workers() {

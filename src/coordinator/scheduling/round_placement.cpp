@@ -30,19 +30,17 @@ struct RoundTarget {
   size_t machine_rank = 0;  // The number of earlier targets on its machine.
 };
 
-// Old penalties must not concentrate a round on a few workers. So until the round itself has been blocked, a class of
-// health is excluded only if most workers are better.
+// Old penalties must not concentrate a round on a few workers. So until the round itself has been blocked, workers are
+// avoided only if most others are healthy.
 std::vector<const ScheduledWorker*> list_round_workers(const WorkerTable& table, const Stage& stage) {
   std::vector<const ScheduledWorker*> workers;
   for (const ScheduledWorker& worker : table.get_workers() | std::views::values) {
     if (!worker.suspect_time) workers.push_back(&worker);
   }
-  for (const WorkerHealth health : {WorkerHealth::kAvoided, WorkerHealth::kSlow}) {
-    const auto is_excluded = [&](const ScheduledWorker* worker) { return worker->get_health() >= health; };
-    const size_t count = workers.size() - std::ranges::count_if(workers, is_excluded);
-    if (stage.get_retry_policy().has_been_blocked() ? count > 0 : 2 * count > workers.size()) {
-      std::erase_if(workers, is_excluded);
-    }
+  const auto is_avoided = [](const ScheduledWorker* worker) { return worker->get_health() == WorkerHealth::kAvoided; };
+  const size_t healthy_count = workers.size() - std::ranges::count_if(workers, is_avoided);
+  if (stage.get_retry_policy().has_been_blocked() ? healthy_count > 0 : 2 * healthy_count > workers.size()) {
+    std::erase_if(workers, is_avoided);
   }
   return workers;
 }

@@ -4,6 +4,9 @@
 
 namespace tercet {
 
+// A scan is repeated by all the workers that share a copyset with its own, and so about this many times faster.
+inline constexpr double kRescanSpeedup = 12;
+
 // Predicts the durations of a scan's tasks from their heartbeats. Valid until the graph changes.
 class ScanEstimate {
  public:

@@ -16,7 +16,7 @@ constexpr double kTaskOverheadSeconds = 0.5;
 constexpr double kTaskOverheadShare = 0.01;
 // Bounds the work of one rebalancing step.
 constexpr size_t kMaxRebalancedTaskCount = 32;
-// A task gets backups if it has not advanced for, or needs more than, this time and this share of the scan's duration.
+// A task gets backups if it has not advanced for this time and this share of the scan's duration.
 constexpr double kMinBackupDelaySeconds = 2;
 constexpr double kBackupDelayShare = 0.1;
 
@@ -149,9 +149,11 @@ bool needs_backup(const TaskGraph& graph, const ScanEstimate& estimate, const Sc
   if (!task.has_started() || units.get_outputs().size() < units.get_running_attempts().size()) return false;
   const double max_seconds = std::max(kMinBackupDelaySeconds, kBackupDelayShare * estimate.estimate_share_seconds());
   if (convert_to_seconds(graph.get_time().now - task.advance_time) > max_seconds) return true;
+  // A slow worker also takes long to write its output, which no estimate includes.
   return graph.get_workers().get_worker(task.worker).slowdown &&
          task.progress.claimed_unit_count >= task.get_units().size() &&
-         estimate.estimate_remaining_seconds(task) > max_seconds;
+         task.record_count / estimate.get_median_rate() / kRescanSpeedup <
+             std::max(max_seconds, estimate.estimate_remaining_seconds(task));
 }
 
 }  // namespace

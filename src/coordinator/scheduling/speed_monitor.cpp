@@ -11,10 +11,12 @@
 namespace tercet {
 namespace {
 
-// Healthy machines differ by up to a factor of 2. A worker becomes slow below the first relative speed, and healthy
-// again above the second.
+// Healthy machines differ by up to a factor of 2.
 constexpr double kSlowSpeed = 1.0 / 3;
-constexpr double kRecoveredSpeed = 0.5;
+// A slow worker gets no work, and so no further measurement. It is tried again after this time, which grows by the
+// factor with each time that it is still slow.
+constexpr Duration kInitialAvoidance = 2min;
+constexpr int kAvoidanceGrowthFactor = 4;
 constexpr double kMinScanEvidenceSeconds = 3;
 constexpr size_t kMinMeasurementCount = 3;
 // A slow scan that spends more than this share of its time waiting for reads has a slow disk.
@@ -45,9 +47,13 @@ void SpeedMonitor::record_served_bytes(WorkerId worker, uint64_t served_bytes) {
 }
 
 void SpeedMonitor::check_speeds(std::span<const Stage* const> active_stages) {
-  if (graph_.get_plans().empty()) {
+  const bool is_idle = graph_.get_plans().empty();
+  for (const auto& [worker, avoidance] : avoidances_) {
+    if (is_idle || graph_.get_time().now >= avoidance.end_time) workers_.set_slowdown(worker, std::nullopt);
+  }
+  if (is_idle) {
     serving_rates_.clear();
-    for (const WorkerId worker : workers_.get_workers() | std::views::keys) workers_.set_slowdown(worker, std::nullopt);
+    avoidances_.clear();
   }
   for (const Stage* stage : active_stages) {
     if (stage->is_scan()) check_scan_rates(*stage);
@@ -64,16 +70,10 @@ void SpeedMonitor::check_scan_rates(const Stage& stage) {
   if (estimate.get_measurement_count() < kMinMeasurementCount) return;
   for (const ScheduledTask* task : estimate.get_tasks()) {
     const TaskProgress& progress = task->progress;
-    const std::optional<Slowdown>& slowdown = workers_.get_worker(task->worker).slowdown;
     if (!ScanEstimate::is_measured(*task) || progress.run_seconds < kMinScanEvidenceSeconds) continue;
-    if (slowdown && slowdown->resource == SlowResource::kLink) continue;
     const double speed = task->records_per_second / estimate.get_median_rate();
-    if (speed > kRecoveredSpeed) {
-      workers_.set_slowdown(task->worker, std::nullopt);
-    } else if (speed < kSlowSpeed || slowdown) {
-      const bool is_disk_bound = progress.disk_wait_seconds > kDiskBoundShare * progress.run_seconds;
-      mark_slow(task->worker, {is_disk_bound ? SlowResource::kDisk : SlowResource::kCpu, speed});
-    }
+    const bool is_disk_bound = task->disk_wait_share > kDiskBoundShare;
+    if (speed < kSlowSpeed) mark_slow(task->worker, {is_disk_bound ? SlowResource::kDisk : SlowResource::kCpu, speed});
   }
 }
 
@@ -114,12 +114,10 @@ void SpeedMonitor::check_serving_rates(std::span<const Stage* const> active_stag
   std::erase_if(bottleneck_times_, [&](const auto& entry) { return !bottlenecks.contains(entry.first); });
   for (const auto& [worker, sources] : bottlenecks) {
     const double seconds = convert_to_seconds(now - bottleneck_times_.try_emplace(worker, now).first->second);
-    if (!workers_.get_worker(worker).slowdown) {
-      // Moving outputs helps only while most workers are faster.
-      if (seconds < kMinServingEvidenceSeconds || !workers_.can_avoid_another_worker()) continue;
+    if (seconds >= kMinServingEvidenceSeconds) {
       mark_slow(worker, {SlowResource::kLink, serving_rates_.at(worker).bytes_per_second / median_peak});
     }
-    workers_.start_quarantine(worker, now);
+    if (!workers_.get_worker(worker).slowdown) continue;
     for (const AttemptId source : sources) {
       if (graph_.find_attempt(source) != nullptr && seconds >= compute_grace_seconds(graph_, source)) {
         graph_.abandon_attempt(source);
@@ -128,13 +126,15 @@ void SpeedMonitor::check_serving_rates(std::span<const Stage* const> active_stag
   }
 }
 
-void SpeedMonitor::mark_slow(WorkerId worker, Slowdown slowdown) {
-  if (!workers_.get_worker(worker).slowdown) {
-    spdlog::info("worker_slow worker={} resource={} relative_speed={:.2f}",
-                 workers_.get_worker(worker).description.name, get_resource_name(slowdown.resource),
-                 slowdown.relative_speed);
-  }
-  workers_.set_slowdown(worker, slowdown);
+void SpeedMonitor::mark_slow(WorkerId id, Slowdown slowdown) {
+  const ScheduledWorker& worker = workers_.get_worker(id);
+  if (worker.slowdown || worker.suspect_time || !workers_.can_avoid_another_worker()) return;
+  spdlog::info("worker_slow worker={} resource={} relative_speed={:.2f}", worker.description.name,
+               get_resource_name(slowdown.resource), slowdown.relative_speed);
+  workers_.set_slowdown(id, slowdown);
+  Avoidance& avoidance = avoidances_[id];
+  avoidance.duration = std::max(kInitialAvoidance, kAvoidanceGrowthFactor * avoidance.duration);
+  avoidance.end_time = graph_.get_time().now + avoidance.duration;
 }
 
 void SpeedMonitor::add_costs(std::span<const Stage* const> active_stages) {

@@ -23,18 +23,23 @@ class SpeedMonitor {
     double bytes_per_second = 0;
     double peak_bytes_per_second = 0;
   };
+  struct Avoidance {
+    Duration duration{};
+    TimePoint end_time;
+  };
   void check_scan_rates(const Stage& stage);
   // Returns the outputs for which readers are blocked, by their worker, if far more readers wait for it than for
   // others.
   std::map<WorkerId, std::multiset<AttemptId>> find_bottlenecks(std::span<const Stage* const> active_stages) const;
   void check_serving_rates(std::span<const Stage* const> active_stages);
-  void mark_slow(WorkerId worker, Slowdown slowdown);
+  void mark_slow(WorkerId id, Slowdown slowdown);
   void add_costs(std::span<const Stage* const> active_stages);
 
   TaskGraph& graph_;
   WorkerTable& workers_;
   TimePoint check_time_;
   std::map<WorkerId, ServingRate> serving_rates_;
+  std::map<WorkerId, Avoidance> avoidances_;
   std::map<WorkerId, TimePoint> bottleneck_times_;                      // Since when readers have queued for each.
   std::map<std::string, std::map<WorkerId, SlowWorker>> slow_workers_;  // By batch ID.
 };

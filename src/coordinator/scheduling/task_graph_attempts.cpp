@@ -158,7 +158,8 @@ void TaskGraph::adopt_attempt(WorkerId worker, AttemptStatus status) {
 bool TaskGraph::apply_progress(WorkerId worker, const TaskProgress& progress) {
   ScheduledTask* task = tasks_.find_task(progress.id);
   if (task == nullptr || task->worker != worker) return false;
-  if (TaskTable::record_progress(*task, progress, time_.now)) {
+  const bool was_paused = workers_.get_worker(worker).suspect_time.has_value();
+  if (TaskTable::record_progress(*task, progress, was_paused, time_.now)) {
     for (const auto& [id, stage] : task->attempts) get_mutable(*stage).get_retry_policy().record_progress();
   }
   if (task->pending_removal_id == 0 || task->pending_removal_id != task->progress.removal_id) return true;

@@ -23,6 +23,7 @@ struct ScheduledTask {
   TaskProgress progress;
   double record_count = 0;          // A scan's estimated input.
   double records_per_second = 0;    // A scan's moving average.
+  double disk_wait_share = 0;       // Of a scan's time, likewise.
   uint64_t pending_removal_id = 0;  // Of a ScanUpdate that the worker has not answered.
   bool is_recalled = false;
 
@@ -41,8 +42,8 @@ class TaskTable {
   ScheduledTask& add_attempt(TaskId task_id, WorkerId worker, AttemptId id, const Stage& stage, TimePoint now);
   // Removes the task with its last attempt. Ignores an attempt that is not running.
   void remove_attempt(AttemptId id);
-  // Stores `progress` and updates the task's rate. Returns whether the task has advanced.
-  static bool record_progress(ScheduledTask& task, const TaskProgress& progress, TimePoint now);
+  // Stores `progress` and updates the task's rate, which ignores a pause. Returns whether the task has advanced.
+  static bool record_progress(ScheduledTask& task, const TaskProgress& progress, bool was_paused, TimePoint now);
 
   ScheduledTask* find_task(TaskId id);
   const ScheduledTask& get_attempt_task(AttemptId id) const { return *attempt_tasks_.at(id); }

@@ -12,9 +12,7 @@ constexpr double kMinHealthyShare = 0.75;
 
 WorkerHealth ScheduledWorker::get_health() const {
   if (suspect_time) return WorkerHealth::kSuspect;
-  if (quarantine_end_time || is_isolated) return WorkerHealth::kAvoided;
-  if (!slowdown) return WorkerHealth::kHealthy;
-  return slowdown->resource == SlowResource::kLink ? WorkerHealth::kAvoided : WorkerHealth::kSlow;
+  return quarantine_end_time || is_isolated || slowdown ? WorkerHealth::kAvoided : WorkerHealth::kHealthy;
 }
 
 void WorkerTable::start_session(const WorkerDescription& description, uint64_t session_id, TimePoint now) {

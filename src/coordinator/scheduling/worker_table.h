@@ -6,11 +6,9 @@
 
 namespace tercet {
 
-// Ordered from best to worst. Work goes to the best class of workers that can do it.
 enum class WorkerHealth : uint8_t {
   kHealthy,
-  kSlow,     // Its CPU or disk is slow. It scans in proportion to its speed, and runs no round tasks.
-  kAvoided,  // A task has failed on it, or its link is slow or broken.
+  kAvoided,  // Slow, cut off from others, or a task has failed on it. It gets only what no other can do.
   kSuspect,  // Silent or recovering. It gets no tasks, and each of its attempts is lost after a grace period.
 };
 
