@@ -50,7 +50,7 @@ def run_on_cluster(directory, options, datasets, manifest, batch_count):
         status, report, _ = driver.run_json("run", driver.write_json(manifest), "--output", directory / "output")
         # A job that is alone in its batch can take another plan.
         for job, expected in list(zip(manifest["jobs"], report["jobs"], strict=True))[-28:]:
-            actual = driver.run_json("run", driver.write_json({"jobs": [job]}))[1]["jobs"][0]
+            actual = driver.run_json("run", driver.write_json(manifest | {"jobs": [job]}))[1]["jobs"][0]
             assert get_outcome(actual) == get_outcome(expected), job
         driver.get_status()
         driver.check_peak_memory()

@@ -100,7 +100,8 @@ std::optional<size_t> audit_own_member(const ProcessConfig& config, bool is_rebu
   run_in_parallel(comparisons.size(), [&](size_t index) {
     if (index != config.index) comparisons[index] = compare_member(etcd, config.index, index, own);
   });
-  if (!is_rebuilt && comparisons.size() > 1 && std::ranges::max(comparisons) == Comparison::kUnknown) {
+  if (!is_rebuilt && std::ranges::max(comparisons) == Comparison::kUnknown &&
+      etcd.read_local_membership(config.index, kKeyTimeout).size() > 1) {
     throw Error(ErrorCode::kUnavailable, "no other member of the quorum has answered the audit");
   }
   const auto is_different = [](Comparison comparison) { return comparison > Comparison::kEqual; };
