@@ -8,7 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
-PROGRAM = Path(__file__).parents[2] / os.environ.get("TERCET_BUILD_DIRECTORY", "build") / "bin/tercet"
+PROGRAM = Path(__file__).parents[2] / os.environ.get("TERCET_BUILD_DIRECTORY", "build-test") / "bin/tercet"
 TIMEOUT_SECONDS = 300
 VECTOR_TARGETS = ["", "AVX2", "SSE4", "AVX2", "AVX3"]  # The first is the CPU's best.
 
