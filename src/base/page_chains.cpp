@@ -4,6 +4,8 @@
 #include <bit>
 #include <cstring>
 
+#include "base/prefetch.h"
+
 namespace tercet {
 namespace {
 
@@ -21,6 +23,14 @@ uint8_t* get_next_page(const uint8_t* page) {
 
 void set_next_page(uint8_t* page, const uint8_t* next_page) {
   std::memcpy(page, static_cast<const void*>(&next_page), sizeof(next_page));
+}
+
+// The hardware takes over after these bytes.
+void prefetch_page(const uint8_t* page, size_t page_bytes) {
+  constexpr size_t kPrefetchedBytes = kKiB;
+  constexpr size_t kCacheLineBytes = 64;
+  for (size_t offset = 0; offset < std::min(page_bytes, kPrefetchedBytes); offset += kCacheLineBytes)
+    prefetch_to_second_level(page + offset);
 }
 
 }  // namespace
@@ -75,7 +85,10 @@ ByteSpan PageArena::read_next_page(PageChain& unread) const {
   if (unread.size == 0) return {};
   const ByteSpan bytes(unread.first_page + sizeof(uint8_t*), std::min<uint64_t>(unread.size, get_page_capacity()));
   unread.size -= bytes.size();
-  if (unread.size > 0) unread.first_page = get_next_page(unread.first_page);
+  if (unread.size > 0) {
+    unread.first_page = get_next_page(unread.first_page);
+    prefetch_page(unread.first_page, page_bytes_);
+  }
   return bytes;
 }
 

@@ -10,7 +10,7 @@ namespace tercet {
 
 struct PartitionBufferOptions {
   size_t row_capacity = 0;
-  size_t max_sink_row_count = 0;  // A power of two, at most kMaxBlockRowCount.
+  size_t max_sink_row_count = 0;
   // Rows outside the ranges [first_range, end_range) are dropped.
   size_t first_range = 0;
   size_t end_range = 0;
@@ -45,8 +45,10 @@ class PartitionBuffer {
     uint32_t page_count = 0;
   };
 
-  template <size_t kStride>
-  void scatter_rows(size_t row_count);
+  // Flushes ranges until enough pages are free, and returns the number of rows that are then certain to fit.
+  size_t free_pages();
+  // Writes each row's index in rows_ to `targets`.
+  void assign_rows(std::span<const uint16_t> ranges, uint32_t* targets);
   // Appends a page to a range whose last page is full, and returns its first row.
   uint32_t add_page(size_t range);
   size_t count_rows(size_t range) const;
@@ -61,13 +63,14 @@ class PartitionBuffer {
   Array<uint32_t> next_rows_;
   Array<PageList> page_lists_;
   uint32_t page_row_count_;
-  ScratchArray<Word> rows_;
+  ScratchArray<Word> rows_;  // The last row receives the dropped ones.
   ScratchArray<uint32_t> next_pages_;
   Array<Word> batch_rows_;
-  Array<uint16_t> batch_ranges_;
   Array<uint32_t> indexes_;
   size_t index_count_ = 0;
-  uint32_t first_free_page_ = 0;  // The number of pages if none is free.
+  uint32_t first_free_page_ = 0;
+  size_t free_page_count_;
+  std::vector<size_t> full_ranges_;  // Those that have reached kMaxBlockRowCount rows in this batch.
   size_t next_flushed_range_ = 0;
 };
 

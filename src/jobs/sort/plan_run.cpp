@@ -7,6 +7,7 @@
 
 #include "base/message.h"
 #include "jobs/sort/result.h"
+#include "planning/time_estimate.h"
 
 namespace tercet {
 namespace {
@@ -168,7 +169,7 @@ class SortPlanRun {
 
   bool can_extend_group(ScanGroup group, const ShuffleWindow& window) const {
     group.add_window(window);
-    return static_cast<double>(group.row_count) <= kMaxGroupSelectivity * static_cast<double>(dataset_.record_count) &&
+    return static_cast<double>(group.row_count) <= kMaxScanSelectivity * static_cast<double>(dataset_.record_count) &&
            group.shuffle_bytes <= disk_.get_window_bytes() && plan_group_scan(group);
   }
 

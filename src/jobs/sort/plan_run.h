@@ -8,9 +8,6 @@ namespace tercet {
 // Each sort of a sample round has an equal share of the limit on its reports.
 inline constexpr size_t kMaxSampledSortCount = 16;
 
-// The sorts of a scan share its buffers, so more than this multiple of the records would make their extents small.
-inline constexpr double kMaxGroupSelectivity = 1.4;
-
 // Jobs that can share a shuffle. They are sampled both together and alone, since only the sample shows which should.
 struct SortFamily {
   std::vector<SortJob> jobs;
