@@ -1,9 +1,12 @@
 """What a sort's shuffle writes, and what a slow or lost producer costs. Every result is compared with the oracle."""
 
+import shutil
+
 import pytest
 from support.cluster import wait_until
 from support.data import generate_flows
 from support.failpoint_gate import FailpointGate
+from test_export_faults import MACHINE_LOCAL_PATH, check_local_export, run_exporters_in
 
 from bench.oracle import FLOW_SCHEMA
 
@@ -87,3 +90,29 @@ def test_producer_is_lost_in_the_middle_of_a_read(cluster):
         cluster.kill_process(worker_id)
     gate.release_thread()
     cluster.oracle.check_batch([NET_SORT], cluster.finish_batch(process), output_directory)
+
+
+def test_parts_of_an_ended_window_are_computed_again(start_cluster, tmp_path, monkeypatch):
+    machines_directory = tmp_path / "machines"
+    machines_directory.mkdir()
+    cluster = start_cluster(worker_count=4, options=["--export-root", machines_directory])
+    cluster.ingest_table("flows", generate_flows(200_000), FLOW_SCHEMA)
+    cluster.wait_until_healthy()
+    processes = cluster.list_processes("worker")
+    cluster.set_failpoint("sort.limit_scratch", "enable")
+    cluster.set_failpoint("task.scan.before_start", "sleep 300")
+    monkeypatch.chdir(tmp_path)
+    with run_exporters_in(cluster, machines_directory):
+        processes += cluster.list_processes("exporter")
+        process = cluster.start_command(
+            "run", cluster.write_json({"jobs": [SORT]}), "--json", "--output", MACHINE_LOCAL_PATH, "--distributed"
+        )
+        wait_until(lambda: list(machines_directory.glob("*/output/sorted/_staging-*/20-*")), "several windows end")
+        lost_directory = next(machines_directory.glob("*/output/sorted/_staging-*/0-*")).parents[3]
+        for entry in processes:
+            if entry["machine"] == lost_directory.name:
+                cluster.kill_process(entry["id"])
+        shutil.rmtree(lost_directory)
+        report = cluster.finish_batch(process)["jobs"][0]
+    assert report["window_count"] > 4 and report["rounds"]["used"] == 2
+    check_local_export(cluster, SORT, report, machines_directory, tmp_path / "output/sorted")

@@ -90,7 +90,7 @@ LoadedChunks AttemptOutput::load_chunks(const ReadChunksRequest& request,
     chunks.payload.source = std::make_shared<ResidentChunks>(shared_from_this(), buffer_->open_chains(request.ranges));
     return chunks;
   }
-  const auto reads = std::make_shared<DirectReads>(read_pool_);
+  const auto reads = std::make_shared<DirectReads>(resources_.read_pool);
   uint64_t payload_size = 0;
   // A response consists either of direct reads or of cached extents.
   const std::optional<FetchPosition> end = visit_extents(request, [&](const StoredRun& run, const FileExtent& extent) {
@@ -180,7 +180,7 @@ Bytes AttemptOutput::load_manifest() {
       disable_read_ahead(*file);
     }
     StoredRun& run = runs.emplace_back(file, std::move(pages));
-    run.cache_index(index_budget_, run.read_index());
+    run.cache_index(resources_.index_budget, run.read_index());
   }
   publish_output(manifest.coverage, std::move(runs), nullptr);
   return std::move(manifest.status);

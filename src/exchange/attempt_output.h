@@ -2,7 +2,6 @@
 
 #include <shared_mutex>
 
-#include "exchange/direct_read.h"
 #include "exchange/fetch_protocol.h"
 #include "exchange/run_buffer.h"
 
@@ -20,15 +19,11 @@ class AttemptOutput : public std::enable_shared_from_this<AttemptOutput> {
   static constexpr std::string_view kManifestExtension = ".output";
 
   // The names of the output's files begin with `path_prefix`.
-  AttemptOutput(Path path_prefix, uint64_t parameter_hash, MemoryBudget& index_budget,
-                std::shared_ptr<DirectReadPool> read_pool)
-      : path_prefix_(std::move(path_prefix)),
-        parameter_hash_(parameter_hash),
-        index_budget_(index_budget),
-        read_pool_(std::move(read_pool)) {}
+  AttemptOutput(Path path_prefix, uint64_t checksum_seed, OutputResources& resources)
+      : path_prefix_(std::move(path_prefix)), checksum_seed_(checksum_seed), resources_(resources) {}
 
-  uint64_t get_parameter_hash() const { return parameter_hash_; }
-  MemoryBudget& get_index_budget() const { return index_budget_; }
+  uint64_t get_checksum_seed() const { return checksum_seed_; }
+  OutputResources& get_resources() const { return resources_; }
   Path get_file_path(size_t file_index) const;
   // Makes the output readable. It consists of `runs`, or else of `buffer`.
   void publish_output(const Coverage& coverage, std::vector<StoredRun> runs, std::unique_ptr<RunBuffer> buffer);
@@ -57,9 +52,8 @@ class AttemptOutput : public std::enable_shared_from_this<AttemptOutput> {
   Path get_manifest_path() const { return Path(path_prefix_).concat(kManifestExtension); }
 
   const Path path_prefix_;
-  const uint64_t parameter_hash_;
-  MemoryBudget& index_budget_;
-  const std::shared_ptr<DirectReadPool> read_pool_;
+  const uint64_t checksum_seed_;
+  OutputResources& resources_;
   std::atomic<size_t> resident_bytes_ = 0;
 
   mutable std::shared_mutex mutex_;

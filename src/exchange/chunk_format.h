@@ -16,9 +16,13 @@ struct ChunkHeader {
 
 constexpr size_t get_framed_size(size_t chunk_size) { return sizeof(ChunkHeader) + (chunk_size + 7) / 8 * 8; }
 
-// Depends on `parameter_hash`, so a chunk that was computed under other parameters is rejected.
-inline uint32_t compute_chunk_checksum(uint64_t parameter_hash, Partition partition, ByteSpan bytes) {
-  return hash_bytes(bytes, parameter_hash ^ mix_bits(std::bit_cast<uint64_t>(partition)));
+// With it, a reader rejects the chunks of another attempt, and those that were computed under other parameters.
+constexpr uint64_t compute_checksum_seed(uint64_t parameter_hash, uint64_t attempt_id) {
+  return mix_bits(parameter_hash ^ attempt_id);
+}
+
+inline uint32_t compute_chunk_checksum(uint64_t seed, Partition partition, ByteSpan bytes) {
+  return hash_bytes(bytes, seed ^ mix_bits(std::bit_cast<uint64_t>(partition)));
 }
 
 }  // namespace tercet

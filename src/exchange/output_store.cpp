@@ -28,8 +28,9 @@ uint64_t parse_attempt_id(const Path& path) {
 
 OutputStore::OutputStore(RpcServer& server, OutputStoreOptions options)
     : options_(std::move(options)),
-      index_budget_(options_.memory_cap_bytes / kIndexMemoryDivisor),
-      read_pool_(std::make_shared<DirectReadPool>(get_fetch_buffer_bytes(options_.memory_cap_bytes))),
+      resources_{.index_budget = MemoryBudget(options_.memory_cap_bytes / kIndexMemoryDivisor),
+                 .read_pool = std::make_shared<DirectReadPool>(get_fetch_buffer_bytes(options_.memory_cap_bytes)),
+                 .spare_file = SpareFile(options_.directory / "spare")},
       fetch_queue_(std::clamp<size_t>(options_.memory_cap_bytes / kCapBytesPerDiskThread, kMinDiskThreadCount,
                                       kMaxDiskThreadCount)) {
   load_outputs();
@@ -61,8 +62,9 @@ void OutputStore::load_outputs() {
 
 std::shared_ptr<AttemptOutput> OutputStore::create_output(uint64_t attempt_id, uint64_t parameter_hash) {
   const std::scoped_lock lock(mutex_);
-  return outputs_[attempt_id] = std::make_shared<AttemptOutput>(options_.directory / std::format("{:016x}", attempt_id),
-                                                                parameter_hash, index_budget_, read_pool_);
+  return outputs_[attempt_id] =
+             std::make_shared<AttemptOutput>(options_.directory / std::format("{:016x}", attempt_id),
+                                             compute_checksum_seed(parameter_hash, attempt_id), resources_);
 }
 
 std::shared_ptr<AttemptOutput> OutputStore::find_output(uint64_t attempt_id) const {

@@ -37,8 +37,7 @@ class OutputStore {
   void load_outputs();
 
   const OutputStoreOptions options_;
-  MemoryBudget index_budget_;
-  const std::shared_ptr<DirectReadPool> read_pool_;
+  OutputResources resources_;
   std::vector<Bytes> loaded_statuses_;
   std::mutex eviction_mutex_;  // Taken before mutex_.
 

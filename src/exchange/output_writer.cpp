@@ -38,7 +38,7 @@ class OutputWriter::Writer final : public ChunkWriter {
     check_invariant(max_size <= kMaxChunkBytes, "max_size={} exceeds kMaxChunkBytes={}", max_size, kMaxChunkBytes);
     if (run_buffer_ == nullptr && !file_) {
       const AttemptOutput& output = *owner_.output_;
-      file_.emplace(get_unlimited_budget(), output.get_index_budget(), output.get_file_path(index_), kFileOptions);
+      file_.emplace(get_unlimited_budget(), output.get_resources(), output.get_file_path(index_), kFileOptions);
     }
     return get_next_frame() + sizeof(ChunkHeader);
   }
@@ -48,7 +48,7 @@ class OutputWriter::Writer final : public ChunkWriter {
     const size_t framed_size = get_framed_size(size);
     const ByteSpan bytes(frame + sizeof(ChunkHeader), size);
     const ChunkHeader header{partition, static_cast<uint32_t>(size),
-                             compute_chunk_checksum(owner_.output_->get_parameter_hash(), partition, bytes)};
+                             compute_chunk_checksum(owner_.output_->get_checksum_seed(), partition, bytes)};
     std::memcpy(frame, &header, sizeof(header));
     written_bytes_[partition.job] += framed_size;
     if (file_) {
@@ -97,7 +97,7 @@ ChunkWriter& OutputWriter::open_writer() {
 RunBuffer& OutputWriter::open_run_buffer(const RunBufferOptions& options) {
   const std::scoped_lock lock(mutex_);
   if (!run_buffer_) {
-    run_buffer_ = std::make_unique<RunBuffer>(options, output_->get_index_budget(), output_->get_file_path(0));
+    run_buffer_ = std::make_unique<RunBuffer>(options, output_->get_resources(), output_->get_file_path(0));
     may_stay_in_memory_ = options.may_stay_in_memory;
   }
   return *run_buffer_;

@@ -30,9 +30,9 @@ std::vector<size_t> list_first_chains(std::span<const PartitionRange> partitions
 
 }  // namespace
 
-RunBuffer::RunBuffer(const RunBufferOptions& options, MemoryBudget& index_budget, Path path)
+RunBuffer::RunBuffer(const RunBufferOptions& options, OutputResources& resources, Path path)
     : options_(options),
-      index_budget_(index_budget),
+      resources_(resources),
       path_(std::move(path)),
       first_chains_(list_first_chains(options.partitions)),
       budget_(options.memory_bytes),
@@ -101,7 +101,8 @@ void RunBuffer::create_file_writer() {
   RunFileOptions options = get_file_options(options_.memory_bytes, chains_.size());
   // A file that cannot stay in the page cache until it is read would only evict other data, and cost a copy.
   options.is_direct = options_.expected_bytes > read_available_memory_bytes() / 2;
-  file_writer_.emplace(budget_, index_budget_, path_, options);
+  options.uses_spare_file = !options.is_direct;
+  file_writer_.emplace(budget_, resources_, path_, options);
 }
 
 void RunBuffer::write_chain(size_t index, PageChain chain) {

@@ -17,7 +17,7 @@ namespace tercet {
 
 class RunBuffer {
  public:
-  RunBuffer(const RunBufferOptions& options, MemoryBudget& index_budget, Path path);
+  RunBuffer(const RunBufferOptions& options, OutputResources& resources, Path path);
   // Returns the size of one write to the disk.
   static size_t get_write_bytes(size_t memory_bytes);
   // Returns the part of RunBufferOptions::memory_bytes that holds no chunks.
@@ -45,7 +45,7 @@ class RunBuffer {
   void write_runs(const std::stop_token& stop_token);
 
   const RunBufferOptions options_;
-  MemoryBudget& index_budget_;
+  OutputResources& resources_;
   const Path path_;
   std::vector<size_t> first_chains_;  // For each of options_.partitions, and for the end.
   MemoryBudget budget_;

@@ -77,19 +77,20 @@ std::vector<FileExtent> StoredRun::find_extents(std::span<const PartitionRange> 
   return extents;
 }
 
-RunFileWriter::RunFileWriter(MemoryBudget& budget, MemoryBudget& index_budget, Path path, const RunFileOptions& options)
-    : index_budget_(index_budget),
+RunFileWriter::RunFileWriter(MemoryBudget& budget, OutputResources& resources, Path path, const RunFileOptions& options)
+    : resources_(resources),
       path_(std::move(path)),
-      is_direct_(options.is_direct),
+      options_(options),
       buffer_(budget, options.write_bytes, options.max_append_bytes,
               std::bind_front(&RunFileWriter::write_bytes, this)),
       entries_(budget, options.max_entry_count) {}
 
 File& RunFileWriter::open_file() {
   if (!file_) {
-    file_ = share_scratch_file(File::create_file(path_));
+    file_ = options_.uses_spare_file ? resources_.spare_file.create_file(path_)
+                                     : share_scratch_file(File::create_file(path_));
     disable_read_ahead(*file_);
-    if (is_direct_) {
+    if (options_.is_direct) {
       direct_file_ = std::make_shared<File>(File::open_for_reading(path_));
       set_direct_io(*direct_file_, true);
       set_direct_io(*file_, true);
@@ -100,7 +101,7 @@ File& RunFileWriter::open_file() {
 
 void RunFileWriter::write_bytes(uint64_t offset, ByteSpan bytes) {
   File& file = open_file();
-  if (is_direct_ && (reinterpret_cast<uintptr_t>(bytes.data()) | bytes.size()) % kDirectIoAlignment != 0) {
+  if (options_.is_direct && (reinterpret_cast<uintptr_t>(bytes.data()) | bytes.size()) % kDirectIoAlignment != 0) {
     set_direct_io(file, false);
   }
   file.write_at(offset, bytes);
@@ -131,13 +132,14 @@ void RunFileWriter::finish_run() {
     buffer_.finish_append(page.size_bytes());
   }
   open_file();
-  runs_.emplace_back(file_, std::move(pages), direct_file_).cache_index(index_budget_, entries);
+  runs_.emplace_back(file_, std::move(pages), direct_file_).cache_index(resources_.index_budget, entries);
 }
 
 std::vector<StoredRun> RunFileWriter::finish_file() {
   finish_run();
   buffer_.flush_bytes();
-  if (is_direct_ && file_) set_direct_io(*file_, false);
+  if (options_.is_direct && file_) set_direct_io(*file_, false);
+  if (options_.uses_spare_file && file_) file_->set_size(buffer_.get_file_size());
   file_.reset();
   return std::move(runs_);
 }

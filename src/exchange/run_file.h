@@ -3,9 +3,18 @@
 
 #include "base/write_buffer.h"
 #include "exchange/chunk_format.h"
+#include "exchange/direct_read.h"
+#include "exchange/spare_file.h"
 #include "rpc/server.h"
 
 namespace tercet {
+
+// What the outputs of one worker share.
+struct OutputResources {
+  MemoryBudget index_budget;
+  std::shared_ptr<DirectReadPool> read_pool;
+  SpareFile spare_file;
+};
 
 // Consecutive chunks of one partition.
 struct RunIndexEntry {
@@ -55,6 +64,7 @@ struct RunFileOptions {
   size_t max_append_bytes = 0;
   size_t max_entry_count = 0;  // Per run.
   bool is_direct = false;      // Whether writes bypass the page cache.
+  bool uses_spare_file = false;
 
   constexpr size_t get_memory_bytes() const {
     return write_bytes + max_append_bytes + max_entry_count * sizeof(RunIndexEntry);
@@ -64,8 +74,7 @@ struct RunFileOptions {
 // Not thread-safe. The file is created with the first write, and deleted with the last of its runs.
 class RunFileWriter {
  public:
-  // Charges its buffers to `budget`, and the cached indexes of its runs to `index_budget`.
-  RunFileWriter(MemoryBudget& budget, MemoryBudget& index_budget, Path path, const RunFileOptions& options);
+  RunFileWriter(MemoryBudget& budget, OutputResources& resources, Path path, const RunFileOptions& options);
   RunFileWriter(const RunFileWriter&) = delete;
 
   // Returns a padded buffer of max_append_bytes.
@@ -75,15 +84,14 @@ class RunFileWriter {
   bool is_run_full() const { return entry_count_ == entries_.size(); }
   void finish_run();
   std::vector<StoredRun> finish_file();
-  uint64_t get_file_size() const { return buffer_.get_file_size(); }
 
  private:
   File& open_file();
   void write_bytes(uint64_t offset, ByteSpan bytes);
 
-  MemoryBudget& index_budget_;
+  OutputResources& resources_;
   Path path_;
-  bool is_direct_;
+  RunFileOptions options_;
   std::shared_ptr<File> file_;
   std::shared_ptr<File> direct_file_;
   WriteBuffer buffer_;

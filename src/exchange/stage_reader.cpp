@@ -146,7 +146,8 @@ bool StageReader::parse_chunk() {
   fill_buffer(framed_size);
   chunk_.partition = header.partition;
   chunk_.bytes = unparsed_bytes_.subspan(sizeof(header), header.size);
-  if (compute_chunk_checksum(input_.parameter_hash, chunk_.partition, chunk_.bytes) != header.checksum) {
+  const uint64_t seed = compute_checksum_seed(input_.parameter_hash, stream.get_source_id());
+  if (compute_chunk_checksum(seed, chunk_.partition, chunk_.bytes) != header.checksum) {
     throw_error(ErrorCode::kCorrupt, "a chunk of stage {} has a wrong checksum", input_.stage);
   }
   unparsed_bytes_ = unparsed_bytes_.subspan(framed_size);

@@ -333,10 +333,10 @@ JobEstimate SortSizing::estimate_job(uint32_t window_count) const {
   estimate.network_bytes = shuffle_bytes + static_cast<double>(estimate.sample_bytes);
   estimate.disk_bytes = part_bytes * (1.0 * counts.part_count / window_count +
                                       (is_spilled ? std::min(counts.part_count, policy_.slot_count) : 0));
-  estimate.task_count =
+  const double task_count =
       policy_.choose_range_counts(static_cast<uint64_t>((has_filter_ ? kAssumedSelectivity : 1) * row_count))
           .part_count;
-  estimate.request_count = (estimate.task_count + 1) * cluster_.worker_count;
+  estimate.request_count = (task_count + 1) * cluster_.worker_count;
   estimate.sample_seconds = seconds_per_row * static_cast<double>(shape.sample_count);
   estimate.scan_count = window_count;
   estimate.scanned_bytes = static_cast<double>(window_count * dataset_.stored_bytes);

@@ -301,6 +301,21 @@ TEST_F(OutputStoreTest, RestartKeepsExactlyTheSavedOutputsThatVerify) {
   while (!std::filesystem::is_empty(directory)) std::this_thread::sleep_for(1ms);
 }
 
+TEST_F(OutputStoreTest, NextOutputOverwritesTheSpareFile) {
+  const Path spare_path = directory_ / "remote" / "spare";
+  const auto wait_for_spare_file = [&] {
+    while (!std::filesystem::exists(spare_path)) std::this_thread::sleep_for(1ms);
+  };
+  remote_.store->discard_output(write_output(remote_, {1, 2}, 60'000, build_buffer(kMiB)).attempt_id);
+  wait_for_spare_file();
+  const AttemptId id = add_source(remote_, {3, 4}, 40'000, build_buffer(kMiB));
+  EXPECT_FALSE(std::filesystem::exists(spare_path));
+  EXPECT_LT(written_.scratch_written_bytes, 14 * kMiB) << "the file is truncated to its new content";
+  EXPECT_EQ(find_lost_source(), 0);
+  remote_.store->discard_output(id);
+  while (!std::filesystem::is_empty(directory_ / "remote")) std::this_thread::sleep_for(1ms);
+}
+
 // A stored part is published by a rename.
 TEST_F(OutputStoreTest, RenamedScratchFileStaysWholeWhileWritesArePaced) {
   constexpr uint64_t kSize = 9 * kMiB;

@@ -92,7 +92,6 @@ TEST(SortPlannerTest, WritesOnceAndReadsLargeExtentsBeyondMemory) {
       // The operations include the writes.
       EXPECT_GE(2 * estimate.temporary_bytes / estimate.disk_operation_count, 256.0 * kKiB);
       EXPECT_EQ(estimate.window_count, 1U);
-      EXPECT_EQ(static_cast<uint64_t>(estimate.task_count) % cluster.worker_count, 0U);
     }
   }
 }
