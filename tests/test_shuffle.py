@@ -98,12 +98,11 @@ def test_parts_of_an_ended_window_are_computed_again(start_cluster, tmp_path, mo
     cluster = start_cluster(worker_count=4, options=["--export-root", machines_directory])
     cluster.ingest_table("flows", generate_flows(200_000), FLOW_SCHEMA)
     cluster.wait_until_healthy()
-    processes = cluster.list_processes("worker")
+    processes = cluster.list_processes("worker") + cluster.list_processes("exporter")
     cluster.set_failpoint("sort.limit_scratch", "enable")
     cluster.set_failpoint("task.scan.before_start", "sleep 300")
     monkeypatch.chdir(tmp_path)
     with run_exporters_in(cluster, machines_directory):
-        processes += cluster.list_processes("exporter")
         process = cluster.start_command(
             "run", cluster.write_json({"jobs": [SORT]}), "--json", "--output", MACHINE_LOCAL_PATH, "--distributed"
         )

@@ -30,6 +30,8 @@ class OutputWriter::Writer final : public ChunkWriter {
 
   void use_run_buffer(const RunBufferOptions& options) override {
     check_invariant(!file_, "use_run_buffer follows the writer's first chunk");
+    file_options_.uses_spare_file = true;
+    if (options.memory_bytes == 0) return;
     run_buffer_ = &owner_.open_run_buffer(options);
     frames_ = Array<uint8_t>(get_unlimited_budget(), kFrameBatchBytes + kMaxFrameBytes);
   }
@@ -38,7 +40,7 @@ class OutputWriter::Writer final : public ChunkWriter {
     check_invariant(max_size <= kMaxChunkBytes, "max_size={} exceeds kMaxChunkBytes={}", max_size, kMaxChunkBytes);
     if (run_buffer_ == nullptr && !file_) {
       const AttemptOutput& output = *owner_.output_;
-      file_.emplace(get_unlimited_budget(), output.get_resources(), output.get_file_path(index_), kFileOptions);
+      file_.emplace(get_unlimited_budget(), output.get_resources(), output.get_file_path(index_), file_options_);
     }
     return get_next_frame() + sizeof(ChunkHeader);
   }
@@ -77,6 +79,7 @@ class OutputWriter::Writer final : public ChunkWriter {
   OutputWriter& owner_;
   size_t index_;
   Reservation reservation_;  // Covers either buffer, which is allocated on first use.
+  RunFileOptions file_options_ = kFileOptions;
   std::optional<RunFileWriter> file_;
   RunBuffer* run_buffer_ = nullptr;
   Array<uint8_t> frames_;

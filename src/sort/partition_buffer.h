@@ -30,6 +30,9 @@ class PartitionBuffer {
   static size_t get_fixed_bytes(size_t stride, size_t range_count);
   // Returns the mean number of rows that the sink gets from a long, unordered input.
   static double estimate_sink_row_count(size_t row_capacity, size_t range_count);
+  static size_t estimate_row_capacity(size_t sink_row_count, size_t range_count) {
+    return static_cast<size_t>(static_cast<double>(sink_row_count) / estimate_sink_row_count(1, range_count));
+  }
 
   void add_block(BlockView& block);
   void flush_rows();

@@ -33,7 +33,7 @@ struct PartitionRange {
 // size. A reader then needs one disk read per run.
 struct RunBufferOptions {
   // Part of the stage's memory_bytes, but not charged to the task's budget, since the buffer can outlive the task.
-  uint64_t memory_bytes = 0;
+  uint64_t memory_bytes = 0;               // If 0, each writer has its own file, as without a buffer.
   std::vector<PartitionRange> partitions;  // Ascending. The task writes to no others.
   uint64_t expected_bytes = 0;             // Of the stage's output on one worker.
   // Whether an output that fits the buffer stays in memory until another task needs that. A restart then loses it.

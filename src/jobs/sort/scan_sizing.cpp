@@ -9,17 +9,18 @@ namespace tercet {
 namespace {
 
 // Of the task memory. The rest is for the statistics that share the scan, and for the previous sort's parts.
-constexpr double kRouteShare = 0.35;
+constexpr double kRouteShare = 0.32;
 // A small worker gives up that overlap, until each thread has kSmallWorkerThreadBytes.
 constexpr double kMaxRouteShare = 0.55;
 constexpr size_t kSmallWorkerThreadBytes = 48 * kMiB;
 // The run buffer grows to this share if the worker's whole output then stays in memory.
 constexpr double kMaxResidentShare = 0.55;
 constexpr double kMaxSampleBufferShare = 0.15;
-// The partition buffers take the first share of the buffer memory, or up to the second to reach kMinPartitionBytes.
-constexpr double kPartitionShare = 1.0 / 3;
-constexpr double kMaxPartitionShare = 0.75;
+// The partition buffers take this share of the buffer memory, and at least kMinPartitionBytes.
+constexpr double kPartitionShare = 0.3;
 constexpr size_t kMinPartitionBytes = 32 * kMiB;
+// A smaller run buffer would cost two copies, and give no longer runs than the partition buffers' own cycles.
+constexpr size_t kMinRunBytes = kMinPartitionBytes / 2;
 constexpr uint64_t kMinBufferRowCount = 128;  // Per sort and thread.
 // Allows for sampling error, and for workers that scan more than the mean.
 constexpr double kOutputMargin = 1.5;
@@ -42,7 +43,8 @@ size_t divide_partition_memory(std::span<RoutedSort> sorts, size_t thread_bytes,
     const double thread_row_count =
         kOutputMargin * sort.estimate_window_row_count() / static_cast<double>(cluster_thread_count);
     sort.buffer_row_count =
-        std::min(static_cast<uint64_t>(thread_row_count), kPreferredSliceRowCount * sort.get_window_range_count());
+        std::min(static_cast<uint64_t>(thread_row_count),
+                 PartitionBuffer::estimate_row_capacity(kPreferredSliceRowCount, sort.get_window_range_count()));
     preferred_bytes +=
         static_cast<double>(sort.buffer_row_count * PartitionBuffer::get_bytes_per_row(get_routing_stride(sort.spec)));
   }
@@ -71,8 +73,8 @@ RouteBuffers choose_route_buffers(size_t fixed_bytes, const ClusterProfile& clus
   const size_t remaining_bytes = cluster.task_memory_bytes - std::min(fixed_bytes, cluster.task_memory_bytes);
   const size_t buffer_bytes =
       std::max(route_bytes - std::min(fixed_bytes, route_bytes), scale_bytes(kRouteShare, remaining_bytes));
-  const size_t partition_bytes = std::clamp(kMinPartitionBytes, scale_bytes(kPartitionShare, buffer_bytes),
-                                            scale_bytes(kMaxPartitionShare, buffer_bytes));
+  if (buffer_bytes < kMinPartitionBytes + kMinRunBytes) return {.partition_bytes = buffer_bytes};
+  const size_t partition_bytes = std::max(kMinPartitionBytes, scale_bytes(kPartitionShare, buffer_bytes));
   return {.partition_bytes = partition_bytes, .run_bytes = buffer_bytes - partition_bytes};
 }
 
@@ -130,18 +132,19 @@ std::optional<StageSpec> plan_route_stage(std::vector<RoutedSort> sorts, bool ma
   stage.thread_count = std::max(stage.thread_count, 1U);
   stage.memory_bytes = shared_bytes + stage.thread_count * thread_bytes;
 
-  const RouteBuffers buffers = choose_route_buffers(stage.memory_bytes, cluster);
-  stage.memory_bytes +=
-      stage.thread_count * divide_partition_memory(sorts, buffers.partition_bytes / stage.thread_count,
-                                                   size_t{cluster.worker_count} * stage.thread_count);
+  RouteBuffers buffers = choose_route_buffers(stage.memory_bytes, cluster);
   RunBufferOptions output = describe_output(sorts, cluster);
   output.may_stay_in_memory = may_stay_in_memory;
-  const size_t resident_bytes = std::min(scale_bytes(kMaxResidentShare, cluster.task_memory_bytes),
-                                         cluster.task_memory_bytes - stage.memory_bytes);
-  const bool is_resident = may_stay_in_memory && scale_bytes(kMinOutputMargin, output.expected_bytes) <= resident_bytes;
-  output.memory_bytes = min_run_bytes + std::min(scale_bytes(kOutputMargin, output.expected_bytes),
-                                                 is_resident ? resident_bytes : buffers.run_bytes);
-  stage.memory_bytes += output.memory_bytes - min_run_bytes;
+  const size_t free_bytes = cluster.task_memory_bytes - stage.memory_bytes;
+  const size_t resident_bytes = scale_bytes(kMaxResidentShare, free_bytes);
+  if (may_stay_in_memory && scale_bytes(kMinOutputMargin, output.expected_bytes) <= resident_bytes)
+    buffers.run_bytes = resident_bytes;
+  const size_t run_bytes = std::min(scale_bytes(kOutputMargin, output.expected_bytes), buffers.run_bytes);
+  if (buffers.run_bytes > 0) output.memory_bytes = min_run_bytes + run_bytes;
+  const size_t partition_bytes = std::min(buffers.partition_bytes, scale_bytes(kMaxRouteShare, free_bytes - run_bytes));
+  stage.memory_bytes +=
+      run_bytes + stage.thread_count * divide_partition_memory(sorts, partition_bytes / stage.thread_count,
+                                                               size_t{cluster.worker_count} * stage.thread_count);
   stage.parameters = encode_message(RouteParameters{std::move(sorts), std::move(output)});
   return stage;
 }

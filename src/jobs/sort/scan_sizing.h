@@ -6,13 +6,13 @@
 namespace tercet {
 
 // The codec has a cost per slice, so a partition buffer should give each range this many rows at a time.
-inline constexpr uint64_t kPreferredSliceRowCount = 384;
+inline constexpr uint64_t kPreferredSliceRowCount = 768;
 inline constexpr uint64_t kMinRowsPerThread = 65536;
 
 // The buffers of one worker's routing scan, if its input is large.
 struct RouteBuffers {
   size_t partition_bytes = 0;  // Of all threads.
-  size_t run_bytes = 0;
+  size_t run_bytes = 0;        // If 0, each thread writes its own file.
 };
 
 // `fixed_bytes` is what the scan needs besides.

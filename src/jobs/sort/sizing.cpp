@@ -159,8 +159,10 @@ double SortSizing::estimate_slice_row_count(size_t range_count) const {
 }
 
 double SortSizing::estimate_run_count(double shuffle_bytes) const {
-  const size_t buffer_bytes = RunBuffer::get_min_memory_bytes(0) + get_route_buffers().run_bytes;
-  return cluster_.worker_count + shuffle_bytes / RunBuffer::estimate_run_bytes(buffer_bytes, 0);
+  const size_t buffer_bytes = get_route_buffers().run_bytes;
+  const double run_bytes = buffer_bytes > 0 ? RunBuffer::estimate_run_bytes(buffer_bytes, 0)
+                                            : estimate_slice_row_count(1) * encoded_row_bytes_;
+  return cluster_.worker_count + shuffle_bytes / run_bytes;
 }
 
 uint64_t SortSizing::choose_rows_per_range() const {
@@ -241,9 +243,10 @@ StageSpec SortSizing::plan_part_stage(PartParameters parameters, const SortShape
     parameters.refined_range_count = std::clamp<uint64_t>(
         divide_rounding_up(parameters.expected_row_count, preferred_row_count), 2, SliceStore::kMaxRangeCount);
     // The sorter's memory first serves as a partition buffer.
-    range_row_count =
-        std::max(2 * parameters.expected_row_count / parameters.refined_range_count,
-                 std::min(kPreferredSliceRowCount * parameters.refined_range_count, count_max_sorter_rows()));
+    range_row_count = std::max(
+        2 * parameters.expected_row_count / parameters.refined_range_count,
+        std::min(PartitionBuffer::estimate_row_capacity(kPreferredSliceRowCount, parameters.refined_range_count),
+                 count_max_sorter_rows()));
   }
   parameters.sorter_bytes = ExternalSorter::get_memory_bytes(spec_.bounds, range_row_count);
 
