@@ -104,8 +104,11 @@ uint64_t OutputStore::evict_outputs() {
   const std::scoped_lock eviction_lock(eviction_mutex_);
   const auto is_resident = [](const auto& output) { return output->get_resident_bytes() > 0; };
   std::unique_lock lock(mutex_);
-  const auto discarded_outputs = discarded_outputs_ | std::views::filter(is_resident) | std::ranges::to<std::vector>();
-  const auto outputs = outputs_ | std::views::values | std::views::filter(is_resident) | std::ranges::to<std::vector>();
+  // An output can become resident at any time, so each list is traversed only once.
+  std::vector<std::shared_ptr<AttemptOutput>> discarded_outputs;
+  std::vector<std::shared_ptr<AttemptOutput>> outputs;
+  std::ranges::copy_if(discarded_outputs_, std::back_inserter(discarded_outputs), is_resident);
+  std::ranges::copy_if(outputs_ | std::views::values, std::back_inserter(outputs), is_resident);
   lock.unlock();
   for (const auto& output : discarded_outputs) output->drop_resident_run();
   // The oldest outputs are read first, so they keep their memory.
