@@ -92,6 +92,12 @@ uint8_t* encode_plain_page(ColumnType type, ColumnWords words, size_t row_count,
     }
     return output;
   }
+  if (type.kind == TypeKind::kDecimal128) {
+    uint8_t* const end =
+        encode_plain_page({.kind = TypeKind::kBytes, .length = sizeof(Int128)}, words, row_count, output);
+    for (; output != end; output += sizeof(Int128)) *output ^= 0x80;  // The sign bit.
+    return end;
+  }
   if (type.kind != TypeKind::kString) {
     return interleave_bytes(std::array<size_t, 1>{type.kind == TypeKind::kIp ? 16 : type.length}, words, row_count,
                             output);

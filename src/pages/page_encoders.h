@@ -40,7 +40,7 @@ uint8_t* encode_address_page(ColumnWords words, size_t row_count, uint8_t* scrat
 // takes twice as much.
 uint8_t* encode_address_suffixes(ColumnWords words, size_t row_count, uint8_t* scratch, uint8_t* output);
 
-// Writes the PLAIN encoding of an f64, ip, bytes(N) or string(N) column.
+// Writes the PLAIN encoding of an f64, ip, bytes(N), string(N) or decimal column.
 uint8_t* encode_plain_page(ColumnType type, ColumnWords words, size_t row_count, uint8_t* output);
 
 // Writes `column_sizes.size()` bytes(N) columns row by row.

@@ -28,7 +28,8 @@ constexpr auto kTypes = std::to_array<TypeDescription>({{"u8", 1},
                                                         {"ipv4", 4},
                                                         {"ip", 16},
                                                         {"bytes", 0},
-                                                        {"string", 0}});
+                                                        {"string", 0},
+                                                        {"decimal128(38, 0)", 16}});
 
 size_t get_value_size(ColumnType type) { return kTypes.at(static_cast<size_t>(type.kind)).size + type.length; }
 
@@ -146,6 +147,8 @@ Schema parse_schema(const Json& document) {
         std::ranges::none_of(schema.columns, [&](const Column& other) { return boost::iequals(other.name, name); }),
         "column name \"{}\" appears twice", name);
     schema.columns.push_back({name, parse_column_type(column["type"].get<std::string>())});
+    check_input(schema.columns.back().type.kind != TypeKind::kDecimal128,
+                "column \"{}\" is a decimal, which only the output of a job can hold", name);
     if (schema.columns.back().type.kind == TypeKind::kString) length_bytes += sizeof(Word);
     const size_t size = schema.get_sign_word() * sizeof(Word);
     check_input(size - length_bytes <= kMaxRecordBytes && size <= kMaxRecordBytesWithLengths,

@@ -8,6 +8,7 @@
 //   ip                    2 words: bytes 0-7 and 8-15, big-endian
 //   bytes(N)              ceil(N / 8) big-endian words; a last word of k < 8 bytes holds them in its low 8k bits
 //   string(N)             as bytes(N), padded with zero bytes, then one word with the length
+//   decimal128(38, 0)     only in output; 2 words: the two's complement value with its top bit inverted
 //
 // A record is its columns' words in schema order, then the sign word: 0 for a retraction, 1 for an insertion.
 #pragma once
@@ -22,7 +23,21 @@ namespace tercet {
 
 using Word = uint64_t;
 
-enum class TypeKind : uint8_t { kU8, kU16, kU32, kU64, kI32, kI64, kF64, kTimestamp, kIpv4, kIp, kBytes, kString };
+enum class TypeKind : uint8_t {
+  kU8,
+  kU16,
+  kU32,
+  kU64,
+  kI32,
+  kI64,
+  kF64,
+  kTimestamp,
+  kIpv4,
+  kIp,
+  kBytes,
+  kString,
+  kDecimal128
+};
 
 struct ColumnType {
   TypeKind kind = TypeKind::kU64;

@@ -132,6 +132,8 @@ bool try_parse_value(ColumnType type, std::string_view text, Word* words, size_t
       return parse_hexadecimal_bytes(type, text, words, stride);
     case kString:
       return encode_bytes(type, text, words, stride);
+    case kDecimal128:
+      break;
   }
   return false;
 }
@@ -195,6 +197,8 @@ char* write_scalar_text(TypeKind kind, const Word* words, char* output) {
       return write_ipv4_address(static_cast<uint32_t>(words[0]), output);
     case kIp:
       return write_ip_address(Uint128{words[0]} << 64 | words[1], output);
+    case kDecimal128:
+      return std::to_chars(output, limit, Int128{decode_i64(words[0])} << 64 | words[1]).ptr;
     default:
       return write_decimal(words[0], output);
   }

@@ -14,6 +14,9 @@ constexpr int32_t decode_i32(Word word) { return static_cast<int32_t>(word ^ 0x8
 // Also for timestamps.
 constexpr Word encode_i64(int64_t value) { return static_cast<Word>(value) ^ kTopBit; }
 constexpr int64_t decode_i64(Word word) { return static_cast<int64_t>(word ^ kTopBit); }
+constexpr std::array<Word, 2> encode_decimal128(Int128 value) {
+  return {encode_i64(static_cast<int64_t>(value >> 64)), static_cast<Word>(value)};
+}
 
 constexpr Word encode_f64(double value) {
   if (value != value) return 0xFFF8000000000000;  // NOLINT(misc-redundant-expression): true for NaN.

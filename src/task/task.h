@@ -18,12 +18,6 @@ namespace tercet {
 
 using StageId = uint32_t;
 
-// Lets the workers copy a round's first input ahead of its tasks, while the producers still run.
-struct PrefetchSpec {
-  std::vector<std::vector<PartitionRange>> task_ranges;  // What each task passes to open_input, all of one job.
-  uint64_t max_stored_bytes = 0;                         // Per worker, apart from the input of running tasks.
-};
-
 // All methods are thread-safe. Reads and writes throw when the attempt is cancelled or an input is lost; a task
 // function lets every exception propagate.
 class TaskContext {

@@ -62,6 +62,8 @@ parquet::schema::NodePtr make_schema_node(const ColumnState& column) {
       return make_node(LogicalType::None(), parquet::Type::FIXED_LEN_BYTE_ARRAY, 16);
     case TypeKind::kBytes:
       return make_node(LogicalType::None(), parquet::Type::FIXED_LEN_BYTE_ARRAY, static_cast<int>(column.type.length));
+    case TypeKind::kDecimal128:
+      return make_node(LogicalType::Decimal(/*precision=*/38), parquet::Type::FIXED_LEN_BYTE_ARRAY, sizeof(Int128));
     case TypeKind::kString:
       return make_node(LogicalType::String(), parquet::Type::BYTE_ARRAY);
     default:

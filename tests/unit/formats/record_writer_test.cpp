@@ -304,6 +304,24 @@ TEST_F(RecordWriterTest, ParquetWritesAMinimumOfZeroAsNegativeZero) {
   EXPECT_EQ(statistics->max(), std::string(8, '\0'));
 }
 
+TEST_F(RecordWriterTest, WritesDecimalsOfEitherSign) {
+  const Schema schema{{{"sum", {TypeKind::kDecimal128}}}};
+  std::vector<Values> columns = {{}, Values(3, {1})};
+  for (const Int128 value : {Int128{7}, Int128{1} << 100, Int128{-2}})
+    columns[0].emplace_back(std::from_range, encode_decimal128(value));
+  EXPECT_EQ(write_columns(*create_record_writer(OutputFormat::kCsv, schema, false), schema, columns),
+            "sum\n7\n1267650600228229401496703205376\n-2\n");
+  write_columns(*create_record_writer(OutputFormat::kParquet, schema, false), schema, columns);
+  const auto file = parquet::ParquetFileReader::OpenFile(path);
+  const ColumnType physical_type{TypeKind::kBytes, 16};
+  const Values expected = {{0, 7}, {Word{1} << 36, 0}, {~Word{0}, ~Word{1}}};
+  EXPECT_EQ(file->metadata()->schema()->Column(0)->type_precision(), 38);
+  EXPECT_EQ(read_values(physical_type, *file->RowGroup(0)->Column(0)), expected);
+  const auto statistics = file->metadata()->RowGroup(0)->ColumnChunk(0)->statistics();
+  EXPECT_EQ(convert_plain_value(physical_type, statistics->EncodeMin()), expected[2]);
+  EXPECT_EQ(convert_plain_value(physical_type, statistics->EncodeMax()), expected[1]);
+}
+
 TEST_F(RecordWriterTest, CsvQuotesTextAndDisarmsFormulas) {
   const Schema schema = make_schema({"string(8)", "i32"});
   std::vector<Values> columns(3);
