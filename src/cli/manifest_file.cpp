@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "record/prefix_table.h"
 
 namespace tercet {
 namespace {
@@ -47,9 +48,35 @@ void fill_parameters(Json& value, std::string_view field, Parameters& parameters
   if (!value.is_string()) return;
   const std::string text = value;
   const std::string filled_text = fill_text(text, field == "where", parameters);
-  const bool is_text_field = field == "name" || field == "dataset" || field == "where" || field == "values";
+  const bool is_text_field =
+      field == "name" || field == "dataset" || field == "where" || field == "values" || field == "file";
   const Json number = filled_text == text || is_text_field ? Json() : Json::parse(filled_text, nullptr, false);
   value = number.is_number() ? number : Json(filled_text);
+}
+
+std::string read_input_file(const Path& path) {
+  try {
+    return read_file(path);
+  } catch (const Error& error) {
+    throw Error(ErrorCode::kInvalidInput, error.what());
+  }
+}
+
+// Replaces each table's `file` by its `content`. parse_manifest reports any other form.
+void embed_tables(Json& manifest, const Path& directory) {
+  if (!manifest.contains("tables") || !manifest["tables"].is_object()) return;
+  for (Json& table : manifest["tables"]) {
+    if (!table.contains("file") || !table["file"].is_string() || table.contains("content")) continue;
+    const Path path = directory / table["file"].get<std::string>();
+    std::string content = read_input_file(path);
+    try {
+      parse_prefix_table(content);  // Before the request's JSON replaces invalid UTF-8.
+    } catch (const Error& error) {
+      throw_error(error.get_code(), "{}: {}", path.string(), error.what());
+    }
+    table.erase("file");
+    table["content"] = std::move(content);
+  }
 }
 
 }  // namespace
@@ -62,14 +89,9 @@ Json read_manifest_file(const Path& path, const std::vector<std::string>& parame
     check_input(separator != std::string::npos, "--param \"{}\" is not of the form NAME=VALUE", parameter);
     values[parameter.substr(0, separator)].value = parameter.substr(separator + 1);
   }
-  std::string text;
-  try {
-    text = read_file(path == "-" ? "/dev/stdin" : path);
-  } catch (const Error& error) {
-    throw Error(ErrorCode::kInvalidInput, error.what());
-  }
-  Json manifest = parse_json(text, path.string());
+  Json manifest = parse_json(read_input_file(path == "-" ? "/dev/stdin" : path), path.string());
   fill_parameters(manifest, "", values);
+  embed_tables(manifest, path.parent_path());
   for (const auto& [name, parameter] : values) {
     if (!parameter.is_used)
       warnings.push_back(std::format("--param {0} is unused: the manifest has no ${{{0}}}", name));

@@ -23,6 +23,8 @@ JobSpec resolve_job(JobSpec job, const DatasetProfile& dataset, TimePruner& prun
   return job;
 }
 
+const JobFamily& get_family(const JobSpec& job) { return get_job_kind(job.kind).get_family(job.fields); }
+
 template <class Function>
 Function find_function(std::string_view name) {
   for (const JobKind& kind : list_job_kinds()) {
@@ -51,7 +53,7 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
       continue;
     }
     try {
-      const int rank = get_job_kind(job.kind).family->schedule_rank;
+      const int rank = get_family(job).schedule_rank;
       check_input(datasets.contains(job.dataset), "field \"dataset\": \"{}\" does not exist", job.dataset);
       const DatasetProfile& dataset = datasets.at(job.dataset);
       JobSpec resolved_job = resolve_job(job, dataset, pruners.try_emplace(job.dataset, dataset).first->second);
@@ -61,8 +63,7 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
     }
   }
   for (const auto& [key, jobs] : groups) {
-    PlanningResult family_result =
-        get_job_kind(jobs[0].kind).family->plan_jobs(jobs, datasets.at(jobs[0].dataset), cluster);
+    PlanningResult family_result = get_family(jobs[0]).plan_jobs(jobs, datasets.at(jobs[0].dataset), cluster);
     result.estimates.merge(family_result.estimates);
     std::ranges::move(family_result.plans, std::back_inserter(result.plans));
   }
@@ -77,7 +78,7 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
 double estimate_work_seconds(const JobSpec& job, const JobEstimate& estimate, const DatasetProfiles& datasets,
                              const ClusterProfile& cluster) {
   WorkEstimate work(cluster, datasets);
-  work.add_job(job, *get_job_kind(job.kind).family, estimate);
+  work.add_job(job, get_family(job), estimate);
   return work.estimate_resources().estimate_wall_seconds();
 }
 
@@ -92,7 +93,7 @@ Json describe_plan(const Manifest& manifest, const DatasetProfiles& datasets, co
     const bool is_invalid = !estimate.invalid_reason.empty();
     const std::string& error = is_invalid ? estimate.invalid_reason : estimate.refusal_reason;
     if (error.empty()) {
-      batch_work.add_job(job, *get_job_kind(job.kind).family, estimate);
+      batch_work.add_job(job, get_family(job), estimate);
       cpu_seconds += estimate.cpu_seconds + estimate.serial_seconds;
       network_bytes += estimate.network_bytes;
     }

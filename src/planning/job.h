@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "record/prefix_table.h"
 #include "task/task.h"
 
 namespace tercet {
@@ -26,6 +27,7 @@ struct JobSpec {
   // The share of the dataset that remains after pruning by time. It depends on the layout, so it may size buffers and
   // tasks, but must not choose an estimator.
   double scanned_share = 1;
+  PrefixTables tables;  // The batch's.
 
   bool has_filter() const { return !where.empty() || !batch_where.empty(); }
 };

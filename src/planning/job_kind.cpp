@@ -2,6 +2,12 @@
 
 namespace tercet {
 
+const JobFamily& JobKind::get_family(const Json& job_fields) const {
+  FieldReader reader(job_fields);
+  const bool is_grouped = reader.has_field("group_by") || reader.has_field("sum_per");
+  return is_grouped && grouped_family != nullptr ? *grouped_family : *family;
+}
+
 const JobKind& get_job_kind(std::span<const JobKind> kinds, std::string_view name) {
   if (const auto kind = std::ranges::find(kinds, name, &JobKind::name); kind != kinds.end()) return *kind;
   std::string names;

@@ -38,6 +38,10 @@ struct JobKind {
   std::vector<std::string> reported_fields;
   // Returns a job's result, with its `reported_fields` added, as one line of text.
   std::string (*summarize_result)(const Json& result) = nullptr;
+  // If not null, replaces `family` for a job with the field `group_by` or `sum_per`.
+  const JobFamily* grouped_family = nullptr;
+
+  const JobFamily& get_family(const Json& job_fields) const;
 };
 
 // Throws kInvalidInput, listing `kinds`, for an unknown `name`.

@@ -1,0 +1,242 @@
+#include "record/prefix_table.h"
+
+#include <numeric>
+#include <unordered_map>
+
+#include "record/address.h"
+#include "record/literal.h"
+#include "record/value.h"
+
+namespace tercet {
+namespace {
+
+constexpr unsigned kIpv4BitCount = 32;
+constexpr unsigned kIpv6BitCount = 128;
+constexpr size_t kMaxBucketCount = size_t{1} << 22;
+
+struct Prefix {
+  Uint128 first = 0;  // 32 bits for IPv4.
+  uint32_t label = 0;
+  uint32_t row_number = 0;
+  uint8_t host_bit_count = 0;
+  bool is_ipv6 = false;
+
+  // Orders a prefix before those that it contains.
+  auto get_sort_key() const { return std::tuple(is_ipv6, first, -host_bit_count); }
+};
+
+Uint128 shift_right(Uint128 value, unsigned bit_count) { return bit_count < kIpv6BitCount ? value >> bit_count : 0; }
+Uint128 shift_left(Uint128 value, unsigned bit_count) { return bit_count < kIpv6BitCount ? value << bit_count : 0; }
+
+// Consumes one RFC 4180 row from `text`.
+void read_csv_row(std::string_view& text, std::vector<std::string>& fields) {
+  fields.clear();
+  for (bool has_next_field = true; has_next_field;) {
+    std::string& field = fields.emplace_back();
+    const bool is_quoted = text.starts_with('"');
+    while (text.starts_with('"')) {
+      const size_t end = text.find('"', 1);
+      check_input(end != std::string_view::npos, "a quoted field has no closing quote");
+      field += text.substr(1, end - 1);
+      text.remove_prefix(end + 1);
+      if (text.starts_with('"')) field += '"';
+    }
+    std::string_view unquoted = text.substr(0, text.find_first_of(",\n"));
+    has_next_field = text.substr(unquoted.size()).starts_with(',');
+    text.remove_prefix(std::min(unquoted.size() + 1, text.size()));
+    if (!has_next_field && unquoted.ends_with('\r')) unquoted.remove_suffix(1);
+    check_input(!is_quoted || unquoted.empty(), "text follows a closing quote");
+    field += unquoted;
+  }
+}
+
+Prefix parse_prefix(std::string_view text) {
+  const auto get_address = [](const Boundary& boundary) {
+    return boundary ? Uint128{(*boundary)[0]} << 64 | (*boundary)[1] : 0;
+  };
+  // An IPv6 prefix around the IPv4-mapped addresses has two ranges, one on each side of them.
+  const std::vector<ValueRange> ranges = locate_prefix({TypeKind::kIp}, text);
+  const Uint128 first = get_address(ranges.front().begin);
+  const Uint128 host_mask = get_address(ranges.back().end) - 1 - first;
+  return {.first = is_ipv4_mapped(first) ? static_cast<uint32_t>(first) : first,
+          .host_bit_count = static_cast<uint8_t>(std::popcount(host_mask)),
+          .is_ipv6 = !is_ipv4_mapped(first)};
+}
+
+void append_varint(Uint128 value, Bytes& output) {
+  for (; value >= 0x80; value >>= 7) output.push_back(static_cast<uint8_t>(value) | 0x80);
+  output.push_back(static_cast<uint8_t>(value));
+}
+
+Uint128 read_varint(ByteSpan& input) {
+  Uint128 value = 0;
+  for (unsigned shift = 0; !input.empty(); shift += 7) {
+    const uint8_t byte = input.front();
+    input = input.subspan(1);
+    value |= shift_left(byte & 0x7F, shift);
+    if (byte < 0x80) return value;
+  }
+  throw Error(ErrorCode::kCorrupt, "the encoded prefixes are truncated");
+}
+
+// `prefixes` are sorted.
+EncodedPrefixes encode_prefixes(std::span<const Prefix> prefixes) {
+  EncodedPrefixes encoded;
+  const Prefix* previous = nullptr;
+  for (const Prefix& prefix : prefixes) {
+    if (previous != nullptr && previous->get_sort_key() == prefix.get_sort_key()) {
+      check_input(previous->label == prefix.label, "rows {} and {} give one prefix two labels", previous->row_number,
+                  prefix.row_number);
+      continue;
+    }
+    const Uint128 base = previous != nullptr && previous->is_ipv6 == prefix.is_ipv6 ? previous->first : 0;
+    append_varint(prefix.host_bit_count, encoded.bytes);
+    append_varint(shift_right(prefix.first, prefix.host_bit_count) - shift_right(base, prefix.host_bit_count),
+                  encoded.bytes);
+    append_varint(prefix.label, encoded.bytes);
+    ++(prefix.is_ipv6 ? encoded.ipv6_count : encoded.ipv4_count);
+    previous = &prefix;
+  }
+  return encoded;
+}
+
+size_t get_max_interval_count(size_t prefix_count) { return 2 * prefix_count + 1; }
+size_t get_bucket_count(size_t prefix_count) { return std::min(std::bit_ceil(8 * prefix_count + 2), kMaxBucketCount); }
+
+}  // namespace
+
+PrefixTable parse_prefix_table(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  std::vector<std::string> fields;
+  read_csv_row(text, fields);
+  check_input(fields == std::vector<std::string>{"prefix", "label"}, "the first row must be prefix,label");
+
+  std::vector<Prefix> prefixes;
+  std::unordered_map<std::string, uint32_t> label_ids = {{"", 0}};
+  std::vector<Word> label_words(kLabelType.get_word_count());
+  for (uint32_t row_number = 2; !text.empty(); ++row_number) {
+    try {
+      read_csv_row(text, fields);
+      if (fields.size() == 1 && fields[0].empty()) continue;
+      check_input(fields.size() == 2, "expected 2 fields, found {}", fields.size());
+      Prefix& prefix = prefixes.emplace_back(parse_prefix(fields[0]));
+      const auto [entry, is_new] = label_ids.try_emplace(fields[1], label_ids.size());
+      if (is_new) parse_value(kLabelType, fields[1], label_words);
+      prefix.label = entry->second;
+      prefix.row_number = row_number;
+    } catch (const Error& error) {
+      throw_error(error.get_code(), "row {}: {}", row_number, error.what());
+    }
+  }
+
+  PrefixTable table;
+  for (const auto& [label, id] : label_ids) table.labels.push_back(label);
+  std::ranges::sort(table.labels);
+  std::vector<uint32_t> label_indexes(label_ids.size());
+  for (uint32_t index = 0; const std::string& label : table.labels) label_indexes[label_ids.at(label)] = index++;
+  for (Prefix& prefix : prefixes) prefix.label = label_indexes[prefix.label];
+  std::ranges::stable_sort(prefixes, {}, &Prefix::get_sort_key);
+  table.prefixes = encode_prefixes(prefixes);
+  return table;
+}
+
+template <class Address>
+LabelIntervals<Address>::LabelIntervals(MemoryBudget& budget, ByteSpan& input, size_t prefix_count)
+    : starts_(budget, get_max_interval_count(prefix_count)),
+      labels_(budget, starts_.size()),
+      buckets_(budget, get_bucket_count(prefix_count) + 1) {
+  constexpr Address kMaxAddress = ~Address{0};
+  struct OpenPrefix {
+    Address last = kMaxAddress;
+    uint32_t label = 0;
+  };
+  std::vector<OpenPrefix> stack(1);
+  const auto close_prefixes_below = [&](Address address) {
+    while (stack.back().last < address) {
+      const Address start = stack.back().last + 1;
+      stack.pop_back();
+      start_interval(start, stack.back().label);
+    }
+  };
+  Address first = 0;
+  for (size_t index = 0; index < prefix_count; ++index) {
+    const auto host_bit_count = static_cast<unsigned>(read_varint(input));
+    first = static_cast<Address>(shift_left(shift_right(first, host_bit_count) + read_varint(input), host_bit_count));
+    const auto label = static_cast<uint32_t>(read_varint(input));
+    close_prefixes_below(first);
+    start_interval(first, label);
+    stack.push_back({static_cast<Address>(first | (shift_left(1, host_bit_count) - 1)), label});
+  }
+  close_prefixes_below(kMaxAddress);
+  index_intervals();
+}
+
+template <class Address>
+size_t LabelIntervals<Address>::get_memory_bytes(size_t prefix_count) {
+  return get_max_interval_count(prefix_count) * (sizeof(Address) + sizeof(uint32_t)) +
+         (get_bucket_count(prefix_count) + 1) * sizeof(uint32_t);
+}
+
+template <class Address>
+void LabelIntervals<Address>::start_interval(Address start, uint32_t label) {
+  if (starts_[count_ - 1] == start) --count_;
+  if (count_ > 0 && labels_[count_ - 1] == label) return;
+  starts_[count_] = start;
+  labels_[count_++] = label;
+}
+
+template <class Address>
+void LabelIntervals<Address>::index_intervals() {
+  if (count_ == 1) return;
+  first_address_ = starts_[1] - 1;
+  last_address_ = starts_[count_ - 1];
+  while ((last_address_ - first_address_) >> bucket_shift_ >= buckets_.size() - 1) ++bucket_shift_;
+  for (size_t index = 1; index < count_; ++index) ++buckets_[((starts_[index] - first_address_) >> bucket_shift_) + 1];
+  std::partial_sum(buckets_.begin(), buckets_.end(), buckets_.begin());
+}
+
+template <class Address>
+uint32_t LabelIntervals<Address>::find_label(Address address) const {
+  address = std::clamp(address, first_address_, last_address_);
+  const auto bucket = static_cast<size_t>((address - first_address_) >> bucket_shift_);
+  size_t index = buckets_[bucket];
+  // The first step is unconditional, since a branch on an empty bucket is unpredictable.
+  size_t length = buckets_[bucket + 1] - index + 1;
+  do {
+    index += (starts_[index + length / 2] <= address) * (length / 2);
+    length -= length / 2;
+  } while (length > 1);
+  return labels_[index];
+}
+
+template class LabelIntervals<uint32_t>;
+template class LabelIntervals<Uint128>;
+
+PrefixIndex::PrefixIndex(MemoryBudget& budget, const EncodedPrefixes& prefixes, ByteSpan input)
+    : ipv4_(budget, input, prefixes.ipv4_count), ipv6_(budget, input, prefixes.ipv6_count) {}
+
+size_t PrefixIndex::get_memory_bytes(const EncodedPrefixes& prefixes) {
+  return LabelIntervals<uint32_t>::get_memory_bytes(prefixes.ipv4_count) +
+         LabelIntervals<Uint128>::get_memory_bytes(prefixes.ipv6_count);
+}
+
+[[gnu::flatten]] void PrefixIndex::find_labels(const Word* high_words, const Word* low_words,
+                                               std::span<Word> labels) const {
+  if (high_words == nullptr) {
+    for (size_t row = 0; row < labels.size(); ++row) labels[row] = ipv4_.find_label(low_words[row]);
+    return;
+  }
+  // Separating the families first avoids an unpredictable branch per row.
+  std::array<uint16_t, kMaxBlockRowCount> ipv6_rows;
+  size_t ipv6_count = 0;
+  for (size_t row = 0; row < labels.size(); ++row) {
+    labels[row] = ipv4_.find_label(low_words[row]);
+    ipv6_rows[ipv6_count] = row;
+    ipv6_count += !is_ipv4_mapped(Uint128{high_words[row]} << 64 | low_words[row]);
+  }
+  for (const uint16_t row : std::span(ipv6_rows).first(ipv6_count))
+    labels[row] = ipv6_.find_label(Uint128{high_words[row]} << 64 | low_words[row]);
+}
+
+}  // namespace tercet
