@@ -8,6 +8,7 @@
 namespace tercet {
 
 inline constexpr size_t kMaxFilterBytes = 128 * kKiB;
+inline constexpr size_t kMaxExpandedFilterBytes = 8 * kMiB;  // With the address sets of filter_lookups.h.
 inline constexpr size_t kMaxFilterDepth = 64;
 inline constexpr size_t kMaxFilterPredicateCount = 1024;
 

@@ -67,7 +67,10 @@ FilterNodeIndex FilterGraph::add_mask(uint32_t word, Word mask, Word value) {
 }
 
 FilterNodeIndex FilterGraph::add_ranges(uint32_t word, uint32_t word_count, std::vector<ValueRange> ranges) {
-  std::vector<Word> boundaries = merge_ranges(std::move(ranges));
+  return add_set(word, word_count, merge_ranges(std::move(ranges)));
+}
+
+FilterNodeIndex FilterGraph::add_set(uint32_t word, uint32_t word_count, std::vector<Word> boundaries) {
   if (word_count == 1 || boundaries.empty()) return add_word_set(word, std::move(boundaries));
   if (word_count == 2) {
     std::set<Word> split_high_words;
@@ -89,7 +92,7 @@ FilterNodeIndex FilterGraph::add_word_set(uint32_t word, std::vector<Word> bound
 // A value matches if all values with its high word do, or if its low word is in the set for that high word.
 FilterNodeIndex FilterGraph::add_two_word_set(uint32_t word, std::span<const Word> boundaries) {
   std::vector<ValueRange> high_ranges;
-  std::map<Word, std::vector<ValueRange>> low_ranges;
+  std::map<Word, std::vector<Word>> low_sets;
   for (size_t index = 0; index < boundaries.size(); index += 4) {
     const bool has_end = index + 2 < boundaries.size();
     const Word begin_high = boundaries[index];
@@ -97,19 +100,19 @@ FilterNodeIndex FilterGraph::add_two_word_set(uint32_t word, std::span<const Wor
     const Word end_high = has_end ? boundaries[index + 2] : 0;
     const Word end_low = has_end ? boundaries[index + 3] : 0;
     if (has_end && begin_high == end_high) {
-      low_ranges[begin_high].push_back({std::vector{begin_low}, std::vector{end_low}});
+      low_sets[begin_high].append_range(std::array{begin_low, end_low});
       continue;
     }
-    if (begin_low != 0) low_ranges[begin_high].push_back({std::vector{begin_low}, std::nullopt});
-    if (end_low != 0) low_ranges[end_high].push_back({std::vector<Word>{0}, std::vector{end_low}});
+    if (begin_low != 0) low_sets[begin_high].push_back(begin_low);
+    if (end_low != 0) low_sets[end_high].append_range(std::array{Word{0}, end_low});
     high_ranges.push_back({begin_low == 0 ? std::vector{begin_high} : compute_successor({begin_high}),
                            has_end ? Boundary{std::vector{end_high}} : std::nullopt});
   }
   std::vector<FilterNodeIndex> alternatives;
   if (!high_ranges.empty()) alternatives.push_back(add_ranges(word, 1, high_ranges));
-  for (const auto& [high, ranges] : low_ranges) {
+  for (const auto& [high, low_set] : low_sets) {
     const FilterNodeIndex has_high_word = add_ranges(word, 1, {{std::vector{high}, compute_successor({high})}});
-    alternatives.push_back(add_and({has_high_word, add_ranges(word + 1, 1, ranges)}));
+    alternatives.push_back(add_and({has_high_word, add_word_set(word + 1, low_set)}));
   }
   return add_or(alternatives);
 }

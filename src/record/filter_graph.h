@@ -34,6 +34,8 @@ class FilterGraph {
   FilterNodeIndex add_not(FilterNodeIndex child);
   // `ranges` may overlap or be empty.
   FilterNodeIndex add_ranges(uint32_t word, uint32_t word_count, std::vector<ValueRange> ranges);
+  // `boundaries` are as in FilterNode.
+  FilterNodeIndex add_set(uint32_t word, uint32_t word_count, std::vector<Word> boundaries);
   FilterNodeIndex add_less(uint32_t word, uint32_t other_word, uint32_t word_count);
   FilterNodeIndex add_mask(uint32_t word, Word mask, Word value);
 

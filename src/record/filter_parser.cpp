@@ -4,21 +4,14 @@
 
 #include "base/error.h"
 #include "base/number.h"
-#include "record/digit_scanner.h"
+#include "record/address_set.h"
 #include "record/filter.h"
 #include "record/filter_graph.h"
+#include "record/filter_tokenizer.h"
 #include "record/protocol_names.h"
 
 namespace tercet {
 namespace {
-
-enum class TokenKind : uint8_t { kEnd, kName, kQuotedName, kNumber, kText, kSymbol };
-
-struct Token {
-  TokenKind kind = TokenKind::kEnd;
-  std::string text;
-  size_t offset = 0;
-};
 
 // The orderings of a left and a right operand for which a comparison holds.
 struct Comparison {
@@ -36,10 +29,6 @@ constexpr auto kComparisons = std::to_array<Comparison>({{"=", false, true, fals
                                                          {">", false, false, true},
                                                          {">=", false, true, true}});
 
-bool is_name_character(char character) {
-  return std::isalnum(static_cast<unsigned char>(character)) || character == '_';
-}
-
 // Parses a number such as 0x1F.
 std::optional<Word> parse_hexadecimal(std::string_view text) {
   if (!boost::istarts_with(text, "0x")) return std::nullopt;
@@ -48,84 +37,21 @@ std::optional<Word> parse_hexadecimal(std::string_view text) {
   return error == std::errc{} && end == text.end() ? std::optional(value) : std::nullopt;
 }
 
-class FilterParser {
+class FilterParser : FilterTokenizer {
  public:
   FilterParser(const Schema& schema, std::string_view text, FilterGraph& graph)
-      : schema_(schema), text_(text), graph_(graph) {}
+      : FilterTokenizer(text), schema_(schema), graph_(graph) {}
 
   FilterNodeIndex parse_expression() {
-    try {
-      read_token();
+    return parse_with_position([&] {
       if (token_.kind == TokenKind::kEnd) return graph_.add_and({});
       const FilterNodeIndex node = parse_disjunction(0);
       check_token(token_.kind == TokenKind::kEnd, "\"and\", \"or\" or the end");
       return node;
-    } catch (const Error& error) {
-      throw_error(error.get_code(), "at position {}: {}", error_offset_ + 1, error.what());
-    }
+    });
   }
 
  private:
-  // Replaces token_ with the next token, and returns the previous one.
-  Token read_token() {
-    offset_ = std::min(text_.find_first_not_of(" \t\r\n", offset_), text_.size());
-    Token previous = std::exchange(token_, {.offset = offset_});
-    error_offset_ = offset_;
-    const std::string_view rest = text_.substr(offset_);
-    if (rest.empty()) return previous;
-    if (rest[0] == '\'' || rest[0] == '"') {
-      read_quoted_token(rest[0]);
-      return previous;
-    }
-    size_t length = 1;
-    if (is_digit(rest[0]) || std::string_view("+-.").contains(rest[0])) {
-      token_.kind = TokenKind::kNumber;
-      while (length < rest.size() &&
-             (is_name_character(rest[length]) || std::string_view("+-.:/").contains(rest[length]))) {
-        ++length;
-      }
-    } else if (is_name_character(rest[0])) {
-      token_.kind = TokenKind::kName;
-      length = std::ranges::find_if_not(rest, is_name_character) - rest.begin();
-    } else {
-      token_.kind = TokenKind::kSymbol;
-      length = std::clamp<size_t>(rest.find_first_not_of("<>=!&|"), 1, rest.size());
-    }
-    token_.text = rest.substr(0, length);
-    offset_ += length;
-    return previous;
-  }
-
-  // A doubled quote stands for one quote.
-  void read_quoted_token(char quote) {
-    token_.kind = quote == '\'' ? TokenKind::kText : TokenKind::kQuotedName;
-    while (true) {
-      const size_t end = text_.find(quote, offset_ + 1);
-      check_input(end != std::string_view::npos, "the closing {} is missing", quote);
-      token_.text += text_.substr(offset_ + 1, end - offset_ - 1);
-      offset_ = end + 1;
-      if (!text_.substr(offset_).starts_with(quote)) return;
-      token_.text += quote;
-    }
-  }
-
-  void check_token(bool condition, std::string_view expected) {
-    if (condition) return;
-    error_offset_ = token_.offset;
-    throw_error(ErrorCode::kInvalidInput, "expected {}, found {}", expected,
-                token_.kind == TokenKind::kEnd ? "the end" : std::format("\"{:.80}\"", token_.text));
-  }
-
-  // Consumes the keyword or symbol `text` if it is next.
-  bool accept_token(std::string_view text) {
-    const bool is_match =
-        (token_.kind == TokenKind::kName || token_.kind == TokenKind::kSymbol) && boost::iequals(token_.text, text);
-    if (is_match) read_token();
-    return is_match;
-  }
-
-  void expect_token(std::string_view text) { check_token(accept_token(text), std::format("\"{}\"", text)); }
-
   FilterNodeIndex parse_disjunction(size_t depth) {
     std::vector<FilterNodeIndex> alternatives;
     do {
@@ -159,11 +85,11 @@ class FilterParser {
     const size_t column = parse_column();
     if (accept_token("&")) return parse_mask_test(column);
     if (accept_token("not")) {
-      const auto ranges = parse_membership(column);
-      check_token(ranges.has_value(), "\"in\", \"between\" or \"<<=\"");
-      return graph_.add_not(add_ranges(column, *ranges));
+      const auto node = parse_membership(column);
+      check_token(node.has_value(), "\"in\", \"between\" or \"<<=\"");
+      return graph_.add_not(*node);
     }
-    if (const auto ranges = parse_membership(column)) return add_ranges(column, *ranges);
+    if (const auto node = parse_membership(column)) return *node;
     const Comparison comparison = parse_comparison();
     if (find_column()) return compare_columns(column, comparison, parse_column());
     return compare_with_literal(column, comparison, parse_literal());
@@ -187,14 +113,15 @@ class FilterParser {
     return bits.value_or(0);
   }
 
-  std::optional<std::vector<ValueRange>> parse_membership(size_t column) {
+  std::optional<FilterNodeIndex> parse_membership(size_t column) {
     if (accept_token("between")) {
       const Boundary begin = locate_token(column, parse_literal()).begin;
       expect_token("and");
-      return std::vector<ValueRange>{{begin, locate_token(column, parse_literal()).end}};
+      return add_ranges(column, {{begin, locate_token(column, parse_literal()).end}});
     }
     const bool is_prefix_test = accept_token("<<=");
     if (!is_prefix_test && !accept_token("in")) return std::nullopt;
+    if (is_prefix_test && accept_token("@")) return parse_address_set(column);
     const bool is_list = accept_token("(");
     check_token(is_list || is_prefix_test, "\"(\"");
     const ColumnType type = schema_.columns[column].type;
@@ -210,7 +137,16 @@ class FilterParser {
       }
     } while (is_list && accept_token(","));
     if (is_list) expect_token(")");
-    return ranges;
+    return add_ranges(column, std::move(ranges));
+  }
+
+  // What LookupExpander writes for a lookup.
+  FilterNodeIndex parse_address_set(size_t column) {
+    check_token(token_.kind == TokenKind::kText, "an address set");
+    const ColumnType type = schema_.columns[column].type;
+    std::vector<Word> boundaries = decode_address_set(type, token_.text);
+    read_token();
+    return graph_.add_set(schema_.get_first_word(column), type.get_word_count(), std::move(boundaries));
   }
 
   Comparison parse_comparison() {
@@ -222,14 +158,14 @@ class FilterParser {
   }
 
   std::optional<size_t> find_column() const {
-    if (token_.kind != TokenKind::kName && token_.kind != TokenKind::kQuotedName) return std::nullopt;
+    if (!token_.is_name()) return std::nullopt;
     const auto match = std::ranges::find_if(
         schema_.columns, [&](const Column& column) { return boost::iequals(column.name, token_.text); });
     return match == schema_.columns.end() ? std::nullopt : std::optional<size_t>(match - schema_.columns.begin());
   }
 
   size_t parse_column() {
-    check_token(token_.kind == TokenKind::kName || token_.kind == TokenKind::kQuotedName, "a column name");
+    check_token(token_.is_name(), "a column name");
     check_input(!boost::iequals(token_.text, "sign"),
                 "a filter cannot name \"sign\": it must select a record and its retraction alike");
     const std::optional<size_t> match = find_column();
@@ -300,19 +236,14 @@ class FilterParser {
   }
 
   const Schema& schema_;
-  std::string_view text_;
   FilterGraph& graph_;
-  Token token_;
-  size_t offset_ = 0;  // The end of token_.
-  size_t error_offset_ = 0;
   size_t predicate_count_ = 0;
 };
 
 }  // namespace
 
 FilterNodeIndex parse_filter(const Schema& schema, std::string_view where, FilterGraph& graph) {
-  check_input(where.size() <= kMaxFilterBytes, "the expression has {} bytes; the limit is {}", where.size(),
-              kMaxFilterBytes);
+  check_filter_size(where, where.contains("@'") ? kMaxExpandedFilterBytes : kMaxFilterBytes);
   return FilterParser(schema, where, graph).parse_expression();
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "record/codec.h"
+#include "record/filter_lookups.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -110,6 +111,34 @@ TEST(FilterTest, PrefixMatchesOnlyItsFamily) {
   EXPECT_EQ(select_values("ipv4", {"9.0.0.1", "255.0.0.1"}, "x <<= '255.0.0.0/8' or x <<= '::/0'"), Rows{1});
 }
 
+const PrefixTables& get_tables() {
+  static const PrefixTables kTables = {
+      {"customer", std::make_shared<PrefixTable>(parse_prefix_table(
+                       "prefix,label\n10.0.0.0/8,a\n10.1.0.0/16,it's\n255.0.0.0/8,v6\n::/0,v6\n2001:db8::1/128,a\n"))}};
+  return kTables;
+}
+
+TEST(FilterTest, LooksUpTheLongestPrefixOfTheAddressFamily) {
+  LookupExpander expander(get_tables());
+  const std::vector<std::string> addresses = {"0.0.0.0", "10.0.255.255", "10.1.0.0",    "10.2.0.0",   "255.255.255.255",
+                                              "::",      "::1:0:0:0",    "2001:db8::1", "2001:db8::2"};
+  constexpr size_t kIpv4Count = 5;
+  const std::vector<std::pair<std::string, Rows>> cases = {
+      {"customer(x) = 'a'", {1, 3, 7}},
+      {"customer(x)='v6'", {4, 5, 6, 8}},
+      {"customer(x) = ''", {0}},
+      {"customer(x) = 'absent'", {}},
+      {"not(customer ( \"x\" ) != 'it''s')or customer(x) in ('', 'a')", {0, 1, 2, 3, 7}},
+      {"customer(x) not in ('a', 'v6') and x in ('10.0.0.0/8')", {2}}};
+  for (auto [where, expected] : cases) {
+    EXPECT_EQ(select_values("ip", addresses, expander.expand_filter(where)), expected) << where;
+    std::erase_if(expected, [](size_t row) { return row >= kIpv4Count; });
+    EXPECT_EQ(select_values("ipv4", {addresses.begin(), addresses.begin() + kIpv4Count}, expander.expand_filter(where)),
+              expected)
+        << where;
+  }
+}
+
 TEST(FilterTest, RejectsInvalidExpressionsWithPositionAndCause) {
   const Schema schema = *find_builtin_schema("flow");
   std::string many_predicates = "bytes = 0";
@@ -135,13 +164,19 @@ TEST(FilterTest, RejectsInvalidExpressionsWithPositionAndCause) {
       {"tcp_flags & 2", "found the end"},
       {"tcp_flags & -2 = 0", "an unsigned integer"},
       {"bytes & 0x10000000000000000 = 0", "below 2^64"},
+      {"owner(src_addr) = 'a'", "no table \"owner\""},
+      {"customer(bytes) = 'a'", "a lookup needs a column of type ip"},
+      {"customer(src_addr) < 'a'", "position 20: expected =, != or"},
+      {"customer(src_addr) = 5", "a label in single quotes"},
+      {"src_addr <<= @'AAEAAA=='", "malformed"},
       {"src_addr = 'x", "closing '"},
       {"src_addr = bytes", "cannot compare"},
       {std::string(10000, '('), "nested deeper"},
       {std::string(kMaxFilterBytes + 1, ' '), "the limit is"},
       {many_predicates, "more than 1024 comparisons"}};
   for (const auto& [where, message] : cases) {
-    EXPECT_THAT([&] { validate_filter(schema, where); }, testing::ThrowsMessage<Error>(testing::HasSubstr(message)));
+    EXPECT_THAT([&] { validate_filter(schema, LookupExpander(get_tables()).expand_filter(where)); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr(message)));
   }
 }
 

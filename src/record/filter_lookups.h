@@ -1,0 +1,36 @@
+// Lookups in filters, such as `customer(dst_addr) = 'x'`. The leader replaces each with the addresses that it selects,
+// as `dst_addr <<= @'...'`, so that a filter remains self-contained text and workers need no table to evaluate it.
+#pragma once
+
+#include <set>
+
+#include "record/filter.h"
+#include "record/prefix_table.h"
+
+namespace tercet {
+
+// A batch's filter is part of every scan task's assignment.
+inline constexpr size_t kMaxExpandedBatchFilterBytes = 256 * kKiB;
+
+class LookupExpander {
+ public:
+  explicit LookupExpander(const PrefixTables& tables) : tables_(tables) {}
+
+  // Returns `where` without lookups. Throws kInvalidInput if one is invalid, or if the result exceeds `max_size`.
+  std::string expand_filter(std::string_view where, size_t max_size = kMaxExpandedFilterBytes);
+
+  struct Lookup {
+    std::string table_name;
+    std::set<std::string> labels;
+    auto operator<=>(const Lookup&) const = default;
+  };
+
+ private:
+  const std::string& get_address_set(const Lookup& lookup);
+
+  const PrefixTables& tables_;
+  std::map<std::string, PrefixIndex> indexes_;
+  std::map<Lookup, std::string> address_sets_;
+};
+
+}  // namespace tercet
