@@ -4,6 +4,8 @@ namespace tercet {
 namespace {
 
 constexpr size_t kMaxJobNameBytes = 200;
+constexpr size_t kMaxTableCount = 64;
+constexpr size_t kMaxTableNameBytes = 64;
 constexpr uint64_t kMaxRoundBudget = 1000;
 constexpr double kDefaultStallTimeoutSeconds = 60;
 constexpr double kDefaultRetentionSeconds = 3 * 24 * 3600;
@@ -14,6 +16,7 @@ struct BatchDefaults {
   uint64_t min_record_count = 0;
   bool allows_expired = false;
   Json where;  // Null, a filter for every job, or an object with a filter per dataset.
+  PrefixTables tables;
 };
 
 double read_seconds(FieldReader& reader, const std::string& name, double default_seconds = 0) {
@@ -26,6 +29,29 @@ double read_seconds(FieldReader& reader, const std::string& name, double default
 std::string get_batch_filter(const Json& batch_where, const std::string& dataset) {
   const Json filter = batch_where.is_object() ? batch_where.value(dataset, Json()) : batch_where;
   return filter.is_null() ? "" : filter.get<std::string>();
+}
+
+PrefixTables parse_tables(const Json& document) {
+  check_input(document.is_object() && document.size() <= kMaxTableCount, "expected an object with at most {} tables",
+              kMaxTableCount);
+  PrefixTables tables;
+  FieldReader tables_reader(document);
+  for (const auto& [name, ignored] : document.items()) {
+    const auto is_allowed = [](unsigned char character) { return std::isalnum(character) != 0 || character == '_'; };
+    check_input(!name.empty() && name.size() <= kMaxTableNameBytes && std::ranges::all_of(name, is_allowed) &&
+                    std::isdigit(name[0]) == 0,
+                "table name \"{:.80}\" must have 1 to {} letters, digits or underscores, and not start with a digit",
+                name, kMaxTableNameBytes);
+    tables[name] = tables_reader.read_field(name, [](const Json& table) {
+      check_input(table.is_object() && !table.contains("file"),
+                  "expected an object with the CSV text as \"content\"; only a client reads a \"file\"");
+      FieldReader reader(table);
+      const std::string content = reader.read_string("content");
+      reader.reject_unread_fields();
+      return std::make_shared<const PrefixTable>(parse_prefix_table(content));
+    });
+  }
+  return tables;
 }
 
 // Fills `job` field by field, so that a job which turns out invalid keeps its name and kind.
@@ -41,6 +67,7 @@ void parse_job(const Json& document, std::span<const JobKind> kinds, const Batch
   const uint64_t round_budget = reader.read_unsigned("rounds", job.round_budget);
   check_input(round_budget <= kMaxRoundBudget, "field \"rounds\": {} is above {}", round_budget, kMaxRoundBudget);
   job.round_budget = round_budget;
+  job.tables = defaults.tables;
   job.where = reader.read_string("where", "");
   job.batch_where = get_batch_filter(defaults.where, job.dataset);
   job.min_record_count = reader.read_unsigned("min_record_count", defaults.min_record_count);
@@ -88,6 +115,7 @@ Manifest parse_manifest(const Json& document, std::span<const JobKind> kinds, ui
                          .deadline_seconds = read_seconds(reader, "deadline_seconds"),
                          .min_record_count = reader.read_unsigned("min_record_count", 0),
                          .allows_expired = reader.read_boolean("allow_expired", false)};
+  if (reader.has_field("tables")) defaults.tables = reader.read_field("tables", parse_tables);
   if (reader.has_field("where")) {
     defaults.where = document["where"];
     check_input(defaults.where.is_string() ||
