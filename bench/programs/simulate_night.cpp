@@ -137,6 +137,9 @@ SimulationResult run_scenario(const Scenario& scenario, const Options& options) 
   SimulationResult result = run_simulation(scenario);
   if (options.is_verbose) {
     for (const std::string& line : result.timeline) std::println("{}", line);
+    for (const SlowWorker& worker : result.slow_workers) {
+      std::println("slow: {} {} relative_speed={:.2f}", worker.name, worker.resource, worker.relative_speed);
+    }
   }
   std::println(
       "seed={} faults={} estimated_hours={:.3f} recovery_wait_hours={:.3f} repeated={:.2f}% flow_scans={:.2f} "

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <ranges>
 
 #include "coordinator/scheduling/loss_detector.h"
@@ -22,12 +23,16 @@ constexpr size_t kMinMeasurementCount = 3;
 // A slow scan that spends more than this share of its time waiting for reads has a slow disk.
 constexpr double kDiskBoundShare = 0.5;
 
-// Readers queue at the slowest producer however small its deficit is. So a bottleneck is slow only if it also serves
-// far below the rate that the median worker reaches in bursts.
-constexpr double kBottleneckQueueFactor = 8;
-constexpr size_t kMinBottleneckQueueLength = 2;
-constexpr double kSlowServingSpeed = 0.25;
-constexpr double kMinServingEvidenceSeconds = 2;
+// A bottleneck holds up this share of all readers, and this many times as many as the mean of the other producers.
+constexpr double kMinBottleneckShare = 0.2;
+constexpr double kBottleneckQueueFactor = 5;
+constexpr double kMinBottleneckQueueLength = 2;
+// Readers queue at the slowest producer however small its deficit is. So a producer is slow only if, over this much
+// time as a bottleneck, it has served far below the rate that the median worker reaches in bursts.
+constexpr double kMinServingEvidenceSeconds = 2.5;
+constexpr double kMinServingSampleCount = 3;
+// A saturated link delays heartbeats and serves in bursts, so the evidence decays over this time instead of ending.
+constexpr double kEvidenceLifetimeSeconds = 10;
 
 std::string_view get_resource_name(SlowResource resource) {
   return resource == SlowResource::kCpu ? "cpu" : resource == SlowResource::kDisk ? "disk" : "link";
@@ -47,6 +52,7 @@ void SpeedMonitor::record_served_bytes(WorkerId worker, uint64_t served_bytes) {
 }
 
 void SpeedMonitor::check_speeds(std::span<const Stage* const> active_stages) {
+  if (check_time_ == TimePoint()) check_time_ = graph_.get_time().now - kHeartbeatInterval;
   const bool is_idle = graph_.get_plans().empty();
   for (const auto& [worker, avoidance] : avoidances_) {
     if (is_idle || graph_.get_time().now >= avoidance.end_time) workers_.set_slowdown(worker, std::nullopt);
@@ -54,6 +60,7 @@ void SpeedMonitor::check_speeds(std::span<const Stage* const> active_stages) {
   if (is_idle) {
     serving_rates_.clear();
     avoidances_.clear();
+    evidence_.clear();
   }
   for (const Stage* stage : active_stages) {
     if (stage->is_scan()) check_scan_rates(*stage);
@@ -80,48 +87,65 @@ void SpeedMonitor::check_scan_rates(const Stage& stage) {
 std::map<WorkerId, std::multiset<AttemptId>> SpeedMonitor::find_bottlenecks(
     std::span<const Stage* const> active_stages) const {
   std::map<WorkerId, std::multiset<AttemptId>> queues;
-  size_t total_length = 0;
+  double reader_count = 0;
+  double total_length = 0;
   for (const Stage* stage : active_stages) {
     if (stage->is_scan()) continue;
     for (const ScheduledTask* task : graph_.get_tasks().list_stage_tasks(*stage)) {
       const InputProgress& input = task->progress.input;
+      reader_count += task->has_started() ? 1 : 0;
+      if (input.awaited_source == 0 || input.has_failed_source()) continue;
       const AttemptLocation* source = graph_.find_attempt(input.awaited_source);
       if (source == nullptr || workers_.get_worker(source->worker).suspect_time) continue;
-      if (std::ranges::contains(input.unreachable_sources, input.awaited_source)) continue;
       queues[source->worker].insert(input.awaited_source);
       ++total_length;
     }
   }
   const auto other_count = static_cast<double>(workers_.get_workers().size()) - 1;
   std::erase_if(queues, [&](const auto& entry) {
-    const size_t length = entry.second.size();
-    return length < kMinBottleneckQueueLength ||
-           static_cast<double>(length) * other_count <=
-               kBottleneckQueueFactor * static_cast<double>(total_length - length);
+    const auto length = static_cast<double>(entry.second.size());
+    return length < std::max(kMinBottleneckQueueLength, kMinBottleneckShare * reader_count) ||
+           length * other_count <= kBottleneckQueueFactor * (total_length - length);
   });
   return queues;
 }
 
 void SpeedMonitor::check_serving_rates(std::span<const Stage* const> active_stages) {
-  const TimePoint now = graph_.get_time().now;
-  auto bottlenecks = find_bottlenecks(active_stages);
+  const double seconds = convert_to_seconds(graph_.get_time().now - check_time_);
+  const auto bottlenecks = find_bottlenecks(active_stages);
+  for (auto& [worker, evidence] : evidence_) {
+    if (!bottlenecks.contains(worker)) evidence.scale_weight(std::exp(-seconds / kEvidenceLifetimeSeconds));
+  }
+  if (bottlenecks.empty()) return;
   const double median_peak = compute_upper_median(std::ranges::to<std::vector>(
       serving_rates_ | std::views::values | std::views::transform(&ServingRate::peak_bytes_per_second)));
-  std::erase_if(bottlenecks, [&](const auto& entry) {
-    const auto rate = serving_rates_.find(entry.first);
-    return rate == serving_rates_.end() || rate->second.bytes_per_second >= kSlowServingSpeed * median_peak;
-  });
-  std::erase_if(bottleneck_times_, [&](const auto& entry) { return !bottlenecks.contains(entry.first); });
   for (const auto& [worker, sources] : bottlenecks) {
-    const double seconds = convert_to_seconds(now - bottleneck_times_.try_emplace(worker, now).first->second);
-    if (seconds >= kMinServingEvidenceSeconds) {
-      mark_slow(worker, {SlowResource::kLink, serving_rates_.at(worker).bytes_per_second / median_peak});
+    if (!serving_rates_.contains(worker) || median_peak == 0) continue;
+    BottleneckEvidence& evidence = evidence_[worker];
+    ++evidence.sample_count;
+    evidence.seconds += seconds;
+    evidence.served_bytes += seconds * serving_rates_.at(worker).bytes_per_second;
+    const double speed = evidence.served_bytes / evidence.seconds / median_peak;
+    spdlog::debug("bottleneck worker={} reader_count={} seconds={:.1f} relative_speed={:.2f}",
+                  workers_.get_worker(worker).description.name, sources.size(), evidence.seconds, speed);
+    if (evidence.seconds >= kMinServingEvidenceSeconds && evidence.sample_count >= kMinServingSampleCount &&
+        speed < kSlowSpeed) {
+      mark_slow(worker, {SlowResource::kLink, speed});
     }
-    if (!workers_.get_worker(worker).slowdown) continue;
-    for (const AttemptId source : sources) {
-      if (graph_.find_attempt(source) != nullptr && seconds >= compute_grace_seconds(graph_, source)) {
-        graph_.abandon_attempt(source);
-      }
+    // An output that an avoided worker computes later has no other replica, so it would only return to that worker.
+    if (!workers_.get_worker(worker).slowdown || avoidances_.at(worker).has_moved_outputs) continue;
+    if (evidence.seconds < compute_grace_seconds(graph_, *sources.begin())) continue;
+    avoidances_.at(worker).has_moved_outputs = true;
+    abandon_outputs(worker, *graph_.find_attempt(*sources.begin())->stage);
+  }
+}
+
+// Includes the worker's running scans, whose outputs would be served as slowly. Their replicas still run the same scan.
+void SpeedMonitor::abandon_outputs(WorkerId worker, const Stage& awaited_stage) {
+  for (const AttemptId id : graph_.list_worker_attempts(worker)) {
+    const Stage& stage = *graph_.find_attempt(id)->stage;
+    if (stage.is_scan() || &stage == &awaited_stage) {
+      graph_.abandon_attempt(id);
     }
   }
 }
@@ -134,6 +158,7 @@ void SpeedMonitor::mark_slow(WorkerId id, Slowdown slowdown) {
   workers_.set_slowdown(id, slowdown);
   Avoidance& avoidance = avoidances_[id];
   avoidance.duration = std::max(kInitialAvoidance, kAvoidanceGrowthFactor * avoidance.duration);
+  avoidance.has_moved_outputs = false;
   avoidance.end_time = graph_.get_time().now + avoidance.duration;
 }
 

@@ -26,12 +26,22 @@ class SpeedMonitor {
   struct Avoidance {
     Duration duration{};
     TimePoint end_time;
+    bool has_moved_outputs = false;
+  };
+  // Sums over the time in which a worker was a bottleneck.
+  struct BottleneckEvidence {
+    double sample_count = 0;
+    double seconds = 0;
+    double served_bytes = 0;
+
+    void scale_weight(double factor) { *this = {factor * sample_count, factor * seconds, factor * served_bytes}; }
   };
   void check_scan_rates(const Stage& stage);
   // Returns the outputs for which readers are blocked, by their worker, if far more readers wait for it than for
   // others.
   std::map<WorkerId, std::multiset<AttemptId>> find_bottlenecks(std::span<const Stage* const> active_stages) const;
   void check_serving_rates(std::span<const Stage* const> active_stages);
+  void abandon_outputs(WorkerId worker, const Stage& awaited_stage);
   void mark_slow(WorkerId id, Slowdown slowdown);
   void add_costs(std::span<const Stage* const> active_stages);
 
@@ -40,7 +50,7 @@ class SpeedMonitor {
   TimePoint check_time_;
   std::map<WorkerId, ServingRate> serving_rates_;
   std::map<WorkerId, Avoidance> avoidances_;
-  std::map<WorkerId, TimePoint> bottleneck_times_;                      // Since when readers have queued for each.
+  std::map<WorkerId, BottleneckEvidence> evidence_;
   std::map<std::string, std::map<WorkerId, SlowWorker>> slow_workers_;  // By batch ID.
 };
 
