@@ -2,7 +2,6 @@
 
 import collections
 import json
-import signal
 
 import numpy as np
 import pyarrow as pa
@@ -215,6 +214,7 @@ def test_expiry_rewrites_a_new_segment_again_if_its_holders_die(start_cluster):
     table = table.sort_by("value")  # Every segment has both days.
     ingest_rows(cluster, "t", table)
     wait_for_copies(cluster, 3)
+    worker_ids = cluster.list_process_ids("worker")
     old_names = set(count_copies(cluster))
     path = cluster.set_failpoint("rewrite.before_task", "once sleep 4000")
     process = cluster.start_command("dataset", "expire", "t", "--before", "1970-01-02")
@@ -223,14 +223,12 @@ def test_expiry_rewrites_a_new_segment_again_if_its_holders_die(start_cluster):
         lambda: [name for name, count in count_copies(cluster).items() if count == 2 and name not in old_names],
         "a new segment has two copies",
     )[0]
+    holder_ids = [worker_id for worker_id in worker_ids if name in count_copies(cluster, [worker_id])]
+    for worker_id in holder_ids[:2]:
+        cluster.kill_process(worker_id)
     # The expiry must also apply to an ingest that is committed meanwhile.
     late_rows = generate_rows(100, seed=2, day_count=2)
-    ingest_rows(cluster, "t", late_rows, "--replicas", 6)
-    wait_until(lambda: 6 in count_copies(cluster).values(), "the late rows are on every worker")
-    for worker_id in [
-        holder for holder in cluster.list_process_ids("worker") if name in count_copies(cluster, [holder])
-    ][:2]:
-        cluster.signal_process(worker_id, signal.SIGKILL)
+    ingest_rows(cluster, "t", late_rows)
     cluster.finish_command(process)
     assert_dataset_equals(cluster, "t", [select_from(table, 1), select_from(late_rows, 1)])
 

@@ -181,6 +181,20 @@ def test_expiry_folds_a_link_log_into_its_live_links(cluster):
         assert [ingest["batch_id"] for ingest in description["batches"] if ingest["can_be_undone"]] == undoable_ids
 
 
+def test_link_log_keeps_a_late_event_below_its_watermark(cluster):
+    def ingest_events(sources, days, signs):
+        columns = {"src_device": sources, "dst_device": np.add(sources, 1), "time": np.multiply(days, DAY_MS)}
+        return cluster.ingest_table("late-links", build_table(LINK_SCHEMA, columns, signs), LINK_SCHEMA)
+
+    ingest_events([1, 3], [0, 9], [1, 1])
+    expire_before(cluster, "late-links", 5)
+    assert ingest_events([1, 5], [2, 9], [-1, 1])["expired_record_count"] == 0
+    cluster.run_checked_batch(
+        [{"name": "graph", "kind": "components", "dataset": "late-links", "columns": ["src_device", "dst_device"]}]
+    )
+    assert expire_before(cluster, "late-links", 6)["removed_record_count"] == 2
+
+
 def test_ingest_whose_holders_died_fails_before_the_replication_timeout(start_cluster):
     cluster = start_cluster(worker_count=5)
     table = generate_rows(100, seed=6)

@@ -33,6 +33,10 @@ void check_expiry(const std::string& name, const Dataset& dataset, const ExpiryR
 
 }  // namespace
 
+Word get_ingest_watermark(const Dataset* dataset) {
+  return dataset == nullptr || is_link_log(dataset->schema) ? 0 : dataset->get_watermark();
+}
+
 Json format_time(Word time) { return format_json_value({TypeKind::kTimestamp}, std::span(&time, 1)); }
 
 JobGateway& DatasetOperations::get_gateway() const {
@@ -44,8 +48,7 @@ Word DatasetOperations::get_pending_watermark(const std::string& dataset) const 
   if (const auto pending = pending_watermarks_.find(dataset); pending != pending_watermarks_.end()) {
     return pending->second;
   }
-  const Dataset* existing = catalog_.get_catalog().find_dataset(dataset);
-  return existing == nullptr ? 0 : existing->get_watermark();
+  return get_ingest_watermark(catalog_.get_catalog().find_dataset(dataset));
 }
 
 Json DatasetOperations::describe_no_change() const {

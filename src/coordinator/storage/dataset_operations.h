@@ -29,7 +29,7 @@ class DatasetOperations {
       : services_(services), catalog_(services.catalog), runner_(runner), index_(index) {}
 
   void set_job_gateway(JobGateway& gateway) { gateway_ = &gateway; }
-  // Returns the dataset's watermark, or the higher one that an expiry is about to commit.
+  // Returns the dataset's ingest watermark, or the higher one that an expiry is about to commit.
   Word get_pending_watermark(const std::string& dataset) const;
   // Starts a compaction of each dataset that has changed and needs one. Called about once a second.
   void start_compactions();
@@ -77,6 +77,10 @@ class DatasetOperations {
   std::map<std::string, Word> pending_watermarks_;
   std::map<std::string, CompactionState> compaction_states_;
 };
+
+// Returns the time below which an ingest into `dataset`, which may be null, skips records. A link log skips none, since
+// a late event still changes its live links.
+Word get_ingest_watermark(const Dataset* dataset);
 
 // Returns the JSON value of a timestamp.
 Json format_time(Word time);

@@ -126,7 +126,7 @@ OpenUploadRequest::Response IngestService::open_upload(const OpenUploadRequest& 
       .lease_milliseconds = 1000 * catalog_.get_catalog().settings.upload_lease_seconds,
       .worker_count = static_cast<uint32_t>(worker_count),
       .copy_count = static_cast<uint32_t>(get_acknowledged_copy_count()),
-      .watermark = dataset == nullptr ? 0 : dataset->get_watermark()};
+      .watermark = get_ingest_watermark(dataset)};
   response.upload = acquire_upload(lock);
   catalog_.check_serving();
   open_ingests_[response.upload] = {.dataset = request.dataset,
@@ -180,7 +180,7 @@ void IngestService::check_upload_open(const CommitUploadRequest& request) const 
   }
   // The client skipped rows below a watermark of a dataset that has since been dropped.
   const Dataset* dataset = find_dataset(ingest);
-  if (request.watermark > (dataset == nullptr ? 0 : dataset->get_watermark())) {
+  if (request.watermark > get_ingest_watermark(dataset)) {
     throw_error(ErrorCode::kConflict,
                 "batch \"{}\" is not stored, because dataset \"{}\" was dropped; repeat the ingest", ingest.ingest_id,
                 ingest.dataset);
@@ -257,11 +257,13 @@ void IngestService::append_ingest(CommitIngest change) {
   IngestRecord& ingest = change.ingest;
   ingest.commit_time = get_unix_milliseconds();
   for (const DatasetGroup& group : change.groups) ingest.record_count += group.info.record_count;
-  if (ingest.input_record_count > 0 && ingest.record_count == 0) {
-    throw_error(
-        ErrorCode::kInvalidInput, "all {} records are below the watermark {} of dataset \"{}\", so nothing is stored",
-        ingest.input_record_count,
-        format_json(format_time(catalog_.get_catalog().get_dataset(change.dataset).get_watermark())), change.dataset);
+  const Dataset* dataset = catalog_.get_catalog().find_dataset(change.dataset);
+  const Word watermark = dataset == nullptr ? 0 : dataset->get_watermark();
+  const auto is_expired = [&](const DatasetGroup& group) { return group.info.time_bounds.maximum < watermark; };
+  if (ingest.input_record_count > 0 && std::ranges::all_of(change.groups, is_expired)) {
+    throw_error(ErrorCode::kInvalidInput,
+                "all {} records are below the watermark {} of dataset \"{}\", so nothing is stored",
+                ingest.input_record_count, format_json(format_time(watermark)), change.dataset);
   }
   evaluate_failpoint("commit.before_catalog");
   catalog_.append_change(std::move(change));
@@ -300,7 +302,7 @@ void IngestService::restore_ingest(const OperationScope& scope, const CommitUplo
   check_repeat(request, get_ingest(*entry));
   operations_.replace_ingest(scope, get_ingest(*entry).sequence, describe_ingest(request).groups, [&] {
     check_upload_open(request);
-    if (request.watermark == find_dataset(request.ingest)->get_watermark() && are_groups_durable(request)) return;
+    if (request.watermark == get_ingest_watermark(find_dataset(request.ingest)) && are_groups_durable(request)) return;
     throw_error(
         ErrorCode::kConflict,
         "batch \"{}\" is not restored, because the watermark or the workers changed meanwhile; repeat the ingest",
