@@ -18,6 +18,7 @@ JOBS = [
     for index, fields in enumerate(
         [
             {"kind": "sort", "key": ["src_addr", "dst_addr", "src_port"]},
+            {"kind": "sort", "key": ["src_addr", "dst_addr", "src_port"], "where": "dst_port = 53"},
             {"kind": "sort", "key": ["protocol"], "where": "protocol = 17"},
             {"kind": "percentiles", "column": "bytes", "percentiles": [0, 50, 99.9]},
             {"kind": "ranks", "column": "packets", "values": [1, 10]},

@@ -46,6 +46,7 @@ class Call:
 @dataclass
 class Batch:
     jobs: list
+    time_range: range | None  # Selected by the batch's filter.
     call: Call
     directory: Path  # Has a subdirectory per sort.
     is_distributed: bool
@@ -136,6 +137,8 @@ class History:
             is_allowed = ingest.start_time < call.end_time if is_included else ingest.end_time > call.start_time
             assert is_allowed, (ingest, snapshot, call.reply["batch_id"])
         records = self.find_snapshot(call, snapshot)
+        if batch.time_range:
+            records = [record for record in records if record[2] in batch.time_range]
         for job, report in zip(JOBS, reports, strict=True):
             assert report["snapshot"] == snapshot
             if report["state"] == "succeeded" and job["name"] not in batch.unexported_names:

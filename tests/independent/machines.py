@@ -16,15 +16,16 @@ from independent.exports import ExportRoot
 class Deployment(Driver):
     """A machine is an index into `worker_counts`. The first `control_count` also run a coordinator and etcd.
 
+    If `rack_count` is not 0, machine `i` is in rack `i % rack_count`.
     With `has_local_exports`, which needs a user namespace, each machine mounts its own directory as the export root.
     """
 
-    def __init__(self, directory, worker_counts, control_count, has_local_exports):
+    def __init__(self, directory, worker_counts, control_count, rack_count, has_local_exports):
         super().__init__(directory)
         self.has_local_exports = has_local_exports
         self.export_root = ExportRoot(self.directory / "exports", f"{self.directory.as_uri()}/exports-{{machine}}")
         self.export_root.path.mkdir()
-        self.worker_counts, self.control_count = list(worker_counts), control_count
+        self.worker_counts, self.control_count, self.rack_count = list(worker_counts), control_count, rack_count
         self.network = f"127.{SystemRandom().randint(1, 254)}.{SystemRandom().randint(0, 255)}"
         self.started_machines = set()
 
@@ -49,12 +50,19 @@ class Deployment(Driver):
         addresses = {process["machine"] for process in self.processes.values() if process["is_leader"]}
         return [machine for machine in range(self.control_count) if self.get_address(machine) in addresses]
 
+    def list_failure_domain(self, machine):
+        """Return the machines of the rack of `machine`, or only `machine` in a deployment without racks."""
+        if not self.rack_count:
+            return [machine]
+        return [other for other in self.list_machines() if other % self.rack_count == machine % self.rack_count]
+
+    def format_host_line(self, machine):
+        rack = f" rack=rack-{machine % self.rack_count}" if self.rack_count else ""
+        return f"{self.get_address(machine)} workers={self.worker_counts[machine]}{rack}\n"
+
     def write_configuration(self):
         host_list_path = self.create_path()
-        lines = [
-            f"{self.get_address(machine)} workers={self.worker_counts[machine]}\n" for machine in self.list_machines()
-        ]
-        host_list_path.write_text("".join(lines))
+        host_list_path.write_text("".join(map(self.format_host_line, self.list_machines())))
         options = ["--memory", "32MiB", "--threads", 2, "--coordinators", self.control_count]
         self.require_success("cluster", "init", host_list_path, *options, "--export-root", self.export_root.path)
         for machine in self.list_machines():
@@ -134,8 +142,8 @@ class Deployment(Driver):
 
 
 @contextlib.contextmanager
-def open_deployment(directory, worker_counts, control_count, has_local_exports):
-    deployment = Deployment(directory, worker_counts, control_count, has_local_exports)
+def open_deployment(directory, worker_counts, control_count, rack_count=0, *, has_local_exports):
+    deployment = Deployment(directory, worker_counts, control_count, rack_count, has_local_exports)
     try:
         deployment.write_configuration()
         deployment.start_machines(deployment.list_machines())

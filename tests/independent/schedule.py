@@ -17,17 +17,18 @@ from random import Random
 
 from independent.driver import wait_until
 from independent.machines import open_deployment
-from independent.workload import Workload
+from independent.workload import STORAGE_SETTINGS, Workload
 
-# The workers of each machine, and the number of machines with a coordinator and an etcd member.
+# The workers of each machine, the number of machines with a coordinator and an etcd member, and the number of racks.
 LAYOUTS = [
-    ([1] * 7, 3), ([1, 1], 1), ([2, 1, 2], 3), ([0, 2, 1, 2], 1), ([1] * 6, 1), ([0, 0, 0, 2, 1, 1, 1], 3),
+    ([1] * 7, 3, 0), ([1, 1], 1, 0), ([2, 1, 2], 3, 0), ([0, 2, 1, 2], 1, 0), ([1] * 6, 1, 0),
+    ([0, 0, 0, 2, 1, 1, 1], 3, 0), ([1] * 6, 3, 3), ([1] * 8, 3, 4),
 ]  # fmt: skip
 CONTROL_PATTERNS = ("metadata-*", "coordinator-*")
 
 
 class Schedule:
-    """Each fault starts on a healthy cluster, destroys the workers' data on one machine at most, and undoes itself."""
+    """Each fault starts on a healthy cluster, destroys the data of one failure domain at most, and undoes itself."""
 
     def __init__(self, deployment, workload, random):
         self.deployment, self.workload, self.random = deployment, workload, random
@@ -51,7 +52,8 @@ class Schedule:
         """Wait a few seconds. If the cluster must serve without `machines`, wait for an ingest and a batch too."""
         time.sleep(self.random.uniform(1, 4))
         worker_machine_count = sum(count > 0 for count in self.deployment.worker_counts)
-        if len(machines) == 1 and machines != self.controls and worker_machine_count > 2:
+        is_one_domain = set(machines) <= set(self.deployment.list_failure_domain(machines[0]))
+        if is_one_domain and machines != self.controls and worker_machine_count > 2:
             self.workload.ingest_batch()
             self.workload.run_batch(is_streaming=False)
 
@@ -90,11 +92,14 @@ class Schedule:
         self.hold_fault(machines[:1])
         self.deployment.start_machines(machines[:1])
 
-    def replace_one_disk(self):
-        (machine,) = machines = self.pick_machines(1)
+    def replace_domain_disks(self):
+        machines = self.deployment.list_failure_domain(*self.pick_machines(1))
         start_time = time.monotonic()
         self.deployment.kill_machines(machines)
-        self.deployment.replace_disk(machine, self.pick_copy(machine))
+        if self.deployment.rack_count:
+            self.hold_fault(machines)
+        for machine in machines:
+            self.deployment.replace_disk(machine, self.pick_copy(machine))
         self.deployment.start_machines(machines)
         if machines == self.controls:
             self.recover_catalog(start_time)
@@ -170,7 +175,7 @@ class Schedule:
         deployment.processes.clear()  # The next status lists those that remain.
 
     def inject_faults(self, fault_count, has_partitions):
-        faults = [self.kill_machines, self.pause_machines, self.pause_workers_briefly, self.replace_one_disk]
+        faults = [self.kill_machines, self.pause_machines, self.pause_workers_briefly, self.replace_domain_disks]
         faults += [self.kill_most_workers, self.restart_without_one_machine, self.replace_machine]
         faults += [self.partition_machines] * has_partitions
         self.random.shuffle(faults)
@@ -198,7 +203,9 @@ def check_logs(directory):
 
 def run_schedule(directory, seed, fault_count, is_isolated):
     has_local_exports = is_isolated and seed % 5 != 4
-    with open_deployment(directory, *LAYOUTS[seed % len(LAYOUTS)], has_local_exports) as deployment:
+    with open_deployment(directory, *LAYOUTS[seed % len(LAYOUTS)], has_local_exports=has_local_exports) as deployment:
+        if seed % 3 != 2:
+            deployment.require_success("storage", "configure", *STORAGE_SETTINGS)
         workload = Workload(deployment, deployment.export_root, seed, flow_count=400_000)
         schedule = Schedule(deployment, workload, Random(seed))
         with workload.run_clients():

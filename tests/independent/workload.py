@@ -1,6 +1,7 @@
 """Clients that ingest, undo, expire, compact and run batches at once, and record every call.
 
 As a program, it loads a deployed cluster until the file `stop` appears in its directory, and checks the history.
+With `--upgrade`, it then waits for the file `upgraded`, and continues the same history until `stop` appears again.
 """
 
 import argparse
@@ -21,6 +22,9 @@ from independent.exports import MANIFEST_NAME, ExportRoot
 from independent.history import EXIT_STATUSES, JOBS, SCHEMA, Batch, Call, History, Ingest
 
 START_TIME_MS = 1_700_000_000_000
+HOUR_MS = 3_600_000
+# With these, a small dataset has groups of many segments and an ingest index, and a short outage starts a repair.
+STORAGE_SETTINGS = ["groups_per_worker=1", "index_buffer_entry_count=8", "repair_grace_seconds=3"]
 
 
 def hash_exports(batch):
@@ -32,7 +36,7 @@ def hash_exports(batch):
 
 class Workload:
     def __init__(self, driver, export_root, seed, flow_count):
-        self.driver, self.export_root, self.random = driver, export_root, Random(seed)
+        self.driver, self.export_root, self.seed, self.random = driver, export_root, seed, Random(seed)
         self.schema_path = driver.write_schema(SCHEMA)
         self.history = History()
         self.is_abandoned = False  # Set when the fault injection has failed, so that no client waits for the cluster.
@@ -66,9 +70,12 @@ class Workload:
         return Call(call.arguments, start_time, call.end_time, 0, call.reply, call.errors)
 
     def ingest_batch(self, record_count=500):
+        """Ingest records of up to three days. In a quarter of the ingests, the oldest are below the watermark."""
         draw = self.random.randrange
+        end_time = self.watermark + draw(24 * HOUR_MS, 48 * HOUR_MS)
+        start_time = end_time - draw(1, 12 * HOUR_MS) if draw(4) else self.watermark - HOUR_MS
         records = [
-            (draw(1 + draw(9000)), draw(9000), START_TIME_MS + draw(10**6), draw(2**32), 1) for _ in range(record_count)
+            (draw(1 + draw(9000)), draw(9000), draw(start_time, end_time), draw(2**32), 1) for _ in range(record_count)
         ]
         records += [(*record[:-1], -1) for record in records[: record_count // 5]]
         path = model.write_records(self.driver.create_path(".parquet"), SCHEMA, records)
@@ -85,19 +92,23 @@ class Workload:
             arguments = [self.random.choice(batch_ids)]
             self.undone_ids |= set(arguments)
         else:
-            self.watermark += self.random.randrange(1, 2000)
+            self.watermark += self.random.randrange(1, HOUR_MS // 4)
             arguments = ["--before", model.format_value("timestamp", self.watermark)]
         call = self.repeat_call("dataset", operation, "t", *arguments)
         self.history.removals.append((call, self.undone_ids, self.watermark))
 
-    def run_jobs(self, jobs, is_streaming):
-        """Run `jobs`, and export their sorts, by the client or by the machines' exporters."""
+    def run_jobs(self, jobs, is_streaming, time_range=None):
+        """Run `jobs` on the records in `time_range`, and export the sorts by the client or the machines' exporters."""
+        manifest = {"jobs": jobs, "seed": self.seed}
+        if time_range:
+            start, end = (model.format_value("timestamp", value) for value in (time_range.start, time_range.stop))
+            manifest["where"] = f"time >= '{start}' and time < '{end}'"
         is_distributed = self.random.random() < 0.5
         directory = self.export_root.path / self.driver.create_path().name
         flags = ["--distributed"] * is_distributed
         options = ["--output", directory, *flags] if is_streaming else []
-        call = self.record_call("run", self.driver.write_json({"jobs": jobs}), *options)
-        batch = Batch(jobs, call, directory, is_distributed, [])
+        call = self.record_call("run", self.driver.write_json(manifest), *options)
+        batch = Batch(jobs, time_range, call, directory, is_distributed, [])
         for job in [] if is_streaming else batch.list_reports():
             is_stored = job["kind"] == "sort" and job["state"] == "succeeded"
             arguments = ["export", job["job_id"], "--output", directory / job["name"], *flags]
@@ -106,7 +117,9 @@ class Workload:
         return batch
 
     def run_batch(self, is_streaming):
-        self.history.batches.append(self.run_jobs(JOBS, is_streaming))
+        start_time = self.watermark + self.random.randrange(12 * HOUR_MS, 40 * HOUR_MS)
+        time_range = self.random.choice([None, range(start_time, start_time + self.random.randrange(1, 24 * HOUR_MS))])
+        self.history.batches.append(self.run_jobs(JOBS, is_streaming, time_range))
 
     def run_bulk_batch(self, is_streaming=None):
         batch = self.run_jobs(bulk.JOBS, self.random.random() < 0.6 if is_streaming is None else is_streaming)
@@ -165,6 +178,21 @@ class Workload:
         self.history.check_results(self.input_directory, process_count)
 
 
+def consume_marker_file(path):
+    while not path.exists():
+        time.sleep(0.2)
+    path.unlink()
+
+
+def load_and_check(workload):
+    with workload.run_clients(bulk_client_count=2):
+        print("The clients have started; inject faults now.", flush=True)
+        consume_marker_file(workload.driver.directory / "stop")
+    print(json.dumps(workload.history.summarize_calls(), indent=1), flush=True)
+    workload.check_history(os.cpu_count())
+    print("Every result is right.", flush=True)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cluster", type=Path, required=True, help="the directory that `cluster init` wrote")
@@ -173,16 +201,17 @@ def main():
     parser.add_argument("--export-url", default="", help="of a file server for each local export root, with {machine}")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--flows", type=int, default=10_000_000)
+    parser.add_argument("--upgrade", action="store_true", help="load the cluster before and after an upgrade")
     options = parser.parse_args()
     export_root = ExportRoot(options.export_root, options.export_url or options.export_root.as_uri())
     workload = Workload(Driver(options.directory, options.cluster), export_root, options.seed, options.flows)
-    with workload.run_clients(bulk_client_count=2):
-        print("The clients have started; inject faults now.", flush=True)
-        while not (options.directory / "stop").exists():
-            time.sleep(0.2)
-    print(json.dumps(workload.history.summarize_calls(), indent=1), flush=True)
-    workload.check_history(os.cpu_count())
-    print("Every result is right.")
+    load_and_check(workload)
+    if options.upgrade:
+        consume_marker_file(options.directory / "upgraded")
+        # Another version can compute other estimates, so its first bulk batch becomes the reference.
+        workload.history.batches, workload.history.bulk_batches = [], []
+        workload.run_bulk_batch(is_streaming=True)
+        load_and_check(workload)
 
 
 if __name__ == "__main__":
