@@ -83,7 +83,9 @@ def test_random_jobs_match_the_definitions_on_two_clusters(tmp_path, seed, shape
         name, records = job["name"], datasets[job["dataset"]]
         assert first[name]["snapshot"]["record_count"] == len(records), job
         # A small worker has no room for the sketches of many devices.
-        if job.get("plan") != "sketches" or first[name]["state"] != "refused":
+        if job.get("plan") == "sketches" and first[name]["state"] == "refused":
+            assert len(records) > 1000, first[name]
+        else:
             assert get_outcome(first[name]) == get_outcome(second[name]), job
         selected_records = list(filter(predicate, records))
         model.check_job(job, generator.SCHEMA, selected_records, first[name], tmp_path / "first/output" / name)

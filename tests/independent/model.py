@@ -4,6 +4,7 @@ import datetime
 import ipaddress
 import json
 import math
+import re
 from collections import Counter
 from fractions import Fraction
 from operator import itemgetter
@@ -225,6 +226,19 @@ CHECKS = {
 }  # fmt: skip
 
 
+def check_refusal(job, report):
+    """Allow two reasons: a plan of at most 3 rounds above the budget, or a forced sketch above a task's memory."""
+    rounds = report["rounds"]
+    assert rounds["used"] == 0, report
+    if rounds["budget"] < rounds["planned"] <= 3:
+        assert f"rounds={rounds['budget']} is below planned_rounds={rounds['planned']};" in report["error"], report
+        return
+    match = re.search(r"one sketch column of \d+ devices takes (\S+) MiB, and a task has (\S+) MiB", report["error"])
+    assert job.get("plan") == "sketches" and match, report
+    sketch_mib, task_mib = map(float, match.groups())
+    assert sketch_mib > task_mib / 2, report  # A task also holds its buffers and its forest.
+
+
 def check_job(job, schema, selected_records, report, export_directory):
     rounds = report["rounds"]
     assert rounds["budget"] == job.get("rounds", 3)
@@ -235,7 +249,7 @@ def check_job(job, schema, selected_records, report, export_directory):
         assert report["error"] and report.get("result") is None
         assert not (export_directory / "_manifest.json").exists()
     if report["state"] == "refused":
-        assert rounds["used"] == 0 and (rounds["budget"] < 3 or job.get("plan") == "sketches")
+        check_refusal(job, report)
         return
     assert report["state"] in ("succeeded", "failed")
     is_defined = CHECKS[job["kind"]](job, schema, selected_records, report.get("result"), export_directory)

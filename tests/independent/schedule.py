@@ -196,7 +196,8 @@ class Schedule:
 def check_logs(directory):
     """A restart can hide a crash, and a replica or a retry can hide damaged bytes. No fault here causes either."""
     log = "".join(path.read_text() for path in directory.glob("machine-*/logs/*.log"))
-    assert not re.findall(r"(?:level=critical|terminate called|checksum|corrupt|malformed|cannot decode).*", log)
+    assert not re.findall(r"(?:level=critical|terminate called|free\(\)|malloc).*", log)
+    assert not re.findall(r"(?:checksum|corrupt|malformed|cannot decode).*", log)
     # A copy that is moved to another worker can be deleted after a scan of it was assigned.
     assert not [error for error in re.findall(r"segment_unreadable.*", log) if "No such file" not in error]
 

@@ -73,7 +73,7 @@ class Workload:
         """Ingest records of up to three days. In a quarter of the ingests, the oldest are below the watermark."""
         draw = self.random.randrange
         end_time = self.watermark + draw(24 * HOUR_MS, 48 * HOUR_MS)
-        start_time = end_time - draw(1, 12 * HOUR_MS) if draw(4) else self.watermark - HOUR_MS
+        start_time = end_time - draw(1, 12 * HOUR_MS) if draw(4) else max(self.watermark - HOUR_MS, START_TIME_MS)
         records = [
             (draw(1 + draw(9000)), draw(9000), draw(start_time, end_time), draw(2**32), 1) for _ in range(record_count)
         ]
