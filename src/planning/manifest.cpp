@@ -1,4 +1,5 @@
 #include "planning/manifest.h"
+#include "record/filter_lookups.h"
 
 namespace tercet {
 namespace {
@@ -54,8 +55,17 @@ PrefixTables parse_tables(const Json& document) {
   return tables;
 }
 
+std::string expand_lookups(LookupExpander& lookups, std::string_view where, size_t max_size, std::string_view field) {
+  try {
+    return lookups.expand_filter(where, max_size);
+  } catch (const Error& error) {
+    throw_error(error.get_code(), "{}: {}", field, error.what());
+  }
+}
+
 // Fills `job` field by field, so that a job which turns out invalid keeps its name and kind.
-void parse_job(const Json& document, std::span<const JobKind> kinds, const BatchDefaults& defaults, JobSpec& job) {
+void parse_job(const Json& document, std::span<const JobKind> kinds, const BatchDefaults& defaults,
+               LookupExpander& lookups, JobSpec& job) {
   check_input(document.is_object(), "a job must be an object");
   FieldReader reader(document);
   const std::string name = reader.read_string("name");
@@ -68,8 +78,9 @@ void parse_job(const Json& document, std::span<const JobKind> kinds, const Batch
   check_input(round_budget <= kMaxRoundBudget, "field \"rounds\": {} is above {}", round_budget, kMaxRoundBudget);
   job.round_budget = round_budget;
   job.tables = defaults.tables;
-  job.where = reader.read_string("where", "");
-  job.batch_where = get_batch_filter(defaults.where, job.dataset);
+  job.where = expand_lookups(lookups, reader.read_string("where", ""), kMaxExpandedFilterBytes, "field \"where\"");
+  job.batch_where = expand_lookups(lookups, get_batch_filter(defaults.where, job.dataset), kMaxExpandedBatchFilterBytes,
+                                   "the batch's field \"where\"");
   job.min_record_count = reader.read_unsigned("min_record_count", defaults.min_record_count);
   job.allows_expired = reader.read_boolean("allow_expired", defaults.allows_expired);
   job.seed = reader.read_unsigned("seed", defaults.seed);
@@ -135,12 +146,13 @@ Manifest parse_manifest(const Json& document, std::span<const JobKind> kinds, ui
     }
   }
 
+  LookupExpander lookups(defaults.tables);
   std::set<std::string> names;
   for (const Json& job_document : document["jobs"]) {
     const auto index = static_cast<JobIndex>(manifest.jobs.size());
     JobSpec& job = manifest.jobs.emplace_back(index, std::format("jobs[{}]", index));
     try {
-      parse_job(job_document, kinds, defaults, job);
+      parse_job(job_document, kinds, defaults, lookups, job);
       check_input(names.insert(job.name).second, "field \"name\" repeats the name of an earlier job");
     } catch (const Error& error) {
       manifest.invalid_reasons[index] = error.what();

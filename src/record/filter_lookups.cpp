@@ -9,6 +9,14 @@
 namespace tercet {
 namespace {
 
+// Bounds the leader's memory for one batch.
+constexpr size_t kMaxAddedBytes = 256 * kMiB;
+
+void check_expanded_size(size_t size, size_t max_size) {
+  check_input(size <= max_size,
+              "the address ranges that the lookups select take more than {} bytes; select fewer labels", max_size);
+}
+
 // A condition `table(column) = 'label'`, or one with `!=` or `[not] in`.
 struct LookupCondition {
   size_t begin_offset = 0;
@@ -75,14 +83,26 @@ void append_boundaries(const LabelIntervals<Address>& intervals, const std::vect
 
 std::string LookupExpander::expand_filter(std::string_view where, size_t max_size) {
   check_filter_size(where, kMaxFilterBytes);
+  auto entry = filters_.find(where);
+  if (entry == filters_.end()) entry = filters_.emplace(where, replace_lookups(where, max_size)).first;
+  const std::string& result = entry->second;
+  check_expanded_size(result.size(), max_size);
+  if (result.size() > where.size()) {
+    added_bytes_ += result.size() - where.size();
+    check_input(added_bytes_ <= kMaxAddedBytes,
+                "the address ranges that the lookups of all jobs select take more than {} bytes", kMaxAddedBytes);
+  }
+  return result;
+}
+
+std::string LookupExpander::replace_lookups(std::string_view where, size_t max_size) {
   std::string result;
   size_t offset = 0;
   for (const LookupCondition& condition : LookupFinder(where).list_conditions()) {
     result += std::format("{} {} {}<<= @'{}' ", where.substr(offset, condition.begin_offset - offset), condition.column,
                           condition.is_negated ? "not " : "", get_address_set(condition.lookup));
     offset = condition.end_offset;
-    check_input(result.size() + where.size() - offset <= max_size,
-                "the address ranges that the lookups select take more than {} bytes; select fewer labels", max_size);
+    check_expanded_size(result.size(), max_size);
   }
   result += where.substr(offset);
   return result;

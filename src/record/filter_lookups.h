@@ -26,11 +26,14 @@ class LookupExpander {
   };
 
  private:
+  std::string replace_lookups(std::string_view where, size_t max_size);
   const std::string& get_address_set(const Lookup& lookup);
 
   const PrefixTables& tables_;
   std::map<std::string, PrefixIndex> indexes_;
   std::map<Lookup, std::string> address_sets_;
+  std::map<std::string, std::string, std::less<>> filters_;  // Every job repeats the batch's filter.
+  size_t added_bytes_ = 0;
 };
 
 }  // namespace tercet
