@@ -52,7 +52,7 @@ def run_scenarios(runner: TercetRunner, failpoint_path: Path, fetch_delay_ms: in
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m bench.shuffle_faults", description=__doc__)
-    parser.add_argument("--fetch-delay-ms", type=int, default=30, help="choose it so that the sort takes 20 s or more")
+    parser.add_argument("--fetch-delay-ms", type=int, default=60, help="choose it so that the sort takes 20 s or more")
     parser.add_argument("--fault-seed", type=int, default=1)
     options = parse_options(parser)
     options.jobs, options.workers, options.worker_memory_mib = "^sort-flow-key$", 24, 32

@@ -10,7 +10,7 @@ constexpr Clock::duration kMaxPenalty = 2s;
 // How long a recovery or a task of a higher priority waits before it preempts others. A worker that restarts within
 // this time makes the recovery of its outputs unnecessary.
 constexpr Clock::duration kPreemptionDelay = 1s;
-// How long a task waits for the scans of another batch with its priority, or for parts that no exporter fetches.
+// How long a task waits for the scans of another batch with its priority, or for its own batch's parts.
 constexpr Clock::duration kTimeSlice = 30s;
 constexpr Clock::duration kMaxPartWait = 5s;
 
@@ -131,7 +131,12 @@ Preemption AdmissionQueue::select_preemption(std::span<const TaskId> blocked_rea
   const bool is_blocked_by_parts =
       reserved_part_bytes_ > 0 &&
       next->memory_bytes + next->part_bytes + blocked_bytes + reserved_part_bytes_ > task_bytes_;
-  preemption.spills_parts = is_blocked_by_parts && now - next->time > (next->has_parts ? kTimeSlice : kMaxPartWait);
+  preemption.spills_parts = is_blocked_by_parts && std::ranges::any_of(entries_, [&](const Entry& entry) {
+                              const auto max_wait = entry.batch_id != part_batch_id_ ? kPreemptionDelay
+                                                    : entry.has_parts                ? kTimeSlice
+                                                                                     : kMaxPartWait;
+                              return entry.pool == nullptr && now - entry.time > max_wait;
+                            });
   return preemption;
 }
 
@@ -141,6 +146,7 @@ bool AdmissionQueue::try_reserve_part_bytes(TaskId id, int64_t size) {
   if (excess_size > std::max<int64_t>(0, main_pool_.free_bytes)) return false;
   main_pool_.free_bytes -= excess_size;
   entry.part_bytes -= size - excess_size;
+  if (reserved_part_bytes_ == 0) part_batch_id_ = entry.batch_id;
   reserved_part_bytes_ += size;
   return true;
 }

@@ -64,6 +64,7 @@ class AdmissionQueue {
 
   int64_t task_bytes_;
   int64_t reserved_part_bytes_ = 0;  // Of the main pool.
+  std::string part_batch_id_;        // The batch that has held part memory the longest.
   Pool main_pool_;
   Pool interactive_pool_;
   std::list<Entry> entries_;

@@ -146,7 +146,9 @@ void TaskGraph::adopt_attempt(WorkerId worker, AttemptStatus status) {
   if (const ScheduledTask* task = is_running ? tasks_.find_task(status.task_id) : nullptr) {
     status.name.units = task->get_units();
   }
-  if (stage.is_stopped() || stage.get_definition().parameter_hash != status.name.parameter_hash ||
+  // Readers never return to a source that they were told to replace.
+  const bool is_replaced = std::ranges::contains(replacements_, id, &SourceReplacement::lost_id);
+  if (is_replaced || stage.is_stopped() || stage.get_definition().parameter_hash != status.name.parameter_hash ||
       !stage.get_units().can_adopt(status.name.units, status.state == AttemptState::kSucceeded)) {
     return send_command(worker, AttemptCommand{id});
   }

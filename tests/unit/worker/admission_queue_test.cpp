@@ -90,9 +90,10 @@ TEST_F(AdmissionQueueTest, PartsThatBlockOtherWorkMoveToTheDisk) {
   ASSERT_THAT(admit_tasks(), ElementsAre(1));
   ASSERT_TRUE(queue_.try_reserve_part_bytes(1, 60));
   finish_task(1, 1ms);
-  add_task(2, "b", 50);
-  EXPECT_FALSE(queue_.select_preemption({}, now_ + 2s).spills_parts);
-  EXPECT_TRUE(queue_.select_preemption({}, now_ + 10s).spills_parts);
+  add_task(2, "a", 50, {.parts = {{.is_in_memory = true}}});
+  EXPECT_FALSE(queue_.select_preemption({}, now_ + 10s).spills_parts);
+  add_task(3, "b", 10);
+  EXPECT_TRUE(queue_.select_preemption({}, now_ + 2s).spills_parts);
 }
 
 TEST_F(AdmissionQueueTest, RecoveryStopsScansAndCancelsAReaderOnlyInADeadlock) {
