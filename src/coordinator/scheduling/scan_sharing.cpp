@@ -11,6 +11,8 @@ namespace {
 
 // Covers the ledger entry that a plan commits between two stages.
 constexpr double kMinHoldSeconds = 0.1;
+// The share of the longest hold for which the workers may have nothing to do.
+constexpr double kMaxIdleHoldShare = 0.1;
 
 // A scan of samples is short, and an interactive stage must fit the interactive memory.
 bool is_shareable(const Stage& stage) {
@@ -31,6 +33,10 @@ uint64_t sum_memory_bytes(const SharedScan& scan) {
 
 bool has_plan(const SharedScan& scan, const PlanDefinition& plan) {
   return std::ranges::any_of(scan.stages, [&](const Stage* stage) { return &stage->get_plan() == &plan; });
+}
+
+bool is_waiting_scan(const Stage& stage) {
+  return is_shareable(stage) && stage.has_pending_units() && !stage.has_started();
 }
 
 const Stage* find_last_scan(const ScheduledPlan& plan) {
@@ -68,10 +74,10 @@ std::vector<const ScheduledPlan*> ScanSharing::list_expected_plans(const SharedS
   std::vector<const ScheduledPlan*> plans;
   for (const ScheduledPlan& plan : graph_.get_plans() | std::views::values) {
     if (plan.is_closed || get_key(plan.definition) != key || has_plan(scan, plan.definition)) continue;
+    if (std::ranges::any_of(plan.stages | std::views::values, is_waiting_scan)) continue;
     if (const Stage* last_scan = find_last_scan(plan)) {
       const uint64_t memory_bytes = sum_memory_bytes(scan) + get_memory_bytes(*last_scan);
-      const bool is_waiting = last_scan->has_pending_units() && !last_scan->has_started();
-      if (is_waiting || memory_bytes > graph_.get_workers().get_task_memory_bytes()) continue;
+      if (memory_bytes > graph_.get_workers().get_task_memory_bytes()) continue;
     }
     if (!is_plan_blocked(plan)) plans.push_back(&plan);
   }
@@ -90,7 +96,7 @@ bool ScanSharing::would_displace(const SharedScan& scan, const Stage& round) con
 }
 
 bool ScanSharing::should_hold(const SharedScan& scan, std::span<const Stage* const> active_stages,
-                              std::map<SharingKey, TimePoint>& hold_times) const {
+                              std::map<SharingKey, Hold>& holds) const {
   const SharingKey key = get_key(scan.stages[0]->get_plan());
   const std::vector<const ScheduledPlan*> expected_plans = list_expected_plans(scan);
   if (std::ranges::any_of(active_stages, [&](const Stage* stage) { return would_displace(scan, *stage); })) return true;
@@ -110,8 +116,13 @@ bool ScanSharing::should_hold(const SharedScan& scan, std::span<const Stage* con
     }
   }
   const TimePoint now = graph_.get_time().now;
-  hold_times[key] = hold_times_.contains(key) ? hold_times_.at(key) : now;
-  return convert_to_seconds(now - hold_times[key]) < max_hold_seconds;
+  Hold& hold = holds[key] = holds_.contains(key) ? holds_.at(key) : Hold{now, now};
+  const auto is_running = [&](const Stage* stage) {
+    return stage->has_running_attempts() && get_key(stage->get_plan()) == key;
+  };
+  if (std::ranges::any_of(active_stages, is_running)) hold.busy_time = now;
+  return convert_to_seconds(now - hold.start_time) < max_hold_seconds &&
+         convert_to_seconds(now - hold.busy_time) < std::max(kMinHoldSeconds, kMaxIdleHoldShare * max_hold_seconds);
 }
 
 std::vector<SharedScan> ScanSharing::select_scans(std::span<const Stage* const> active_stages) {
@@ -133,13 +144,13 @@ std::vector<SharedScan> ScanSharing::select_scans(std::span<const Stage* const> 
   }
 
   std::vector<SharedScan> selected_scans;
-  std::map<SharingKey, TimePoint> hold_times;
+  std::map<SharingKey, Hold> holds;
   std::set<SharingKey> decided_keys;
   for (SharedScan& scan : scans) {
     const Stage& first = *scan.stages[0];
     if (!first.has_started()) {
       const bool is_next = !is_shareable(first) || decided_keys.insert(get_key(first.get_plan())).second;
-      if (!is_next || (is_shareable(first) && should_hold(scan, active_stages, hold_times))) continue;
+      if (!is_next || (is_shareable(first) && should_hold(scan, active_stages, holds))) continue;
       scan.units.assign_range(first.get_units().get_pending_units().at(0));
       for (const Stage* stage : scan.stages) {
         const StageDefinition& definition = stage->get_definition();
@@ -151,7 +162,7 @@ std::vector<SharedScan> ScanSharing::select_scans(std::span<const Stage* const> 
     }
     selected_scans.push_back(std::move(scan));
   }
-  hold_times_ = std::move(hold_times);
+  holds_ = std::move(holds);
   return selected_scans;
 }
 

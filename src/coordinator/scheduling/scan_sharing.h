@@ -23,6 +23,10 @@ class ScanSharing {
  private:
   // Plans can share scans if their keys are equal: the batch ID, the priority and the snapshot.
   using SharingKey = std::tuple<std::string, int32_t, const DatasetSnapshot*>;
+  struct Hold {
+    TimePoint start_time;  // Since when a scan has been held although no other was running.
+    TimePoint busy_time;   // When a task of the plans last ran.
+  };
   static SharingKey get_key(const PlanDefinition& plan) { return {plan.batch_id, plan.priority, plan.snapshot.get()}; }
 
   bool can_join(const SharedScan& scan, const Stage& stage) const;
@@ -31,10 +35,10 @@ class ScanSharing {
   // Returns whether `round` is writing parts, and none of its tasks would fit beside `scan`.
   bool would_displace(const SharedScan& scan, const Stage& round) const;
   bool should_hold(const SharedScan& scan, std::span<const Stage* const> active_stages,
-                   std::map<SharingKey, TimePoint>& hold_times) const;
+                   std::map<SharingKey, Hold>& holds) const;
 
   const TaskGraph& graph_;
-  std::map<SharingKey, TimePoint> hold_times_;  // Since when a scan has been held although no other was running.
+  std::map<SharingKey, Hold> holds_;
 };
 
 }  // namespace tercet

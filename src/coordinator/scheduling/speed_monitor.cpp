@@ -34,6 +34,10 @@ constexpr double kMinServingSampleCount = 3;
 // A saturated link delays heartbeats and serves in bursts, so the evidence decays over this time instead of ending.
 constexpr double kEvidenceLifetimeSeconds = 10;
 
+bool is_repeated_scan(const ScheduledTask* task) {
+  return task->get_first_stage().is_scan() && task->get_first_stage().has_completed();
+}
+
 std::string_view get_resource_name(SlowResource resource) {
   return resource == SlowResource::kCpu ? "cpu" : resource == SlowResource::kDisk ? "disk" : "link";
 }
@@ -78,6 +82,8 @@ void SpeedMonitor::check_scan_rates(const Stage& stage) {
   for (const ScheduledTask* task : estimate.get_tasks()) {
     const TaskProgress& progress = task->progress;
     if (!ScanEstimate::is_measured(*task) || progress.run_seconds < kMinScanEvidenceSeconds) continue;
+    // A worker that repeats another's work is slower for that reason.
+    if (std::ranges::any_of(graph_.get_tasks().get_worker_tasks(task->worker), is_repeated_scan)) continue;
     const double speed = task->records_per_second / estimate.get_median_rate();
     const bool is_disk_bound = task->disk_wait_share > kDiskBoundShare;
     if (speed < kSlowSpeed) mark_slow(task->worker, {is_disk_bound ? SlowResource::kDisk : SlowResource::kCpu, speed});
