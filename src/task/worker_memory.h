@@ -7,6 +7,7 @@
 namespace tercet {
 
 inline constexpr uint64_t kMinWorkerMemoryBytes = 32 * kMiB;
+inline constexpr uint64_t kMaxParameterBytes = 16 * kMiB;
 
 // How a worker divides its cap. The rest covers code, stacks and allocator overhead.
 struct WorkerMemory {
@@ -29,7 +30,7 @@ constexpr WorkerMemory divide_worker_memory(uint64_t cap_bytes, uint32_t thread_
       .server_bytes = std::clamp(cap_bytes / 24, 2 * kMiB, 256 * kMiB),
       .client_bytes = std::clamp(cap_bytes / 64, 512 * kKiB, 64 * kMiB),
       .storage_bytes = std::clamp(cap_bytes / 64, kMiB, 64 * kMiB),
-      .parameter_bytes = std::clamp(cap_bytes / 64, kMiB, 16 * kMiB),
+      .parameter_bytes = std::clamp(cap_bytes / 64, kMiB, kMaxParameterBytes),
       .interactive_bytes = cap_bytes / 12,
       .scan_bytes = std::min((cap_bytes - std::min(cap_bytes, 64 * kMiB)) / 16, thread_count * (16 * kMiB))};
   // The resident part of OpenSSL.

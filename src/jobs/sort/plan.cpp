@@ -1,6 +1,7 @@
 #include <ranges>
 
 #include "base/failpoint.h"
+#include "base/message.h"
 #include "base/units.h"
 #include "jobs/sort/plan_run.h"
 #include "task/worker_memory.h"
@@ -21,11 +22,8 @@ class SortPlanner {
   // Accepts the job unless the estimate has a refusal.
   JobEstimate add_job(const JobSpec& job) {
     SortJob sort = parse_sort_job(job, dataset_);
-    if (const size_t min_bytes = SortSizing::get_min_task_bytes(sort.spec, dataset_.schema);
-        cluster_.task_memory_bytes < min_bytes) {
-      return {.refusal_reason = describe_memory_refusal(min_bytes),
-              .planned_rounds = kSortRoundCount,
-              .full_shuffle_count = 1};
+    if (std::string reason = describe_memory_refusal(sort.spec); !reason.empty()) {
+      return {.refusal_reason = std::move(reason), .planned_rounds = kSortRoundCount, .full_shuffle_count = 1};
     }
     SortSizing sizing(sort.spec, sort.has_filter, sort.scanned_share, dataset_, cluster_);
     const SortShape shape = sizing.estimate_shape();
@@ -56,10 +54,22 @@ class SortPlanner {
   }
 
  private:
-  std::string describe_memory_refusal(size_t min_task_bytes) const {
+  // Returns an empty string if the sort fits the workers.
+  std::string describe_memory_refusal(const SortSpec& spec) const {
+    const size_t min_task_bytes = SortSizing::get_min_task_bytes(spec, dataset_.schema);
+    // A quarter of the parameters is left to the splitters.
+    const size_t min_parameter_bytes = encode_message(spec).size() * 4 / 3;
+    if (min_task_bytes <= cluster_.task_memory_bytes && min_parameter_bytes <= cluster_.max_parameter_bytes) return {};
+    if (min_parameter_bytes > kMaxParameterBytes) {
+      return std::format("the tables of \"partition_by\" take {}, above the limit of {}",
+                         format_byte_size(0.75 * min_parameter_bytes), format_byte_size(0.75 * kMaxParameterBytes));
+    }
+    const auto is_sufficient = [&](uint64_t cap_bytes) {
+      const WorkerMemory memory = divide_worker_memory(cap_bytes, cluster_.thread_count, cluster_.has_tls);
+      return memory.task_bytes >= min_task_bytes && memory.parameter_bytes >= min_parameter_bytes;
+    };
     uint64_t cap_bytes = cluster_.memory_cap_bytes / kMiB * kMiB;
-    while (divide_worker_memory(cap_bytes, cluster_.thread_count, cluster_.has_tls).task_bytes < min_task_bytes)
-      cap_bytes += kMiB;
+    while (!is_sufficient(cap_bytes)) cap_bytes += kMiB;
     return std::format("the workers' memory cap of {} is too small; the sort needs {} MiB",
                        format_byte_size(static_cast<double>(cluster_.memory_cap_bytes)), cap_bytes / kMiB);
   }

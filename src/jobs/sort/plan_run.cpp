@@ -87,8 +87,9 @@ class SortPlanRun {
   using Shuffles = std::vector<std::shared_ptr<SampledShuffle>>;
 
   Shuffles sample_wave(std::span<const SortFamily> families) {
-    const SampleParameters sample = plan_shared_sample(families);
+    SampleParameters sample = plan_shared_sample(families);
     StageSpec scan_stage = plan_sample_stage(sample, dataset_, cluster_).value();
+    for (SampledSort& sort : sample.sorts) sort.spec.terms = {};
     const size_t max_splitter_bytes =
         (cluster_.max_parameter_bytes - scan_stage.parameters.size()) / sample.sorts.size() -
         kSplitterReportOverheadBytes;

@@ -45,7 +45,7 @@ std::vector<RankOffsets> compute_rank_offsets(const SortSpec& spec, std::span<co
 }
 
 Json format_record(const SortSpec& spec, const Schema& schema, std::span<const Word> sort_record) {
-  std::vector<Word> record(schema.get_word_count());
+  std::vector<Word> record(std::ranges::max(spec.source_words) + 1);
   for (size_t word = 0; word < sort_record.size(); ++word) record[spec.source_words[word]] = sort_record[word];
   Json object = Json::object();
   for (size_t index = 0; index < schema.columns.size(); ++index) {

@@ -1,4 +1,5 @@
 #include <deque>
+#include <ranges>
 
 #include "base/failpoint.h"
 #include "base/hash.h"
@@ -16,8 +17,9 @@ constexpr uint32_t kPositionIncrement = 0x9E3779B9;
 
 // What the threads share about one sort.
 struct RoutingTable {
-  RoutingTable(MemoryBudget& budget, const RoutedSort& sort)
+  RoutingTable(MemoryBudget& budget, const Schema& schema, const RoutedSort& sort)
       : sort(sort),
+        terms(budget, schema, sort.spec.terms),
         layout(sort.spec.list_routing_bounds()),
         tree(budget, sort.splitters, layout.get_stride(), sort.shape.counts.get_range_count()) {}
 
@@ -39,6 +41,7 @@ struct RoutingTable {
   }
 
   const RoutedSort& sort;
+  TermEvaluator terms;
   RowLayout layout;
   SplitterTree tree;
   // A planted bug, for tests of the verification: every range ends one splitter late.
@@ -134,6 +137,15 @@ class Router {
   PartitionBuffer buffer_;
 };
 
+// A sort record with terms can be wider than the dataset's, so a Block of it can have too few rows.
+size_t get_block_stride(const Schema& schema) {
+  return get_block_bytes(schema.get_word_count()) / schema.get_word_count() / sizeof(Word);
+}
+
+size_t count_max_words(const auto& specs) {
+  return std::ranges::max(specs | std::views::transform(&SortSpec::get_word_count));
+}
+
 class RouteThread final : public ScanThread {
  public:
   RouteThread(TaskContext& context, const RouteParameters& parameters, const std::deque<RoutingTable>& tables)
@@ -141,11 +153,14 @@ class RouteThread final : public ScanThread {
         output_(context.open_output()),
         writer_(output_),
         selector_(context.get_memory()),
-        selected_(context.get_memory(), context.get_schema().get_word_count()),
-        records_(selected_.get_word_count() + 1),
+        selected_stride_(get_block_stride(context.get_schema())),
+        records_(count_max_words(sorts_ | std::views::transform(&RoutedSort::spec)) + 1),
+        selected_(context.get_memory(),
+                  count_max_words(sorts_ | std::views::transform(&RoutedSort::spec)) * selected_stride_),
         positions_(context.get_memory(), kMaxBlockRowCount) {
     output_.use_run_buffer(parameters.run_buffer);
     for (const RoutingTable& table : tables) {
+      term_blocks_.emplace_back(context.get_memory(), table.terms);
       routers_.emplace_back(context.get_memory(), table, writer_);
       totals_.emplace_back(table.sort.window.first_part == 0 ? table.sort.spec.outputs.size() : 0);
     }
@@ -157,10 +172,12 @@ class RouteThread final : public ScanThread {
       const SortSpec& spec = sorts_[index].spec;
       const std::span<const uint16_t> rows = selector_.select_rows(spec, filters, first_filter);
       if (rows.empty()) continue;
-      load_records(spec, *scanned.block, rows);
+      TermBlock& block = term_blocks_[index];
+      block.start_block(*scanned.block);
+      load_records(spec, block, rows);
       if (!spec.is_net) records_.set_words(spec.get_word_count(), compute_positions(scanned, rows));
       routers_[index].route_block(records_);
-      add_totals(spec, *scanned.block, filters, first_filter, totals_[index]);
+      add_totals(spec, block, filters, first_filter, totals_[index]);
     }
   }
 
@@ -177,9 +194,12 @@ class RouteThread final : public ScanThread {
   // Makes records_ the sort records of `rows`.
   void load_records(const SortSpec& spec, BlockView& block, std::span<const uint16_t> rows) {
     if (rows.size() == block.get_row_count()) return records_.project_block(block, spec.source_words);
-    for (const uint32_t word : spec.source_words)
-      gather_words(block.get_words(word), rows, selected_.get_mutable_words(word));
-    records_.project_block(selected_, spec.source_words, 0, rows.size());
+    for (size_t word = 0; word < spec.get_word_count(); ++word) {
+      Word* words = selected_.data() + word * selected_stride_;
+      gather_words(block.get_words(spec.source_words[word]), rows, words);
+      records_.set_words(word, words);
+    }
+    records_.set_row_count(rows.size());
   }
 
   // A row has the same position in every attempt and window, so it always belongs to the same range.
@@ -218,9 +238,11 @@ class RouteThread final : public ScanThread {
   ChunkWriter& output_;
   SliceWriter writer_;
   SortSelector selector_;
-  Block selected_;
+  size_t selected_stride_;
   BlockProjection records_;
+  Array<Word> selected_;
   Array<Word> positions_;
+  std::deque<TermBlock> term_blocks_;
   std::deque<Router> routers_;
   std::vector<std::vector<RecordTotals>> totals_;  // By sort, then by output. Only a sort's first window has them.
 };
@@ -229,12 +251,13 @@ class RouteConsumer final : public ScanConsumer {
  public:
   explicit RouteConsumer(TaskContext& context)
       : context_(context), parameters_(decode_message<RouteParameters>(context.get_stage_parameters())) {
-    for (const RoutedSort& sort : parameters_.sorts) tables_.emplace_back(context.get_memory(), sort);
+    for (const RoutedSort& sort : parameters_.sorts)
+      tables_.emplace_back(context.get_memory(), context.get_schema(), sort);
   }
 
   ScanDeclaration declare_scan() const override {
     ScanDeclaration declaration;
-    for (const RoutedSort& sort : parameters_.sorts) declare_sort(sort.spec, declaration);
+    for (const RoutedSort& sort : parameters_.sorts) declare_sort(context_.get_schema(), sort.spec, declaration);
     return declaration;
   }
 
@@ -256,9 +279,14 @@ std::unique_ptr<ScanConsumer> create_route_consumer(TaskContext& context) {
 
 size_t get_route_thread_bytes(const Schema& schema, std::span<const SortSpec> specs) {
   ScanDeclaration declaration;
-  for (const SortSpec& spec : specs) declare_sort(spec, declaration);
+  size_t term_bytes = 0;
+  for (const SortSpec& spec : specs) {
+    declare_sort(schema, spec, declaration);
+    term_bytes += TermBlock::get_memory_bytes(schema, spec.terms);
+  }
   return get_scan_driver_thread_bytes(schema, declaration.filters) + ChunkWriter::kMemoryBytes +
-         SortSelector::kMemoryBytes + get_block_bytes(schema.get_word_count()) + kMaxBlockRowCount * sizeof(Word);
+         SortSelector::kMemoryBytes + term_bytes +
+         (count_max_words(specs) * get_block_stride(schema) + kMaxBlockRowCount) * sizeof(Word);
 }
 
 size_t get_router_bytes(const SortSpec& spec, size_t range_count) {

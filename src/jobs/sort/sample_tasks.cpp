@@ -18,16 +18,16 @@ size_t get_sample_slice_row_count(const SortSpec& spec) {
   return std::min(kSampleSliceRowCount, SliceWriter::get_max_row_count(spec.get_word_count() + 1));
 }
 
-ScanDeclaration declare_sample(const SampleParameters& parameters) {
+ScanDeclaration declare_sample(const Schema& schema, const SampleParameters& parameters) {
   ScanDeclaration declaration{.block_kind = parameters.source};
-  for (const SampledSort& sort : parameters.sorts) declare_sort(sort.spec, declaration);
+  for (const SampledSort& sort : parameters.sorts) declare_sort(schema, sort.spec, declaration);
   return declaration;
 }
 
 // Samples by position: a hash of the content would select all copies of a record or none.
 class Sampler final : public ScanThread {
  public:
-  Sampler(TaskContext& context, const SampleParameters& parameters)
+  Sampler(TaskContext& context, const SampleParameters& parameters, const std::deque<TermEvaluator>& evaluators)
       : parameters_(parameters),
         selector_(context.get_memory()),
         output_(context.open_output()),
@@ -36,6 +36,7 @@ class Sampler final : public ScanThread {
         positions_(context.get_memory(), kMaxBlockRowCount),
         zeros_(context.get_memory(), kMaxBlockRowCount),
         sampled_rows_(context.get_memory(), kMaxBlockRowCount) {
+    for (const TermEvaluator& evaluator : evaluators) term_blocks_.emplace_back(context.get_memory(), evaluator);
     output_.use_run_buffer(parameters.run_buffer);
     for (const SampledSort& sort : parameters.sorts) {
       const size_t word_count = sort.spec.list_routing_bounds().size();
@@ -57,10 +58,13 @@ class Sampler final : public ScanThread {
       positions_[row] = mix_bits(hash) & kMaxPosition;
     }
     auto builder = builders_.begin();
+    auto next_block = term_blocks_.begin();
     size_t first_filter = 0;
     for (const SampledSort& sort : parameters_.sorts) {
       const std::span<const uint16_t> selected_rows = selector_.select_rows(sort.spec, filters, first_filter);
       first_filter += sort.spec.outputs.size();
+      TermBlock& block = *next_block++;
+      block.start_block(*scanned.block);
       uint64_t begin_hash = 0;
       for (const double rate : sort.tier_rates) {
         const auto end_hash = static_cast<uint64_t>(rate * 0x1p63);
@@ -69,7 +73,7 @@ class Sampler final : public ScanThread {
           sampled_rows_[count] = row;
           count += hashes_[row] - begin_hash < end_hash - begin_hash ? 1 : 0;
         }
-        if (count > 0) append_rows(sort.spec, *scanned.block, {sampled_rows_.data(), count}, *builder);
+        if (count > 0) append_rows(sort.spec, block, {sampled_rows_.data(), count}, *builder);
         ++builder;
         begin_hash = end_hash;
       }
@@ -99,22 +103,27 @@ class Sampler final : public ScanThread {
   Array<Word> positions_;
   Array<Word> zeros_;
   Array<uint16_t> sampled_rows_;
+  std::deque<TermBlock> term_blocks_;
   std::deque<BlockBuilder> builders_;  // By sort, then by tier.
 };
 
 class SampleConsumer final : public ScanConsumer {
  public:
   explicit SampleConsumer(TaskContext& context)
-      : context_(context), parameters_(decode_message<SampleParameters>(context.get_stage_parameters())) {}
+      : context_(context), parameters_(decode_message<SampleParameters>(context.get_stage_parameters())) {
+    for (const SampledSort& sort : parameters_.sorts)
+      evaluators_.emplace_back(context.get_memory(), context.get_schema(), sort.spec.terms);
+  }
 
-  ScanDeclaration declare_scan() const override { return declare_sample(parameters_); }
+  ScanDeclaration declare_scan() const override { return declare_sample(context_.get_schema(), parameters_); }
   std::unique_ptr<ScanThread> open_thread(size_t /*thread_index*/) override {
-    return std::make_unique<Sampler>(context_, parameters_);
+    return std::make_unique<Sampler>(context_, parameters_, evaluators_);
   }
 
  private:
   TaskContext& context_;
   SampleParameters parameters_;
+  std::deque<TermEvaluator> evaluators_;
 };
 
 // Estimates the encoded size of rows from the sorted sample. It varies with the key: IPv6 flows are the larger ones.
@@ -173,9 +182,10 @@ std::unique_ptr<ScanConsumer> create_sample_consumer(TaskContext& context) {
 }
 
 size_t get_sample_thread_bytes(const Schema& schema, const SampleParameters& parameters) {
-  size_t size = get_scan_driver_thread_bytes(schema, declare_sample(parameters).filters) + ChunkWriter::kMemoryBytes +
-                Sampler::kArrayBytes;
+  size_t size = get_scan_driver_thread_bytes(schema, declare_sample(schema, parameters).filters) +
+                ChunkWriter::kMemoryBytes + Sampler::kArrayBytes;
   for (const SampledSort& sort : parameters.sorts) {
+    size += TermBlock::get_memory_bytes(schema, sort.spec.terms);
     size += sort.tier_rates.size() *
             BlockBuilder::get_memory_bytes(sort.spec.get_word_count() + 1, get_sample_slice_row_count(sort.spec));
   }

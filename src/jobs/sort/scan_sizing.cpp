@@ -83,7 +83,9 @@ std::optional<StageSpec> plan_sample_stage(SampleParameters parameters, const Da
   const uint64_t source_row_count = dataset.record_count / get_records_per_source_row(parameters.source);
   RunBufferOptions& output = parameters.run_buffer;
   std::set<JobIndex> jobs;
+  size_t shared_bytes = 0;
   for (const SampledSort& sort : parameters.sorts) {
+    shared_bytes += TermEvaluator::get_memory_bytes(sort.spec.terms);
     jobs.insert_range(sort.spec.list_jobs());
     output.expected_bytes += scale_bytes(sort.tier_rates.back() / cluster.worker_count, source_row_count) *
                              get_routing_stride(sort.spec) * sizeof(Word);
@@ -91,15 +93,16 @@ std::optional<StageSpec> plan_sample_stage(SampleParameters parameters, const Da
   for (const JobIndex job : jobs) output.partitions.push_back({job, 0, kSamplePartitionsPerJob});
   output.memory_bytes = RunBuffer::get_min_memory_bytes(jobs.size() * kSamplePartitionsPerJob) +
                         std::min(output.expected_bytes, scale_bytes(kMaxSampleBufferShare, cluster.task_memory_bytes));
+  shared_bytes += output.memory_bytes;
   output.may_stay_in_memory = true;  // A lost sample is cheap to take again.
   const size_t thread_bytes = get_sample_thread_bytes(dataset.schema, parameters);
-  const uint32_t thread_count = choose_scan_thread_count(
-      source_row_count, thread_bytes,
-      cluster.task_memory_bytes - std::min(output.memory_bytes, cluster.task_memory_bytes), cluster);
+  const uint32_t thread_count =
+      choose_scan_thread_count(source_row_count, thread_bytes,
+                               cluster.task_memory_bytes - std::min(shared_bytes, cluster.task_memory_bytes), cluster);
   if (thread_count == 0) return std::nullopt;
   return StageSpec{.function = "sort.sample",
                    .parameters = encode_message(parameters),
-                   .memory_bytes = thread_count * thread_bytes + output.memory_bytes,
+                   .memory_bytes = thread_count * thread_bytes + shared_bytes,
                    .thread_count = thread_count,
                    .jobs = {jobs.begin(), jobs.end()},
                    .block_kind = parameters.source};
@@ -117,7 +120,8 @@ std::optional<StageSpec> plan_route_stage(std::vector<RoutedSort> sorts, bool ma
     const size_t range_count = sort.shape.counts.get_range_count();
     stage.jobs.append_range(sort.spec.list_jobs());
     partition_count += sort.window.get_part_count() + 1;
-    shared_bytes += SplitterTree::get_memory_bytes(stride, range_count) + sort.splitters.size();
+    shared_bytes += SplitterTree::get_memory_bytes(stride, range_count) + sort.splitters.size() +
+                    TermEvaluator::get_memory_bytes(sort.spec.terms);
     thread_bytes +=
         get_router_bytes(sort.spec, range_count) + kMinBufferRowCount * PartitionBuffer::get_bytes_per_row(stride);
   }

@@ -75,7 +75,8 @@ size_t SortSizing::get_min_task_bytes(const SortSpec& spec, const Schema& schema
   const size_t sample_bytes =
       RunBuffer::get_min_memory_bytes(kSamplePartitionsPerJob) +
       get_sample_thread_bytes(schema, {.sorts = {{spec, std::vector<double>(kMaxSampleTierCount)}}});
-  return std::max({route_bytes, sample_bytes, get_min_part_bytes(schema, spec)}) * 3 / 2;
+  const size_t scan_bytes = std::max(route_bytes, sample_bytes) + TermEvaluator::get_memory_bytes(spec.terms);
+  return std::max(scan_bytes, get_min_part_bytes(schema, spec)) * 3 / 2;
 }
 
 SortSizing::SortSizing(SortSpec spec, bool has_filter, double scanned_share, const DatasetProfile& dataset,
@@ -233,6 +234,7 @@ size_t SortSizing::estimate_store_bytes(const SortShape& shape) const {
 }
 
 StageSpec SortSizing::plan_part_stage(PartParameters parameters, const SortShape& shape) const {
+  parameters.spec.terms = {};
   parameters.range_count = shape.counts.ranges_per_part;
   parameters.store_bytes = estimate_store_bytes(shape);
   parameters.expected_row_count = shape.row_count / shape.counts.part_count;

@@ -2,8 +2,8 @@
 
 namespace tercet {
 
-void declare_sort(const SortSpec& spec, ScanDeclaration& declaration) {
-  declaration.words.append_range(spec.source_words);
+void declare_sort(const Schema& schema, const SortSpec& spec, ScanDeclaration& declaration) {
+  declaration.words.append_range(spec.terms.list_source_words(schema, spec.source_words));
   declaration.filters.append_range(spec.list_filters());
 }
 

@@ -6,7 +6,7 @@
 namespace tercet {
 
 // Adds the words of `spec`, and one filter for each of its outputs.
-void declare_sort(const SortSpec& spec, ScanDeclaration& declaration);
+void declare_sort(const Schema& schema, const SortSpec& spec, ScanDeclaration& declaration);
 
 // Finds the rows of a scanned block that any output of a sort selects.
 class SortSelector {

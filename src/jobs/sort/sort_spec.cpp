@@ -61,9 +61,58 @@ std::vector<uint32_t> list_filter_words(const Schema& schema, std::span<const st
   return words;
 }
 
+// Returns the indexes of `source_words` in the sort record.
+std::vector<uint32_t> find_words(const SortSpec& spec, std::vector<uint32_t> source_words) {
+  for (uint32_t& word : source_words) word = std::ranges::find(spec.source_words, word) - spec.source_words.begin();
+  return source_words;
+}
+
+// The name differs from the column's, which the files can have too.
+std::string get_partition_name(const Schema& schema, const Term& term) {
+  const std::map<TermKind, std::string> suffixes = {{TermKind::kColumn, "_value"},
+                                                    {TermKind::kMaskedAddress, "_prefix"},
+                                                    {TermKind::kTimeBin, "_bin"},
+                                                    {TermKind::kLookup, ""}};
+  return get_term_column(schema, term).name + suffixes.at(term.kind);
+}
+
+// `field` is the one that can make the output's columns invalid.
+void append_output_column(PartLayout& layout, Column column, std::string_view field) {
+  check_input(!layout.schema.find_column(column.name),
+              "field \"{}\": the output would have two columns \"{}\"; \"columns\" can omit the dataset's", field,
+              column.name);
+  layout.schema.columns.push_back(std::move(column));
+  check_input(layout.schema.get_word_count() <= kMaxRecordWordCount,
+              "field \"{}\": the output would have {} words, above the limit of {}", field,
+              layout.schema.get_word_count(), kMaxRecordWordCount);
+}
+
+// Starts the sort record and the part's row with the terms of `partition_by`, which can use `allowed_columns`.
+void read_partition_terms(FieldReader& reader, const PrefixTables& tables, const DatasetProfile& dataset,
+                          std::span<const size_t> allowed_columns, SortSpec& spec, PartLayout& layout) {
+  if (!reader.has_field("partition_by")) return;
+  const Schema& schema = dataset.schema;
+  for (const std::string& text : reader.read_strings("partition_by")) {
+    Term term = reader.read_field("partition_by", [&](const Json&) { return parse_term(schema, tables, text); });
+    check_input(std::ranges::contains(allowed_columns, term.column_index),
+                "field \"net_by\": the column of the term \"{:.80}\" is not in \"columns\"", text);
+    const std::vector<uint32_t> words = spec.terms.add_term(schema, tables, term);
+    if (!std::ranges::contains(spec.source_words, words[0])) {
+      spec.source_words.append_range(words);
+      spec.bounds.append_range(compute_term_bounds(term, tables, get_column_bounds(dataset, term.column_index)));
+    }
+    spec.partition_words.append_range(find_words(spec, words));
+    append_output_column(layout, {get_partition_name(schema, term), get_term_type(schema, term)}, "partition_by");
+    term.column_index = layout.partition_levels.size();
+    PartitionLevel& level = layout.partition_levels.emplace_back(term);
+    if (term.kind == TermKind::kLookup) level.labels = tables.at(term.table_name)->labels;
+  }
+}
+
 bool has_same_order(const SortSpec& left, const SortSpec& right) {
   return left.source_words == right.source_words && left.key_word_count == right.key_word_count &&
-         left.output_words == right.output_words && left.is_net == right.is_net;
+         left.output_words == right.output_words && left.is_net == right.is_net &&
+         left.partition_words == right.partition_words && left.terms.computed_terms == right.terms.computed_terms;
 }
 
 }  // namespace
@@ -102,6 +151,10 @@ SortJob parse_sort_job(const JobSpec& job, const DatasetProfile& dataset) {
                           .has_rank = reader.read_boolean("rank_column", false)};
   spec.outputs = {output};
   const bool is_net_by_columns = read_net_by_columns(reader, spec.is_net);
+  PartLayout layout{.has_rank = output.has_rank};
+  read_partition_terms(reader, job.tables, dataset, is_net_by_columns ? output_columns : all_columns, spec, layout);
+  check_input(!output.has_rank || spec.partition_words.empty(),
+              "field \"rank_column\" cannot be combined with \"partition_by\"");
   reader.reject_unread_fields();
 
   for (const size_t column : key_columns) {
@@ -120,23 +173,12 @@ SortJob parse_sort_job(const JobSpec& job, const DatasetProfile& dataset) {
   // `net` compares records that differ only in this bit.
   spec.bounds.push_back({spec.is_net || dataset.retraction_count > 0 ? Word{0} : Word{1}, 1});
 
-  PartLayout layout{.has_rank = output.has_rank};
   for (const size_t column : output_columns) {
-    layout.schema.columns.push_back(schema.columns[column]);
-    for (const uint32_t word : schema.list_words(column)) {
-      spec.output_words.push_back(std::ranges::find(spec.source_words, word) - spec.source_words.begin());
-    }
+    append_output_column(layout, schema.columns[column], "partition_by");
+    spec.output_words.append_range(find_words(spec, schema.list_words(column)));
   }
   spec.output_words.push_back(spec.get_word_count() - 1);
-  if (output.has_rank) {
-    check_input(!layout.schema.find_column(kRankColumnName),
-                "field \"rank_column\": the output already has a column \"{}\"; omit it with \"columns\"",
-                kRankColumnName);
-    layout.schema.columns.push_back({std::string(kRankColumnName), {TypeKind::kU64}});
-    check_input(layout.schema.get_word_count() <= kMaxRecordWordCount,
-                "field \"rank_column\": the output would have {} words, above the limit of {}",
-                layout.schema.get_word_count(), kMaxRecordWordCount);
-  }
+  if (output.has_rank) append_output_column(layout, {std::string(kRankColumnName), {TypeKind::kU64}}, "rank_column");
   return {.spec = std::move(spec),
           .layout = std::move(layout),
           .has_filter = job.has_filter(),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "planning/plan.h"
+#include "record/term.h"
 
 namespace tercet {
 
@@ -16,15 +17,18 @@ struct SortOutput {
 
 // One shuffle and one local sort, in terms of words. It takes the records that any of its outputs selects.
 //
-// A *sort record* is the dataset's words in the order in which they are compared: the key, the other output columns,
-// for `net` the remaining columns, and the sign. If the outputs' filters differ, their other words follow.
+// A *sort record* is the dataset's words in the order in which they are compared: the terms of `partition_by`, the key,
+// the other output columns, for `net` the remaining columns, and the sign. If the outputs' filters differ, their other
+// words follow.
 struct SortSpec {
   std::vector<SortOutput> outputs;
-  std::vector<uint32_t> source_words;  // For each word of a sort record, its index in the dataset's record.
+  std::vector<uint32_t> source_words;  // For each word of a sort record, its index in a TermBlock of `terms`.
   std::vector<WordBounds> bounds;      // For each word of a sort record.
   uint32_t key_word_count = 0;
   std::vector<uint32_t> output_words;  // For each word of an output record less its rank, its index in the sort record.
   bool is_net = false;
+  TermSet terms;                          // Only the scans need it.
+  std::vector<uint32_t> partition_words;  // Like output_words. They precede the output record in a part's row.
 
   // Returns the job that names the sort's partitions.
   JobIndex get_first_job() const { return outputs.front().job; }

@@ -4,7 +4,7 @@ namespace tercet {
 namespace {
 
 size_t get_part_word_count(const SortSpec& spec, const SortOutput& output) {
-  return spec.output_words.size() + (output.has_rank ? 1 : 0);
+  return spec.partition_words.size() + spec.output_words.size() + (output.has_rank ? 1 : 0);
 }
 
 }  // namespace
@@ -15,6 +15,7 @@ OutputPartBuilder::OutputPartBuilder(TaskContext& context, const SortSpec& spec,
       writer_(context.open_part(output_index)),
       ranks_(context.get_memory(), kMaxBlockRowCount),
       rows_(get_part_word_count(spec, output_)) {
+  row_words_.append_range(spec.output_words);
   if (!spec.is_net) return;
   canceller_.emplace(context.get_memory(), spec.get_word_count(), output_.unmatched_policy == UnmatchedPolicy::kKeep,
                      std::bind_front(&OutputPartBuilder::write_block, this),
@@ -44,9 +45,9 @@ void OutputPartBuilder::write_block(BlockView& block) {
 
   const size_t capacity = get_block_capacity(get_part_word_count(spec_, output_));
   for (size_t first_row = 0; first_row < row_count; first_row += capacity) {
-    rows_.project_block(block, spec_.output_words, first_row, std::min(capacity, row_count - first_row));
+    rows_.project_block(block, row_words_, first_row, std::min(capacity, row_count - first_row));
     if (output_.has_rank) {
-      const size_t rank_word = spec_.output_words.size() - 1;
+      const size_t rank_word = row_words_.size() - 1;
       rows_.set_words(rank_word + 1, rows_.get_words(rank_word));
       rows_.set_words(rank_word, ranks_.data() + first_row);
     }
@@ -74,7 +75,7 @@ void OutputPartBuilder::compute_ranks(BlockView& block) {
 }
 
 SortedOutputs::SortedOutputs(TaskContext& context, const SortSpec& spec)
-    : spec_(spec), source_record_(context.get_schema().get_word_count()) {
+    : spec_(spec), source_record_(std::ranges::max(spec.source_words) + 1) {
   for (size_t index = 0; index < spec.outputs.size(); ++index) builders_.emplace_back(context, spec, index);
   if (!spec.has_different_filters()) return;
   filters_.emplace(context.get_memory(), context.get_schema(), spec.list_filters());

@@ -25,6 +25,7 @@ class OutputPartBuilder {
 
   const SortSpec& spec_;
   const SortOutput& output_;
+  std::vector<uint32_t> row_words_ = spec_.partition_words;  // Then the output words.
   PartReport report_;
   BlockWriter& writer_;
   Array<Word> ranks_;
