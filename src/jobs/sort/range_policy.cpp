@@ -13,6 +13,8 @@ constexpr uint64_t kMinPipelinedPartRowCount = 65536;
 constexpr uint64_t kPipelinedPartsPerSlot = 4;
 // A smaller sort makes as many requests as one of this size, since their cost is then negligible.
 constexpr uint64_t kMinChargedRowCount = uint64_t{1} << 24;
+// Requests grow with the square of the cluster, so parts beyond one per slot must have this many times the rows.
+constexpr uint64_t kOptionalRequestDivisor = 8;
 
 // With a samples per worker, a load exceeds 1.5 times the mean with probability below exp(-0.094 a) by the Chernoff
 // bound. The sizes of parts and ranges affect only scheduling and cache misses.
@@ -25,10 +27,13 @@ constexpr uint64_t kPreferredSamplesPerPart = 512;
 }  // namespace
 
 RangeCounts RangePolicy::choose_range_counts(uint64_t row_count) const {
-  uint64_t part_count = std::max({divide_rounding_up(row_count, rows_per_part),
-                                  std::min(row_count / kMinPipelinedPartRowCount, kPipelinedPartsPerSlot * slot_count),
-                                  std::min<uint64_t>(row_count / kMinPartRowCount, kMinPartsPerWorker * worker_count)});
-  part_count = std::min(part_count, std::max(row_count, kMinChargedRowCount) / min_rows_per_request / worker_count);
+  const uint64_t max_requested_count = std::max(row_count, kMinChargedRowCount) / min_rows_per_request / worker_count;
+  const uint64_t balanced_count =
+      std::max(std::min(row_count / kMinPipelinedPartRowCount, kPipelinedPartsPerSlot * slot_count),
+               std::min<uint64_t>(row_count / kMinPartRowCount, kMinPartsPerWorker * worker_count));
+  uint64_t part_count =
+      std::min(balanced_count, std::max<uint64_t>(max_requested_count / kOptionalRequestDivisor, slot_count));
+  part_count = std::min(std::max(part_count, divide_rounding_up(row_count, rows_per_part)), max_requested_count);
   // The load bound, with a margin for sampling error.
   part_count = std::max(
       part_count, std::min<uint64_t>(worker_count, divide_rounding_up(row_count + row_count / 2, rows_per_memory_cap)));
