@@ -44,6 +44,19 @@ std::vector<RankOffsets> compute_rank_offsets(const SortSpec& spec, std::span<co
   return offsets;
 }
 
+uint64_t count_partitions(const SortSpec& spec, std::span<const PartReport> parts) {
+  const size_t word_count = spec.get_partition_word_count();
+  uint64_t count = 0;
+  std::span<const Word> last_value;
+  for (const PartReport& part : parts) {
+    if (part.partition_count == 0) continue;
+    count +=
+        part.partition_count - (std::ranges::equal(last_value, std::span(part.first_record).first(word_count)) ? 1 : 0);
+    last_value = std::span(part.last_record).first(word_count);
+  }
+  return count;
+}
+
 Json format_record(const SortSpec& spec, const Schema& schema, std::span<const Word> sort_record) {
   std::vector<Word> record(std::ranges::max(spec.source_words) + 1);
   for (size_t word = 0; word < sort_record.size(); ++word) record[spec.source_words[word]] = sort_record[word];
@@ -67,6 +80,10 @@ void finish_sort_job(PlanContext& context, const SortSpec& spec, const SortOutpu
   }
   const RecordTotals& input = parts.front().input;
   context.record_selected_count(sort_output.job, static_cast<int64_t>(input.record_count - 2 * input.retraction_count));
+  if (const uint64_t count = count_partitions(spec, parts); count > kMaxPartitionCount) {
+    return context.fail_job(sort_output.job, std::format("\"partition_by\" gives {} directories, above the limit of {}",
+                                                         count, kMaxPartitionCount));
+  }
   RecordTotals output;
   uint64_t unmatched_count = 0;
   Json examples = Json::array();

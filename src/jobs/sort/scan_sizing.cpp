@@ -10,9 +10,8 @@ namespace {
 
 // Of the task memory. The rest is for the statistics that share the scan, and for the previous sort's parts.
 constexpr double kRouteShare = 0.32;
-// A small worker gives up that overlap, until each thread has kSmallWorkerThreadBytes.
-constexpr double kMaxRouteShare = 0.55;
-constexpr size_t kSmallWorkerThreadBytes = 48 * kMiB;
+// The buffers of a very small worker exceed that share, up to this size.
+constexpr size_t kMinBufferBytes = 6 * kMiB;
 // The run buffer grows to this share if the worker's whole output then stays in memory.
 constexpr double kMaxResidentShare = 0.55;
 constexpr double kMaxSampleBufferShare = 0.15;
@@ -67,12 +66,10 @@ RunBufferOptions describe_output(std::span<const RoutedSort> sorts, const Cluste
 }  // namespace
 
 RouteBuffers choose_route_buffers(size_t fixed_bytes, const ClusterProfile& cluster) {
-  const size_t route_bytes =
-      std::clamp(cluster.thread_count * kSmallWorkerThreadBytes, scale_bytes(kRouteShare, cluster.task_memory_bytes),
-                 scale_bytes(kMaxRouteShare, cluster.task_memory_bytes));
+  const size_t route_bytes = scale_bytes(kRouteShare, cluster.task_memory_bytes);
   const size_t remaining_bytes = cluster.task_memory_bytes - std::min(fixed_bytes, cluster.task_memory_bytes);
   const size_t buffer_bytes =
-      std::max(route_bytes - std::min(fixed_bytes, route_bytes), scale_bytes(kRouteShare, remaining_bytes));
+      std::max(route_bytes - std::min(fixed_bytes, route_bytes), std::min(remaining_bytes / 2, kMinBufferBytes));
   if (buffer_bytes < kMinPartitionBytes + kMinRunBytes) return {.partition_bytes = buffer_bytes};
   const size_t partition_bytes = std::max(kMinPartitionBytes, scale_bytes(kPartitionShare, buffer_bytes));
   return {.partition_bytes = partition_bytes, .run_bytes = buffer_bytes - partition_bytes};
@@ -145,7 +142,7 @@ std::optional<StageSpec> plan_route_stage(std::vector<RoutedSort> sorts, bool ma
     buffers.run_bytes = resident_bytes;
   const size_t run_bytes = std::min(scale_bytes(kOutputMargin, output.expected_bytes), buffers.run_bytes);
   if (buffers.run_bytes > 0) output.memory_bytes = min_run_bytes + run_bytes;
-  const size_t partition_bytes = std::min(buffers.partition_bytes, scale_bytes(kMaxRouteShare, free_bytes - run_bytes));
+  const size_t partition_bytes = std::min(buffers.partition_bytes, (free_bytes - run_bytes) / 2);
   stage.memory_bytes +=
       run_bytes + stage.thread_count * divide_partition_memory(sorts, partition_bytes / stage.thread_count,
                                                                size_t{cluster.worker_count} * stage.thread_count);

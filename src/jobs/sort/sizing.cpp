@@ -26,8 +26,10 @@ constexpr size_t kPartBytes = 32 * kMiB;
 // Parts grow beyond that until a disk read has 256 KiB, with a margin for the sorts that share the scan.
 constexpr double kExtentBytes = 320 * kKiB;
 constexpr uint64_t kMinPartsPerWindow = 4;
+// One part must fit beside a routing scan and the statistics that share it.
+constexpr uint32_t kMinPartShareCount = 3;
 // Of the memory of a part's thread.
-constexpr double kMaxSorterShare = 0.3;
+constexpr double kMaxSorterShare = 0.33;
 // Without a position, a record with just under two ranges' worth of copies still goes to one range.
 constexpr uint32_t kMinNetRangesPerWorker = 8;
 // A request with a TLS handshake takes as much CPU as sorting and exporting about 5,000 rows.
@@ -132,7 +134,7 @@ void SortSizing::limit_part_size(double window_bytes) {
 
 // One share more than the threads lets one task receive its input while the others compute.
 size_t SortSizing::get_part_share_bytes(size_t thread_count) const {
-  return std::max(cluster_.task_memory_bytes * thread_count / (cluster_.thread_count + 1),
+  return std::max(cluster_.task_memory_bytes * thread_count / std::max(cluster_.thread_count + 1, kMinPartShareCount),
                   get_min_part_bytes(dataset_.schema, spec_) * 3 / 2);
 }
 

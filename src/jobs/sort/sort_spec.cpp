@@ -68,7 +68,7 @@ std::vector<uint32_t> find_words(const SortSpec& spec, std::vector<uint32_t> sou
 }
 
 // The name differs from the column's, which the files can have too.
-std::string get_partition_name(const Schema& schema, const Term& term) {
+std::string get_partition_name(const Schema& schema, const ColumnTerm& term) {
   const std::map<TermKind, std::string> suffixes = {{TermKind::kColumn, "_value"},
                                                     {TermKind::kMaskedAddress, "_prefix"},
                                                     {TermKind::kTimeBin, "_bin"},
@@ -93,7 +93,7 @@ void read_partition_terms(FieldReader& reader, const PrefixTables& tables, const
   if (!reader.has_field("partition_by")) return;
   const Schema& schema = dataset.schema;
   for (const std::string& text : reader.read_strings("partition_by")) {
-    Term term = reader.read_field("partition_by", [&](const Json&) { return parse_term(schema, tables, text); });
+    ColumnTerm term = reader.read_field("partition_by", [&](const Json&) { return parse_term(schema, tables, text); });
     check_input(std::ranges::contains(allowed_columns, term.column_index),
                 "field \"net_by\": the column of the term \"{:.80}\" is not in \"columns\"", text);
     const std::vector<uint32_t> words = spec.terms.add_term(schema, tables, term);

@@ -33,6 +33,10 @@ struct SortSpec {
   // Returns the job that names the sort's partitions.
   JobIndex get_first_job() const { return outputs.front().job; }
   size_t get_word_count() const { return source_words.size(); }
+  // Returns the number of leading words of a sort record that hold the terms.
+  size_t get_partition_word_count() const {
+    return partition_words.empty() ? 0 : std::ranges::max(partition_words) + 1;
+  }
   std::vector<JobIndex> list_jobs() const;
   std::vector<std::string> list_filters() const;
   bool has_different_filters() const;

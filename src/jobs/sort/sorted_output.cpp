@@ -1,5 +1,7 @@
 #include "jobs/sort/sorted_output.h"
 
+#include "record/codec.h"
+
 namespace tercet {
 namespace {
 
@@ -34,6 +36,10 @@ PartReport OutputPartBuilder::finish_part() {
 
 void OutputPartBuilder::write_block(BlockView& block) {
   const size_t row_count = block.get_row_count();
+  if (!spec_.partition_words.empty()) {
+    mark_changed_rows(block, spec_.get_partition_word_count());
+    report_.partition_count += row_count - count_zero_words({ranks_.data(), row_count});
+  }
   if (output_.has_rank) compute_ranks(block);
   if (report_.first_record.empty()) {
     report_.first_record.resize(spec_.get_word_count());
@@ -55,16 +61,21 @@ void OutputPartBuilder::write_block(BlockView& block) {
   }
 }
 
-void OutputPartBuilder::compute_ranks(BlockView& block) {
+void OutputPartBuilder::mark_changed_rows(BlockView& block, size_t word_count) {
   const size_t row_count = block.get_row_count();
-  // First each entry is non-zero if the row's key differs from its predecessor's.
   Word* __restrict differences = ranks_.data();
   std::fill_n(differences, row_count, 0);
-  for (size_t word = 0; word < spec_.key_word_count; ++word) {
+  for (size_t word = 0; word < word_count; ++word) {
     const Word* __restrict words = block.get_words(word);
     differences[0] |= report_.last_record.empty() ? 1 : words[0] ^ report_.last_record[word];
     for (size_t row = 1; row < row_count; ++row) differences[row] |= words[row] ^ words[row - 1];
   }
+}
+
+void OutputPartBuilder::compute_ranks(BlockView& block) {
+  mark_changed_rows(block, spec_.key_word_count);
+  const size_t row_count = block.get_row_count();
+  Word* differences = ranks_.data();
   const uint64_t first_rank = report_.output.record_count + 1;
   uint64_t rank = report_.last_rank;
   for (size_t row = 0; row < row_count; ++row) {

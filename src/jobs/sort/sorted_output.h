@@ -21,6 +21,8 @@ class OutputPartBuilder {
 
  private:
   void write_block(BlockView& block);
+  // Makes a row's entry of ranks_ non-zero if its first `word_count` words differ from its predecessor's.
+  void mark_changed_rows(BlockView& block, size_t word_count);
   void compute_ranks(BlockView& block);
 
   const SortSpec& spec_;

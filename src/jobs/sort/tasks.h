@@ -141,7 +141,8 @@ struct PartReport {
   // Sort records; empty if the part is.
   std::vector<Word> first_record;
   std::vector<Word> last_record;
-  uint64_t last_rank = 0;  // Within the part.
+  uint64_t last_rank = 0;        // Within the part.
+  uint64_t partition_count = 0;  // The part's distinct values of `partition_by`.
 };
 
 Bytes sort_part(TaskContext& context);
