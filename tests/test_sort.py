@@ -268,3 +268,24 @@ def test_net_by_columns_ignores_the_other_columns(cluster):
     assert read_sorted_output(output_directory / "state").to_pydict() == {"left": [1, 3], "sign": [1, -1]}
     assert (report["result"]["record_count"], report["result"]["retraction_count"]) == (2, 1)
     assert '"net_by"' in invalid_report["error"]
+
+
+def test_partition_terms_change_no_result_and_their_values_are_limited(cluster):
+    limit = 100_000
+    cluster.ingest_table(
+        "keys", build_table(PAIR_SCHEMA, dict.fromkeys(PAIR_SCHEMA, np.arange(3 * limit + 1) // 3)), PAIR_SCHEMA
+    )
+    plain = build_sort("plain", "flows", ["start_time"], net=True, where="packets > 1")
+    at_limit = build_sort("at-limit", "keys", ["right"], partition_by=["left"], where=f"left < {limit}")
+    jobs = [
+        plain,
+        plain | {"name": "partitioned", "partition_by": ["protocol", "src_addr/8/16", "start_time/6h"]},
+        at_limit,
+        at_limit | {"name": "above-limit", "where": None},
+        at_limit | {"name": "ranked", "rank_column": True},
+    ]
+    report = cluster.run_batch(jobs, expected_status=1)
+    results = get_comparable_results(report)
+    assert results["partitioned"] == results["plain"] and results["at-limit"]["record_count"] == 3 * limit
+    assert "100001 directories" in report["jobs"][3]["error"]
+    assert '"rank_column"' in report["jobs"][4]["error"]
