@@ -2,8 +2,6 @@
 
 #include <cstring>
 
-#include "base/prefetch.h"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "sketch/kernels.cpp"
 #include <hwy/foreach_target.h>
@@ -366,7 +364,6 @@ uint64_t widen_counters(const uint32_t* counters, size_t count, bool is_signed, 
 
 // Scalar loads are faster than a gather instruction.
 void look_up_prefixes(const uint16_t* prefixes, size_t row_count, std::span<const uint16_t> table, uint16_t* values) {
-  for (size_t index = 0; index < table.size(); index += 32) prefetch_to_second_level(&table[index]);
   const int shift = 16 - std::countr_zero(table.size());
   const uint16_t* const indexes = shift > 0 ? values : prefixes;
   for (size_t row = 0; shift > 0 && row < row_count; row += hn::Lanes(kPrefixTag)) {

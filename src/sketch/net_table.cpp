@@ -85,8 +85,6 @@ std::span<uint16_t> NetTable::add_to_first_slots(const uint64_t* hashes, const u
   constexpr size_t kSlotBytes = kSlotWordCount<kIsWide> * sizeof(Word);
   const auto get_first_slot = [bytes = view_mutable_bytes(slots_).data(), mask = (slot_count_ - 1) * kSlotBytes](
                                   uint64_t hash) { return reinterpret_cast<Word*>(bytes + (hash & mask)); };
-#pragma GCC unroll 4
-  for (const size_t row : rows) __builtin_prefetch(get_first_slot(hashes[row]));
   uint16_t* missed_end = rows.data();
 #pragma GCC unroll 4
   for (const size_t row : rows) {
@@ -104,6 +102,13 @@ std::span<uint16_t> NetTable::add_to_first_slots(const uint64_t* hashes, const u
     }
   }
   return {rows.data(), missed_end};
+}
+
+void NetTable::prefetch_slots(const uint64_t* hashes, Rows rows) const {
+  const uint8_t* const bytes = view_bytes(slots_).data();
+  const size_t mask = (slot_count_ - 1) * slot_word_count_ * sizeof(Word);
+#pragma GCC unroll 8
+  for (const size_t row : rows) prefetch_to_second_level(bytes + (hashes[row] & mask));
 }
 
 std::span<uint16_t> NetTable::add_frequent_records(const HashedKeys& keys, size_t hash_half, SignedWeights records,
@@ -192,8 +197,8 @@ uint64_t NetTable::keep_smallest_hashes(size_t count) {
   std::vector<Slot> entries(entry_count_);
   std::vector<uint64_t> hashes(entry_count_);
   for (size_t index = 0; index < entry_count_; ++index) {
-    std::copy_n(get_slot(index), entries[index].size(), entries[index].begin());
-    hashes[index] = entries[index][kHash];
+    hashes[index] = get_entry(index).hash;
+    std::memcpy(&entries[index], get_slot(index), sizeof(Slot));
   }
   hwy::VQSelect(hashes.data(), hashes.size(), count - 1, hwy::SortAscending());
   const uint64_t max_hash = hashes[count - 1];

@@ -26,6 +26,7 @@ class NetTable {
   // Returns a size for `entry_count` entries, or for as many as fit `max_bytes`.
   static NetTableSize choose_size(NetLayout layout, size_t entry_count, size_t max_bytes);
 
+  void prefetch_slots(const uint64_t* hashes, Rows rows) const;
   // Adds the records whose key is in its first slot, which are most records of any key that repeats.
   // Returns the other rows, moved to the front of `rows`. An entry's hash is half `hash_half`.
   std::span<uint16_t> add_frequent_records(const HashedKeys& keys, size_t hash_half, SignedWeights records,

@@ -40,12 +40,13 @@ class CounterAggregator final : public Aggregator {
     (spec_.uses_low_codes ? demand.needs_low_codes : demand.needs_codes)[get_aggregation().hash_half] = true;
   }
 
-  void add_rows(const BlockKeys& keys, RowSet rows) override {
+  std::span<uint16_t> add_rows(const BlockKeys& keys, RowSet rows, RowList& /*buffer*/) override {
     const HashArrays& half = keys.hashed.halves[get_aggregation().hash_half];
     table_.add_records(spec_.uses_low_codes ? half.low_codes : half.codes,
                        get_input().get_weight_halves(get_aggregation().weight_index), get_input().get_row_count(),
                        rows);
     if (table_.is_full()) drain_table();
+    return {};
   }
 
   void drain_table() override { table_.drain_table(spec_.slice_bucket_count, make_sink()); }
@@ -76,11 +77,10 @@ class CountMinAggregator final : public Aggregator {
     return table_.sample_rows(rows, inserted_weight, input.get_rarities(weight_index), bitmap_);
   }
 
-  void add_rows(const BlockKeys& keys, RowSet rows) override {
-    RowList listed_rows;
+  std::span<uint16_t> add_rows(const BlockKeys& keys, RowSet rows, RowList& buffer) override {
     table_.add_records(keys.hashed.halves[get_aggregation().hash_half].codes,
-                       get_input().get_weight_halves(get_aggregation().weight_index),
-                       list_rows(rows.bitmap, listed_rows));
+                       get_input().get_weight_halves(get_aggregation().weight_index), list_rows(rows.bitmap, buffer));
+    return {};
   }
 
   void drain_table() override {
@@ -119,7 +119,7 @@ class NettingAggregator final : public Aggregator {
     demand.needs_prefixes[hash_half_] |= spec_.is_pilot || max_hash_ != UINT64_MAX || rejection_bit_ != 0;
   }
 
-  void add_rows(const BlockKeys& keys, RowSet rows) override {
+  std::span<uint16_t> add_rows(const BlockKeys& keys, RowSet rows, RowList& buffer) override {
     RowBitmap matches;
     std::span<const uint64_t> bitmap(matches.data(), rows.bitmap.size());
 
@@ -131,9 +131,33 @@ class NettingAggregator final : public Aggregator {
     } else {
       bitmap = rows.bitmap;
     }
+    const std::span<uint16_t> listed_rows = list_rows(bitmap, buffer);
+    table_.prefetch_slots(keys.hashed.halves[hash_half_].hashes, listed_rows);
+    return listed_rows;
+  }
+
+  // Only keys that pass refine_rows enter the table, so those in it need no test.
+  void add_prefetched_rows(const HashedKeys& keys, std::span<uint16_t> rows) override {
     const SignedWeights weights = get_input().get_signed_weights(get_aggregation().weight_index);
-    RowList listed_rows;
-    net_records(keys.hashed, weights, list_rows(bitmap, listed_rows));
+    if (spec_.sums_weights) {
+      Int128 net_weight = 0;
+      for (const size_t row : rows) net_weight += weights.get_weight(row);
+      get_totals().net_weight += net_weight;
+    }
+    const std::span<uint16_t> missed_rows = table_.add_frequent_records(keys, hash_half_, weights, rows);
+    netted_record_count_ += rows.size() - missed_rows.size();
+    for (Rows other_rows = refine_rows(keys, missed_rows); !other_rows.empty();) {
+      if (bypass_count_ > 0) {
+        partitioner_.add_records(keys, hash_half_, weights, other_rows);
+        bypass_count_ -= std::min(bypass_count_, other_rows.size());
+        if (bypass_count_ == 0) send_entries();
+        return;
+      }
+      netted_record_count_ += other_rows.size();
+      other_rows = table_.add_records(keys, hash_half_, weights, other_rows);
+      netted_record_count_ -= other_rows.size();
+      if (!other_rows.empty()) handle_full_table();
+    }
   }
 
   void drain_table() override {
@@ -158,29 +182,6 @@ class NettingAggregator final : public Aggregator {
       });
     }
     return rows;
-  }
-
-  // Only keys that pass refine_rows enter the table, so those in it need no test.
-  void net_records(const HashedKeys& keys, SignedWeights weights, std::span<uint16_t> rows) {
-    if (spec_.sums_weights) {
-      Int128 net_weight = 0;
-      for (const size_t row : rows) net_weight += weights.get_weight(row);
-      get_totals().net_weight += net_weight;
-    }
-    const std::span<uint16_t> missed_rows = table_.add_frequent_records(keys, hash_half_, weights, rows);
-    netted_record_count_ += rows.size() - missed_rows.size();
-    for (Rows other_rows = refine_rows(keys, missed_rows); !other_rows.empty();) {
-      if (bypass_count_ > 0) {
-        partitioner_.add_records(keys, hash_half_, weights, other_rows);
-        bypass_count_ -= std::min(bypass_count_, other_rows.size());
-        if (bypass_count_ == 0) send_entries();
-        return;
-      }
-      netted_record_count_ += other_rows.size();
-      other_rows = table_.add_records(keys, hash_half_, weights, other_rows);
-      netted_record_count_ -= other_rows.size();
-      if (!other_rows.empty()) handle_full_table();
-    }
   }
 
   void handle_full_table() {

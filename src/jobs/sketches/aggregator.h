@@ -38,7 +38,10 @@ class Aggregator {
   // Counts `rows`, which its filter selects of the current block. Returns those whose keys add_rows needs, which are
   // valid until the next call, and adds the forms of those keys to `demand`.
   RowSet select_rows(RowSet rows, HashDemand& demand);
-  virtual void add_rows(const BlockKeys& keys, RowSet rows) = 0;
+  // Adds `rows`, or prefetches for some and returns those, listed in `buffer`. The caller then passes them to
+  // add_prefetched_rows, best after some other work.
+  virtual std::span<uint16_t> add_rows(const BlockKeys& keys, RowSet rows, RowList& buffer) = 0;
+  virtual void add_prefetched_rows(const HashedKeys& /*keys*/, std::span<uint16_t> /*rows*/) {}
   // Writes the table and the totals. No other call may follow.
   void finish_output();
 

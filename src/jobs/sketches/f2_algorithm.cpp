@@ -16,7 +16,7 @@ constexpr uint32_t kBucketsPerHeavyBucket = 8;
 constexpr uint64_t kMinHugeRecordCount = uint64_t{1} << 34;
 constexpr uint32_t kHugeBucketsPerHeavyBucket = 128;
 constexpr uint32_t kHugeWidthFactor = 4;
-constexpr uint64_t kMaxMedianPassCount = 256;
+constexpr uint64_t kMaxMedianScanCount = 256;
 // A netted key takes about as much traffic as this many counters of Fast-AMS.
 constexpr double kCountersPerNettedKey = 8;
 // This many keys fit a producer's table under the least memory cap. Netting more could be a full shuffle.
@@ -52,16 +52,16 @@ class F2Algorithm final : public Algorithm {
     if (has_few_keys()) return describe_few_keys_plan();
     const double sketch_bytes =
         1.0 * CounterTable::get_counter_bytes(get_query().weight_bit_count) * shape_.get_counter_count();
-    const double excess = sketch_bytes / kMaxMedianPassCount / get_resources().get_max_table_bytes(get_query());
+    const double excess = sketch_bytes / kMaxMedianScanCount / get_resources().get_max_table_bytes(get_query());
     if (!should_net_all_keys(record_count) && shape_.bucket_count > kMaxRowBucketCount) {
       return {.refusal_reason = std::format("epsilon={} needs sketch rows of {} buckets, above the limit of {}",
                                             get_query().epsilon, shape_.bucket_count, kMaxRowBucketCount)};
     }
     if (!should_net_all_keys(record_count) && excess > 1) {
-      return {.refusal_reason = std::format(
-                  "epsilon={} needs a sketch of {}, which takes over {} passes; a memory cap of {} would do",
-                  get_query().epsilon, format_byte_size(sketch_bytes), kMaxMedianPassCount,
-                  format_byte_size(std::ceil(excess) * get_resources().cluster.memory_cap_bytes))};
+      return {.refusal_reason =
+                  std::format("epsilon={} needs a sketch of {}, which takes over {} scans; a memory cap of {} would do",
+                              get_query().epsilon, format_byte_size(sketch_bytes), kMaxMedianScanCount,
+                              format_byte_size(std::ceil(excess) * get_resources().cluster.memory_cap_bytes))};
     }
     const std::string median =
         std::format("the median of {} rows of {} buckets", shape_.row_count, shape_.bucket_count);
@@ -83,7 +83,7 @@ class F2Algorithm final : public Algorithm {
     Step step =
         build_counter_step("sketch", get_query(), get_resources(), {CounterKind::kCountSketch, 1, bucket_count_},
                            {.kind = ReductionKind::kSummarizeBuckets, .max_list_size = get_max_heavy_count()});
-    const size_t weight_bit_count = std::bit_width(get_resources().record_count) + (get_query().weight.word ? 64 : 0);
+    const size_t weight_bit_count = std::bit_width(get_resources().record_count) + get_query().weight_bit_count;
     for (const Reduction& reduction : step.reductions) {
       const auto& range = std::get<CounterRange>(reduction.input);
       step.max_report_bytes +=

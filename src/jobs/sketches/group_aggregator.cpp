@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/prefetch.h"
 #include "record/filter_kernels.h"
 
 namespace tercet::statistics {
@@ -77,6 +78,11 @@ void GroupAggregator::add_block() {
   const auto hashed_rows =
       list_sparse_rows(KeyHasher::kMinRowInterval, listed_rows, [](const Member&) { return true; });
   if (hashed_rows && hashed_rows->empty()) return;
+  // The table arrives while the keys are hashed.
+  for (size_t index = 0; !hashed_rows && index < rejection_table_.size();
+       index += TableArena::kAlignment / sizeof(uint16_t)) {
+    prefetch_to_second_level(&rejection_table_[index]);
+  }
   alignas(64) RowList rejections;
   const BlockKeys keys{.hashed = hasher_.hash_keys(key_index_, demand, hashed_rows), .rejections = rejections.data()};
 
@@ -86,9 +92,24 @@ void GroupAggregator::add_block() {
   } else {
     look_up_prefixes(prefixes, input_.get_row_count(), rejection_table_, rejections.data());
   }
+  add_rows(keys);
+}
+
+// Each table's prefetches arrive while the previous table is updated.
+void GroupAggregator::add_rows(const BlockKeys& keys) {
+  std::array<RowList, 2> buffers;
+  Aggregator* pending_aggregator = nullptr;
+  std::span<uint16_t> pending_rows;
   for (const Member& member : members_) {
-    if (member.rows.count > 0) member.aggregator->add_rows(keys, member.rows);
+    if (member.rows.count == 0) continue;
+    const std::span<uint16_t> rows =
+        member.aggregator->add_rows(keys, member.rows, buffers[pending_rows.data() == buffers[0].data() ? 1 : 0]);
+    if (rows.empty()) continue;
+    if (pending_aggregator != nullptr) pending_aggregator->add_prefetched_rows(keys.hashed, pending_rows);
+    pending_aggregator = member.aggregator.get();
+    pending_rows = rows;
   }
+  if (pending_aggregator != nullptr) pending_aggregator->add_prefetched_rows(keys.hashed, pending_rows);
 }
 
 void GroupAggregator::finish_output() {

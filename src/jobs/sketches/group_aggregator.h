@@ -25,6 +25,7 @@ class GroupAggregator {
 
   // Lists the rows of the members that pass `is_included`, unless they may be more than 1 in `row_interval`.
   std::optional<Rows> list_sparse_rows(size_t row_interval, RowList& rows, auto is_included) const;
+  void add_rows(const BlockKeys& keys);
 
   BlockInput& input_;
   KeyHasher& hasher_;

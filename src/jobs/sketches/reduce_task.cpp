@@ -1,4 +1,5 @@
 #include <map>
+#include <ranges>
 
 #include "base/message.h"
 
@@ -13,10 +14,20 @@ constexpr size_t kMaxFanOut = 64;
 constexpr size_t kMinKeyMargin = 1000;
 
 struct PartitionInput {
+  const Reduction* reduction = nullptr;
   PartialLog::List partials;
-
+  std::optional<ScratchArray<Uint128>> counters;  // If set, partials are merged on arrival.
   Totals totals;
 };
+
+void allocate_counters(MemoryBudget& budget, CounterRange range, PartitionInput& input) {
+  std::ranges::fill(input.counters.emplace(budget, range.get_counter_count()), 0);
+}
+
+void merge_partial(CounterKind kind, ByteSpan partial, std::span<Uint128> counters) {
+  kind == CounterKind::kCountMin ? merge_sampled_partial(partial, counters)
+                                 : merge_counter_partial(kind, partial, counters);
+}
 
 void find_heavy_buckets(std::span<const Uint128> counters, Int128 threshold, Report& report) {
   report.heavy_bucket_bits.resize(divide_rounding_up(counters.size(), 64));
@@ -39,28 +50,24 @@ class PartitionReducer {
     }
   }
 
-  Report reduce_partials(PartialLog::List partials) && {
+  Report reduce_input(PartitionInput& input) && {
     if (const auto* range = std::get_if<CounterRange>(&reduction_.input)) {
-      reduce_counters(*range, partials);
+      if (!input.counters) allocate_counters(budget_, *range, input);
+      for (ByteSpan partial; !(partial = log_.pop_partial(input.partials)).empty();) {
+        merge_partial(range->kind, partial, *input.counters);
+      }
+      report_counters(*range, *input.counters);
+      input.counters.reset();
     } else if (reduction_.kind == ReductionKind::kCountPilotKeys) {
-      reduce_pilot(partials);
+      reduce_pilot(input.partials);
     } else {
-      net_keys(partials, 1);
+      net_keys(input.partials, 1);
     }
     return std::move(report_);
   }
 
  private:
-  void reduce_counters(CounterRange range, PartialLog::List partials) {
-    const ScratchArray<Uint128> counters(budget_, range.get_counter_count());
-    std::ranges::fill(counters, 0);
-    for (ByteSpan partial; !(partial = log_.pop_partial(partials)).empty();) {
-      if (range.kind == CounterKind::kCountMin) {
-        merge_sampled_partial(partial, counters);
-      } else {
-        merge_counter_partial(range.kind, partial, counters);
-      }
-    }
+  void report_counters(CounterRange range, std::span<const Uint128> counters) {
     if (reduction_.kind == ReductionKind::kSummarizeBuckets) {
       report_.bucket_summary = summarize_buckets(counters, range.first_bucket, reduction_.max_list_size);
     } else if (reduction_.kind == ReductionKind::kSumBucketSquares) {
@@ -134,21 +141,18 @@ class PartitionReducer {
   Report report_;
 };
 
-std::map<Partition, PartitionInput> read_partitions(TaskContext& context, StageId scan,
-                                                    std::span<const Reduction> reductions, PartialLog& log) {
-  std::map<Partition, PartitionInput> inputs;
+void read_partitions(TaskContext& context, StageId scan, std::map<Partition, PartitionInput>& inputs, PartialLog& log) {
   std::vector<PartitionRange> ranges;
-  for (const Reduction& reduction : reductions) {
-    const auto [job, index] = reduction.partition;
-    inputs[reduction.partition];
-    ranges.push_back({job, index, index + 1});
-  }
+  for (const auto [job, index] : inputs | std::views::keys) ranges.push_back({job, index, index + 1});
   const auto reader = context.open_input(scan, ranges);
   while (const Chunk* chunk = reader->read_next_chunk()) {
     check_invariant(chunk->bytes.size() > 1, "a statistics chunk has {} bytes", chunk->bytes.size());
     PartitionInput& input = inputs.at(chunk->partition);
     const ByteSpan payload = chunk->bytes.subspan(1);
-    if (static_cast<ChunkKind>(chunk->bytes[0]) == ChunkKind::kPartial) {
+    const bool is_partial = static_cast<ChunkKind>(chunk->bytes[0]) == ChunkKind::kPartial;
+    if (is_partial && input.counters) {
+      merge_partial(std::get<CounterRange>(input.reduction->input).kind, payload, *input.counters);
+    } else if (is_partial) {
       log.append_partial(chunk->partition.job, input.partials, payload);
     } else {
       const auto totals = decode_message<Totals>(payload);
@@ -158,7 +162,6 @@ std::map<Partition, PartitionInput> read_partitions(TaskContext& context, StageI
       input.totals.max_sampling_exponent = std::max(input.totals.max_sampling_exponent, totals.max_sampling_exponent);
     }
   }
-  return inputs;
 }
 
 }  // namespace
@@ -168,13 +171,25 @@ size_t get_reduce_overhead_bytes() { return ChunkReader::kMemoryBytes + PartialL
 Bytes run_reduce_task(TaskContext& context) {
   const auto parameters = decode_message<ReduceParameters>(context.get_stage_parameters());
   const auto [scan, reductions] = decode_message<ReduceTask>(context.get_task_parameters());
-  PartialLog log(context, parameters.buffer_bytes);
-  const auto inputs = read_partitions(context, scan, reductions, log);
+  // The partials of a slice grow with the cluster, but their sum does not. Such sums may take half of the buffer.
+  std::map<Partition, PartitionInput> inputs;
+  size_t log_bytes = parameters.buffer_bytes;
+  for (const Reduction& reduction : reductions) {
+    PartitionInput& input = inputs[reduction.partition];
+    input.reduction = &reduction;
+    const auto* range = std::get_if<CounterRange>(&reduction.input);
+    const size_t size = range != nullptr ? range->get_counter_count() * sizeof(Uint128) : 0;
+    if (size == 0 || log_bytes < size + std::max(parameters.buffer_bytes / 2, PartialLog::kMinBufferBytes)) continue;
+    allocate_counters(context.get_memory(), *range, input);
+    log_bytes -= size;
+  }
+  PartialLog log(context, log_bytes);
+  read_partitions(context, scan, inputs, log);
   std::vector<Report> reports;
   for (const Reduction& reduction : reductions) {
-    const PartitionInput& input = inputs.at(reduction.partition);
+    PartitionInput& input = inputs.at(reduction.partition);
     reports.push_back(PartitionReducer(context.get_memory(), parameters.table_bytes, log, reduction, input.totals)
-                          .reduce_partials(input.partials));
+                          .reduce_input(input));
   }
   return encode_message(reports);
 }

@@ -11,13 +11,15 @@ namespace {
 
 // Shares of the task memory. Within the first, a sort can share the scan and another can be reduced meanwhile. Up to
 // the second, that is worth less than saving a scan.
-constexpr double kPreferredMemoryShare = 0.2;
+constexpr double kPreferredMemoryShare = 0.22;
 constexpr double kMaxMemoryShare = 0.75;
 // An UpdateLog pays if the counters exceed the cache. journal/statistics-one-pass.md has the tuning.
 constexpr size_t kMaxCachedCounterBytes = 2 * kMiB;
 constexpr size_t kMinUpdateLogBytes = kMiB;
+constexpr size_t kUsefulUpdateLogBytes = 5 * kMiB;  // Worth exceeding the preferred share.
 constexpr size_t kMaxUpdateLogBytes = 12 * kMiB;
-// When memory is short, a net table stays sparse as long as it expects this many records per slot.
+// If all tables exceed this size, a net table stays only as sparse as leaves it this many records per slot.
+constexpr double kMaxSparseBytes = 16 * kMiB;
 constexpr double kMinRecordsPerSlot = 32;
 
 struct KeyedAggregation {
@@ -72,9 +74,14 @@ class ScanBuilder {
 
   PackedScan finish_scan() && {
     const uint32_t thread_count = resources_->scan_thread_count;
-    const uint64_t max_thread_bytes = resources_->task_bytes / thread_count;
-    const uint64_t log_bytes =
-        std::min(kMaxUpdateLogBytes, (max_thread_bytes - std::min(max_thread_bytes, thread_bytes_)) / 2);
+    const auto get_spare_bytes = [&](double share) -> size_t {
+      return std::max(0.0, share * resources_->task_bytes / thread_count - thread_bytes_);
+    };
+    // A scan that is far above the preferred share excludes a sort in any case.
+    const size_t preferred_bytes =
+        get_spare_bytes(2 * kPreferredMemoryShare) == 0 ? kMaxUpdateLogBytes : get_spare_bytes(kPreferredMemoryShare);
+    const size_t log_bytes =
+        std::min(std::clamp(preferred_bytes, kUsefulUpdateLogBytes, kMaxUpdateLogBytes), get_spare_bytes(1) / 2);
     if (counter_bytes_ > kMaxCachedCounterBytes && log_bytes >= kMinUpdateLogBytes)
       parameters_.update_log_bytes = log_bytes;
     return {.stage = {.function = std::string(kScanFunction),
@@ -122,7 +129,7 @@ std::vector<PackedScan> pack_scans(std::span<const Step> steps, const Resources&
   // Keys are ordered by their columns, so that a scan reads few of them.
   std::ranges::stable_sort(entries, {}, [](const KeyedAggregation& entry) -> const KeySpec& { return *entry.key; });
   const double thread_bytes = static_cast<double>(resources.task_bytes) / resources.scan_thread_count;
-  compact_net_tables(entries, kPreferredMemoryShare * thread_bytes);
+  compact_net_tables(entries, std::min(kMaxSparseBytes, kMaxMemoryShare / 2 * thread_bytes));
   std::vector<PackedScan> scans;
   ScanBuilder builder(resources);
   for (const KeyedAggregation& entry : entries) {

@@ -15,6 +15,7 @@ constexpr double kPartitionBytes = 768 * kKiB;
 constexpr double kMinPartitionLimit = 512;  // A larger cluster may have two partitions per worker.
 constexpr double kMaxBufferBytes = 4 * kMiB;
 constexpr double kCombinerCapacity = 2048;
+constexpr double kRecordsPerCombinerEntry = 24;
 constexpr double kMinCombinerCapacity = 256;
 constexpr double kMaxSlotsPerEntry = 8;
 constexpr double kRecordsPerHotKey = 512;  // In one producer; a low estimate.
@@ -41,8 +42,9 @@ NetTableSize choose_table_size(const Query& query, const Resources& resources, N
   const bool has_repeated_keys = load.record_count > 16 * load.key_count;
   const double local_record_count = load.record_count / resources.producer_count;
   const double capacity =
-      has_repeated_keys ? std::min(kCapacityMargin * load.key_count + 1, local_record_count / 4 + kMinCombinerCapacity)
-                        : std::clamp(local_record_count / 64, kMinCombinerCapacity, kCombinerCapacity);
+      has_repeated_keys
+          ? std::min(kCapacityMargin * load.key_count + 1, local_record_count / 4 + kMinCombinerCapacity)
+          : std::clamp(local_record_count / kRecordsPerCombinerEntry, kMinCombinerCapacity, kCombinerCapacity);
   const uint64_t max_bytes = get_max_net_table_bytes(query, resources, netting);
   NetTableSize size = NetTable::choose_size(netting.layout, capacity + 2 * load.hot_key_count, max_bytes);
   // In a sparser table, fewer keys miss their first slot. Empty slots take no cache, but must be cleared.
