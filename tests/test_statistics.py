@@ -5,7 +5,7 @@ from ipaddress import IPv6Address
 import numpy as np
 import pytest
 from support.cluster import get_comparable_results
-from support.data import ALL_TYPES_SCHEMA, build_table, generate_flows, generate_table, set_signs
+from support.data import ALL_TYPES_SCHEMA, build_table, generate_flows, generate_table, load_nightly_jobs, set_signs
 
 from bench.oracle import FLOW_SCHEMA
 
@@ -123,6 +123,18 @@ def test_confidence_is_not_overstated(cluster, other_key_count):
     exact, sampled = (job["result"] for job in cluster.run_batch(jobs, seed=0)["jobs"])
     assert (exact["estimate"], exact["confidence"]) == (len(addresses), 1)
     assert sampled["lower_bound"] < sampled["upper_bound"] and sampled["confidence"] < 1
+
+
+def test_nightly_results_are_the_same_in_one_scan_and_in_many(start_cluster):
+    jobs = [job for job in load_nightly_jobs() if job["kind"] in KINDS]
+    large_cluster, small_cluster = (start_cluster(worker_count=2, memory=memory) for memory in ("512MiB", "32MiB"))
+    flows = generate_flows(300_000)
+    for cluster in (large_cluster, small_cluster):
+        cluster.ingest_table("flows", flows, FLOW_SCHEMA)
+    report = large_cluster.run_batch(jobs)
+    assert {job["round_details"][0]["job_count"] for job in report["jobs"]} == {len(jobs)}
+    assert get_comparable_results(small_cluster.run_batch(jobs)) == get_comparable_results(report)
+    small_cluster.check_peak_memory(32 << 20)
 
 
 def test_an_invalid_or_refused_job_fails_alone(cluster):

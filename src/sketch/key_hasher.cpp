@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "base/hash.h"
-#include "record/address.h"
 #include "record/filter.h"
 
 namespace tercet {
@@ -56,16 +55,6 @@ bool is_block_prefix(const KeyLayout& prefix, const KeyLayout& key) {
 
 CipherKey derive_cipher_key(uint64_t seed, uint64_t function_index) {
   return expand_cipher_key(mix_bits(seed), mix_bits(~function_index));
-}
-
-Word HashedKeys::pack_word(size_t index, size_t row) const {
-  Word packed = 0;
-  for (const KeyPart* part = first_parts[index];; ++part) {
-    const Word word = part->words[row];
-    const bool is_ipv4 = part->high_words != nullptr && is_ipv4_mapped(Uint128{part->high_words[row]} << 64 | word);
-    packed |= (word & (is_ipv4 ? part->ipv4_mask : part->mask)) << part->shift;
-    if (part->ends_word) return packed;
-  }
 }
 
 KeyHasher::KeyHasher(MemoryBudget& budget, size_t record_word_count)
@@ -148,6 +137,7 @@ HashedKeys KeyHasher::hash_keys(size_t key_index, HashDemand demand, std::option
   const KeyLayout& layout = keys_[key_index].layout;
   build_parts(layout);
   const HashedKeys keys{.halves = get_arrays(demand, 0), .first_parts = first_parts_};
+  if (demand == HashDemand()) return keys;
   if (!rows) {
     hash_all_rows(key_index, keys);
     return keys;

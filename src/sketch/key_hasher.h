@@ -1,5 +1,6 @@
 #pragma once
 
+#include "record/address.h"
 #include "record/block.h"
 #include "sketch/kernels.h"
 #include "sketch/key_layout.h"
@@ -16,6 +17,7 @@ struct HashDemand {
   std::array<bool, 2> needs_codes{};
   std::array<bool, 2> needs_prefixes{};
   std::array<bool, 2> needs_low_codes{};
+  bool operator==(const HashDemand&) const = default;
 };
 
 // The keys of a block, as arrays with one element per row. Hashes are odd, so 0 can mark an empty slot.
@@ -24,7 +26,15 @@ struct HashedKeys {
   std::span<const KeyPart* const> first_parts;  // Of each packed word.
 
   // Returns word `index` of the packed key of `row`.
-  Word pack_word(size_t index, size_t row) const;
+  Word pack_word(size_t index, size_t row) const {
+    Word packed = 0;
+    for (const KeyPart* part = first_parts[index];; ++part) {
+      const Word word = part->words[row];
+      const bool is_ipv4 = part->high_words != nullptr && is_ipv4_mapped(Uint128{part->high_words[row]} << 64 | word);
+      packed |= (word & (is_ipv4 ? part->ipv4_mask : part->mask)) << part->shift;
+      if (part->ends_word) return packed;
+    }
+  }
 };
 
 // Masks, packs and hashes the keys of a block. One instance serves any number of keys, one at a time.

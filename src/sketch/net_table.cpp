@@ -214,6 +214,8 @@ uint64_t NetTable::keep_smallest_hashes(size_t count) {
 
 void NetTable::drain_table(EntryPartitioner& partitioner, bool keeps_zeros) {
   for (size_t index = 0; index < entry_count_; ++index) {
+    if (index + kPrefetchEntryCount < entry_count_)
+      prefetch_to_second_level(get_key(used_slots_[index + kPrefetchEntryCount]));
     const Entry entry = get_entry(index);
     if (entry.weight == 0 && !keeps_zeros) continue;
     partitioner.add_entry(

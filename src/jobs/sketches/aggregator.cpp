@@ -6,8 +6,10 @@
 namespace tercet::statistics {
 namespace {
 
-// A table of this size stays in the first-level cache. Wider filters are applied in full to the rows that pass it.
-constexpr size_t kMaxRejectionTableSize = size_t{1} << 14;
+// A rejection table is as small as lets few other rows pass it. A wider filter is applied in full to those rows.
+constexpr size_t kRejectionEntriesPerBucket = 32;
+constexpr size_t kMinRejectionTableSize = size_t{1} << 14;
+constexpr size_t kMaxRejectionTableSize = size_t{1} << 16;
 // A net table that fills with fewer records per key does not pay for itself. It then keeps its keys, and this multiple
 // of their number in other records bypass it, before it is drained and tried again.
 constexpr uint64_t kMinRecordsPerEntry = 2;
@@ -104,16 +106,19 @@ class NettingAggregator final : public Aggregator {
         rejection_bit_(rejection_bit),
         max_hash_(spec.max_hash),
         table_(state.arena, spec.layout, spec.table_size),
-        partitioner_(state.budget, spec.layout, aggregation.partition_count, spec.buffer_bytes, 0, make_sink()) {
+        partitioner_(state.budget, spec.layout, aggregation.partition_count, spec.buffer_bytes, 0, make_sink()),
+        key_images_(state.budget, spec.key_multiplier != 0 ? kMaxBlockRowCount : 0) {
     for (size_t half = 0; half < spec.bucket_filters.size(); ++half) {
       const BucketFilter& filter = spec.bucket_filters[half];
-      if (half == 0 && filter.bucket_count <= kMaxRejectionTableSize) continue;
+      if (half == 0 && filter.bucket_count == get_rejection_table_size(aggregation)) continue;
+      refines_first_ |= filter.buckets.size() * kRejectionEntriesPerBucket > kMaxRejectionTableSize;
       bucket_bits_[half] = Array<uint64_t>(state.budget, filter.bucket_count / 64);
       for (const uint32_t bucket : filter.buckets) bucket_bits_[half][bucket / 64] |= uint64_t{1} << (bucket % 64);
     }
   }
 
   void add_demand(HashDemand& demand) const override {
+    if (spec_.key_multiplier != 0) return;
     demand.needs_hashes[hash_half_] = true;
     demand.needs_hashes[1 - hash_half_] |= spec_.layout.is_wide;
     demand.needs_prefixes[hash_half_] |= spec_.is_pilot || max_hash_ != UINT64_MAX || rejection_bit_ != 0;
@@ -131,13 +136,19 @@ class NettingAggregator final : public Aggregator {
     } else {
       bitmap = rows.bitmap;
     }
-    const std::span<uint16_t> listed_rows = list_rows(bitmap, buffer);
-    table_.prefetch_slots(keys.hashed.halves[hash_half_].hashes, listed_rows);
+    std::span<uint16_t> listed_rows = list_rows(bitmap, buffer);
+    if (refines_first_) listed_rows = refine_rows(keys.hashed, listed_rows);
+    if (const uint64_t multiplier = spec_.key_multiplier; multiplier != 0) {
+      for (const size_t row : listed_rows)
+        key_images_[row] = mix_bits((keys.hashed.pack_word(0, row) + 1) * multiplier);
+    }
+    table_.prefetch_slots(identify_keys(keys.hashed).halves[hash_half_].hashes, listed_rows);
     return listed_rows;
   }
 
   // Only keys that pass refine_rows enter the table, so those in it need no test.
-  void add_prefetched_rows(const HashedKeys& keys, std::span<uint16_t> rows) override {
+  void add_prefetched_rows(const HashedKeys& hashed_keys, std::span<uint16_t> rows) override {
+    const HashedKeys keys = identify_keys(hashed_keys);
     const SignedWeights weights = get_input().get_signed_weights(get_aggregation().weight_index);
     if (spec_.sums_weights) {
       Int128 net_weight = 0;
@@ -167,10 +178,20 @@ class NettingAggregator final : public Aggregator {
   }
 
  private:
+  HashedKeys identify_keys(HashedKeys keys) {
+    if (spec_.key_multiplier != 0) keys.halves[hash_half_].hashes = key_images_.data();
+    return keys;
+  }
+
   // Applies what 16 bits per row leave undecided of the greatest hash and the bucket filters.
-  Rows refine_rows(const HashedKeys& keys, std::span<uint16_t> rows) const {
+  std::span<uint16_t> refine_rows(const HashedKeys& keys, std::span<uint16_t> rows) const {
     const auto remove_rows = [&](auto is_rejected) {
-      rows = rows.first(rows.size() - std::ranges::remove_if(rows, is_rejected).size());
+      size_t count = 0;
+      for (const uint16_t row : rows) {
+        rows[count] = row;
+        count += static_cast<size_t>(!is_rejected(row));
+      }
+      rows = rows.first(count);
     };
     if (max_hash_ != UINT64_MAX)
       remove_rows([&](uint16_t row) { return keys.halves[hash_half_].hashes[row] > max_hash_; });
@@ -206,7 +227,9 @@ class NettingAggregator final : public Aggregator {
   uint64_t max_hash_;
   NetTable table_;
   EntryPartitioner partitioner_;
+  Array<uint64_t> key_images_;  // By row, with a key multiplier.
   std::array<Array<uint64_t>, 2> bucket_bits_;
+  bool refines_first_ = false;      // If so, too many rows pass the rejection table to probe for them all.
   size_t netted_record_count_ = 0;  // Since the table was drained.
   size_t bypass_count_ = 0;         // The records that have yet to bypass the table.
 };
@@ -216,7 +239,10 @@ class NettingAggregator final : public Aggregator {
 size_t get_rejection_table_size(const Aggregation& aggregation) {
   const auto* netting = std::get_if<NettingSpec>(&aggregation.table);
   if (netting == nullptr || netting->bucket_filters.empty()) return 0;
-  return std::min<size_t>(netting->bucket_filters[0].bucket_count, kMaxRejectionTableSize);
+  const BucketFilter& filter = netting->bucket_filters[0];
+  return std::min<size_t>(filter.bucket_count,
+                          std::clamp(std::bit_ceil(kRejectionEntriesPerBucket * filter.buckets.size()),
+                                     kMinRejectionTableSize, kMaxRejectionTableSize));
 }
 
 size_t get_arena_bytes(const Aggregation& aggregation) {
@@ -233,6 +259,7 @@ size_t get_aggregation_bytes(const Aggregation& aggregation) {
   size_t size = get_arena_bytes(aggregation);
   if (const auto* netting = std::get_if<NettingSpec>(&aggregation.table)) {
     size += EntryPartitioner::get_memory_bytes(netting->layout, aggregation.partition_count, netting->buffer_bytes);
+    if (netting->key_multiplier != 0) size += kMaxBlockRowCount * sizeof(uint64_t);
     for (const BucketFilter& filter : netting->bucket_filters) size += filter.bucket_count / 8;
   }
   return size;

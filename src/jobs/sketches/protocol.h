@@ -64,6 +64,9 @@ struct NettingSpec {
   std::vector<BucketFilter> bucket_filters;  // Filter i tests hash half i.
   uint32_t buffer_bytes = 0;                 // Of the EntryPartitioner.
   bool sums_weights = false;                 // Into the Totals.
+  // If not 0, a narrow entry has an invertible function of its key, which this odd number selects, in place of the
+  // hash. The key is one packed word, and never has all bits set.
+  uint64_t key_multiplier = 0;
 };
 
 struct Aggregation {

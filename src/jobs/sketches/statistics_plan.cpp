@@ -33,6 +33,16 @@ double estimate_max_key_count(const DatasetProfile& dataset, std::span<const Key
   return key_count;
 }
 
+bool is_short_key(const DatasetProfile& dataset, std::span<const KeyField> key) {
+  const KeyLayout layout(dataset.schema, key);
+  Word max_word = 0;
+  for (const KeyLayout::Component& component : layout.get_components()) {
+    max_word |= get_column_bounds(dataset, component.field.column_index)[0].maximum << component.shift;
+    if (component.packed_word > 0) return false;
+  }
+  return max_word != ~Word{0};
+}
+
 Query parse_query(const JobSpec& job, const DatasetProfile& dataset) {
   const Schema& schema = dataset.schema;
   FieldReader reader(job.fields);
@@ -60,6 +70,7 @@ Query parse_query(const JobSpec& job, const DatasetProfile& dataset) {
   query.epsilon = reader.read_fraction("epsilon", query.phi > 0 ? query.phi / 2 : 0.02);
   query.delta = reader.read_fraction("delta", 1e-6);
   reader.reject_unread_fields();
+  query.has_short_key = is_short_key(dataset, query.key);
   query.max_key_count = estimate_max_key_count(dataset, query.key);
   query.filter_bytes = get_scan_driver_thread_bytes(schema, {&job.where, 1}) - get_scan_driver_thread_bytes(schema, {});
   query.scan_overhead_bytes =

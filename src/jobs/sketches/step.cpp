@@ -134,6 +134,13 @@ Step build_counter_step(std::string name, const Query& query, const Resources& r
 
 Step build_netting_step(std::string name, const Query& query, const Resources& resources, NettingSpec netting,
                         NettingLoad load, Reduction reduction, uint32_t function_index) {
+  const bool nets_all_keys = netting.max_hash == UINT64_MAX && netting.bucket_filters.empty();
+  const bool has_short_sums = query.weight_bit_count + std::bit_width(resources.record_count) < 64;
+  if (nets_all_keys && !netting.is_pilot && netting.layout.key_word_count == 0 && query.has_short_key &&
+      has_short_sums) {
+    netting.layout = {.is_wide = false};
+    netting.key_multiplier = mix_bits(query.job.seed) | 1;
+  }
   const auto producer_count = static_cast<double>(resources.producer_count);
   const double hot_entry_count = std::min<double>(load.hot_key_count * producer_count, resources.record_count);
   // A producer sends a key only once if its table holds them all.
@@ -152,7 +159,7 @@ Step build_netting_step(std::string name, const Query& query, const Resources& r
   const double partition_count = std::clamp(std::ceil(step.expected_bytes / partition_bytes), 1.0, max_partition_count);
 
   step.local_record_count = load.record_count / producer_count + kRecordsPerHotKey * load.hot_key_count;
-  step.nets_all_keys = netting.max_hash == UINT64_MAX && netting.bucket_filters.empty();
+  step.nets_all_keys = nets_all_keys;
   netting.sums_weights = reduction.phi > 0 && !reduction.total_weight;
   netting.table_size = choose_table_size(query, resources, load, netting);
   const double buffer_bytes = std::clamp(2 * step.expected_bytes / producer_count, 2 * kKiB * partition_count,

@@ -305,6 +305,19 @@ TEST(StatisticsJobsTest, NetWeightsCarryInBothDirections) {
   EXPECT_EQ(read_integer(result["estimate"]), log.compute_f2());
 }
 
+TEST(StatisticsJobsTest, ExtremeKeysAndWeightsAreNettedExactly) {
+  for (const Word max_key : {UINT64_MAX - 1, UINT64_MAX}) {
+    for (const Word weight : {Word{1}, Word{1} << 58, Word{1} << 62}) {
+      WeightedLog log;
+      for (const Word key : {Word{0}, Word{1} << 63, max_key}) log.add_records(key, weight, key == 0 ? -3 : 3);
+      log.summarize_records();
+      const std::vector<JobSpec> jobs = list_mixed_jobs();
+      for (const auto& [index, outcome] : log.run_jobs(jobs, kSmallCluster))
+        expect_correct_result(log, jobs[index], outcome.result);
+    }
+  }
+}
+
 TEST(StatisticsJobsTest, PhiIsADecimalFraction) {
   WeightedLog log;
   log.add_records(1, 7);
