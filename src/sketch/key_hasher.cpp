@@ -25,18 +25,18 @@ void scatter_values(T* values, size_t offset, Rows rows, auto get_bits) {
 
 Uint128 get_prefix_mask(size_t prefix_length) { return prefix_length == 0 ? 0 : ~Uint128{0} << (128 - prefix_length); }
 
-KeyPart build_key_part(const KeyLayout::Component& component, BlockView& block) {
-  KeyPart part{.words = block.get_words(component.record_word), .shift = component.shift};
-  if (!component.field.is_masked) return part;
-  const auto ipv4_mask = static_cast<Word>(get_prefix_mask(96 + component.field.ipv4_prefix_length));
-  const Uint128 ipv6_mask = get_prefix_mask(component.field.ipv6_prefix_length);
+KeyPart build_key_part(const KeyLayout::Component& component, const Word* words, const Word* previous_words) {
+  KeyPart part{.words = words, .shift = component.shift};
+  if (component.term.kind != TermKind::kMaskedAddress) return part;
+  const auto ipv4_mask = static_cast<Word>(get_prefix_mask(96 + component.term.ipv4_prefix_length));
+  const Uint128 ipv6_mask = get_prefix_mask(component.term.ipv6_prefix_length);
   if (component.type.kind != TypeKind::kIp) {
     part.mask = ipv4_mask;
   } else if (component.word_offset == 0) {
     // The high word of an IPv4 address is 0 under any mask.
     part.mask = static_cast<Word>(ipv6_mask >> 64);
   } else {
-    part.high_words = block.get_words(component.record_word - 1);
+    part.high_words = previous_words;
     part.mask = static_cast<Word>(ipv6_mask);
     part.ipv4_mask = ipv4_mask;
   }
@@ -57,21 +57,21 @@ CipherKey derive_cipher_key(uint64_t seed, uint64_t function_index) {
   return expand_cipher_key(mix_bits(seed), mix_bits(~function_index));
 }
 
-KeyHasher::KeyHasher(MemoryBudget& budget, size_t record_word_count)
+KeyHasher::KeyHasher(MemoryBudget& budget, size_t record_word_count, size_t computed_word_count)
     : block_capacity_(get_block_capacity(record_word_count)),
       gathered_stride_(get_gathered_stride(record_word_count)),
       stride_(block_capacity_ + gathered_stride_),
       hashes_(budget, kHalfCount * stride_),
       codes_(budget, 2 * kHalfCount * stride_),
       prefixes_(budget, kHalfCount * stride_),
-      gathered_words_(budget, record_word_count * gathered_stride_),
+      gathered_words_(budget, (record_word_count + computed_word_count) * gathered_stride_),
       states_(budget, kMaxPrefixDepth * 2 * stride_) {}
 
-size_t KeyHasher::get_memory_bytes(size_t record_word_count) {
+size_t KeyHasher::get_memory_bytes(size_t record_word_count, size_t computed_word_count) {
   const size_t gathered_stride = get_gathered_stride(record_word_count);
   return (get_block_capacity(record_word_count) + gathered_stride) * kHalfCount *
              ((1 + kMaxPrefixDepth) * sizeof(Word) + 2 * sizeof(uint32_t) + sizeof(uint16_t)) +
-         record_word_count * gathered_stride * sizeof(Word);
+         (record_word_count + computed_word_count) * gathered_stride * sizeof(Word);
 }
 
 std::array<HashArrays, 2> KeyHasher::get_arrays(HashDemand demand, size_t first_row) {
@@ -86,8 +86,8 @@ std::array<HashArrays, 2> KeyHasher::get_arrays(HashDemand demand, size_t first_
   return halves;
 }
 
-size_t KeyHasher::register_key(KeyLayout layout, const CipherKey& cipher_key) {
-  Key key{.layout = std::move(layout), .cipher_key = cipher_key};
+size_t KeyHasher::register_key(KeyLayout layout, std::vector<uint32_t> words, const CipherKey& cipher_key) {
+  Key key{.layout = std::move(layout), .words = std::move(words), .cipher_key = cipher_key};
   const auto prefixes = std::ranges::find_last_if(keys_, [&](const Key& prefix) {
     return prefix.cipher_key == cipher_key && prefix.depth < kMaxPrefixDepth &&
            is_block_prefix(prefix.layout, key.layout);
@@ -107,12 +107,13 @@ void KeyHasher::start_block(BlockView& block, const uint64_t* insertions) {
   state_keys_ = {};
 }
 
-void KeyHasher::build_parts(const KeyLayout& layout) {
-  const auto components = layout.get_components();
+void KeyHasher::build_parts(const Key& key) {
+  const auto components = key.layout.get_components();
   parts_.resize(components.size());
   first_parts_.clear();
   for (size_t index = 0; index < components.size(); ++index) {
-    parts_[index] = build_key_part(components[index], *block_);
+    parts_[index] = build_key_part(components[index], block_->get_words(key.words[index]),
+                                   index > 0 ? parts_[index - 1].words : nullptr);
     parts_[index].ends_word = index + 1 == components.size() || components[index + 1].shift == 0;
     if (components[index].shift == 0) first_parts_.push_back(&parts_[index]);
   }
@@ -134,8 +135,8 @@ void KeyHasher::hash_all_rows(size_t key_index, const HashedKeys& keys) {
 }
 
 HashedKeys KeyHasher::hash_keys(size_t key_index, HashDemand demand, std::optional<Rows> rows) {
-  const KeyLayout& layout = keys_[key_index].layout;
-  build_parts(layout);
+  const Key& key = keys_[key_index];
+  build_parts(key);
   const HashedKeys keys{.halves = get_arrays(demand, 0), .first_parts = first_parts_};
   if (demand == HashDemand()) return keys;
   if (!rows) {
@@ -143,14 +144,13 @@ HashedKeys KeyHasher::hash_keys(size_t key_index, HashDemand demand, std::option
     return keys;
   }
   gathered_parts_ = parts_;
-  for (auto [part, component] : std::views::zip(gathered_parts_, layout.get_components())) {
-    Word* const words = &gathered_words_[component.record_word * gathered_stride_];
+  for (auto [part, word] : std::views::zip(gathered_parts_, key.words)) {
+    Word* const words = &gathered_words_[word * gathered_stride_];
     gather_words(std::exchange(part.words, words), *rows, words);
     if (part.high_words != nullptr) part.high_words = words - gathered_stride_;
   }
   static constexpr RowBitmap kNoRows{};
-  compute_macs(keys_[key_index].cipher_key, gathered_parts_, kNoRows.data(), rows->size(),
-               get_arrays(demand, block_capacity_));
+  compute_macs(key.cipher_key, gathered_parts_, kNoRows.data(), rows->size(), get_arrays(demand, block_capacity_));
   const auto get_zero = [](size_t) { return 0; };
   const auto get_sign = [insertions = insertions_](size_t row) { return has_row(insertions, row); };
   for (const HashArrays& half : keys.halves) {

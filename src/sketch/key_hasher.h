@@ -43,12 +43,13 @@ class KeyHasher {
   // Gathering rows pays if they are at most one in this many.
   static constexpr size_t kMinRowInterval = 8;
 
-  KeyHasher(MemoryBudget& budget, size_t record_word_count);
-  static size_t get_memory_bytes(size_t record_word_count);
+  // A block has the words of a record, and then those of its computed terms.
+  KeyHasher(MemoryBudget& budget, size_t record_word_count, size_t computed_word_count);
+  static size_t get_memory_bytes(size_t record_word_count, size_t computed_word_count);
 
-  // Returns the index of the key. If it extends an earlier key by whole cipher blocks, it continues from that key's
-  // MAC, so keys should be registered in the order of their fields.
-  size_t register_key(KeyLayout layout, const CipherKey& cipher_key);
+  // Returns the index of the key, whose components are `words` of a block. If it extends an earlier key by whole cipher
+  // blocks, it continues from that key's MAC, so keys should be registered in the order of their terms.
+  size_t register_key(KeyLayout layout, std::vector<uint32_t> words, const CipherKey& cipher_key);
   // `insertions` has one bit per row. Both arguments must stay valid until the next call.
   void start_block(BlockView& block, const uint64_t* insertions);
   // The result has the arrays of `demand`, and is valid until the next call. With `rows`, which are at most 1 /
@@ -60,13 +61,14 @@ class KeyHasher {
 
   struct Key {
     KeyLayout layout;
+    std::vector<uint32_t> words;
     CipherKey cipher_key;
     std::optional<size_t> prefix_index;
     size_t depth = 0;  // The length of its chain of prefixes.
     bool is_prefix = false;
   };
 
-  void build_parts(const KeyLayout& layout);
+  void build_parts(const Key& key);
   void hash_all_rows(size_t key_index, const HashedKeys& keys);
   std::array<HashArrays, 2> get_arrays(HashDemand demand, size_t first_row);
 

@@ -30,8 +30,8 @@ GroupAggregator::GroupAggregator(const ThreadState& state, KeyHasher& hasher, co
                                  const KeyGroup& group)
     : input_(state.input),
       hasher_(hasher),
-      key_index_(
-          hasher.register_key({schema, group.key.fields}, derive_cipher_key(group.key.seed, group.key.function_index))),
+      key_index_(hasher.register_key({schema, group.key.terms}, group.words,
+                                     derive_cipher_key(group.key.seed, group.key.function_index))),
       rejection_table_(state.arena.allocate_array<uint16_t>(get_group_table_size(group))) {
   std::ranges::fill(rejection_table_, UINT16_MAX);
   size_t filter_count = 0;

@@ -182,7 +182,8 @@ class HeavyHittersAlgorithm final : public Algorithm {
     std::ranges::sort(items);
     Json result = {{"total_weight", std::format("{}", *total_weight_)}, {"items", Json::array()}, {"confidence", 1.0}};
     for (const auto& [negated_weight, key] : items) {
-      result["items"].push_back({{"key", key_layout_.format_key(key)}, {"weight", std::format("{}", -negated_weight)}});
+      result["items"].push_back({{"key", key_layout_.format_key(get_resources().schema, get_query().job.tables, key)},
+                                 {"weight", std::format("{}", -negated_weight)}});
     }
     return result;
   }

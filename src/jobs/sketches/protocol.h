@@ -17,9 +17,14 @@ namespace tercet::statistics {
 inline constexpr std::string_view kScanFunction = "statistics.scan.v4";
 inline constexpr std::string_view kReduceFunction = "statistics.reduce.v4";
 
+// Returns whether a scan reads `term` from its TermSet. Address masks are applied while a key is hashed.
+inline bool is_computed_term(const ColumnTerm& term) {
+  return term.kind == TermKind::kTimeBin || term.kind == TermKind::kLookup;
+}
+
 // A key and its hash function.
 struct KeySpec {
-  std::vector<KeyField> fields;
+  std::vector<ColumnTerm> terms;
   uint64_t seed = 0;
   uint32_t function_index = 0;
   auto operator<=>(const KeySpec&) const = default;
@@ -85,12 +90,14 @@ inline constexpr size_t kMaxGroupFilterCount = 16;
 
 struct KeyGroup {
   KeySpec key;
+  std::vector<uint32_t> words;  // Of the key, in a TermBlock.
   std::vector<Aggregation> aggregations;
 };
 
 struct ScanParameters {
   std::vector<std::string> filters;
   std::vector<WeightSpec> weights;
+  TermSet terms;
   std::vector<KeyGroup> groups;
   uint64_t update_log_bytes = 0;  // Per thread.
 };

@@ -107,26 +107,39 @@ PackedRound pack_round(std::span<const Step> steps, std::span<const PackedScan> 
   return packed;
 }
 
+uint64_t get_prefix_table_bytes(const Query& query, std::set<std::string_view> excluded_names) {
+  uint64_t size = 0;
+  for (const ColumnTerm& term : query.key) {
+    if (term.kind == TermKind::kLookup && excluded_names.insert(term.table_name).second) {
+      size += query.job.tables.at(term.table_name)->prefixes.bytes.size();
+    }
+  }
+  return size;
+}
+
 std::vector<std::span<const Step>> divide_steps(std::span<const Step> steps, const Resources& resources) {
-  const uint64_t limit = resources.cluster.max_parameter_bytes / 10 * 9;
+  const uint64_t limit = get_max_round_bytes(resources.cluster);
   std::vector<std::span<const Step>> groups;
   uint64_t parameter_bytes = 0;
   uint64_t report_bytes = 0;
   std::set<std::string_view> filters;
+  std::set<std::string_view> table_names;
   for (const Step& step : steps) {
     const std::string& where = step.query->job.where;
     const auto get_parameter_bytes = [&, size = encode_message(step.aggregations).size() + kListEntryBytes] {
-      return size + (filters.contains(where) ? 0 : where.size());
+      return size + (filters.contains(where) ? 0 : where.size()) + get_prefix_table_bytes(*step.query, table_names);
     };
     const uint64_t step_report_bytes = step.max_report_bytes + step.reductions.size() * kReductionBytes;
     if (groups.empty() || parameter_bytes + get_parameter_bytes() > limit || report_bytes + step_report_bytes > limit) {
       groups.emplace_back(&step, 0);
       parameter_bytes = report_bytes = 0;
       filters.clear();
+      table_names.clear();
     }
     groups.back() = {groups.back().data(), groups.back().size() + 1};
     parameter_bytes += get_parameter_bytes();
     filters.insert(where);
+    for (const ColumnTerm& term : step.query->key) table_names.insert(term.table_name);
     report_bytes += step_report_bytes;
   }
   return groups;

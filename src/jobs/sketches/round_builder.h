@@ -14,6 +14,11 @@ struct PackedRound {
 PackedRound pack_round(std::span<const Step> steps, std::span<const PackedScan> scans, std::vector<StageId> scan_ids,
                        const Resources& resources);
 
+// Returns the limit on the encoded filters, prefix tables and steps of a round, and on its reports.
+inline uint64_t get_max_round_bytes(const ClusterProfile& cluster) { return cluster.max_parameter_bytes / 10 * 9; }
+// Returns the encoded size of the prefix tables of `query`, except `excluded_names`.
+uint64_t get_prefix_table_bytes(const Query& query, std::set<std::string_view> excluded_names = {});
+
 // Divides `steps` into as few consecutive groups as the limit on a round's parameters and reports allows.
 std::vector<std::span<const Step>> divide_steps(std::span<const Step> steps, const Resources& resources);
 

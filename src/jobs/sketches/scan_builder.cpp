@@ -53,14 +53,17 @@ class ScanBuilder {
     if (!std::ranges::contains(parameters_.filters, query.job.where)) size += query.filter_bytes;
     if (!std::ranges::contains(parameters_.weights, query.weight))
       size += BlockInput::get_weight_bytes(resources_->schema);
+    const size_t term_bytes = starts_group ? get_term_bytes(query) : term_bytes_;
+    size += term_bytes - term_bytes_;
     if (!jobs_.empty() && thread_bytes_ + size > max_bytes) return false;
 
     thread_bytes_ += size;
+    term_bytes_ = term_bytes;
     if (!std::holds_alternative<NettingSpec>(entry.aggregation.table))
       counter_bytes_ += get_arena_bytes(entry.aggregation);
     group_rejection_bytes_ = std::max(old_rejection_bytes, rejection_bytes);
     group_filter_count_ = (starts_group ? 0 : group_filter_count_) + (rejection_bytes > 0 ? 1 : 0);
-    if (starts_group) parameters_.groups.push_back({.key = *entry.key});
+    if (starts_group) parameters_.groups.push_back({.key = *entry.key, .words = add_terms(query)});
     Aggregation& aggregation = parameters_.groups.back().aggregations.emplace_back(entry.aggregation);
     aggregation.filter_index = find_or_append(parameters_.filters, query.job.where);
     aggregation.weight_index = find_or_append(parameters_.weights, query.weight);
@@ -93,9 +96,28 @@ class ScanBuilder {
   }
 
  private:
+  // Returns a thread's memory for the scan's terms and those of `query`.
+  size_t get_term_bytes(const Query& query) const {
+    if (std::ranges::none_of(query.key, is_computed_term)) return term_bytes_;
+    std::vector<ColumnTerm> terms = parameters_.terms.computed_terms;
+    terms.append_range(query.key);
+    return get_term_overhead_bytes(resources_->schema, query.job.tables, terms, resources_->scan_thread_count);
+  }
+
+  std::vector<uint32_t> add_terms(const Query& query) {
+    const Schema& schema = resources_->schema;
+    std::vector<uint32_t> words;
+    for (const ColumnTerm& term : query.key) {
+      words.append_range(is_computed_term(term) ? parameters_.terms.add_term(schema, query.job.tables, term)
+                                                : schema.list_words(term.column_index));
+    }
+    return words;
+  }
+
   const Resources* resources_;
   ScanParameters parameters_;
   size_t thread_bytes_;
+  size_t term_bytes_ = 0;
   size_t counter_bytes_ = 0;
   // Of the last group.
   size_t group_filter_count_ = 0;

@@ -9,13 +9,14 @@ namespace {
 
 class SketchScanThread final : public ScanThread {
  public:
-  SketchScanThread(TaskContext& context, const ScanParameters& parameters)
+  SketchScanThread(TaskContext& context, const ScanParameters& parameters, const TermEvaluator& terms)
       : arena_(context.get_memory(),
                std::ranges::fold_left(parameters.groups | std::views::transform(GroupAggregator::get_arena_bytes),
                                       size_t{0}, std::plus())),
         update_log_(context.get_memory(), parameters.update_log_bytes),
         input_(context.get_memory(), context.get_schema(), parameters),
-        hasher_(context.get_memory(), context.get_schema().get_word_count()),
+        term_block_(context.get_memory(), terms),
+        hasher_(context.get_memory(), terms.get_record_word_count(), terms.get_computed_word_count()),
         state_{.budget = context.get_memory(),
                .arena = arena_,
                .update_log = update_log_,
@@ -26,7 +27,8 @@ class SketchScanThread final : public ScanThread {
 
   void add_block(const ScannedBlock& scanned, ScanFilters& filters) override {
     input_.start_block(*scanned.block, filters);
-    hasher_.start_block(*scanned.block, input_.get_insertions().data());
+    term_block_.start_block(*scanned.block);
+    hasher_.start_block(term_block_, input_.get_insertions().data());
     std::ranges::for_each(groups_, &GroupAggregator::add_block);
     update_log_.finish_block();
   }
@@ -37,6 +39,7 @@ class SketchScanThread final : public ScanThread {
   TableArena arena_;
   UpdateLog update_log_;
   BlockInput input_;
+  TermBlock term_block_;
   KeyHasher hasher_;
   ThreadState state_;
   std::vector<GroupAggregator> groups_;
@@ -45,13 +48,14 @@ class SketchScanThread final : public ScanThread {
 class SketchScan final : public ScanConsumer {
  public:
   explicit SketchScan(TaskContext& context)
-      : context_(context), parameters_(decode_message<ScanParameters>(context.get_stage_parameters())) {}
+      : context_(context),
+        parameters_(decode_message<ScanParameters>(context.get_stage_parameters())),
+        terms_(context.get_memory(), context.get_schema(), parameters_.terms) {}
 
   ScanDeclaration declare_scan() const override {
     ScanDeclaration declaration{.filters = parameters_.filters};
     for (const KeyGroup& group : parameters_.groups) {
-      for (const KeyField& field : group.key.fields)
-        declaration.words.append_range(context_.get_schema().list_words(field.column_index));
+      declaration.words.append_range(parameters_.terms.list_source_words(context_.get_schema(), group.words));
     }
     for (const WeightSpec& weight : parameters_.weights) {
       if (weight.word) declaration.words.push_back(*weight.word);
@@ -60,19 +64,30 @@ class SketchScan final : public ScanConsumer {
   }
 
   std::unique_ptr<ScanThread> open_thread(size_t /*thread_index*/) override {
-    return std::make_unique<SketchScanThread>(context_, parameters_);
+    return std::make_unique<SketchScanThread>(context_, parameters_, terms_);
   }
 
  private:
   TaskContext& context_;
   ScanParameters parameters_;
+  TermEvaluator terms_;
 };
 
 }  // namespace
 
 size_t get_scan_overhead_bytes(const Schema& schema) {
   return ChunkWriter::kMemoryBytes + get_scan_driver_thread_bytes(schema, {}) +
-         KeyHasher::get_memory_bytes(schema.get_word_count());
+         KeyHasher::get_memory_bytes(schema.get_word_count(), 0);
+}
+
+size_t get_term_overhead_bytes(const Schema& schema, const PrefixTables& tables, std::span<const ColumnTerm> terms,
+                               size_t thread_count) {
+  TermSet set;
+  for (const ColumnTerm& term : terms | std::views::filter(is_computed_term)) set.add_term(schema, tables, term);
+  return divide_rounding_up(TermEvaluator::get_memory_bytes(set), thread_count) +
+         TermBlock::get_memory_bytes(schema, set) +
+         KeyHasher::get_memory_bytes(schema.get_word_count(), set.computed_terms.size()) -
+         KeyHasher::get_memory_bytes(schema.get_word_count(), 0);
 }
 
 std::unique_ptr<ScanConsumer> create_scan_consumer(TaskContext& context) {

@@ -20,36 +20,41 @@ constexpr double kMinPhi = 1e-6;
 // Over 10 standard errors of the summary's estimate.
 constexpr double kValueCountMargin = 2;
 
-// Returns the product of the fields' value counts, each the lesser of the column's range and its HyperLogLog estimate.
-double estimate_max_key_count(const DatasetProfile& dataset, std::span<const KeyField> key) {
+// Returns the product of the terms' value counts, each the lesser of the column's range and its HyperLogLog estimate.
+double estimate_max_key_count(const DatasetProfile& dataset, const PrefixTables& tables,
+                              std::span<const ColumnTerm> key) {
   if (dataset.summary.bounds.empty()) return INFINITY;
   double key_count = 1;
-  for (const KeyField& field : key) {
-    const size_t column = field.column_index;
+  for (const ColumnTerm& term : key) {
+    const size_t column = term.column_index;
     double range_size = 1;
     for (const auto [minimum, maximum] : get_column_bounds(dataset, column)) range_size *= 1.0 + (maximum - minimum);
+    if (term.kind == TermKind::kTimeBin) range_size = range_size / term.bin_milliseconds + 2;
+    if (term.kind == TermKind::kLookup) range_size = tables.at(term.table_name)->labels.size();
     key_count *= std::min(range_size, kValueCountMargin * dataset.summary.estimate_value_count({&column, 1}));
   }
   return key_count;
 }
 
-bool is_short_key(const DatasetProfile& dataset, std::span<const KeyField> key) {
+bool is_short_key(const DatasetProfile& dataset, const PrefixTables& tables, std::span<const ColumnTerm> key) {
   const KeyLayout layout(dataset.schema, key);
   Word max_word = 0;
   for (const KeyLayout::Component& component : layout.get_components()) {
-    max_word |= get_column_bounds(dataset, component.field.column_index)[0].maximum << component.shift;
+    const ColumnTerm& term = component.term;
+    max_word |= compute_term_bounds(term, tables, get_column_bounds(dataset, term.column_index))[0].maximum
+                << component.shift;
     if (component.packed_word > 0) return false;
   }
   return max_word != ~Word{0};
 }
 
-Query parse_query(const JobSpec& job, const DatasetProfile& dataset) {
+Query parse_query(const JobSpec& job, const DatasetProfile& dataset, size_t thread_count) {
   const Schema& schema = dataset.schema;
   FieldReader reader(job.fields);
   Query query{.job = job};
   const std::vector<std::string> key = reader.read_strings("key");
   reader.read_field("key", [&](const Json&) {
-    for (const std::string& text : key) query.key.push_back(parse_key_field(schema, text));
+    for (const std::string& text : key) query.key.push_back(parse_term(schema, job.tables, text));
     return KeyLayout(schema, query.key);
   });
   if (job.kind != "distinct" && reader.has_field("weight")) {
@@ -70,11 +75,11 @@ Query parse_query(const JobSpec& job, const DatasetProfile& dataset) {
   query.epsilon = reader.read_fraction("epsilon", query.phi > 0 ? query.phi / 2 : 0.02);
   query.delta = reader.read_fraction("delta", 1e-6);
   reader.reject_unread_fields();
-  query.has_short_key = is_short_key(dataset, query.key);
-  query.max_key_count = estimate_max_key_count(dataset, query.key);
+  query.has_short_key = is_short_key(dataset, job.tables, query.key);
+  query.max_key_count = estimate_max_key_count(dataset, job.tables, query.key);
   query.filter_bytes = get_scan_driver_thread_bytes(schema, {&job.where, 1}) - get_scan_driver_thread_bytes(schema, {});
-  query.scan_overhead_bytes =
-      get_scan_overhead_bytes(schema) + BlockInput::get_weight_bytes(schema) + query.filter_bytes;
+  query.scan_overhead_bytes = get_scan_overhead_bytes(schema) + BlockInput::get_weight_bytes(schema) +
+                              query.filter_bytes + get_term_overhead_bytes(schema, job.tables, query.key, thread_count);
   return query;
 }
 
@@ -97,6 +102,14 @@ std::unique_ptr<Algorithm> create_algorithm(const Query& query, const Resources&
 // Estimates a job without its share of the scans. Unless the job is refused, appends its first step to `steps`.
 JobEstimate estimate_query(const Query& query, const Resources& resources, std::vector<Step>& steps) {
   if (std::string reason = describe_limit_violation(query); !reason.empty()) return {.refusal_reason = reason};
+  const uint64_t max_table_bytes = get_max_round_bytes(resources.cluster) - query.job.where.size();
+  if (const uint64_t size = get_prefix_table_bytes(query); size > max_table_bytes) {
+    return {
+        .refusal_reason = std::format(
+            "the key's prefix tables take {}, and workers of {} accept {}; use fewer prefixes or a larger memory cap",
+            format_byte_size(size), format_byte_size(resources.cluster.memory_cap_bytes),
+            format_byte_size(max_table_bytes))};
+  }
   const auto algorithm = create_algorithm(query, resources);
   JobEstimate estimate = algorithm->estimate_job();
   if (estimate.planned_rounds > query.job.round_budget) {
@@ -144,7 +157,7 @@ JobEstimate estimate_query(const Query& query, const Resources& resources, std::
 double estimate_column_share(std::span<const Query> queries, const Schema& schema) {
   std::set<uint32_t> words;
   for (const Query& query : queries) {
-    for (const KeyField& field : query.key) words.insert_range(schema.list_words(field.column_index));
+    for (const ColumnTerm& term : query.key) words.insert_range(schema.list_words(term.column_index));
     if (query.weight.word) words.insert(*query.weight.word);
   }
   const bool has_filters = std::ranges::any_of(queries, &JobSpec::has_filter, &Query::job);
@@ -248,7 +261,7 @@ PlanningResult plan_statistics_jobs(std::span<const JobSpec> jobs, const Dataset
   for (const JobSpec& job : jobs) {
     JobEstimate& estimate = result.estimates[job.index];
     try {
-      Query query = parse_query(job, dataset);
+      Query query = parse_query(job, dataset, resources.scan_thread_count);
       estimate = estimate_query(query, resources, first_steps);
       if (!estimate.refusal_reason.empty()) continue;
       queries.push_back(std::move(query));

@@ -14,7 +14,7 @@ inline constexpr uint64_t kMaxSmallRecordCount = uint64_t{1} << 17;
 // The fields of a statistics job.
 struct Query {
   JobSpec job;
-  std::vector<KeyField> key;
+  std::vector<ColumnTerm> key;
   WeightSpec weight;
   uint8_t weight_bit_count = 0;  // Of the greatest weight; 0 without a weight column.
   bool has_short_key = false;    // If so, the packed key is one word, and never has all bits set.
@@ -24,7 +24,7 @@ struct Query {
   // An estimate from the dataset's summary, which may cover more than the snapshot. No result may depend on it.
   double max_key_count = INFINITY;
   uint64_t filter_bytes = 0;         // Per scan thread.
-  uint64_t scan_overhead_bytes = 0;  // The buffers of a scan thread, for this weight and filter.
+  uint64_t scan_overhead_bytes = 0;  // The buffers of a scan thread, for this key, weight and filter.
 };
 
 // The dataset, the cluster, and how the statistics on the dataset use a worker.

@@ -64,6 +64,7 @@ class SimulatedTask final : public TaskContext {
   size_t get_thread_count() const override { return stage_.thread_count; }
   void check_cancelled() const override {}
   ChunkWriter& open_output() override { return writers_.emplace_back(budget_); }
+  BlockWriter& open_part(size_t) override { throw_error(ErrorCode::kInternal, "parts are not simulated"); }
   File create_spill_file() override { return File::create_temporary(testing::TempDir()); }
   void record_spilled_bytes(JobIndex job, uint64_t size) override { jobs_[job].spilled_bytes += size; }
 

@@ -43,13 +43,14 @@ TEST(KeyHashTest, MasksAndPacksFieldsOnEveryTarget) {
     std::array<Word, 4> words{443, 0x0A0102FF};
     parse_value({TypeKind::kIp}, address, std::span(words).subspan(2));
     for (size_t word = 0; word < words.size(); ++word) block.get_mutable_words(word)[0] = words[word];
-    const KeyLayout layout(schema, std::array{parse_key_field(schema, "port"), parse_key_field(schema, field)});
-    KeyHasher hasher(get_unlimited_budget(), schema.get_word_count());
+    const KeyLayout layout(schema, std::array{parse_term(schema, {}, "port"), parse_term(schema, {}, field)});
+    KeyHasher hasher(get_unlimited_budget(), schema.get_word_count(), 0);
     hasher.start_block(block, nullptr);
-    const HashedKeys keys = hasher.hash_keys(hasher.register_key(layout, {}), {});
+    const auto key_words = field.starts_with("old") ? std::vector<uint32_t>{0, 1} : std::vector<uint32_t>{0, 2, 3};
+    const HashedKeys keys = hasher.hash_keys(hasher.register_key(layout, key_words, {}), {});
     std::vector<Word> packed_key(layout.get_packed_word_count());
     for (size_t index = 0; index < packed_key.size(); ++index) packed_key[index] = keys.pack_word(index, 0);
-    return layout.format_key(layout.unpack_key(packed_key)).dump();
+    return layout.format_key(schema, {}, layout.unpack_key(packed_key)).dump();
   };
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
@@ -69,7 +70,7 @@ TEST(KeyLayoutTest, RejectsMalformedFields) {
   const Schema schema = *find_builtin_schema("flow");
   for (const char* text : {"", "/", "sign", "bytes/8", "src_addr/24", "src_addr/33/48", "src_addr/24/129",
                            "src_addr/24/", "src_addr/-1/48", "src_addr/24/48/64", "src_addr/24x/48"}) {
-    EXPECT_THROW(parse_key_field(schema, text), Error) << text;
+    EXPECT_THROW(parse_term(schema, {}, text), Error) << text;
   }
 }
 
