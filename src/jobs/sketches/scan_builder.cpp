@@ -9,10 +9,10 @@
 namespace tercet::statistics {
 namespace {
 
-// Shares of the task memory. Within the first, a sort can share the scan and another can be reduced meanwhile. Up to
-// the second, that is worth less than saving a scan.
+// Shares of the task memory. Within the second, a sort can share the scan. Within the first, another can be reduced
+// meanwhile, which is worth less than saving a scan.
 constexpr double kPreferredMemoryShare = 0.22;
-constexpr double kMaxMemoryShare = 0.75;
+constexpr double kMaxMemoryShare = 0.65;
 // An UpdateLog pays if the counters exceed the cache. journal/statistics-one-pass.md has the tuning.
 constexpr size_t kMaxCachedCounterBytes = 2 * kMiB;
 constexpr size_t kMinUpdateLogBytes = kMiB;
@@ -80,11 +80,11 @@ class ScanBuilder {
     const auto get_spare_bytes = [&](double share) -> size_t {
       return std::max(0.0, share * resources_->task_bytes / thread_count - thread_bytes_);
     };
-    // A scan that is far above the preferred share excludes a sort in any case.
+    // A scan that is far above the preferred share excludes a reducer in any case.
     const size_t preferred_bytes =
         get_spare_bytes(2 * kPreferredMemoryShare) == 0 ? kMaxUpdateLogBytes : get_spare_bytes(kPreferredMemoryShare);
-    const size_t log_bytes =
-        std::min(std::clamp(preferred_bytes, kUsefulUpdateLogBytes, kMaxUpdateLogBytes), get_spare_bytes(1) / 2);
+    const size_t log_bytes = std::min(std::clamp(preferred_bytes, kUsefulUpdateLogBytes, kMaxUpdateLogBytes),
+                                      get_spare_bytes(kMaxMemoryShare));
     if (counter_bytes_ > kMaxCachedCounterBytes && log_bytes >= kMinUpdateLogBytes)
       parameters_.update_log_bytes = log_bytes;
     return {.stage = {.function = std::string(kScanFunction),

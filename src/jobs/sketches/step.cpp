@@ -164,7 +164,8 @@ Step build_netting_step(std::string name, const Query& query, const Resources& r
   netting.table_size = choose_table_size(query, resources, load, netting);
   const double buffer_bytes = std::clamp(2 * step.expected_bytes / producer_count, 2 * kKiB * partition_count,
                                          kMaxPartialBytes * partition_count);
-  netting.buffer_bytes = std::min({buffer_bytes, kMaxBufferBytes, resources.get_max_table_bytes(query) / 4.0});
+  netting.buffer_bytes = std::min({buffer_bytes, netting.is_pilot ? kMinPartialBytes : kMaxBufferBytes,
+                                   resources.get_max_table_bytes(query) / 4.0});
 
   Aggregation aggregation{.job = query.job.index};
   aggregation.hash_half = netting.is_pilot ? 1 : 0;
