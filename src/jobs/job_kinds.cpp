@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/join.hpp>
 
+#include "jobs/grouping/grouping_spec.h"
 #include "planning/time_estimate.h"
 
 namespace tercet {
@@ -11,19 +12,20 @@ using enum JobFieldType;
 
 // The last round of a components job is one task, so it starts first and overlaps the other jobs. Sorts follow, so
 // that their transfer and export overlap the statistics' computation.
-enum ScheduleRank : uint8_t { kComponentsRank, kSortRank, kQuantilesRank, kSketchesRank };
+enum ScheduleRank : uint8_t { kComponentsRank, kSortRank, kGroupingRank, kQuantilesRank, kSketchesRank };
 
 std::string format_member(const Json& result, const char* name) { return format_result_value(result.at(name)); }
+
+std::string summarize_parts(const Json& result) {
+  return std::format("{} records in {} parts", format_member(result, "record_count"),
+                     format_member(result, "part_count"));
+}
 
 std::vector<JobKind> list_sort_kinds() {
   static const JobFamily family{.schedule_rank = kSortRank,
                                 .plan_jobs = plan_sort_jobs,
                                 .task_functions = list_sort_task_functions(),
                                 .is_cost_proportional = true};
-  const auto summarize_result = [](const Json& result) {
-    return std::format("{} records in {} parts", format_member(result, "record_count"),
-                       format_member(result, "part_count"));
-  };
   return {{.name = "sort",
            .description = "Sort a dataset",
            .example = "flows --key src_addr,dst_addr --output exports",
@@ -35,10 +37,44 @@ std::vector<JobKind> list_sort_kinds() {
                       {"rank_column", kBoolean, "Add each record's rank"}},
            .family = &family,
            .has_parts = [](const Json&) { return true; },
+           .summarize_result = summarize_parts}};
+}
+
+const JobFamily& get_grouping_family() {
+  static const JobFamily family{.schedule_rank = kGroupingRank,
+                                .plan_jobs = plan_grouped_jobs,
+                                .task_functions = list_grouping_task_functions(),
+                                .expected_byte_share = kPartialFillShare};
+  return family;
+}
+
+JobField describe_group_field() {
+  return {"group_by", kTextList, "Terms: columns, masked addresses (src_addr/24/48) or time bins (start_time/5m)"};
+}
+
+std::vector<JobKind> list_grouping_kinds() {
+  const auto summarize_result = [](const Json& result) -> std::string {
+    if (!result.contains("rows")) return summarize_parts(result);
+    const Json& rows = result["rows"];
+    if (rows.size() == 1) return format_result_value(rows[0]);
+    return rows.empty() ? "0 rows" : std::format("{} rows, top {}", rows.size(), format_result_value(rows[0]));
+  };
+  return {{.name = "totals",
+           .description = "Exact counts, sums and distinct counts per group",
+           .example = "flows --group-by src_addr --sum bytes --order-by sum_bytes --limit 10",
+           .fields = {describe_group_field(),
+                      {"sum", kTextList, "Unsigned columns to add up"},
+                      {"distinct", kTextList, "Terms whose distinct tuples are counted"},
+                      {"order_by", kText, "With --limit: count, sum_COLUMN or distinct_count"},
+                      {"limit", kNumber, "Keep this many rows with the greatest figure"},
+                      {"limit_per", kTextList, "Apply the limit to each value of these leading terms"}},
+           .family = &get_grouping_family(),
+           .has_parts = has_totals_parts,
            .summarize_result = summarize_result}};
 }
 
 std::string summarize_percentiles(const Json& result) {
+  if (result.contains("part_count")) return summarize_parts(result);
   if (!result.contains("percentiles")) return format_member(result, "values");  // A report stored by version 0.1.
   std::vector<std::string> elements;
   for (const Json& value : result.at("values")) {
@@ -55,10 +91,12 @@ std::vector<JobKind> list_quantile_kinds() {
   return {{.name = "percentiles",
            .description = "Exact percentiles of a column",
            .example = "flows --column bytes --percentiles 50,99.9",
-           .fields = {column, {"percentiles", kNumberList, "From 0 to 100"}},
+           .fields = {column, {"percentiles", kNumberList, "From 0 to 100"}, describe_group_field()},
            .family = &family,
+           .has_parts = [](const Json& fields) { return FieldReader(fields).has_field("group_by"); },
            .reported_fields = {"percentiles"},
-           .summarize_result = summarize_percentiles},
+           .summarize_result = summarize_percentiles,
+           .grouped_family = &get_grouping_family()},
           {.name = "ranks",
            .description = "Exact counts below and at given values",
            .example = "flows --column bytes --values 64,1500",
@@ -128,7 +166,8 @@ std::vector<JobKind> list_graph_kinds() {
 const std::vector<JobKind>& list_job_kinds() {
   static const std::vector<JobKind> kinds = [] {
     std::vector<JobKind> all_kinds;
-    for (const auto list_kinds : {list_sort_kinds, list_quantile_kinds, list_sketch_kinds, list_graph_kinds})
+    for (const auto list_kinds :
+         {list_sort_kinds, list_grouping_kinds, list_quantile_kinds, list_sketch_kinds, list_graph_kinds})
       all_kinds.append_range(list_kinds());
     return all_kinds;
   }();

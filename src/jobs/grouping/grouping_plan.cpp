@@ -1,0 +1,123 @@
+#include "jobs/grouping/grouping_plan.h"
+
+#include <ranges>
+
+#include "base/message.h"
+#include "jobs/grouping/top_rows.h"
+
+namespace tercet {
+namespace {
+
+template <class Parameters>
+StageSpec encode_stage(const PlannedStage<Parameters>& planned) {
+  StageSpec stage = planned.stage;
+  stage.parameters = encode_message(planned.parameters);
+  return stage;
+}
+
+// Sets the last round's splitters and task count. Returns false if the job has ended.
+bool run_sample(PlanContext& context, GroupSample& sample, GroupingPlan& plan) {
+  const StageId scan = sample.round.parameters.input = context.define_scan(encode_stage(sample.scan));
+  const StageId round = context.start_round({.name = "sample",
+                                             .jobs = {plan.job.spec.job},
+                                             .inputs = {scan},
+                                             .stage = encode_stage(sample.round),
+                                             .task_parameters = std::vector<Bytes>(1)});
+  context.release_stage(scan);
+  const std::optional<std::vector<Bytes>> reports = context.wait_for_round(round);
+  if (!reports) return false;
+  CombinerOptions& output =
+      plan.rounds.size() > 1 ? plan.rounds.end()[-2].parameters.output.value() : plan.scan.parameters.output;
+  output.splitters = decode_message<std::vector<Word>>(reports->at(0));
+  output.partition_count = output.splitters.size() / sample.round.parameters.splitter_word_count + 1;
+  plan.rounds.back().task_count = output.partition_count;
+  return true;
+}
+
+StageId start_reduce_round(PlanContext& context, GroupRound& round, StageId input) {
+  const JobIndex job = round.parameters.spec.job;
+  round.parameters.input = input;
+  RoundSpec spec{.name = round.name,
+                 .jobs = {job},
+                 .inputs = {input},
+                 .stage = encode_stage(round),
+                 .task_parameters = std::vector<Bytes>(round.task_count)};
+  if (round.is_full_shuffle) spec.full_shuffle_jobs = {job};
+  if (const auto& layout = round.parameters.part_layout)
+    spec.part_outputs.push_back({.job = job, .layout = {.schema = layout->output_schema, .has_sign = false}});
+  const StageId stage = context.start_round(std::move(spec));
+  context.release_stage(input);
+  return stage;
+}
+
+Json format_group_key(const GroupingPlan& plan, Row key) {
+  Json object = Json::object();
+  for (const auto& [term, column] : std::views::zip(plan.job.group_terms, plan.job.output_schema.columns)) {
+    const size_t word_count = get_term_type(plan.schema, term).get_word_count();
+    object[column.name] = format_term_value(plan.schema, plan.job.tables, term, key.first(word_count));
+    key = key.subspan(word_count);
+  }
+  return object;
+}
+
+Json format_rows(const GroupingPlan& plan, std::vector<std::vector<Word>> rows) {
+  const GroupingSpec& spec = plan.job.spec;
+  Json objects = Json::array();
+  const auto append_object = [&](Row row) {
+    Json object = format_group_key(plan, row);
+    for (size_t column = plan.job.group_terms.size(); const Figure figure : spec.figures) {
+      const Int128 value = spec.compute_figure(figure, row.subspan(spec.group_bounds.size()));
+      object[plan.job.output_schema.columns[column++].name] =
+          figure.is_sum ? Json(std::format("{}", value)) : Json(static_cast<int64_t>(value));
+    }
+    objects.push_back(std::move(object));
+  };
+  if (plan.job.group_terms.empty()) {
+    append_object(rows.empty() ? std::vector(spec.value_bounds.size(), encode_i64(0)) : rows[0]);
+    return objects;
+  }
+  std::ranges::sort(rows);
+  TopRows top_rows(get_unlimited_budget(), spec, append_object);
+  for (const Row row : rows) top_rows.add_row(row);
+  top_rows.flush_rows();
+  return objects;
+}
+
+GroupReport merge_reports(std::span<const Bytes> encoded_reports) {
+  GroupReport total;
+  for (const Bytes& encoded_report : encoded_reports) {
+    auto report = decode_message<GroupReport>(encoded_report);
+    total.net_record_count += report.net_record_count;
+    total.output_row_count += report.output_row_count;
+    total.rows.append_range(report.rows | std::views::as_rvalue);
+    if (total.negative_group.empty()) total.negative_group = report.negative_group;
+  }
+  return total;
+}
+
+}  // namespace
+
+void run_grouping_plan(PlanContext& context, GroupingPlan plan) {
+  const JobIndex job = plan.job.spec.job;
+  if (plan.sample && !run_sample(context, *plan.sample, plan)) return;
+  StageId stage = context.define_scan(encode_stage(plan.scan));
+  GroupReport report;
+  for (GroupRound& round : plan.rounds) {
+    stage = start_reduce_round(context, round, stage);
+    const std::optional<std::vector<Bytes>> reports = context.wait_for_round(stage);
+    if (!reports) return;
+    report = merge_reports(*reports);
+    if (&round == &plan.rounds.front()) context.record_selected_count(job, report.net_record_count);
+  }
+  if (!report.negative_group.empty()) {
+    context.fail_job(job, std::format("the group {} has a negative net count, so it has no percentiles",
+                                      format_json(format_group_key(plan, report.negative_group))));
+  } else if (plan.job.has_parts) {
+    const Json result = {{"record_count", report.output_row_count}, {"part_count", plan.rounds.back().task_count}};
+    context.finish_job_with_parts(job, result, stage, {});
+  } else {
+    context.finish_job(job, {{"rows", format_rows(plan, std::move(report.rows))}});
+  }
+}
+
+}  // namespace tercet

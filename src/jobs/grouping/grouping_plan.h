@@ -1,0 +1,38 @@
+// A grouped job is a scan and up to three rounds. journal/grouped-jobs.md lists the rounds of each kind of job.
+#pragma once
+
+#include "jobs/grouping/tasks.h"
+
+namespace tercet {
+
+// A stage whose parameters are not encoded yet, since they lack its input and its splitters.
+template <class Parameters>
+struct PlannedStage {
+  StageSpec stage;
+  Parameters parameters;
+};
+
+struct GroupRound : PlannedStage<GroupReduceParameters> {
+  std::string name;
+  uint32_t task_count = 1;  // An upper bound if a sample chooses the parts.
+  double input_row_count = 0;
+  bool is_full_shuffle = false;
+};
+
+// Chooses the key ranges of the last round's parts.
+struct GroupSample {
+  PlannedStage<GroupScanParameters> scan;
+  PlannedStage<GroupSplitterParameters> round;
+};
+
+struct GroupingPlan {
+  GroupedJob job;
+  Schema schema;  // The dataset's.
+  std::optional<GroupSample> sample;
+  PlannedStage<GroupScanParameters> scan;
+  std::vector<GroupRound> rounds;
+};
+
+void run_grouping_plan(PlanContext& context, GroupingPlan plan);
+
+}  // namespace tercet

@@ -1,0 +1,318 @@
+// Chooses a grouped job's rounds and sizes its stages. Key counts are estimates: they affect speed, never a result.
+#include "base/message.h"
+#include "base/units.h"
+#include "exchange/run_buffer.h"
+#include "jobs/grouping/grouping_plan.h"
+#include "jobs/grouping/top_rows.h"
+#include "jobs/word_bounds.h"
+#include "planning/time_estimate.h"
+#include "sort/external_sorter.h"
+#include "sort/row_layout.h"
+
+namespace tercet {
+namespace {
+
+// Shares of the task memory. Several grouped jobs then fit one shared scan.
+constexpr size_t kScanTableDivisor = 8;
+constexpr size_t kScanRunBufferDivisor = 16;
+// A round's task divides its memory among its hash table, its run buffer and its sorters.
+constexpr size_t kReduceOutputDivisor = 8;
+constexpr size_t kSplitterParameterDivisor = 32;  // Of the parameter limit.
+// A hash table of this many rows stays in the processor's caches. Many partitions need more, for slices of some length.
+constexpr size_t kPreferredTableRowCount = 65'536;
+constexpr size_t kPreferredRowsPerPartition = 256;
+constexpr double kMaxTasksPerSlot = 8;
+constexpr double kPreferredTaskRowCount = 500'000;
+constexpr double kMaxTaskCount = 16'384;
+constexpr double kSampledRowsPerPart = 1024;
+constexpr double kMinSampledRowCount = 262'144;
+constexpr double kScanSecondsPerRecord = 20e-9;
+
+class GroupingPlanner {
+ public:
+  GroupingPlanner(const JobSpec& job, const DatasetProfile& dataset, const ClusterProfile& cluster)
+      : job_(job),
+        dataset_(dataset),
+        cluster_(cluster),
+        record_count_(std::max(static_cast<double>(dataset.record_count) * job.scanned_share, 1.0)),
+        slot_count_(cluster.worker_count * cluster.thread_count),
+        plan_{.job = parse_grouped_job(job, dataset), .schema = dataset.schema} {
+    choose_rounds();
+    for (size_t index = 0; index < plan_.rounds.size(); ++index) size_round(index);
+    if (plan_.job.has_parts && plan_.rounds.back().task_count > 1) plan_.sample = plan_sample(plan_.rounds.back());
+    const GroupRound& first_round = plan_.rounds.front();
+    plan_.scan = plan_scan(std::move(plan_.job.source), describe_input(first_round), first_round.input_row_count);
+  }
+
+  JobEstimate estimate_job() const {
+    JobEstimate estimate{.plan_name = plan_.sample ? "sample, " : "",
+                         .explanation = explain_plan(),
+                         .planned_rounds = static_cast<uint32_t>(plan_.rounds.size() + plan_.sample.has_value()),
+                         .scanned_bytes = kPassColumnShare * static_cast<double>(dataset_.stored_bytes),
+                         .cpu_seconds = kScanSecondsPerRecord * record_count_,
+                         .scan_count = 1};
+    add_stage(plan_.scan, estimate);
+    if (plan_.sample) {
+      add_stage(plan_.sample->scan, estimate);
+      add_stage(plan_.sample->round, estimate);
+    }
+    for (const GroupRound& round : plan_.rounds) {
+      add_stage(round, estimate);
+      const double input_bytes = round.input_row_count * get_row_bytes(round.parameters.has_items);
+      estimate.plan_name += round.name + (&round == &plan_.rounds.back() ? "" : ", ");
+      estimate.full_shuffle_count += round.is_full_shuffle;
+      estimate.network_bytes += input_bytes;
+      estimate.request_count += static_cast<double>(round.task_count) * cluster_.worker_count;
+      estimate.cpu_seconds += cpu_cost::kValueSort * round.input_row_count;
+      if (round.parameters.part_layout) estimate.output_bytes = input_bytes;
+    }
+    estimate.temporary_bytes = estimate.disk_bytes = estimate.network_bytes;
+    if (estimate.planned_rounds > job_.round_budget)
+      estimate.refusal_reason = describe_round_refusal(job_, estimate.planned_rounds);
+    return estimate;
+  }
+
+  GroupingPlan take_plan() { return std::move(plan_); }
+
+ private:
+  double estimate_value_count(const ColumnTerm& term) const {
+    double count = 1;
+    for (const WordBounds bounds :
+         compute_term_bounds(term, job_.tables, get_column_bounds(dataset_, term.column_index)))
+      count *= std::floor(static_cast<double>(bounds.maximum - bounds.minimum) /
+                          static_cast<double>(std::max<uint64_t>(term.bin_milliseconds, 1))) +
+               1;
+    if (dataset_.summary.bounds.empty()) return count;
+    return std::min(count, dataset_.summary.estimate_value_count(std::array{size_t{term.column_index}}));
+  }
+
+  double estimate_key_count(std::span<const ColumnTerm> terms) const {
+    double count = 1;
+    for (const ColumnTerm& term : terms) count = std::min(count * estimate_value_count(term), record_count_);
+    return count;
+  }
+
+  // Returns the rows that remain of the records after the scan's hash tables.
+  double estimate_combined_row_count(double key_count) const {
+    return key_count > kPreferredTableRowCount ? record_count_ : std::min(record_count_, key_count * slot_count_);
+  }
+
+  double get_row_bytes(bool has_items) const {
+    return static_cast<double>(RowLayout(spec_.list_row_bounds(has_items)).get_stride() * sizeof(Word));
+  }
+
+  size_t get_splitter_word_count() const {
+    return spec_.limit ? spec_.limit->prefix_word_count : spec_.group_bounds.size();
+  }
+  size_t get_max_splitter_bytes() const { return cluster_.max_parameter_bytes / kSplitterParameterDivisor; }
+  size_t get_slot_bytes() const { return cluster_.task_memory_bytes / (cluster_.thread_count + 1); }
+
+  uint32_t choose_task_count(double row_count, double key_count) const {
+    const double tasks_per_slot =
+        std::min(std::ceil(row_count / kPreferredTaskRowCount / slot_count_), kMaxTasksPerSlot);
+    return static_cast<uint32_t>(std::max(
+        std::min({row_count / kMinGroupTaskRowCount, key_count, tasks_per_slot * slot_count_, kMaxTaskCount}), 1.0));
+  }
+
+  // `key_count` is that of the keys that choose the task.
+  GroupRound& add_round(std::string name, double row_count, double key_count) {
+    const bool is_first = plan_.rounds.empty();
+    GroupRound& round = plan_.rounds.emplace_back();
+    round.parameters = {.spec = spec_, .has_items = is_first && !spec_.item_bounds.empty()};
+    round.name = std::move(name);
+    round.task_count = choose_task_count(row_count, key_count);
+    round.input_row_count = row_count;
+    round.is_full_shuffle = row_count >= std::max(record_count_, kMinGroupTaskRowCount);
+    return round;
+  }
+
+  void choose_rounds() {
+    const GroupedJob& job = plan_.job;
+    const double group_count = estimate_key_count(job.group_terms);
+    const double item_count = group_count * estimate_key_count(job.item_terms);
+    double row_count = estimate_combined_row_count(item_count);
+    // Hashing a group together with its items spreads even the largest group over all tasks.
+    if (spec_.has_distinct_count && choose_task_count(row_count, item_count) > 1) {
+      GroupRound& round = add_round("distinct", row_count, item_count);
+      round.parameters.has_whole_groups = false;
+      row_count = std::min(row_count, group_count * round.task_count);
+    }
+    double range_key_count = group_count;
+    const bool has_spare_round = plan_.rounds.empty() || !job.has_parts;  // Parts need one for the sample.
+    if (spec_.limit && has_spare_round && choose_task_count(row_count, group_count) > 1) {
+      const uint32_t task_count = add_round("top", row_count, group_count).task_count;
+      if (!job.has_parts && task_count * TopRows::get_memory_bytes(spec_) <= cluster_.max_parameter_bytes) return;
+      range_key_count = estimate_key_count(std::span(job.group_terms).first(job.prefix_term_count));
+      row_count = std::min(group_count, range_key_count * spec_.limit->row_count * task_count);
+    }
+    GroupRound& round = add_round("groups", row_count, job.has_parts ? range_key_count : 1);
+    if (!job.has_parts) return;
+    round.parameters.part_layout = build_group_layout(job);
+    round.task_count =
+        std::min<size_t>(round.task_count, 1 + get_max_splitter_bytes() / sizeof(Word) / get_splitter_word_count());
+  }
+
+  CombinerOptions describe_input(const GroupRound& round) const {
+    return {.job = spec_.job,
+            .key_word_count = static_cast<uint32_t>(spec_.get_key_word_count(round.parameters.has_items)),
+            .value_count = static_cast<uint32_t>(spec_.get_value_count(round.parameters.has_items)),
+            .partition_count = round.task_count};
+  }
+
+  // These two size an output of `row_count` rows, exceed `preferred_bytes` only by its minimum, and return its memory.
+  static size_t size_table(CombinerOptions& output, double row_count, size_t preferred_bytes) {
+    const size_t word_count = output.key_word_count + output.value_count;
+    const size_t row_bytes = RowCombiner::get_bytes_per_row(word_count);
+    output.row_capacity =
+        RowCombiner::kBatchRowCount +
+        std::min({static_cast<size_t>(row_count), preferred_bytes / row_bytes,
+                  std::max(kPreferredTableRowCount, kPreferredRowsPerPartition * output.partition_count),
+                  RowCombiner::kMaxRowCapacity - RowCombiner::kBatchRowCount});
+    return RowCombiner::get_fixed_bytes(word_count, output.partition_count) + output.row_capacity * row_bytes;
+  }
+
+  size_t size_run_buffer(CombinerOptions& output, double row_count, size_t preferred_bytes) const {
+    const auto expected_bytes = static_cast<uint64_t>(row_count * get_row_bytes(true));
+    output.run_buffer = {.memory_bytes = RunBuffer::get_min_memory_bytes(output.partition_count) +
+                                         std::min(expected_bytes, preferred_bytes),
+                         .partitions = {{spec_.job, 0, output.partition_count}},
+                         .expected_bytes = expected_bytes};
+    return output.run_buffer.memory_bytes + get_max_splitter_bytes();
+  }
+
+  static size_t size_sorter(std::span<const WordBounds> bounds, double row_count, size_t preferred_bytes) {
+    // The sorter of a group's percentiles has up to 3 words.
+    size_t min_bytes = 0;
+    for (size_t word_count = 1; word_count <= std::max<size_t>(bounds.size(), 3); ++word_count)
+      min_bytes = std::max(min_bytes, ExternalSorter::get_min_memory_bytes(word_count));
+    constexpr size_t kMinRowBytes = 512 * kKiB;
+    constexpr double kSkewMargin = 2;
+    return std::max(min_bytes + kMinRowBytes,
+                    std::min(ExternalSorter::get_memory_bytes(bounds, static_cast<uint64_t>(kSkewMargin * row_count)),
+                             preferred_bytes));
+  }
+
+  void size_round(size_t index) {
+    GroupRound& round = plan_.rounds[index];
+    GroupReduceParameters& parameters = round.parameters;
+    size_t memory_bytes = 0;
+    if (index + 1 < plan_.rounds.size()) {
+      const GroupRound& next_round = plan_.rounds[index + 1];
+      CombinerOptions& output = parameters.output.emplace(describe_input(next_round));
+      const double row_count = next_round.input_row_count / round.task_count;
+      memory_bytes = size_table(output, row_count, get_slot_bytes() / kReduceOutputDivisor) +
+                     size_run_buffer(output, row_count, get_slot_bytes() / kReduceOutputDivisor);
+    }
+    memory_bytes += get_group_reduce_bytes(parameters);
+    const size_t sorter_count = spec_.percentiles.empty() ? 1 : 2;
+    parameters.sorter_bytes =
+        size_sorter(spec_.list_row_bounds(parameters.has_items), round.input_row_count / round.task_count,
+                    (get_slot_bytes() - std::min(memory_bytes, get_slot_bytes())) / sorter_count);
+    round.stage = {.function = "grouping.reduce",
+                   .memory_bytes = memory_bytes + sorter_count * parameters.sorter_bytes};
+  }
+
+  PlannedStage<GroupScanParameters> plan_scan(RecordMapping source, CombinerOptions output, double row_count) const {
+    const size_t task_bytes = cluster_.task_memory_bytes;
+    const double worker_row_count = row_count / cluster_.worker_count;
+    const size_t shared_bytes = TermEvaluator::get_memory_bytes(source.terms) +
+                                size_run_buffer(output, worker_row_count, task_bytes / kScanRunBufferDivisor);
+    const size_t thread_bytes =
+        get_group_scan_thread_bytes(dataset_.schema, source) +
+        size_table(output, worker_row_count, task_bytes / kScanTableDivisor / cluster_.thread_count);
+    const auto thread_count = static_cast<uint32_t>(
+        std::clamp<size_t>((task_bytes - std::min(shared_bytes, task_bytes)) / thread_bytes, 1, cluster_.thread_count));
+    return {.stage = {.function = "grouping.scan",
+                      .memory_bytes = shared_bytes + thread_count * thread_bytes,
+                      .thread_count = thread_count},
+            .parameters = {std::move(source), spec_.limb_bit_count, std::move(output)}};
+  }
+
+  GroupSample plan_sample(const GroupRound& round) const {
+    // A limit leaves about the same number of rows for each of its prefixes.
+    const size_t key_word_count =
+        spec_.limit ? get_splitter_word_count() : spec_.get_key_word_count(round.parameters.has_items);
+    const double source_row_count = record_count_ / kSampleInterval;
+    const double row_count =
+        std::min(source_row_count, std::max(kMinSampledRowCount, kSampledRowsPerPart * round.task_count));
+    const double rate = row_count / source_row_count;
+    RecordMapping source = plan_.job.source;
+    source.key_words.resize(key_word_count);
+    source.limbs.clear();
+    GroupSample sample{.scan = plan_scan(std::move(source),
+                                         {.job = spec_.job,
+                                          .key_word_count = static_cast<uint32_t>(key_word_count),
+                                          .max_hash = rate < 1 ? static_cast<uint64_t>(rate * 0x1p64) : UINT64_MAX},
+                                         source_row_count)};
+    sample.scan.stage.block_kind = BlockKind::kSample;
+
+    std::vector<WordBounds> key_bounds = spec_.list_row_bounds(round.parameters.has_items);
+    key_bounds.resize(key_word_count);
+    const size_t sorter_bytes = size_sorter(key_bounds, row_count, get_slot_bytes());
+    sample.round = {
+        .stage = {.function = "grouping.splitters",
+                  .memory_bytes = sorter_bytes + get_group_input_bytes(key_word_count) +
+                                  kRetainedKeysPerPart * round.task_count * get_splitter_word_count() * sizeof(Word)},
+        .parameters = {.job = spec_.job,
+                       .key_bounds = std::move(key_bounds),
+                       .splitter_word_count = static_cast<uint32_t>(get_splitter_word_count()),
+                       .sorter_bytes = sorter_bytes,
+                       .rows_per_key = kSampleInterval / rate * (spec_.limit ? spec_.limit->row_count : 1),
+                       .slot_count = slot_count_,
+                       .max_part_count = round.task_count}};
+    return sample;
+  }
+
+  template <class Parameters>
+  void add_stage(const PlannedStage<Parameters>& planned, JobEstimate& estimate) const {
+    const auto check_size = [&](std::string_view description, size_t size, size_t max_size) {
+      if (size <= max_size) return;
+      estimate.refusal_reason = std::format(
+          "a task needs {} of {}, but workers with a memory cap of {} allow {}; use larger workers, or smaller tables "
+          "and rows",
+          format_byte_size(size), description, format_byte_size(cluster_.memory_cap_bytes), format_byte_size(max_size));
+    };
+    estimate.memory_bytes = std::max(estimate.memory_bytes, planned.stage.memory_bytes);
+    check_size("memory", estimate.memory_bytes, cluster_.task_memory_bytes);
+    check_size("tables and other parameters", encode_message(planned.parameters).size() + get_max_splitter_bytes(),
+               cluster_.max_parameter_bytes);
+  }
+
+  std::string explain_plan() const {
+    return std::format("The scan combines the records into about {:.0f} rows at most, which up to {} tasks add up{}",
+                       plan_.rounds.front().input_row_count, plan_.rounds.front().task_count,
+                       spec_.percentiles.empty()
+                           ? ""
+                           : ". One task receives all values of a group, so a worker can receive over twice the mean");
+  }
+
+  const JobSpec& job_;
+  const DatasetProfile& dataset_;
+  const ClusterProfile& cluster_;
+  double record_count_;
+  uint32_t slot_count_;
+  GroupingPlan plan_;
+  const GroupingSpec& spec_ = plan_.job.spec;
+};
+
+}  // namespace
+
+PlanningResult plan_grouped_jobs(std::span<const JobSpec> jobs, const DatasetProfile& dataset,
+                                 const ClusterProfile& cluster) {
+  PlanningResult result;
+  for (const JobSpec& job : jobs) {
+    JobEstimate& estimate = result.estimates[job.index];
+    try {
+      GroupingPlanner planner(job, dataset, cluster);
+      estimate = planner.estimate_job();
+      if (!estimate.refusal_reason.empty()) continue;
+      result.plans.push_back(
+          {{job.index}, [plan = planner.take_plan()](PlanContext& context) { run_grouping_plan(context, plan); }});
+    } catch (const Error& error) {
+      estimate.invalid_reason = error.what();
+    }
+  }
+  return result;
+}
+
+}  // namespace tercet

@@ -1,0 +1,220 @@
+#include "jobs/grouping/grouping_spec.h"
+
+#include "jobs/quantiles/order_job.h"
+#include "jobs/word_bounds.h"
+#include "storage/block_packer.h"
+
+namespace tercet {
+namespace {
+
+constexpr uint64_t kMaxLimit = 10'000;
+constexpr uint64_t kMaxBinCount = 1'000'000;
+constexpr int64_t kMaxFractionDigitCount = 64;
+constexpr ColumnType kCountType{TypeKind::kI64};
+constexpr ColumnType kSumType{TypeKind::kDecimal128};
+constexpr ColumnType kTimeType{TypeKind::kTimestamp};
+
+std::string format_percentile_name(const Decimal& percentile) {
+  if (percentile.digits.empty()) return "p0";
+  if (percentile.exponent >= 0) return 'p' + percentile.digits + std::string(percentile.exponent, '0');
+  check_input(percentile.exponent >= -kMaxFractionDigitCount,
+              "field \"percentiles\": a percentile has more than {} decimal places", kMaxFractionDigitCount);
+  std::string name = std::format("p{:0>{}}", percentile.digits, 1 - percentile.exponent);
+  return name.insert(name.size() + percentile.exponent, 1, '_');
+}
+
+std::string format_time(Word time) { return format_json_value(kTimeType, {&time, 1}); }
+
+class GroupedJobParser {
+ public:
+  GroupedJobParser(const JobSpec& job, const DatasetProfile& dataset)
+      : job_(job),
+        dataset_(dataset),
+        schema_(dataset.schema),
+        reader_(job.fields),
+        record_count_(std::max<uint64_t>(dataset.record_count, 1)),
+        parsed_{.spec = {.job = job.index,
+                         .limb_bit_count = static_cast<uint32_t>(std::max(std::countl_zero(record_count_) - 1, 1))},
+                .source = {.where = job.where},
+                .tables = job.tables,
+                .has_parts = job.has_parts} {}
+
+  GroupedJob parse_job() {
+    parsed_.group_terms = read_terms("group_by");
+    for (const ColumnTerm& term : parsed_.group_terms) add_column(get_term_column(schema_, term));
+    add_count("count");
+    job_.kind == "totals" ? parse_totals() : parse_percentiles();
+    spec_.group_bounds = add_key_terms(parsed_.group_terms);
+    spec_.item_bounds = add_key_terms(parsed_.item_terms);
+    check_word_count(spec_.get_key_word_count(true) + spec_.value_bounds.size());
+    return std::move(parsed_);
+  }
+
+ private:
+  static void check_word_count(size_t word_count) {
+    check_input(word_count <= kMaxRecordWordCount, "a row would exceed the limit of {} bytes",
+                kMaxRecordWordCount * sizeof(Word));
+  }
+
+  std::vector<ColumnTerm> read_terms(const std::string& field) {
+    if (!reader_.has_field(field)) return {};
+    const std::vector<std::string> texts = reader_.read_strings(field);
+    return reader_.read_field(field, [&](const Json&) {
+      check_word_count(texts.size());
+      std::vector<ColumnTerm> terms;
+      for (const std::string& text : texts) terms.push_back(parse_term(schema_, job_.tables, text));
+      return terms;
+    });
+  }
+
+  std::vector<WordBounds> add_key_terms(std::span<const ColumnTerm> terms) {
+    std::vector<WordBounds> bounds;
+    for (const ColumnTerm& term : terms) {
+      parsed_.source.key_words.append_range(parsed_.source.terms.add_term(schema_, job_.tables, term));
+      bounds.append_range(compute_term_bounds(term, job_.tables, get_column_bounds(dataset_, term.column_index)));
+    }
+    return bounds;
+  }
+
+  void add_column(Column column) {
+    check_input(!parsed_.output_schema.find_column(column.name), "two output columns are named \"{}\"", column.name);
+    parsed_.output_schema.columns.push_back(std::move(column));
+    check_word_count(parsed_.output_schema.get_word_count());
+  }
+
+  // Adds a value to which a record contributes at most `maximum`.
+  void add_value(Word maximum) {
+    spec_.value_bounds.push_back(
+        {encode_i64(0) - dataset_.retraction_count * maximum, encode_i64(0) + record_count_ * maximum});
+  }
+
+  void add_count(const std::string& name) {
+    spec_.figures.push_back({.first_value = static_cast<uint32_t>(spec_.value_bounds.size())});
+    add_value(1);
+    add_column({name, kCountType});
+  }
+
+  void add_sum(size_t column, std::string_view field) {
+    const auto& [name, type] = schema_.columns[column];
+    check_input(type.is_unsigned(), "field \"{}\": column \"{}\" has type {}; a sum needs an unsigned column", field,
+                name, format_column_type(type));
+    const Word maximum = std::max<Word>(get_column_bounds(dataset_, column)[0].maximum, 1);
+    Figure figure{.first_value = static_cast<uint32_t>(spec_.value_bounds.size()), .limb_count = 0, .is_sum = true};
+    for (uint32_t shift = 0; std::cmp_less(shift, std::bit_width(maximum)); shift += spec_.limb_bit_count) {
+      parsed_.source.limbs.push_back({static_cast<uint32_t>(schema_.get_first_word(column)), shift});
+      add_value(std::min(maximum >> shift, (Word{1} << spec_.limb_bit_count) - 1));
+      ++figure.limb_count;
+    }
+    spec_.figures.push_back(figure);
+  }
+
+  void parse_totals() {
+    for (const ColumnTerm& term : read_terms("sum")) {
+      add_sum(term.column_index, "sum");
+      add_column({"sum_" + schema_.columns[term.column_index].name, kSumType});
+    }
+    parsed_.item_terms = read_terms("distinct");
+    spec_.has_distinct_count = !parsed_.item_terms.empty();
+    if (spec_.has_distinct_count) add_count("distinct_count");
+    if (reader_.has_field("order_by") || reader_.has_field("limit") || reader_.has_field("limit_per")) parse_limit();
+    reader_.reject_unread_fields();
+  }
+
+  void parse_limit() {
+    check_input(reader_.has_field("order_by") && reader_.has_field("limit"),
+                "fields \"order_by\" and \"limit\" require each other, and \"limit_per\" requires both");
+    const uint64_t row_count = reader_.read_unsigned("limit");
+    check_input(row_count >= 1 && row_count <= kMaxLimit, "field \"limit\": {} is not from 1 to {}", row_count,
+                kMaxLimit);
+    const std::string name = reader_.read_string("order_by");
+    const std::optional<size_t> column = parsed_.output_schema.find_column(name);
+    check_input(column && *column >= parsed_.group_terms.size(),
+                "field \"order_by\": \"{:.80}\" is not a figure of this job: count, sum_COLUMN or distinct_count",
+                name);
+    RowLimit limit{.figure = spec_.figures[column.value() - parsed_.group_terms.size()],
+                   .row_count = static_cast<uint32_t>(row_count)};
+    const std::vector<ColumnTerm> prefix = read_terms("limit_per");
+    check_input(std::ranges::mismatch(prefix, parsed_.group_terms).in1 == prefix.end(),
+                "field \"limit_per\" must be a prefix of \"group_by\"");
+    for (const ColumnTerm& term : prefix) limit.prefix_word_count += get_term_type(schema_, term).get_word_count();
+    parsed_.prefix_term_count = prefix.size();
+    spec_.limit = limit;
+  }
+
+  void parse_percentiles() {
+    check_input(!parsed_.group_terms.empty(), "field \"sum_per\" requires \"group_by\"");
+    const bool has_bins = reader_.has_field("sum_per");
+    const OrderJob order = parse_order_job({.kind = job_.kind, .fields = reader_.get_unread_fields()}, schema_);
+    if (has_bins) {
+      reader_.read_field("sum_per", [&](const Json& fields) { parse_bins(fields); });
+      add_sum(order.column, "column");
+    } else {
+      parsed_.item_terms = {{.column_index = static_cast<uint32_t>(order.column)}};
+    }
+    spec_.percentiles = order.percentiles;
+    for (const Decimal& percentile : order.percentiles)
+      add_column({format_percentile_name(percentile), has_bins ? kSumType : schema_.columns[order.column].type});
+  }
+
+  void parse_bins(const Json& fields) {
+    check_input(fields.is_object(), "expected an object with \"bin\", \"from\" and \"to\"");
+    FieldReader reader(fields);
+    const ColumnTerm bin = parse_term(schema_, job_.tables, reader.read_string("bin"));
+    check_input(bin.kind == TermKind::kTimeBin, "field \"bin\" must be a time bin, such as start_time/5m");
+    const auto parse_bound = [&](const Json& value) {
+      Word time = 0;
+      parse_json_value(kTimeType, value, {&time, 1});
+      check_input(decode_i64(time) % static_cast<int64_t>(bin.bin_milliseconds) == 0, "{} is not a multiple of the bin",
+                  format_time(time));
+      return time;
+    };
+    const Word from = reader.read_field("from", parse_bound);
+    const Word to = reader.read_field("to", parse_bound);
+    reader.reject_unread_fields();
+    check_input(from < to, "field \"from\" must be before \"to\"");
+    spec_.bin_count = (to - from) / bin.bin_milliseconds;
+    check_input(spec_.bin_count <= kMaxBinCount, "{} bins exceed the limit of {}", spec_.bin_count, kMaxBinCount);
+    parsed_.item_terms = {bin};
+    select_times(bin.column_index, from, to);
+  }
+
+  void select_times(size_t column, Word from, Word to) {
+    std::string& where = parsed_.source.where;
+    where = std::format("{0}{1} >= '{2}' and {1} < '{3}'", where.empty() ? "" : '(' + where + ") and ",
+                        schema_.columns[column].name, format_time(from), format_time(to));
+    const size_t word = schema_.get_first_word(column);
+    const Word first_time = compute_filter_bounds(schema_, where, word).minimum;
+    if (job_.allows_expired || !dataset_.watermark || find_time_word(schema_) != word) return;
+    check_input(first_time >= *dataset_.watermark,
+                "the records below the watermark {} have expired; set \"allow_expired\" to count their bins as empty",
+                format_time(*dataset_.watermark));
+  }
+
+  const JobSpec& job_;
+  const DatasetProfile& dataset_;
+  const Schema& schema_;
+  FieldReader reader_;
+  uint64_t record_count_;
+  GroupedJob parsed_;
+  GroupingSpec& spec_ = parsed_.spec;
+};
+
+}  // namespace
+
+std::vector<WordBounds> GroupingSpec::list_row_bounds(bool has_items) const {
+  std::vector<WordBounds> bounds = group_bounds;
+  if (has_items) bounds.append_range(item_bounds);
+  bounds.append_range(std::span(value_bounds).first(get_value_count(has_items)));
+  return bounds;
+}
+
+bool has_totals_parts(const Json& fields) {
+  FieldReader reader(fields);
+  return reader.has_field("group_by") && (!reader.has_field("limit") || reader.has_field("limit_per"));
+}
+
+GroupedJob parse_grouped_job(const JobSpec& job, const DatasetProfile& dataset) {
+  return GroupedJobParser(job, dataset).parse_job();
+}
+
+}  // namespace tercet

@@ -1,0 +1,282 @@
+// A round's task sorts its partition, on disk if necessary, and then sees each group's rows consecutively.
+#include <numeric>
+
+#include "base/message.h"
+#include "jobs/grouping/tasks.h"
+#include "jobs/grouping/top_rows.h"
+#include "jobs/quantiles/order_job.h"
+#include "jobs/task_sorter.h"
+#include "sort/row_layout.h"
+#include "sort/slice.h"
+
+namespace tercet {
+namespace {
+
+// A cursor over the task's partition in key order, with the rows of each key added up.
+class SortedInput {
+ public:
+  SortedInput(TaskContext& context, StageId input, JobIndex job, const std::vector<WordBounds>& bounds,
+              size_t key_word_count, size_t sorter_bytes)
+      : sorter_(create_task_sorter(context, job, bounds, 0, sorter_bytes)),
+        key_word_count_(key_word_count),
+        columns_(bounds.size()),
+        row_(bounds.size()) {
+    const PartitionRange range{job, context.get_task_index(), context.get_task_index() + 1};
+    const auto reader = context.open_input(input, {&range, 1});
+    Block block(context.get_memory(), bounds.size());
+    while (const Chunk* chunk = reader->read_next_chunk()) {
+      decode_slice(chunk->bytes, block);
+      sorter_->add_block(block);
+    }
+    load_block();
+    advance_row();
+  }
+
+  bool has_row() const { return has_row_; }
+  bool has_row_of(Row key) const { return has_row_ && is_row_equal(row_.data(), key.data(), key.size()); }
+  Row get_row() const { return row_; }
+  Row get_values() const { return get_row().subspan(key_word_count_); }
+
+  void advance_row() {
+    has_row_ = block_row_count_ > 0;
+    if (!has_row_) return;
+    for (size_t word = 0, row = next_row_; word < row_.size(); ++word) row_[word] = columns_[word][row];
+    while (true) {
+      if (++next_row_ == block_row_count_) load_block();
+      if (block_row_count_ == 0) return;
+      for (size_t word = key_word_count_; word-- > 0;) {
+        if (columns_[word][next_row_] != row_[word]) return;
+      }
+      for (size_t word = key_word_count_; word < row_.size(); ++word)
+        row_[word] += decode_i64(columns_[word][next_row_]);
+    }
+  }
+
+ private:
+  void load_block() {
+    BlockView* block = sorter_->read_next_block();
+    next_row_ = 0;
+    block_row_count_ = block == nullptr ? 0 : block->get_row_count();
+    for (size_t word = 0; block != nullptr && word < row_.size(); ++word) columns_[word] = block->get_words(word);
+  }
+
+  std::unique_ptr<ExternalSorter> sorter_;
+  size_t key_word_count_;
+  std::vector<const Word*> columns_;
+  size_t block_row_count_ = 0;  // 0 after the last block.
+  size_t next_row_ = 0;
+  std::vector<Word> row_;
+  bool has_row_ = false;
+};
+
+size_t get_ranked_word_count(const GroupingSpec& spec) {
+  return spec.bin_count > 0 ? encode_decimal128(0).size() : spec.item_bounds.size();
+}
+
+// Selects the percentiles of one group after another. The ranks are known only after a group's last value.
+class PercentileSelector {
+ public:
+  PercentileSelector(TaskContext& context, const GroupingSpec& spec, size_t sorter_bytes)
+      : percentiles_(spec.percentiles),
+        ascending_indexes_(percentiles_.size()),
+        word_count_(get_ranked_word_count(spec)),
+        record_(word_count_ + 1),
+        sorter_(create_task_sorter(context, spec.job, std::vector<WordBounds>(record_.size()), 1, sorter_bytes)),
+        builder_(context.get_memory(), record_.size(), get_block_capacity(record_.size()),
+                 [this](BlockView& block) { sorter_->add_block(block); }) {
+    std::ranges::iota(ascending_indexes_, 0);
+    std::ranges::sort(ascending_indexes_, is_percentile_below, [&](size_t index) { return percentiles_[index]; });
+  }
+
+  void add_value(Row value, int64_t weight) {
+    *std::ranges::copy(value, record_.begin()).out = weight;
+    builder_.append_copies(record_, 1);
+    total_weight_ += weight;
+  }
+  int64_t get_total_weight() const { return total_weight_; }
+
+  // Writes the percentiles in request order if the total weight is positive, and discards the values.
+  void select_values(std::span<Word> output) {
+    builder_.flush_rows();
+    auto next = total_weight_ > 0 ? ascending_indexes_.begin() : ascending_indexes_.end();
+    const auto compute_next_rank = [&]() -> int64_t {
+      return next == ascending_indexes_.end() ? INT64_MAX : compute_percentile_rank(percentiles_[*next], total_weight_);
+    };
+    int64_t rank = compute_next_rank();
+    int64_t cumulative_weight = 0;
+    while (BlockView* block = sorter_->read_next_block()) {
+      const std::span weights(block->get_words(word_count_), block->get_row_count());
+      for (size_t row = 0; row < weights.size(); ++row) {
+        cumulative_weight += static_cast<int64_t>(weights[row]);
+        for (; cumulative_weight >= rank; ++next, rank = compute_next_rank())
+          copy_record(*block, row, output.subspan(*next * word_count_, word_count_));
+      }
+    }
+    total_weight_ = 0;
+  }
+
+ private:
+  std::span<const Decimal> percentiles_;
+  std::vector<size_t> ascending_indexes_;
+  size_t word_count_;
+  std::vector<Word> record_;  // A value and its weight.
+  std::unique_ptr<ExternalSorter> sorter_;
+  BlockBuilder builder_;
+  int64_t total_weight_ = 0;
+};
+
+class GroupReducer {
+ public:
+  explicit GroupReducer(TaskContext& context)
+      : context_(context),
+        parameters_(decode_message<GroupReduceParameters>(context.get_stage_parameters())),
+        input_(context, parameters_.input, spec_.job, spec_.list_row_bounds(parameters_.has_items),
+               spec_.get_key_word_count(parameters_.has_items), parameters_.sorter_bytes) {
+    if (parameters_.output) combiner_.emplace(context, *parameters_.output);
+    if (parameters_.part_layout) writer_.emplace(context, *parameters_.part_layout);
+  }
+
+  GroupReport reduce_groups() {
+    spec_.percentiles.empty() ? compute_totals() : compute_percentiles();
+    if (combiner_) combiner_->flush_rows();
+    if (writer_) writer_->flush_rows();
+    return std::move(report_);
+  }
+
+ private:
+  void compute_totals() {
+    std::optional<TopRows> top_rows;
+    if (spec_.limit && parameters_.has_whole_groups)
+      top_rows.emplace(context_.get_memory(), spec_, [this](Row row) { write_totals(row); });
+    std::vector<Word> group(key_word_count_ + spec_.value_bounds.size());
+    const std::span key = std::span(group).first(key_word_count_);
+    const std::span values = std::span(group).subspan(key_word_count_);
+    while (input_.has_row()) {
+      std::copy_n(input_.get_row().begin(), key.size(), key.begin());
+      std::ranges::fill(values, encode_i64(0));
+      do {
+        const Row added_values = input_.get_values();
+        for (size_t index = 0; index < added_values.size(); ++index) values[index] += decode_i64(added_values[index]);
+        if (parameters_.has_items) values.back() += decode_i64(added_values[0]) != 0;
+        input_.advance_row();
+      } while (input_.has_row_of(key));
+      report_.net_record_count += decode_i64(values[0]);
+      if (std::ranges::any_of(spec_.figures, [&](Figure figure) { return spec_.compute_figure(figure, values) != 0; }))
+        top_rows ? top_rows->add_row(group) : write_totals(group);
+    }
+    if (top_rows) top_rows->flush_rows();
+  }
+
+  void write_totals(Row group) {
+    ++report_.output_row_count;
+    if (combiner_) return combiner_->append_row(group);
+    if (!writer_) return report_.rows.push_back({std::from_range, group});
+    const Row values = group.subspan(key_word_count_);
+    output_words_.clear();
+    for (const Figure figure : spec_.figures) {
+      if (figure.is_sum) {
+        output_words_.append_range(encode_decimal128(spec_.compute_figure(figure, values)));
+      } else {
+        output_words_.push_back(values[figure.first_value]);
+      }
+    }
+    writer_->append_group(group, output_words_);
+  }
+
+  void compute_percentiles() {
+    PercentileSelector selector(context_, spec_, parameters_.sorter_bytes);
+    std::vector<Word> key;
+    output_words_.resize(1 + spec_.percentiles.size() * get_ranked_word_count(spec_));
+    while (input_.has_row()) {
+      key.assign_range(input_.get_row().first(key_word_count_));
+      int64_t count = 0;
+      for (; input_.has_row_of(key); input_.advance_row()) {
+        const Row values = input_.get_values();
+        count += decode_i64(values[0]);
+        if (spec_.bin_count > 0) {
+          selector.add_value(encode_decimal128(spec_.compute_figure(spec_.figures.back(), values)), 1);
+        } else {
+          selector.add_value(input_.get_row().subspan(key_word_count_, spec_.item_bounds.size()),
+                             decode_i64(values[0]));
+        }
+      }
+      if (spec_.bin_count > 0)
+        selector.add_value(encode_decimal128(0), static_cast<int64_t>(spec_.bin_count) - selector.get_total_weight());
+      selector.select_values(std::span(output_words_).subspan(1));
+      report_.net_record_count += count;
+      if (count < 0 && report_.negative_group.empty()) report_.negative_group = key;
+      if (count <= 0) continue;
+      output_words_[0] = encode_i64(count);
+      writer_.value().append_group(key, output_words_);
+      ++report_.output_row_count;
+    }
+  }
+
+  TaskContext& context_;
+  const GroupReduceParameters parameters_;
+  const GroupingSpec& spec_ = parameters_.spec;
+  const size_t key_word_count_ = spec_.group_bounds.size();
+  SortedInput input_;
+  std::optional<RowCombiner> combiner_;
+  std::optional<GroupWriter> writer_;
+  std::vector<Word> output_words_;  // Of the columns that follow the terms.
+  GroupReport report_;
+};
+
+Bytes reduce_groups(TaskContext& context) { return encode_message(GroupReducer(context).reduce_groups()); }
+
+Bytes choose_group_splitters(TaskContext& context) {
+  constexpr double kPreferredPartRowCount = 4e6;
+  const auto parameters = decode_message<GroupSplitterParameters>(context.get_stage_parameters());
+  const size_t word_count = parameters.splitter_word_count;
+  SortedInput input(context, parameters.input, parameters.job, parameters.key_bounds, parameters.key_bounds.size(),
+                    parameters.sorter_bytes);
+  // Retains every `interval`-th key, and doubles the interval whenever the array is full.
+  const size_t capacity = kRetainedKeysPerPart * parameters.max_part_count;
+  Array<Word> keys(context.get_memory(), capacity * word_count);
+  uint64_t key_count = 0;
+  uint64_t interval = 1;
+  for (; input.has_row(); input.advance_row(), ++key_count) {
+    if (key_count == capacity * interval) {
+      for (size_t index = 1; index < capacity / 2; ++index)
+        std::copy_n(&keys[2 * index * word_count], word_count, &keys[index * word_count]);
+      interval *= 2;
+    }
+    if (key_count % interval == 0)
+      std::copy_n(input.get_row().begin(), word_count, &keys[key_count / interval * word_count]);
+  }
+  const double row_count = static_cast<double>(key_count) * parameters.rows_per_key;
+  const auto part_count = static_cast<uint64_t>(
+      std::min<double>({row_count / kMinGroupTaskRowCount, static_cast<double>(parameters.max_part_count),
+                        std::max<double>(parameters.slot_count, row_count / kPreferredPartRowCount)}));
+  std::vector<Word> splitters;
+  const Word* previous = keys.data();
+  for (uint64_t part = 1; part < part_count; ++part) {
+    const Word* key = &keys[key_count * part / part_count / interval * word_count];
+    if (!is_row_equal(std::exchange(previous, key), key, word_count)) splitters.append_range(Row(key, word_count));
+  }
+  return encode_message(splitters);
+}
+
+}  // namespace
+
+size_t get_group_input_bytes(size_t word_count) { return ChunkReader::kMemoryBytes + get_block_bytes(word_count); }
+
+size_t get_group_reduce_bytes(const GroupReduceParameters& parameters) {
+  const GroupingSpec& spec = parameters.spec;
+  size_t size = get_group_input_bytes(spec.list_row_bounds(parameters.has_items).size());
+  if (spec.limit && parameters.has_whole_groups) size += TopRows::get_memory_bytes(spec);
+  if (!spec.percentiles.empty()) size += get_block_bytes(get_ranked_word_count(spec) + 1);
+  if (parameters.part_layout) size += GroupWriter::get_memory_bytes(*parameters.part_layout);
+  // The report, and its encoding.
+  if (spec.limit && !parameters.part_layout && !parameters.output) size += 2 * TopRows::get_memory_bytes(spec);
+  return size;
+}
+
+TaskFunctionTable list_grouping_task_functions() {
+  return {{"grouping.scan", create_group_scan},
+          {"grouping.splitters", choose_group_splitters},
+          {"grouping.reduce", reduce_groups}};
+}
+
+}  // namespace tercet

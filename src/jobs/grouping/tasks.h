@@ -1,0 +1,58 @@
+// The parameters and reports of a grouped job's stages.
+#pragma once
+
+#include "jobs/grouping/group_writer.h"
+#include "jobs/grouping/row_combiner.h"
+
+namespace tercet {
+
+struct GroupScanParameters {
+  RecordMapping source;
+  uint32_t limb_bit_count = 0;
+  CombinerOptions output;  // Without values for a sample.
+};
+
+// The report is the splitters: a std::vector<Word>.
+struct GroupSplitterParameters {
+  JobIndex job = 0;
+  StageId input = 0;
+  std::vector<WordBounds> key_bounds;
+  uint32_t splitter_word_count = 0;
+  uint64_t sorter_bytes = 0;
+  double rows_per_key = 1;  // The most rows that one sampled key stands for.
+  uint32_t slot_count = 1;  // The tasks that the cluster runs at once.
+  uint32_t max_part_count = 1;
+};
+
+// A task passes its groups to the next round, writes them as a part, or with neither reports them.
+struct GroupReduceParameters {
+  GroupingSpec spec;
+  StageId input = 0;
+  bool has_items = false;        // Whether the input is item rows.
+  bool has_whole_groups = true;  // False if a group's items are spread over the tasks.
+  uint64_t sorter_bytes = 0;     // Percentiles use two sorters of this size.
+  std::optional<CombinerOptions> output;
+  std::optional<GroupLayout> part_layout;
+};
+
+struct GroupReport {
+  int64_t net_record_count = 0;
+  uint64_t output_row_count = 0;
+  std::vector<std::vector<Word>> rows;
+  std::vector<Word> negative_group;  // For percentiles: the key of a group with a negative net count.
+};
+
+// A further task pays off from this many rows on.
+inline constexpr double kMinGroupTaskRowCount = 32'768;
+// The keys per part that the splitter task retains, at most.
+inline constexpr size_t kRetainedKeysPerPart = 16;
+
+std::unique_ptr<ScanConsumer> create_group_scan(TaskContext& context);
+// Returns the memory of a scan's thread, apart from its RowCombiner.
+size_t get_group_scan_thread_bytes(const Schema& schema, const RecordMapping& source);
+// Returns the memory of a task, apart from its sorters and its RowCombiner.
+size_t get_group_reduce_bytes(const GroupReduceParameters& parameters);
+// Returns the memory with which a task reads rows into its sorter.
+size_t get_group_input_bytes(size_t word_count);
+
+}  // namespace tercet
