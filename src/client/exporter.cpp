@@ -25,10 +25,12 @@ ExportTarget make_target(const Path& directory, const PartListing& job, const Ex
 
 PublishRequest make_publish_request(const Json& manifest) {
   PublishRequest request;
-  for (uint32_t index = 0; const Json& part : manifest.at("parts")) {
+  for (const Json& part : manifest.at("parts")) {
     request.export_bytes += part.at("size_bytes").get<uint64_t>();
-    if (part.contains("machine")) request.placement[part["machine"]].push_back(index);
-    ++index;
+    if (!part.contains("machine")) continue;
+    std::vector<uint32_t>& indexes = request.placement[part["machine"]];
+    if (const uint32_t index = get_part_index(part); indexes.empty() || indexes.back() != index)
+      indexes.push_back(index);
   }
   return request;
 }
@@ -142,7 +144,7 @@ class BatchExport {
     const ExportTarget target = make_job_target(job);
     Json manifest = ExportDirectory(target).read_manifest();
     if (manifest["export_id"] != job.export_id) return false;
-    std::map<uint32_t, PartFile> parts;
+    std::map<uint32_t, PartFiles> parts;
     for (DirectorySite& site : dispatcher_.list_sites(target, DirectoryAction::kListPublishedParts))
       parts.merge(site.inventory.parts);
     return parts.size() == job.part_count;

@@ -34,7 +34,8 @@ std::vector<JobKind> list_sort_kinds() {
                       {"net", kBoolean, "Cancel each retraction against an equal record"},
                       {"net_by", kText, "With --net: match on the whole record (default) or on the output columns"},
                       {"on_unmatched", kText, "With --net: fail, drop or keep a retraction that has no record"},
-                      {"rank_column", kBoolean, "Add each record's rank"}},
+                      {"rank_column", kBoolean, "Add each record's rank"},
+                      {"partition_by", kTextList, "Terms whose values name the export's subdirectories"}},
            .family = &family,
            .has_parts = [](const Json&) { return true; },
            .summarize_result = summarize_parts}};

@@ -9,6 +9,11 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ExportState, {{ExportState::kRunning, "running"},
                                            {ExportState::kRefused, "refused"},
                                            {ExportState::kAborted, "aborted"}})
 
+NLOHMANN_JSON_SERIALIZE_ENUM(TermKind, {{TermKind::kColumn, "column"},
+                                        {TermKind::kMaskedAddress, "masked_address"},
+                                        {TermKind::kTimeBin, "time_bin"},
+                                        {TermKind::kLookup, "lookup"}})
+
 static void to_json(Json& document, const std::optional<PartLayout>& layout) {
   document = layout ? format_part_layout(*layout) : Json();
 }
@@ -27,12 +32,20 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeRequest, exported, u
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeResponse, version, epoch, is_repair, jobs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PublishRequest, error, export_bytes, placement)
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ColumnTerm, column_index, kind, ipv4_prefix_length, ipv6_prefix_length)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartitionLevel, term, labels)
+
 Json format_part_layout(const PartLayout& layout) {
-  return {{"schema", format_schema(layout.schema)}, {"has_sign", layout.has_sign}, {"has_rank", layout.has_rank}};
+  Json document = {
+      {"schema", format_schema(layout.schema)}, {"has_sign", layout.has_sign}, {"has_rank", layout.has_rank}};
+  if (!layout.partition_levels.empty()) document["partition_levels"] = layout.partition_levels;
+  return document;
 }
 
 PartLayout parse_part_layout(const Json& document) {
-  PartLayout layout{.has_sign = document.at("has_sign"), .has_rank = document.at("has_rank")};
+  PartLayout layout{.has_sign = document.at("has_sign"),
+                    .has_rank = document.at("has_rank"),
+                    .partition_levels = document.value("partition_levels", std::vector<PartitionLevel>())};
   // parse_schema's limits apply to datasets, and a rank column can exceed them.
   for (const Json& column : document.at("schema").at("columns")) {
     layout.schema.columns.push_back({column.at("name"), parse_column_type(column.at("type").get<std::string>())});

@@ -27,8 +27,9 @@ void describe_failure(const std::exception_ptr& failure, AttemptStatus& status) 
 std::unique_ptr<SegmentEncoder> create_part_writer(MemoryBudget& budget, AttemptId attempt_id,
                                                    const PartAssignment& part, SegmentEncoder::Sink sink) {
   const PartLayout& layout = part.layout;
-  // The exporter offsets ranks, so it needs their words.
-  if (!part.placement && !layout.has_rank && is_page_stream_supported(layout.schema)) {
+  // The exporter offsets ranks and divides partitions, so it needs their words.
+  if (!part.placement && !layout.has_rank && layout.partition_levels.empty() &&
+      is_page_stream_supported(layout.schema)) {
     return std::make_unique<PageStreamWriter>(budget, attempt_id, layout.schema, layout.has_sign, std::move(sink));
   }
   const SegmentId id = part.placement ? part.placement->id : attempt_id;

@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "base/failpoint.h"
 #include "base/hash.h"
+#include "base/message.h"
 
 namespace tercet {
 namespace {
@@ -24,6 +25,7 @@ constexpr std::string_view kManifestName = "_manifest.json";
 // Readers of a Parquet directory skip names that start with an underscore.
 constexpr std::string_view kStagingPrefix = "_staging-";
 constexpr std::string_view kLockName = "_export.lock";
+constexpr std::string_view kPartitionListName = "files";
 // While files are replaced one by one, this invalid file fails a reader of *.parquet that ignores the manifest.
 constexpr std::string_view kIncompleteMarkerName = "part-incomplete.parquet";
 // A reader that has just opened the replaced directory needs it to stay complete until its listing ends.
@@ -31,7 +33,11 @@ constexpr Duration kListingGracePeriod = 100ms;
 
 struct StagedPart {
   Path path;
-  uint64_t record_count = 0;
+  PartFiles files;
+
+  Path get_file_path(size_t file_index) const {
+    return files[file_index].partition.empty() ? path : get_partition_file_path(path, file_index);
+  }
 };
 
 std::vector<std::string> list_names(const Path& directory) {
@@ -46,7 +52,11 @@ std::map<uint32_t, StagedPart> list_staged_parts(const Path& staging) {
   std::map<uint32_t, StagedPart> parts;
   for (const std::string& name : list_names(staging)) {
     if (std::smatch match; std::regex_match(name, match, pattern)) {
-      parts[std::stoul(match[1])] = {staging / name, std::stoull(match[2])};
+      const Path path = staging / name;
+      parts[std::stoul(match[1])] = {
+          path, fs::is_directory(path)
+                    ? decode_message<PartFiles>(view_bytes(read_file(path / kPartitionListName)))
+                    : PartFiles{{.record_count = std::stoull(match[2]), .size = fs::file_size(path)}}};
     }
   }
   return parts;
@@ -68,29 +78,85 @@ bool is_staging_name(const std::string& name) {
   return std::regex_match(name, pattern);
 }
 
+Json read_manifest_in(const Path& directory) {
+  if (!fs::is_regular_file(directory / kManifestName)) return nullptr;
+  const Json manifest = Json::parse(read_file(directory / kManifestName), nullptr, false);
+  return manifest.is_object() ? manifest : Json();
+}
+
+// Returns the "NAME=" of a partition's name, or else an empty string.
+std::string get_level_name(const std::string& name) { return name.substr(0, name.find('=') + 1); }
+
+// Returns the name of the first partition level of the export in `directory`.
+std::string read_level_name(const Path& directory) {
+  const Json manifest = read_manifest_in(directory);
+  const Json::json_pointer file("/parts/0/file");
+  return manifest.contains(file) && manifest[file].is_string() ? get_level_name(manifest[file]) : "";
+}
+
+// A directory with a manifest is another export.
+bool is_partition(const Path& path) {
+  return path.filename().native().contains('=') && fs::is_directory(fs::symlink_status(path)) &&
+         !fs::exists(path / kManifestName);
+}
+
+bool is_partition_of_only_parts(const Path& path) {
+  return is_partition(path) && std::ranges::all_of(list_names(path), [&](const std::string& name) {
+           return is_part_name(name) || is_partition_of_only_parts(path / name);
+         });
+}
+
+// Returns the relative paths of the files of the parts `indexes`.
+std::set<std::string> list_part_names(const Json& manifest, const std::set<uint32_t>& indexes) {
+  std::set<std::string> names;
+  for (const Json& part : manifest.at("parts")) {
+    if (indexes.contains(get_part_index(part))) names.insert(part["file"].get<std::string>());
+  }
+  return names;
+}
+
+void move_part_file(const Path& source, const Path& destination) {
+  fs::create_directories(destination.parent_path());
+  fs::rename(source, destination);
+}
+
+// Makes the relative paths `names` durable.
+void sync_part_names(const Path& directory, const std::set<std::string>& names) {
+  std::set<Path> partitions;
+  for (Path path : names) {
+    while (path.has_parent_path()) partitions.insert(path = path.parent_path());
+  }
+  for (const Path& partition : partitions) {
+    if (fs::exists(directory / partition)) sync_directory(directory / partition);
+  }
+  sync_directory(directory);
+}
+
 // Returns the entries that outlast an export. They include the lock.
 std::vector<std::string> list_kept_names(const Path& directory) {
   std::vector<std::string> names = list_names(directory);
-  std::erase_if(names, [](const std::string& name) {
-    return name == kManifestName || name == kIncompleteMarkerName || is_part_name(name) || is_staging_name(name);
+  const std::string level_name = read_level_name(directory);
+  std::erase_if(names, [&](const std::string& name) {
+    return name == kManifestName || name == kIncompleteMarkerName || is_part_name(name) || is_staging_name(name) ||
+           (get_level_name(name) == level_name && is_partition_of_only_parts(directory / name));
   });
   return names;
 }
 
-void remove_parts_except(const Path& directory, const std::set<std::string>& kept_names) {
-  for (const std::string& name : list_names(directory)) {
-    if (is_part_name(name) && !kept_names.contains(name)) fs::remove(directory / name);
+// Of the subdirectories of `directory`, it enters only the partitions with one of `level_names`.
+void remove_parts_except(const Path& directory, const std::set<std::string>& kept_names,
+                         const std::set<std::string>& level_names, const std::string& partition = "") {
+  for (const std::string& name : list_names(directory / partition)) {
+    const Path path = directory / (partition + name);
+    if (is_part_name(name) && !kept_names.contains(partition + name)) fs::remove(path);
+    if (!is_partition(path) || (partition.empty() && !level_names.contains(get_level_name(name)))) continue;
+    remove_parts_except(directory, kept_names, level_names, partition + name + '/');
+    if (fs::is_empty(path)) fs::remove(path);
   }
 }
 
 void remove_manifest(const Path& directory) {
   if (fs::remove(directory / kManifestName)) sync_directory(directory);
-}
-
-Json read_manifest_in(const Path& directory) {
-  if (!fs::is_regular_file(directory / kManifestName)) return nullptr;
-  const Json manifest = Json::parse(read_file(directory / kManifestName), nullptr, false);
-  return manifest.is_object() ? manifest : Json();
 }
 
 // Returns where the directory's other version is during an exchange. The second level hides it from */*.parquet.
@@ -105,6 +171,7 @@ void remove_replaced_version(const Path& directory) {
   const Path replaced = get_exchange_path(directory);
   if (std::error_code error; fs::exists(replaced, error)) {
     for (const std::string& name : list_kept_names(replaced)) {
+      if (is_partition_of_only_parts(replaced / name)) continue;  // An interrupted removal has left it.
       // An absent file has the earliest time.
       if (fs::last_write_time(replaced / name, error) > fs::last_write_time(directory / name, error))
         fs::rename(replaced / name, directory / name);
@@ -150,6 +217,29 @@ std::string format_part_name(uint32_t index, OutputFormat format) {
   return std::format("part-{:06}.{}", index, get_format_name(format));
 }
 
+uint32_t get_part_index(const Json& manifest_part) {
+  const Path path = manifest_part.at("file").get<std::string>();
+  const std::string name = path.filename();
+  const auto is_level = [](const Path& level) { return level.native().contains('='); };
+  check_input(is_part_name(name) && std::ranges::all_of(path.parent_path(), is_level),
+              "the manifest's file {:?} is not a part", path.string());
+  return std::stoul(name.substr(name.find('-') + 1));
+}
+
+uint64_t sum_part_files(const PartFiles& files, uint64_t PartFile::* member) {
+  uint64_t sum = 0;
+  for (const PartFile& file : files) sum += file.*member;
+  return sum;
+}
+
+Path get_partition_file_path(const Path& part_directory, size_t file_index) {
+  return part_directory / std::to_string(file_index);
+}
+
+void write_partition_list(const Path& part_directory, const PartFiles& files) {
+  write_file_durably(part_directory / kPartitionListName, encode_message(files), 0666);
+}
+
 ExportDirectory::ExportDirectory(ExportTarget target) : target_(std::move(target)), directory_(target_.directory) {
   check_input(directory_.is_absolute(), "output directory \"{}\" is not absolute", target_.directory);
   check_input(target_.format <= OutputFormat::kRaw, "unknown output format {}", std::to_underlying(target_.format));
@@ -184,25 +274,29 @@ bool ExportDirectory::has_own_manifest(const Path& directory) const {
 
 bool ExportDirectory::has_own_files() const { return fs::exists(staging_) || has_own_manifest(directory_); }
 
-std::map<uint32_t, PartFile> ExportDirectory::list_manifest_parts(const Path& directory) const {
-  std::map<uint32_t, PartFile> parts;
+std::map<uint32_t, PartFiles> ExportDirectory::list_manifest_parts(const Path& directory) const {
+  std::map<uint32_t, PartFiles> parts;
   if (!has_own_manifest(directory)) return parts;
   const Json manifest = read_manifest_in(directory);
-  for (uint32_t index = 0; const Json& part : manifest.at("parts")) {
+  for (uint32_t index = 0; index < manifest.value("range_count", 0U); ++index) parts.try_emplace(index);
+  std::set<uint32_t> incomplete_indexes;
+  for (const Json& part : manifest.at("parts")) {
+    const uint32_t index = get_part_index(part);
+    Path path = part["file"].get<std::string>();
     std::error_code error;
-    const uint64_t size = fs::file_size(directory / format_part_name(index, target_.format), error);
-    if (!error && part.at("size_bytes") == size) parts[index] = {part.at("record_count"), size};
-    ++index;
+    const uint64_t size = fs::file_size(directory / path, error);
+    if (error || part.at("size_bytes") != size) incomplete_indexes.insert(index);
+    parts[index].push_back({part.at("record_count"), size, path.remove_filename()});
   }
+  for (const uint32_t index : incomplete_indexes) parts.erase(index);
   return parts;
 }
 
-std::map<uint32_t, PartFile> ExportDirectory::list_published_parts() const { return list_manifest_parts(directory_); }
+std::map<uint32_t, PartFiles> ExportDirectory::list_published_parts() const { return list_manifest_parts(directory_); }
 
 DirectoryInventory ExportDirectory::read_inventory() const {
   DirectoryInventory inventory{.directory_id = prepare_staging()};
-  for (const auto& [index, part] : list_staged_parts(staging_))
-    inventory.parts[index] = {part.record_count, fs::file_size(part.path)};
+  for (const auto& [index, part] : list_staged_parts(staging_)) inventory.parts[index] = part.files;
   inventory.parts.merge(list_manifest_parts(assembly_));
   inventory.parts.merge(list_published_parts());
   return inventory;
@@ -213,24 +307,29 @@ Path ExportDirectory::get_temporary_path(uint64_t task_id) const {
 }
 
 void ExportDirectory::stage_part(uint64_t task_id, uint32_t index, uint64_t record_count) const {
-  fs::rename(get_temporary_path(task_id), staging_ / std::format("{}-{}", index, record_count));
-}
-
-std::set<std::string> ExportDirectory::list_part_names(const std::set<uint32_t>& indexes) const {
-  std::set<std::string> names;
-  for (const uint32_t index : indexes) names.insert(format_part_name(index, target_.format));
-  return names;
+  const Path temporary_path = get_temporary_path(task_id);
+  try {
+    fs::rename(temporary_path, staging_ / std::format("{}-{}", index, record_count));
+  } catch (const fs::filesystem_error& error) {
+    // Another task has staged the same partitioned part.
+    if (error.code() != std::errc::directory_not_empty && error.code() != std::errc::file_exists) throw;
+    fs::remove_all(temporary_path);
+  }
 }
 
 void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint32_t>& indexes) const {
-  const std::set<std::string> names = list_part_names(indexes);
+  const std::set<std::string> names = list_part_names(manifest, indexes);
   fs::create_directory(assembly_);
-  remove_parts_except(assembly_, names);
+  remove_parts_except(assembly_, names, {read_level_name(assembly_)});
   evaluate_failpoint("export.after_clear");
   write_file_durably(assembly_ / kManifestName, view_bytes(format_json(manifest, 1) + '\n'), 0666);
   for (const auto& [index, part] : list_staged_parts(staging_)) {
     if (!indexes.contains(index)) continue;
-    fs::rename(part.path, assembly_ / format_part_name(index, target_.format));
+    for (size_t file_index = 0; const PartFile& file : part.files) {
+      // An interrupted call may have moved some of the files.
+      if (const Path path = part.get_file_path(file_index++); fs::exists(path))
+        move_part_file(path, assembly_ / (file.partition + format_part_name(index, target_.format)));
+    }
     evaluate_failpoint("export.after_install");
   }
   const bool is_published = has_own_manifest(directory_);
@@ -238,7 +337,7 @@ void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint3
     if (!fs::exists(assembly_ / name) && !(is_published && fs::exists(directory_ / name)))
       throw_error(ErrorCode::kIo, "{} is missing", (assembly_ / name).string());
   }
-  sync_directory(assembly_);
+  sync_part_names(assembly_, names);
 }
 
 bool ExportDirectory::try_exchange_directory() const {
@@ -261,18 +360,19 @@ bool ExportDirectory::try_exchange_directory() const {
 }
 
 void ExportDirectory::replace_files_in_place(const std::set<uint32_t>& indexes) const {
+  const std::set level_names = {read_level_name(directory_), read_level_name(assembly_)};
   // The manifest of this same export stays true while its missing parts are added.
   if (!has_own_manifest(directory_)) {
     remove_manifest(directory_);
     File::create_file(directory_ / kIncompleteMarkerName, 0666);
   }
-  const std::set<std::string> names = list_part_names(indexes);
-  remove_parts_except(directory_, names);
+  const std::set<std::string> names = list_part_names(read_manifest_in(assembly_), indexes);
+  remove_parts_except(directory_, names, level_names);
   for (const std::string& name : names) {
-    if (fs::exists(assembly_ / name)) fs::rename(assembly_ / name, directory_ / name);
+    if (fs::exists(assembly_ / name)) move_part_file(assembly_ / name, directory_ / name);
   }
   fs::remove(directory_ / kIncompleteMarkerName);
-  sync_directory(directory_);
+  sync_part_names(directory_, names);
   fs::rename(assembly_ / kManifestName, directory_ / kManifestName);
   sync_directory(directory_);
 }
@@ -294,8 +394,9 @@ void ExportDirectory::publish_export(const std::set<uint32_t>& indexes) const {
 
 void ExportDirectory::withdraw_export() const {
   if (!has_own_manifest(directory_)) return;
+  const std::string level_name = read_level_name(directory_);
   remove_manifest(directory_);
-  remove_parts_except(directory_, {});
+  remove_parts_except(directory_, {}, {level_name});
 }
 
 void ExportDirectory::remove_staging() const { remove_staging_tree(staging_); }

@@ -24,15 +24,26 @@ struct ExportTarget {
 struct PartFile {
   uint64_t record_count = 0;
   uint64_t size = 0;
+  std::string partition;  // The file's subdirectory, such as "protocol_value=6/", or empty.
 };
+
+// A part is one file, or in a partitioned export one file for each partition that it has rows of.
+using PartFiles = std::vector<PartFile>;
+uint64_t sum_part_files(const PartFiles& files, uint64_t PartFile::* member);
+
+// A partitioned part is staged as a directory with its numbered files and their list.
+Path get_partition_file_path(const Path& part_directory, size_t file_index);
+void write_partition_list(const Path& part_directory, const PartFiles& files);
 
 struct DirectoryInventory {
   // Equal for two processes exactly when they see the same directory, such as through a shared mount.
   std::string directory_id;
-  std::map<uint32_t, PartFile> parts;  // The export's complete parts, by index.
+  std::map<uint32_t, PartFiles> parts;  // The export's complete parts, by index.
 };
 
 std::string format_part_name(uint32_t index, OutputFormat format);
+// Returns the index of the part that an element of a manifest's `parts` belongs to.
+uint32_t get_part_index(const Json& manifest_part);
 
 // Excludes other exports from a directory. It locks a regular file, since NFS locks a directory only on one client.
 class ExportLock {
@@ -56,14 +67,14 @@ class ExportDirectory {
   // Lists the staged, assembled and published parts.
   DirectoryInventory read_inventory() const;
   // These three change nothing.
-  std::map<uint32_t, PartFile> list_published_parts() const;
+  std::map<uint32_t, PartFiles> list_published_parts() const;
   // Returns the published manifest, of whichever export, or null.
   Json read_manifest() const;
   // Returns whether this export has staged or published anything.
   bool has_own_files() const;
 
   Path get_temporary_path(uint64_t task_id) const;
-  // Makes the complete, fsynced file get_temporary_path(task_id) a staged part.
+  // Makes the complete, fsynced get_temporary_path(task_id) a staged part.
   void stage_part(uint64_t task_id, uint32_t index, uint64_t record_count) const;
 
   // Builds the directory's next version, of `manifest` and the parts `indexes`, within the staging directory.
@@ -79,8 +90,7 @@ class ExportDirectory {
 
  private:
   bool has_own_manifest(const Path& directory) const;
-  std::map<uint32_t, PartFile> list_manifest_parts(const Path& directory) const;
-  std::set<std::string> list_part_names(const std::set<uint32_t>& indexes) const;
+  std::map<uint32_t, PartFiles> list_manifest_parts(const Path& directory) const;
   // Returns false, having changed nothing, if the directory or its file system does not allow the exchange.
   bool try_exchange_directory() const;
   void replace_files_in_place(const std::set<uint32_t>& indexes) const;

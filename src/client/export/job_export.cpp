@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "base/hash.h"
+#include "client/export/partition_writer.h"
 
 namespace tercet {
 namespace {
@@ -35,25 +36,34 @@ std::map<uint32_t, size_t> locate_parts(const std::vector<DirectorySite>& sites)
 Json build_manifest(const PartListing& job, OutputFormat format, const std::vector<DirectorySite>& sites) {
   Json parts = Json::array();
   uint64_t record_count = 0;
-  for (const auto& [index, site_index] : locate_parts(sites)) {
+  std::set<std::string_view> partitions;
+  const std::map<uint32_t, size_t> site_indexes = locate_parts(sites);
+  for (const auto& [index, site_index] : site_indexes) {
     const DirectorySite& site = sites[site_index];
-    const PartFile& file = site.inventory.parts.at(index);
-    parts.push_back(
-        {{"file", format_part_name(index, format)}, {"record_count", file.record_count}, {"size_bytes", file.size}});
-    if (!site.machine.empty()) parts.back()["machine"] = site.machine;
-    record_count += file.record_count;
+    for (const PartFile& file : site.inventory.parts.at(index)) {
+      parts.push_back({{"file", file.partition + format_part_name(index, format)},
+                       {"record_count", file.record_count},
+                       {"size_bytes", file.size}});
+      if (!site.machine.empty()) parts.back()["machine"] = site.machine;
+      record_count += file.record_count;
+      partitions.insert(file.partition);
+    }
   }
-  check_invariant(job.result.value("record_count", record_count) == record_count && parts.size() == job.part_count,
-                  "the {} exported parts hold {} records, but the job's result is {}", parts.size(), record_count,
-                  format_json(job.result));
+  check_input(partitions.size() <= kMaxPartitionCount, "partition_by needs more than {} directories",
+              kMaxPartitionCount);
+  check_invariant(
+      job.result.value("record_count", record_count) == record_count && site_indexes.size() == job.part_count,
+      "the {} exported parts hold {} records, but the job's result is {}", parts.size(), record_count,
+      format_json(job.result));
   Json manifest = {{"format_version", kExportManifestVersion}, {"export_id", job.export_id}};
   manifest.update(job.provenance);
+  if (!job.layout->partition_levels.empty()) manifest["range_count"] = job.part_count;
   manifest.update({{"format", get_format_name(format)},
-                   {"schema", format_schema(job.layout->schema)},
+                   {"schema", format_schema(get_file_schema(*job.layout))},
                    {"has_sign", job.layout->has_sign},
                    {"record_count", record_count},
                    {"retraction_count", job.layout->has_sign ? job.result.value("retraction_count", Json()) : Json(0)},
-                   {"part_count", job.part_count},
+                   {"part_count", parts.size()},
                    {"checksum", job.result.value("checksum", Json())},
                    {"parts", std::move(parts)}});
   return manifest;
@@ -64,7 +74,7 @@ Json publish_on_sites(ExportDispatcher& dispatcher, const ExportTarget& target, 
   const std::string manifest_text = format_json(manifest);
   std::map<std::string, std::vector<uint32_t>> indexes;
   for (const DirectorySite& site : sites) indexes.try_emplace(site.machine);
-  for (uint32_t index = 0; const Json& part : manifest["parts"]) indexes[part.value("machine", "")].push_back(index++);
+  for (const Json& part : manifest["parts"]) indexes[part.value("machine", "")].push_back(get_part_index(part));
   const auto make_publish_request = [&](const DirectorySite& site) {
     return ExportDirectoryRequest{
         .target = target, .action = DirectoryAction::kPublish, .indexes = indexes.at(site.machine)};
@@ -84,7 +94,7 @@ JobExport::JobExport(ExportDispatcher& dispatcher, ExportTarget target, bool is_
     : dispatcher_(dispatcher), target_(std::move(target)), is_stored_(is_stored) {}
 
 void JobExport::open_directory(const PartLayout& layout) {
-  create_record_writer(target_.format, layout.schema, layout.has_sign);  // Validates the format.
+  create_record_writer(target_.format, get_file_schema(layout), layout.has_sign);  // Validates the format.
   const ExportDirectory directory(target_);
   lock_.emplace(target_.directory);
   directory.remove_other_staging();
@@ -92,7 +102,8 @@ void JobExport::open_directory(const PartLayout& layout) {
   directory_id_ = inventory.directory_id;
   // The workers no longer have the streamed parts that an earlier client acknowledged.
   if (is_stored_) return;
-  for (const auto& [index, file] : inventory.parts) parts_.add_staged_part(index, file.record_count);
+  for (const auto& [index, files] : inventory.parts)
+    parts_.add_staged_part(index, sum_part_files(files, &PartFile::record_count));
 }
 
 void JobExport::update_job(const PartListing& job) {
@@ -150,7 +161,8 @@ std::vector<DirectorySite> JobExport::verify_staged_parts() {
   const std::map<uint32_t, size_t> site_indexes = locate_parts(sites);
   for (uint32_t index = 0; index < part_count_; ++index) {
     if (site_indexes.contains(index)) {
-      parts_.add_staged_part(index, sites[site_indexes.at(index)].inventory.parts.at(index).record_count);
+      const PartFiles& files = sites[site_indexes.at(index)].inventory.parts.at(index);
+      parts_.add_staged_part(index, sum_part_files(files, &PartFile::record_count));
     } else {
       parts_.record_missing_file(index);
     }

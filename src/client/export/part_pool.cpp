@@ -4,6 +4,7 @@
 #include "base/page_pool.h"
 #include "base/parallel.h"
 #include "base/write_pacing.h"
+#include "client/export/partition_writer.h"
 #include "pages/page_stream.h"
 #include "storage/stored_segment.h"
 
@@ -38,11 +39,11 @@ class RankedBlock final : public BlockView {
 RecordWriter& get_thread_writer(const PartTask& task) {
   thread_local std::tuple<OutputFormat, Schema, bool, bool> cached_key;
   thread_local std::unique_ptr<RecordWriter> writer;
-  const auto key = std::tie(task.target.format, task.layout.schema, task.layout.has_sign, task.layout.has_rank);
+  const Schema schema = get_file_schema(task.layout);
+  const auto key = std::tie(task.target.format, schema, task.layout.has_sign, task.layout.has_rank);
   if (writer == nullptr || key != cached_key) {
     writer.reset();
-    writer = create_record_writer(task.target.format, task.layout.schema, task.layout.has_sign,
-                                  task.layout.has_rank ? 1 : 0);
+    writer = create_record_writer(task.target.format, schema, task.layout.has_sign, task.layout.has_rank ? 1 : 0);
     cached_key = key;
   }
   return *writer;
@@ -112,7 +113,10 @@ uint64_t copy_segment(const PartTask& task, const ByteSource& source, RecordWrit
 void export_part(RpcClient& client, const PartTask& task, const std::stop_token& stop_token, bool& is_fetching) {
   is_fetching = false;
   const ExportDirectory directory(task.target);
-  RecordWriter& writer = get_thread_writer(task);
+  RecordWriter& file_writer = get_thread_writer(task);
+  std::optional<PartitionWriter> partition_writer;
+  RecordWriter& writer =
+      task.layout.partition_levels.empty() ? file_writer : partition_writer.emplace(task.layout, file_writer);
   writer.open_file(directory.get_temporary_path(task.task_id));
 
   is_fetching = true;
@@ -168,7 +172,7 @@ void PartPool::submit_task(PartTask task, std::stop_token stop_token, OutcomeHan
                                                                                     : PartStatus::kOutputFailed;
           outcome.error_message = exception.what();
           std::error_code ignored;
-          std::filesystem::remove(ExportDirectory(task.target).get_temporary_path(task.task_id), ignored);
+          std::filesystem::remove_all(ExportDirectory(task.target).get_temporary_path(task.task_id), ignored);
         }
         handle_outcome(std::move(outcome));
       });

@@ -162,6 +162,8 @@ StageDefinition PlanRun::define_round_stage(RoundSpec& round) const {
                                 .is_export_deferred = output.layout.has_rank,
                                 .expected_bytes = output.part_bytes,
                                 .layout = output.layout});
+    // Only the exporter needs the labels.
+    for (PartitionLevel& level : definition.parts.back().layout.partition_levels) level.labels = {};
   }
   return definition;
 }

@@ -35,13 +35,15 @@ const std::string& ExportSession::get_exported_batch_id() const {
 
 Json ExportSession::describe_provenance(const JobSpec& job) const {
   const BatchSubmission& submission = table_.get_submission();
+  // In job.batch_where, the lookups are expanded.
+  const Json where = job.batch_where.empty() ? Json() : table_.get_manifest_document()["where"];
   return {{"job_id", get_job_id(get_exported_batch_id(), job.index)},
           {"name", job.name},
           {"batch_id", get_exported_batch_id()},
           {"submit_unix_ms", submission.repair ? submission.repair->submit_unix_ms : submission.submit_unix_ms},
           {"sequence", submission.sequence},
           {"parameters", table_.get_manifest_document()["jobs"][job.index]},
-          {"batch_where", job.batch_where.empty() ? Json() : Json(job.batch_where)}};
+          {"batch_where", where.is_object() ? where[job.dataset] : where}};
 }
 
 PartListing ExportSession::describe_job(const JobEntry& job) const {

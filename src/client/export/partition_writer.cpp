@@ -1,0 +1,97 @@
+#include "client/export/partition_writer.h"
+
+namespace tercet {
+namespace {
+
+constexpr std::string_view kEmptyValueName = "__HIVE_DEFAULT_PARTITION__";
+
+// Escapes the characters that Hive does.
+std::string escape_path_name(std::string_view text) {
+  if (text.empty()) return std::string(kEmptyValueName);
+  std::string name;
+  for (const unsigned char character : text) {
+    const bool is_escaped = character < 0x20 || std::string_view("\"#%'*/:=?\\\x7F{[]^").contains(character) ||
+                            (name.empty() && text == kEmptyValueName);
+    name += is_escaped ? std::format("%{:02X}", character) : std::string(1, character);
+  }
+  return name;
+}
+
+std::string format_partition(const PartLayout& layout, std::span<const Word> words) {
+  std::string path;
+  for (const auto& [term, labels] : layout.partition_levels) {
+    const auto& [name, type] = layout.schema.columns.at(term.column_index);
+    const Json value = term.kind == TermKind::kLookup
+                           ? Json(labels.at(words[0]))
+                           : format_term_value(layout.schema, {}, term, words.first(type.get_word_count()));
+    path += std::format("{}={}/", escape_path_name(name),
+                        escape_path_name(value.is_string() ? value.get<std::string>() : format_json(value)));
+    words = words.subspan(type.get_word_count());
+  }
+  return path;
+}
+
+}  // namespace
+
+Schema get_file_schema(const PartLayout& layout) {
+  const std::vector<Column>& columns = layout.schema.columns;
+  check_input(layout.partition_levels.size() < columns.size(), "a layout with {} partition levels has {} columns",
+              layout.partition_levels.size(), columns.size());
+  return {.columns = {columns.begin() + std::ssize(layout.partition_levels), columns.end()}};
+}
+
+PartitionWriter::PartitionWriter(const PartLayout& layout, RecordWriter& file_writer)
+    : layout_(layout),
+      file_writer_(file_writer),
+      file_block_(get_unlimited_budget(), get_file_schema(layout).get_word_count()),
+      partition_words_(layout.schema.get_first_word(layout.partition_levels.size())) {}
+
+void PartitionWriter::open_file(const Path& path) {
+  std::filesystem::create_directory(path);
+  directory_ = path;
+  files_.clear();
+}
+
+void PartitionWriter::start_partition() {
+  finish_partition();
+  check_input(files_.size() < kMaxPartitionCount, "partition_by needs more than {} directories", kMaxPartitionCount);
+  file_writer_.open_file(get_partition_file_path(directory_, files_.size()));
+  files_.push_back({.partition = format_partition(layout_, partition_words_)});
+}
+
+void PartitionWriter::finish_partition() {
+  if (!files_.empty()) files_.back().size = file_writer_.finish_file();
+}
+
+void PartitionWriter::append_block(BlockView& block) {
+  for (size_t begin = 0, end = 0; begin < block.get_row_count(); begin = end) {
+    end = block.get_row_count();
+    bool is_new_partition = files_.empty();
+    for (size_t word = 0; word < partition_words_.size(); ++word) {
+      const Word* words = block.get_words(word);
+      is_new_partition |= std::exchange(partition_words_[word], words[begin]) != words[begin];
+      end = std::upper_bound(words + begin + 1, words + end, words[begin]) - words;
+    }
+    if (is_new_partition) start_partition();
+    for (size_t word = 0; word < file_block_.get_word_count(); ++word) {
+      std::copy_n(block.get_words(partition_words_.size() + word) + begin, end - begin,
+                  file_block_.get_mutable_words(word));
+    }
+    file_block_.set_row_count(end - begin);
+    file_writer_.append_block(file_block_);
+    files_.back().record_count += end - begin;
+  }
+}
+
+PageConsumer& PartitionWriter::get_page_consumer() {
+  return page_decoder_.emplace(list_output_columns(layout_.schema, layout_.has_sign), layout_.schema.get_word_count(),
+                               [this](BlockView& block) { append_block(block); });
+}
+
+uint64_t PartitionWriter::finish_file() {
+  finish_partition();
+  write_partition_list(directory_, files_);
+  return sum_part_files(files_, &PartFile::size);
+}
+
+}  // namespace tercet
