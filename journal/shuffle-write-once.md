@@ -77,6 +77,10 @@ The 12 nightly sorts of 24M flows on 4 workers of 110 MiB, exported to tmpfs, in
 **So cached sorts gain only about 5% of CPU time.** The paged rows cost about 6 ns per record more than the release's scatter of
 indexes, and are kept for the memory that they leave to the run buffer and to the statistics.
 
+A small worker first gave 55% of its task memory to the scan and 50% to a part. The statistics then fitted beside neither, and no scan
+overlapped an export. The shares are now 32% and 33% at every size. The sorts alone then took 26.7 and 25.8 core-seconds, against 24.4
+and 28.7 for the release, so the 5% are spent on that overlap.
+
 ## What did not help
 
 | attempt | result |

@@ -20,6 +20,7 @@ void SourceStream::send_request() {
 
 bool SourceStream::receive_response() {
   if (is_local()) {
+    local_payload_.reset();  // Frees its buffers for the next piece.
     LoadedChunks chunks = local_output_->load_chunks(request_, [&] {
       ++inputs_.progress_;
       return !call_options_.stop_token.stop_requested();

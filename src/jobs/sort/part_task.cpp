@@ -121,8 +121,9 @@ class PartSorter {
   size_t choose_sorter_bytes(const SliceStore& store, size_t thread_count) const {
     uint64_t row_count = 0;
     for (size_t range = 0; range < range_count_; ++range) row_count = std::max(row_count, store.get_row_count(range));
-    const size_t available_bytes = context_.get_memory().get_available_bytes() / thread_count -
-                                   get_block_bytes(spec_.get_word_count()) - SliceStore::kReadBufferBytes;
+    const size_t free_bytes = context_.get_memory().get_available_bytes();
+    const size_t fixed_bytes = get_part_task_bytes(context_.get_schema(), spec_, thread_count, 0);
+    const size_t available_bytes = (free_bytes - std::min(free_bytes, fixed_bytes)) / thread_count;
     if (evaluate_failpoint("sort.force_spill")) return parameters_.sorter_bytes;
     return std::max(parameters_.sorter_bytes,
                     std::min(available_bytes, ExternalSorter::get_memory_bytes(spec_.bounds, row_count)));
