@@ -28,6 +28,8 @@ constexpr double kExtentBytes = 320 * kKiB;
 constexpr uint64_t kMinPartsPerWindow = 4;
 // One part must fit beside a routing scan and the statistics that share it.
 constexpr uint32_t kMinPartShareCount = 3;
+// A very small worker gives up that overlap, to get near this size.
+constexpr size_t kMinPartShareBytes = 16 * kMiB;
 // Of the memory of a part's thread.
 constexpr double kMaxSorterShare = 0.33;
 // Without a position, a record with just under two ranges' worth of copies still goes to one range.
@@ -134,8 +136,10 @@ void SortSizing::limit_part_size(double window_bytes) {
 
 // One share more than the threads lets one task receive its input while the others compute.
 size_t SortSizing::get_part_share_bytes(size_t thread_count) const {
-  return std::max(cluster_.task_memory_bytes * thread_count / std::max(cluster_.thread_count + 1, kMinPartShareCount),
-                  get_min_part_bytes(dataset_.schema, spec_) * 3 / 2);
+  const size_t task_bytes = cluster_.task_memory_bytes;
+  return std::max({task_bytes * thread_count / std::max(cluster_.thread_count + 1, kMinPartShareCount),
+                   std::min(task_bytes * 3 / 4, kMinPartShareBytes),
+                   get_min_part_bytes(dataset_.schema, spec_) * 3 / 2});
 }
 
 uint64_t SortSizing::count_max_sorter_rows() const {
@@ -241,8 +245,10 @@ StageSpec SortSizing::plan_part_stage(PartParameters parameters, const SortShape
   parameters.store_bytes = estimate_store_bytes(shape);
   parameters.expected_row_count = shape.row_count / shape.counts.part_count;
   uint64_t range_row_count = std::min(bound_row_count(shape, shape.counts.get_range_count()), dataset_.record_count);
-  if (parameters.range_count == 1 &&
-      (parameters.expected_row_count > 2 * count_max_sorter_rows() || evaluate_failpoint("sort.force_refinement"))) {
+  const bool is_range_oversized = ExternalSorter::get_memory_bytes(spec_.bounds, range_row_count) >
+                                      std::max(get_part_share_bytes(1), kMinPartShareBytes) ||
+                                  range_row_count > ExternalSorter::kMaxRowCapacity;
+  if (parameters.range_count == 1 && (is_range_oversized || evaluate_failpoint("sort.force_refinement"))) {
     const uint64_t preferred_row_count = std::min(kRefinedRangeBytes / sorter_row_bytes_, count_max_sorter_rows());
     parameters.refined_range_count = std::clamp<uint64_t>(
         divide_rounding_up(parameters.expected_row_count, preferred_row_count), 2, SliceStore::kMaxRangeCount);
@@ -293,8 +299,10 @@ SortShape SortSizing::estimate_shape() const {
 
 bool SortSizing::is_spill_expected() const {
   const SortShape shape = estimate_shape();
-  return decode_message<PartParameters>(plan_part_stage({}, shape).parameters).store_bytes <
-         estimate_store_bytes(shape);
+  const auto part = decode_message<PartParameters>(plan_part_stage({}, shape).parameters);
+  if (part.store_bytes > 0) return part.store_bytes < estimate_store_bytes(shape);
+  return part.sorter_bytes <
+         ExternalSorter::get_memory_bytes(spec_.bounds, 0) + part.expected_row_count * sorter_row_bytes_;
 }
 
 JobEstimate SortSizing::estimate_job(uint32_t window_count) const {

@@ -38,7 +38,8 @@ void OutputPartBuilder::write_block(BlockView& block) {
   const size_t row_count = block.get_row_count();
   if (!spec_.partition_words.empty()) {
     mark_changed_rows(block, spec_.get_partition_word_count());
-    report_.partition_count += row_count - count_zero_words({ranks_.data(), row_count});
+    const size_t change_count = row_count - count_zero_words({ranks_.data(), row_count});
+    report_.partition_count = std::min<uint64_t>(report_.partition_count + change_count, UINT32_MAX);
   }
   if (output_.has_rank) compute_ranks(block);
   if (report_.first_record.empty()) {

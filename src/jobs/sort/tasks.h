@@ -142,7 +142,7 @@ struct PartReport {
   std::vector<Word> first_record;
   std::vector<Word> last_record;
   uint64_t last_rank = 0;        // Within the part.
-  uint64_t partition_count = 0;  // The part's distinct values of `partition_by`.
+  uint32_t partition_count = 0;  // The part's distinct values of `partition_by`. It saturates.
 };
 
 Bytes sort_part(TaskContext& context);

@@ -75,7 +75,9 @@ TEST(SortPlannerTest, UsesFewerPartsWhenEachFetchNeedsAHandshake) {
   ClusterProfile cluster = build_cluster_profile(1000, 1, 32 * kMiB);
   const double plaintext_request_count = estimate_job(job, dataset, cluster).request_count;
   cluster.has_tls = true;
-  EXPECT_LT(estimate_job(job, dataset, cluster).request_count, plaintext_request_count / 2);
+  const double request_count = estimate_job(job, dataset, cluster).request_count;
+  EXPECT_LT(request_count, plaintext_request_count);
+  EXPECT_EQ(request_count, (cluster.worker_count + 1) * cluster.worker_count) << "one part per worker, and the sample";
 }
 
 TEST(SortPlannerTest, WritesOnceAndReadsLargeExtentsBeyondMemory) {
