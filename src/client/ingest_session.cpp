@@ -91,15 +91,20 @@ struct IngestSession::State {
 
   void encode_block(Encoder& encoder, BlockView& block) {
     EncodedSegment& segment = encoder.segment;
-    if (!encoder.writer) {
+    if (segment.info.record_count == 0) {
       const uint64_t index = segment_count++;
       if (index >= kMaxIngestSegmentCount) {
         throw_error(ErrorCode::kInvalidInput,
                     "a batch is limited to {} segments; ingest these files in several batches", kMaxIngestSegmentCount);
       }
-      encoder.writer.emplace(
-          get_unlimited_budget(), make_segment_id(upload.upload, index), word_count, true,
-          [this, &segment](ByteSpan bytes) { uploader->append_bytes(segment, bytes); }, kMaxSegmentFrameBytes);
+      const SegmentId id = make_segment_id(upload.upload, index);
+      if (encoder.writer) {
+        encoder.writer->start_segment(id);
+      } else {
+        encoder.writer.emplace(
+            get_unlimited_budget(), id, word_count, true,
+            [this, &segment](ByteSpan bytes) { uploader->append_bytes(segment, bytes); }, kMaxSegmentFrameBytes);
+      }
     }
     const size_t row_count = block.get_row_count();
     segment.time_bounds =
@@ -117,9 +122,8 @@ struct IngestSession::State {
   }
 
   void finish_segment(Encoder& encoder) {
-    if (!encoder.writer) return;
+    if (encoder.segment.info.record_count == 0) return;
     encoder.segment.info = encoder.writer->finish_segment();
-    encoder.writer.reset();
     uploader->submit_segment(std::exchange(encoder.segment, {}));
   }
 

@@ -50,6 +50,8 @@ class SegmentWriter final : public SegmentEncoder {
   // Stores `block`, of at most get_block_capacity(word_count) rows, as one block. Ignores an empty one.
   void append_block(BlockView& block) override;
   SegmentInfo finish_segment() override;
+  // After finish_segment, starts another segment with the same buffers and sink.
+  void start_segment(SegmentId id);
 
  private:
   struct State;

@@ -28,6 +28,7 @@ size_t get_sample_capacity(size_t word_count, size_t frame_bytes) {
 struct SegmentWriter::State {
   FileHeader file;
   WriteBuffer output;
+  uint64_t start_offset = 0;  // Of the segment, in `output`.
   SegmentInfo info;
 
   // The open frame, in the order of its blocks. The entries' offsets refer to `encoded`.
@@ -40,6 +41,8 @@ struct SegmentWriter::State {
   Array<Word> sample;          // One array of `sample_capacity` words per word.
   size_t sample_row_count = 0;
   uint64_t last_sample_offset = 0;
+
+  uint64_t get_size() const { return output.get_file_size() - start_offset; }
 
   void write_bytes(ByteSpan bytes) {
     std::ranges::copy(bytes, output.start_append());
@@ -85,8 +88,8 @@ struct SegmentWriter::State {
       frame_size += entry.size;
     });
     frame.entries_checksum = hash_bytes(view_bytes(directory));
-    frame.checksum = compute_frame_checksum(file, output.get_file_size(), frame);
-    if (frame.kind == FrameKind::kSample) last_sample_offset = output.get_file_size();
+    frame.checksum = compute_frame_checksum(file, get_size(), frame);
+    if (frame.kind == FrameKind::kSample) last_sample_offset = get_size();
 
     write_bytes(view_bytes(std::span(&frame, 1)));
     write_bytes(view_bytes(directory));
@@ -131,13 +134,20 @@ struct SegmentWriter::State {
 
 SegmentWriter::SegmentWriter(MemoryBudget& budget, SegmentId id, size_t word_count, bool has_sample, Sink sink,
                              size_t frame_bytes)
-    : state_(new State{.file = {.word_count = static_cast<uint32_t>(word_count), .id = id},
+    : state_(new State{.file = {.word_count = static_cast<uint32_t>(word_count)},
                        .output = {budget, kWriteAlignment, kMaxAppendBytes,
                                   [sink = std::move(sink)](uint64_t, ByteSpan bytes) { sink(bytes); }},
-                       .info = {.id = id},
                        .encoded = {budget, get_frame_buffer_size(word_count, frame_bytes)},
                        .sample_capacity = has_sample ? get_sample_capacity(word_count, frame_bytes) : 0}) {
   state_->sample = {budget, word_count * state_->sample_capacity};
+  start_segment(id);
+}
+
+void SegmentWriter::start_segment(SegmentId id) {
+  state_->file.id = id;
+  state_->info = {.id = id};
+  state_->start_offset = state_->output.get_file_size();
+  state_->last_sample_offset = 0;
   state_->write_bytes(view_bytes(std::span(&state_->file, 1)));
 }
 
@@ -166,7 +176,7 @@ SegmentInfo SegmentWriter::finish_segment() {
   state_->start_frame(FrameKind::kEnd);
   state_->write_frame();
   state_->output.flush_bytes();
-  state_->info.size = state_->output.get_file_size();
+  state_->info.size = state_->get_size();
   return state_->info;
 }
 
