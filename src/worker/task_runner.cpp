@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kPreemptionCheckInterval = 250ms;
 constexpr Duration kMaintenanceInterval = 500ms;
+// The outputs of a small job are discarded within this time, and so are never saved.
+constexpr Duration kSaveDelay = 50ms;
 // A request in flight takes this much of the client's memory.
 constexpr size_t kRequestBytes = 40 * kKiB;
 constexpr size_t kMinRequestCount = 4;
@@ -265,6 +267,7 @@ void TaskRunner::maintain_files() {
     std::unique_lock lock(mutex_);
     maintenance_condition_.wait_for(lock, kMaintenanceInterval,
                                     [&] { return must_evict_outputs_ || !unsaved_ids_.empty(); });
+    if (!unsaved_ids_.empty()) maintenance_condition_.wait_for(lock, kSaveDelay, [&] { return must_evict_outputs_; });
     std::map<AttemptId, Bytes> statuses;
     for (const AttemptId id : std::exchange(unsaved_ids_, {})) {
       if (succeeded_attempts_.contains(id)) statuses[id] = encode_message(succeeded_attempts_.at(id));

@@ -95,6 +95,7 @@ AttemptStatus WorkerTask::run_round_attempt() {
 
 std::vector<AttemptStatus> WorkerTask::run_scan_attempts() {
   std::vector<ScanTask> tasks;
+  tasks.reserve(attempts_.size());
   for (TaskAttempt& attempt : attempts_) {
     tasks.push_back({attempt, [&attempt](TaskContext& context) {
                        attempt.prepare_attempt();

@@ -48,7 +48,11 @@ double ScanEstimate::get_task_rate(const ScheduledTask& task) const {
 double ScanEstimate::estimate_remaining_seconds(const ScheduledTask& task) const {
   const double record_count = task.record_count - static_cast<double>(task.progress.scanned_record_count);
   const double scan_seconds = std::max(record_count, 0.0) / get_task_rate(task);
-  if (task.progress.scanned_record_count > 0) return scan_seconds;
+  if (task.progress.scanned_record_count > 0) {
+    const Clock::duration report_age =
+        std::min<Clock::duration>(graph_.get_time().now - task.advance_time, kHeartbeatInterval);
+    return std::max(0.0, scan_seconds - convert_to_seconds(report_age));
+  }
   // A task that has read nothing yet is expected to wait for as long again.
   return scan_seconds + convert_to_seconds(graph_.get_time().now - task.assign_time);
 }

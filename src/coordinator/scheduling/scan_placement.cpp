@@ -9,10 +9,10 @@ namespace tercet {
 namespace {
 
 // A unit moves only if it then ends earlier by this time, and by this share of its task's remaining time.
-constexpr double kMinMoveGainSeconds = 0.25;
+constexpr double kMinMoveGainSeconds = 0.1;
 constexpr double kMinMoveGainShare = 0.03;
 // A further task on a worker is assumed to cost this time, plus this share of a worker's time for the whole scan.
-constexpr double kTaskOverheadSeconds = 0.5;
+constexpr double kTaskOverheadSeconds = 0.25;
 constexpr double kTaskOverheadShare = 0.01;
 // Bounds the work of one rebalancing step.
 constexpr size_t kMaxRebalancedTaskCount = 32;

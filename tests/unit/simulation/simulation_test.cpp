@@ -101,6 +101,18 @@ TEST(SimulationTest, PlansShareScansAndKeepTheDisksBusy) {
   EXPECT_THAT(result.slow_workers, IsEmpty());
 }
 
+TEST(SimulationTest, ScansThatCannotShareDoNotWaitForEachOther) {
+  StepModel large_step = build_statistics_step();
+  large_step.scan.memory_bytes = 300 * kMiB;
+  StepModel small_step = build_statistics_step();
+  small_step.overlaps_previous_step = true;
+  Scenario scenario = build_scenario();
+  scenario.machine.disk_bytes_per_second = scenario.machine.link_bytes_per_second = 2e9;
+  scenario.plans[1].steps = {large_step, small_step};
+  scenario.step_seconds = 0.05;
+  EXPECT_GT(run_successfully(scenario).cpu_utilization, 0.9);
+}
+
 TEST(SimulationTest, RandomFaultsBreakNoInvariant) {
   for (uint64_t seed = 1; seed <= 60; ++seed) {
     EXPECT_LT(run_successfully(build_random_scenario(seed)).max_repeated_share, 1) << "seed=" << seed;
