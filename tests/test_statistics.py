@@ -1,5 +1,7 @@
 """f2, distinct and heavy_hitters on real clusters. Miss rates are measured in tests/unit/jobs."""
 
+import json
+from collections import Counter
 from ipaddress import IPv6Address
 
 import numpy as np
@@ -135,6 +137,37 @@ def test_nightly_results_are_the_same_in_one_scan_and_in_many(start_cluster):
     assert {job["round_details"][0]["job_count"] for job in report["jobs"]} == {len(jobs)}
     assert get_comparable_results(small_cluster.run_batch(jobs)) == get_comparable_results(report)
     small_cluster.check_peak_memory(32 << 20)
+
+
+@pytest.mark.parametrize("host_limit", [3, 256])
+def test_keys_take_time_bins_and_lookups(cluster, tmp_path, host_limit):
+    random = np.random.default_rng(3)
+    subnets, hosts = random.zipf(1.5, SKETCHED_RECORD_COUNT) % 256, random.integers(0, 256, SKETCHED_RECORD_COUNT)
+    times = random.integers(0, 3 * 3_600_000, SKETCHED_RECORD_COUNT)
+    schema = {"time": "timestamp", "address": "ipv4", "host": "u8"}
+    columns = {"time": times, "address": 10 << 24 | subnets << 8 | hosts, "host": hosts}
+    dataset = f"terms_{host_limit}"
+    cluster.ingest_table(dataset, build_table(schema, columns), schema)
+    (tmp_path / "owners.csv").write_text("prefix,label\n10.0.0.0/22,block\n10.0.1.0/24,subnet\n")
+    key = ["owner(address)", "time/1h"]
+    jobs = build_jobs(dataset, [key, [*key, "address", "time/1s"]], where=f"host < {host_limit}")
+    (tmp_path / "batch.json").write_text(json.dumps({"tables": {"owner": {"file": "owners.csv"}}, "jobs": jobs}))
+    results = get_comparable_results(cluster.run_json("run", tmp_path / "batch.json"))
+
+    records = [
+        ("subnet" if subnet == 1 else "block" if subnet < 4 else "", time // 3_600_000, subnet, host, time // 1000)
+        for subnet, host, time in zip(subnets.tolist(), hosts.tolist(), times.tolist(), strict=True)
+        if host < host_limit
+    ]
+    key_counts = [Counter(record[:2] for record in records), Counter(records)]
+    for index, counts in enumerate(key_counts):
+        for kind, expected in (("distinct", len(counts)), ("f2", sum(count**2 for count in counts.values()))):
+            result = results[f"{kind}-{index}-3"]
+            assert int(result["lower_bound"]) <= expected <= int(result["upper_bound"])
+    items = results["heavy_hitters-0-3"]["items"]
+    assert {(item["key"][0], item["key"][1][:19]): int(item["weight"]) for item in items} == {
+        (label, f"1970-01-01T{hour:02}:00:00"): count for (label, hour), count in key_counts[0].items()
+    }
 
 
 def test_an_invalid_or_refused_job_fails_alone(cluster):

@@ -85,7 +85,7 @@ void CounterTable::add_records(const uint32_t* codes, WeightHalves weights, size
   if (count < row_count) {
     const bool is_listed = count * kMinListedRowInterval <= row_count;
     alignas(64) std::array<uint16_t, kMaxBlockRowCount / kMinListedRowInterval + kArrayPaddingBytes> listed_rows;
-    if (is_listed) list_set_bits(rows.bitmap.data(), rows.bitmap.size(), listed_rows.data());
+    if (is_listed) list_unordered_rows(rows.bitmap, listed_rows.data());
     for (size_t index = 0; const uint32_t** array : {&codes, &weights.low, &weights.high}) {
       if (*array == nullptr) continue;
       uint32_t* const selection = selections[index++].data();

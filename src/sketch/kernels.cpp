@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "record/filter_kernels.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "sketch/kernels.cpp"
 #include <hwy/foreach_target.h>
@@ -232,6 +234,33 @@ bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* o
   return hn::ReduceMax(kWordTag, all_bits) > UINT32_MAX;
 }
 
+size_t list_unordered_rows(std::span<const uint64_t> bitmap, uint16_t* rows) {
+#if HWY_TARGET > HWY_AVX3_DL
+  // A queue of groups, each of which yields one row and returns to the end if it has more. No branch depends on a bit.
+  constexpr size_t kMaxSparseRowCount = 320;
+  std::array<uint64_t, kMaxSparseRowCount + 1> queue;
+  size_t end = 0;
+  size_t row_count = 0;
+  TERCET_UNROLL(4) for (size_t group = 0; group < bitmap.size(); ++group) {
+    const uint64_t bits = queue[end] = bitmap[group];
+    rows[end] = 64 * group;
+    end += static_cast<size_t>(bits != 0);
+    row_count += std::popcount(bits);
+  }
+  if (row_count <= kMaxSparseRowCount) {
+    for (size_t index = 0; index < row_count; ++index) {
+      const uint64_t bits = queue[index];
+      const uint64_t other_bits = queue[end] = bits & (bits - 1);
+      rows[end] = rows[index];
+      rows[index] += std::countr_zero(bits);
+      end += static_cast<size_t>(other_bits != 0);
+    }
+    return row_count;
+  }
+#endif
+  return tercet::list_set_bits(bitmap.data(), bitmap.size(), rows);
+}
+
 // No lane adds 2^16 values, so the sums of their high halves and of the whole values modulo 2^32 determine the result.
 uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> bitmap) {
   auto wrapped_sums = hn::Zero(kCodeTag);
@@ -387,6 +416,7 @@ HWY_EXPORT(sum_selected_values);
 HWY_EXPORT(compute_rarities);
 HWY_EXPORT(match_bytes_at_most);
 HWY_EXPORT(stream_values);
+HWY_EXPORT(list_unordered_rows);
 HWY_EXPORT(map_codes);
 HWY_EXPORT(apply_code_signs);
 HWY_EXPORT(count_nonzero_counters);
@@ -417,6 +447,10 @@ bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* o
 
 uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> bitmap) {
   return HWY_DYNAMIC_DISPATCH(sum_selected_values)(values, bitmap);
+}
+
+size_t list_unordered_rows(std::span<const uint64_t> bitmap, uint16_t* rows) {
+  return HWY_DYNAMIC_DISPATCH(list_unordered_rows)(bitmap, rows);
 }
 
 void stream_values(std::span<const uint32_t> values, size_t value_bytes, void* output) {

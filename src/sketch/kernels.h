@@ -49,6 +49,9 @@ SignedWeights apply_signs(WeightHalves weights, const uint64_t* insertions, size
 // Stores the 32 bits of each word from bit `shift` on. Returns whether any word has a higher bit set.
 bool narrow_words(const Word* words, size_t shift, size_t row_count, uint32_t* output);
 
+// Like list_set_bits, in any order. Without AVX-512, it is faster for sparse bitmaps.
+size_t list_unordered_rows(std::span<const uint64_t> bitmap, uint16_t* rows);
+
 // Returns the sum of the values whose bits are set.
 uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> bitmap);
 

@@ -7,7 +7,7 @@ namespace tercet::statistics {
 namespace {
 
 // A rejection table is as small as lets few other rows pass it. A wider filter is applied in full to those rows.
-constexpr size_t kRejectionEntriesPerBucket = 32;
+constexpr size_t kRejectionEntriesPerBucket = 16;
 constexpr size_t kMinRejectionTableSize = size_t{1} << 14;
 constexpr size_t kMaxRejectionTableSize = size_t{1} << 16;
 // A net table that fills with fewer records per key does not pay for itself. It then keeps its keys, and this multiple
@@ -16,7 +16,7 @@ constexpr uint64_t kMinRecordsPerEntry = 2;
 constexpr uint64_t kBypassedRecordsPerEntry = 32;
 
 std::span<uint16_t> list_rows(std::span<const uint64_t> bitmap, RowList& rows) {
-  return {rows.data(), list_set_bits(bitmap.data(), bitmap.size(), rows.data())};
+  return {rows.data(), list_unordered_rows(bitmap, rows.data())};
 }
 
 // Returns the bits of `rows` that are in `other`, or with `negates_other` those that are not. Stores them in `bitmap`.
