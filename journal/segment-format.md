@@ -54,7 +54,12 @@ Device reads in S, for 20M flows on two workers of 512 MiB, with each segment ev
 | The 380 statistics | 12.0 | 1.96 |
 | All 392 flow jobs | 17.2 | 3.96 |
 
-A sample scan reads 0.016 S.
+A sample scan reads 0.016 S. A batch filter of 7,000 prefixes had made the 380 statistics over 40 times as slow. They now take
+5.6 s of the workers' CPU time with it, and 12.8 s without.
+
+Frames cost ingest one more copy, through a buffer that exceeds the L2 cache: about 11 ns per record in a profile. At first
+each segment also allocated 5 MiB. Reusing the writer took the client's system time for 20M flows from 0.78-0.98 s to
+0.68-0.72 s, against 0.64-0.71 s with format 1.
 
 ## Smaller segments: tried and not kept
 

@@ -189,24 +189,6 @@ size_t count_set_bits(const uint64_t* bitmap, size_t group_count) {
   return table;
 }();
 
-// Stores kStepCount indexes of each group whatever its bits, so that only a group with more takes a branch.
-[[maybe_unused]] size_t list_sparse_bits(const uint64_t* bitmap, size_t group_count, uint16_t* rows) {
-  constexpr int kStepCount = 4;
-  constexpr uint64_t kLastBit = uint64_t{1} << 63;  // Spares countr_zero its test for 0.
-  uint16_t* output = rows;
-  for (size_t group = 0; group < group_count; ++group) {
-    uint64_t bits = bitmap[group];
-    uint16_t* const end = output + std::popcount(bits);
-    do {
-#pragma GCC unroll 4
-      for (int step = 0; step < kStepCount; ++step, bits &= bits - 1)
-        *output++ = 64 * group + std::countr_zero(bits | kLastBit);
-    } while (bits != 0);
-    output = end;
-  }
-  return output - rows;
-}
-
 size_t list_set_bits(const uint64_t* bitmap, size_t group_count, uint16_t* rows) {
   uint16_t* output = rows;
 #if HWY_TARGET <= HWY_AVX3_DL
@@ -222,11 +204,11 @@ size_t list_set_bits(const uint64_t* bitmap, size_t group_count, uint16_t* rows)
     first_row = hn::Add(first_row, hn::Set(kShorts, 64));
   }
 #else
-  if (count_set_bits(bitmap, group_count) <= group_count * 3 / 2) return list_sparse_bits(bitmap, group_count, rows);
   // A table lookup per 8 rows is several times as fast as an emulated 16-bit compression.
   constexpr hn::Full128<uint16_t> kByteRows;
   for (size_t group = 0; group < group_count; ++group) {
     const uint64_t bits = bitmap[group];
+    if (bits == 0) continue;
     auto first_row = hn::Set(kByteRows, 64 * group);
 #pragma GCC unroll 8
     for (size_t offset = 0; offset < 64; offset += 8) {
