@@ -135,8 +135,8 @@ def test_nights_with_faults_keep_results_right_and_resources_flat(start_cluster)
             print(night + 1, samples[-1], flush=True)
     first, last = samples[0], samples[-1]
     assert last["disk_bytes"] < 1.2 * first["disk_bytes"], samples
-    # A checkpoint holds at most 64 summaries per dataset, and the chain of changes grows to the same size.
-    assert max(sample["catalog_bytes"] for sample in samples) < 256 << 10, samples
+    # A checkpoint has up to 64 summaries per dataset, which takes more than 30 nights. The changes grow to its size.
+    assert max(sample["catalog_bytes"] for sample in samples) < (160 if NIGHT_COUNT <= 30 else 256) << 10, samples
     for name in [] if is_sanitized_build() else ["leader_bytes", "worker_bytes"]:
         assert last[name] < first[name] + (4 << 20), samples
     cluster.check_peak_memory(32 << 20)

@@ -1,5 +1,6 @@
 """Undo, expiry, compaction and dropping, and their effect on snapshots and disk use."""
 
+import re
 import signal
 
 import numpy as np
@@ -167,11 +168,12 @@ def test_rewrites_beside_a_sort_stay_within_the_memory_cap(start_cluster, column
         day += 1
         assert expire_before(cluster, "t", day)["removed_record_count"] > 0
     jobs = cluster.finish_batch(process)["jobs"]
-    # A retry can hide a lack of memory. Only a worker that the host stalls explains retries and failed fetches.
+    # A retry can hide a lack of memory, so no attempt may fail. A host that stalls a worker loses its attempts.
+    # Each counts four times at most: its loss, its repetition on both workers, and its replacement as a source.
     leader_log = (cluster.cluster_directory / "logs/coordinator-0.log").read_text()
-    is_retried = any(entry["retry_count"] for job in jobs for entry in job["round_details"])
-    assert not is_retried or "session_expired" in leader_log, leader_log
-    assert all("has no output" in line for line in leader_log.splitlines() if "attempt_failed" in line), leader_log
+    lost_attempt_count = sum(map(int, re.findall(r"attempts_lost .* count=(\d+)", leader_log)))
+    retry_count = max(entry["retry_count"] for job in jobs for entry in job["round_details"])
+    assert "attempt_failed" not in leader_log and retry_count <= 4 * lost_attempt_count, leader_log
     assert cluster.run_json("dataset", "describe", "t")["record_count"] == len(select_from(table, day))
     assert not any("alloc" in path.read_text() for path in cluster.cluster_directory.glob("logs/worker*"))
     cluster.check_peak_memory(32 << 20)
