@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -10,7 +11,7 @@ from pathlib import Path
 from random import Random
 
 import pytest
-from independent import generator, model
+from independent import generator, grouping, model
 from independent.driver import PROGRAM, build_target_prefix, open_cluster, wait_until
 from independent.history import EXIT_STATUSES
 from independent.machines import open_deployment
@@ -68,16 +69,19 @@ def test_random_jobs_match_the_definitions_on_two_clusters(tmp_path, seed, shape
     random = Random(seed)
     datasets = {f"d{index}": generator.generate_records(random, *shape) for index, shape in enumerate(shapes)}
     jobs, predicates = [], []
+    job_sources = [(generator, kind) for kind in model.CHECKS]
+    job_sources += [(grouping, kind) for kind in ("totals", "totals", "percentiles")]
     for name, records in datasets.items():
-        for kind in list(model.CHECKS) * job_count:
-            job, predicate = generator.generate_job(random, records, kind)
+        for module, kind in job_sources * job_count:
+            job, predicate = module.generate_job(random, records, kind)
             jobs.append(job | {"name": f"job-{len(jobs)}", "dataset": name})
             predicates.append(predicate)
+    manifest = {"seed": seed, "tables": grouping.write_prefix_table(tmp_path / "owners.csv")}
     first = run_on_cluster(
-        tmp_path / "first", ["--workers", 2, "--memory", "32MiB"], datasets, {"seed": seed, "jobs": jobs}, 1
+        tmp_path / "first", ["--workers", 2, "--memory", "32MiB"], datasets, manifest | {"jobs": jobs}, 1
     )
     second = run_on_cluster(
-        tmp_path / "second", ["--workers", 5, "--threads", 3], datasets, {"seed": seed, "jobs": jobs[::-1]}, 3
+        tmp_path / "second", ["--workers", 5, "--threads", 3], datasets, manifest | {"jobs": jobs[::-1]}, 3
     )
     for job, predicate in zip(jobs, predicates, strict=True):
         name, records = job["name"], datasets[job["dataset"]]
@@ -88,9 +92,9 @@ def test_random_jobs_match_the_definitions_on_two_clusters(tmp_path, seed, shape
         else:
             assert get_outcome(first[name]) == get_outcome(second[name]), job
         selected_records = list(filter(predicate, records))
-        model.check_job(job, generator.SCHEMA, selected_records, first[name], tmp_path / "first/output" / name)
-        if job["kind"] in ("sort", "components"):
-            model.check_job(job, generator.SCHEMA, selected_records, second[name], tmp_path / "second/output" / name)
+        grouping.check_job(job, generator.SCHEMA, selected_records, first[name], tmp_path / "first/output" / name)
+        if job["kind"] in ("sort", "components") or "group_by" in job:
+            grouping.check_job(job, generator.SCHEMA, selected_records, second[name], tmp_path / "second/output" / name)
 
 
 def test_results_do_not_depend_on_undone_batches(tmp_path):
@@ -195,3 +199,11 @@ def test_timed_waits_use_the_monotonic_clock():
     # A test may not set the host's clock. std::condition_variable calls this function only if it ignores that clock.
     for name in ("tercet-server", "tercet-files"):
         assert b"pthread_cond_clockwait" in PROGRAM.with_name(name).read_bytes(), name
+
+
+def test_the_guarantees_name_existing_tests():
+    directory = Path(__file__).parent
+    references = re.findall(r"`(\w+): (\w+)`", (directory.parent / "docs/guarantees.md").read_text())
+    assert references
+    for file_name, test_name in references:
+        assert f"def test_{test_name}(" in (directory / f"test_{file_name}.py").read_text(), test_name

@@ -8,7 +8,7 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from independent import bulk, model
+from independent import bulk, grouping
 from independent.exports import MANIFEST_NAME
 
 SCHEMA = {"a": "u64", "b": "u64", "time": "timestamp", "weight": "u32"}
@@ -22,6 +22,16 @@ JOBS = [
         "heavy_hitters": {"key": ["a"], "weight": "weight", "phi": 0.01},
         "components": {"columns": ["a", "b"]},
     }.items()
+]
+GROUPED_JOBS = [
+    {"name": f"grouped-{index}", "kind": "totals", "dataset": "t", "where": "b < 500"} | fields
+    for index, fields in enumerate(
+        [
+            {"group_by": ["time/1h", "a"], "sum": ["weight"]},
+            {"group_by": ["b"], "distinct": ["a"], "order_by": "distinct_count", "limit": 20},
+            {"kind": "percentiles", "group_by": ["b"], "column": "weight", "percentiles": [50]},
+        ]
+    )
 ]
 
 EXIT_STATUSES = {"succeeded": 0, "failed": 1, "refused": 3, "aborted": 4}
@@ -139,10 +149,10 @@ class History:
         records = self.find_snapshot(call, snapshot)
         if batch.time_range:
             records = [record for record in records if record[2] in batch.time_range]
-        for job, report in zip(JOBS, reports, strict=True):
+        for job, report in zip(batch.jobs, reports, strict=True):
             assert report["snapshot"] == snapshot
             if report["state"] == "succeeded" and job["name"] not in batch.unexported_names:
-                model.check_job(job, SCHEMA, records, report, batch.directory / job["name"])
+                grouping.check_job(job, SCHEMA, records, report, batch.directory / job["name"])
 
     def check_bulk_batch(self, batch):
         # A manifest marks a finished export even if its command then failed.

@@ -19,6 +19,7 @@ MILLISECOND = datetime.timedelta(milliseconds=1)
 ARROW_TYPES = {
     "u8": pa.uint8(), "u16": pa.uint16(), "u32": pa.uint32(), "u64": pa.uint64(), "i32": pa.int32(), "i64": pa.int64(),
     "f64": pa.float64(), "timestamp": pa.timestamp("ms", "UTC"), "ipv4": pa.uint32(), "ip": pa.binary(16),
+    "sum": pa.decimal128(38, 0),
 }  # fmt: skip
 
 
@@ -89,8 +90,8 @@ def parse_value(type_name, value):
         return bytes.fromhex(value)
     if type_name.startswith("string"):
         return value.encode()
-    assert isinstance(value, int), value
-    return value
+    assert isinstance(value, str if type_name == "sum" else int), value
+    return int(value)
 
 
 def mask_address(value, ipv4_bits, ipv6_bits=None):
@@ -239,7 +240,7 @@ def check_refusal(job, report):
     assert sketch_mib > task_mib / 2, report  # A task also holds its buffers and its forest.
 
 
-def check_job(job, schema, selected_records, report, export_directory):
+def check_job(job, schema, selected_records, report, export_directory, check_result=None):
     rounds = report["rounds"]
     assert rounds["budget"] == job.get("rounds", 3)
     assert rounds["used"] <= rounds["budget"] and rounds["full_shuffles"] <= 1
@@ -252,5 +253,6 @@ def check_job(job, schema, selected_records, report, export_directory):
         check_refusal(job, report)
         return
     assert report["state"] in ("succeeded", "failed")
-    is_defined = CHECKS[job["kind"]](job, schema, selected_records, report.get("result"), export_directory)
+    check_result = check_result or CHECKS[job["kind"]]
+    is_defined = check_result(job, schema, selected_records, report.get("result"), export_directory)
     assert is_defined == (report["state"] == "succeeded")

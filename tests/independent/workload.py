@@ -19,7 +19,7 @@ from random import Random
 from independent import bulk, model
 from independent.driver import TIMEOUT_SECONDS, Driver
 from independent.exports import MANIFEST_NAME, ExportRoot
-from independent.history import EXIT_STATUSES, JOBS, SCHEMA, Batch, Call, History, Ingest
+from independent.history import EXIT_STATUSES, GROUPED_JOBS, JOBS, SCHEMA, Batch, Call, History, Ingest
 
 START_TIME_MS = 1_700_000_000_000
 HOUR_MS = 3_600_000
@@ -39,6 +39,7 @@ class Workload:
         self.driver, self.export_root, self.seed, self.random = driver, export_root, seed, Random(seed)
         self.schema_path = driver.write_schema(SCHEMA)
         self.history = History()
+        self.jobs = JOBS + GROUPED_JOBS
         self.is_abandoned = False  # Set when the fault injection has failed, so that no client waits for the cluster.
         self.undone_ids, self.watermark = frozenset(), START_TIME_MS
         self.input_directory = input_directory = driver.create_path()
@@ -110,7 +111,7 @@ class Workload:
         call = self.record_call("run", self.driver.write_json(manifest), *options)
         batch = Batch(jobs, time_range, call, directory, is_distributed, [])
         for job in [] if is_streaming else batch.list_reports():
-            is_stored = job["kind"] == "sort" and job["state"] == "succeeded"
+            is_stored = job["state"] == "succeeded" and "part_count" in job["result"]
             arguments = ["export", job["job_id"], "--output", directory / job["name"], *flags]
             if is_stored and self.record_call(*arguments).status:
                 batch.unexported_names.append(job["name"])
@@ -119,7 +120,7 @@ class Workload:
     def run_batch(self, is_streaming):
         start_time = self.watermark + self.random.randrange(12 * HOUR_MS, 40 * HOUR_MS)
         time_range = self.random.choice([None, range(start_time, start_time + self.random.randrange(1, 24 * HOUR_MS))])
-        self.history.batches.append(self.run_jobs(JOBS, is_streaming, time_range))
+        self.history.batches.append(self.run_jobs(self.jobs, is_streaming, time_range))
 
     def run_bulk_batch(self, is_streaming=None):
         batch = self.run_jobs(bulk.JOBS, self.random.random() < 0.6 if is_streaming is None else is_streaming)
@@ -205,13 +206,15 @@ def main():
     options = parser.parse_args()
     export_root = ExportRoot(options.export_root, options.export_url or options.export_root.as_uri())
     workload = Workload(Driver(options.directory, options.cluster), export_root, options.seed, options.flows)
-    load_and_check(workload)
     if options.upgrade:
+        workload.jobs = JOBS  # Version 0.1.0 has no grouped jobs.
+        load_and_check(workload)
+        workload.jobs = JOBS + GROUPED_JOBS
         consume_marker_file(options.directory / "upgraded")
         # Another version can compute other estimates, so its first bulk batch becomes the reference.
         workload.history.batches, workload.history.bulk_batches = [], []
         workload.run_bulk_batch(is_streaming=True)
-        load_and_check(workload)
+    load_and_check(workload)
 
 
 if __name__ == "__main__":
