@@ -6,6 +6,7 @@ import shutil
 from support.cluster import get_comparable_results
 
 from bench.oracle import MismatchError, Oracle
+from faults.totals import check_totals
 from faults.workload import JOBS, SCHEMA_NAMES, SCHEMAS
 
 DURABILITY = "every acknowledged record stays readable"
@@ -113,8 +114,12 @@ def check_results(history, reference_cluster):
                 yield SNAPSHOT, f"{description} has snapshot {report['snapshot']}, expected {snapshot}"
             if report["state"] != "succeeded":
                 continue
+            export_directory = run.request["output_directory"] / job["name"]
             try:
-                oracle.check_result(job, report["result"], run.request["output_directory"] / job["name"])
+                if job["kind"] == "totals":
+                    check_totals(job, paths[job["dataset"]], report["result"], export_directory)
+                else:
+                    oracle.check_result(job, report["result"], export_directory)
             except MismatchError as error:
                 yield get_result_promise(job), f"{description}: {error}"
             if results[job["name"]] != expected[job["name"]]:

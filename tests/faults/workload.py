@@ -8,6 +8,7 @@ import time
 from support.data import generate_flows, generate_links
 
 from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA
+from faults import totals
 
 SCHEMAS = {"flows": FLOW_SCHEMA, "links": EDGE_SCHEMA, "small_links": EDGE_SCHEMA}
 SCHEMA_NAMES = {"flows": "flow", "links": "edge", "small_links": "edge"}
@@ -30,6 +31,7 @@ JOBS = [
                 {"kind": "components", "dataset": "small_links" if plan == "sketches" else "links", "plan": plan}
                 for plan in COMPONENTS_PLANS
             ),
+            *totals.JOBS,
         ]
     )
 ]
@@ -117,7 +119,7 @@ class Workload:
         options = ["--output", request["output_directory"]] if request["is_streaming"] else []
         operation = self.run_command("run", request, ["run", manifest_path, *options])
         for job in [] if request["is_streaming"] else (operation.reply or {}).get("jobs", []):
-            if job["kind"] == "sort" and job["state"] == "succeeded":
+            if job["state"] == "succeeded" and "part_count" in job["result"]:
                 arguments = ["export", job["job_id"], "--output", request["output_directory"] / job["name"]]
                 self.repeat_command("export", {"job_id": job["job_id"]}, arguments, generator)
         return operation

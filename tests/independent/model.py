@@ -243,7 +243,8 @@ def check_refusal(job, report):
 def check_job(job, schema, selected_records, report, export_directory, check_result=None):
     rounds = report["rounds"]
     assert rounds["budget"] == job.get("rounds", 3)
-    assert rounds["used"] <= rounds["budget"] and rounds["full_shuffles"] <= 1
+    max_shuffle_count = 2 if "distinct" in job or "limit" in job else 1  # Totals can need a second partitioning.
+    assert rounds["used"] <= rounds["budget"] and rounds["full_shuffles"] <= max_shuffle_count
     if report["state"] == "succeeded":
         assert report["error"] is None
     else:
@@ -252,7 +253,7 @@ def check_job(job, schema, selected_records, report, export_directory, check_res
     if report["state"] == "refused":
         check_refusal(job, report)
         return
-    assert report["state"] in ("succeeded", "failed")
+    assert report["state"] in ("succeeded", "failed"), (job, report["error"])
     check_result = check_result or CHECKS[job["kind"]]
     is_defined = check_result(job, schema, selected_records, report.get("result"), export_directory)
-    assert is_defined == (report["state"] == "succeeded")
+    assert is_defined == (report["state"] == "succeeded"), (job, report["error"])
