@@ -11,6 +11,9 @@ constexpr Duration kProgressTimeout = 60s;
 constexpr size_t kRunningStepsPerWorker = 4;
 constexpr Duration kPollInterval = 10ms;
 constexpr size_t kStepsPerPollInterval = 500;
+// Thousands of assemblies that start at once end at once, and their messages would delay commits.
+constexpr size_t kStartsPerPollInterval = 4;
+constexpr size_t kMinStartsPerPoll = 16;
 // How long an assembly waits for its slower replicas, which would otherwise have to copy the group.
 constexpr Duration kSlowReplicaTimeout = 5s;
 // A new segment that lacks its second copy for this long is written again elsewhere.
@@ -216,15 +219,16 @@ bool GroupRewriter::advance_steps() {
   upload_->check_open();
   services_.placement.refresh_workers();
   auto running_count = static_cast<size_t>(std::ranges::count(steps_, StepState::kRunning, &Step::state));
+  const size_t interval_count = 1 + steps_.size() / kStepsPerPollInterval;
+  const size_t max_running_count =
+      std::min(kRunningStepsPerWorker * services_.replicas.get_worker_count(),
+               running_count + std::max(kMinStartsPerPoll, kStartsPerPollInterval * interval_count));
   bool is_complete = true;
   for (Step& step : steps_) {
     if (step.state == StepState::kRunning) collect_attempts(step);
     if (step.state == StepState::kFinished && check_output(step)) continue;
     is_complete = false;
-    if (step.state != StepState::kWaiting ||
-        running_count >= kRunningStepsPerWorker * services_.replicas.get_worker_count()) {
-      continue;
-    }
+    if (step.state != StepState::kWaiting || running_count >= max_running_count) continue;
     std::visit([&](const auto& task) { start_attempts(step, task); }, step.task);
     if (step.attempts.empty()) continue;
     step.state = StepState::kRunning;
@@ -237,8 +241,7 @@ bool GroupRewriter::advance_steps() {
     throw_error(ErrorCode::kIo, "cannot rewrite the dataset's segments, so it is unchanged: {}", last_error_);
   }
   const ScopedUnlock unlock(lock_);
-  const bool is_stopped =
-      !sleep_unless_stopped(kPollInterval * (1 + steps_.size() / kStepsPerPollInterval), stop_token_);
+  const bool is_stopped = !sleep_unless_stopped(kPollInterval * interval_count, stop_token_);
   if (is_stopped) throw Error(ErrorCode::kCancelled, "the rewrite was cancelled");
   return false;
 }
