@@ -33,6 +33,10 @@ parts are both divided by 64. The filtered sorts that share a scan would shorten
 On 16 real machines, commit b4d400a ran the cold benchmark in 89.9 s against the release's 394.8 s, and wrote 228 bytes per
 record, exports included. That is one run, and it includes the shared scans and the parts in memory.
 
+Requests grow with the square of the cluster. A sort now has more than one part per thread only if each request then carries 8,192
+rows, or if memory requires it; 2.5e9 records on 250 workers get 1,000 parts. That change was not timed. Before it, 250 real machines
+kept only 46% of the rate per machine of 16, with twice the system time.
+
 ## Serving a cold file
 
 The roofline is the same file read with 32 MiB direct reads. Random direct reads of 320 KiB on 16 threads, without any serving,
