@@ -296,3 +296,23 @@ def test_invalid_job_fails_alone(cluster):
 def test_invalid_table_is_a_usage_error(cluster, content, expected_error):
     result = cluster.run_command("run", write_manifest(cluster, JOBS[:1], content), expected_status=2)
     assert re.search(f"customers.csv: .*{expected_error}", result.stderr)
+
+
+def test_large_table_fits_workers_of_one_gibibyte(start_cluster):
+    cluster = start_cluster(worker_count=3, memory="1GiB")
+    random = np.random.default_rng(5)
+    ipv4_networks = random.permutation(1 << 24)[:1_200_000].tolist()
+    ipv6_networks = np.unique(random.integers(1 << 45, 1 << 46, 300_000)).tolist()
+    prefixes = [f"{network >> 16}.{network >> 8 & 255}.{network & 255}.0/24" for network in ipv4_networks]
+    prefixes += [network.to_bytes(6).hex(":", 2) + "::/48" for network in ipv6_networks]
+    content = "prefix,label\n" + "".join(f"{prefix},customer-{index}\n" for index, prefix in enumerate(prefixes))
+    indexes = range(0, len(prefixes), 997)
+    addresses = [ipaddress.ip_network(prefixes[index])[-(index % 2)] for index in indexes]
+    values = [(bytes(10) + b"\xff\xff" + address.packed)[-16:] for address in addresses] + [b"\xff" * 16]
+    schema = {"dst_addr": "ip"}
+    cluster.ingest_table("flows", build_table(schema, {"dst_addr": values}), schema)
+    manifest_path = write_manifest(cluster, [make_job("usage", group_by=[CUSTOMER])], content.encode())
+    cluster.run_command("run", manifest_path, "--output", cluster.directory)
+    labels = pq.read_table(cluster.directory / "usage")["customer_dst_addr"].to_pylist()
+    assert labels == sorted(["", *(f"customer-{index}" for index in indexes)])
+    cluster.check_peak_memory(1 << 30)

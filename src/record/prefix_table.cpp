@@ -1,6 +1,6 @@
 #include "record/prefix_table.h"
 
-#include <numeric>
+#include <climits>
 #include <unordered_map>
 
 #include "record/address.h"
@@ -12,7 +12,6 @@ namespace {
 
 constexpr unsigned kIpv4BitCount = 32;
 constexpr unsigned kIpv6BitCount = 128;
-constexpr size_t kMaxBucketCount = size_t{1} << 22;
 
 struct Prefix {
   Uint128 first = 0;  // 32 bits for IPv4.
@@ -101,7 +100,6 @@ EncodedPrefixes encode_prefixes(std::span<const Prefix> prefixes) {
 }
 
 size_t get_max_interval_count(size_t prefix_count) { return 2 * prefix_count + 1; }
-size_t get_bucket_count(size_t prefix_count) { return std::min(std::bit_ceil(8 * prefix_count + 2), kMaxBucketCount); }
 
 }  // namespace
 
@@ -143,9 +141,7 @@ PrefixTable parse_prefix_table(std::string_view text) {
 
 template <class Address>
 LabelIntervals<Address>::LabelIntervals(MemoryBudget& budget, ByteSpan& input, size_t prefix_count)
-    : starts_(budget, get_max_interval_count(prefix_count)),
-      labels_(budget, starts_.size()),
-      buckets_(budget, get_bucket_count(prefix_count) + 1) {
+    : starts_(budget, get_max_interval_count(prefix_count)), labels_(budget, starts_.size()) {
   constexpr Address kMaxAddress = ~Address{0};
   struct OpenPrefix {
     Address last = kMaxAddress;
@@ -169,13 +165,15 @@ LabelIntervals<Address>::LabelIntervals(MemoryBudget& budget, ByteSpan& input, s
     stack.push_back({static_cast<Address>(first | (shift_left(1, host_bit_count) - 1)), label});
   }
   close_prefixes_below(kMaxAddress);
-  index_intervals();
+  tree_ = {budget, count_, [&](size_t index) {
+             return static_cast<Key>(starts_[index] >> CHAR_BIT * (sizeof(Address) - sizeof(Key)));
+           }};
 }
 
 template <class Address>
 size_t LabelIntervals<Address>::get_memory_bytes(size_t prefix_count) {
   return get_max_interval_count(prefix_count) * (sizeof(Address) + sizeof(uint32_t)) +
-         (get_bucket_count(prefix_count) + 1) * sizeof(uint32_t);
+         SearchTree<Key>::get_memory_bytes(get_max_interval_count(prefix_count));
 }
 
 template <class Address>
@@ -187,27 +185,22 @@ void LabelIntervals<Address>::start_interval(Address start, uint32_t label) {
 }
 
 template <class Address>
-void LabelIntervals<Address>::index_intervals() {
-  if (count_ == 1) return;
-  first_address_ = starts_[1] - 1;
-  last_address_ = starts_[count_ - 1];
-  while ((last_address_ - first_address_) >> bucket_shift_ >= buckets_.size() - 1) ++bucket_shift_;
-  for (size_t index = 1; index < count_; ++index) ++buckets_[((starts_[index] - first_address_) >> bucket_shift_) + 1];
-  std::partial_sum(buckets_.begin(), buckets_.end(), buckets_.begin());
-}
-
-template <class Address>
-uint32_t LabelIntervals<Address>::find_label(Address address) const {
-  address = std::clamp(address, first_address_, last_address_);
-  const auto bucket = static_cast<size_t>((address - first_address_) >> bucket_shift_);
-  size_t index = buckets_[bucket];
-  // The first step is unconditional, since a branch on an empty bucket is unpredictable.
-  size_t length = buckets_[bucket + 1] - index + 1;
-  do {
-    index += (starts_[index + length / 2] <= address) * (length / 2);
-    length -= length / 2;
-  } while (length > 1);
-  return labels_[index];
+void LabelIntervals<Address>::find_labels(const Word* high_words, const Word* low_words, std::span<const uint16_t> rows,
+                                          Word* labels) const {
+  constexpr bool kIsIpv6 = std::same_as<Address, Uint128>;
+  std::array<Key, kMaxBlockRowCount> keys;
+  std::array<uint32_t, kMaxBlockRowCount> intervals;
+  for (size_t index = 0; index < rows.size(); ++index) keys[index] = (kIsIpv6 ? high_words : low_words)[rows[index]];
+  tree_.find_indexes({keys.data(), rows.size()}, intervals.data());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const Address* start = &starts_[intervals[index]];
+    if constexpr (kIsIpv6) {
+      // Only a prefix longer than /64 can start an interval above an address with the same key.
+      const Address address = Uint128{keys[index]} << 64 | low_words[rows[index]];
+      if (*start > address) start = std::upper_bound(starts_.begin(), start, address) - 1;
+    }
+    labels[rows[index]] = labels_[start - starts_.begin()];
+  }
 }
 
 template class LabelIntervals<uint32_t>;
@@ -221,22 +214,16 @@ size_t PrefixIndex::get_memory_bytes(const EncodedPrefixes& prefixes) {
          LabelIntervals<Uint128>::get_memory_bytes(prefixes.ipv6_count);
 }
 
-[[gnu::flatten]] void PrefixIndex::find_labels(const Word* high_words, const Word* low_words,
-                                               std::span<Word> labels) const {
-  if (high_words == nullptr) {
-    for (size_t row = 0; row < labels.size(); ++row) labels[row] = ipv4_.find_label(low_words[row]);
-    return;
-  }
-  // Separating the families first avoids an unpredictable branch per row.
+void PrefixIndex::find_labels(const Word* high_words, const Word* low_words, std::span<Word> labels) const {
+  std::array<uint16_t, kMaxBlockRowCount> ipv4_rows;
   std::array<uint16_t, kMaxBlockRowCount> ipv6_rows;
-  size_t ipv6_count = 0;
+  size_t ipv4_count = 0;
   for (size_t row = 0; row < labels.size(); ++row) {
-    labels[row] = ipv4_.find_label(low_words[row]);
-    ipv6_rows[ipv6_count] = row;
-    ipv6_count += !is_ipv4_mapped(Uint128{high_words[row]} << 64 | low_words[row]);
+    ipv4_rows[ipv4_count] = ipv6_rows[row - ipv4_count] = row;
+    ipv4_count += high_words == nullptr || is_ipv4_mapped(Uint128{high_words[row]} << 64 | low_words[row]);
   }
-  for (const uint16_t row : std::span(ipv6_rows).first(ipv6_count))
-    labels[row] = ipv6_.find_label(Uint128{high_words[row]} << 64 | low_words[row]);
+  ipv4_.find_labels(high_words, low_words, {ipv4_rows.data(), ipv4_count}, labels.data());
+  ipv6_.find_labels(high_words, low_words, {ipv6_rows.data(), labels.size() - ipv4_count}, labels.data());
 }
 
 }  // namespace tercet

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "record/block.h"
+#include "record/search_tree.h"
 
 namespace tercet {
 
@@ -39,21 +40,19 @@ class LabelIntervals {
   // Interval i has the addresses from start i up to the next start. The first start is 0.
   std::span<const Address> get_starts() const { return {starts_.data(), count_}; }
   std::span<const uint32_t> get_labels() const { return {labels_.data(), count_}; }
-  uint32_t find_label(Address address) const;
+  // Writes the label index of each of `rows`. `high_words` is not read for IPv4.
+  void find_labels(const Word* high_words, const Word* low_words, std::span<const uint16_t> rows, Word* labels) const;
 
  private:
+  // The leading bits of an address.
+  using Key = std::conditional_t<std::same_as<Address, Uint128>, uint64_t, Address>;
+
   void start_interval(Address start, uint32_t label);
-  void index_intervals();
 
   Array<Address> starts_;
   Array<uint32_t> labels_;
   size_t count_ = 1;
-  // Bucket b starts at address `first_address_ + (b << bucket_shift_)`, and the address before it is in interval
-  // `buckets_[b]`.
-  Array<uint32_t> buckets_;
-  Address first_address_ = 0;
-  Address last_address_ = 0;
-  unsigned bucket_shift_ = 0;
+  SearchTree<Key> tree_;
 };
 
 // Thread-safe.

@@ -146,7 +146,10 @@ class GroupingPlanner {
       row_count = std::min(group_count, range_key_count * spec_.limit->row_count * task_count);
     }
     GroupRound& round = add_round("groups", row_count, job.has_parts ? range_key_count : 1);
-    if (!job.has_parts) return;
+    if (!job.has_parts) {
+      round.is_full_shuffle &= plan_.rounds.size() == 1;  // A limit bounds the rows of an earlier round.
+      return;
+    }
     round.parameters.part_layout = build_group_layout(job);
     round.task_count =
         std::min<size_t>(round.task_count, 1 + get_max_splitter_bytes() / sizeof(Word) / get_splitter_word_count());

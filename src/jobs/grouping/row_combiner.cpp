@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kSlotsPerRow = 3;
 constexpr uint32_t kRowIndexMask = RowCombiner::kMaxRowCapacity;
-constexpr size_t kPrefetchRowCount = 12;
+constexpr size_t kPrefetchRowCount = 24;
 
 template <class GetWord>
 uint64_t hash_key(size_t word_count, GetWord get_word) {
@@ -25,6 +25,11 @@ uint64_t hash_key(size_t word_count, GetWord get_word) {
 }
 
 size_t scale_hash(uint64_t hash, size_t count) { return static_cast<size_t>(Uint128{hash} * count >> 64); }
+
+[[gnu::always_inline]] inline void prefetch_row(const Word* row, size_t word_count) {
+  __builtin_prefetch(row);
+  __builtin_prefetch(row + word_count - 1);
+}
 
 }  // namespace
 
@@ -59,6 +64,10 @@ void RowCombiner::find_batch_values(std::span<const Word* const, kKeyWordCount> 
   for (size_t index = 0; index < rows.size(); ++index) {
     hashes[index] = hash_key(key_words.size(), [&](size_t word) { return key_words[word][rows[index]]; });
     __builtin_prefetch(&slots[scale_hash(hashes[index], slots.size())]);
+  }
+  for (const uint64_t hash : std::span(hashes).first(rows.size())) {
+    const size_t row_number = slots[scale_hash(hash, slots.size())] & kRowIndexMask;
+    prefetch_row(table_rows + (row_number - (row_number != 0)) * word_count, word_count);
   }
   for (size_t index = 0; index < rows.size(); ++index) {
     const size_t source_row = rows[index];
@@ -126,7 +135,7 @@ void RowCombiner::write_partition(uint32_t partition, std::span<const uint32_t> 
   while (!row_indexes.empty()) {
     const size_t count = std::min(row_indexes.size(), block_.get_capacity());
     for (size_t index = 0; index < count; ++index) {
-      __builtin_prefetch(&rows_[row_indexes[std::min(index + kPrefetchRowCount, count - 1)] * word_count]);
+      prefetch_row(&rows_[row_indexes[std::min(index + kPrefetchRowCount, count - 1)] * word_count], word_count);
       const Word* row = &rows_[row_indexes[index] * word_count];
       for (size_t word = 0; word < word_count; ++word) columns[word * stride + index] = row[word];
     }
