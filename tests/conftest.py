@@ -4,7 +4,6 @@ from pathlib import Path
 
 import pytest
 from support.cluster import Cluster
-from support.data import REPOSITORY_DIRECTORY
 
 
 @contextlib.contextmanager
@@ -44,7 +43,7 @@ def cluster(start_module_cluster):
 @pytest.fixture(scope="session")
 def samples_directory():
     """Third-party sample files, which are not in the repository."""
-    directory = Path(os.environ.get("TERCET_SAMPLES_DIRECTORY", REPOSITORY_DIRECTORY.parent / "shared/samples"))
-    if not directory.is_dir():
-        pytest.skip(f"{directory} does not exist; set TERCET_SAMPLES_DIRECTORY")
-    return directory
+    directory = os.environ.get("TERCET_SAMPLES_DIRECTORY")
+    if not directory:
+        pytest.skip("TERCET_SAMPLES_DIRECTORY is not set")
+    return Path(directory).resolve()

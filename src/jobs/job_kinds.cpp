@@ -156,7 +156,7 @@ std::vector<JobKind> list_graph_kinds() {
            .fields = {{"columns", kTextList, "The two device columns; by default src_device and dst_device"},
                       {"membership", kBoolean, "Also produce each device's component, for export"},
                       {"plan", kText, "Force a plan"},
-                      {"delta", kNumber, "Probability of a wrong result"}},
+                      {"delta", kNumber, "Probability that sketches cannot certify the answer"}},
            .family = &family,
            .has_parts = [](const Json& fields) { return fields.value("membership", Json()) == true; },
            .summarize_result = summarize_result}};

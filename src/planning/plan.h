@@ -106,13 +106,13 @@ class PlanContext {
   // Lets the workers delete the chunks of `stage` once the rounds started so far no longer need them.
   virtual void release_stage(StageId stage) = 0;
   // Returns when the rounds that read the released `stage` have delivered their parts, so that its chunks are deleted.
-  virtual void wait_for_release(StageId /*stage*/) {}
+  virtual void wait_for_release(StageId stage) = 0;
 
   // The remaining methods have no effect on a job that has ended.
   // Fails the job if `net_record_count`, the sum of the signs that its filters selected, is below min_record_count.
-  virtual void record_selected_count(JobIndex /*job*/, int64_t /*net_record_count*/) {}
+  virtual void record_selected_count(JobIndex job, int64_t net_record_count) = 0;
   // Adds a member to the job's report, beside its result.
-  virtual void add_report_field(JobIndex /*job*/, const std::string& /*name*/, const Json& /*value*/) {}
+  virtual void add_report_field(JobIndex job, const std::string& name, const Json& value) = 0;
   // `result` is the job's public result.
   virtual void finish_job(JobIndex job, Json result) = 0;
   // The job succeeds when every one of its parts is exported or stored; this call does not wait for that.
@@ -150,8 +150,6 @@ struct JobEstimate {
   double serial_seconds = 0;  // In one task, which can run beside other jobs' tasks.
   // A sample round that precedes all other work: the CPU time of its one task, besides a request to every worker.
   double sample_seconds = 0;
-  // The tasks among which `cpu_seconds` and the requests are divided, or 0 if the division is even.
-  double task_count = 0;
   uint32_t window_count = 0;        // The key windows of a sort.
   double disk_operation_count = 0;  // Reads and writes of temporary files.
   double scan_count = 0;            // The consecutive scans that the job takes part in, shared or not.

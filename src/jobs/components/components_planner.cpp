@@ -324,9 +324,9 @@ class JobPlanner {
          "One worker decodes the sum of per-device sketches, usually from the first few columns."});
     std::string text =
         std::format("{} at most {:.3g} devices and {:.3g} links; a worker's memory holds {:.3g} devices. {}{}",
-                    has_estimates_ ? "The dataset has an estimated" : "Without estimates, the plan assumes",
-                    profile_.device_count, profile_.link_count, capacity_,
-                    plan.is_forced ? "The job forces the plan. " : "", kDescriptions[static_cast<size_t>(plan.method)]);
+                    has_estimates_ ? "The dataset has an estimated" : "The plan assumes", profile_.device_count,
+                    profile_.link_count, capacity_, plan.is_forced ? "The job forces the plan. " : "",
+                    kDescriptions[static_cast<size_t>(plan.method)]);
     if (plan.method == kSketches) {
       text += plan.fallback_method ? " If they do not certify the answer, an exact plan runs."
                                    : " If they do not certify the answer, the job fails.";

@@ -9,7 +9,7 @@
 namespace tercet::statistics {
 
 // A net table of this many keys stays in cache, and is no larger than a sketch.
-inline constexpr double kMaxFewKeyCount = 4096;
+inline constexpr double kMaxCachedKeyCount = 4096;
 
 struct Failure {
   std::string message;

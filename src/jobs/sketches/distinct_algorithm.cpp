@@ -13,7 +13,7 @@ class DistinctAlgorithm final : public Algorithm {
   using Algorithm::Algorithm;
 
   JobEstimate estimate_job() const override {
-    if (has_few_keys_) return describe_few_keys_plan();
+    if (do_keys_fit_cache_) return describe_few_keys_plan();
     if (round_count_ == 1) {
       return {.plan_name = "exact",
               .explanation = has_small_input() ? "The dataset is small, so every key is netted."
@@ -76,7 +76,7 @@ class DistinctAlgorithm final : public Algorithm {
     Step step =
         build_netting_step("net", get_query(), get_resources(), netting, {rate * selected_count_, rate * key_count},
                            {.kind = ReductionKind::kCountKeys}, round_ == kMaxRoundCount ? 1 : 0);
-    step.is_full_shuffle = max_hash == UINT64_MAX && !has_small_input() && !has_few_keys_ &&
+    step.is_full_shuffle = max_hash == UINT64_MAX && !has_small_input() && !do_keys_fit_cache_ &&
                            (round_count_ == 1 || key_count > std::max(4.0 * max_sample_size_, selected_count_ / 16));
     return step;
   }
@@ -84,10 +84,11 @@ class DistinctAlgorithm final : public Algorithm {
   // Each of the two samples may miss with probability delta / 2.
   const double sample_delta_ = get_query().delta / 2;
   // If so, the pilot would lead to the exact count, so skipping it changes no result.
-  const bool has_few_keys_ = get_query().max_key_count <=
-                             std::min(kMaxFewKeyCount, get_max_unsampled_key_count(get_query().epsilon, sample_delta_));
+  const bool do_keys_fit_cache_ =
+      get_query().max_key_count <=
+      std::min(kMaxCachedKeyCount, get_max_unsampled_key_count(get_query().epsilon, sample_delta_));
   const uint32_t round_count_ =
-      has_small_input() || has_few_keys_ ? 1 : std::min(get_query().job.round_budget, kMaxRoundCount);
+      has_small_input() || do_keys_fit_cache_ ? 1 : std::min(get_query().job.round_budget, kMaxRoundCount);
   const double max_sample_size_ = std::ceil(compute_required_key_count(0, get_query().epsilon, sample_delta_));
   uint32_t round_ = 0;
   uint64_t max_hash_ = UINT64_MAX;

@@ -12,10 +12,10 @@ namespace {
 
 // The heavy buckets also hold their share of all other keys, which are netted too.
 constexpr uint32_t kBucketsPerHeavyBucket = 8;
-// On a huge dataset that share must be smaller, so the row is wider.
-constexpr uint64_t kMinHugeRecordCount = uint64_t{1} << 34;
-constexpr uint32_t kHugeBucketsPerHeavyBucket = 128;
-constexpr uint32_t kHugeWidthFactor = 4;
+// From this record count on, that share must be smaller, so the row is wider.
+constexpr uint64_t kMinWideRowRecordCount = uint64_t{1} << 34;
+constexpr uint32_t kWideRowBucketsPerHeavyBucket = 128;
+constexpr uint32_t kWideRowFactor = 4;
 constexpr uint64_t kMaxMedianScanCount = 256;
 // A netted key takes about as much traffic as this many counters of Fast-AMS.
 constexpr double kCountersPerNettedKey = 8;
@@ -49,7 +49,7 @@ class F2Algorithm final : public Algorithm {
               .explanation = "The dataset is smaller than the sketch, so every key is netted.",
               .planned_rounds = 1};
     }
-    if (has_few_keys()) return describe_few_keys_plan();
+    if (do_keys_fit_cache()) return describe_few_keys_plan();
     const double sketch_bytes =
         1.0 * CounterTable::get_counter_bytes(get_query().weight_bit_count) * shape_.get_counter_count();
     const double excess = sketch_bytes / kMaxMedianScanCount / get_resources().get_max_table_bytes(get_query());
@@ -77,7 +77,7 @@ class F2Algorithm final : public Algorithm {
   }
 
   Step build_first_step() override {
-    if (has_few_keys()) return build_exact_step();
+    if (do_keys_fit_cache()) return build_exact_step();
     if (!can_split()) return build_final_step();
     state_ = State::kSummarizing;
     Step step =
@@ -112,13 +112,13 @@ class F2Algorithm final : public Algorithm {
   // The split may fail in round 2, so it needs a third.
   bool can_split() const { return get_query().job.round_budget >= 3 && !has_small_input(); }
   // If so, round 1 would find at most get_max_heavy_count() used buckets, so skipping it changes no result.
-  bool has_few_keys() const { return can_split() && get_query().max_key_count <= get_max_heavy_count(); }
-  bool has_huge_input() const { return get_resources().record_count >= kMinHugeRecordCount; }
+  bool do_keys_fit_cache() const { return can_split() && get_query().max_key_count <= get_max_heavy_count(); }
+  bool needs_wide_row() const { return get_resources().record_count >= kMinWideRowRecordCount; }
   bool should_net_all_keys(uint64_t record_count) const {
     return record_count <= std::max(kMaxSmallRecordCount, 2 * shape_.get_counter_count());
   }
   uint32_t get_max_heavy_count() const {
-    return bucket_count_ / (has_huge_input() ? kHugeBucketsPerHeavyBucket : kBucketsPerHeavyBucket);
+    return bucket_count_ / (needs_wide_row() ? kWideRowBucketsPerHeavyBucket : kBucketsPerHeavyBucket);
   }
 
   double estimate_key_count() const {
@@ -202,7 +202,7 @@ class F2Algorithm final : public Algorithm {
   const SketchShape shape_ = choose_median_shape(get_query().epsilon, estimator_delta_);
   const AgreementShape agreement_shape_ = choose_agreement_shape(get_query().epsilon, estimator_delta_);
   const uint32_t bucket_count_ =
-      choose_split_bucket_count(get_query().epsilon / (has_huge_input() ? kHugeWidthFactor : 1));
+      choose_split_bucket_count(get_query().epsilon / (needs_wide_row() ? kWideRowFactor : 1));
   State state_ = State::kSummarizing;
   uint64_t selected_count_ = get_resources().record_count;
   double key_count_ = INFINITY;  // Estimated by round 1.

@@ -25,7 +25,7 @@ class HeavyHittersAlgorithm final : public Algorithm {
   using Algorithm::Algorithm;
 
   JobEstimate estimate_job() const override {
-    if (has_few_keys()) return describe_few_keys_plan();
+    if (do_keys_fit_cache()) return describe_few_keys_plan();
     if (!has_sketch()) {
       return {.plan_name = "exact",
               .explanation = has_small_input() ? "The dataset is small, so every key is netted."
@@ -70,8 +70,8 @@ class HeavyHittersAlgorithm final : public Algorithm {
   }
 
  private:
-  bool has_few_keys() const { return get_query().max_key_count <= kMaxFewKeyCount; }
-  bool has_sketch() const { return !has_small_input() && !has_few_keys() && get_query().job.round_budget >= 2; }
+  bool do_keys_fit_cache() const { return get_query().max_key_count <= kMaxCachedKeyCount; }
+  bool has_sketch() const { return !has_small_input() && !do_keys_fit_cache() && get_query().job.round_budget >= 2; }
   bool has_retractions() const { return get_resources().retraction_count > 0; }
   bool can_resample() const { return has_retractions() && get_query().job.round_budget >= 3 && !is_resampled_; }
   NetLayout get_net_layout() const { return {true, static_cast<uint32_t>(key_layout_.get_packed_word_count())}; }
@@ -143,14 +143,14 @@ class HeavyHittersAlgorithm final : public Algorithm {
 
   Step build_list_step(std::vector<BucketFilter> filters, uint64_t selected_count, uint64_t max_item_count) {
     is_listing_ = true;
-    if (has_few_keys()) max_item_count = std::min<uint64_t>(max_item_count, std::ceil(get_query().max_key_count));
+    if (do_keys_fit_cache()) max_item_count = std::min<uint64_t>(max_item_count, std::ceil(get_query().max_key_count));
     NettingLoad load{static_cast<double>(selected_count), std::min<double>(selected_count, get_query().max_key_count)};
     for (const BucketFilter& filter : filters) {
       load.hot_key_count = static_cast<double>(filter.buckets.size());
       load.record_count *= load.hot_key_count / filter.bucket_count;
       load.key_count *= load.hot_key_count / filter.bucket_count;
     }
-    const bool is_full_shuffle = filters.empty() && !has_small_input() && !has_few_keys();
+    const bool is_full_shuffle = filters.empty() && !has_small_input() && !do_keys_fit_cache();
     Step step = build_netting_step(
         "net", get_query(), get_resources(), {.layout = get_net_layout(), .bucket_filters = std::move(filters)}, load,
         {.kind = ReductionKind::kListHeavyKeys, .phi = get_query().phi, .total_weight = total_weight_});

@@ -158,6 +158,7 @@ class SimulatedCluster final : public PlanContext {
 
   std::optional<std::vector<Bytes>> wait_for_round(StageId round) override { return round_reports_.at(round); }
   void release_stage(StageId scan) override { scans_.at(scan) = {}; }
+  void wait_for_release(StageId) override {}
   void record_selected_count(JobIndex job, int64_t count) override { jobs_[job].selected_count = count; }
   void add_report_field(JobIndex job, const std::string& name, const Json& value) override {
     jobs_[job].report_fields[name] = value;
