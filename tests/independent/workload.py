@@ -169,8 +169,9 @@ class Workload:
         self.run_batch(is_streaming=True)
         self.run_bulk_batch(is_streaming=True)
         ingests = (ingest.call for name, ingest in self.history.ingests.items() if name not in self.undone_ids)
+        defaults = {"restored": False}  # Version 0.1.0 omits this field.
         for call in itertools.islice(ingests, 0, None, 10):
-            assert self.record_call(*call.arguments).reply == call.reply | {"duplicate": True}
+            assert defaults | self.record_call(*call.arguments).reply == call.reply | {"duplicate": True} | defaults
         assert not [call for call in self.history.calls if call.status and call.start_time > start_time]
         machines = {process["machine"] for process in self.driver.get_status()["processes"]}
         batches = [batch for batch in self.history.batches + self.history.bulk_batches if batch.is_distributed]
