@@ -166,7 +166,7 @@ std::string format_plan(const Json& plan) {
   return std::format("{}{}Estimate for {} workers of {} and {} threads: {} sent in {} (CPU {}, network {}, disk {})\n",
                      format_table(rows), format_errors(plan["jobs"]), format_result_value(cluster["worker_count"]),
                      format_byte_size(cluster["memory_bytes"]), format_result_value(cluster["thread_count"]),
-                     format_byte_size(plan["network_bytes"]), format_seconds(plan["estimated_seconds"]),
+                     format_byte_size(plan["io"]["network_bytes"]), format_seconds(plan["estimated_seconds"]),
                      format_seconds(seconds["cpu"]), format_seconds(seconds["network"]),
                      format_seconds(seconds["disk"]));
 }

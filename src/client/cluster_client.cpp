@@ -12,6 +12,8 @@ namespace tercet {
 namespace {
 
 constexpr Duration kLeaderTimeout = 60s;
+// The leader parses and stores a manifest's prefix tables before it answers.
+constexpr Duration kTimeoutPerMiB = 500ms;
 // After a timeout, a coordinator is skipped for this long, so that a paused leader does not hide its successor.
 constexpr Duration kSkipDuration = 2s;
 // How long a call waits for a leader before it asks whether the only etcd member needs `cluster recover`.
@@ -117,6 +119,7 @@ Json ClusterClient::call_api(std::string_view method, const std::string& target,
                 state_->layout.directory.string());
   }
   const std::string body_text = body.is_null() ? "" : format_json(body);
+  response_timeout += kTimeoutPerMiB * static_cast<int64_t>(body_text.size() / kMiB);
   const auto deadline = Clock::now() + kLeaderTimeout;
   const size_t coordinator_count = state_->addresses.size();
   // One of several members can be blocked for a moment, until the others start.

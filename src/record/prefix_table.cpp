@@ -1,7 +1,6 @@
 #include "record/prefix_table.h"
 
 #include <climits>
-#include <unordered_map>
 
 #include "record/address.h"
 #include "record/literal.h"
@@ -22,6 +21,11 @@ struct Prefix {
 
   // Orders a prefix before those that it contains.
   auto get_sort_key() const { return std::tuple(is_ipv6, first, -host_bit_count); }
+};
+
+struct LabelUse {
+  std::string label;
+  size_t prefix_index = 0;
 };
 
 Uint128 shift_right(Uint128 value, unsigned bit_count) { return bit_count < kIpv6BitCount ? value >> bit_count : 0; }
@@ -111,29 +115,27 @@ PrefixTable parse_prefix_table(std::string_view text) {
   check_input(fields == std::vector<std::string>{"prefix", "label"}, "the first row must be prefix,label");
 
   std::vector<Prefix> prefixes;
-  std::unordered_map<std::string, uint32_t> label_ids = {{"", 0}};
+  std::vector<LabelUse> label_uses;
   std::vector<Word> label_words(kLabelType.get_word_count());
   for (uint32_t row_number = 2; !text.empty(); ++row_number) {
     try {
       read_csv_row(text, fields);
       if (fields.size() == 1 && fields[0].empty()) continue;
       check_input(fields.size() == 2, "expected 2 fields, found {}", fields.size());
-      Prefix& prefix = prefixes.emplace_back(parse_prefix(fields[0]));
-      const auto [entry, is_new] = label_ids.try_emplace(fields[1], label_ids.size());
-      if (is_new) parse_value(kLabelType, fields[1], label_words);
-      prefix.label = entry->second;
-      prefix.row_number = row_number;
+      parse_value(kLabelType, fields[1], label_words);
+      label_uses.push_back({std::move(fields[1]), prefixes.size()});
+      prefixes.emplace_back(parse_prefix(fields[0])).row_number = row_number;
     } catch (const Error& error) {
       throw_error(error.get_code(), "row {}: {}", row_number, error.what());
     }
   }
 
-  PrefixTable table;
-  for (const auto& [label, id] : label_ids) table.labels.push_back(label);
-  std::ranges::sort(table.labels);
-  std::vector<uint32_t> label_indexes(label_ids.size());
-  for (uint32_t index = 0; const std::string& label : table.labels) label_indexes[label_ids.at(label)] = index++;
-  for (Prefix& prefix : prefixes) prefix.label = label_indexes[prefix.label];
+  PrefixTable table{.labels = {""}};
+  std::ranges::stable_sort(label_uses, {}, &LabelUse::label);
+  for (LabelUse& use : label_uses) {
+    if (use.label != table.labels.back()) table.labels.push_back(std::move(use.label));
+    prefixes[use.prefix_index].label = table.labels.size() - 1;
+  }
   std::ranges::stable_sort(prefixes, {}, &Prefix::get_sort_key);
   table.prefixes = encode_prefixes(prefixes);
   return table;

@@ -15,6 +15,9 @@ namespace {
 constexpr size_t kMaxBatchIdBytes = 128;
 constexpr size_t kMaxRunningBatchCount = 1000;
 constexpr Duration kStopPollInterval = 200ms;
+// Loading an ended batch with large tables can outlast a client's timeout, so it stays in memory for the retry.
+constexpr size_t kMinCachedBatchBytes = 4 * kMiB;
+constexpr Duration kCachedBatchLifetime = 60s;
 
 void validate_batch_id(const std::string& id) {
   const auto is_allowed = [](unsigned char character) {
@@ -173,13 +176,18 @@ bool BatchService::has_batch(const std::string& id) {
 }
 
 std::shared_ptr<BatchRun> BatchService::get_batch(const std::string& id) {
-  std::optional<BatchSummary> summary;
-  if (const std::scoped_lock lock(mutex_); entries_.contains(id)) {
-    if (entries_.at(id).run) return entries_.at(id).run;
-    summary = entries_.at(id).summary;
-  }
-  if (summary) return load_batch(*summary);
-  throw_error(ErrorCode::kNotFound, "batch \"{}\" does not exist or has expired", id);
+  std::unique_lock lock(mutex_);
+  if (!entries_.contains(id)) throw_error(ErrorCode::kNotFound, "batch \"{}\" does not exist or has expired", id);
+  Entry& entry = entries_.at(id);
+  if (entry.run) return entry.run;
+  const BatchSummary summary = entry.summary;
+  const auto cached = entry.cached ? entry.cached : std::make_shared<CachedBatch>();
+  if (summary.stored_bytes >= kMinCachedBatchBytes) entry.cached = cached;
+  entry.read_time = Clock::now();
+  lock.unlock();
+  const std::scoped_lock load_lock(cached->mutex);
+  if (!cached->run) cached->run = load_batch(summary);
+  return cached->run;
 }
 
 std::vector<BatchSummary> BatchService::list_batches() {
@@ -225,8 +233,13 @@ void BatchService::expire_batches() {
       if (entry != entries_.end() && !entry->second.run) released_snapshots.swap(entry->second.snapshots);
     }
   }
+  std::vector<std::shared_ptr<CachedBatch>> evicted_batches;  // Destroyed after the lock is released.
   const std::scoped_lock lock(mutex_);
   is_retention_full_ = decision.is_full;
+  for (auto& [id, entry] : entries_) {
+    if (entry.cached && Clock::now() - entry.read_time > kCachedBatchLifetime)
+      evicted_batches.push_back(std::move(entry.cached));
+  }
 }
 
 std::string BatchService::run_job(const std::string& batch_id, const Json& manifest,

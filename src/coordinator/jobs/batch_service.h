@@ -46,10 +46,17 @@ class BatchService final : public JobGateway {
   JobOrigin describe_job(const std::string& job_id) override;
 
  private:
+  struct CachedBatch {
+    std::mutex mutex;
+    std::shared_ptr<BatchRun> run;
+  };
+
   struct Entry {
     BatchSummary summary;
-    std::shared_ptr<BatchRun> run;  // While it runs.
-    DatasetSnapshots snapshots;     // Those of summary.held_datasets.
+    std::shared_ptr<BatchRun> run;        // While it runs.
+    DatasetSnapshots snapshots;           // Those of summary.held_datasets.
+    std::shared_ptr<CachedBatch> cached;  // Of an ended batch that was last read at `read_time`.
+    Clock::time_point read_time;
 
     BatchSummary get_summary() const { return run ? run->get_summary() : summary; }
   };
