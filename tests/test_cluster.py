@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+import uuid
 from pathlib import Path
 
 import pytest
@@ -20,7 +21,7 @@ def list_pids(cluster):
 
 def ingest_links(cluster, batch_count=1):
     for seed in range(batch_count):
-        cluster.ingest_table("links", generate_links(5000, seed), EDGE_SCHEMA)
+        cluster.ingest_table("links", generate_links(5000, seed), EDGE_SCHEMA, "--batch-id", uuid.uuid4().hex)
 
 
 def test_status_describes_every_process(cluster):
