@@ -51,6 +51,8 @@ The remaining profile: sorting in the rounds about 26%, the hash tables and thei
 shuffled row. Not tried: one lookup for all the jobs of a shared scan (at most 10%), and a hash table instead of the sort in the
 `distinct` and `top` rounds, whose order is not needed (at most 26%).
 
+One run of `bench.grouped` with all five jobs, under the same conditions, took 5.3 s of wall time against DuckDB's 14.0 s.
+
 ## Wrong guesses
 
 - `distinct` with `limit_per` planned 4 rounds. It now omits `top`.

@@ -208,8 +208,10 @@ class GroupingPlanner {
     }
     memory_bytes += get_group_reduce_bytes(parameters);
     const size_t sorter_count = spec_.percentiles.empty() ? 1 : 2;
+    // The sample can choose as few as one part per slot for many rows.
+    const uint32_t task_count = parameters.part_layout ? std::min(round.task_count, slot_count_) : round.task_count;
     parameters.sorter_bytes =
-        size_sorter(spec_.list_row_bounds(parameters.has_items), round.input_row_count / round.task_count,
+        size_sorter(spec_.list_row_bounds(parameters.has_items), round.input_row_count / task_count,
                     (get_slot_bytes() - std::min(memory_bytes, get_slot_bytes())) / sorter_count);
     round.stage = {.function = "grouping.reduce",
                    .memory_bytes = memory_bytes + sorter_count * parameters.sorter_bytes};

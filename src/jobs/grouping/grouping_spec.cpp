@@ -62,6 +62,7 @@ class GroupedJobParser {
     return reader_.read_field(field, [&](const Json&) {
       check_word_count(texts.size());
       std::vector<ColumnTerm> terms;
+      terms.reserve(texts.size());
       for (const std::string& text : texts) terms.push_back(parse_term(schema_, job_.tables, text));
       return terms;
     });
