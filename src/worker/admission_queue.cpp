@@ -7,9 +7,11 @@ namespace {
 constexpr int64_t kOversubscription = 2;
 // The longest that a busy batch yields to newer ones.
 constexpr Clock::duration kMaxPenalty = 2s;
-// How long a recovery or a task of a higher priority waits before it preempts others. A worker that restarts within
-// this time makes the recovery of its outputs unnecessary.
+// How long a task of a higher priority waits before it stops scans, and a recovery before it cancels readers. A worker
+// that restarts within this time makes the recovery of its outputs unnecessary.
 constexpr Clock::duration kPreemptionDelay = 1s;
+// A recovery stops scans sooner, because that repeats no work and every reader in the cluster is waiting.
+constexpr Clock::duration kRecoveryDelay = 50ms;
 // How long a task waits for the scans of another batch with its priority, or for its own batch's parts.
 constexpr Clock::duration kTimeSlice = 30s;
 constexpr Clock::duration kMaxPartWait = 5s;
@@ -107,7 +109,7 @@ void AdmissionQueue::remove_task(TaskId id, Clock::time_point now) {
 
 Preemption AdmissionQueue::select_preemption(std::span<const TaskId> blocked_readers, Clock::time_point now) {
   const Entry* next = find_next_entry();
-  if (next == nullptr || now - next->time < kPreemptionDelay) return {};
+  if (next == nullptr || now - next->time < (next->is_recovery ? kRecoveryDelay : kPreemptionDelay)) return {};
   Preemption preemption;
   int64_t blocked_bytes = 0;
   const Entry* youngest_reader = nullptr;
@@ -124,7 +126,8 @@ Preemption AdmissionQueue::select_preemption(std::span<const TaskId> blocked_rea
     if (youngest_reader == nullptr || entry.time >= youngest_reader->time) youngest_reader = &entry;
   }
   // Cancelling a reader repeats its traffic, so it only breaks a deadlock.
-  if (next->is_recovery && youngest_reader != nullptr && next->memory_bytes + blocked_bytes > task_bytes_) {
+  if (next->is_recovery && youngest_reader != nullptr && now - next->time >= kPreemptionDelay &&
+      next->memory_bytes + blocked_bytes > task_bytes_) {
     preemption.cancelled_reader = youngest_reader->id;
   }
   // Parts hold back the tasks that would write further parts, but must not hold back other work for long.

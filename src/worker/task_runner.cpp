@@ -11,7 +11,7 @@
 namespace tercet {
 namespace {
 
-constexpr Duration kPreemptionCheckInterval = 250ms;
+constexpr Duration kPreemptionCheckInterval = 100ms;
 constexpr Duration kMaintenanceInterval = 500ms;
 // The outputs of a small job are discarded within this time, and so are never saved.
 constexpr Duration kSaveDelay = 50ms;
@@ -105,6 +105,7 @@ void TaskRunner::execute_commands(std::vector<WorkerCommand> commands) {
   const std::scoped_lock lock(mutex_);
   for (WorkerCommand& command : commands) execute_command(std::move(command));
   start_admitted_tasks();
+  if (!commands.empty()) admission_condition_.notify_one();
 }
 
 void TaskRunner::execute_command(WorkerCommand command) {
@@ -181,9 +182,15 @@ bool TaskRunner::preempt_tasks() {
 
 // A task's thread cannot start the next task, which would inherit its priority.
 void TaskRunner::admit_tasks() {
-  for (std::unique_lock lock(mutex_);; admission_condition_.wait_for(lock, kPreemptionCheckInterval)) {
+  std::unique_lock lock(mutex_);
+  while (true) {
     start_admitted_tasks();
     must_spill_parts_ = preempt_tasks();
+    if (std::ranges::all_of(tasks_ | std::views::values, &TaskEntry::is_admitted)) {
+      admission_condition_.wait(lock);
+    } else {
+      admission_condition_.wait_for(lock, kPreemptionCheckInterval);
+    }
   }
 }
 

@@ -9,7 +9,7 @@ namespace {
 
 constexpr double kMaxGraceSeconds = 10;
 // Every reader waits for a source, and its repetition can still be cancelled, so that starts sooner.
-constexpr double kMaxSourceGraceSeconds = 2;
+constexpr double kSourceGraceShare = 0.2;
 // More suspects than one in this many workers point to the leader or its network instead.
 constexpr size_t kWorkersPerSuspect = 10;
 constexpr double kCorrelatedGraceSeconds = 1.5;
@@ -24,8 +24,9 @@ double compute_grace_seconds(const TaskGraph& graph, AttemptId id) {
   const auto& outputs = stage.get_units().get_outputs();
   const double run_seconds =
       outputs.contains(id) ? outputs.at(id).run_seconds : graph.get_tasks().get_attempt_task(id).progress.run_seconds;
-  return std::min(stage.is_scan() ? run_seconds / kRescanSpeedup : run_seconds,
-                  stage.has_completed() ? kMaxSourceGraceSeconds : kMaxGraceSeconds);
+  const double repetition_seconds =
+      std::min(stage.is_scan() ? run_seconds / kRescanSpeedup : run_seconds, kMaxGraceSeconds);
+  return (stage.has_completed() ? kSourceGraceShare : 1) * repetition_seconds;
 }
 
 void LossDetector::check_suspect_workers() {

@@ -12,27 +12,34 @@
 namespace tercet {
 namespace {
 
-// Healthy machines differ by up to a factor of 2.
-constexpr double kSlowSpeed = 1.0 / 3;
+// Healthy machines differ by up to a factor of 2, and their scans also by what else they run.
+constexpr double kSlowScanSpeed = 0.25;
 // A slow worker gets no work, and so no further measurement. It is tried again after this time, which grows by the
 // factor with each time that it is still slow.
 constexpr Duration kInitialAvoidance = 2min;
 constexpr int kAvoidanceGrowthFactor = 4;
+// Other tasks and processes can take most of a healthy machine's CPU for a few seconds.
+constexpr double kMinTransientSpeed = 0.15;
+constexpr Duration kTransientAvoidance = 10s;
 constexpr double kMinScanEvidenceSeconds = 3;
 constexpr size_t kMinMeasurementCount = 3;
 // A slow scan that spends more than this share of its time waiting for reads has a slow disk.
 constexpr double kDiskBoundShare = 0.5;
 
-// A bottleneck holds up this share of all readers, and this many times as many as the mean of the other producers.
+// A bottleneck holds up this share of all readers, and the next share of those that wait for any producer.
 constexpr double kMinBottleneckShare = 0.2;
-constexpr double kBottleneckQueueFactor = 5;
+constexpr double kMinWaitingShare = 0.25;
 constexpr double kMinBottleneckQueueLength = 2;
 // Readers queue at the slowest producer however small its deficit is. So a producer is slow only if, over this much
 // time as a bottleneck, it has served far below the rate that the median worker reaches in bursts.
-constexpr double kMinServingEvidenceSeconds = 2.5;
+constexpr double kSlowServingSpeed = 1.0 / 3;
+constexpr double kMinServingEvidenceSeconds = 2;
 constexpr double kMinServingSampleCount = 3;
 // A saturated link delays heartbeats and serves in bursts, so the evidence decays over this time instead of ending.
 constexpr double kEvidenceLifetimeSeconds = 10;
+// If all producers are slow, each becomes the bottleneck in turn, and moving their outputs only adds sources. So the
+// outputs of at most one worker in this many, and at least one, are moved.
+constexpr size_t kWorkersPerSlowLink = 50;
 
 bool is_repeated_scan(const ScheduledTask* task) {
   return task->get_first_stage().is_scan() && task->get_first_stage().has_completed();
@@ -82,17 +89,19 @@ void SpeedMonitor::check_scan_rates(const Stage& stage) {
   for (const ScheduledTask* task : estimate.get_tasks()) {
     const TaskProgress& progress = task->progress;
     if (!ScanEstimate::is_measured(*task) || progress.run_seconds < kMinScanEvidenceSeconds) continue;
+    if (workers_.get_worker(task->worker).suspect_time) continue;
     // A worker that repeats another's work is slower for that reason.
     if (std::ranges::any_of(graph_.get_tasks().get_worker_tasks(task->worker), is_repeated_scan)) continue;
     const double speed = task->records_per_second / estimate.get_median_rate();
     const bool is_disk_bound = task->disk_wait_share > kDiskBoundShare;
-    if (speed < kSlowSpeed) mark_slow(task->worker, {is_disk_bound ? SlowResource::kDisk : SlowResource::kCpu, speed});
+    if (speed < kSlowScanSpeed)
+      mark_slow(task->worker, {is_disk_bound ? SlowResource::kDisk : SlowResource::kCpu, speed});
   }
 }
 
-std::map<WorkerId, std::multiset<AttemptId>> SpeedMonitor::find_bottlenecks(
+std::map<WorkerId, SpeedMonitor::ReaderQueue> SpeedMonitor::find_bottlenecks(
     std::span<const Stage* const> active_stages) const {
-  std::map<WorkerId, std::multiset<AttemptId>> queues;
+  std::map<WorkerId, ReaderQueue> queues;
   double reader_count = 0;
   double total_length = 0;
   for (const Stage* stage : active_stages) {
@@ -100,18 +109,22 @@ std::map<WorkerId, std::multiset<AttemptId>> SpeedMonitor::find_bottlenecks(
     for (const ScheduledTask* task : graph_.get_tasks().list_stage_tasks(*stage)) {
       const InputProgress& input = task->progress.input;
       reader_count += task->has_started() ? 1 : 0;
-      if (input.awaited_source == 0 || input.has_failed_source()) continue;
-      const AttemptLocation* source = graph_.find_attempt(input.awaited_source);
-      if (source == nullptr || workers_.get_worker(source->worker).suspect_time) continue;
-      queues[source->worker].insert(input.awaited_source);
+      // Requests over a saturated link time out, and its worker's heartbeats are late.
+      const bool has_timed_out = !input.unreachable_sources.empty();
+      const AttemptId id = has_timed_out ? input.unreachable_sources[0] : input.awaited_source;
+      const AttemptLocation* source = graph_.find_attempt(id);
+      if (source == nullptr) continue;
+      ReaderQueue& queue = queues[source->worker];
+      queue.source = id;
+      ++queue.length;
+      queue.has_timeout |= has_timed_out || workers_.get_worker(source->worker).suspect_time;
       ++total_length;
     }
   }
-  const auto other_count = static_cast<double>(workers_.get_workers().size()) - 1;
   std::erase_if(queues, [&](const auto& entry) {
-    const auto length = static_cast<double>(entry.second.size());
+    const double length = entry.second.length;
     return length < std::max(kMinBottleneckQueueLength, kMinBottleneckShare * reader_count) ||
-           length * other_count <= kBottleneckQueueFactor * (total_length - length);
+           length <= kMinWaitingShare * total_length;
   });
   return queues;
 }
@@ -125,24 +138,27 @@ void SpeedMonitor::check_serving_rates(std::span<const Stage* const> active_stag
   if (bottlenecks.empty()) return;
   const double median_peak = compute_upper_median(std::ranges::to<std::vector>(
       serving_rates_ | std::views::values | std::views::transform(&ServingRate::peak_bytes_per_second)));
-  for (const auto& [worker, sources] : bottlenecks) {
+  for (const auto& [worker, queue] : bottlenecks) {
     if (!serving_rates_.contains(worker) || median_peak == 0) continue;
     BottleneckEvidence& evidence = evidence_[worker];
     ++evidence.sample_count;
     evidence.seconds += seconds;
-    evidence.served_bytes += seconds * serving_rates_.at(worker).bytes_per_second;
+    if (!queue.has_timeout) evidence.served_bytes += seconds * serving_rates_.at(worker).bytes_per_second;
     const double speed = evidence.served_bytes / evidence.seconds / median_peak;
     spdlog::debug("bottleneck worker={} reader_count={} seconds={:.1f} relative_speed={:.2f}",
-                  workers_.get_worker(worker).description.name, sources.size(), evidence.seconds, speed);
-    if (evidence.seconds >= kMinServingEvidenceSeconds && evidence.sample_count >= kMinServingSampleCount &&
-        speed < kSlowSpeed) {
+                  workers_.get_worker(worker).description.name, queue.length, evidence.seconds, speed);
+    const size_t moved_count = std::ranges::count_if(
+        avoidances_, [&](const auto& entry) { return entry.first != worker && entry.second.has_moved_outputs; });
+    if (moved_count <= workers_.get_workers().size() / kWorkersPerSlowLink &&
+        evidence.seconds >= kMinServingEvidenceSeconds && evidence.sample_count >= kMinServingSampleCount &&
+        speed < kSlowServingSpeed) {
       mark_slow(worker, {SlowResource::kLink, speed});
     }
     // An output that an avoided worker computes later has no other replica, so it would only return to that worker.
     if (!workers_.get_worker(worker).slowdown || avoidances_.at(worker).has_moved_outputs) continue;
-    if (evidence.seconds < compute_grace_seconds(graph_, *sources.begin())) continue;
+    if (evidence.seconds < compute_grace_seconds(graph_, queue.source)) continue;
     avoidances_.at(worker).has_moved_outputs = true;
-    abandon_outputs(worker, *graph_.find_attempt(*sources.begin())->stage);
+    abandon_outputs(worker, *graph_.find_attempt(queue.source)->stage);
   }
 }
 
@@ -158,12 +174,14 @@ void SpeedMonitor::abandon_outputs(WorkerId worker, const Stage& awaited_stage) 
 
 void SpeedMonitor::mark_slow(WorkerId id, Slowdown slowdown) {
   const ScheduledWorker& worker = workers_.get_worker(id);
-  if (worker.slowdown || worker.suspect_time || !workers_.can_avoid_another_worker()) return;
+  if (worker.slowdown || !workers_.can_avoid_another_worker()) return;
   spdlog::info("worker_slow worker={} resource={} relative_speed={:.2f}", worker.description.name,
                get_resource_name(slowdown.resource), slowdown.relative_speed);
   workers_.set_slowdown(id, slowdown);
   Avoidance& avoidance = avoidances_[id];
-  avoidance.duration = std::max(kInitialAvoidance, kAvoidanceGrowthFactor * avoidance.duration);
+  const bool may_be_transient = slowdown.resource == SlowResource::kCpu && slowdown.relative_speed > kMinTransientSpeed;
+  avoidance.duration =
+      std::max(may_be_transient ? kTransientAvoidance : kInitialAvoidance, kAvoidanceGrowthFactor * avoidance.duration);
   avoidance.has_moved_outputs = false;
   avoidance.end_time = graph_.get_time().now + avoidance.duration;
 }

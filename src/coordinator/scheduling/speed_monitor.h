@@ -23,6 +23,12 @@ class SpeedMonitor {
     double bytes_per_second = 0;
     double peak_bytes_per_second = 0;
   };
+  // The readers that are blocked on one worker.
+  struct ReaderQueue {
+    double length = 0;
+    AttemptId source = 0;  // One of the awaited outputs.
+    bool has_timeout = false;
+  };
   struct Avoidance {
     Duration duration{};
     TimePoint end_time;
@@ -37,9 +43,8 @@ class SpeedMonitor {
     void scale_weight(double factor) { *this = {factor * sample_count, factor * seconds, factor * served_bytes}; }
   };
   void check_scan_rates(const Stage& stage);
-  // Returns the outputs for which readers are blocked, by their worker, if far more readers wait for it than for
-  // others.
-  std::map<WorkerId, std::multiset<AttemptId>> find_bottlenecks(std::span<const Stage* const> active_stages) const;
+  // Returns the queues that hold a large share of all readers.
+  std::map<WorkerId, ReaderQueue> find_bottlenecks(std::span<const Stage* const> active_stages) const;
   void check_serving_rates(std::span<const Stage* const> active_stages);
   void abandon_outputs(WorkerId worker, const Stage& awaited_stage);
   void mark_slow(WorkerId id, Slowdown slowdown);

@@ -148,7 +148,10 @@ void TaskGraph::adopt_attempt(WorkerId worker, AttemptStatus status) {
   }
   // Readers never return to a source that they were told to replace.
   const bool is_replaced = std::ranges::contains(replacements_, id, &SourceReplacement::lost_id);
-  if (is_replaced || stage.is_stopped() || stage.get_definition().parameter_hash != status.name.parameter_hash ||
+  const ScheduledWorker& holder = workers_.get_worker(worker);
+  const bool is_moving = (holder.slowdown || holder.is_isolated) && stage.get_units().has_gap(id);
+  if (is_replaced || is_moving || stage.is_stopped() ||
+      stage.get_definition().parameter_hash != status.name.parameter_hash ||
       !stage.get_units().can_adopt(status.name.units, status.state == AttemptState::kSucceeded)) {
     return send_command(worker, AttemptCommand{id});
   }

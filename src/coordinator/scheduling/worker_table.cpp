@@ -65,6 +65,7 @@ void WorkerTable::expire_penalties(TimePoint now) {
 void WorkerTable::choose_isolated_workers() {
   for (auto& [id, worker] : workers_) worker.is_isolated = false;
   auto links = broken_links_;
+  std::vector<WorkerId> isolated_ids;
   while (!links.empty()) {
     std::map<WorkerId, std::pair<size_t, size_t>> counts;  // All its links, and those as a reader.
     for (const auto& [link, expiry_time] : links) {
@@ -74,7 +75,15 @@ void WorkerTable::choose_isolated_workers() {
     }
     const WorkerId id = std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })->first;
     workers_.at(id).is_isolated = true;
+    isolated_ids.push_back(id);
     std::erase_if(links, [&](const auto& link) { return link.first.first == id || link.first.second == id; });
+  }
+  // An early choice is redundant if all its peers were chosen later. It may hold the only reachable replica.
+  for (const WorkerId id : isolated_ids) {
+    workers_.at(id).is_isolated = false;
+    workers_.at(id).is_isolated = std::ranges::any_of(broken_links_, [&](const auto& link) {
+      return !get_worker(link.first.first).is_isolated && !get_worker(link.first.second).is_isolated;
+    });
   }
 }
 
