@@ -8,6 +8,7 @@ import random
 import tempfile
 import threading
 import time
+import uuid
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -42,12 +43,13 @@ def write_flow_sample(runner: TercetRunner, record_count: int) -> Path:
 
 
 def create_ingest_function(runner: TercetRunner, uses_python_client: bool = False) -> Callable[[], object]:
-    """Return a function that commits one small batch."""
+    """Return a function that commits one small batch. Without a new batch ID, it would be refused as a duplicate."""
     path = write_flow_sample(runner, INGEST_RECORD_COUNT)
     if uses_python_client:
         client = importlib.import_module("tercet").Client(runner.cluster.cluster_directory, runner.cluster.program)
-        return partial(client.ingest_table, "incoming", pq.read_table(path), schema="flow")
-    return partial(runner.cluster.ingest_files, "incoming", [path], "--schema", "flow")
+        table = pq.read_table(path)
+        return lambda: client.ingest_table("incoming", table, schema="flow", batch_id=uuid.uuid4().hex)
+    return lambda: runner.cluster.ingest_files("incoming", [path], "--schema", "flow", "--batch-id", uuid.uuid4().hex)
 
 
 def time_call(function: Callable[[], object]) -> float:
