@@ -73,7 +73,7 @@ run-linters: configure lint-layers
 # Every process writes its reports to files, so one from a server fails the target even if the cluster recovers.
 SANITIZER ?= address,undefined
 SANITIZED_TESTS ?= $(patsubst %,tests/test_%.py,batches task_faults sort order statistics components export export_faults \
-  catalog_recovery storage_ingest storage_replication storage_retention security http_api)
+  catalog_recovery storage_ingest storage_replication storage_retention security http_api shuffle storage_groups grouped_partitions)
 comma := ,
 sanitize: SANITIZED_DIRECTORY := build-$(subst $(comma),-,$(SANITIZER))
 sanitize: REPORT_DIRECTORY := $(CURDIR)/$(SANITIZED_DIRECTORY)/sanitizer-reports

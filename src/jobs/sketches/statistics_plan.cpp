@@ -1,4 +1,5 @@
 // Plans f2, distinct and heavy_hitters. Step i of all jobs on a dataset shares one scan and one round.
+#include <deque>
 #include <ranges>
 
 #include "base/message.h"
@@ -256,15 +257,16 @@ PlanningResult plan_statistics_jobs(std::span<const JobSpec> jobs, const Dataset
   const Resources resources(dataset, cluster);
   PlanningResult result;
   Plan plan;
+  std::deque<Query> parsed_queries;  // `first_steps` points to these.
   std::vector<Query> queries;
   std::vector<Step> first_steps;
   for (const JobSpec& job : jobs) {
     JobEstimate& estimate = result.estimates[job.index];
     try {
-      Query query = parse_query(job, dataset, resources.scan_thread_count);
+      const Query& query = parsed_queries.emplace_back(parse_query(job, dataset, resources.scan_thread_count));
       estimate = estimate_query(query, resources, first_steps);
       if (!estimate.refusal_reason.empty()) continue;
-      queries.push_back(std::move(query));
+      queries.push_back(query);
       plan.jobs.push_back(job.index);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kInvalidInput) throw;

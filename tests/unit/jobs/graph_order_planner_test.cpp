@@ -109,6 +109,9 @@ struct FirstRoundContext : PlanContext {
   StageId start_round(RoundSpec round) override { return define_scan(std::move(round.stage)); }
   std::optional<std::vector<Bytes>> wait_for_round(StageId) override { return std::nullopt; }
   void release_stage(StageId) override {}
+  void wait_for_release(StageId) override {}
+  void record_selected_count(JobIndex, int64_t) override {}
+  void add_report_field(JobIndex, const std::string&, const Json&) override {}
   void finish_job(JobIndex, Json) override {}
   void finish_job_with_parts(JobIndex, Json, StageId, std::vector<RankOffsets>) override {}
   void fail_job(JobIndex, std::string) override {}
