@@ -98,3 +98,30 @@ beyond 64 MiB spilled them; it now adds them on arrival. And totals went to ever
 
 On real machines, at commit be781aa, the whole nightly batch sent 11% more bytes per machine on 250 than on 16. Its workers' CPU time per
 machine still rose from 18.8 to 28.4 s. The statistics' share of that was not measured.
+
+## Small workers with several threads
+
+Each scan thread has its own copy of a round's tables, and a scan took at most 65% of the task memory. A worker of 128 MiB with 2
+threads thus had 30 MB per thread. At 40M flows per worker, the nightly tables take 33 MB in round 1 and 75 MB in round 2, so the
+rounds took 2 and 3 scans. Partition buffers of at most 8 KiB reduce round 2 to 58 MB. Dense net tables reduce it to 42 MB with
+buffers of 2 KiB, and to 41 MB with 512 bytes.
+
+If a round needs several scans and the dataset exceeds the sum of the workers' caps, the planner now tries those sizes within 90% of
+the task memory, and then fewer threads. It takes the first packing with the fewest scans. Caps below 128 MiB keep their plans, as
+do caps of 256 MiB or more per scan thread.
+
+Each figure is one run on 2 workers, in stored copies: the processes' `rchar`, less the scratch reads. The data was in the page cache.
+The statistics' results were identical in all runs on a dataset.
+
+| Cap, threads | Flows | 380 statistics before | After | Whole batch before | After |
+| --- | --- | --- | --- | --- | --- |
+| 128 MiB, 2 | 80M | 4.5 | 2.9 | | |
+| 128 MiB, 2 | 30M | | | 5.9 | 5.9 |
+| 128 MiB, 8 | 30M | | 2.9 | 16.2 | 7.2 |
+| 256 MiB, 16 | 30M | | 3.0 | | 7.5 |
+
+After the change, every sketch round was one scan. For 16 workers and 640M flows, `tercet plan` estimates 2.0 copies for the
+statistics from 128 MiB to 1 GiB and from 1 to 16 threads, but it sizes only round 1. That cluster was not run.
+
+**With 8 and 16 threads, the whole batch still misses the goal of 6 copies.** The scheduler shares a scan only among stages with
+equal thread counts whose memory fits together, so the four sort scans, the two sketch scans and the quantiles ran separately.

@@ -22,6 +22,21 @@ constexpr size_t kMaxUpdateLogBytes = 12 * kMiB;
 constexpr double kMaxSparseBytes = 16 * kMiB;
 constexpr double kMinRecordsPerSlot = 32;
 
+struct PackingPolicy {
+  double max_memory_share = kMaxMemoryShare;
+  uint64_t max_partition_buffer_bytes = kMaxPartialBytes;
+  bool has_dense_tables = false;
+};
+
+// Alternatives to the default policy that can save scans, in ascending order of CPU cost.
+constexpr std::array<PackingPolicy, 3> kCompactPolicies{
+    {{.max_memory_share = 0.9, .max_partition_buffer_bytes = 8 * kKiB},
+     {.max_memory_share = 0.9, .max_partition_buffer_bytes = 2 * kKiB, .has_dense_tables = true},
+     {.max_memory_share = 0.9, .max_partition_buffer_bytes = 512, .has_dense_tables = true}}};
+// They apply from this memory cap, and below this cap per scan thread.
+constexpr uint64_t kMinCompactCapBytes = 128 * kMiB;
+constexpr uint64_t kMaxCompactThreadCapBytes = 256 * kMiB;
+
 struct KeyedAggregation {
   const KeySpec* key = nullptr;
   const Step* step = nullptr;
@@ -38,8 +53,10 @@ uint32_t find_or_append(std::vector<T>& values, const T& value) {
 
 class ScanBuilder {
  public:
-  explicit ScanBuilder(const Resources& resources)
-      : resources_(&resources), thread_bytes_(get_scan_overhead_bytes(resources.schema)) {}
+  ScanBuilder(const Resources& resources, double max_memory_share)
+      : resources_(&resources),
+        max_memory_share_(max_memory_share),
+        thread_bytes_(get_scan_overhead_bytes(resources.schema)) {}
 
   // Returns false, and changes nothing, if the scan is not empty and a thread would exceed `max_bytes`.
   bool try_add_aggregation(const KeyedAggregation& entry, double max_bytes) {
@@ -84,7 +101,7 @@ class ScanBuilder {
     const size_t preferred_bytes =
         get_spare_bytes(2 * kPreferredMemoryShare) == 0 ? kMaxUpdateLogBytes : get_spare_bytes(kPreferredMemoryShare);
     const size_t log_bytes = std::min(std::clamp(preferred_bytes, kUsefulUpdateLogBytes, kMaxUpdateLogBytes),
-                                      get_spare_bytes(kMaxMemoryShare));
+                                      get_spare_bytes(max_memory_share_));
     if (counter_bytes_ > kMaxCachedCounterBytes && log_bytes >= kMinUpdateLogBytes)
       parameters_.update_log_bytes = log_bytes;
     return {.stage = {.function = std::string(kScanFunction),
@@ -115,6 +132,7 @@ class ScanBuilder {
   }
 
   const Resources* resources_;
+  double max_memory_share_;
   ScanParameters parameters_;
   size_t thread_bytes_;
   size_t term_bytes_ = 0;
@@ -141,9 +159,19 @@ void compact_net_tables(std::span<KeyedAggregation> entries, double max_bytes) {
   }
 }
 
-}  // namespace
+void limit_net_tables(std::span<KeyedAggregation> entries, const PackingPolicy& policy) {
+  for (KeyedAggregation& entry : entries) {
+    auto* netting = std::get_if<NettingSpec>(&entry.aggregation.table);
+    if (netting == nullptr || netting->is_pilot) continue;
+    netting->buffer_bytes = std::min<uint64_t>(netting->buffer_bytes,
+                                               policy.max_partition_buffer_bytes * entry.aggregation.partition_count);
+    if (policy.has_dense_tables)
+      netting->table_size = NetTable::choose_size(netting->layout, netting->table_size.max_entry_count, SIZE_MAX);
+  }
+}
 
-std::vector<PackedScan> pack_scans(std::span<const Step> steps, const Resources& resources) {
+std::vector<PackedScan> pack_with_policy(std::span<const Step> steps, const Resources& resources,
+                                         const PackingPolicy& policy) {
   std::vector<KeyedAggregation> entries;
   for (const Step& step : steps) {
     for (const auto& [key, aggregation] : step.aggregations) entries.push_back({&key, &step, aggregation});
@@ -152,15 +180,40 @@ std::vector<PackedScan> pack_scans(std::span<const Step> steps, const Resources&
   std::ranges::stable_sort(entries, {}, [](const KeyedAggregation& entry) -> const KeySpec& { return *entry.key; });
   const double thread_bytes = static_cast<double>(resources.task_bytes) / resources.scan_thread_count;
   compact_net_tables(entries, std::min(kMaxSparseBytes, kMaxMemoryShare / 2 * thread_bytes));
+  limit_net_tables(entries, policy);
   std::vector<PackedScan> scans;
-  ScanBuilder builder(resources);
+  ScanBuilder builder(resources, policy.max_memory_share);
   for (const KeyedAggregation& entry : entries) {
-    while (!builder.try_add_aggregation(entry, kMaxMemoryShare * thread_bytes)) {
-      scans.push_back(std::exchange(builder, ScanBuilder(resources)).finish_scan());
+    while (!builder.try_add_aggregation(entry, policy.max_memory_share * thread_bytes)) {
+      scans.push_back(std::exchange(builder, ScanBuilder(resources, policy.max_memory_share)).finish_scan());
     }
   }
   scans.push_back(std::move(builder).finish_scan());
   return scans;
+}
+
+// Returns whether saving a scan justifies a compact policy and fewer threads.
+bool should_minimize_scans(const Resources& resources) {
+  const uint64_t cap_bytes = resources.cluster.memory_cap_bytes;
+  return resources.stored_bytes > cap_bytes * resources.cluster.worker_count && cap_bytes >= kMinCompactCapBytes &&
+         cap_bytes / resources.scan_thread_count < kMaxCompactThreadCapBytes;
+}
+
+}  // namespace
+
+std::vector<PackedScan> pack_scans(std::span<const Step> steps, const Resources& resources) {
+  std::vector<PackedScan> best_scans = pack_with_policy(steps, resources, {});
+  if (!should_minimize_scans(resources)) return best_scans;
+  // Each thread has its own copy of the tables. Among packings with equal scan counts, the first is the fastest.
+  for (Resources reduced = resources; reduced.scan_thread_count > 0;
+       reduced.scan_thread_count = reduced.scan_thread_count * 3 / 4) {
+    for (const PackingPolicy& policy : kCompactPolicies) {
+      if (best_scans.size() == 1) return best_scans;
+      std::vector<PackedScan> scans = pack_with_policy(steps, reduced, policy);
+      if (scans.size() < best_scans.size()) best_scans = std::move(scans);
+    }
+  }
+  return best_scans;
 }
 
 }  // namespace tercet::statistics

@@ -61,6 +61,7 @@ Resources::Resources(const DatasetProfile& dataset, const ClusterProfile& cluste
     : schema(dataset.schema),
       record_count(dataset.record_count),
       retraction_count(dataset.retraction_count),
+      stored_bytes(dataset.stored_bytes),
       cluster(cluster) {
   const uint64_t worker_count = std::clamp<uint64_t>(dataset.segment_count, 1, std::max(cluster.worker_count, 1U));
   const bool is_interactive = record_count <= kMaxSmallRecordCount &&

@@ -37,6 +37,7 @@ struct Resources {
   Schema schema;
   uint64_t record_count;
   uint64_t retraction_count;
+  uint64_t stored_bytes;  // Of one replica.
   ClusterProfile cluster;
   uint32_t scan_thread_count;
   uint64_t producer_count;  // Scan threads, over the cluster, that have records.

@@ -57,10 +57,13 @@ class WeightedLog {
     for (Block& block : blocks_) summary_.add_block(schema_, block);
   }
 
+  void set_stored_bytes(uint64_t size) { stored_bytes_ = size; }
+
   DatasetProfile build_profile(uint64_t min_record_count) const {
     return {.schema = schema_,
             .record_count = std::max(record_count_, min_record_count),
             .retraction_count = retraction_count_,
+            .stored_bytes = stored_bytes_,
             .segment_count = blocks_.size(),
             .summary = summary_};
   }
@@ -82,6 +85,7 @@ class WeightedLog {
   RecordSummary summary_;
   uint64_t record_count_ = 0;
   uint64_t retraction_count_ = 0;
+  uint64_t stored_bytes_ = 0;
   std::map<Word, int64_t> net_counts_;
   std::map<Word, Int128> net_weights_;
 };
