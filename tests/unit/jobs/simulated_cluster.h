@@ -82,7 +82,7 @@ class SimulatedTask final : public TaskContext {
  private:
   struct Writer final : ChunkWriter {
     explicit Writer(MemoryBudget& budget) : reservation(budget, kMemoryBytes) {}
-    uint8_t* start_chunk(size_t max_size) override { return (buffer = Bytes(max_size)).data(); }
+    uint8_t* start_chunk(size_t max_size) override { return (buffer = Bytes(max_size + kArrayPaddingBytes)).data(); }
     void finish_chunk(Partition partition, size_t size) override {
       buffer.resize(size);
       output[partition].push_back(std::move(buffer));
