@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
 #include "base/failpoint.h"
 #include "coordinator/jobs/job_report.h"
 #include "coordinator/jobs/plan_run.h"
@@ -106,10 +104,11 @@ void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
   }
 }
 
+void BatchRun::start_plans() noexcept {
+  for (const auto& plan : plans_) plan_threads_.emplace_back(&PlanRun::run_plan, plan.get());
+}
+
 void BatchRun::supervise_jobs() {
-  std::vector<std::jthread> plan_threads;
-  plan_threads.reserve(plans_.size());
-  for (const auto& plan : plans_) plan_threads.emplace_back(&PlanRun::run_plan, plan.get());
   const ChangeSignal& signal = *table_->get_signal();
   for (Clock::time_point checkpoint_time = Clock::now();;) {
     const uint64_t version = signal.get_version();
@@ -128,7 +127,7 @@ void BatchRun::supervise_jobs() {
     pause_after_check(check_duration, table_->get_manifest().jobs.size());
     signal.wait_for_change(version, kSupervisionInterval);
   }
-  plan_threads.clear();
+  plan_threads_.clear();
   services_.scheduler.remove_batch(table_->get_submission().id);
 }
 

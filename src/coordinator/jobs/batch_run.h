@@ -1,5 +1,7 @@
 #pragma once
 
+#include <thread>
+
 #include "coordinator/jobs/job_table.h"
 #include "coordinator/jobs/leader_services.h"
 #include "coordinator/output/export_session.h"
@@ -19,7 +21,9 @@ class BatchRun {
 
   // Plans the batch and adds its plans to the scheduler. A new batch is durable on return.
   void add_plans(const DatasetSnapshots& snapshots, bool is_resumed);
-  // Runs the plans, and returns when every job's outcome is durable.
+  // Starts a thread per plan. A failure terminates the process, and the next leader resumes the batch.
+  void start_plans() noexcept;
+  // Follows start_plans, and returns when every job's outcome is durable.
   void supervise_jobs();
 
   JobTable& get_table() const { return *table_; }
@@ -49,6 +53,7 @@ class BatchRun {
   ExportSession export_session_;
   BatchSummary inherited_summary_;  // As an earlier leader stored it.
   std::vector<std::unique_ptr<PlanRun>> plans_;
+  std::vector<std::jthread> plan_threads_;
   // The table's lock guards the remaining members.
   BatchSummary durable_summary_;
   std::map<JobIndex, double> estimated_seconds_;

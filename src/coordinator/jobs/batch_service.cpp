@@ -101,6 +101,7 @@ void BatchService::start_batch(const std::shared_ptr<BatchRun>& run, DatasetSnap
   const std::scoped_lock lock(mutex_);
   entries_[id] = {.summary = run->get_summary(), .run = run, .snapshots = std::move(snapshots)};
   ++running_count_;
+  run->start_plans();  // On this thread, so that the plans do not wait for the supervisor's thread to start.
   std::thread([this, run, id] {
     run->supervise_jobs();
     DatasetSnapshots released_snapshots;  // Destroyed after the lock is released.
