@@ -112,7 +112,7 @@ def measure_shape(cluster: LocalCluster, shape: Shape, arguments: argparse.Names
     oracle = Oracle()
     oracle.set_dataset(shape.name, shape.schema, workload.list_files(shape.name))
     tercet = TercetRunner(cluster, workload, oracle, arguments.memory_mib << 20)
-    tercet.ingest_dataset(shape.name, ["--replicas", 2])
+    tercet.ingest_dataset(shape.name, ["--replicas", 2, "--batch-id", shape.name])
     runs, peer_seconds = [], {}
     for name, options in PEER_CONFIGURATIONS.items():
         if name != "default" and "ip" not in shape.schema.values():

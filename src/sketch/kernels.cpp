@@ -55,7 +55,7 @@ using WordBatch = WordVector[kBatchVectorCount];
 // Sets `batch[index]` to `compute(index, offset)`, where `offset` is that of the vector in the batch's rows.
 template <class Compute>
 HWY_INLINE void fill_batch(WordBatch& batch, Compute compute) {
-  HWY_UNROLL(4)
+  TERCET_UNROLL(4)
   for (size_t index = 0; index < kBatchVectorCount; ++index) batch[index] = compute(index, index * kLaneCount);
 }
 
@@ -89,13 +89,13 @@ HWY_INLINE const KeyPart* pack_word(const KeyPart* part, size_t row, WordBatch& 
 
 HWY_INLINE void store_half(const WordBatch& half, const uint64_t* insertions, size_t row, HashArrays arrays) {
   if (arrays.hashes != nullptr) {
-    HWY_UNROLL(4) for (size_t index = 0; index < kBatchVectorCount; ++index) {
+    TERCET_UNROLL(4) for (size_t index = 0; index < kBatchVectorCount; ++index) {
       hn::StoreU(hn::Or(half[index], hn::Set(kWordTag, 1)), kWordTag, arrays.hashes + row + index * kLaneCount);
     }
   }
   const auto store_codes = [&](const hn::Vec<CodeTag>(&parts)[2],
                                uint32_t* codes) HWY_ATTR __attribute__((always_inline)) {
-    HWY_UNROLL(2) for (size_t index = 0; index < 2; ++index) {
+    TERCET_UNROLL(2) for (size_t index = 0; index < 2; ++index) {
       const size_t offset = row + 2 * index * kLaneCount;
       const auto one = hn::Set(kCodeTag, 1);
       hn::StoreU(
@@ -150,15 +150,15 @@ HWY_NOINLINE void compute_batch_macs(const CipherKey& key, std::span<const KeyPa
       WordBatch second = {zero, zero, zero, zero};
       part = pack_word(part, row, first);
       if (part != end) part = pack_word(part, row, second);
-      HWY_UNROLL(8) for (size_t index = 0; index < std::size(states); ++index) {
+      TERCET_UNROLL(8) for (size_t index = 0; index < std::size(states); ++index) {
         const WordVector block = index % 2 == 0 ? hn::InterleaveLower(kWordTag, first[index / 2], second[index / 2])
                                                 : hn::InterleaveUpper(kWordTag, first[index / 2], second[index / 2]);
         states[index] =
             is_first ? hn::Xor(block, load_round_key(0)) : hn::Xor3(states[index], block, load_round_key(0));
       }
-      HWY_UNROLL(10) for (size_t round = 1; round <= kCipherRoundCount; ++round) {
+      TERCET_UNROLL(10) for (size_t round = 1; round <= kCipherRoundCount; ++round) {
         const WordVector round_key = load_round_key(round);
-        HWY_UNROLL(8)
+        TERCET_UNROLL(8)
         for (WordVector& state : states)
           state = apply_round<kUsesWideAes>(state, round_key, round == kCipherRoundCount);
       }
@@ -166,19 +166,19 @@ HWY_NOINLINE void compute_batch_macs(const CipherKey& key, std::span<const KeyPa
     if (chain.initial == nullptr) {
       absorb_block(true);
     } else {
-      HWY_UNROLL(8) for (size_t index = 0; index < std::size(states); ++index) {
+      TERCET_UNROLL(8) for (size_t index = 0; index < std::size(states); ++index) {
         states[index] = hn::LoadU(kWordTag, chain.initial + 2 * row + index * kLaneCount);
       }
     }
     while (part != end) absorb_block(false);
     if (chain.final != nullptr) {
-      HWY_UNROLL(8) for (size_t index = 0; index < std::size(states); ++index) {
+      TERCET_UNROLL(8) for (size_t index = 0; index < std::size(states); ++index) {
         hn::StoreU(states[index], kWordTag, chain.final + 2 * row + index * kLaneCount);
       }
     }
     WordBatch first_half;
     WordBatch second_half;
-    HWY_UNROLL(4) for (size_t index = 0; index < kBatchVectorCount; ++index) {
+    TERCET_UNROLL(4) for (size_t index = 0; index < kBatchVectorCount; ++index) {
       first_half[index] = hn::InterleaveLower(kWordTag, states[2 * index], states[2 * index + 1]);
       second_half[index] = hn::InterleaveUpper(kWordTag, states[2 * index], states[2 * index + 1]);
     }
