@@ -40,7 +40,7 @@ TaskAssignment build_assignment(TaskId id, std::span<const Stage* const> stages,
                       .schema = plan.snapshot->schema};
   for (const Stage* stage : stages) {
     task.attempts.push_back(build_attempt(id + task.attempts.size(), *stage));
-    task.is_recovery |= stage->has_completed() && !stage->has_parts();
+    task.is_recovery |= stage->is_recovery();
   }
   if (definition.is_scan) {
     task.scan_units = first_stage.get_scan_input()->describe_units(units);

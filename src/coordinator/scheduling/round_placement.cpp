@@ -25,7 +25,7 @@ constexpr size_t kTasksPerBackup = 4;
 struct RoundTarget {
   const ScheduledWorker* worker = nullptr;
   size_t busy_thread_count = 0;     // Of all its tasks.
-  size_t similar_thread_count = 0;  // Of the batch's round tasks that, like this round's, have or lack parts.
+  size_t similar_thread_count = 0;  // Of the tasks that count toward this round's kTasksPerThread.
   size_t max_attempt_count = 0;
   size_t machine_rank = 0;  // The number of earlier targets on its machine.
 };
@@ -92,12 +92,16 @@ class RoundTargets {
     for (const ScheduledTask* task : graph_.get_tasks().get_worker_tasks(worker.description.id)) {
       const Stage& other = task->get_first_stage();
       target.busy_thread_count += other.get_definition().thread_count;
-      if (!other.is_scan() && other.has_parts() == stage_.has_parts() &&
-          other.get_plan().batch_id == stage_.get_plan().batch_id) {
-        target.similar_thread_count += other.get_definition().thread_count;
-      }
+      if (shares_task_limit(other)) target.similar_thread_count += other.get_definition().thread_count;
     }
     return target;
+  }
+
+  // The tasks of any other round may be waiting for a recovery, or be queued behind tasks that are.
+  bool shares_task_limit(const Stage& other) const {
+    if (stage_.is_recovery()) return &other == &stage_;
+    return !other.is_scan() && other.has_parts() == stage_.has_parts() &&
+           other.get_plan().batch_id == stage_.get_plan().batch_id;
   }
 
   bool has_capacity(const RoundTarget& target) const {
@@ -198,6 +202,8 @@ void rebalance_round(TaskGraph& graph, const Stage& stage) {
   for (const ScheduledTask* task : tasks) {
     if (task->role != TaskRole::kPrimary || recall_count >= targets.get_count()) continue;
     if (!task->has_started()) {
+      // A queued recovery preempts readers after a delay, which every recall would start again.
+      if (stage.is_recovery()) continue;
       if (task->is_recalled || convert_to_seconds(graph.get_time().now - task->assign_time) < max_queue_seconds)
         continue;
       graph.recall_task(*task);

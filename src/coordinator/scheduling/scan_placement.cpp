@@ -180,7 +180,7 @@ void rebalance_scan(TaskGraph& graph, const Stage& stage) {
     if (&task->get_first_stage() != &stage || task->role == TaskRole::kStraggler) continue;
     if (task->pending_removal_id != 0 || graph.get_workers().get_worker(task->worker).suspect_time) continue;
     // A queued recovery makes room for itself after a delay, which every move would start again.
-    if (stage.has_completed() && !task->has_started()) continue;
+    if (stage.is_recovery() && !task->has_started()) continue;
     if (needs_backup(graph, estimate, *task)) {
       graph.mark_straggler(*task);
       ScanTargets(graph, estimate, list_task_stages(*task), task->get_units()[0])

@@ -149,8 +149,10 @@ std::vector<SharedScan> ScanSharing::select_scans(std::span<const Stage* const> 
   for (SharedScan& scan : scans) {
     const Stage& first = *scan.stages[0];
     if (!first.has_started()) {
-      const bool is_next = !is_shareable(first) || decided_keys.insert(get_key(first.get_plan())).second;
-      if (!is_next || (is_shareable(first) && should_hold(scan, active_stages, holds))) continue;
+      if (is_shareable(first) && std::ranges::none_of(scan.stages, &Stage::is_recovery)) {
+        const bool is_next = decided_keys.insert(get_key(first.get_plan())).second;
+        if (!is_next || should_hold(scan, active_stages, holds)) continue;
+      }
       scan.units.assign_range(first.get_units().get_pending_units().at(0));
       for (const Stage* stage : scan.stages) {
         const StageDefinition& definition = stage->get_definition();

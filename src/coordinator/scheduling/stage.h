@@ -36,6 +36,7 @@ class Stage {
   void set_part_state(StagePartIndex index, PartDelivery state);
   // Sets whether a consumer is reading or waiting for this stage's chunks.
   void set_outputs_required(bool are_required) { units_.set_outputs_required(are_required); }
+  void set_recovery_input(bool is_recovery_input) { is_recovery_input_ = is_recovery_input; }
   void clear_sources() { units_.clear_sources(); }
   // Charges the producers' usage to this round, once they are complete or the round is. Later calls have no effect.
   void meter_inputs();
@@ -68,6 +69,9 @@ class Stage {
   bool has_started() const { return has_started_; }
   // Returns whether the stage has ever had all its outputs, so that further attempts replace lost ones.
   bool has_completed() const { return has_completed_; }
+  // Returns whether running readers may be waiting for the stage's attempts, directly or through another recovery.
+  // Those readers keep their memory and threads, so no limit that counts them may keep a recovery from being assigned.
+  bool is_recovery() const { return is_recovery_input_ || (has_completed_ && !has_parts()); }
   bool has_pending_units() const { return !is_stopped() && !units_.get_pending_units().empty(); }
   bool has_running_attempts() const { return !units_.get_running_attempts().empty(); }
   bool is_active() const { return has_pending_units() || has_running_attempts(); }
@@ -98,6 +102,7 @@ class Stage {
   size_t recall_count_ = 0;
   bool has_started_ = false;
   bool has_completed_ = false;
+  bool is_recovery_input_ = false;  // Such a stage may have completed only under an earlier leader.
   bool has_metered_inputs_ = false;
   bool is_released_ = false;
   bool is_cancelled_ = false;

@@ -104,9 +104,11 @@ void TaskGraph::propagate_requirements() {
 void TaskGraph::propagate_requirements(ScheduledPlan& plan) {
   std::set<StageId> required_ids;  // Their outputs must be complete.
   std::set<StageId> retained_ids;  // Their outputs may be read again.
+  std::set<StageId> recovery_input_ids;
   bool is_repeating_parts = false;
   for (auto& [id, stage] : plan.stages | std::views::reverse) {
     stage.set_outputs_required(required_ids.contains(id));
+    stage.set_recovery_input(recovery_input_ids.contains(id));
     // The attempts of a stage with parts tell the next leader which parts are exported.
     if (stage.is_released() && stage.is_settled() && !retained_ids.contains(id) && !stage.has_parts()) {
       discard_stage_attempts(stage);
@@ -117,6 +119,7 @@ void TaskGraph::propagate_requirements(ScheduledPlan& plan) {
     is_repeating_parts |= repeats_parts;
     if (stage.is_active() && !stage.is_stopped() && !is_deferred) {
       required_ids.insert_range(stage.get_definition().inputs);
+      if (stage.is_recovery()) recovery_input_ids.insert_range(stage.get_definition().inputs);
     }
     if (stage.is_active() || !stage.is_settled()) retained_ids.insert_range(stage.get_definition().inputs);
   }
