@@ -41,7 +41,8 @@ def ingest_tables(cluster, tables):
 
 def ingest_grouped_dataset(cluster):
     """Ingest 16 tables that each span two days, wait until their segments are grouped, and return them by ID."""
-    tables = {index: generate_rows(17_000, seed=index, first_day=index % 2 * 2, day_count=2) for index in range(16)}
+    # Groups form from 6 segments on. This size compacts into about 9, however the concurrent ingests were divided.
+    tables = {index: generate_rows(18_500, seed=index, first_day=index % 2 * 2, day_count=2) for index in range(16)}
     ingest_tables(cluster, tables)
     cluster.run_command("dataset", "compact", "t")
     wait_for_copies(cluster, 3)
