@@ -94,8 +94,16 @@ class SimulatedTask final : public TaskContext {
 
   struct Reader final : ChunkReader {
     explicit Reader(MemoryBudget& budget) : reservation(budget, kMemoryBytes) {}
-    const Chunk* read_next_chunk() override { return next_index < chunks.size() ? &chunks[next_index++] : nullptr; }
+    const Chunk* read_next_chunk() override {
+      if (next_index == chunks.size()) return nullptr;
+      Chunk& chunk = chunks[next_index++];
+      padded_bytes = Bytes(chunk.bytes.size() + kArrayPaddingBytes);
+      std::ranges::copy(chunk.bytes, padded_bytes.begin());
+      chunk.bytes = ByteSpan(padded_bytes).first(chunk.bytes.size());
+      return &chunk;
+    }
     Reservation reservation;
+    Bytes padded_bytes;
     std::vector<Chunk> chunks;
     size_t next_index = 0;
   };
