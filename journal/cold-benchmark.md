@@ -29,7 +29,7 @@ The CPUs need about 62 s, of which the network tunnels and other kernel work out
 
 ## Runs during the redesign
 
-One run each. Results were checked against the oracle in all of them, and exported rows in the run with the slow disk.
+Every run is listed. Results were checked against the oracle in all of them, and exported rows in the run with the slow disk.
 
 | commit | condition | s | note |
 | --- | --- | --- | --- |
@@ -40,6 +40,10 @@ One run each. Results were checked against the oracle in all of them, and export
 | 6331a40 | | 89.4 | Reducers encode Parquet pages: the exporter's CPU time fell from 9.0 to 3.7 s, and the worker's rose by 4. |
 | 6331a40 | one link at 190 Mbit/s | 144.3 | Detected only after 50 s, and a healthy machine was called slow for the whole batch. |
 | 6331a40 | workers of 128 MiB | 210.3 | 330 bytes read per record, in 780,000 reads. The statistics alone read 6.7 stored copies. |
+| 437102c | | 92.6 | The first batch after the ingest |
+| 437102c | also 1,000 disk operations/s | 91.0 | The next rows keep this limit on the healthy machines. |
+| 437102c | one link at 190 Mbit/s | 101.8, 98.8 | Timeouts now count as evidence of a slow link. |
+| 437102c | one worker paused for 90 of every 100 ms | 95.4 | |
 
 A wrong guess: the first run's disks wrote little between 24 and 36 s, because the first reduce did not fit beside the second scan.
 Smaller memory shares closed that gap, and the batch was no faster. Whenever only reducers run, the disks write about 85 MB/s of 131.

@@ -49,8 +49,9 @@ reach 79% of that.
 | The same, with the 6 network threads of a 16-thread worker | 1,804, 1,950, 1,859 | 50-68% |
 
 I had chosen the page cache because a stalled reader then pins no memory, and had estimated its cost at 0.5 ns per byte. Producer and
-readers together took about 2.8. That path remains for cached files, and for requests that find the pool empty. **The goal of 70% is
-not shown**: the last row was measured at a load of 180, with the readers on the same machine.
+readers together took about 2.8. That path remains for cached files, and for requests that find the pool empty. The last row was measured
+at a load of 180. On an idle machine of 2 cores, nine runs served 1,499-1,734 MB/s: a median of 73% of the sequential rate, and 56-76%
+in all, with extents of 318 KiB.
 
 ## CPU time
 

@@ -26,3 +26,9 @@ windows, not 4 or 5, and windows do not overlap each other. Both cost scans, and
 Only the first window computes the input's totals. A row's tie-breaking position depends on its segment and row alone, so every window
 assigns it to the same range. Under `net`, the copies of a frequent record fall into the range after the ones that output them, which
 can lie in the next window; a scan therefore also classifies into that range, and sends only the counts.
+
+## Windows on data of ten times the memory
+
+One run of commit 6331a40: 55M flows (1.40 GB stored) on 4 workers of 32 MiB, each on its own tmpfs with 72 MB free, which is a quarter of the
+1.14 GB shuffle. After 400 MB had been exported, one exporter was killed and its directory deleted. The sort used 16 windows and 2
+rounds of a budget of 2, repeated 8% of its bytes, and matched the oracle. Sixteen windows are the limit, so these workers had little margin.
