@@ -1,7 +1,8 @@
 # The independent check
 
 These are three model-written reviews, each by a model that had written none of the engine. They used their own client,
-reference model and data (`tests/independent/`), and only the public commands. `docs/guarantees.md` has the table of promises.
+reference model and data (`tests/independent/`), and only the public commands. `docs/guarantees.md` has the promises.
+These reviews are of version 0.1.0; [a later one](independent-check-redesign.md) covers the redesign.
 
 ## The first review
 
