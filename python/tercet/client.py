@@ -105,7 +105,8 @@ class Client:
         `options` are those of `tercet ingest`, with underscores: timezone="Europe/Paris", keep=["src_as"],
         map={"bytes": "octets"} or allow_truncated=True.
         """
-        arguments = [dataset, *map(os.fspath, [paths] if isinstance(paths, str | os.PathLike) else paths)]
+        path_list = [paths] if isinstance(paths, str | os.PathLike) else paths
+        arguments = [dataset, *(os.fspath(path) for path in path_list)]
         options |= {"schema": schema, "batch_id": batch_id, "retract": retract}
         flags = {name.replace("_", "-"): value for name, value in options.items()}
         return cast(IngestReceipt, self._run_command(["ingest"], arguments, flags))
