@@ -94,3 +94,9 @@ met it is unknown.
 workers and 4 busy cores, one run each, a slow worker alone cost 1.09 times and 14 kills 1.18 times. Little work is repeated, but every
 reducer needs every producer, so each fault stops all of them for its detection and recovery, and the faults are 1.5 s apart. A recovery
 now stops scans after 50 ms instead of 1 s, and a source's grace period is a fifth as long. Their gain has not been measured.
+
+## A slow worker that was never named
+
+`test_slow_worker_gives_up_its_units_and_is_named` failed in 4 of 16 concurrent runs. The first guess was that a backup replaced the slow scan
+before the 3 s of evidence; waiving them for stragglers left 3 failures in 24. In fact each slow scan lost its tail and ended just
+under 3 s, and the worker then received another. The run times of consecutive slow scans now add up, and 24 of 24 runs pass.

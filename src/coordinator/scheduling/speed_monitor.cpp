@@ -72,6 +72,7 @@ void SpeedMonitor::check_speeds(std::span<const Stage* const> active_stages) {
     serving_rates_.clear();
     avoidances_.clear();
     evidence_.clear();
+    slow_scan_seconds_.clear();
   }
   for (const Stage* stage : active_stages) {
     if (stage->is_scan()) check_scan_rates(*stage);
@@ -87,14 +88,20 @@ void SpeedMonitor::check_scan_rates(const Stage& stage) {
   const ScanEstimate estimate(graph_, stage);
   if (estimate.get_measurement_count() < kMinMeasurementCount) return;
   for (const ScheduledTask* task : estimate.get_tasks()) {
-    const TaskProgress& progress = task->progress;
-    if (!ScanEstimate::is_measured(*task) || progress.run_seconds < kMinScanEvidenceSeconds) continue;
+    if (!ScanEstimate::is_measured(*task)) continue;
     if (workers_.get_worker(task->worker).suspect_time) continue;
     // A worker that repeats another's work is slower for that reason.
     if (std::ranges::any_of(graph_.get_tasks().get_worker_tasks(task->worker), is_repeated_scan)) continue;
     const double speed = task->records_per_second / estimate.get_median_rate();
     const bool is_disk_bound = task->disk_wait_share > kDiskBoundShare;
-    if (speed < kSlowScanSpeed)
+    if (speed >= kSlowScanSpeed) {
+      slow_scan_seconds_.erase(task->worker);
+      continue;
+    }
+    // A slow scan loses its tail and so ends early. Consecutive slow scans therefore add up.
+    std::map<TimePoint, double>& run_seconds = slow_scan_seconds_[task->worker];
+    run_seconds[task->assign_time] = task->progress.run_seconds;
+    if (std::ranges::fold_left(run_seconds | std::views::values, 0.0, std::plus()) >= kMinScanEvidenceSeconds)
       mark_slow(task->worker, {is_disk_bound ? SlowResource::kDisk : SlowResource::kCpu, speed});
   }
 }

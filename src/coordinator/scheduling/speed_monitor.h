@@ -56,6 +56,8 @@ class SpeedMonitor {
   std::map<WorkerId, ServingRate> serving_rates_;
   std::map<WorkerId, Avoidance> avoidances_;
   std::map<WorkerId, BottleneckEvidence> evidence_;
+  // The run time of each worker's consecutive slow scans, by the time of their assignment.
+  std::map<WorkerId, std::map<TimePoint, double>> slow_scan_seconds_;
   std::map<std::string, std::map<WorkerId, SlowWorker>> slow_workers_;  // By batch ID.
 };
 
