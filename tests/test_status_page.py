@@ -160,6 +160,8 @@ def test_a_leader_that_refuses_to_serve_over_tls(start_cluster, start_browser):
     ingest_rows(cluster, "events", generate_rows(1000, seed=2))
     cluster.stop_cluster()
     cluster.replace_data_directory("metadata-0", backup_directory)
+    # If the workers answer first, the supervisor detects the rollback, and no leader starts.
+    cluster.run_command("cluster", "start", "metadata-0")
     cluster.run_command("cluster", "up", expected_status=1)
     browser = start_browser(cluster, scheme="https")
     browser.wait_for_text("#error", "The leader refuses to serve")
