@@ -100,3 +100,9 @@ now stops scans after 50 ms instead of 1 s, and a source's grace period is a fif
 `test_slow_worker_gives_up_its_units_and_is_named` failed in 4 of 16 concurrent runs. The first guess was that a backup replaced the slow scan
 before the 3 s of evidence; waiving them for stragglers left 3 failures in 24. In fact each slow scan lost its tail and ended just
 under 3 s, and the worker then received another. The run times of consecutive slow scans now add up, and 24 of 24 runs pass.
+
+## A stuck scan without a backup
+
+`test_straggler_gets_a_backup` once passed its deadline, and its logs were not kept. Backups waited until as many tasks had finished as were
+running, which never happens if a scan's only task is stuck. A new test reproduces that case. A task that has not advanced for five backup
+delays now gets its backups regardless.

@@ -152,3 +152,13 @@ def test_jobs_finish_on_the_larger_side_of_a_partition_between_workers(tmp_path)
             cluster.run_checked_batch(jobs)
     finally:
         cluster.close_cluster()
+
+
+def test_the_only_task_of_a_scan_gets_a_backup(start_cluster):
+    cluster = start_cluster()
+    cluster.ingest_table("large", generate_rows(100, 0), SCHEMA)
+    cluster.wait_until_healthy()
+    cluster.set_failpoint("task.scan.before_start", "once sleep 100000")
+    cluster.run_checked_batch([RANKS | {"deadline_seconds": 60}])
+    for worker_id in cluster.list_process_ids("worker"):  # Ends the sleeping attempt.
+        cluster.kill_process(worker_id)

@@ -19,6 +19,8 @@ constexpr size_t kMaxRebalancedTaskCount = 32;
 // A task gets backups if it has not advanced for this time and this share of the scan's duration.
 constexpr double kMinBackupDelaySeconds = 2;
 constexpr double kBackupDelayShare = 0.1;
+// After this many such delays, a task gets its backups even if no other task of the scan has finished.
+constexpr double kStalledDelayFactor = 5;
 
 // The workers that can take units of one shared scan, with their predicted loads.
 class ScanTargets {
@@ -146,9 +148,12 @@ std::vector<const Stage*> list_task_stages(const ScheduledTask& task) {
 // Backups repeat work, so they wait until most of the scan is done.
 bool needs_backup(const TaskGraph& graph, const ScanEstimate& estimate, const ScheduledTask& task) {
   const UnitTable& units = task.get_first_stage().get_units();
-  if (!task.has_started() || units.get_outputs().size() < units.get_running_attempts().size()) return false;
+  if (!task.has_started()) return false;
   const double max_seconds = std::max(kMinBackupDelaySeconds, kBackupDelayShare * estimate.estimate_share_seconds());
-  if (convert_to_seconds(graph.get_time().now - task.advance_time) > max_seconds) return true;
+  const double idle_seconds = convert_to_seconds(graph.get_time().now - task.advance_time);
+  if (std::min<double>(idle_seconds, task.progress.run_seconds) > kStalledDelayFactor * max_seconds) return true;
+  if (!estimate.has_measurement() || units.get_outputs().size() < units.get_running_attempts().size()) return false;
+  if (idle_seconds > max_seconds) return true;
   // A slow worker also takes long to write its output, which no estimate includes.
   return graph.get_workers().get_worker(task.worker).slowdown &&
          task.progress.claimed_unit_count >= task.get_units().size() &&
@@ -174,7 +179,6 @@ void place_scan(TaskGraph& graph, const SharedScan& scan) {
 
 void rebalance_scan(TaskGraph& graph, const Stage& stage) {
   const ScanEstimate estimate(graph, stage);
-  if (!estimate.has_measurement()) return;
   std::vector<std::pair<double, const ScheduledTask*>> late_tasks;
   for (const ScheduledTask* task : estimate.get_tasks()) {
     if (&task->get_first_stage() != &stage || task->role == TaskRole::kStraggler) continue;
@@ -189,6 +193,7 @@ void rebalance_scan(TaskGraph& graph, const Stage& stage) {
       late_tasks.emplace_back(estimate.estimate_remaining_seconds(*task), task);
     }
   }
+  if (!estimate.has_measurement()) return;
   std::ranges::stable_sort(late_tasks, std::greater(), [](const auto& entry) { return entry.first; });
   late_tasks.resize(std::min(late_tasks.size(), kMaxRebalancedTaskCount));
   // Units move only among the tasks that have the same stages and gaps, which normally are all.
