@@ -44,7 +44,7 @@ struct PartListing {
   uint32_t part_count = 0;
   uint32_t scheduled_part_count = 0;  // The leader ignores what a client reports about the parts from this index on.
   Json result;                        // Null until the parts are verified.
-  Json provenance;                    // Members of _manifest.json; null until the export can be published.
+  Json provenance;                    // Members of _manifest.json; null while a job runs, except in a repair.
   std::vector<ReadyPart> parts;
 };
 
@@ -73,9 +73,10 @@ struct PartExchangeResponse {
 using PartPlacement = std::map<std::string, std::vector<uint32_t>>;
 
 struct PublishRequest {
-  std::string error;  // If not empty, the job fails.
+  std::string error;  // If not empty, the job ends, and fails unless its export is committed.
   uint64_t export_bytes = 0;
   PartPlacement placement;
+  bool is_pending = false;  // The export is assembled but not published. The leader commits it, and the job runs on.
 };
 
 Json format_part_layout(const PartLayout& layout);

@@ -57,6 +57,7 @@ BatchRun::BatchRun(const LeaderServices& services, BatchSubmission submission, c
       inherited_summary_(std::move(stored_summary)),
       stored_bytes_(table_->get_submission().manifest_text.size() + table_->get_submission().planning_inputs.size()) {
   for (const JobRecord& job : ended_jobs) stored_bytes_ += job.report_text.size();
+  if (!inherited_summary_.id.empty() && inherited_summary_.end_unix_ms == 0) export_session_.restore_commits();
   durable_summary_ = build_summary();
 }
 
@@ -192,6 +193,10 @@ bool BatchRun::store_outcomes() {
       records.push_back({.index = job.spec.index,
                          .report_text = format_json(job.report),
                          .output = job.parts.transform(&PartTable::build_record)});
+      if (job.committed_output) {
+        records.back().output = job.committed_output;
+        job.parts.emplace(*job.committed_output, job.lifecycle.get_outcome().result);
+      }
       stored_bytes_ += records.back().report_text.size();
     }
     if (records.empty() && !is_last) return false;

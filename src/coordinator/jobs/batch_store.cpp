@@ -10,6 +10,15 @@ constexpr size_t kMinGeneratedIdLength = 16;
 std::string get_index_key(const std::string& id) { return "batches/v2/index/" + id; }
 std::string get_data_prefix(const std::string& id) { return std::format("batches/v2/data/{}/", id); }
 std::string get_placement_prefix(const std::string& id) { return get_data_prefix(id) + "placements/"; }
+std::string get_commit_prefix(const std::string& id) { return get_data_prefix(id) + "commits/"; }
+
+std::vector<JobRecord> read_job_records(MetadataStore& store, const std::string& prefix) {
+  std::vector<JobRecord> jobs;
+  store.read_prefix(prefix, [&](const std::string&, const Bytes& value) {
+    jobs.append_range(decode_record<std::vector<JobRecord>>(value));
+  });
+  return jobs;
+}
 
 }  // namespace
 
@@ -46,11 +55,11 @@ BatchSubmission BatchStore::read_batch(const std::string& id) {
 }
 
 std::vector<JobRecord> BatchStore::read_jobs(const std::string& id) {
-  std::vector<JobRecord> jobs;
-  store_.read_prefix(get_data_prefix(id) + "results/", [&](const std::string&, const Bytes& value) {
-    jobs.append_range(decode_record<std::vector<JobRecord>>(value));
-  });
-  return jobs;
+  return read_job_records(store_, get_data_prefix(id) + "results/");
+}
+
+std::vector<JobRecord> BatchStore::read_export_commits(const std::string& id) {
+  return read_job_records(store_, get_commit_prefix(id));
 }
 
 std::map<JobIndex, PartPlacement> BatchStore::read_placements(const std::string& id) {
@@ -73,8 +82,13 @@ void BatchStore::write_jobs(const std::vector<JobRecord>& jobs, const BatchSumma
     batch.puts.emplace_back(std::format("{}results/{}", get_data_prefix(summary.id), jobs[0].index),
                             encode_record(jobs));
   }
-  if (summary.end_unix_ms != 0) batch.deleted_prefixes.push_back(get_ledger_prefix(summary.id));
+  if (summary.end_unix_ms != 0) batch.deleted_prefixes = {get_ledger_prefix(summary.id), get_commit_prefix(summary.id)};
   store_.commit_writes(batch);
+}
+
+void BatchStore::write_export_commit(const std::string& id, const JobRecord& job) {
+  store_.commit_writes(
+      {.puts = {{get_commit_prefix(id) + std::to_string(job.index), encode_record(std::vector{job})}}});
 }
 
 void BatchStore::write_placement(const std::string& id, JobIndex job, const PartPlacement& placement) {

@@ -3,6 +3,7 @@
 //   data/BATCH/spec              BatchSubmission
 //   data/BATCH/results/JOB       the JobRecords that ended together, named by the first
 //   data/BATCH/placements/JOB    the PartPlacement of an export to the machines' own disks
+//   data/BATCH/commits/JOB       the JobRecord of a committed export, deleted when the batch ends
 //   data/BATCH/ledger/...        the round ledger, deleted when the batch ends
 #pragma once
 
@@ -26,11 +27,13 @@ class BatchStore {
   // Throws kNotFound.
   BatchSubmission read_batch(const std::string& id);
   std::vector<JobRecord> read_jobs(const std::string& id);
+  std::vector<JobRecord> read_export_commits(const std::string& id);
   std::map<JobIndex, PartPlacement> read_placements(const std::string& id);
 
   void write_batch(const BatchSubmission& record, const BatchSummary& summary);
   // Stores `jobs` and `summary` together. A summary that has ended also deletes the ledger.
   void write_jobs(const std::vector<JobRecord>& jobs, const BatchSummary& summary);
+  void write_export_commit(const std::string& id, const JobRecord& job);
   void write_placement(const std::string& id, JobIndex job, const PartPlacement& placement);
   void delete_batch(const std::string& id);
 

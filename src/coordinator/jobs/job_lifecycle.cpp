@@ -38,9 +38,11 @@ OutcomeKind parse_outcome_name(std::string_view name) {
 
 void JobLifecycle::end_job(JobOutcome outcome) {
   if (has_outcome()) return;
-  outcome_ = std::move(outcome);
+  outcome_ = committed_outcome_.value_or(std::move(outcome));
   apply_event(JobEvent::kOutcomeDecided);
 }
+
+void JobLifecycle::commit_result(Json result) { committed_outcome_ = JobOutcome{.result = std::move(result)}; }
 
 void JobLifecycle::end_with_error(OutcomeKind kind, std::string_view message) {
   end_job({.kind = kind, .error = std::format("job \"{}\": {}", spec_->name, message)});
@@ -72,8 +74,7 @@ void JobLifecycle::check_timeouts(const JobTimes& times) {
     end_with_error(OutcomeKind::kAborted,
                    std::format("no client has fetched its parts for {} seconds", exporter_timeout_seconds));
   }
-  // While the job is published, its manifest may already be on disk.
-  if (state_ < JobState::kPublishing && spec_->deadline_seconds > 0 &&
+  if (state_ < JobState::kPublishing && !committed_outcome_ && spec_->deadline_seconds > 0 &&
       times.elapsed_seconds > spec_->deadline_seconds) {
     end_with_error(OutcomeKind::kAborted, std::format("it passed deadline_seconds={}", spec_->deadline_seconds));
   }

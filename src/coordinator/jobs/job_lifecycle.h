@@ -56,6 +56,9 @@ class JobLifecycle {
   void apply_event(JobEvent event) { state_ = get_next_state(state_, event); }
   // The first outcome is final, so the remaining methods have no effect on a job that has one.
   void end_job(JobOutcome outcome);
+  // The commit point of an export. The job keeps running until the client has published the export, but it has no
+  // deadline any more, and whatever ends it makes it succeed with `result`.
+  void commit_result(Json result);
   void end_with_error(OutcomeKind kind, std::string_view message);
   // Aborts the job if its budget has no room for another round.
   void check_round_budget(std::string_view round_name);
@@ -70,6 +73,7 @@ class JobLifecycle {
   const JobSpec* spec_;
   JobState state_ = JobState::kRunning;
   JobOutcome outcome_;
+  std::optional<JobOutcome> committed_outcome_;
   uint32_t opened_round_count_ = 0;
   uint32_t charged_round_count_ = 0;
 };

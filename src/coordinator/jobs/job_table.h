@@ -17,6 +17,8 @@ struct JobEntry {
   JobEstimate estimate;
   std::vector<std::shared_ptr<BudgetRound>> rounds;
   std::optional<PartTable> parts;
+  // Set once the export is committed. A new leader has it before its replay has restored `parts`.
+  std::optional<JobOutputRecord> committed_output;
   bool has_selected_count = false;
   Json report_fields = Json::object();  // What the plan and the exporter add to the report.
   Json report;                          // The final report. Clients see it once the job has ended.

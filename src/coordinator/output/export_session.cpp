@@ -1,5 +1,6 @@
 #include "coordinator/output/export_session.h"
 
+#include "base/failpoint.h"
 #include "coordinator/storage_service.h"
 
 namespace tercet {
@@ -24,6 +25,15 @@ ExportState get_export_state(const JobLifecycle& lifecycle) {
       return ExportState::kAborted;
   }
   std::unreachable();
+}
+
+// The report of `commit` has only the result and the export's members. The caller holds the table's lock.
+void apply_commit(JobEntry& job, const JobRecord& commit) {
+  Json report = Json::parse(commit.report_text);
+  job.lifecycle.commit_result(report.at("result"));
+  report.erase("result");
+  job.report_fields.update(report);
+  job.committed_output = commit.output;
 }
 
 }  // namespace
@@ -57,8 +67,7 @@ PartListing ExportSession::describe_job(const JobEntry& job) const {
   listing.part_count = job.parts->get_part_count();
   listing.scheduled_part_count = job.parts->count_scheduled_parts();
   listing.result = job.parts->get_result();
-  if (listing.state == ExportState::kPublishing || !submission.is_streaming)
-    listing.provenance = describe_provenance(job.spec);
+  if (listing.state != ExportState::kRunning || submission.repair) listing.provenance = describe_provenance(job.spec);
   return listing;
 }
 
@@ -97,6 +106,36 @@ PartExchangeResponse ExportSession::exchange_parts(const PartExchangeRequest& re
   return response;
 }
 
+void ExportSession::restore_commits() {
+  for (const JobRecord& commit : BatchStore(services_.store).read_export_commits(table_.get_submission().id)) {
+    const auto lock = table_.lock_jobs();
+    if (JobEntry* job = table_.find_active_job(commit.index)) apply_commit(*job, commit);
+  }
+}
+
+void ExportSession::commit_export(JobEntry& job, const PublishRequest& request) {
+  evaluate_failpoint("job.before_commit_export");
+  std::optional<JobRecord> commit;
+  bool has_placement = !request.placement.empty() || table_.get_submission().repair;
+  {
+    const auto lock = table_.lock_jobs();
+    has_placement |=
+        job.report.contains(kExportMachineCountField) || job.report_fields.contains(kExportMachineCountField);
+    if (!job.lifecycle.has_outcome()) {
+      Json report = {{"result", job.parts->get_result()}, {kExportBytesField, request.export_bytes}};
+      if (!request.placement.empty()) report[kExportMachineCountField] = request.placement.size();
+      commit = {.index = job.spec.index, .report_text = format_json(report), .output = job.parts->build_record()};
+      apply_commit(job, *commit);
+    } else if (!job.lifecycle.has_succeeded()) {
+      return;
+    }
+  }
+  BatchStore store(services_.store);
+  if (has_placement) store.write_placement(get_exported_batch_id(), job.spec.index, request.placement);
+  if (commit) store.write_export_commit(table_.get_submission().id, *commit);
+  evaluate_failpoint("job.after_commit_export");
+}
+
 void ExportSession::publish_job(JobIndex index, const PublishRequest& request) {
   JobEntry& job = table_.get_job(index);
   check_input(table_.get_submission().is_streaming && job.spec.has_parts, "job {} streams no parts",
@@ -105,16 +144,17 @@ void ExportSession::publish_job(JobIndex index, const PublishRequest& request) {
     if (!table_.wait_until([&] { return job.lifecycle.get_state() >= state; }, deadline))
       throw Error(ErrorCode::kUnavailable, "the job is not ready to be published");
   };
+  const auto is_committed = [&] {
+    const auto lock = table_.lock_jobs();
+    return job.committed_output.has_value();
+  };
   if (request.error.empty()) {
     // After a leader change the replay must verify the parts again, but need not see them exported again.
     wait_for_state(JobState::kDelivering);
-    if (!request.placement.empty() || table_.get_submission().repair)
-      BatchStore(services_.store).write_placement(get_exported_batch_id(), index, request.placement);
-    if (const auto lock = table_.lock_jobs(); !job.lifecycle.has_outcome()) {
-      job.report_fields[kExportBytesField] = request.export_bytes;
-      if (!request.placement.empty()) job.report_fields[kExportMachineCountField] = request.placement.size();
-      job.lifecycle.end_job({.result = job.parts->get_result()});
-    }
+    if (request.is_pending || !is_committed()) commit_export(job, request);
+    const auto lock = table_.lock_jobs();
+    if (request.is_pending && !job.lifecycle.has_outcome()) return;
+    job.lifecycle.end_job({});
   } else {
     const auto lock = table_.lock_jobs();
     job.lifecycle.end_with_error(OutcomeKind::kFailed, "export failed: " + request.error);

@@ -18,8 +18,10 @@ class ExportSession {
 
   // Applies the client's acknowledgements, and returns the streamed parts that are ready.
   PartExchangeResponse exchange_parts(const PartExchangeRequest& request);
-  // Ends a streaming job, and returns once its outcome is durable.
+  // Commits a streaming job's export or ends the job, and returns once the commit or the job's outcome is durable.
   void publish_job(JobIndex index, const PublishRequest& request);
+  // Applies the commits that earlier leaders have stored.
+  void restore_commits();
   // Returns the time since the client's last exchange_parts.
   double get_silence_seconds() const { return get_seconds_since(request_time_); }
 
@@ -28,6 +30,7 @@ class ExportSession {
   std::map<JobIndex, PartPlacement> list_lost_parts() const;
 
  private:
+  void commit_export(JobEntry& job, const PublishRequest& request);
   // Returns the listing without its parts. The caller holds the table's lock.
   PartListing describe_job(const JobEntry& job) const;
   Json describe_provenance(const JobSpec& job) const;

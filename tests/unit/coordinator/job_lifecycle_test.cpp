@@ -53,5 +53,17 @@ TEST(JobLifecycleTest, APublicationDefersTheDeadlineUntilAPartIsLost) {
   EXPECT_EQ(job.get_outcome().kind, OutcomeKind::kAborted);
 }
 
+TEST(JobLifecycleTest, ACommittedJobHasNoDeadlineAndCanOnlySucceed) {
+  const JobSpec spec{.deadline_seconds = 1};
+  const JobTimes times{.elapsed_seconds = 2, .stall_timeout_seconds = 60};
+  JobLifecycle job(spec);
+  job.commit_result(7);
+  job.check_timeouts(times);
+  EXPECT_FALSE(job.has_outcome());
+  job.cancel_job(times);
+  EXPECT_TRUE(job.has_succeeded());
+  EXPECT_EQ(job.get_outcome().result, 7);
+}
+
 }  // namespace
 }  // namespace tercet
