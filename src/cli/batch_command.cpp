@@ -21,6 +21,13 @@ CLI::App& add_id_command(CLI::App& parent, const std::string& name, const std::s
   return *command;
 }
 
+// Returns a query that names the batch that now has `batch_id`, so that a retry spares a later batch with that ID.
+std::string get_instance_query(CommandContext& context, const std::string& batch_id) {
+  const Json batches =
+      context.get_cluster().call_api("GET", "/v1/batches?batch_id=" + encode_url_component(batch_id)).at("batches");
+  return std::format("?submit_unix_ms={}", batches.empty() ? 0 : batches[0].at("submit_unix_ms").get<int64_t>());
+}
+
 void list_batches(CommandContext& context, size_t limit) {
   const Json response = context.get_cluster().call_api("GET", std::format("/v1/batches?limit={}", limit));
   std::vector<std::vector<std::string>> rows = {{"BATCH", "SUBMITTED", "SECONDS", "JOBS"}};
@@ -110,7 +117,8 @@ void add_batch_commands(CLI::App& app, CommandContext& context) {
 
   const auto call_and_print = [&context](std::string_view method, std::string_view suffix) {
     return [=, &context](const std::string& id) {
-      const Json document = context.get_cluster().call_api(method, get_batch_target(id) += suffix);
+      const Json document = context.get_cluster().call_api(
+          method, std::format("{}{}{}", get_batch_target(id), suffix, get_instance_query(context, id)));
       context.print_result(document, document.empty() ? "" : format_batch(document));
     };
   };
@@ -134,8 +142,13 @@ void add_job_commands(CLI::App& app, CommandContext& context) {
   CLI::App& job = *app.add_subcommand("job", "Show or cancel one job, or delete its output")->require_subcommand(1);
   const auto call_and_print = [&context](std::string_view method, std::string_view suffix) {
     return [=, &context](const std::string& id) {
-      const Json document =
-          context.get_cluster().call_api(method, std::format("/v1/jobs/{}{}", encode_url_component(id), suffix));
+      const std::string target = "/v1/jobs/" + encode_url_component(id);
+      Json document = context.get_cluster().call_api("GET", target);
+      if (method != "GET") {
+        const std::string job_id = document.at("job_id");
+        const std::string query = get_instance_query(context, job_id.substr(0, job_id.rfind('.')));
+        document = context.get_cluster().call_api(method, std::format("{}{}{}", target, suffix, query));
+      }
       context.print_result(document, document.empty() ? "" : format_job(document));
     };
   };

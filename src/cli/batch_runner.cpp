@@ -85,8 +85,8 @@ ExportProblems wait_for_batch(ClusterClient& cluster, Json& batch, ExportOptions
   while (batch["is_finished"] == false) {
     progress.show_batch(batch);
     if (exporter.valid() && exporter.wait_for(0s) == std::future_status::ready) exporter.get();
-    batch =
-        cluster.call_api("GET", std::format("{}?details=0&wait_ms={}", get_batch_target(batch_id), kWaitMilliseconds));
+    batch = cluster.call_api("GET", std::format("{}?details=0&wait_ms={}&submit_unix_ms={}", get_batch_target(batch_id),
+                                                kWaitMilliseconds, batch["submit_unix_ms"].get<int64_t>()));
   }
   return exporter.valid() ? exporter.get() : ExportProblems();
 }
@@ -156,6 +156,12 @@ void follow_batch(CommandContext& context, Json batch, const ExportOptions& outp
   context.exit_status = std::max(get_exit_status(jobs), problems.incomplete_job_names.empty() ? 0 : 1);
   for (const Json& job : jobs) {
     if (context.is_json && job["error"].is_string()) print_error(job["error"].get<std::string>());
+    if (batch["is_replayed"] == false || !job.contains("is_output_missing")) continue;
+    context.exit_status = std::max(context.exit_status, 1);
+    print_error(
+        std::format("job \"{}\" succeeded earlier, but its stored output no longer exists; "
+                    "`tercet batch rerun {} --only NAME` computes it again",
+                    job["name"].get<std::string>(), batch["batch_id"].get<std::string>()));
   }
   for (const std::string& warning : list_batch_warnings(batch)) print_warning(warning);
   report_export_problems(problems, batch["batch_id"], output.output_directory);
