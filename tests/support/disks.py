@@ -1,0 +1,125 @@
+"""Disk faults under unchanged, running processes: failing and stalled system calls, and small or vanishing disks."""
+
+import contextlib
+import functools
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support.cluster import wait_until
+
+READ_CALLS = "read,pread64,preadv,preadv2,sendfile"
+SYNC_CALLS = "fsync,fdatasync"
+UNSHARE = ["unshare", "--map-root-user", "--mount"]
+# Arguments: the size, pairs of a mount point and the directory with its content, "--", and a command.
+MOUNT_AND_RUN = """
+size=$1; shift
+while [ "$1" != -- ]; do
+  mount -t tmpfs -o "size=$size,mode=700" tmpfs "$1" && cp -a "$2"/. "$1" || exit
+  shift 2
+done
+shift; exec "$@"
+"""
+
+
+@functools.cache
+def has_strace():
+    """Return whether strace can attach to a process that is not its child."""
+    if not shutil.which("strace"):
+        return False
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process, attach_strace(process.pid, []) as tracer:
+        return tracer.poll() is None
+
+
+@functools.cache
+def has_mount_namespaces():
+    command = [*UNSHARE, "mount", "-t", "tmpfs", "tmpfs", tempfile.gettempdir()]
+    return bool(shutil.which("unshare")) and subprocess.run(command, check=False).returncode == 0
+
+
+def are_all_threads_traced(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return all("TracerPid:\t0\n" not in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
+
+
+@contextlib.contextmanager
+def attach_strace(pid, options):
+    with subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", *options, "-p", str(pid)]) as tracer:
+        try:
+            wait_until(lambda: tracer.poll() is not None or are_all_threads_traced(pid), f"strace attaches to {pid}")
+            yield tracer
+        finally:
+            tracer.terminate()
+
+
+@contextlib.contextmanager
+def inject_system_call_fault(cluster, process_id, calls, fault, paths=()):
+    """Apply a `fault` of strace, such as error=EIO, to the process's `calls`: all of them, or those on `paths`."""
+    if not has_strace():
+        pytest.skip("needs strace and the permission to attach it")
+    options = ["-e", f"trace={calls}", "-e", f"inject={calls}:{fault}", *(f"--trace-path={path}" for path in paths)]
+    with attach_strace(cluster.get_pid(process_id), options) as tracer:
+        assert tracer.poll() is None, f"strace cannot attach to {process_id}"
+        yield
+
+
+def inject_read_errors(cluster, process_id, paths):
+    """Within the returned context, the process's reads of the files at `paths` fail with EIO."""
+    assert paths
+    return inject_system_call_fault(cluster, process_id, READ_CALLS, "error=EIO", paths)
+
+
+def stall_fsync(cluster, process_id):
+    """Within the returned context, no fsync of the process returns."""
+    return inject_system_call_fault(cluster, process_id, SYNC_CALLS, "delay_enter=1000s")
+
+
+def mount_small_disks(cluster, process_ids, size):
+    """Restart the processes, each with its data on a tmpfs of `size`, such as "12m", in a private namespace.
+
+    A file system ends with these processes, and leaves an empty directory. See get_mounted_directory.
+    """
+    if not has_mount_namespaces():
+        pytest.skip("cannot mount tmpfs in a user namespace")
+    directories = []
+    for process_id in process_ids:
+        cluster.run_command("cluster", "stop", process_id)
+        directories += [cluster.get_data_directory(process_id), cluster.copy_data_directory(process_id)]
+        cluster.replace_data_directory(process_id)
+    command = [*UNSHARE, "sh", "-c", MOUNT_AND_RUN, "sh", size, *directories, "--"]
+    subprocess.run([*command, *cluster.build_command("cluster", "up")], env=cluster.environment, check=True)
+    cluster.get_status()
+
+
+def get_mounted_directory(cluster, process_id):
+    """Return a path to the data directory as the running process sees it."""
+    return Path(f"/proc/{cluster.get_pid(process_id)}/root{cluster.get_data_directory(process_id)}")
+
+
+def fill_disk(cluster, process_id, free_bytes=0):
+    """Leave `free_bytes` on a disk from mount_small_disks. Return the file that occupies the rest."""
+    path = get_mounted_directory(cluster, process_id) / "filler"
+    assert path.parent.stat().st_dev != cluster.directory.stat().st_dev, f"{process_id} has no disk of its own"
+    path.unlink(missing_ok=True)
+    path.write_bytes(bytes(max(0, shutil.disk_usage(path.parent).free - free_bytes)))
+    return path
+
+
+def unmount_disk(cluster, process_id):
+    """Remove a disk from mount_small_disks under its running process."""
+    command = ["nsenter", f"--target={cluster.get_pid(process_id)}", "--user", "--mount", "--preserve-credentials"]
+    subprocess.run([*command, "umount", "--lazy", cluster.get_data_directory(process_id)], check=True)
+
+
+@contextlib.contextmanager
+def hide_data_directory(cluster, process_id):
+    """Within the context, the data directory of the running process does not exist."""
+    directory = cluster.get_data_directory(process_id)
+    hidden_directory = directory.rename(cluster.create_path())
+    try:
+        yield
+    finally:
+        hidden_directory.rename(directory)
