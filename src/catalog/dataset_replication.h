@@ -46,6 +46,7 @@ struct SyncStorageRequest {
     bool is_commit_log_obsolete = false;
     std::vector<GroupDeletion> deletions;
     bool has_task = false;
+    uint64_t unthrottled_task_id = 0;  // If this task is running, it continues without its rate limit.
     uint64_t scrub_interval_seconds = 0;
     uint64_t quarantine_seconds = 0;  // 0 to keep all quarantined files.
     bool should_pace_writes = false;
@@ -61,6 +62,18 @@ struct SyncStorageRequest {
   std::vector<ReplicaReport> replicas;  // Changes and inventory, in order.
   uint64_t inventory_id = 0;            // Set with every page of an inventory.
   bool is_inventory_complete = false;
+  uint64_t reported_change_count = 0;  // Of the worker's SegmentStore, in this request and all earlier ones.
+  uint64_t task_progress_count = 0;    // Increases while a storage task advances.
+};
+
+// Replaces the heartbeats of a worker whose disk has failed, so that the worker is down and its copies do not count.
+struct ReportDiskFailureRequest {
+  static constexpr std::string_view kMethod = "storage.report_disk_failure";
+  struct Response {
+    uint64_t epoch = 0;
+  };
+  WorkerId worker = 0;
+  std::string error;
 };
 
 struct ReplicaSource {
@@ -75,6 +88,7 @@ struct CopyTask {
   bool is_single_segment = true;
   std::vector<ReplicaSource> sources;  // The members take turns among them.
   uint64_t bytes_per_second = 0;       // 0 for no limit.
+  bool may_use_reserve = false;
 };
 
 struct VerifyTask {

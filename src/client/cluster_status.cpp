@@ -85,6 +85,16 @@ void apply_leader_view(const Json& worker, ProcessStatus& status) {
   status.state = state == "up"           ? ProcessState::kUp
                  : state == "recovering" ? ProcessState::kRecovering
                                          : ProcessState::kDown;
+  if (const Json error = worker.value("disk_error", Json()); error.is_string()) {
+    status.detail = "its disk has failed: " + error.get<std::string>();
+  }
+  const Json rack = worker.value("rack", Json());
+  const std::string declared_rack = std::exchange(status.process.rack, rack.is_string() ? rack.get<std::string>() : "");
+  if (status.state == ProcessState::kUp && !declared_rack.empty() && declared_rack != status.process.rack) {
+    status.state = ProcessState::kRecovering;
+    status.detail =
+        std::format("it has not loaded a configuration with rack={}, which cluster.json declares", declared_rack);
+  }
   if (status.pid || status.state == ProcessState::kDown) return;
   status.pid = pid;
   status.peak_memory_bytes = worker.value("peak_memory_bytes", uint64_t{0});
@@ -146,7 +156,6 @@ ClusterStatus read_cluster_status(const ClusterLayout& layout, const Credentials
       const ProcessEntry process{.id = worker.at("id"),
                                  .role = std::string(kWorkerRole),
                                  .machine = worker.at("machine"),
-                                 .rack = worker.value("rack", Json()).is_string() ? worker["rack"] : "",
                                  .address = worker.at("address"),
                                  .data_directory = worker.at("data_directory")};
       apply_leader_view(worker, cluster.processes.emplace_back(process));

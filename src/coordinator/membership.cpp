@@ -137,10 +137,21 @@ uint64_t Membership::record_heartbeat(const WorkerDescription& description, cons
     entry.is_persisted = false;
     detector_.remove_worker(description.id);
   }
+  if (entry.info.description.rack != description.rack) {
+    entry.info.description.rack = description.rack;
+    entry.is_persisted = false;
+    ++version_;
+  }
   entry.info.load = load;
+  entry.info.disk_error.clear();
   const bool is_reconciled = reconciled_incarnations_[description.id] == description.incarnation;
   set_state(entry, is_reconciled ? WorkerState::kUp : WorkerState::kRecovering);
   return detector_.record_heartbeat(description.id, Clock::now());
+}
+
+void Membership::record_disk_failure(WorkerId id, const std::string& error) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto entry = entries_.find(id); entry != entries_.end()) entry->second.info.disk_error = error;
 }
 
 void Membership::record_disconnect(WorkerId id, uint64_t heartbeat_number) {

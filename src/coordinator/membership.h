@@ -24,6 +24,7 @@ struct WorkerInfo {
   WorkerState state = WorkerState::kDown;
   Clock::time_point state_time;  // When `state` began; for a worker not yet heard from, when this leader started.
   bool is_draining = false;      // Being decommissioned: it gets no new segment.
+  std::string disk_error;        // Set if it sends no heartbeats because its disk has failed.
 };
 
 // The workers that have ever joined, and their liveness. Thread-safe; it calls no other component.
@@ -33,7 +34,7 @@ class Membership {
 
   std::vector<WorkerInfo> list_workers() const;
   std::optional<WorkerInfo> find_worker(WorkerId id) const;
-  // Increases whenever a worker's state or incarnation changes.
+  // Increases whenever a worker's state, incarnation or rack changes.
   uint64_t get_version() const;
 
   // Makes this incarnation kUp, now or at its next heartbeat.
@@ -42,8 +43,9 @@ class Membership {
   void set_draining(WorkerId id, bool is_draining);
   void remove_worker(WorkerId id);
 
-  // These three do not block. See FailureDetector for `heartbeat_number`.
+  // These four do not block. See FailureDetector for `heartbeat_number`.
   uint64_t record_heartbeat(const WorkerDescription& description, const WorkerLoad& load);
+  void record_disk_failure(WorkerId id, const std::string& error);
   void record_disconnect(WorkerId id, uint64_t heartbeat_number);
   // Returns the current heartbeat timeout, which grows under load.
   Duration expire_workers();

@@ -34,7 +34,8 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
                        {"memory_bytes", description.memory_cap_bytes},
                        {"peak_memory_bytes", worker.load.peak_memory_bytes},
                        {"free_disk_bytes", worker.load.free_disk_bytes},
-                       {"total_disk_bytes", worker.load.total_disk_bytes}});
+                       {"total_disk_bytes", worker.load.total_disk_bytes},
+                       {"disk_error", worker.disk_error.empty() ? Json() : Json(worker.disk_error)}});
   }
   Json exporters = Json::array();
   for (const WorkerEndpoint& exporter : config.exporters) {

@@ -93,6 +93,7 @@ void StorageService::State::run_scheduling_loop(const std::stop_token& stop_toke
       if (!has_backlog && Clock::now() - periodic_work_time >= kPeriodicWorkInterval) {
         periodic_work_time = Clock::now();
         planner.retry_deferred_groups();
+        dispatcher.retry_failed_verifications();
         runner.discard_old_results();
         operations.start_compactions();
       }

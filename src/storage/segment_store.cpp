@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/scope/scope_fail.hpp>
 #include <charconv>
 #include <fstream>
 
@@ -65,9 +66,37 @@ void SegmentStore::verify_identity(const Path& path, SegmentId id) const {
   if (actual_id != id) throw_error(ErrorCode::kCorrupt, "{} holds segment {}, not {}", path.string(), actual_id, id);
 }
 
-void SegmentStore::check_free_space(uint64_t size) const {
+FileHealth SegmentStore::check_file(const Path& path, SegmentId id) {
+  try {
+    verify_identity(path, id);
+    forget_failure(path);
+    return FileHealth::kIntact;
+  } catch (const Error& error) {
+    const std::scoped_lock lock(failure_mutex_);
+    if (failed_files_.insert(path).second) spdlog::warn("segment_unreadable segment={} error={}", id, error.what());
+    const bool is_damaged = error.get_code() == ErrorCode::kCorrupt || error.get_code() == ErrorCode::kNotFound;
+    return is_damaged ? FileHealth::kDamaged : FileHealth::kUnreadable;
+  }
+}
+
+bool SegmentStore::is_failed_file(const Path& path) const {
+  const std::scoped_lock lock(failure_mutex_);
+  return failed_files_.contains(path);
+}
+
+std::vector<Path> SegmentStore::list_failed_files() const {
+  const std::scoped_lock lock(failure_mutex_);
+  return {std::from_range, failed_files_};
+}
+
+void SegmentStore::forget_failure(const Path& path) {
+  const std::scoped_lock lock(failure_mutex_);
+  failed_files_.erase(path);
+}
+
+void SegmentStore::check_free_space(uint64_t size, bool may_use_reserve) const {
   const fs::space_info space = fs::space(segment_directory_);
-  const uint64_t reserve_bytes = get_disk_reserve_bytes(space.capacity);
+  const uint64_t reserve_bytes = get_disk_reserve_bytes(space.capacity) / (may_use_reserve ? 2 : 1);
   if (space.available < reserve_bytes || space.available - reserve_bytes < size) {
     throw_error(ErrorCode::kResourceExhausted, "the disk of {} has {} free, too little for {} and a reserve of {}",
                 segment_directory_.string(), format_byte_size(space.available), format_byte_size(size),
@@ -93,25 +122,21 @@ void SegmentStore::publish_unverified_file(const Path& path, SegmentId id, uint6
 void SegmentStore::move_into_store(const Path& path, SegmentId id, uint64_t size) {
   const Path segment_path = get_segment_path(id);
   fs::rename(path, segment_path);
+  forget_failure(segment_path);
   sync_directory(segment_directory_);
   const std::scoped_lock lock(mutex_);
-  if (fs::exists(segment_path)) changes_.push_back({id, size});
+  if (fs::exists(segment_path)) record_change({id, size});
 }
 
 void SegmentStore::verify_segment(SegmentId id) {
   const Path path = get_segment_path(id);
-  try {
-    verify_identity(path, id);
-    const uint64_t size = File::open_for_reading(path).get_size();
-    const std::scoped_lock lock(mutex_);
-    if (fs::exists(path)) changes_.push_back({id, size});
-  } catch (const Error& error) {
-    spdlog::warn("segment_unreadable segment={} error={}", id, error.what());
-    if (error.get_code() == ErrorCode::kCorrupt || error.get_code() == ErrorCode::kNotFound)
-      return quarantine_segment(id);
-    const std::scoped_lock lock(mutex_);
-    changes_.push_back({id, 0});
-    throw;
+  const FileHealth health = check_file(path, id);
+  if (health == FileHealth::kDamaged) return quarantine_segment(id);
+  const std::scoped_lock lock(mutex_);
+  if (health == FileHealth::kUnreadable) {
+    record_change({.id = id, .is_partial = true});
+  } else if (fs::exists(path)) {
+    record_change({id, fs::file_size(path)});
   }
 }
 
@@ -120,16 +145,21 @@ void SegmentStore::delete_segment(SegmentId id) {
   const std::ifstream reference(get_segment_path(id));
   const std::scoped_lock lock(mutex_);
   fs::remove(get_segment_path(id));
-  changes_.push_back({id, 0});
+  forget_failure(get_segment_path(id));
+  record_change({id, 0});
 }
 
 void SegmentStore::quarantine_segment(SegmentId id) {
   const std::scoped_lock lock(mutex_);
-  if (const Path path = get_segment_path(id); fs::exists(path)) {
+  const Path path = get_segment_path(id);
+  // A file that cannot be moved, as on a read-only file system, must not count either.
+  const boost::scope::scope_fail report_failure([&] { record_change({.id = id, .is_partial = true}); });
+  if (fs::exists(path)) {
     fs::last_write_time(path, fs::file_time_type::clock::now());
     fs::rename(path, quarantine_directory_ / path.filename());
   }
-  changes_.push_back({id, 0});
+  forget_failure(path);
+  record_change({id, 0});
 }
 
 void SegmentStore::restore_quarantined_segments() {
@@ -159,8 +189,10 @@ std::vector<ReplicaReport> SegmentStore::read_listing(fs::directory_iterator& li
     std::error_code error;
     const uint64_t size = listing->file_size(error);
     const std::optional<SegmentId> id = parse_stored_name(listing->path().filename());
+    if (!id || error == std::errc::no_such_file_or_directory) continue;
     // An empty file is reported with a size that no segment has, so that the leader replaces it.
-    if (id && !error) files.push_back({*id, std::max<uint64_t>(size, 1)});
+    files.push_back(error || is_failed_file(listing->path()) ? ReplicaReport{.id = *id, .is_partial = true}
+                                                             : ReplicaReport{*id, std::max<uint64_t>(size, 1)});
   }
   if (!files.empty()) sync_directory(segment_directory_);
   return files;
@@ -172,6 +204,16 @@ std::vector<ReplicaReport> SegmentStore::take_changes(size_t limit) {
   std::vector<ReplicaReport> changes(changes_.begin(), end);
   changes_.erase(changes_.begin(), end);
   return changes;
+}
+
+void SegmentStore::record_change(const ReplicaReport& report) {
+  changes_.push_back(report);
+  ++change_count_;
+}
+
+uint64_t SegmentStore::get_taken_change_count() const {
+  const std::scoped_lock lock(mutex_);
+  return change_count_ - changes_.size();
 }
 
 bool SegmentStore::has_changes() const {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <mutex>
+#include <set>
 
 #include "storage/segment.h"
 
@@ -16,7 +18,13 @@ constexpr uint64_t get_disk_reserve_bytes(uint64_t total_bytes) {
 struct ReplicaReport {
   uint64_t id = 0;
   uint64_t size = 0;        // 0 if the copy is absent or incomplete.
-  bool is_partial = false;  // The worker has some of the members.
+  bool is_partial = false;  // The worker has some of the members, or a file that it cannot read.
+};
+
+enum class FileHealth : uint8_t {
+  kIntact,
+  kDamaged,     // Corrupt or missing.
+  kUnreadable,  // The failure, such as EIO, may be transient, so the file stays until a repair replaces it.
 };
 
 // Returns "0123456789abcdef" followed by `suffix`.
@@ -39,15 +47,22 @@ class SegmentStore {
   const Path& get_quarantine_directory() const { return quarantine_directory_; }
   // Throws kCorrupt unless the file at `path` is intact and has this ID.
   void verify_identity(const Path& path, SegmentId id) const;
-  // Throws kResourceExhausted if `size` more bytes would cut into the disk's reserve.
-  void check_free_space(uint64_t size) const;
+  // Reads the stored file at `path` in full. Unless it is intact, it is a *failed file*, which counts as no copy, until
+  // it passes a later check or forget_failure is called for its replacement or removal.
+  FileHealth check_file(const Path& path, SegmentId id);
+  bool is_failed_file(const Path& path) const;
+  std::vector<Path> list_failed_files() const;
+  void forget_failure(const Path& path);
+  // Throws kResourceExhausted if `size` more bytes would cut into the disk's reserve or, with `may_use_reserve`, into
+  // its last half.
+  void check_free_space(uint64_t size, bool may_use_reserve = false) const;
   // Verifies and fsyncs the file at `path` and moves it into the store. On failure the file is deleted, since a
   // second fsync could succeed without having written anything.
   void publish_file(const Path& path, SegmentId id, uint64_t size);
   // The same for a file that this process has just encoded, and that the caller has verified in another way.
   void publish_unverified_file(const Path& path, SegmentId id, uint64_t size);
-  // Reads the whole segment, records the outcome as a change, and quarantines a damaged file. After any other failure,
-  // which may be transient, it keeps the file, records it as absent and throws.
+  // Reads the whole segment, records the outcome as a change, and quarantines a damaged file. An unreadable one is
+  // partial.
   void verify_segment(SegmentId id);
   void delete_segment(SegmentId id);
   void quarantine_segment(SegmentId id);
@@ -60,9 +75,14 @@ class SegmentStore {
   // Returns, oldest first, up to `limit` of the changes not yet taken.
   std::vector<ReplicaReport> take_changes(size_t limit);
   bool has_changes() const;
+  // These two count the changes since the store was opened.
+  uint64_t get_change_count() const { return change_count_; }
+  uint64_t get_taken_change_count() const;
 
  private:
   void move_into_store(const Path& path, SegmentId id, uint64_t size);
+  // Needs `mutex_`.
+  void record_change(const ReplicaReport& report);
 
   Verifier verifier_;
   Path segment_directory_;
@@ -70,6 +90,9 @@ class SegmentStore {
   Path quarantine_directory_;
   mutable std::mutex mutex_;  // Keeps `changes_` in the order of the renames.
   std::vector<ReplicaReport> changes_;
+  std::atomic<uint64_t> change_count_ = 0;
+  mutable std::mutex failure_mutex_;
+  std::set<Path> failed_files_;
 };
 
 }  // namespace tercet

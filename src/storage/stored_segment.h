@@ -71,6 +71,7 @@ struct DatasetSnapshot {
 struct ReplicaReceipt {
   WorkerId worker = 0;
   uint64_t incarnation = 0;
+  uint64_t change_count = 0;  // Of its SegmentStore at that time; orders the receipt among the worker's reports.
 };
 
 struct StoredSegment {

@@ -55,7 +55,7 @@ struct StorageNode::State {
       : store(config.data_directory, verify_stored_file),
         groups(config.data_directory, store),
         commit_log(config.data_directory),
-        local{store, groups, client, peer_failures, {config.index, incarnation}, memory_bytes},
+        local{store, groups, client, peer_failures, config.index, incarnation, memory_bytes},
         leader(leader_connection) {
     sync_directory(config.data_directory);
   }
@@ -74,6 +74,7 @@ struct StorageNode::State {
   CommitLogStore commit_log;
   LocalStorage local;
   LeaderConnection& leader;
+  StorageTaskControl task_control;
 
   // Used by the sync thread.
   Clock::time_point position_write_time;
@@ -113,7 +114,7 @@ void StorageNode::State::add_handlers(RpcServer& server) {
   server.add_handler<WriteSegmentRequest>(HandlerKind::kBlocking,
                                           [this](WriteSegmentRequest request, ByteSpan payload, Responder responder) {
                                             write_chunk(request, payload);
-                                            responder.send_response(local.receipt);
+                                            responder.send_response(local.make_receipt());
                                           });
   server.add_handler<ReadSegmentRequest>(
       HandlerKind::kInline, [this](ReadSegmentRequest request, ByteSpan, Responder responder) {
@@ -177,6 +178,7 @@ bool StorageNode::State::apply_response(const SyncStorageRequest::Response& resp
     }
     if (response.is_commit_log_obsolete) commit_log.delete_records();
   });
+  task_control.unthrottled_task_id = response.unthrottled_task_id;
   set_write_pacing(response.should_pace_writes);
   const std::scoped_lock lock(mutex);
   scrub_interval = std::chrono::seconds(response.scrub_interval_seconds);
@@ -186,7 +188,7 @@ bool StorageNode::State::apply_response(const SyncStorageRequest::Response& resp
 }
 
 void StorageNode::State::run_sync_loop(const std::stop_token& stop_token) {
-  SyncStorageRequest request{local.receipt.worker, local.receipt.incarnation};
+  SyncStorageRequest request{local.worker, local.incarnation};
   std::filesystem::directory_iterator listing;
   Backoff backoff;
   while (!stop_token.stop_requested()) {
@@ -194,6 +196,7 @@ void StorageNode::State::run_sync_loop(const std::stop_token& stop_token) {
     try {
       ++request.request_number;
       request.epoch = leader.get_epoch();
+      request.task_progress_count = task_control.progress_count;
       commit_log.describe_history(request);
       request.is_waiting_allowed = !store.has_changes() && !groups.has_changes();
       std::stop_source cancellation;
@@ -211,6 +214,7 @@ void StorageNode::State::run_sync_loop(const std::stop_token& stop_token) {
     bool is_applied = apply_response(response);
     // The changes come first: the listing is read later, so it is the newer report.
     request.replicas = store.take_changes(kFilesPerRequest);
+    request.reported_change_count = store.get_taken_change_count();
     request.replicas.append_range(groups.take_changes());
     const uint64_t inventory_id = std::exchange(request.inventory_id, 0);
     if (response.inventory_id != 0) {
@@ -227,14 +231,13 @@ void StorageNode::State::run_sync_loop(const std::stop_token& stop_token) {
 }
 
 void StorageNode::State::run_assigned_tasks(const std::stop_token& stop_token) {
-  NextStorageTaskRequest request{local.receipt.worker, local.receipt.incarnation};
+  NextStorageTaskRequest request{local.worker, local.incarnation};
   Backoff backoff;
   while (!stop_token.stop_requested()) {
     try {
       const auto response = leader.call_leader(request, {kSyncTimeout, stop_token});
       if (!response.task) return;
-      request.result = run_storage_task(local, *response.task, stop_token);
-      request.result.task_id = response.task_id;
+      request.result = run_storage_task(local, *response.task, response.task_id, task_control, stop_token);
       try_local_operation("free_deleted_group", [&] { groups.free_deleted_group(); });
     } catch (const std::exception&) {
       backoff.wait_before_retry(stop_token);

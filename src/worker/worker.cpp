@@ -9,7 +9,9 @@
 #include "base/page_pool.h"
 #include "base/parallel.h"
 #include "base/write_pacing.h"
+#include "catalog/dataset_replication.h"
 #include "worker/resident_memory.h"
+#include "worker/storage/disk_monitor.h"
 #include "worker/task_runner.h"
 
 namespace tercet {
@@ -20,8 +22,9 @@ constexpr Duration kRetryDelay = 50ms;
 // Sends heartbeats, receives commands and reports ended attempts.
 class LeaderSession {
  public:
-  LeaderSession(const ProcessConfig& config, uint64_t incarnation, LeaderConnection& leader, TaskRunner& runner)
-      : leader_(leader), runner_(runner) {
+  LeaderSession(const ProcessConfig& config, uint64_t incarnation, LeaderConnection& leader, TaskRunner& runner,
+                const DiskMonitor& disk_monitor)
+      : config_path_(config.path), leader_(leader), runner_(runner), disk_monitor_(disk_monitor) {
     request_.description = {config.index,          incarnation, config.id,           config.machine,     config.address,
                             config.data_directory, getpid(),    config.thread_count, config.memory_bytes};
     request_.description.rack = config.rack;
@@ -70,9 +73,14 @@ class LeaderSession {
   }
 
   void poll_once() {
+    if (const std::string error = disk_monitor_.get_error(); !error.empty()) {
+      leader_.call_leader(ReportDiskFailureRequest{request_.description.id, error}, get_call_options());
+      throw_error(ErrorCode::kIo, "the disk has failed: {}", error);
+    }
     if (Clock::now() - load_time_ >= kHeartbeatInterval / 2) {
       release_program_pages(request_.description.memory_cap_bytes);
       measure_load();
+      reload_rack();
     }
     request_.session_id = session_id_;
     request_.attempts = request_.session_id == 0 ? runner_.list_attempts() : std::vector<AttemptStatus>();
@@ -102,8 +110,25 @@ class LeaderSession {
     load_time_ = Clock::now();
   }
 
+  // Racks can be declared or changed while the worker runs.
+  void reload_rack() {
+    std::error_code missing_file;
+    const auto write_time = std::filesystem::last_write_time(config_path_, missing_file);
+    if (missing_file || write_time == config_write_time_) return;
+    try {
+      const std::string rack = read_process_config(config_path_).rack;
+      if (std::exchange(request_.description.rack, rack) != rack) session_id_ = 0;
+      config_write_time_ = write_time;
+    } catch (const std::exception& exception) {
+      spdlog::debug("config_not_reloaded error={:?}", std::string_view(exception.what()));
+    }
+  }
+
+  Path config_path_;
+  std::filesystem::file_time_type config_write_time_;
   LeaderConnection& leader_;
   TaskRunner& runner_;
+  const DiskMonitor& disk_monitor_;
   PollRequest request_;
   std::atomic<uint64_t> session_id_ = 0;
   std::atomic<uint32_t> worker_count_ = 0;
@@ -131,7 +156,8 @@ void run_worker(const ProcessConfig& config) {
   LeaderConnection leader(config, leader_client);
   StorageNode storage(config, incarnation, memory.storage_bytes, server, client, leader);
   TaskRunner runner(config, memory, server, client, leader, storage);
-  LeaderSession session(config, incarnation, leader, runner);
+  const DiskMonitor disk_monitor(config.data_directory);
+  LeaderSession session(config, incarnation, leader, runner, disk_monitor);
   HttpServer http_server(config.http_address, config.credentials, {.max_thread_count = 2, .max_body_bytes = kKiB});
   const auto collect_metrics = [&](MetricsPage& page) {
     page.add_metric("memory_cap_bytes", "The worker's memory cap.", config.memory_bytes);
@@ -140,8 +166,10 @@ void run_worker(const ProcessConfig& config) {
     page.add_metric("paced_bytes_total", "Bytes that tasks wrote slowly to keep ingest fast.", total_paced_bytes);
     runner.collect_metrics(page);
   };
-  add_monitoring_routes(http_server, collect_metrics,
-                        [&] { return session.is_connected() ? "" : "no leader answers"; });
+  add_monitoring_routes(http_server, collect_metrics, [&] {
+    const std::string disk_error = disk_monitor.get_error();
+    return session.is_connected() || !disk_error.empty() ? disk_error : "no leader answers";
+  });
   std::thread(&LeaderSession::report_attempts, &session).detach();
   session.poll_commands();
 }

@@ -31,6 +31,15 @@ void check_expiry(const std::string& name, const Dataset& dataset, const ExpiryR
               time, totals.record_count, name, format_json(format_time(totals.time_bounds.maximum)));
 }
 
+// Returns the replica count for rows that replace those that `rule` deletes.
+uint32_t get_max_replica_count(const Dataset& dataset, const DeletionRule& rule) {
+  uint32_t replica_count = 0;
+  for (const DatasetGroup& group : dataset.groups) {
+    if (rule.may_delete_rows(group)) replica_count = std::max(replica_count, group.placement.replica_count);
+  }
+  return replica_count == 0 ? dataset.replica_count : replica_count;
+}
+
 }  // namespace
 
 Word get_ingest_watermark(const Dataset* dataset) {
@@ -112,11 +121,17 @@ Json DatasetOperations::undo_ingest(const OperationScope& scope, const std::stri
 Json DatasetOperations::replace_ingest(const OperationScope& scope, uint64_t sequence, std::vector<DatasetGroup> groups,
                                        const std::function<void()>& check_groups) {
   const SequenceRange sequences{.first = sequence, .last = sequence};
-  for (DatasetGroup& group : groups) group.ingest_sequences = sequences;
+  const DeletionRule rule{.sequences = sequences};
+  const uint32_t replica_count = get_max_replica_count(get_dataset(scope), rule);
   GroupRewriter rewriter(services_, scope.lock, scope.stop_token, get_dataset(scope));
-  delete_rows(scope, {.sequences = sequences}, rewriter);
+  for (DatasetGroup& group : groups) {
+    group.ingest_sequences = sequences;
+    group.placement.replica_count = replica_count;
+    rewriter.add_staged_group(std::move(group));
+  }
+  delete_rows(scope, rule, rewriter);
   check_groups();
-  return commit_change({.dataset = scope.dataset, .added = std::move(groups)}, rewriter);
+  return commit_change({.dataset = scope.dataset}, rewriter);
 }
 
 Json DatasetOperations::expire_records(const OperationScope& scope, const ExpiryRequest& request) {
@@ -180,7 +195,8 @@ Json DatasetOperations::import_net_records(const OperationScope& scope, const st
   GroupRewriter rewriter(services_, scope.lock, scope.stop_token, dataset);
   // Output parts have no sample, so they are rewritten.
   const std::optional<Word> net_time = watermark.transform([](Word time) { return time - 1; });
-  for (const PlacedFile& part : output->second) rewriter.import_part(part.info, net_time);
+  const uint32_t replica_count = get_max_replica_count(dataset, rule);
+  for (const PlacedFile& part : output->second) rewriter.import_part(part.info, net_time, replica_count);
   delete_rows(scope, rule, rewriter);
   return commit_change({.dataset = scope.dataset,
                         .watermark = watermark.value_or(0),

@@ -19,6 +19,11 @@ constexpr Duration kSlowReplicaTimeout = 5s;
 // A new segment that lacks its second copy for this long is written again elsewhere.
 constexpr Duration kSecondCopyTimeout = 5s;
 
+// The dispatcher ends a copy that stalls.
+bool is_copy_advancing(ReplicaMap& replicas, const GroupState& group) {
+  return group.copy_target && replicas.get_worker(*group.copy_target).failure_count == 0;
+}
+
 }  // namespace
 
 GroupRewriter::GroupRewriter(const RewriteServices& services, Lock& lock, std::stop_token stop_token,
@@ -27,8 +32,7 @@ GroupRewriter::GroupRewriter(const RewriteServices& services, Lock& lock, std::s
       lock_(lock),
       stop_token_(std::move(stop_token)),
       word_count_(dataset.schema.get_word_count()),
-      time_word_(find_time_word(dataset.schema).value_or(0)),
-      replica_count_(dataset.replica_count) {
+      time_word_(find_time_word(dataset.schema).value_or(0)) {
   services_.placement.refresh_copysets();
 }
 
@@ -83,10 +87,10 @@ void GroupRewriter::split_group(const DatasetGroup& group, uint32_t slice_count)
   }
 }
 
-void GroupRewriter::import_part(const SegmentInfo& part, std::optional<Word> inserted_time) {
+void GroupRewriter::import_part(const SegmentInfo& part, std::optional<Word> inserted_time, uint32_t replica_count) {
   if (part.record_count == 0) return;
   const GroupMember member{.info = part, .runs = {{.sequence = 0, .row_count = part.record_count}}};
-  queue_rewrite({{.group = part.id, .member = member}}, {}, services_.placement.choose_placement(replica_count_), {});
+  queue_rewrite({{.group = part.id, .member = member}}, {}, services_.placement.choose_placement(replica_count), {});
   std::get<RewriteTask>(steps_.back().task).inserted_time = inserted_time;
 }
 
@@ -143,7 +147,9 @@ void GroupRewriter::start_attempts(Step& step, AssembleTask task) {
   for (const DatasetGroup& source : task.sources) {
     for (const WorkerId holder : list_up_holders(source.info.id)) ++source_counts[holder];
   }
-  std::erase_if(source_counts, [&](const auto& entry) { return entry.second < task.sources.size(); });
+  std::erase_if(source_counts, [&](const auto& entry) {
+    return entry.second < task.sources.size() || services_.replicas.get_worker(entry.first).is_stalled;
+  });
   if (source_counts.empty()) return;
   task.id = upload_->allocate_id();
   for (const WorkerId holder : source_counts | std::views::keys) {
@@ -203,15 +209,37 @@ bool GroupRewriter::check_output(Step& step) {
     group.is_staged = false;
     step.output.reset();
     step.state = StepState::kWaiting;
-  } else if (!is_rewrite && group.copy_target && replicas.get_worker(*group.copy_target).failure_count == 0) {
+  } else if (!is_rewrite && is_copy_advancing(replicas, group)) {
     progress_time_ = Clock::now();  // The copy of a large group can take longer than the timeout.
   }
   return false;
 }
 
+bool GroupRewriter::replicate_outputs() {
+  ReplicaMap& replicas = services_.replicas;
+  bool is_complete = true;
+  size_t copy_count = 0;
+  const auto replicate_group = [&](const DatasetGroup& output) {
+    const GroupState& group = replicas.get_group(output.info.id);
+    copy_count += group.holders.size();
+    if (replicas.replicate_staged_group(output.info.id, output.placement.replica_count)) return;
+    if (is_copy_advancing(replicas, group)) progress_time_ = Clock::now();
+    if (!std::exchange(is_complete, false)) return;
+    last_error_ = std::format("the new group {:016x} has {} of {} copies", output.info.id,
+                              replicas.count_up_copies(group), replicas.get_required_copy_count(group));
+  };
+  for (const Step& step : steps_) {
+    if (step.output) replicate_group(*step.output);
+  }
+  std::ranges::for_each(staged_groups_, replicate_group);
+  if (copy_count > peak_copy_count_) progress_time_ = Clock::now();
+  peak_copy_count_ = std::max(peak_copy_count_, copy_count);
+  return is_complete;
+}
+
 bool GroupRewriter::advance_steps() {
   services_.catalog.check_serving();
-  if (steps_.empty()) return true;
+  if (steps_.empty() && staged_groups_.empty()) return true;
   if (!upload_) {
     upload_.emplace(services_.uploads, lock_);
     return false;
@@ -236,7 +264,8 @@ bool GroupRewriter::advance_steps() {
     ++step.start_count;
     ++running_count;
   }
-  if (is_complete) return true;
+  // The further copies come last, so that on full disks they cannot take the space that the steps need.
+  if (is_complete && replicate_outputs()) return true;
   if (Clock::now() - progress_time_ > kProgressTimeout) {
     throw_error(ErrorCode::kIo, "cannot rewrite the dataset's segments, so it is unchanged: {}", last_error_);
   }
@@ -248,6 +277,7 @@ bool GroupRewriter::advance_steps() {
 
 void GroupRewriter::describe_change(ReplaceGroups& change) const {
   change.removed.append_range(deleted_groups_);
+  change.added.append_range(staged_groups_);
   for (const Step& step : steps_) {
     change.removed.append_range(step.replaced);
     if (step.output) change.added.push_back(*step.output);

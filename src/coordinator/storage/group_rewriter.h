@@ -24,7 +24,7 @@ class GroupRewriter {
   GroupRewriter(const RewriteServices& services, Lock& lock, std::stop_token stop_token, const Dataset& dataset);
   GroupRewriter(const GroupRewriter&) = delete;
 
-  // The next five methods only queue their steps.
+  // The next six methods only queue their steps.
   // Replaces `group` by the rows that `rule` keeps. Of a large group, only the members that lose rows are rewritten.
   void delete_rows(const DatasetGroup& group, const DeletionRule& rule);
   // Replaces single segments by one.
@@ -34,9 +34,11 @@ class GroupRewriter {
   // Replaces `group` by `slice_count` groups, each for another copyset.
   void split_group(const DatasetGroup& group, uint32_t slice_count);
   // Adds the rows of a part of a job's output. See RewriteTask for `inserted_time`.
-  void import_part(const SegmentInfo& part, std::optional<Word> inserted_time);
+  void import_part(const SegmentInfo& part, std::optional<Word> inserted_time, uint32_t replica_count);
+  // Adds a group that the caller has staged.
+  void add_staged_group(DatasetGroup group) { staged_groups_.push_back(std::move(group)); }
 
-  // Returns true, without releasing the lock, if every step has finished and every new group is durable now.
+  // Returns true, without releasing the lock, if every step has finished and every new group has its copies now.
   // Otherwise it starts or repeats steps, and releases the lock for a moment. Throws after a minute without progress.
   bool advance_steps();
   // Appends the replaced and the new groups to `change`. Valid right after advance_steps has returned true.
@@ -68,16 +70,19 @@ class GroupRewriter {
   void finish_step(Step& step, const StorageTaskResult& result, std::span<const ReplicaReceipt> receipts);
   // Returns whether the step's output is durable, and repeats the step if it is unlikely to become so.
   bool check_output(Step& step);
+  // Has the remaining copies of the new groups made, and returns whether the replaced groups may go.
+  bool replicate_outputs();
 
   RewriteServices services_;
   Lock& lock_;
   std::stop_token stop_token_;
   uint32_t word_count_;
   uint32_t time_word_;
-  uint32_t replica_count_;
   std::optional<LeaderUpload> upload_;
   std::list<Step> steps_;
   std::vector<GroupId> deleted_groups_;
+  std::vector<DatasetGroup> staged_groups_;
+  size_t peak_copy_count_ = 0;  // Of all new groups.
   Clock::time_point progress_time_ = Clock::now();
   std::string last_error_;
 };

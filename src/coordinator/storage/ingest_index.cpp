@@ -14,7 +14,7 @@ namespace {
 constexpr uint32_t kShardReplicaCount = 5;
 constexpr size_t kIdleConnectionBytes = 16 * kMiB;
 constexpr Duration kFlushInterval = 200ms;
-constexpr Duration kSecondCopyTimeout = 10s;
+constexpr Duration kCopyTimeout = 20s;
 // With the default `index_buffer_entry_count`, a shard has at most 4 MiB and the buffer grows by 32 entries per shard.
 // A flush then still moves about 64 entries.
 constexpr uint64_t kBuffersPerShard = 6;
@@ -121,12 +121,13 @@ IndexShard IngestIndex::write_shard(Lock& lock, SegmentId id, ShardLayout layout
   return shard;
 }
 
-void IngestIndex::wait_for_second_copies(Lock& lock, std::span<const IndexShard> shards) {
-  const auto is_durable = [&](const IndexShard& shard) {
-    return shard.layout.page_count == 0 || replicas_.is_durable(shard.file.info.id);
+void IngestIndex::wait_for_copies(Lock& lock, std::span<const IndexShard> shards) {
+  const auto is_replicated = [&](const IndexShard& shard) {
+    return shard.layout.page_count == 0 || replicas_.replicate_staged_group(shard.file.info.id, kShardReplicaCount);
   };
-  for (const auto deadline = Clock::now() + kSecondCopyTimeout; !std::ranges::all_of(shards, is_durable);) {
-    if (Clock::now() > deadline) throw Error(ErrorCode::kUnavailable, "a new shard has no second copy");
+  for (const auto deadline = Clock::now() + kCopyTimeout;
+       std::ranges::count_if(shards, is_replicated) < std::ssize(shards);) {
+    if (Clock::now() > deadline) throw Error(ErrorCode::kUnavailable, "a new shard lacks copies");
     catalog_.wait_for_progress(lock, kFlushInterval);
   }
 }
@@ -163,7 +164,7 @@ void IngestIndex::flush_shard(Lock& lock, const std::string& name) {
     change.shards.push_back(write_shard(lock, upload.allocate_id(), layout, std::span(remaining.begin(), end)));
     remaining = {end, remaining.end()};
   }
-  wait_for_second_copies(lock, change.shards);
+  wait_for_copies(lock, change.shards);
   upload.check_open();
   if (catalog.get_dataset(name).created_sequence != created_sequence) return;
   evaluate_failpoint("index.before_commit");

@@ -21,7 +21,7 @@ class IngestIndex {
                                      uint32_t page_count);
   void flush_shard(Lock& lock, const std::string& name);
   IndexShard write_shard(Lock& lock, SegmentId id, ShardLayout layout, std::span<const IndexEntry> entries);
-  void wait_for_second_copies(Lock& lock, std::span<const IndexShard> shards);
+  void wait_for_copies(Lock& lock, std::span<const IndexShard> shards);
   void run_flush_loop(const std::stop_token& stop_token);
 
   CatalogService& catalog_;

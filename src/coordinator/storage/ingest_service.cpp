@@ -94,6 +94,10 @@ IngestService::IngestHealth IngestService::get_ingest_health(const Dataset& data
   const DeletionRule rule{.sequences = {.first = is_netted ? 0 : ingest.sequence, .last = ingest.sequence}};
   IngestHealth health = IngestHealth::kStored;
   bool is_replaceable = !is_netted;
+  bool are_holders_expected = true;
+  const auto is_expected = [&](WorkerId holder) {
+    return !replicas.is_unavailable_for(replicas.get_worker(holder), kHolderTimeout);
+  };
   for (const DatasetGroup& group : dataset.groups) {
     if (!rule.may_delete_rows(group)) continue;
     const GroupHealth group_health = replicas.get_group(group.info.id).health;
@@ -102,12 +106,12 @@ IngestService::IngestHealth IngestService::get_ingest_health(const Dataset& data
       throw Error(ErrorCode::kUnavailable, "the workers have not listed their files yet");
     health = std::max(health, group_health == GroupHealth::kLost ? IngestHealth::kLost : IngestHealth::kUnavailable);
     is_replaceable &= rule.deletes_all_rows(group);
+    are_holders_expected &= std::ranges::any_of(replicas.get_group(group.info.id).holders, is_expected);
   }
   if (is_replaceable) return health;
-  if (health != IngestHealth::kLost) return IngestHealth::kStored;
   throw_error(
-      ErrorCode::kConflict,
-      "batch \"{}\" was committed, but no worker is known to hold a segment that may have records of it. A "
+      are_holders_expected ? ErrorCode::kUnavailable : ErrorCode::kConflict,
+      "batch \"{}\" was committed, but no worker that is up holds a segment that may have records of it. A "
       "repeat cannot restore that segment, which also has other batches' records; start the workers that are down",
       ingest.id);
 }
@@ -323,10 +327,12 @@ std::optional<IndexEntry> IngestService::try_commit(Lock& lock, IngestLookup& lo
   if (std::optional<IndexEntry> entry = check_commit(lookup, request)) {
     const IngestHealth health = get_ingest_health(*find_dataset(request.ingest), get_ingest(*entry));
     const bool has_upload = uploads_.is_open(request.upload);
-    if (health == IngestHealth::kStored || (health == IngestHealth::kUnavailable && !has_upload)) return entry;
+    // The receipt of the upload that was committed states only that its records were durable then.
+    const bool is_original = get_ingest(*entry).upload == request.upload;
+    if (health == IngestHealth::kStored || (health == IngestHealth::kUnavailable && is_original)) return entry;
     if (!has_upload) {
       throw_error(ErrorCode::kIo,
-                  "no worker is known to hold some records of batch \"{}\"; repeat the ingest to restore them",
+                  "no worker that is up holds some records of batch \"{}\"; repeat the ingest to restore them",
                   request.ingest.ingest_id);
     }
     if (are_groups_durable(request)) poll_operation(&IngestService::restore_ingest);

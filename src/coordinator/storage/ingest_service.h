@@ -15,7 +15,7 @@ class IngestService {
  private:
   // Whether a committed ingest's records can be read.
   enum class IngestHealth : uint8_t {
-    kStored,       // Or their holders are only down, and a repeat could not replace them.
+    kStored,
     kUnavailable,  // Some have no copy that is up, and a repeat can replace them.
     kLost,         // The same, and no worker is known to hold them.
   };
@@ -40,7 +40,8 @@ class IngestService {
   void open_spare_upload();
   // Returns an unused upload whose opening is durable.
   UploadId acquire_upload(Lock& lock);
-  // Throws kConflict if records of the ingest may be lost and a repeat cannot replace them.
+  // Throws if records of the ingest may have no copy that is up, and a repeat cannot replace them: kUnavailable while a
+  // holder may only be restarting, and then kConflict.
   IngestHealth get_ingest_health(const Dataset& dataset, const IngestRecord& ingest);
 
   // Returns the entry of the ingest with the request's ID. If there is none, throws unless the request may be

@@ -63,16 +63,16 @@ WorkerList RepairPlanner::list_presumed_holders(GroupId id, const GroupState& gr
   return holders;
 }
 
-bool RepairPlanner::can_receive(const StorageWorker& worker, GroupId id) const {
-  return worker.is_keeping_copies() && worker.has_free_space() && !replicas_.is_backing_off(worker) &&
-         !worker.deletions.contains(id);
+bool RepairPlanner::can_receive(const StorageWorker& worker, GroupId id, bool may_use_reserve) const {
+  return worker.is_keeping_copies() && (may_use_reserve || worker.has_free_space()) &&
+         !replicas_.is_backing_off(worker) && !worker.deletions.contains(id);
 }
 
 bool RepairPlanner::examine_group(GroupId id, GroupState& group) {
-  if (replicas_.is_durable(id)) return group.is_staged || converge_on_copyset(id, group);
+  if (replicas_.is_durable(id)) return group.is_staged ? add_staged_copy(id, group) : converge_on_copyset(id, group);
   const Duration exposure_duration = std::min(policy_.grace / 3, kMaxExposureDuration);
   const auto is_expected = [&](const StorageWorker& worker) {
-    return !replicas_.is_down_for(worker, exposure_duration);
+    return !replicas_.is_unavailable_for(worker, exposure_duration);
   };
   if (!group.is_staged && replicas_.count_distinct(list_presumed_holders(id, group), &StorageWorker::domain,
                                                    is_expected) >= kAcknowledgedCopyCount) {
@@ -95,6 +95,23 @@ bool RepairPlanner::examine_group(GroupId id, GroupState& group) {
   return false;
 }
 
+bool RepairPlanner::add_staged_copy(GroupId id, GroupState& group) {
+  if (replicas_.is_replicated(group, &StorageWorker::is_up)) return true;
+  WorkerList up_holders;
+  std::ranges::copy_if(group.holders, std::back_inserter(up_holders),
+                       [&](WorkerId holder) { return replicas_.get_worker(holder).is_up; });
+  for (const bool may_use_reserve : {false, true}) {
+    const auto is_usable = [&](const StorageWorker& worker) {
+      return can_receive(worker, id, may_use_reserve) && replicas_.is_copy_useful(group, worker);
+    };
+    const WorkerList chosen =
+        replicas_.choose_workers(replicas_.get_copyset_index(id, group.placement), group.partial_holders,
+                                 up_holders.size() + 1, is_usable, up_holders);
+    if (chosen.size() > up_holders.size()) return queue_copy(id, group, chosen.back(), CopyPriority::kReplacement);
+  }
+  return false;
+}
+
 bool RepairPlanner::converge_on_copyset(GroupId id, GroupState& group) {
   const uint32_t copyset_index = replicas_.get_copyset_index(id, group.placement);
   const auto& copysets = replicas_.get_copyset_table().copysets;
@@ -103,7 +120,7 @@ bool RepairPlanner::converge_on_copyset(GroupId id, GroupState& group) {
   // A worker of the copyset keeps its copy until the table names its substitute.
   const auto is_keeper = [&](const StorageWorker& worker) {
     return worker.is_member && !worker.info.is_draining &&
-           (!replicas_.is_down_for(worker, policy_.grace) ||
+           (!replicas_.is_unavailable_for(worker, policy_.grace) ||
             std::ranges::contains(copysets[copyset_index], worker.id, &CopysetSlot::worker));
   };
   bool is_provisional = false;  // A preferred worker is up, but cannot take its copy now.
@@ -170,6 +187,11 @@ bool RepairPlanner::queue_copy(GroupId id, GroupState& group, WorkerId target, C
   return true;
 }
 
+bool RepairPlanner::is_rate_limit_obsolete(WorkerId target, uint64_t bytes_per_second) const {
+  return policy_.bytes_per_second == 0 || policy_.bytes_per_second > bytes_per_second ||
+         (has_copy(target) && copy_queues_.at(target).begin()->first <= CopyPriority::kReplacement);
+}
+
 std::optional<CopyTask> RepairPlanner::get_next_copy(WorkerId target) {
   while (has_copy(target)) {
     const auto [priority, id] = *copy_queues_.at(target).begin();
@@ -188,7 +210,8 @@ std::optional<CopyTask> RepairPlanner::get_next_copy(WorkerId target) {
                     .size = group->size,
                     .is_single_segment = group->is_single_segment,
                     .sources = list_sources(id, *group, target),
-                    .bytes_per_second = replicas_.is_durable(id) ? policy_.bytes_per_second : 0};
+                    .bytes_per_second = replicas_.is_durable(id) && !group->is_staged ? policy_.bytes_per_second : 0,
+                    .may_use_reserve = priority == CopyPriority::kReplacement};
       if (!task.sources.empty()) return task;
     }
     remove_copy(target, id);

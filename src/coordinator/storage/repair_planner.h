@@ -30,6 +30,9 @@ class RepairPlanner {
   void retry_deferred_groups();
 
   bool has_copy(WorkerId target) const { return copy_queues_.contains(target); }
+  // Returns whether a running copy to `target` is to drop its limit of `bytes_per_second`: the policy's limit has
+  // risen, or a copy without one is waiting.
+  bool is_rate_limit_obsolete(WorkerId target, uint64_t bytes_per_second) const;
   // Returns the most urgent copy of `target`. It stays queued until finish_copy ends it.
   std::optional<CopyTask> get_next_copy(WorkerId target);
   void finish_copy(WorkerId target, GroupId id, CopyOutcome outcome);
@@ -38,19 +41,21 @@ class RepairPlanner {
  private:
   enum class CopyPriority : uint8_t {
     kSecondDomain,  // The group would not survive the loss of one domain. This copy has no rate limit.
+    kReplacement,   // A commit waits for this copy, which has no rate limit either.
     kNewGroup,
     kRepair,
     kMove,
   };
   using CopyQueue = std::set<std::pair<CopyPriority, GroupId>>;
 
-  // These three return false if the group must be examined again later.
+  // These four return false if the group must be examined again later.
   bool examine_group(GroupId id, GroupState& group);
+  bool add_staged_copy(GroupId id, GroupState& group);
   bool converge_on_copyset(GroupId id, GroupState& group);
   bool trim_copies(GroupId id, GroupState& group, const WorkerList& targets);
 
   WorkerList list_presumed_holders(GroupId id, const GroupState& group);
-  bool can_receive(const StorageWorker& worker, GroupId id) const;
+  bool can_receive(const StorageWorker& worker, GroupId id, bool may_use_reserve = false) const;
   std::vector<ReplicaSource> list_sources(GroupId id, const GroupState& group, WorkerId target);
   bool queue_copy(GroupId id, GroupState& group, WorkerId target, CopyPriority priority);
   void remove_copy(WorkerId target, GroupId id);

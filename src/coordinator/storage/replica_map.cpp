@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kFirstBackoff = 1s;
 constexpr uint32_t kMaxBackoffDoublingCount = 3;
+// After this many consecutive failed tasks, a commit no longer waits for the worker's copy.
+constexpr uint32_t kPersistentFailureCount = 3;
+constexpr Duration kInventoryTimeout = 10s;
 
 }  // namespace
 
@@ -18,7 +21,8 @@ bool StorageWorker::has_free_space() const {
 
 StorageWorker& ReplicaMap::get_worker(WorkerId id) {
   StorageWorker*& worker = workers_by_id_[id];
-  if (worker == nullptr) worker = &(workers_[id] = {.id = id, .machine = id, .domain = id});
+  if (worker == nullptr)
+    worker = &(workers_[id] = {.id = id, .machine = id, .domain = id, .unavailable_time = get_time()});
   return *worker;
 }
 
@@ -68,6 +72,7 @@ void ReplicaMap::update_worker(StorageWorker& worker, bool was_keeping_copies) {
   const bool was_up = worker.is_up;
   worker.is_up = worker.is_member && worker.is_reconciled && worker.info.state == WorkerState::kUp &&
                  worker.info.description.incarnation == worker.incarnation;
+  if (was_up && !worker.is_up) worker.unavailable_time = get_time();
   if (worker.is_up == was_up && worker.is_keeping_copies() == was_keeping_copies) return;
   const size_t old_domain_count = get_up_domain_count();
   if (worker.is_keeping_copies()) ++up_worker_counts_[worker.domain];
@@ -84,7 +89,9 @@ void ReplicaMap::set_incarnation(WorkerId id, uint64_t incarnation) {
   StorageWorker& worker = get_worker(id);
   worker.incarnation = incarnation;
   worker.is_reconciled = false;
+  worker.reported_change_count = 0;
   worker.failure_count = 0;
+  worker.is_stalled = false;
   update_worker(worker, worker.is_keeping_copies());
 }
 
@@ -97,6 +104,11 @@ void ReplicaMap::mark_reconciled(WorkerId id) {
 bool ReplicaMap::is_down_for(const StorageWorker& worker, Duration duration) const {
   return !worker.is_member ||
          (worker.info.state == WorkerState::kDown && get_time() - worker.info.state_time >= duration);
+}
+
+bool ReplicaMap::is_unavailable_for(const StorageWorker& worker, Duration duration) const {
+  return is_down_for(worker, duration) ||
+         (!worker.is_up && get_time() - worker.unavailable_time >= std::max(duration, kInventoryTimeout));
 }
 
 bool ReplicaMap::is_inventory_pending() const {
@@ -112,6 +124,7 @@ void ReplicaMap::record_task_outcome(StorageWorker& worker, bool has_failed) con
 }
 
 bool ReplicaMap::is_backing_off(const StorageWorker& worker) const {
+  if (worker.is_stalled) return true;
   return worker.failure_count > 0 &&
          get_time() - worker.failure_time <
              kFirstBackoff * (1 << std::min(worker.failure_count - 1, kMaxBackoffDoublingCount));
@@ -121,7 +134,7 @@ std::vector<CopysetMember> ReplicaMap::list_copyset_members(Duration repair_grac
   std::vector<CopysetMember> members;
   for (const auto& [id, worker] : workers_) {
     if (!worker.is_member || worker.info.is_draining) continue;
-    const Availability absence = is_down_for(worker, repair_grace) ? Availability::kLost : Availability::kDown;
+    const Availability absence = is_unavailable_for(worker, repair_grace) ? Availability::kLost : Availability::kDown;
     members.push_back({id, worker.machine, worker.domain, worker.is_up ? Availability::kUp : absence});
   }
   return members;
@@ -241,15 +254,46 @@ void ReplicaMap::stage_group(const GroupInfo& info, GroupPlacement placement,
   group.placement = placement;
   for (const ReplicaReceipt& receipt : receipts) {
     const auto worker = workers_by_id_.find(receipt.worker);
-    if (worker != workers_by_id_.end() && worker->second->incarnation == receipt.incarnation) {
+    const bool is_current = worker != workers_by_id_.end() && worker->second->incarnation == receipt.incarnation &&
+                            worker->second->reported_change_count <= receipt.change_count;
+    if (is_current && !std::ranges::contains(group.partial_holders, receipt.worker))
       add_holder(info.id, receipt.worker);
-    }
   }
   update_group(info.id, group);
 }
 
 bool ReplicaMap::is_durable(GroupId id) {
   return count_distinct(get_group(id).holders, &StorageWorker::domain, &StorageWorker::is_up) >= kAcknowledgedCopyCount;
+}
+
+bool ReplicaMap::is_copy_useful(const GroupState& group, const StorageWorker& worker) const {
+  const auto is_gained = [&](uint32_t StorageWorker::* level, size_t required_count) {
+    const auto is_colocated = [&](const StorageWorker& holder) {
+      return holder.is_up && holder.*level == worker.*level;
+    };
+    return count_distinct(group.holders, level, is_colocated) == 0 &&
+           count_distinct(group.holders, level, &StorageWorker::is_up) < required_count;
+  };
+  const size_t count = get_required_copy_count(group);
+  return worker.is_keeping_copies() &&
+         (is_gained(&StorageWorker::machine, count) || is_gained(&StorageWorker::domain, count));
+}
+
+bool ReplicaMap::replicate_staged_group(GroupId id, uint32_t replica_count) {
+  GroupState& group = get_group(id);
+  if (std::exchange(group.staged_replica_count, replica_count) != replica_count) update_group(id, group);
+  if (!is_durable(id)) return false;
+  if (is_replicated(group, &StorageWorker::is_up)) return true;
+  if (is_inventory_pending()) return false;
+  std::set<uint32_t> failing_domains;
+  for (const StorageWorker& worker : workers_ | std::views::values) {
+    if (!is_copy_useful(group, worker)) continue;
+    const bool is_failing =
+        worker.is_stalled || (worker.failure_count >= kPersistentFailureCount && is_backing_off(worker));
+    if (!is_failing) return false;
+    if (worker.has_free_space()) failing_domains.insert(worker.domain);
+  }
+  return failing_domains.size() <= 1;
 }
 
 void ReplicaMap::apply_report(WorkerId worker, const ReplicaReport& report) {
@@ -340,14 +384,16 @@ void ReplicaMap::reset_groups() {
               .info = worker.info,
               .is_member = worker.is_member,
               .machine = worker.machine,
-              .domain = worker.domain};
+              .domain = worker.domain,
+              .unavailable_time = get_time()};
   }
   start_time_ = get_time();
 }
 
 size_t ReplicaMap::get_required_copy_count(const GroupState& group) const {
-  if (!group.is_referenced()) return group.is_staged ? kAcknowledgedCopyCount : 0;
-  return std::max(std::min<size_t>(group.placement.replica_count, machine_count_), kAcknowledgedCopyCount);
+  if (!group.is_referenced() && !group.is_staged) return 0;
+  const size_t replica_count = group.is_referenced() ? group.placement.replica_count : group.staged_replica_count;
+  return std::max(std::min(replica_count, machine_count_), kAcknowledgedCopyCount);
 }
 
 }  // namespace tercet

@@ -34,9 +34,10 @@ struct GroupState {
   GroupPlacement placement;             // `replica_count` is 0 if the catalog does not reference the group.
   std::optional<WorkerId> copy_target;  // Of the copy that is queued or running.
   GroupHealth health = GroupHealth::kHealthy;
-  bool is_staged = false;         // A commit waits for its copy in a second domain.
-  bool has_known_origin = false;  // This leader saw it referenced or uploaded, so it is no orphan.
-  bool is_new = false;            // This leader committed it, and so knows all its holders; its last copy is pending.
+  bool is_staged = false;            // A commit waits for its copy in a second domain.
+  uint8_t staged_replica_count = 0;  // If not 0, it replaces other groups, and the commit waits for this many copies.
+  bool has_known_origin = false;     // This leader saw it referenced or uploaded, so it is no orphan.
+  bool is_new = false;  // This leader committed it, and so knows all its holders; its last copy is pending.
 
   bool is_referenced() const { return placement.replica_count > 0; }
 };
@@ -49,10 +50,12 @@ struct StorageWorker {
   uint32_t machine = 0;
   uint32_t domain = 0;
 
-  uint64_t incarnation = 0;     // Of its last request; 0 until it has called this leader.
-  bool is_reconciled = false;   // `incarnation` has completed an inventory.
-  bool was_reconciled = false;  // Any incarnation has, so this leader knows what the worker holds.
-  bool is_up = false;           // It is a member, and `incarnation` is reconciled and sends heartbeats.
+  uint64_t incarnation = 0;            // Of its last request; 0 until it has called this leader.
+  bool is_reconciled = false;          // `incarnation` has completed an inventory.
+  bool was_reconciled = false;         // Any incarnation has, so this leader knows what the worker holds.
+  bool is_up = false;                  // It is a member, and `incarnation` is reconciled and sends heartbeats.
+  Clock::time_point unavailable_time;  // When it ceased to be up, or this leader first knew of it.
+  uint64_t reported_change_count = 0;  // Of `incarnation`; see SyncStorageRequest.
 
   HistoryPosition known_position;
   CommitLogStatus commit_log;
@@ -67,6 +70,8 @@ struct StorageWorker {
   bool has_new_work = false;                           // Its waiting request is to be answered now.
   uint32_t failure_count = 0;                          // Of its consecutive failed tasks.
   Clock::time_point failure_time;
+  uint64_t task_progress_count = 0;  // As last reported.
+  bool is_stalled = false;           // Its tasks have timed out, and it has not asked for another since.
 
   bool has_reported() const { return incarnation != 0; }
   bool has_free_space() const;
@@ -94,6 +99,8 @@ class ReplicaMap {
   StorageWorker& get_worker(WorkerId id);
   // Returns whether `worker` has sent no heartbeat for `duration`, or is no member.
   bool is_down_for(const StorageWorker& worker, Duration duration) const;
+  // The same, or it has not completed an inventory for that long, whatever its heartbeats and restarts.
+  bool is_unavailable_for(const StorageWorker& worker, Duration duration) const;
   // Returns whether this leader is new, and a running worker may have yet to list its groups.
   bool is_inventory_pending() const;
   // These count the members, up or down, that are not draining.
@@ -102,7 +109,7 @@ class ReplicaMap {
   // Counts the failure domains with a worker that is up and not draining.
   size_t get_up_domain_count() const { return up_worker_counts_.size(); }
   void record_task_outcome(StorageWorker& worker, bool has_failed) const;
-  // Returns whether `worker` is to get no task now, because its last ones failed.
+  // Returns whether `worker` is to get no task now, because its last ones failed or stalled.
   bool is_backing_off(const StorageWorker& worker) const;
 
   std::vector<CopysetMember> list_copyset_members(Duration repair_grace) const;
@@ -119,10 +126,16 @@ class ReplicaMap {
   const auto& get_groups() const { return groups_; }
   // A GroupObserver.
   void set_reference(const GroupInfo& info, const GroupPlacement& placement);
-  // Records `receipts` of the workers' current incarnations, and has a copy made in a second domain if it is missing.
+  // Records the `receipts` that no report supersedes, and has a copy made in a second domain if it is missing.
   void stage_group(const GroupInfo& info, GroupPlacement placement, std::span<const ReplicaReceipt> receipts);
   // Returns whether the group is on workers that are up in enough domains for an acknowledgement.
   bool is_durable(GroupId id);
+  // For a staged group that replaces others: has `replica_count` copies made, and returns whether it may be committed.
+  // It then has all of them, except those for which only workers remain that are down, or that keep failing and are
+  // either full or all in one domain.
+  bool replicate_staged_group(GroupId id, uint32_t replica_count);
+  // Returns whether a copy on `worker` would give the group a machine or a domain that it lacks.
+  bool is_copy_useful(const GroupState& group, const StorageWorker& worker) const;
   // Records what `worker` says about its copy.
   void apply_report(WorkerId worker, const ReplicaReport& report);
   void add_holder(GroupId id, WorkerId worker);

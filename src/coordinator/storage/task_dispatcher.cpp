@@ -1,7 +1,15 @@
 #include "coordinator/storage/task_dispatcher.h"
 
+#include <spdlog/spdlog.h>
+
 namespace tercet {
 namespace {
+
+// Each failure extends this timeout, up to kMaxTimeoutFactor times, since the disk may be slow rather than stalled.
+constexpr Duration kTaskProgressTimeout = 10s;
+constexpr uint32_t kMaxTimeoutFactor = 3;
+// How long a rate-limited copy may delay verifications, rewrites and assemblies.
+constexpr Duration kMaxThrottledDelay = 2s;
 
 StorageTaskResult make_lost_result() { return {.error = "the worker did not report the task"}; }
 
@@ -22,7 +30,20 @@ std::shared_ptr<const StorageAttempt> TaskDispatcher::queue_attempt(WorkerId wor
 }
 
 bool TaskDispatcher::has_task(const StorageWorker& worker) const {
-  return !worker.suspect_groups.empty() || planner_.has_copy(worker.id) || tasks_.contains(worker.id);
+  // A stalled worker shows that it has recovered by asking for a task.
+  return worker.is_stalled || !worker.suspect_groups.empty() || planner_.has_copy(worker.id) ||
+         tasks_.contains(worker.id);
+}
+
+uint64_t TaskDispatcher::get_unthrottled_task_id(WorkerId worker) const {
+  const auto entry = tasks_.find(worker);
+  if (entry == tasks_.end() || !entry->second.running) return 0;
+  const WorkerTasks& tasks = entry->second;
+  const auto* copy = std::get_if<CopyTask>(&tasks.running->task);
+  if (copy == nullptr) return 0;
+  const bool has_waiting_task = !tasks.queue.empty() || !replicas_.get_worker(worker).suspect_groups.empty();
+  const bool is_blocking = has_waiting_task && Clock::now() - tasks.start_time >= kMaxThrottledDelay;
+  return is_blocking || planner_.is_rate_limit_obsolete(worker, copy->bytes_per_second) ? tasks.running_id : 0;
 }
 
 NextStorageTaskRequest::Response TaskDispatcher::handle_request(const NextStorageTaskRequest& request) {
@@ -30,7 +51,9 @@ NextStorageTaskRequest::Response TaskDispatcher::handle_request(const NextStorag
   NextStorageTaskRequest::Response response{.epoch = epoch_};
   StorageWorker& worker = replicas_.get_worker(request.worker);
   if (worker.incarnation != request.incarnation || catalog_.get_divergence()) return response;
+  worker.is_stalled = false;
   WorkerTasks& tasks = tasks_[worker.id];
+  tasks.start_time = tasks.progress_time = Clock::now();
   if (tasks.running)
     finish_task(worker, tasks, tasks.running_id == request.result.task_id ? request.result : make_lost_result());
   response.task_id = tasks.running_id = generate_random_bits();
@@ -53,19 +76,19 @@ void TaskDispatcher::finish_task(StorageWorker& worker, WorkerTasks& tasks, Stor
     replicas_.suspect_copy(id, source);
     has_new_suspect = true;
   }
+  const auto* verification = std::get_if<VerifyTask>(&attempt->task);
+  if (verification != nullptr && has_failed) failed_verifications_.emplace_back(verification->id, worker.id);
+  // One bad file says nothing about the worker's other tasks.
+  const bool is_worker_failure = has_failed && !has_new_suspect && verification == nullptr;
   // Only a task that used the network shows that the worker reaches its peers.
-  const bool is_local =
-      std::holds_alternative<VerifyTask>(attempt->task) || std::holds_alternative<AssembleTask>(attempt->task);
-  if (has_failed ? !has_new_suspect : !is_local) replicas_.record_task_outcome(worker, has_failed);
-  if (const auto* verification = std::get_if<VerifyTask>(&attempt->task); verification != nullptr && has_failed) {
-    worker.suspect_groups.insert(verification->id);
-  }
+  const bool is_local = verification != nullptr || std::holds_alternative<AssembleTask>(attempt->task);
+  if (has_failed ? is_worker_failure : !is_local) replicas_.record_task_outcome(worker, has_failed);
   if (const auto* copy = std::get_if<CopyTask>(&attempt->task)) {
     const CopyOutcome success = result.is_unfinished ? CopyOutcome::kUnfinished : CopyOutcome::kSucceeded;
     planner_.finish_copy(worker.id, copy->id, has_failed ? CopyOutcome::kFailed : success);
   }
   // The worker may be cut off from its peers, so what others can do is planned again without it.
-  if (has_failed && !has_new_suspect) {
+  if (is_worker_failure) {
     planner_.cancel_copies(worker.id);
     std::erase_if(tasks.queue, [&](const auto& queued) {
       if (std::holds_alternative<RewriteTask>(queued->task)) queued->result = {.error = result.error};
@@ -96,15 +119,42 @@ std::shared_ptr<StorageAttempt> TaskDispatcher::take_task(StorageWorker& worker,
   return attempt;
 }
 
+bool TaskDispatcher::has_timed_out(const StorageWorker& worker, WorkerTasks& tasks) {
+  if (std::exchange(tasks.progress_count, worker.task_progress_count) != worker.task_progress_count) {
+    tasks.progress_time = Clock::now();
+  }
+  const auto* rewrite = tasks.running ? std::get_if<RewriteTask>(&tasks.running->task) : nullptr;
+  const uint32_t failure_count = std::max(worker.failure_count, rewrite == nullptr ? 0 : rewrite->retry_count);
+  return Clock::now() - tasks.progress_time > kTaskProgressTimeout * std::min(1 + failure_count, kMaxTimeoutFactor);
+}
+
+void TaskDispatcher::abandon_tasks(StorageWorker& worker) {
+  planner_.cancel_copies(worker.id);
+  const auto entry = tasks_.find(worker.id);
+  if (entry == tasks_.end()) return;
+  const StorageTaskResult result{
+      .error = std::format("worker {} {}", worker.id,
+                           worker.is_stalled ? "makes no progress on its storage tasks" : "is down")};
+  if (entry->second.running) finish_task(worker, entry->second, result);
+  for (const auto& attempt : entry->second.queue) attempt->result = result;
+  tasks_.erase(entry);
+}
+
 void TaskDispatcher::abandon_lost_tasks() {
   for (auto& [id, worker] : replicas_.get_workers()) {
-    if (worker.is_up || !replicas_.is_down_for(worker, 0s)) continue;
-    planner_.cancel_copies(id);
-    const auto entry = tasks_.find(id);
-    if (entry == tasks_.end()) continue;
-    if (entry->second.running) finish_task(worker, entry->second, make_lost_result());
-    for (const auto& attempt : entry->second.queue) attempt->result = make_lost_result();
-    tasks_.erase(entry);
+    if (worker.is_stalled || (!worker.is_up && replicas_.is_down_for(worker, 0s))) {
+      abandon_tasks(worker);
+    } else if (has_task(worker) && has_timed_out(worker, tasks_[id])) {
+      spdlog::warn("storage_tasks_stalled worker={}", id);
+      worker.is_stalled = true;
+    }
+  }
+}
+
+void TaskDispatcher::retry_failed_verifications() {
+  for (const auto& [id, worker] : std::exchange(failed_verifications_, {})) {
+    const GroupState* group = replicas_.find_group(id);
+    if (group != nullptr && std::ranges::contains(group->partial_holders, worker)) replicas_.suspect_copy(id, worker);
   }
 }
 

@@ -27,6 +27,11 @@ WorkerSync::WorkerSync(CatalogService& catalog, ReplicaMap& replicas, const Task
       HandlerKind::kBlocking, [this](const SyncStorageRequest& request, ByteSpan, const Responder& responder) {
         handle_request(request, responder);
       });
+  server.add_handler<ReportDiskFailureRequest>(
+      HandlerKind::kInline, [this](const ReportDiskFailureRequest& request, ByteSpan, const Responder& responder) {
+        membership_.record_disk_failure(request.worker, request.error);
+        responder.send_response(ReportDiskFailureRequest::Response{store_.get_epoch()});
+      });
 }
 
 WorkerSync::~WorkerSync() {
@@ -57,6 +62,8 @@ void WorkerSync::handle_request(const SyncStorageRequest& request, const Respond
 }
 
 void WorkerSync::apply_reports(const SyncStorageRequest& request, StorageWorker& worker, Session& session) {
+  worker.reported_change_count = request.reported_change_count;
+  worker.task_progress_count = request.task_progress_count;
   for (const ReplicaReport& report : request.replicas) {
     replicas_.apply_report(request.worker, report);
     session.unconfirmed_groups.erase(report.id);
@@ -106,6 +113,7 @@ SyncStorageRequest::Response WorkerSync::build_response(const StorageWorker& wor
   const StorageSettings& settings = catalog.settings;
   response.inventory_id = session.inventory_id;
   response.has_task = dispatcher_.has_task(worker);
+  response.unthrottled_task_id = dispatcher_.get_unthrottled_task_id(worker.id);
   response.scrub_interval_seconds =
       settings.scrub_interval_seconds * (activity_.are_jobs_running() ? kBusyScrubSlowdown : 1);
   response.should_pace_writes = activity_.are_commits_frequent();

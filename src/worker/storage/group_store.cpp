@@ -12,7 +12,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kGroupSuffix = ".group";
 constexpr std::string_view kMemberListName = "members";
 constexpr uint64_t kMemberListMagic = 0x3130'5052'4754'4354;  // "TCTGRP01"
 
@@ -22,10 +21,6 @@ struct MemberListFile {
   uint64_t checksum = 0;  // Of `members`, seeded with the group's ID.
   Bytes members;
 };
-
-bool is_damage(const Error& error) {
-  return error.get_code() == ErrorCode::kCorrupt || error.get_code() == ErrorCode::kNotFound;
-}
 
 }  // namespace
 
@@ -43,7 +38,7 @@ std::vector<GroupMember> decode_member_list(GroupId id, ByteSpan file) {
   return decode_message<std::vector<GroupMember>>(list.members);
 }
 
-GroupStore::GroupStore(const Path& data_directory, const SegmentStore& segments)
+GroupStore::GroupStore(const Path& data_directory, SegmentStore& segments)
     : segments_(segments), group_directory_(data_directory / "groups"), trash_directory_(data_directory / "trash") {
   for (const Path& directory : {group_directory_, trash_directory_}) fs::create_directories(directory);
   sync_directory(data_directory);
@@ -102,9 +97,9 @@ ReplicaReport GroupStore::measure_group(GroupId id) const {
 
 bool GroupStore::inspect_group(GroupId id) {
   const ReplicaReport report = measure_group(id);
-  sync_directory(group_directory_);
+  if (!report.is_partial) sync_directory(group_directory_);
   const std::scoped_lock lock(mutex_);
-  if (fs::exists(get_directory(id))) {
+  if (std::error_code error; fs::exists(get_directory(id), error) || error) {
     changes_.push_back(groups_[id] = report);
     return !report.is_partial;
   }
@@ -136,39 +131,55 @@ void GroupStore::write_member_list(GroupId id, const std::vector<GroupMember>& m
 
 bool GroupStore::has_member(GroupId id, const SegmentInfo& member) const {
   std::error_code error;
-  return fs::file_size(get_member_path(id, member.id), error) == member.size;
+  const Path path = get_member_path(id, member.id);
+  return fs::file_size(path, error) == member.size && !segments_.is_failed_file(path);
 }
 
 void GroupStore::add_member(GroupId id, SegmentId member, const Path& path) {
   segments_.verify_identity(path, member);
   File::open_for_reading(path).sync_data();
   fs::rename(path, get_member_path(id, member));
+  segments_.forget_failure(get_member_path(id, member));
+}
+
+void GroupStore::quarantine_member(const Path& path) try {
+  if (fs::exists(path)) {
+    fs::last_write_time(path, fs::file_time_type::clock::now());
+    const Path destination = segments_.get_quarantine_directory() / path.filename();
+    fs::remove(destination);  // Renaming one link of a file onto another does nothing.
+    fs::rename(path, destination);
+  }
+  segments_.forget_failure(path);
+} catch (const fs::filesystem_error& error) {
+  spdlog::warn("segment_not_quarantined error={}", error.what());
 }
 
 void GroupStore::verify_member(GroupId id, SegmentId member) {
   const Path path = get_member_path(id, member);
-  try {
-    segments_.verify_identity(path, member);
-  } catch (const Error& error) {
-    if (!is_damage(error)) throw;
-    spdlog::warn("segment_unreadable group={:016x} segment={} error={}", id, member, error.what());
-    if (fs::exists(path)) {
-      fs::last_write_time(path, fs::file_time_type::clock::now());
-      const Path destination = segments_.get_quarantine_directory() / path.filename();
-      fs::remove(destination);  // Renaming one link of a file onto another does nothing.
-      fs::rename(path, destination);
-    }
-    inspect_group(id);
-  }
+  const bool was_intact = !segments_.is_failed_file(path);
+  const FileHealth health = segments_.check_file(path, member);
+  if (health == FileHealth::kDamaged) quarantine_member(path);
+  if (was_intact != (health == FileHealth::kIntact)) inspect_group(id);
 }
 
-void GroupStore::verify_group(GroupId id) {
+void GroupStore::verify_group(GroupId id, const std::function<void()>& report_progress) {
+  std::vector<GroupMember> members;
   try {
-    for (const GroupMember& member : read_members(id)) verify_member(id, member.info.id);
+    members = read_members(id);
   } catch (const Error& error) {
-    if (!is_damage(error)) throw;
+    spdlog::warn("group_not_verified group={:016x} error={}", id, error.what());
+  }
+  for (const GroupMember& member : members) {
+    verify_member(id, member.info.id);
+    report_progress();
   }
   inspect_group(id);
+}
+
+void GroupStore::inspect_partial_groups() {
+  for (const ReplicaReport& group : list_groups()) {
+    if (group.is_partial && !measure_group(group.id).is_partial) inspect_group(group.id);
+  }
 }
 
 void GroupStore::remove_group(GroupId id, const Path& destination) {

@@ -7,6 +7,8 @@
 
 namespace tercet {
 
+inline constexpr std::string_view kGroupSuffix = ".group";
+
 Bytes encode_member_list(GroupId id, const std::vector<GroupMember>& members);
 // Throws kCorrupt unless `file` is the intact member list of group `id`.
 std::vector<GroupMember> decode_member_list(GroupId id, ByteSpan file);
@@ -16,7 +18,7 @@ std::vector<GroupMember> decode_member_list(GroupId id, ByteSpan file);
 // lacks a member or the list is *partial*: it serves the files that it has, and a repair adds the others. Thread-safe.
 class GroupStore {
  public:
-  GroupStore(const Path& data_directory, const SegmentStore& segments);
+  GroupStore(const Path& data_directory, SegmentStore& segments);
 
   bool has_group(GroupId id) const;
   // Also covers a single segment, whose `group` is its own ID.
@@ -35,10 +37,12 @@ class GroupStore {
   void add_member(GroupId id, SegmentId member, const Path& path);
   // Makes the group's names durable, and returns whether it is complete, which is also recorded as a change.
   bool inspect_group(GroupId id);
-  // Reads a member in full. Quarantines a damaged one, and then records the group as partial.
+  // Reads a member in full. Quarantines a damaged one, and records the group's state if that may have changed.
   void verify_member(GroupId id, SegmentId member);
   // The same for every member; the outcome is recorded as a change.
-  void verify_group(GroupId id);
+  void verify_group(GroupId id, const std::function<void()>& report_progress);
+  // Records the partial groups that are complete again, as after a transient failure.
+  void inspect_partial_groups();
 
   // Only renames the directory; free_deleted_group frees its files.
   void delete_group(GroupId id);
@@ -55,10 +59,11 @@ class GroupStore {
 
  private:
   Path get_directory(GroupId id) const;
+  void quarantine_member(const Path& path);
   ReplicaReport measure_group(GroupId id) const;
   void remove_group(GroupId id, const Path& destination);
 
-  const SegmentStore& segments_;
+  SegmentStore& segments_;
   Path group_directory_;
   Path trash_directory_;
   mutable std::mutex mutex_;  // Keeps `changes_` in the order of the renames.

@@ -1,11 +1,14 @@
 #include "worker/storage/scrubber.h"
 
+#include <boost/scope/scope_exit.hpp>
 #include <random>
 
 namespace tercet {
 namespace {
 
 constexpr size_t kMinFileCount = 1000;  // A pass over fewer files ends sooner.
+constexpr Duration kRetryInterval = 3s;
+constexpr Duration kMaxRetryDuration = 1s;
 
 }  // namespace
 
@@ -24,6 +27,22 @@ Duration Scrubber::get_delay(Duration interval) const {
 void Scrubber::scrub_due_files(Duration interval) {
   if (segment_pace_.start_due_scrub(interval)) scrub_next_segment();
   if (member_pace_.start_due_scrub(interval)) scrub_next_member();
+  if (Clock::now() - retry_time_ >= kRetryInterval) retry_failed_files();
+}
+
+// The failure may have been transient, and the file may be the last copy.
+void Scrubber::retry_failed_files() {
+  const boost::scope::scope_exit restart_interval([&] { retry_time_ = Clock::now(); });
+  const Clock::time_point deadline = Clock::now() + kMaxRetryDuration;
+  groups_.inspect_partial_groups();
+  std::vector<Path> paths = segments_.list_failed_files();
+  std::ranges::shuffle(paths, std::mt19937_64(generate_random_bits()));
+  for (const Path& path : paths) {
+    const SegmentId id = parse_stored_name(path.filename()).value();
+    const std::optional<GroupId> group = parse_stored_name(path.parent_path().filename(), kGroupSuffix);
+    group ? groups_.verify_member(*group, id) : segments_.verify_segment(id);
+    if (Clock::now() > deadline) return;
+  }
 }
 
 void Scrubber::scrub_next_segment() {

@@ -12,7 +12,7 @@ class Scrubber {
 
   // Returns the time between two calls of scrub_due_files that completes a pass in `interval`.
   Duration get_delay(Duration interval) const;
-  // Verifies at most one single segment and one member of a group.
+  // Verifies at most one single segment and one member of a group, and every few seconds retries failed files.
   void scrub_due_files(Duration interval);
 
  private:
@@ -28,12 +28,14 @@ class Scrubber {
   void scrub_next_segment();
   void scrub_next_member();
   void start_group_pass();
+  void retry_failed_files();
   std::vector<GroupMember> read_members(GroupId id);
 
   SegmentStore& segments_;
   GroupStore& groups_;
   Pace segment_pace_;
   Pace member_pace_;
+  Clock::time_point retry_time_ = Clock::now();
   std::filesystem::directory_iterator segment_listing_;
   std::vector<GroupId> remaining_groups_;
   GroupId group_ = 0;

@@ -20,11 +20,13 @@ constexpr size_t kPackerBytes = kMiB;
 constexpr Duration kFailureDelay = 50ms;  // Keeps a task that fails at once from spinning.
 // The copy of a group ends its task after this time, so that more urgent tasks can run.
 constexpr Duration kCopySliceDuration = 1s;
+constexpr Duration kMaxThrottleSleep = 100ms;
 
 // How persistently a new segment's second copy is attempted.
 struct PeerPolicy {
   bool may_use_reserve = false;
   std::vector<Duration> timeouts;  // One pass over the peers for each.
+  std::function<void()> report_progress = [] {};
 };
 
 // Returns the receipt of the first of `addresses` that stores a copy of `file`.
@@ -35,6 +37,7 @@ ReplicaReceipt copy_to_peer(const LocalStorage& local, const File& file, const S
   const auto read_chunk = [&](uint64_t offset) {
     const auto chunk = MutableByteSpan(buffer).first(std::min<uint64_t>(buffer.size(), info.size - offset));
     file.read_at(offset, chunk);
+    policy.report_progress();
     return chunk;
   };
   std::ranges::stable_partition(
@@ -45,6 +48,7 @@ ReplicaReceipt copy_to_peer(const LocalStorage& local, const File& file, const S
     for (const std::string& address : addresses) {
       const auto outcomes = write_replicas(local.client, request, {&address, 1}, read_chunk, {timeout, stop_token});
       if (outcomes[0]) return *outcomes[0];
+      policy.report_progress();
       error = outcomes[0].error();
       if (error.get_code() == ErrorCode::kUnavailable) local.peer_failures.record_failure(address);
     }
@@ -58,16 +62,18 @@ StoredSegment store_two_copies(const LocalStorage& local, const Path& path, cons
   check_invariant(info.id == placement.id, "segment {} was placed as {}", info.id, placement.id);
   if (!policy.may_use_reserve) local.store.check_free_space(0);
   const File file = File::open_for_reading(path);
-  ReplicaReceipt peer_receipt;
+  std::vector<ReplicaReceipt> receipts(2);
   const bool is_lowered = is_thread_priority_lowered();
   // Each copy waits for two fsyncs, which take longer on a busy disk than computing the segment.
   run_in_parallel(2, [&](size_t thread_index) {
     if (is_lowered) set_writer_priority();
     // The peer verifies the bytes that it receives from this file.
-    if (thread_index == 0) return local.store.publish_unverified_file(path, info.id, info.size);
-    peer_receipt = copy_to_peer(local, file, info, placement.peer_addresses, policy, stop_token);
+    if (thread_index == 0) local.store.publish_unverified_file(path, info.id, info.size);
+    receipts[thread_index] = thread_index == 0
+                                 ? local.make_receipt()
+                                 : copy_to_peer(local, file, info, placement.peer_addresses, policy, stop_token);
   });
-  return {info, {local.receipt, peer_receipt}};
+  return {info, std::move(receipts)};
 }
 
 // Adds a constant word to the rows of another block.
@@ -96,20 +102,23 @@ boost::scope::scope_exit<std::function<void()>> remove_on_exit(const Path& path)
 
 class TaskRunner {
  public:
-  TaskRunner(const LocalStorage& local, const std::stop_token& stop_token, StorageTaskResult& result)
+  TaskRunner(const LocalStorage& local, StorageTaskControl& control, const std::stop_token& stop_token,
+             StorageTaskResult& result)
       : local_(local),
+        control_(control),
         stop_token_(stop_token),
         result_(result),
         reader_(local.client, local.peer_failures, stop_token, result.damaged_sources) {}
 
   void operator()(const VerifyTask& task) const {
-    local_.groups.has_group(task.id) ? local_.groups.verify_group(task.id) : local_.store.verify_segment(task.id);
+    local_.groups.has_group(task.id) ? local_.groups.verify_group(task.id, [this] { report_progress(); })
+                                     : local_.store.verify_segment(task.id);
   }
 
   void operator()(const CopyTask& task) {
     evaluate_failpoint("repair.before_copy");
     if (!task.is_single_segment) return copy_members(task);
-    local_.store.check_free_space(task.size);
+    local_.store.check_free_space(task.size, task.may_use_reserve);
     fetch_segment(task, task.id, task.size,
                   [&](const Path& path) { local_.store.publish_file(path, task.id, task.size); });
   }
@@ -121,7 +130,9 @@ class TaskRunner {
     const GroupMember output = write_kept_rows(task, path);
     if (output.info.record_count == 0) return;
     // The leader tries another writer after a failure, which is quicker than a second pass over the peers.
-    const PeerPolicy policy{.may_use_reserve = true, .timeouts = {kPeerTimeout * (1 + task.retry_count)}};
+    const PeerPolicy policy{.may_use_reserve = true,
+                            .timeouts = {kPeerTimeout * (1 + task.retry_count)},
+                            .report_progress = [this] { report_progress(); }};
     result_.receipts = store_two_copies(local_, path, output.info, task.placement, policy, stop_token_).receipts;
     result_.group = summarize_members(output.info.id, {&output, 1});
   }
@@ -151,20 +162,23 @@ class TaskRunner {
       throw_error(ErrorCode::kCorrupt, "the new group {:016x} is incomplete", task.id);
     }
     result_.group = summarize_members(task.id, kept);
-    result_.receipts = {local_.receipt};
+    result_.receipts = {local_.make_receipt()};
   }
 
  private:
+  void report_progress() const { ++control_.progress_count; }
+
   std::vector<GroupMember> read_own_members(const DatasetGroup& group) const try {
     std::vector<GroupMember> members = group.info.is_single_segment() ? std::vector{group.get_single_member()}
                                                                       : local_.groups.read_verified_members(group.info);
     for (const GroupMember& member : members) {
+      report_progress();
       if (local_.groups.has_member(group.info.id, member.info)) continue;
       throw_error(ErrorCode::kNotFound, "group {:016x} lacks its member {:016x}", group.info.id, member.info.id);
     }
     return members;
   } catch (const Error&) {
-    result_.damaged_sources.emplace_back(group.info.id, local_.receipt.worker);
+    result_.damaged_sources.emplace_back(group.info.id, local_.worker);
     throw;
   }
 
@@ -191,7 +205,7 @@ class TaskRunner {
       if (local_.groups.has_member(task.id, info)) continue;
       result_.is_unfinished = copied_bytes_ > 0 && Clock::now() - start_time_ >= kCopySliceDuration;
       if (result_.is_unfinished) return;
-      local_.store.check_free_space(info.size);
+      local_.store.check_free_space(info.size, task.may_use_reserve);
       fetch_segment(task, info.id, info.size,
                     [&](const Path& path) { local_.groups.add_member(task.id, info.id, path); });
     }
@@ -202,9 +216,14 @@ class TaskRunner {
 
   void limit_rate(uint64_t bytes_per_second) const {
     if (bytes_per_second == 0) return;
-    const auto delay = start_time_ + Duration(1000 * copied_bytes_ / bytes_per_second) - Clock::now();
-    if (delay >= 1ms && !sleep_unless_stopped(std::chrono::duration_cast<Duration>(delay), stop_token_)) {
-      throw Error(ErrorCode::kCancelled, "the copy was cancelled");
+    const Clock::time_point end_time = start_time_ + Duration(1000 * copied_bytes_ / bytes_per_second);
+    while (control_.unthrottled_task_id != result_.task_id) {
+      const auto delay = std::chrono::duration_cast<Duration>(end_time - Clock::now());
+      if (delay < 1ms) return;
+      if (!sleep_unless_stopped(std::min(delay, kMaxThrottleSleep), stop_token_)) {
+        throw Error(ErrorCode::kCancelled, "the copy was cancelled");
+      }
+      report_progress();
     }
   }
 
@@ -224,6 +243,7 @@ class TaskRunner {
         limit_rate(task.bytes_per_second);
         source(buffer);
         file.write_with_writeback(offset, buffer);
+        report_progress();
       }
       publish(path);
     });
@@ -232,11 +252,11 @@ class TaskRunner {
   // Calls `read` with the path of this worker's replica of `input`, or else of a temporary copy.
   void open_input(const RewriteTask& task, const RewriteInput& input, const std::function<void(const Path&)>& read) {
     const SegmentInfo& info = input.member.info;
-    if (std::ranges::contains(input.holders, local_.receipt.worker)) {
+    if (std::ranges::contains(input.holders, local_.worker)) {
       try {
         return read(local_.groups.get_member_path(input.group, info.id));
       } catch (const SegmentError&) {
-        result_.damaged_sources.emplace_back(input.group, local_.receipt.worker);
+        result_.damaged_sources.emplace_back(input.group, local_.worker);
         throw;
       }
     }
@@ -271,6 +291,7 @@ class TaskRunner {
       const WordBounds bounds = compute_bounds({block.get_words(task.time_word), block.get_row_count()});
       output.time_bounds = merge_bounds(output.time_bounds, bounds);
       writer.append_block(block);
+      report_progress();
     });
     for (const RewriteInput& input : task.inputs) {
       open_input(task, input, [&](const Path& input_path) {
@@ -324,6 +345,7 @@ class TaskRunner {
   }
 
   const LocalStorage& local_;
+  StorageTaskControl& control_;
   const std::stop_token& stop_token_;
   StorageTaskResult& result_;
   ReplicaReader reader_;
@@ -339,11 +361,11 @@ StoredSegment store_with_peer(const LocalStorage& local, const Path& path, const
   return store_two_copies(local, path, info, placement, {.timeouts = {kPeerTimeout, 10 * kPeerTimeout}}, stop_token);
 }
 
-StorageTaskResult run_storage_task(const LocalStorage& local, const StorageTask& task,
-                                   const std::stop_token& stop_token) {
-  StorageTaskResult result;
+StorageTaskResult run_storage_task(const LocalStorage& local, const StorageTask& task, uint64_t task_id,
+                                   StorageTaskControl& control, const std::stop_token& stop_token) {
+  StorageTaskResult result{.task_id = task_id};
   try {
-    std::visit(TaskRunner(local, stop_token, result), task);
+    std::visit(TaskRunner(local, control, stop_token, result), task);
   } catch (const std::exception& exception) {
     result.error = convert_exception(exception).what();
     spdlog::warn("storage_task_failed error={}", *result.error);

@@ -6,13 +6,23 @@
 
 namespace tercet {
 
+// Shared by the thread that runs the storage tasks and the one that calls the leader; see SyncStorageRequest.
+struct StorageTaskControl {
+  std::atomic<uint64_t> progress_count = 0;
+  std::atomic<uint64_t> unthrottled_task_id = 0;
+};
+
 struct LocalStorage {
   SegmentStore& store;
   GroupStore& groups;
   RpcClient& client;
   PeerFailures& peer_failures;
-  ReplicaReceipt receipt;  // Names this worker and incarnation.
+  WorkerId worker = 0;
+  uint64_t incarnation = 0;
   size_t memory_bytes = 0;
+
+  // For a file that has just been published.
+  ReplicaReceipt make_receipt() const { return {worker, incarnation, store.get_change_count()}; }
 };
 
 // Publishes the finished file at `path`, and copies it to the first peer of `placement` that accepts it.
@@ -20,7 +30,7 @@ StoredSegment store_with_peer(const LocalStorage& local, const Path& path, const
                               const SegmentPlacement& placement, const std::stop_token& stop_token);
 
 // Reports a failure in the result.
-StorageTaskResult run_storage_task(const LocalStorage& local, const StorageTask& task,
-                                   const std::stop_token& stop_token);
+StorageTaskResult run_storage_task(const LocalStorage& local, const StorageTask& task, uint64_t task_id,
+                                   StorageTaskControl& control, const std::stop_token& stop_token);
 
 }  // namespace tercet
