@@ -26,6 +26,7 @@ bool execute_action(const std::string& path, std::string_view name) {
   if (action == "pause") raise(SIGSTOP);
   if (action == "error") throw_error(ErrorCode::kIo, "failpoint {}: input/output error", name);
   if (action == "disk_full") throw_error(ErrorCode::kResourceExhausted, "failpoint {}: no space left on device", name);
+  if (action == "bad_alloc") throw std::bad_alloc();
   if (int milliseconds = 0; action == "sleep" && file >> milliseconds)
     std::this_thread::sleep_for(Duration(milliseconds));
   return action == "enable";

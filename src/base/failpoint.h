@@ -6,6 +6,7 @@
 //   sleep MS   delay the calling thread
 //   error      throw kIo
 //   disk_full  throw kResourceExhausted
+//   bad_alloc  throw std::bad_alloc
 //   enable     make evaluate_failpoint return true
 // With the prefix "once ", the first process that reaches the failpoint deletes the file.
 #pragma once

@@ -51,6 +51,11 @@ bool is_header_valid(const CommitRecordHeader& header) {
   return true;
 }
 
+void reserve_commit_record(Bytes& stream, ByteSpan body) {
+  const size_t size = stream.size() + sizeof(CommitRecordHeader) + body.size();
+  if (size > stream.capacity()) stream.reserve(size + stream.size() / 2);
+}
+
 void append_commit_record(Bytes& stream, const HistoryPosition& position, ByteSpan body) {
   CommitRecordHeader header{kCommitRecordFormat, body.size(), hash_commit_record_body(body), position};
   header.header_hash = hash_header(header);
@@ -69,6 +74,16 @@ CommitRecord take_commit_record(ByteSpan& stream) {
 
 uint32_t get_first_record_version(ByteSpan stream) {
   return static_cast<uint32_t>((read_header(stream).format - kVersionZeroFormat) >> kVersionShift);
+}
+
+ByteSpan find_gapless_prefix(ByteSpan stream) {
+  size_t size = 0;
+  for (uint64_t index = read_header(stream).position.index; size < stream.size(); ++index) {
+    const CommitRecordHeader header = read_header(stream.subspan(size));
+    if (header.position.index != index) break;
+    size += sizeof(header) + header.body_size;
+  }
+  return stream.first(size);
 }
 
 void replay_record(const CommitRecord& record, const HistoryPosition& position,

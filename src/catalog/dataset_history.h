@@ -35,6 +35,8 @@ inline constexpr size_t kCommitRecordPieceBytes = 64 * kKiB;
 uint64_t hash_commit_record_body(ByteSpan body, uint64_t hash_of_earlier_pieces = 0);
 // Throws kInvalidInput for an intact header of an unknown version, whose record must not be discarded as damaged.
 bool is_header_valid(const CommitRecordHeader& header);
+// Ensures that appending a record with `body` allocates nothing.
+void reserve_commit_record(Bytes& stream, ByteSpan body);
 void append_commit_record(Bytes& stream, const HistoryPosition& position, ByteSpan body);
 
 struct CommitRecord {
@@ -46,6 +48,8 @@ struct CommitRecord {
 CommitRecord take_commit_record(ByteSpan& stream);
 // Throws as take_commit_record, but does not verify the body.
 uint32_t get_first_record_version(ByteSpan stream);
+// Returns the records before the first missing index. Throws as get_first_record_version.
+ByteSpan find_gapless_prefix(ByteSpan stream);
 // Calls `apply_body`, which advances `position`. Throws kCorrupt unless `record` continues that history.
 void replay_record(const CommitRecord& record, const HistoryPosition& position,
                    const std::function<void()>& apply_body);

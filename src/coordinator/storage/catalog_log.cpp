@@ -58,7 +58,14 @@ void CatalogLog::adopt_history(CatalogHistory history) {
 
 void CatalogLog::append_change(const CatalogChange& change) {
   const Bytes body = encode_message(change);
+  evaluate_failpoint("catalog.before_apply");
+  reserve_commit_record(stream_, body);
+  apply_change(change, body);
+}
+
+void CatalogLog::apply_change(const CatalogChange& change, ByteSpan body) noexcept {
   catalog_.apply_change(change, body, observer_);
+  evaluate_failpoint("catalog.after_apply");
   append_commit_record(stream_, catalog_.position, body);
   append_condition_.notify_all();
 }
@@ -142,10 +149,11 @@ void CatalogLog::run_checkpoint_loop(const std::stop_token& stop_token) {
   while (durable_condition_.wait(lock, stop_token, [&] { return is_checkpoint_due(); })) write_checkpoint(lock, false);
 }
 
-void CatalogLog::replace_catalog(Lock& lock, DatasetCatalog catalog) {
+void CatalogLog::replace_catalog(Lock& lock, DatasetCatalog catalog) noexcept {
   durable_condition_.wait(lock, [&] { return durable_size_ == stream_.size() && !is_checkpoint_running_; });
   catalog_ = std::move(catalog);
   write_checkpoint(lock, true);
+  evaluate_failpoint("catalog.after_replacement");
 }
 
 }  // namespace tercet

@@ -31,6 +31,7 @@ class CatalogLog {
              CatalogHistory history);
 
   const DatasetCatalog& get_catalog() const { return catalog_; }
+  // Applies `change` wholly, or throws without any effect, or ends the process.
   void append_change(const CatalogChange& change);
   const HistoryPosition& get_durable_position() const { return durable_position_; }
   size_t get_size() const { return stream_.size(); }
@@ -40,10 +41,12 @@ class CatalogLog {
   // Returns what a worker's copy lacks of the durable stream.
   std::optional<CommitLogChunk> get_next_chunk(const CommitLogStatus& log, const CommitLogStatus& partial_log) const;
   // Discards the history, in etcd too, for one recovered from a worker. No change may be appended meanwhile.
-  void replace_catalog(Lock& lock, DatasetCatalog catalog);
+  void replace_catalog(Lock& lock, DatasetCatalog catalog) noexcept;
 
  private:
   void adopt_history(CatalogHistory history);
+  // An exception would leave the catalog different from its history, so it ends the process.
+  void apply_change(const CatalogChange& change, ByteSpan body) noexcept;
   bool is_checkpoint_due() const;
   void write_checkpoint(Lock& lock, bool is_replacement);
   void run_write_loop(const std::stop_token& stop_token);

@@ -67,7 +67,7 @@ std::optional<DatasetCatalog> CatalogRecovery::read_catalog(const WorkerDescript
     call.read_response<EmptyMessage>();
     Bytes stream(call.get_remaining_payload_size());
     call.read_payload(stream);
-    return replay_history(stream);
+    return replay_history(find_gapless_prefix(stream));
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kUnavailable) throw;  // The client repeats its request.
     spdlog::warn("commit_records_unreadable worker={} error={:?}", recorder.name, std::string_view(error.what()));

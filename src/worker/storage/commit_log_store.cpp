@@ -56,7 +56,7 @@ CommitLogStore::CommitLogStore(const Path& data_directory)
   sync_directory(data_directory);
 }
 
-void CommitLogStore::verify_new_records(Copy& copy) {
+void CommitLogStore::verify_new_records(Copy& copy, bool is_gap_allowed) {
   CommitRecordHeader header;
   Bytes piece;
   while (copy.status.size - copy.complete_size >= sizeof(header)) {
@@ -72,6 +72,10 @@ void CommitLogStore::verify_new_records(Copy& copy) {
       hash = hash_commit_record_body(piece, hash);
     }
     if (hash != header.body_hash) throw_damaged();
+    if (!is_gap_allowed && copy.complete_size > 0 && header.position.index != copy.status.position.index + 1) {
+      throw_error(ErrorCode::kCorrupt, "the commit record with index={} does not follow index={}",
+                  header.position.index, copy.status.position.index);
+    }
     if (copy.complete_size == 0) copy.status.checkpoint_hash = header.position.history_hash;
     copy.status.position = header.position;
     copy.complete_size += sizeof(header) + header.body_size;
@@ -83,7 +87,8 @@ void CommitLogStore::discard_damaged_records() {
   if (!log_.file) return;
   Copy copy{.file = log_.file, .status = {.size = log_.status.size}};
   try {
-    verify_new_records(copy);
+    // Records that were stored after a gap are the evidence that makes `cluster recover` report their loss.
+    verify_new_records(copy, /*is_gap_allowed=*/true);
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kInvalidInput) throw;
     spdlog::warn("commit_records_truncated size={} error={}", copy.complete_size, error.what());
@@ -143,7 +148,7 @@ void CommitLogStore::append_chunk(const CommitLogChunk& chunk) {
   });
   copy.file->write_at(kStreamOffset + chunk.offset, chunk.bytes);
   copy.status.size += chunk.bytes.size();
-  verify_new_records(copy);
+  verify_new_records(copy, /*is_gap_allowed=*/false);
   if (is_replacement && !chunk.is_last) {
     partial_log_ = std::move(copy);
     return;

@@ -32,7 +32,7 @@ class CommitLogStore {
     CommitLogStatus status;
     uint64_t complete_size = 0;  // Of the verified records.
   };
-  static void verify_new_records(Copy& copy);
+  static void verify_new_records(Copy& copy, bool is_gap_allowed);
   // Verifies `log_` from its start, and truncates it before the first damaged or incomplete record.
   void discard_damaged_records();
 

@@ -56,6 +56,14 @@ TEST_F(CommitLogStoreTest, RestartDoesNotReportARecordWhoseFsyncFailed) {
   EXPECT_EQ(read_status_after_restart().position.index, 2);
 }
 
+TEST_F(CommitLogStoreTest, RecordAfterAGapIsRefused) {
+  const Bytes first = encode_records(1, 2);
+  CommitLogStore store(directory);
+  store.append_chunk({1, 0, first, true});
+  EXPECT_THROW(store.append_chunk({1, first.size(), encode_records(4, 1), true}), Error);
+  EXPECT_EQ(read_status_after_restart().position.index, 2);
+}
+
 TEST_F(CommitLogStoreTest, RecordsOfAnotherFormatAreRefusedAndKept) {
   CommitLogStore(directory).append_chunk({1, 0, encode_records(1, 1), true});
   const Path path = directory / "commit_records";
