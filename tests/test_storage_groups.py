@@ -1,14 +1,12 @@
 """Segment groups and the ingest index, with limits that make small datasets use them."""
 
 import collections
-import json
 
 import numpy as np
 import pyarrow as pa
 import pytest
 from faults.network import IsolatedCluster, has_network_namespaces
 from support.cluster import wait_until
-from support.http_api import send_request
 from support.storage import (
     assert_dataset_equals,
     configure_storage,
@@ -17,6 +15,7 @@ from support.storage import (
     finish_ingest,
     generate_rows,
     ingest_rows,
+    list_groups,
     list_segment_files,
     read_if_present,
     restart_worker,
@@ -24,10 +23,6 @@ from support.storage import (
     start_ingest,
     wait_for_copies,
 )
-
-
-def list_groups(cluster, dataset="t"):
-    return json.loads(send_request(cluster, "get", f"/v1/datasets/{dataset}/segments")[1])["segments"]
 
 
 def ingest_tables(cluster, tables):

@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 
 from support.cluster import wait_until
 from support.data import build_table
+from support.http_api import send_request
 
 SCHEMA = {"time": "timestamp", "value": "u64"}
 DAY_MS = 86_400_000
@@ -62,6 +63,10 @@ def assert_dataset_equals(cluster, dataset, tables):
 
 def configure_storage(cluster, **settings):
     cluster.run_command("storage", "configure", *(f"{name}={value}" for name, value in settings.items()))
+
+
+def list_groups(cluster, dataset="t"):
+    return json.loads(send_request(cluster, "get", f"/v1/datasets/{dataset}/segments")[1])["segments"]
 
 
 def list_segment_files(cluster, worker_id="*", directory=None):
