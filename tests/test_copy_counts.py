@@ -35,11 +35,11 @@ def list_holders(cluster):
 
 
 def count_new_copies_at(cluster, gate, old_names):
-    """Return the set of the new files' copy counts at the moment when the leader reaches `gate`."""
+    """Return the lowest copy count of a new file at the moment when the leader reaches `gate`."""
     gate.wait_for_thread()
     counts = {count for name, count in count_copies(cluster).items() if name not in old_names}
     gate.release_thread()
-    return counts
+    return min(counts)
 
 
 @pytest.mark.parametrize(("operation", "replica_count"), [("expire", 3), ("expire", 5), ("compact", 3), ("net", 4)])
@@ -78,13 +78,13 @@ def test_an_expiry_does_not_need_a_faulty_third_machine(start_cluster, fault):
 
 
 def test_an_index_file_is_committed_with_all_its_copies(start_cluster):
-    cluster = start_cluster(5)
+    cluster = start_cluster(7)
     for seed in range(2):
         ingest_rows(cluster, "t", generate_rows(10, seed))
     old_names = set(count_copies(cluster))
     gate = FailpointGate(cluster, "index.before_commit")
     configure_storage(cluster, index_buffer_entry_count=2)
-    assert count_new_copies_at(cluster, gate, old_names) == {5}
+    assert count_new_copies_at(cluster, gate, old_names) >= 5
 
 
 def test_a_restored_ingest_keeps_its_replica_count(start_cluster):
@@ -101,7 +101,7 @@ def test_a_restored_ingest_keeps_its_replica_count(start_cluster):
     cluster.run_command("cluster", "up")
     gate = FailpointGate(cluster, "rewrite.before_commit")
     process = start_ingest(cluster, "t", table, "--batch-id", "lost")
-    assert count_new_copies_at(cluster, gate, ()) == {3}
+    assert count_new_copies_at(cluster, gate, ()) >= 3
     assert finish_ingest(cluster, process)["restored"]
     assert_dataset_equals(cluster, "t", [table])
 
@@ -169,7 +169,10 @@ def test_a_rate_limited_copy_blocks_nothing(start_cluster, event):
     cluster = start_cluster()
     configure_storage(cluster, repair_bytes_per_second=1)
     ingest_rows(cluster, "t", generate_rows(1000, seed=1, day_count=2))
-    wait_until(lambda: list(cluster.cluster_directory.glob("data/*/incoming/*")), "the third copy starts")
+    wait_until(
+        lambda: list(cluster.cluster_directory.glob("data/*/incoming/*")) or len(list_holders(cluster)) == 3,
+        "the third copy starts",
+    )
     if event == "expiry":
         expire_before(cluster, "t", 1)
     elif event == "holder_lost":

@@ -58,12 +58,11 @@ def ingest_grouped_rows(cluster):
     cluster.wait_until_healthy()
     configure_storage(cluster, groups_per_worker=1)
 
-    def has_groups():
-        cluster.run_command("dataset", "compact", "t")
-        return list_segment_files(cluster, "worker-0", "groups/*")
+    def are_groups_final():
+        sequences = {cluster.run_json("dataset", "compact", "t")["sequence"] for _ in range(2)}
+        return len(sequences) == 1 and list_segment_files(cluster, "worker-0", "groups/*")
 
-    wait_until(has_groups, "a group forms")
-    cluster.run_command("dataset", "compact", "t")
+    wait_until(are_groups_final, "groups form, and no compaction remains")
     wait_for_copies(cluster, 2)
     return tables
 
@@ -97,8 +96,15 @@ def test_a_segment_that_a_job_cannot_read_is_replaced(start_cluster):
     assert_dataset_equals(cluster, "t", [table])
 
 
-@pytest.mark.parametrize("pattern", ["segments/*", "groups/*/*.segment", "groups/*/members"])
-def test_the_last_copy_survives_transient_read_errors(start_cluster, pattern):
+def make_files_inaccessible(cluster, pattern):
+    """Fail the reads of worker-0's files that match `pattern`. Without a wildcard, hide that directory."""
+    if "*" not in pattern:
+        return hide_data_directory(cluster, "worker-0", pattern)
+    return inject_read_errors(cluster, "worker-0", list(cluster.get_data_directory("worker-0").glob(pattern)))
+
+
+@pytest.mark.parametrize("pattern", ["segments/*", "groups/*/*.segment", "groups/*/members", "groups"])
+def test_the_last_copy_survives_a_transient_failure(start_cluster, pattern):
     cluster = start_cluster(2)
     tables = {"t": ingest_grouped_rows(cluster), "single": [generate_rows(100, seed=1)]}
     ingest_rows(cluster, "single", tables["single"][0])
@@ -108,7 +114,7 @@ def test_the_last_copy_survives_transient_read_errors(start_cluster, pattern):
         return cluster.run_json("storage", "status")["workers"][0]["segment_count"]
 
     segment_count = count_segments()
-    with inject_read_errors(cluster, "worker-0", list(cluster.get_data_directory("worker-0").glob(pattern))):
+    with make_files_inaccessible(cluster, pattern):
         configure_storage(cluster, scrub_interval_seconds=1)
         wait_until(lambda: count_segments() < segment_count, "a copy stops counting", REPAIR_TIMEOUT_SECONDS)
         configure_storage(cluster, scrub_interval_seconds=604800)
@@ -134,14 +140,13 @@ def test_the_data_of_an_unmounted_disk_is_copied(start_cluster):
     assert_dataset_equals(cluster, "t", [table])
 
 
-@pytest.mark.parametrize("fault", ["missing", "unreadable"])
+@pytest.mark.parametrize("fault", ["missing", "unreadable", "stalled"])
 def test_a_worker_is_down_until_its_disk_returns(start_cluster, fault):
     cluster = start_cluster()
     ingest_rows(cluster, "t", generate_rows(100, seed=1))
     cluster.wait_until_healthy()
-    paths = list(cluster.get_data_directory("worker-0").rglob("*"))
-    arguments = cluster, "worker-0"
-    with hide_data_directory(*arguments) if fault == "missing" else inject_read_errors(*arguments, paths):
+    pattern = "**/*" if fault == "unreadable" else ""
+    with stall_fsync(cluster, "worker-0") if fault == "stalled" else make_files_inaccessible(cluster, pattern):
         wait_until(
             lambda: (
                 "disk has failed" in cluster.get_process("worker-0")["detail"]

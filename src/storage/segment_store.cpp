@@ -198,6 +198,14 @@ std::vector<ReplicaReport> SegmentStore::read_listing(fs::directory_iterator& li
   return files;
 }
 
+void SegmentStore::rescan_segments() {
+  fs::directory_iterator listing = open_listing();
+  for (const ReplicaReport& file : read_listing(listing, SIZE_MAX)) {
+    const std::scoped_lock lock(mutex_);
+    if (fs::exists(get_segment_path(file.id))) record_change(file);
+  }
+}
+
 std::vector<ReplicaReport> SegmentStore::take_changes(size_t limit) {
   const std::scoped_lock lock(mutex_);
   const auto end = changes_.begin() + std::min(limit, changes_.size());

@@ -72,6 +72,8 @@ class SegmentStore {
   std::filesystem::directory_iterator open_listing() const;
   // Returns up to `limit` files and advances `listing`. Their names are durable.
   std::vector<ReplicaReport> read_listing(std::filesystem::directory_iterator& listing, size_t limit) const;
+  // Records the state of every file as a change.
+  void rescan_segments();
   // Returns, oldest first, up to `limit` of the changes not yet taken.
   std::vector<ReplicaReport> take_changes(size_t limit);
   bool has_changes() const;

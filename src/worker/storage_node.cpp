@@ -289,6 +289,11 @@ std::vector<LocalSegment> StorageNode::resolve_range(const GroupRange& range) co
   return segments;
 }
 
+void StorageNode::rescan_files() {
+  state_->store.rescan_segments();
+  state_->groups.rescan_groups();
+}
+
 StoredSegment StorageNode::store_segment(const Path& path, const SegmentInfo& info, const SegmentPlacement& placement,
                                          const std::stop_token& stop_token) {
   return store_with_peer(state_->local, path, info, placement, stop_token);

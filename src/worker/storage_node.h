@@ -23,6 +23,8 @@ class StorageNode {
   // on return.
   StoredSegment store_segment(const Path& path, const SegmentInfo& info, const SegmentPlacement& placement,
                               const std::stop_token& stop_token);
+  // Reports every copy on the disk again, since those that were looked for while it was missing count as absent.
+  void rescan_files();
 
  private:
   struct State;

@@ -156,7 +156,7 @@ void run_worker(const ProcessConfig& config) {
   LeaderConnection leader(config, leader_client);
   StorageNode storage(config, incarnation, memory.storage_bytes, server, client, leader);
   TaskRunner runner(config, memory, server, client, leader, storage);
-  const DiskMonitor disk_monitor(config.data_directory);
+  const DiskMonitor disk_monitor(config.data_directory, [&] { storage.rescan_files(); });
   LeaderSession session(config, incarnation, leader, runner, disk_monitor);
   HttpServer http_server(config.http_address, config.credentials, {.max_thread_count = 2, .max_body_bytes = kKiB});
   const auto collect_metrics = [&](MetricsPage& page) {

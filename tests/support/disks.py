@@ -115,9 +115,9 @@ def unmount_disk(cluster, process_id):
 
 
 @contextlib.contextmanager
-def hide_data_directory(cluster, process_id):
-    """Within the context, the data directory of the running process does not exist."""
-    directory = cluster.get_data_directory(process_id)
+def hide_data_directory(cluster, process_id, subdirectory=""):
+    """Within the context, the data directory of the running process, or its `subdirectory`, does not exist."""
+    directory = cluster.get_data_directory(process_id) / subdirectory
     hidden_directory = directory.rename(cluster.create_path())
     try:
         yield

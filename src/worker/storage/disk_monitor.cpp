@@ -23,8 +23,8 @@ void check_result(ssize_t result, std::string_view operation, const File& file) 
 
 }  // namespace
 
-DiskMonitor::DiskMonitor(const Path& data_directory)
-    : identity_file_(File::open_for_reading(data_directory / "identity")) {
+DiskMonitor::DiskMonitor(const Path& data_directory, std::function<void()> rescan_files)
+    : rescan_files_(std::move(rescan_files)), identity_file_(File::open_for_reading(data_directory / "identity")) {
   for (const char* name : {"segments", "groups"}) directories_.push_back(File::open_for_reading(data_directory / name));
   thread_ = std::jthread(std::bind_front(&DiskMonitor::run_probe_loop, this));
 }
@@ -57,11 +57,13 @@ void DiskMonitor::run_probe_loop(const std::stop_token& stop_token) {
   while (sleep_unless_stopped(kProbeInterval, stop_token)) {
     std::unique_lock lock(mutex_);
     probe_start_time_ = Clock::now();
+    const bool had_error = !error_.empty();
     lock.unlock();
     std::string message;
     try {
       probe_disk();
-    } catch (const Error& error) {
+      if (had_error) rescan_files_();
+    } catch (const std::exception& error) {
       message = error.what();
     }
     lock.lock();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -13,8 +14,8 @@ namespace tercet {
 // refuses writes has not failed, since its copies can be read. Thread-safe.
 class DiskMonitor {
  public:
-  // The stores must have created their directories.
-  explicit DiskMonitor(const Path& data_directory);
+  // The stores must have created their directories. A failure ends only once `rescan_files` has succeeded.
+  DiskMonitor(const Path& data_directory, std::function<void()> rescan_files);
 
   // Returns "" while the disk works. It does not access the disk.
   std::string get_error() const;
@@ -23,6 +24,7 @@ class DiskMonitor {
   void probe_disk() const;
   void run_probe_loop(const std::stop_token& stop_token);
 
+  std::function<void()> rescan_files_;
   File identity_file_;
   std::vector<File> directories_;  // Kept open, so that no other directory gets their inode numbers.
   mutable std::mutex mutex_;

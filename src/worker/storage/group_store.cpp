@@ -182,6 +182,12 @@ void GroupStore::inspect_partial_groups() {
   }
 }
 
+void GroupStore::rescan_groups() {
+  for (const auto& entry : fs::directory_iterator(group_directory_)) {
+    if (const std::optional<GroupId> id = parse_stored_name(entry.path().filename(), kGroupSuffix)) inspect_group(*id);
+  }
+}
+
 void GroupStore::remove_group(GroupId id, const Path& destination) {
   const std::scoped_lock lock(mutex_);
   if (const Path directory = get_directory(id); fs::exists(directory)) {

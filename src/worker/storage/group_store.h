@@ -43,6 +43,8 @@ class GroupStore {
   void verify_group(GroupId id, const std::function<void()>& report_progress);
   // Records the partial groups that are complete again, as after a transient failure.
   void inspect_partial_groups();
+  // Inspects every group that has a directory.
+  void rescan_groups();
 
   // Only renames the directory; free_deleted_group frees its files.
   void delete_group(GroupId id);
