@@ -1,6 +1,7 @@
 """Seeded fault schedules, and planted bugs that prove the harness can fail.
 
-TERCET_FAULT_SEEDS=FIRST:END selects other schedules; `make soak` runs 200.
+TERCET_FAULT_SEEDS=FIRST:END selects other schedules; `make soak` runs 200. TERCET_DISK_FAULT_SEEDS does the same for
+the schedules of disk faults.
 """
 
 import os
@@ -10,10 +11,19 @@ import pytest
 from faults import checker
 from faults.harness import run_schedule
 from faults.network import has_network_namespaces
-from faults.schedule import LEADER_FAILPOINTS, WORKER_FAILPOINTS, Fault, Phase, Schedule, draw_schedule
+from faults.schedule import (
+    LEADER_FAILPOINTS,
+    WORKER_FAILPOINTS,
+    Fault,
+    Phase,
+    Schedule,
+    draw_disk_schedule,
+    draw_schedule,
+)
 from support.data import REPOSITORY_DIRECTORY
 
 SEEDS = range(*map(int, os.environ.get("TERCET_FAULT_SEEDS", "0:2").split(":")))
+DISK_SEEDS = range(*map(int, os.environ.get("TERCET_DISK_FAULT_SEEDS", "0:4").split(":")))
 
 
 def check_schedule(schedule, directory):
@@ -32,6 +42,11 @@ def test_every_scheduled_failpoint_exists():
 @pytest.mark.parametrize("seed", SEEDS)
 def test_schedule(seed, tmp_path):
     check_schedule(draw_schedule(seed, has_partitions=has_network_namespaces()), tmp_path)
+
+
+@pytest.mark.parametrize("seed", DISK_SEEDS)
+def test_disk_faults(seed, tmp_path):
+    check_schedule(draw_disk_schedule(seed), tmp_path)
 
 
 @pytest.mark.skipif(not has_network_namespaces(), reason="needs unshare, ip, nft and user namespaces")

@@ -1,12 +1,14 @@
 """Each injector is a context manager: the fault starts on entry, and the process is working again after exit."""
 
 import contextlib
+import math
 import os
 import random
 from pathlib import Path
 
 import numpy as np
 from support.cluster import read_process_state, wait_until
+from support.disks import hide_data_directory, inject_read_errors, stall_fsync
 
 
 def resolve_targets(cluster, name):
@@ -91,6 +93,23 @@ def corrupt_files(cluster, process_id, seed):
     yield
 
 
+def fail_file_reads(cluster, process_id, fraction, seed):
+    """Fail the reads of a `fraction` of a running worker's files with EIO."""
+    walk = os.walk(cluster.get_data_directory(process_id))
+    paths = sorted(Path(directory, name) for directory, _, names in walk for name in names)
+    return inject_read_errors(cluster, process_id, random.Random(seed).sample(paths, math.ceil(fraction * len(paths))))
+
+
+@contextlib.contextmanager
+def lose_disk(cluster, process_id):
+    """The disk vanishes under the running worker, which is restarted on an empty one."""
+    with hide_data_directory(cluster, process_id):
+        yield
+        stop_process(cluster, process_id)
+    cluster.replace_data_directory(process_id)
+    cluster.start_process(process_id)
+
+
 @contextlib.contextmanager
 def corrupt_member(cluster, process_id, pattern, seed):
     """Stop every etcd member, since only then does one start on its own files. Flip bits in the files of one."""
@@ -139,6 +158,10 @@ INJECTORS = {
     "empty_disk": restore_empty_disk,
     "old_disk": restore_old_disk,
     "corrupt_files": corrupt_files,
+    "read_errors": fail_file_reads,
+    "stalled_disk": stall_fsync,
+    "hidden_disk": hide_data_directory,
+    "lost_disk": lose_disk,
     "corrupt_member": corrupt_member,
     "partition": partition_process,
     "failpoint": arm_failpoint,

@@ -8,6 +8,7 @@ import random
 from dataclasses import dataclass, field
 
 DIRECTIONS = ["in", "out", "both"]
+DISK_FAULT_KINDS = ["read_errors", "stalled_disk", "hidden_disk", "lost_disk"]
 WORKER_FAILPOINTS = [
     "segment.before_sync",
     "segment.after_sync",
@@ -169,5 +170,33 @@ def draw_schedule(seed, phase_count=4, has_partitions=True):
         replica_count=replica_count,
         has_racks=generator.random() < 0.3,
         recovery_fault=recovery_fault if generator.random() < 0.4 else None,
+        has_small_groups=generator.random() < 0.5,
+    )
+
+
+def draw_disk_schedule(seed):
+    """One worker's disk fails under its running process: first alone, then together with a coordinator's fault.
+
+    Consecutive seeds start with consecutive DISK_FAULT_KINDS.
+    """
+    generator = random.Random(seed)
+    worker_count = generator.randint(4, 6)
+    worker_id = f"worker-{generator.randrange(worker_count)}"
+
+    def draw_disk_fault(kind):
+        arguments = (generator.choice([0.3, 1]), generator.getrandbits(32)) if kind == "read_errors" else ()
+        return Fault(kind, worker_id, arguments, round(generator.uniform(0, 1), 2), generator.choice([1, 3, 6]))
+
+    first_fault = draw_disk_fault(DISK_FAULT_KINDS[seed % len(DISK_FAULT_KINDS)])
+    leader_fault = Fault(generator.choice(["kill", "pause"]), "leader", delay_seconds=round(generator.uniform(0, 2), 2))
+    return Schedule(
+        seed,
+        [
+            Phase([first_fault], is_held=True),
+            Phase([draw_disk_fault(generator.choice(DISK_FAULT_KINDS)), leader_fault]),
+        ],
+        worker_count=worker_count,
+        replica_count=generator.choice([2, 3]),
+        has_racks=generator.random() < 0.3,
         has_small_groups=generator.random() < 0.5,
     )
