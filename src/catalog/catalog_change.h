@@ -102,11 +102,21 @@ struct FlushIngestIndex {
   uint64_t change_index = 0;  // The shards hold their buffered entries up to this change.
 };
 struct CommitOutput {
-  std::string job_id;
+  std::string output_id;
   std::vector<PlacedFile> parts;
 };
 struct DeleteOutput {
-  std::string job_id;
+  std::string output_id;
+};
+struct RenameOutput {
+  std::string old_id;
+  std::string new_id;
+};
+// The response to the request that made the preceding change, for a client that repeats the request.
+struct OperationReceipt {
+  uint64_t request_hash = 0;
+  uint64_t sequence = 0;
+  uint64_t removed_record_count = 0;
 };
 // The workers that keep the commit records.
 struct SetRecorders {
@@ -117,6 +127,6 @@ struct SetRecorders {
 // The order of the alternatives is part of the stored format.
 using CatalogChange = std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups,
                                    DropDataset, PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput,
-                                   StorageSettings, SetRecorders, CopysetTable>;
+                                   StorageSettings, SetRecorders, CopysetTable, RenameOutput, OperationReceipt>;
 
 }  // namespace tercet

@@ -6,6 +6,7 @@ namespace tercet {
 namespace {
 
 constexpr size_t kMaxTermCount = 1024;
+constexpr size_t kMaxReceiptCount = 4096;
 
 std::span<const uint64_t> list_pins(const PurgeHistory& purge, const std::string& dataset) {
   const auto pins = purge.pinned_sequences.find(dataset);
@@ -80,13 +81,24 @@ struct ChangeApplier {
   }
 
   void operator()(const CommitOutput& change) const {
-    catalog.outputs[change.job_id] = change.parts;
+    catalog.outputs[change.output_id] = change.parts;
     for (const PlacedFile& part : change.parts) observer(make_single_segment_group(part.info), part.placement);
   }
 
   void operator()(const DeleteOutput& change) const {
-    const auto output = catalog.outputs.extract(change.job_id);
+    const auto output = catalog.outputs.extract(change.output_id);
     for (const PlacedFile& part : output.mapped()) observer(make_single_segment_group(part.info), {});
+  }
+
+  void operator()(const RenameOutput& change) const {
+    auto output = catalog.outputs.extract(change.old_id);
+    output.key() = change.new_id;
+    catalog.outputs.insert(std::move(output));
+  }
+
+  void operator()(const OperationReceipt& receipt) const {
+    if (catalog.receipts.size() == kMaxReceiptCount) catalog.receipts.erase(catalog.receipts.begin());
+    catalog.receipts.push_back(receipt);
   }
 
   void operator()(const CopysetTable& table) const { catalog.copyset_table = table; }
@@ -98,6 +110,16 @@ struct ChangeApplier {
     catalog.recorder_change_index = catalog.position.index;
   }
 };
+
+DatasetCatalog take_checkpoint(ByteSpan& stream) {
+  const uint32_t version = get_first_record_version(stream);
+  if (version == 2) return replay_version_2(stream);
+  const ByteSpan body = take_commit_record(stream).body;
+  if (version == kCommitRecordVersion) return decode_message<DatasetCatalog>(body);
+  Bytes extended_body(std::from_range, body);
+  extended_body.append_range(encode_message(std::vector<OperationReceipt>()));
+  return decode_message<DatasetCatalog>(extended_body);
+}
 
 }  // namespace
 
@@ -170,9 +192,7 @@ void replay_changes(DatasetCatalog& catalog, ByteSpan stream) {
 }
 
 DatasetCatalog replay_history(ByteSpan stream) {
-  DatasetCatalog catalog = get_first_record_version(stream) == kCommitRecordVersion
-                               ? decode_message<DatasetCatalog>(take_commit_record(stream).body)
-                               : replay_version_2(stream);
+  DatasetCatalog catalog = take_checkpoint(stream);
   replay_changes(catalog, stream);
   return catalog;
 }

@@ -1,6 +1,6 @@
 // The catalog of datasets and stored job output, as a deterministic state machine. It does no I/O.
 //
-// DatasetCatalog, CatalogChange and every type inside them are stored by field order, as version 3 of the commit
+// DatasetCatalog, CatalogChange and every type inside them are stored by field order, as version 4 of the commit
 // records. To change one, freeze a copy of the types as catalog_version_2.cpp does, and raise kCommitRecordVersion.
 // tests/unit/catalog/stored_format_test.cpp fails if the encoding changes.
 #pragma once
@@ -31,6 +31,7 @@ struct DatasetCatalog {
   std::set<UploadId> open_uploads;
   std::multimap<std::string, Dataset> datasets;  // A dropped dataset stays until it is purged.
   std::map<std::string, std::vector<PlacedFile>> outputs;
+  std::vector<OperationReceipt> receipts;  // The latest ones, oldest first. Version 3 lacks this field.
 
   // Applies `change`, whose encoding is `body`. The caller has validated it against this state.
   void apply_change(const CatalogChange& change, ByteSpan body, const GroupObserver& observer);
@@ -55,7 +56,7 @@ inline void ignore_group(const GroupInfo& /*info*/, const GroupPlacement& /*plac
 // Applies the commit records of `stream`, which continue the history of `catalog`. Throws kCorrupt.
 void replay_changes(DatasetCatalog& catalog, ByteSpan stream);
 // Returns the catalog after a checkpoint record and the records that follow it. The stream may start with records of
-// version 2. Throws kCorrupt.
+// versions 2 and 3. Throws kCorrupt.
 DatasetCatalog replay_history(ByteSpan stream);
 // Removes the checkpoint and the changes of version 2 from `stream`, and returns their catalog.
 DatasetCatalog replay_version_2(ByteSpan& stream);

@@ -1,6 +1,8 @@
 #include "catalog/dataset_history.h"
 
+#include <algorithm>
 #include <cstring>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -45,7 +47,8 @@ uint64_t hash_commit_record_body(ByteSpan body, uint64_t hash_of_earlier_pieces)
 
 bool is_header_valid(const CommitRecordHeader& header) {
   if (header.header_hash != hash_header(header)) return false;
-  check_input(header.format == kCommitRecordFormat || header.format == get_format(kOldestReadableVersion),
+  check_input(std::ranges::contains(std::views::iota(kOldestReadableVersion, kCommitRecordVersion + 1), header.format,
+                                    get_format),
               "a commit record has format={:?}, but this program reads format={:?}", view_format(header.format),
               view_format(kCommitRecordFormat));
   return true;

@@ -1,6 +1,7 @@
 // tercet dataset list|describe|undo|expire|compact|drop, and tercet storage status|configure.
 #include <print>
 
+#include "base/hash.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
@@ -86,7 +87,9 @@ void print_snapshot_holders(CommandContext& context, const std::string& dataset,
       batch_ids.size(), batch_ids.back());
 }
 
-void run_operation(CommandContext& context, const std::string& name, std::string_view verb, const Json& body) {
+void run_operation(CommandContext& context, const std::string& name, std::string_view verb, Json body) {
+  body["request_id"] = generate_random_id();
+  body["created_sequence"] = context.get_cluster().call_api("GET", get_dataset_target(name)).at("created_sequence");
   ProgressLine progress;
   const Clock::time_point start_time = Clock::now();
   Json result;
@@ -115,8 +118,7 @@ void expire_records(CommandContext& context, const DatasetArguments& arguments) 
 }
 
 void drop_dataset(CommandContext& context, const DatasetArguments& arguments) {
-  const Json dataset = context.get_cluster().call_api("GET", get_dataset_target(arguments.name));
-  run_operation(context, arguments.name, "drop", {{"created_sequence", dataset.at("created_sequence")}});
+  run_operation(context, arguments.name, "drop", Json::object());
 }
 
 void compact_dataset(CommandContext& context, const DatasetArguments& arguments) {

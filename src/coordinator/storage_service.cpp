@@ -165,29 +165,46 @@ void StorageService::report_bad_replica(GroupId group, WorkerId worker) {
 
 void StorageService::set_jobs_running(bool is_running) { state_->activity.set_jobs_running(is_running); }
 
-SegmentPlacement StorageService::place_output_segment(const std::string& job_id, WorkerId writer) {
+SegmentPlacement StorageService::place_output_segment(const std::string& output_id, WorkerId writer) {
   const Lock lock = state_->catalog.acquire_lock();
-  return state_->outputs.place_segment(job_id, writer);
+  return state_->outputs.place_segment(output_id, writer);
 }
 
-std::vector<size_t> StorageService::commit_output(const std::string& job_id, std::span<const StoredSegment> segments) {
+std::vector<size_t> StorageService::commit_output(const std::string& output_id,
+                                                  std::span<const StoredSegment> segments) {
   Lock lock = state_->catalog.acquire_lock();
   state_->activity.record_output_use();
-  return state_->outputs.commit_output(lock, job_id, segments);
+  return state_->outputs.commit_output(lock, output_id, segments);
 }
 
-std::optional<std::vector<SegmentInfo>> StorageService::find_output(const std::string& job_id) const {
+std::optional<std::vector<SegmentInfo>> StorageService::find_output(const std::string& output_id) const {
   const Lock lock = state_->catalog.acquire_lock();
   state_->activity.record_output_use();
   const auto& outputs = state_->catalog.get_catalog().outputs;
-  const auto output = outputs.find(job_id);
+  const auto output = outputs.find(output_id);
   if (output == outputs.end()) return std::nullopt;
   return std::vector(std::from_range, output->second | std::views::transform(&PlacedFile::info));
 }
 
-void StorageService::delete_output(const std::string& job_id) {
+bool StorageService::has_output(const std::string& output_id) const {
+  const Lock lock = state_->catalog.acquire_lock();
+  return state_->catalog.get_catalog().outputs.contains(output_id);
+}
+
+std::set<std::string> StorageService::list_outputs(const std::string& prefix) const {
+  const Lock lock = state_->catalog.acquire_lock();
+  return state_->outputs.list_outputs(prefix);
+}
+
+void StorageService::rename_output(const std::string& old_id, const std::string& new_id) {
+  const Lock lock = state_->catalog.acquire_lock();
+  if (state_->catalog.get_catalog().outputs.contains(old_id))
+    state_->catalog.append_change(RenameOutput{.old_id = old_id, .new_id = new_id});
+}
+
+void StorageService::delete_output(const std::string& output_id) {
   Lock lock = state_->catalog.acquire_lock();
-  state_->outputs.delete_output(lock, job_id);
+  state_->outputs.delete_output(lock, output_id);
 }
 
 size_t StorageService::count_under_replicated_segments() const {

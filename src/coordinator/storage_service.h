@@ -40,15 +40,21 @@ class StorageService {
   // Throttles repair and scrubbing while jobs run.
   void set_jobs_running(bool is_running);
   // Allocates a segment that `writer` will store as job output. It is safe from collection until commit_output or
-  // delete_output of `job_id`, or for at least ten minutes after a leader change.
-  SegmentPlacement place_output_segment(const std::string& job_id, WorkerId writer);
+  // delete_output of `output_id`, or for at least ten minutes after a leader change.
+  SegmentPlacement place_output_segment(const std::string& output_id, WorkerId writer);
 
-  // Commits `segments` as the output of `job_id`, and returns no index. If some are no longer on two machines,
+  // Commits `segments` as the output `output_id`, and returns no index. If some are no longer on two machines,
   // commits nothing and returns their indexes. Idempotent.
-  std::vector<size_t> commit_output(const std::string& job_id, std::span<const StoredSegment> segments);
+  std::vector<size_t> commit_output(const std::string& output_id, std::span<const StoredSegment> segments);
   // Returns the committed segments in their order.
-  std::optional<std::vector<SegmentInfo>> find_output(const std::string& job_id) const;
-  void delete_output(const std::string& job_id);
+  std::optional<std::vector<SegmentInfo>> find_output(const std::string& output_id) const;
+  // Unlike find_output, this does not count as a use of the disks.
+  bool has_output(const std::string& output_id) const;
+  // Returns the IDs that start with `prefix`, of committed and of uncommitted output.
+  std::set<std::string> list_outputs(const std::string& prefix) const;
+  // Does nothing unless `old_id` is committed.
+  void rename_output(const std::string& old_id, const std::string& new_id);
+  void delete_output(const std::string& output_id);
 
   size_t count_under_replicated_segments() const;
   // Returns the Unix milliseconds of each dataset's last ingest, by dataset name.

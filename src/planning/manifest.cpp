@@ -10,6 +10,8 @@ constexpr size_t kMaxTableNameBytes = 64;
 constexpr uint64_t kMaxRoundBudget = 1000;
 constexpr double kDefaultStallTimeoutSeconds = 60;
 constexpr double kDefaultRetentionSeconds = 3 * 24 * 3600;
+// Marks a job that repeated a name in the manifest that it was selected from. The name's export is another job's.
+constexpr const char* kRepeatedNameField = "has_repeated_name";
 
 struct BatchDefaults {
   uint64_t seed = 0;
@@ -108,8 +110,7 @@ bool has_job_on_dataset(const Json& manifest, const std::string& dataset) {
                              [&](const Json& job) { return job.contains("dataset") && job["dataset"] == dataset; });
 }
 
-}  // namespace
-
+// Removes the batch filters of datasets that no job reads, which parse_manifest rejects as misspelled.
 void remove_unused_filters(Json& manifest) {
   if (!manifest.contains("where") || !manifest["where"].is_object()) return;
   Json filters = Json::object();
@@ -117,6 +118,26 @@ void remove_unused_filters(Json& manifest) {
     if (has_job_on_dataset(manifest, dataset)) filters[dataset] = filter;
   }
   manifest["where"] = filters;
+}
+
+}  // namespace
+
+Json select_manifest_jobs(const Json& document, const Manifest& manifest, std::span<const JobIndex> indexes) {
+  Json selection = document;
+  Json& jobs = selection["jobs"] = Json::array();
+  for (const JobIndex index : indexes) {
+    jobs.push_back(document["jobs"][index]);
+    if (jobs.back().is_object() && manifest.job_indexes.at(manifest.jobs[index].name) != index)
+      jobs.back()[kRepeatedNameField] = true;
+  }
+  remove_unused_filters(selection);
+  return selection;
+}
+
+std::string get_unambiguous_job_id(const std::string& batch_id, const Manifest& manifest, JobIndex index) {
+  std::string suffix = std::to_string(index);
+  while (manifest.job_indexes.contains(suffix) && manifest.job_indexes.at(suffix) != index) suffix.insert(0, "0");
+  return std::format("{}.{}", batch_id, suffix);
 }
 
 Manifest parse_manifest(const Json& document, std::span<const JobKind> kinds, uint64_t default_seed) {
@@ -147,18 +168,20 @@ Manifest parse_manifest(const Json& document, std::span<const JobKind> kinds, ui
   }
 
   LookupExpander lookups(defaults.tables);
-  std::set<std::string> names;
   for (const Json& job_document : document["jobs"]) {
     const auto index = static_cast<JobIndex>(manifest.jobs.size());
     JobSpec& job = manifest.jobs.emplace_back(index, std::format("jobs[{}]", index));
     try {
       parse_job(job_document, kinds, defaults, lookups, job);
-      check_input(names.insert(job.name).second, "field \"name\" repeats the name of an earlier job");
+      check_input(!job_document.contains(kRepeatedNameField) && manifest.job_indexes.emplace(job.name, index).second,
+                  "field \"name\" repeats the name of an earlier job");
     } catch (const Error& error) {
       manifest.invalid_reasons[index] = error.what();
       job.has_parts = false;
     }
   }
+  for (const auto& [index, reason] : manifest.invalid_reasons)
+    manifest.job_indexes.emplace(manifest.jobs[index].name, index);
   return manifest;
 }
 

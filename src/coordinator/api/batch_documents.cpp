@@ -10,6 +10,7 @@ constexpr double kMinProgressForEstimate = 0.01;
 
 Json get_job_report(BatchRun& batch, JobEntry& job, const std::map<JobIndex, PartPlacement>& lost_parts) {
   Json report = batch.get_job_report(job);
+  if (batch.is_output_missing(job)) report["is_output_missing"] = true;
   if (!lost_parts.contains(job.spec.index)) return report;
   for (const auto& [machine, indexes] : lost_parts.at(job.spec.index))
     report["lost_parts"].push_back({{"machine", machine}, {"indexes", indexes}});

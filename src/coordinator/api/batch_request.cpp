@@ -14,7 +14,9 @@ std::vector<JobIndex> select_jobs(BatchRun& original, FieldReader& reader, bool 
   if (has_names) names.insert_range(reader.read_strings("only"));
   std::vector<JobIndex> indexes;
   for (const auto lock = table.lock_jobs(); const JobEntry& job : table.list_jobs()) {
-    if (has_names ? names.erase(job.spec.name) > 0 : has_all_jobs || job.lifecycle.has_succeeded() == has_succeeded)
+    const bool owns_name = table.get_manifest().job_indexes.at(job.spec.name) == job.spec.index;
+    if (has_names ? owns_name && names.erase(job.spec.name) > 0
+                  : has_all_jobs || job.lifecycle.has_succeeded() == has_succeeded)
       indexes.push_back(job.spec.index);
   }
   if (!names.empty()) throw_error(ErrorCode::kInvalidInput, "batch \"{}\" has no job named {:?}", id, *names.begin());
@@ -23,11 +25,8 @@ std::vector<JobIndex> select_jobs(BatchRun& original, FieldReader& reader, bool 
 
 void read_rerun(BatchRun& original, FieldReader& reader, BatchRequest& request) {
   const JobTable& table = original.get_table();
-  request.manifest = table.get_manifest_document();
-  request.manifest["jobs"] = Json::array();
-  for (const JobIndex index : select_jobs(original, reader, false))
-    request.manifest["jobs"].push_back(table.get_manifest_document()["jobs"][index]);
-  remove_unused_filters(request.manifest);
+  request.manifest =
+      select_manifest_jobs(table.get_manifest_document(), table.get_manifest(), select_jobs(original, reader, false));
   if (reader.read_boolean("current_data", false) || request.manifest["jobs"].empty()) return;
   request.sequence = table.get_submission().sequence;
   request.default_seed = table.get_submission().default_seed;

@@ -2,8 +2,10 @@
 
 #include "base/number.h"
 #include "coordinator/api/batch_documents.h"
+#include "coordinator/api/batch_lookup.h"
 #include "coordinator/api/batch_request.h"
 #include "coordinator/jobs/profiles.h"
+#include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/storage_service.h"
 
 namespace tercet {
@@ -33,25 +35,16 @@ Json submit_batch(BatchService& batches, const HttpRequest& request, const Json&
   return document;
 }
 
-// A job is named by BATCH_ID.INDEX or by BATCH_ID.JOB_NAME. Both a batch ID and a job name can contain dots.
-std::pair<std::shared_ptr<BatchRun>, JobIndex> find_job(BatchService& batches, const std::string& job_id) {
-  for (size_t separator = job_id.size(); separator-- > 0;) {
-    if (job_id[separator] != '.' || !batches.has_batch(job_id.substr(0, separator))) continue;
-    auto batch = batches.get_batch(job_id.substr(0, separator));
-    const std::string suffix = job_id.substr(separator + 1);
-    if (const auto index = try_parse_number<JobIndex>(suffix)) return {batch, *index};
-    const std::vector<JobSpec>& jobs = batch->get_table().get_manifest().jobs;
-    if (const auto job = std::ranges::find(jobs, suffix, &JobSpec::name); job != jobs.end()) return {batch, job->index};
-  }
-  throw_error(ErrorCode::kNotFound,
-              "job \"{}\" does not exist or has expired; a job ID has the form BATCH_ID.INDEX or BATCH_ID.JOB_NAME",
-              job_id);
+std::optional<int64_t> get_submit_time(const HttpRequest& request) {
+  if (!request.parameters.contains("submit_unix_ms")) return std::nullopt;
+  return static_cast<int64_t>(get_number_parameter(request, "submit_unix_ms", 0));
 }
 
 Json list_batches(BatchService& batches, const HttpRequest& request) {
   Json documents = Json::array();
   for (const BatchSummary& summary : batches.list_batches()) {
     if (documents.size() >= get_number_parameter(request, "limit", 100)) break;
+    if (request.parameters.contains("batch_id") && request.parameters.at("batch_id") != summary.id) continue;
     documents.push_back(describe_batch_summary(summary));
   }
   return {{"batches", documents}};
@@ -87,13 +80,16 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
   const auto add_batch_route = [&](std::string_view method, std::string_view suffix, auto handle) {
     server.add_json_route(method, std::format("/v1/batches/{{batch_id}}{}", suffix),
                           [&batches, handle](Request request, const Json& body) -> Json {
-                            return handle(*batches.get_batch(request.parameters.at("batch_id")), request, body);
+                            return handle(
+                                *find_batch(batches, request.parameters.at("batch_id"), get_submit_time(request)),
+                                request, body);
                           });
   };
   const auto add_job_route = [&](std::string_view method, std::string_view suffix, auto handle) {
     server.add_json_route(method, std::format("/v1/jobs/{{job_id}}{}", suffix),
                           [&batches, handle](Request request, const Json& body) -> Json {
-                            const auto [batch, index] = find_job(batches, request.parameters.at("job_id"));
+                            const auto [batch, index] =
+                                find_job(batches, request.parameters.at("job_id"), get_submit_time(request));
                             return handle(*batch, index, body);
                           });
   };
@@ -105,7 +101,7 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
   server.add_json_route("PUT", "/v1/batches/{batch_id}",
                         [&](Request request, const Json& body) { return submit_batch(batches, request, body); });
   server.add_json_route("DELETE", "/v1/batches/{batch_id}", [&](Request request, const Json&) {
-    batches.delete_batch(request.parameters.at("batch_id"));
+    batches.delete_batch(request.parameters.at("batch_id"), get_submit_time(request));
     return Json::object();
   });
   add_batch_route("GET", "",
@@ -129,15 +125,18 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
     batch.cancel_jobs(index);
     return describe_job(batch, index);
   });
-  add_job_route("POST", "/publish", [](BatchRun& batch, JobIndex index, const Json& body) {
-    batch.get_export_session().publish_job(index, parse_export_message<PublishRequest>(body));
-    return describe_job(batch, index);
+  // An exporter sends BATCH_ID.INDEX, which no job's name may make ambiguous.
+  server.add_json_route("POST", "/v1/jobs/{job_id}/publish", [&](Request request, const Json& body) {
+    const auto [batch_id, index] = parse_job_id(request.parameters.at("job_id"));
+    const auto batch = find_batch(batches, batch_id, get_submit_time(request));
+    batch->get_export_session().publish_job(index, parse_export_message<PublishRequest>(body));
+    return describe_job(*batch, index);
   });
   add_job_route("DELETE", "/output", [services](BatchRun& batch, JobIndex index, const Json&) {
     const Json job = describe_job(batch, index);
     if (job["state"] == kRunningStateName)
       throw_error(ErrorCode::kConflict, "job {} is running; cancel it first", job["job_id"].get<std::string>());
-    services.storage.delete_output(job["job_id"]);
+    services.storage.delete_output(get_output_id(batch.get_table().get_submission(), index));
     return Json::object();
   });
 }

@@ -5,6 +5,7 @@
 #include "base/failpoint.h"
 #include "coordinator/jobs/job_report.h"
 #include "coordinator/jobs/plan_run.h"
+#include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/storage_service.h"
 
 namespace tercet {
@@ -129,7 +130,7 @@ void BatchRun::supervise_jobs() {
     signal.wait_for_change(version, kSupervisionInterval);
   }
   plan_threads_.clear();
-  services_.scheduler.remove_batch(table_->get_submission().id);
+  services_.scheduler.remove_batch(get_instance_name(table_->get_submission()));
 }
 
 JobTimes BatchRun::measure_times(const JobEntry& job) const {
@@ -164,7 +165,7 @@ void BatchRun::commit_stored_output(JobEntry& job) {
   const BatchSubmission& submission = table_->get_submission();
   try {
     const std::vector<size_t> lost_indexes =
-        services_.storage.commit_output(get_job_id(submission.id, job.spec.index), segments);
+        services_.storage.commit_output(get_output_id(submission, job.spec.index), segments);
     const auto lock = table_->lock_jobs();
     if (lost_indexes.empty()) return job.lifecycle.end_job({.result = job.parts->get_result()});
     for (const size_t index : lost_indexes) job.parts->invalidate_part(services_.scheduler, index, 0);
@@ -185,7 +186,7 @@ bool BatchRun::store_outcomes() {
     for (JobEntry& job : table_->list_jobs()) {
       const bool is_ending = job.lifecycle.get_state() == JobState::kEnding;
       // A stage that also serves other jobs can store parts after this job's end, so they are deleted again at last.
-      if ((is_ending || is_last) && job.parts && !job.lifecycle.has_succeeded() &&
+      if ((is_ending || is_last) && job.spec.has_parts && !job.lifecycle.has_succeeded() &&
           !table_->get_submission().is_streaming)
         abandoned_outputs.push_back(job.spec.index);
       if (!is_ending) continue;
@@ -203,13 +204,17 @@ bool BatchRun::store_outcomes() {
     summary = build_summary();
     if (is_last) summary.end_unix_ms = get_unix_milliseconds();
   }
-  add_usage(summary, services_.scheduler.get_batch_usage(summary.id));
+  add_usage(summary, services_.scheduler.get_batch_usage(get_instance_name(table_->get_submission())));
 
   evaluate_failpoint("job.before_store_outcome");
   try {
-    for (const JobIndex index : abandoned_outputs) services_.storage.delete_output(get_job_id(summary.id, index));
+    for (const JobIndex index : abandoned_outputs)
+      services_.storage.delete_output(get_output_id(table_->get_submission(), index));
   } catch (const Error& error) {  // The leader has stopped serving, and `cluster recover` discards all output.
     spdlog::warn("output_not_deleted batch={} error={:?}", summary.id, std::string_view(error.what()));
+  }
+  if (summary.end_unix_ms != 0) {
+    for (const auto& plan : plans_) plan->close_ledger();
   }
   BatchStore(services_.store).write_jobs(records, summary);
   evaluate_failpoint("job.after_store_outcome");
@@ -257,12 +262,18 @@ BatchSummary BatchRun::get_summary() {
   summary.io_bytes = inherited_summary_.io_bytes;
   summary.io_bytes[kExportBytesField] = durable_summary_.io_bytes.at(kExportBytesField);
   summary.slow_machines = inherited_summary_.slow_machines;
-  add_usage(summary, services_.scheduler.get_batch_usage(summary.id));
+  add_usage(summary, services_.scheduler.get_batch_usage(get_instance_name(table_->get_submission())));
   return summary;
 }
 
 Json BatchRun::get_job_report(JobEntry& job) const {
   return job.lifecycle.has_ended() ? job.report : build_job_report(*table_, job, false, services_.scheduler);
+}
+
+bool BatchRun::is_output_missing(const JobEntry& job) const {
+  const BatchSubmission& submission = table_->get_submission();
+  return !submission.is_streaming && job.parts && job.lifecycle.has_ended() && job.lifecycle.has_succeeded() &&
+         !services_.storage.has_output(get_output_id(submission, job.spec.index));
 }
 
 double BatchRun::measure_progress() const {

@@ -31,6 +31,8 @@ class BatchRun {
   BatchSummary get_summary();
   // Returns the job's report. The caller holds the table's lock.
   Json get_job_report(JobEntry& job) const;
+  // Returns whether the job succeeded with stored output that no longer exists. The caller holds the table's lock.
+  bool is_output_missing(const JobEntry& job) const;
   // Returns the completed share of the batch's estimated work, from 0 to 1.
   double measure_progress() const;
   // Waits up to `timeout` until more than `ended_count` jobs, or all, have ended.

@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "coordinator/jobs/batch_retention.h"
 #include "coordinator/jobs/profiles.h"
+#include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/storage_service.h"
 
 namespace tercet {
@@ -62,7 +63,12 @@ DatasetSnapshots pin_manifest_snapshots(StorageService& storage, const Manifest&
 }  // namespace
 
 BatchService::BatchService(const LeaderServices& services) : services_(services), store_(services.store) {
-  for (BatchSummary& summary : store_.read_summaries()) restore_batch(std::move(summary));
+  std::vector<BatchSummary> summaries = store_.read_summaries();
+  migrate_outputs(services_.storage, [&](const std::string& id) -> std::unique_ptr<JobTable> {
+    if (!std::ranges::contains(summaries, id, &BatchSummary::id)) return nullptr;
+    return std::make_unique<JobTable>(store_.read_batch(id), store_.read_jobs(id));
+  });
+  for (BatchSummary& summary : summaries) restore_batch(std::move(summary));
   services_.storage.set_job_gateway(*this);
 }
 
@@ -71,7 +77,12 @@ std::mutex& BatchService::get_batch_mutex(const std::string& id) {
 }
 
 std::shared_ptr<BatchRun> BatchService::load_batch(const BatchSummary& summary) {
-  return std::make_shared<BatchRun>(services_, store_.read_batch(summary.id), store_.read_jobs(summary.id), summary);
+  // The submission is read last, which shows that the ID was not reused during the reads.
+  const std::vector<JobRecord> jobs = store_.read_jobs(summary.id);
+  BatchSubmission submission = store_.read_batch(summary.id);
+  if (submission.submit_unix_ms != summary.submit_unix_ms)
+    throw_error(ErrorCode::kNotFound, "batch \"{}\" was deleted", summary.id);
+  return std::make_shared<BatchRun>(services_, std::move(submission), jobs, summary);
 }
 
 void BatchService::restore_batch(BatchSummary summary) {
@@ -166,6 +177,10 @@ BatchService::SubmitResult BatchService::submit_batch(BatchRequest request) {
       submission.repair.has_value() != request.repaired_submission.has_value()) {
     throw_error(ErrorCode::kConflict, "batch \"{}\" exists with another manifest or output mode", request.id);
   }
+  if (request.sequence.value_or(submission.sequence) != submission.sequence ||
+      (request.repaired_submission && request.repaired_submission->instance_id != submission.instance_id)) {
+    throw_error(ErrorCode::kConflict, "batch \"{}\" exists, and does not rerun or repair the same batch", request.id);
+  }
   const bool is_retry = !request.request_id.empty() && request.request_id == submission.request_id;
   const bool is_replayed = !is_retry && run->get_summary().end_unix_ms != 0;
   return {.batch = std::move(run), .is_replayed = is_replayed};
@@ -200,7 +215,7 @@ std::vector<BatchSummary> BatchService::list_batches() {
   return summaries;
 }
 
-void BatchService::delete_batch(const std::string& id) {
+void BatchService::delete_batch(const std::string& id, std::optional<int64_t> submit_unix_ms) {
   const std::scoped_lock batch_lock(get_batch_mutex(id));
   Entry entry;  // Keeps the snapshots until the lock is released.
   {
@@ -209,21 +224,34 @@ void BatchService::delete_batch(const std::string& id) {
     entry = entries_.at(id);
   }
   const BatchSummary summary = entry.get_summary();
+  if (submit_unix_ms && submit_unix_ms != summary.submit_unix_ms) return;
   if (summary.end_unix_ms == 0) throw_error(ErrorCode::kConflict, "batch \"{}\" is running; cancel it first", id);
-  for (const JobIndex index : summary.output_jobs) services_.storage.delete_output(get_job_id(id, index));
+  delete_batch_outputs(services_.storage, id);
   store_.delete_batch(id);
   const std::scoped_lock lock(mutex_);
   entries_.erase(id);
 }
 
+bool BatchService::owns_output(const std::string& id, JobIndex index) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = entries_.find(id);
+  return entry != entries_.end() &&
+         (entry->second.run || std::ranges::binary_search(entry->second.summary.output_jobs, index));
+}
+
 void BatchService::expire_batches() {
+  try {
+    collect_outputs(services_.storage, std::bind_front(&BatchService::owns_output, this));
+  } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
+    spdlog::debug("output_collection_postponed error={:?}", std::string_view(error.what()));
+  }
   const int64_t now_unix_ms = get_unix_milliseconds();
   const std::vector<BatchSummary> summaries = list_batches();
   const RetentionDecision decision = apply_retention(summaries, now_unix_ms);
   for (const BatchSummary& summary : summaries) {
     if (decision.expired_ids.contains(summary.id) || orphaned_ids_.contains(summary.id)) {
       try {
-        delete_batch(summary.id);
+        delete_batch(summary.id, summary.submit_unix_ms);
       } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
         spdlog::debug("expiry_postponed batch={} error={:?}", summary.id, std::string_view(error.what()));
       }
@@ -266,7 +294,8 @@ JobOrigin BatchService::describe_job(const std::string& job_id) {
   const bool has_filter = table.get_job(index).spec.has_filter();
   return {.fields = table.get_manifest_document()["jobs"][index],
           .has_filter = has_filter,
-          .sequence = table.get_submission().sequence};
+          .sequence = table.get_submission().sequence,
+          .output_id = get_output_id(table.get_submission(), index)};
 }
 
 }  // namespace tercet

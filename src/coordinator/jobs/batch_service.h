@@ -38,11 +38,11 @@ class BatchService final : public JobGateway {
   std::shared_ptr<BatchRun> get_batch(const std::string& id);
   // Returns the newest first.
   std::vector<BatchSummary> list_batches();
-  // Deletes results and releases snapshots, as batch_retention.h decides.
+  // Deletes results and releases snapshots, as batch_retention.h decides. Deletes the output that no batch owns.
   void expire_batches();
 
   std::string run_job(const std::string& batch_id, const Json& manifest, const std::stop_token& stop_token) override;
-  void delete_batch(const std::string& id) override;
+  void delete_batch(const std::string& id, std::optional<int64_t> submit_unix_ms) override;
   JobOrigin describe_job(const std::string& job_id) override;
 
  private:
@@ -61,6 +61,7 @@ class BatchService final : public JobGateway {
     BatchSummary get_summary() const { return run ? run->get_summary() : summary; }
   };
   std::mutex& get_batch_mutex(const std::string& id);
+  bool owns_output(const std::string& id, JobIndex index);
   void restore_batch(BatchSummary summary);
   std::shared_ptr<BatchRun> load_batch(const BatchSummary& summary);
   std::shared_ptr<BatchRun> create_batch(BatchRequest request);

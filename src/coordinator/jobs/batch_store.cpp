@@ -72,8 +72,10 @@ std::map<JobIndex, PartPlacement> BatchStore::read_placements(const std::string&
 }
 
 void BatchStore::write_batch(const BatchSubmission& record, const BatchSummary& summary) {
+  // An exporter's request for a deleted batch with this ID may have written after the deletion.
   store_.commit_writes({.puts = {{get_data_prefix(record.id) + "spec", encode_record(record)},
-                                 {get_index_key(record.id), encode_record(summary)}}});
+                                 {get_index_key(record.id), encode_record(summary)}},
+                        .deleted_prefixes = {get_placement_prefix(record.id), get_commit_prefix(record.id)}});
 }
 
 void BatchStore::write_jobs(const std::vector<JobRecord>& jobs, const BatchSummary& summary) {

@@ -73,7 +73,7 @@ Json build_job_report(const JobTable& table, JobEntry& job, bool has_outcome, Sc
   const JobOutcome& outcome = job.lifecycle.get_outcome();
   const bool has_dataset = inputs && inputs->datasets.contains(spec.dataset);
   Json report = {{"name", spec.name},
-                 {"job_id", get_job_id(submission.id, spec.index)},
+                 {"job_id", get_unambiguous_job_id(submission.id, table.get_manifest(), spec.index)},
                  {"kind", spec.kind},
                  {"dataset", spec.dataset},
                  {"state", has_outcome ? get_outcome_name(outcome.kind) : kRunningStateName},

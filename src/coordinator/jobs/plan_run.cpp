@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "base/message.h"
+#include "coordinator/jobs/stored_outputs.h"
 #include "planning/time_pruning.h"
 #include "record/value.h"
 
@@ -25,13 +26,15 @@ PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table
       // The submission time tells apart two batches that reuse an expired ID.
       id_(std::format("{}/{}/{}", submission_.id, submission_.submit_unix_ms, plan_index)),
       scheduler_(services.scheduler),
-      ledger_(services.store, std::format("{}{}/", get_ledger_prefix(submission_.id), plan_index), is_resumed) {
+      ledger_(services.store,
+              std::format("{}{}/{}/", get_ledger_prefix(submission_.id), submission_.instance_id, plan_index),
+              is_resumed) {
   const Manifest& manifest = table_->get_manifest();
   TimePruner pruner(dataset_);
   for (const JobIndex index : plan_.jobs) time_bounds_[index] = pruner.get_job_bounds(manifest.jobs[index]);
   const JobSpec& first_job = manifest.jobs[plan_.jobs[0]];
   scheduler_.add_plan({.id = id_,
-                       .batch_id = submission_.id,
+                       .batch_id = get_instance_name(submission_),
                        .priority = first_job.priority,
                        .order = plan_index,
                        .is_interactive = dataset_.stored_bytes <= kMaxInteractiveBytesPerWorker * cluster_.worker_count,
@@ -158,7 +161,7 @@ StageDefinition PlanRun::define_round_stage(RoundSpec& round) const {
   for (const PartOutput& output : round.part_outputs) {
     definition.parts.push_back({.job = output.job,
                                 .word_count = static_cast<uint32_t>(output.layout.schema.get_word_count()),
-                                .stored_job_id = submission_.is_streaming ? "" : get_job_id(submission_.id, output.job),
+                                .stored_job_id = submission_.is_streaming ? "" : get_output_id(submission_, output.job),
                                 .is_export_deferred = output.layout.has_rank,
                                 .expected_bytes = output.part_bytes,
                                 .layout = output.layout});

@@ -15,10 +15,11 @@ class PlanRun final : public PlanContext {
           std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed);
   // Returns when the outcomes of the plan's jobs are durable, and the scheduler has forgotten the plan.
   void run_plan();
-  // These two are for the batch's supervisor, which does not hold the table's lock.
+  // These three are for the batch's supervisor, which does not hold the table's lock.
   // Ends the jobs of failed stages, and cancels the work that only jobs with an outcome need.
   void check_stages();
   void write_checkpoints();
+  void close_ledger() { ledger_.close_ledger(); }
 
   StageId define_scan(StageSpec stage) override;
   StageId start_round(RoundSpec round) override;

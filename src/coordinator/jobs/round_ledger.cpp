@@ -31,8 +31,15 @@ void RoundLedger::open_stage(StageId stage, uint64_t parameter_hash) {
     throw_error(ErrorCode::kConflict, "stage {} has parameter_hash={:016x}, but the ledger has {:016x}", stage,
                 parameter_hash, stored->second);
   }
+  const std::scoped_lock lock(write_mutex_);
+  if (is_closed_) throw Error(ErrorCode::kCancelled, "the batch has ended");
   const LedgerEntry entry{stage, parameter_hash, std::exchange(unwritten_results_, {})};
   store_.commit_writes({.puts = {{std::format("{}{}", key_prefix_, stage), encode_record(entry)}}});
+}
+
+void RoundLedger::close_ledger() {
+  const std::scoped_lock lock(write_mutex_);
+  is_closed_ = true;
 }
 
 void RoundLedger::write_checkpoints(std::span<const LedgerCheckpoint> checkpoints) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "coordinator/jobs/batch_records.h"
 #include "metadata/metadata_store.h"
 
@@ -14,12 +16,15 @@ class RoundLedger {
   RoundLedger(MetadataStore& store, std::string key_prefix, bool is_resumed);
 
   // These two are for the plan's own thread.
-  // Durable on return. Throws kConflict if the stage was opened before with another `parameter_hash`.
+  // Durable on return. Throws kConflict if the stage was opened before with another `parameter_hash`, and
+  // kCancelled after close_ledger.
   void open_stage(StageId stage, uint64_t parameter_hash);
   // The result becomes durable with the next open_stage; until then nothing depends on it.
   void close_stage(StageId stage, const StageResult& result) { unwritten_results_[stage] = result; }
 
   // The remaining methods are thread-safe.
+  // Returns once no open_stage can write an entry, which would outlive the ledger's deletion.
+  void close_ledger();
   // Stores what stages have transferred so far, so that no restart resets a retry charge.
   void write_checkpoints(std::span<const LedgerCheckpoint> checkpoints) const;
   // These two return what earlier leaders stored.
@@ -33,6 +38,8 @@ class RoundLedger {
   std::map<StageId, StageResult> stored_results_;
   std::map<StageId, StageMeasurement> stored_checkpoints_;
   std::map<StageId, StageResult> unwritten_results_;
+  std::mutex write_mutex_;
+  bool is_closed_ = false;
 };
 
 }  // namespace tercet

@@ -1,6 +1,7 @@
 #include "coordinator/output/export_session.h"
 
 #include "base/failpoint.h"
+#include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/storage_service.h"
 
 namespace tercet {
@@ -47,7 +48,7 @@ Json ExportSession::describe_provenance(const JobSpec& job) const {
   const BatchSubmission& submission = table_.get_submission();
   // In job.batch_where, the lookups are expanded.
   const Json where = job.batch_where.empty() ? Json() : table_.get_manifest_document()["where"];
-  return {{"job_id", get_job_id(get_exported_batch_id(), job.index)},
+  return {{"job_id", get_unambiguous_job_id(get_exported_batch_id(), table_.get_manifest(), job.index)},
           {"name", job.name},
           {"batch_id", get_exported_batch_id()},
           {"submit_unix_ms", submission.repair ? submission.repair->submit_unix_ms : submission.submit_unix_ms},
@@ -58,7 +59,7 @@ Json ExportSession::describe_provenance(const JobSpec& job) const {
 
 PartListing ExportSession::describe_job(const JobEntry& job) const {
   const BatchSubmission& submission = table_.get_submission();
-  PartListing listing{.job_id = get_job_id(submission.id, job.spec.index),
+  PartListing listing{.job_id = get_unambiguous_job_id(submission.id, table_.get_manifest(), job.spec.index),
                       .name = job.spec.name,
                       .export_id = get_job_id(submission.instance_id, job.spec.index),
                       .state = get_export_state(job.lifecycle)};
@@ -177,7 +178,7 @@ PartListing ExportSession::list_stored_parts(JobIndex index) const {
   check_input(job.parts.has_value(), "job {} has no parts; its result is in its report", job_id);
   check_input(!table_.get_submission().is_streaming,
               "job {} was exported by `run --output`, which stores no second copy", job_id);
-  const auto segments = services_.storage.find_output(job_id);
+  const auto segments = services_.storage.find_output(get_output_id(table_.get_submission(), index));
   if (!segments) throw_error(ErrorCode::kNotFound, "the output of job {} was deleted or has expired", job_id);
   const auto replicas =
       services_.storage.list_replicas(std::ranges::to<std::vector>(std::views::transform(*segments, &SegmentInfo::id)));

@@ -46,6 +46,10 @@ Word get_ingest_watermark(const Dataset* dataset) {
   return dataset == nullptr || is_link_log(dataset->schema) ? 0 : dataset->get_watermark();
 }
 
+Json describe_receipt(const OperationReceipt& receipt) {
+  return {{"sequence", receipt.sequence}, {"removed_record_count", receipt.removed_record_count}};
+}
+
 Json format_time(Word time) { return format_json_value({TypeKind::kTimestamp}, std::span(&time, 1)); }
 
 JobGateway& DatasetOperations::get_gateway() const {
@@ -61,10 +65,19 @@ Word DatasetOperations::get_pending_watermark(const std::string& dataset) const 
 }
 
 Json DatasetOperations::describe_no_change() const {
-  return {{"sequence", catalog_.get_catalog().position.sequence}, {"removed_record_count", 0}};
+  return describe_receipt({.sequence = catalog_.get_catalog().position.sequence});
 }
 
-Json DatasetOperations::commit_change(ReplaceGroups change, const GroupRewriter& rewriter) {
+Json DatasetOperations::record_change(const OperationScope& scope, uint64_t removed_record_count) {
+  const OperationReceipt receipt{.request_hash = scope.request_hash.value_or(0),
+                                 .sequence = catalog_.get_catalog().position.sequence,
+                                 .removed_record_count = removed_record_count};
+  if (scope.request_hash) catalog_.append_change(receipt);
+  return describe_receipt(receipt);
+}
+
+Json DatasetOperations::commit_change(const OperationScope& scope, ReplaceGroups change,
+                                      const GroupRewriter& rewriter) {
   rewriter.describe_change(change);
   const Dataset& dataset = catalog_.get_catalog().get_dataset(change.dataset);
   const uint64_t old_record_count = dataset.totals.record_count;
@@ -73,7 +86,7 @@ Json DatasetOperations::commit_change(ReplaceGroups change, const GroupRewriter&
   const uint64_t sequence = catalog_.get_catalog().position.sequence;
   spdlog::info("groups_replaced dataset={} sequence={} removed={} added={}", change.dataset, sequence,
                change.removed.size(), change.added.size());
-  return {{"sequence", sequence}, {"removed_record_count", old_record_count - dataset.totals.record_count}};
+  return record_change(scope, old_record_count - dataset.totals.record_count);
 }
 
 // Ingest continues during a rewrite. Ingests with rows below a new watermark wait only from the second pass on.
@@ -97,7 +110,7 @@ Json DatasetOperations::drop_dataset(const OperationScope& scope, uint64_t creat
   if (dataset == nullptr || dataset->created_sequence != created_sequence) return describe_no_change();
   const uint64_t record_count = dataset->totals.record_count;
   catalog_.append_change(DropDataset{scope.dataset});
-  return {{"sequence", catalog_.get_catalog().position.sequence}, {"removed_record_count", record_count}};
+  return record_change(scope, record_count);
 }
 
 Json DatasetOperations::undo_ingest(const OperationScope& scope, const std::string& ingest_id) {
@@ -115,7 +128,7 @@ Json DatasetOperations::undo_ingest(const OperationScope& scope, const std::stri
   }
   GroupRewriter rewriter(services_, scope.lock, scope.stop_token, dataset);
   delete_rows(scope, {.sequences = {.first = ingest.sequence, .last = ingest.sequence}}, rewriter);
-  return commit_change({.dataset = scope.dataset, .undone_ingest = entry}, rewriter);
+  return commit_change(scope, {.dataset = scope.dataset, .undone_ingest = entry}, rewriter);
 }
 
 Json DatasetOperations::replace_ingest(const OperationScope& scope, uint64_t sequence, std::vector<DatasetGroup> groups,
@@ -131,7 +144,7 @@ Json DatasetOperations::replace_ingest(const OperationScope& scope, uint64_t seq
   }
   delete_rows(scope, rule, rewriter);
   check_groups();
-  return commit_change({.dataset = scope.dataset}, rewriter);
+  return commit_change(scope, {.dataset = scope.dataset}, rewriter);
 }
 
 Json DatasetOperations::expire_records(const OperationScope& scope, const ExpiryRequest& request) {
@@ -146,7 +159,7 @@ Json DatasetOperations::expire_records(const OperationScope& scope, const Expiry
   }
   GroupRewriter rewriter(services_, scope.lock, scope.stop_token, dataset);
   delete_rows(scope, rule, rewriter);
-  return commit_change({.dataset = scope.dataset, .watermark = request.watermark}, rewriter);
+  return commit_change(scope, {.dataset = scope.dataset, .watermark = request.watermark}, rewriter);
 }
 
 Json DatasetOperations::net_records(const OperationScope& scope) {
@@ -155,13 +168,12 @@ Json DatasetOperations::net_records(const OperationScope& scope) {
 
 Json DatasetOperations::run_net_sort(const OperationScope& scope, const Json& sort, std::optional<Word> watermark) {
   NetSortBatch batch(get_gateway(), scope.lock);
-  const auto [job_id, sequence] = batch.run_sort(sort, scope.stop_token);
-  return import_net_records(scope, job_id, sequence, watermark);
+  const auto [job_id, origin] = batch.run_sort(sort, scope.stop_token);
+  return import_net_records(scope, job_id, origin, watermark);
 }
 
 Json DatasetOperations::replace_with_output(const OperationScope& scope, const std::string& job_id,
                                             std::optional<uint64_t> sequence) {
-  if (get_dataset(scope).netting_job_id == job_id) return describe_no_change();
   JobGateway& gateway = get_gateway();
   JobOrigin origin;
   {
@@ -171,15 +183,19 @@ Json DatasetOperations::replace_with_output(const OperationScope& scope, const s
   check_complete_net_sort(job_id, origin, scope.dataset, get_dataset(scope).schema);
   check_input(sequence.value_or(origin.sequence) == origin.sequence, "job \"{}\" read sequence={}, not sequence={}",
               job_id, origin.sequence, sequence.value_or(0));
-  return import_net_records(scope, job_id, origin.sequence, std::nullopt);
+  // A later batch can have the same ID, but reads a later snapshot.
+  const Dataset& dataset = get_dataset(scope);
+  if (dataset.netting_job_id == job_id && dataset.netted_sequence == origin.sequence) return describe_no_change();
+  return import_net_records(scope, job_id, origin, std::nullopt);
 }
 
-Json DatasetOperations::import_net_records(const OperationScope& scope, const std::string& job_id, uint64_t sequence,
-                                           std::optional<Word> watermark) {
+Json DatasetOperations::import_net_records(const OperationScope& scope, const std::string& job_id,
+                                           const JobOrigin& origin, std::optional<Word> watermark) {
   catalog_.check_serving();
   const DatasetCatalog& catalog = catalog_.get_catalog();
   const Dataset& dataset = get_dataset(scope);
-  const auto output = catalog.outputs.find(job_id);
+  const uint64_t sequence = origin.sequence;
+  const auto output = catalog.outputs.find(origin.output_id);
   if (output == catalog.outputs.end()) throw_error(ErrorCode::kNotFound, "job \"{}\" has no stored output", job_id);
   if (sequence < std::max({dataset.created_sequence, dataset.last_deletion_sequence, dataset.netted_sequence})) {
     throw_error(ErrorCode::kConflict, "records of dataset \"{}\" were removed after sequence={}; compact it again",
@@ -198,7 +214,8 @@ Json DatasetOperations::import_net_records(const OperationScope& scope, const st
   const uint32_t replica_count = get_max_replica_count(dataset, rule);
   for (const PlacedFile& part : output->second) rewriter.import_part(part.info, net_time, replica_count);
   delete_rows(scope, rule, rewriter);
-  return commit_change({.dataset = scope.dataset,
+  return commit_change(scope,
+                       {.dataset = scope.dataset,
                         .watermark = watermark.value_or(0),
                         .netted_sequence = netted_sequence,
                         .netting_job_id = job_id},
@@ -219,7 +236,7 @@ Json DatasetOperations::run_compaction(const OperationScope& scope, CompactionPl
   for (const auto& [group, slice_count] : plan.splits) rewriter.split_group(group, slice_count);
   while (!rewriter.advance_steps()) {
   }
-  return commit_change({.dataset = scope.dataset}, rewriter);
+  return commit_change(scope, {.dataset = scope.dataset}, rewriter);
 }
 
 Json DatasetOperations::compact_groups(const OperationScope& scope) {

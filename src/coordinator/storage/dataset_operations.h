@@ -13,6 +13,7 @@ struct OperationScope {
   Lock& lock;
   std::stop_token stop_token;
   std::string dataset;
+  std::optional<uint64_t> request_hash;  // If set, the catalog keeps a receipt of the change under it.
 };
 
 struct ExpiryRequest {
@@ -61,12 +62,14 @@ class DatasetOperations {
   Json describe_no_change() const;
   // Returns once `rewriter` is complete and no other live group has a row that `rule` deletes.
   void delete_rows(const OperationScope& scope, const DeletionRule& rule, GroupRewriter& rewriter);
-  Json commit_change(ReplaceGroups change, const GroupRewriter& rewriter);
+  // Follows a change without a release of the lock, so that its receipt is in the same write. Returns the response.
+  Json record_change(const OperationScope& scope, uint64_t removed_record_count);
+  Json commit_change(const OperationScope& scope, ReplaceGroups change, const GroupRewriter& rewriter);
   CompactionPlan plan_dataset_compaction(const std::string& name, bool is_requested);
   Json run_compaction(const OperationScope& scope, CompactionPlan plan);
   // Runs `sort`, and replaces the records that it read by its output; with a `watermark`, those below it.
   Json run_net_sort(const OperationScope& scope, const Json& sort, std::optional<Word> watermark);
-  Json import_net_records(const OperationScope& scope, const std::string& job_id, uint64_t sequence,
+  Json import_net_records(const OperationScope& scope, const std::string& job_id, const JobOrigin& origin,
                           std::optional<Word> watermark);
 
   RewriteServices services_;
@@ -81,6 +84,8 @@ class DatasetOperations {
 // Returns the time below which an ingest into `dataset`, which may be null, skips records. A link log skips none, since
 // a late event still changes its live links.
 Word get_ingest_watermark(const Dataset* dataset);
+
+Json describe_receipt(const OperationReceipt& receipt);
 
 // Returns the JSON value of a timestamp.
 Json format_time(Word time);

@@ -1,5 +1,6 @@
 #include <ranges>
 
+#include "base/hash.h"
 #include "coordinator/storage/storage_routes.h"
 #include "record/value.h"
 
@@ -14,6 +15,11 @@ const Json& get_field(const Json& body, const char* name, Json::value_t type) {
 
 bool get_flag(const Json& body, const char* name) {
   return body.contains(name) && get_field(body, name, Json::value_t::boolean) == true;
+}
+
+std::optional<uint64_t> find_number(const Json& body, const char* name) {
+  if (!body.contains(name)) return std::nullopt;
+  return get_field(body, name, Json::value_t::number_unsigned).get<uint64_t>();
 }
 
 Json summarize_dataset(const std::string& name, const Dataset& dataset) {
@@ -63,6 +69,42 @@ Json list_groups(const Dataset& dataset, ReplicaMap& replicas) {
   return {{"segments", std::move(groups)}};
 }
 
+using Action = std::function<Json(const OperationScope& scope, const Json& body)>;
+
+// The optional fields `request_id` and `created_sequence` identify the request and its dataset.
+Json poll_request(CatalogService& catalog, OperationRunner& runner, const std::string& name, std::string_view verb,
+                  const Json& body, const Action& action) {
+  const std::string key = std::format("{} {}", verb, format_json(body));
+  const std::optional<uint64_t> created_sequence = find_number(body, "created_sequence");
+  std::optional<uint64_t> request_hash;
+  if (body.contains("request_id")) {
+    check_input(!get_field(body, "request_id", Json::value_t::string).get<std::string>().empty(),
+                "field \"request_id\" is empty");
+    request_hash = hash_bytes(view_bytes(key), hash_bytes(view_bytes(name)));
+  }
+  const auto run_once = [=, &catalog](Lock& lock, const std::stop_token& stop_token) {
+    const DatasetCatalog& state = catalog.get_catalog();
+    for (const OperationReceipt& receipt : state.receipts) {
+      if (receipt.request_hash == request_hash) return describe_receipt(receipt);
+    }
+    if (created_sequence && verb != "drop" && state.get_dataset(name).created_sequence != created_sequence) {
+      throw_error(ErrorCode::kNotFound,
+                  "dataset \"{}\" with created_sequence={} was dropped; the new dataset of that name is unchanged",
+                  name, *created_sequence);
+    }
+    return action({lock, stop_token, name, request_hash}, body);
+  };
+  ResultDependencies dependencies{.has_dataset_instance = !request_hash && !created_sequence,
+                                  .has_ingests = !request_hash && (verb == "compact" || verb == "replace")};
+  // Only its uncollected result shows that a repeated removal may be meant for a dropped dataset.
+  if (dependencies.has_dataset_instance && !dependencies.has_ingests) dependencies.lifetime = 24h;
+  Lock lock = catalog.lock_for_serving();
+  const std::optional<Json> result = runner.poll_operation(lock, name, key, run_once, dependencies);
+  Json response = {{"is_finished", result.has_value()}};
+  if (result) response.update(*result);
+  return response;
+}
+
 }  // namespace
 
 void add_dataset_queries(HttpServer& server, CatalogService& catalog, ReplicaMap& replicas) {
@@ -93,21 +135,11 @@ void add_dataset_queries(HttpServer& server, CatalogService& catalog, ReplicaMap
 
 void add_dataset_operations(HttpServer& server, CatalogService& catalog, OperationRunner& runner,
                             DatasetOperations& operations) {
-  using Action = std::function<Json(const OperationScope& scope, const Json& body)>;
   const auto add_operation = [&](std::string_view verb, const Action& action) {
-    const std::string pattern = std::format("/v1/datasets/{{name}}/{}", verb);
-    server.add_json_route(
-        "POST", pattern, [&catalog, &runner, pattern, action](const HttpRequest& request, const Json& body) {
-          const std::string name = request.parameters.at("name");
-          Lock lock = catalog.lock_for_serving();
-          const std::optional<Json> result = runner.poll_operation(
-              lock, name, pattern + format_json(body), [=](Lock& operation_lock, const std::stop_token& stop_token) {
-                return action({operation_lock, stop_token, name}, body);
-              });
-          Json response = {{"is_finished", result.has_value()}};
-          if (result) response.update(*result);
-          return response;
-        });
+    server.add_json_route("POST", std::format("/v1/datasets/{{name}}/{}", verb),
+                          [&catalog, &runner, verb, action](const HttpRequest& request, const Json& body) {
+                            return poll_request(catalog, runner, request.parameters.at("name"), verb, body, action);
+                          });
   };
   add_operation("drop", [&](const OperationScope& scope, const Json& body) {
     return operations.drop_dataset(scope, get_field(body, "created_sequence", Json::value_t::number_unsigned));
@@ -126,10 +158,8 @@ void add_dataset_operations(HttpServer& server, CatalogService& catalog, Operati
     return get_flag(body, "net") ? operations.net_records(scope) : operations.compact_groups(scope);
   });
   add_operation("replace", [&](const OperationScope& scope, const Json& body) {
-    std::optional<uint64_t> sequence;
-    if (body.contains("sequence"))
-      sequence = get_field(body, "sequence", Json::value_t::number_unsigned).get<uint64_t>();
-    return operations.replace_with_output(scope, get_field(body, "job_id", Json::value_t::string), sequence);
+    return operations.replace_with_output(scope, get_field(body, "job_id", Json::value_t::string),
+                                          find_number(body, "sequence"));
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <stop_token>
 
 #include "base/json.h"
@@ -14,6 +15,7 @@ struct JobOrigin {
   Json fields;              // The job's object in its manifest.
   bool has_filter = false;  // The job's own or its batch's.
   uint64_t sequence = 0;    // Of its snapshot.
+  std::string output_id;
 };
 
 // The storage service's access to jobs, for the dataset operations that need a distributed sort. The service calls it
@@ -25,8 +27,8 @@ class JobGateway {
   // Submits `manifest`, which has one job, as the batch `batch_id` with stored output, and waits for its end. Returns
   // the job's ID. Throws kConflict with the job's error unless it succeeds, and kCancelled after a stop request.
   virtual std::string run_job(const std::string& batch_id, const Json& manifest, const std::stop_token& stop_token) = 0;
-  // Deletes an ended batch and its output. Does nothing if it does not exist.
-  virtual void delete_batch(const std::string& batch_id) = 0;
+  // Deletes an ended batch and its output. Does nothing if it does not exist, or has another `submit_unix_ms`.
+  virtual void delete_batch(const std::string& batch_id, std::optional<int64_t> submit_unix_ms) = 0;
   // Throws kNotFound.
   virtual JobOrigin describe_job(const std::string& job_id) = 0;
 };

@@ -22,18 +22,19 @@ std::set<UploadId> JobOutputStore::list_open_uploads() const {
   return uploads;
 }
 
-SegmentPlacement JobOutputStore::place_segment(const std::string& job_id, WorkerId writer) {
+SegmentPlacement JobOutputStore::place_segment(const std::string& output_id, WorkerId writer) {
   placement_.refresh_workers();
-  OpenOutput& output = open_outputs_[job_id];
+  OpenOutput& output = open_outputs_[output_id];
   if (output.upload == 0) output.upload = kOutputUploadBit | generate_random_bits() % kOutputUploadBit;
   const SegmentId id = make_segment_id(output.upload, output.next_index++);
-  check_invariant(get_upload_id(id) == output.upload, "job \"{}\" has too many output segments", job_id);
+  check_invariant(get_upload_id(id) == output.upload, "output \"{}\" has too many segments", output_id);
   return {id, placement_.list_peer_addresses(writer)};
 }
 
-std::vector<size_t> JobOutputStore::stage_segments(const std::string& job_id, std::span<const StoredSegment> segments) {
+std::vector<size_t> JobOutputStore::stage_segments(const std::string& output_id,
+                                                   std::span<const StoredSegment> segments) {
   placement_.refresh_workers();
-  OpenOutput& output = open_outputs_[job_id];
+  OpenOutput& output = open_outputs_[output_id];
   std::vector<size_t> missing_indexes;
   for (const auto& [index, segment] : std::views::enumerate(segments)) {
     const SegmentId id = segment.info.id;
@@ -49,7 +50,7 @@ std::vector<size_t> JobOutputStore::stage_segments(const std::string& job_id, st
   return missing_indexes;
 }
 
-std::vector<size_t> JobOutputStore::commit_output(Lock& lock, const std::string& job_id,
+std::vector<size_t> JobOutputStore::commit_output(Lock& lock, const std::string& output_id,
                                                   std::span<const StoredSegment> segments) {
   // Copying from a surviving replica is cheaper than recomputing.
   const auto is_report_expected = [&](size_t index) {
@@ -60,10 +61,10 @@ std::vector<size_t> JobOutputStore::commit_output(Lock& lock, const std::string&
   };
   for (const auto start_time = Clock::now();; catalog_.wait_for_progress(lock, 50ms)) {
     catalog_.check_serving();
-    if (catalog_.get_catalog().outputs.contains(job_id)) break;
-    std::vector<size_t> missing_indexes = stage_segments(job_id, segments);
+    if (catalog_.get_catalog().outputs.contains(output_id)) break;
+    std::vector<size_t> missing_indexes = stage_segments(output_id, segments);
     if (missing_indexes.empty()) {
-      CommitOutput change{job_id};
+      CommitOutput change{output_id};
       for (const StoredSegment& segment : segments) {
         change.parts.push_back({segment.info, replicas_.get_group(segment.info.id).placement});
         change.parts.back().placement.replica_count = kDefaultReplicaCount;
@@ -75,21 +76,32 @@ std::vector<size_t> JobOutputStore::commit_output(Lock& lock, const std::string&
         std::ranges::any_of(missing_indexes, is_report_expected) ? kReconciliationTimeout : kRequestWaitTime;
     if (Clock::now() - start_time > timeout) return missing_indexes;
   }
-  close_output(job_id);
+  close_output(output_id);
   catalog_.wait_until_durable(lock);
   return {};
 }
 
-void JobOutputStore::delete_output(Lock& lock, const std::string& job_id) {
-  close_output(job_id);
-  if (!catalog_.get_catalog().outputs.contains(job_id)) return;
+void JobOutputStore::delete_output(Lock& lock, const std::string& output_id) {
+  close_output(output_id);
+  if (!catalog_.get_catalog().outputs.contains(output_id)) return;
   catalog_.check_serving();
-  catalog_.append_change(DeleteOutput{job_id});
+  catalog_.append_change(DeleteOutput{output_id});
   catalog_.wait_until_durable(lock);
 }
 
-void JobOutputStore::close_output(const std::string& job_id) {
-  if (const auto output = open_outputs_.extract(job_id)) uploads_.close_upload(output.mapped().upload);
+std::set<std::string> JobOutputStore::list_outputs(const std::string& prefix) const {
+  std::set<std::string> ids;
+  const auto add_ids = [&](const auto& outputs) {
+    for (auto entry = outputs.lower_bound(prefix); entry != outputs.end() && entry->first.starts_with(prefix); ++entry)
+      ids.insert(entry->first);
+  };
+  add_ids(catalog_.get_catalog().outputs);
+  add_ids(open_outputs_);
+  return ids;
+}
+
+void JobOutputStore::close_output(const std::string& output_id) {
+  if (const auto output = open_outputs_.extract(output_id)) uploads_.close_upload(output.mapped().upload);
 }
 
 }  // namespace tercet

@@ -15,9 +15,10 @@ class JobOutputStore {
   static bool is_output_upload(UploadId upload);
   std::set<UploadId> list_open_uploads() const;
 
-  SegmentPlacement place_segment(const std::string& job_id, WorkerId writer);
-  std::vector<size_t> commit_output(Lock& lock, const std::string& job_id, std::span<const StoredSegment> segments);
-  void delete_output(Lock& lock, const std::string& job_id);
+  SegmentPlacement place_segment(const std::string& output_id, WorkerId writer);
+  std::vector<size_t> commit_output(Lock& lock, const std::string& output_id, std::span<const StoredSegment> segments);
+  void delete_output(Lock& lock, const std::string& output_id);
+  std::set<std::string> list_outputs(const std::string& prefix) const;
 
  private:
   struct OpenOutput {
@@ -27,14 +28,14 @@ class JobOutputStore {
   };
 
   // Stages `segments`, and returns the indexes of those that are not durable.
-  std::vector<size_t> stage_segments(const std::string& job_id, std::span<const StoredSegment> segments);
-  void close_output(const std::string& job_id);
+  std::vector<size_t> stage_segments(const std::string& output_id, std::span<const StoredSegment> segments);
+  void close_output(const std::string& output_id);
 
   CatalogService& catalog_;
   ReplicaMap& replicas_;
   PlacementService& placement_;
   UploadTable& uploads_;
-  std::map<std::string, OpenOutput> open_outputs_;  // By job ID.
+  std::map<std::string, OpenOutput> open_outputs_;  // By output ID.
 };
 
 }  // namespace tercet

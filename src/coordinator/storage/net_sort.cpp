@@ -58,7 +58,7 @@ NetSortBatch::NetSortBatch(JobGateway& gateway, Lock& lock)
 NetSortBatch::~NetSortBatch() {
   const ScopedUnlock unlock(lock_);
   try {
-    gateway_.delete_batch(batch_id_);
+    gateway_.delete_batch(batch_id_, std::nullopt);
   } catch (const Error& error) {
     spdlog::warn("net_sort_not_deleted batch={} error={}", batch_id_, error.what());
   }
@@ -68,7 +68,7 @@ NetSortBatch::Outcome NetSortBatch::run_sort(const Json& job, const std::stop_to
   const ScopedUnlock unlock(lock_);
   try {
     const std::string job_id = gateway_.run_job(batch_id_, {{"jobs", Json::array({job})}}, stop_token);
-    return {.job_id = job_id, .sequence = gateway_.describe_job(job_id).sequence};
+    return {.job_id = job_id, .origin = gateway_.describe_job(job_id)};
   } catch (const Error& error) {
     throw_error(error.get_code(), "the dataset is unchanged, because its net sort did not succeed: {}", error.what());
   }

@@ -22,7 +22,7 @@ class NetSortBatch {
  public:
   struct Outcome {
     std::string job_id;
-    uint64_t sequence = 0;  // Of the job's snapshot.
+    JobOrigin origin;
   };
 
   NetSortBatch(JobGateway& gateway, Lock& lock);

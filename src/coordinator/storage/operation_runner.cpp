@@ -5,7 +5,6 @@
 namespace tercet {
 namespace {
 
-constexpr Duration kResultLifetime = 10s;
 constexpr Duration kPollInterval = 20ms;
 
 }  // namespace
@@ -15,8 +14,34 @@ bool OperationRunner::is_dataset_busy(const std::string& dataset) const {
                              [&](const auto& entry) { return entry.first.first == dataset && !entry.second.result; });
 }
 
-void OperationRunner::start_operation(const ExecutionKey& key, Operation operation) {
+OperationRunner::DatasetVersion OperationRunner::get_version(const std::string& dataset) const {
+  const Dataset* instance = catalog_.get_catalog().find_dataset(dataset);
+  if (instance == nullptr) return {};
+  return {.created_sequence = instance->created_sequence, .ingest_count = instance->ingests.ingest_count};
+}
+
+bool OperationRunner::discard_outdated_result(const ExecutionKey& key) {
+  const auto entry = executions_.find(key);
+  if (entry == executions_.end() || !entry->second.result) return false;
+  const Execution& execution = entry->second;
+  const DatasetVersion version = get_version(key.first);
+  const bool was_dropped =
+      execution.dependencies.has_dataset_instance && version.created_sequence != execution.version.created_sequence;
+  const bool has_new_ingests =
+      execution.dependencies.has_ingests && version.ingest_count != execution.version.ingest_count;
+  if (was_dropped || has_new_ingests) executions_.erase(entry);
+  if (was_dropped) {
+    throw_error(ErrorCode::kConflict,
+                "dataset \"{}\" was dropped after an equal request had finished; send the request again only if it is "
+                "meant for a new dataset of that name",
+                key.first);
+  }
+  return has_new_ingests;
+}
+
+void OperationRunner::start_operation(const ExecutionKey& key, Operation operation, ResultDependencies dependencies) {
   Execution& execution = executions_[key];
+  execution.dependencies = dependencies;
   execution.thread = std::jthread([this, &execution, key,
                                    operation = std::move(operation)](const std::stop_token& stop_token) {
     Lock lock = catalog_.acquire_lock();
@@ -29,14 +54,17 @@ void OperationRunner::start_operation(const ExecutionKey& key, Operation operati
       execution.result = std::unexpected(convert_exception(exception));
     }
     execution.last_index = catalog_.get_catalog().position.index;
+    execution.version = get_version(key.first);
     execution.finish_time = Clock::now();
     catalog_.notify_progress();
   });
 }
 
 std::optional<Json> OperationRunner::poll_operation(Lock& lock, const std::string& dataset, const std::string& key,
-                                                    const Operation& operation) {
+                                                    const Operation& operation, ResultDependencies dependencies) {
   const ExecutionKey execution_key(dataset, key);
+  // Without this limit, a client that polls more slowly than ingests arrive would never get a result.
+  if (discard_outdated_result(execution_key)) dependencies.has_ingests = false;
   const auto has_result = [&] { return executions_.contains(execution_key) && executions_.at(execution_key).result; };
   for (const auto deadline = Clock::now() + kRequestWaitTime / 2; !has_result();
        catalog_.wait_for_progress(lock, kPollInterval)) {
@@ -44,7 +72,8 @@ std::optional<Json> OperationRunner::poll_operation(Lock& lock, const std::strin
     if (const auto background = executions_.find({dataset, ""}); background != executions_.end()) {
       background->second.thread.request_stop();
     }
-    if (!executions_.contains(execution_key) && !is_dataset_busy(dataset)) start_operation(execution_key, operation);
+    if (!executions_.contains(execution_key) && !is_dataset_busy(dataset))
+      start_operation(execution_key, operation, dependencies);
   }
   Execution& execution = executions_.at(execution_key);
   const auto result = *execution.result;
@@ -64,11 +93,15 @@ void OperationRunner::start_in_background(const std::string& dataset, Operation 
 }
 
 void OperationRunner::discard_old_results() {
+  for (auto& [key, execution] : executions_) {
+    if (execution.result) execution.thread = {};
+  }
   std::erase_if(executions_, [&](const auto& entry) {
     const auto& [key, execution] = entry;
     if (!execution.result) return false;
     const bool has_failed = !*execution.result && execution.result->error().get_code() != ErrorCode::kCancelled;
-    return (key.second.empty() && !has_failed) || Clock::now() - execution.finish_time > kResultLifetime;
+    return (key.second.empty() && !has_failed) ||
+           Clock::now() - execution.finish_time > execution.dependencies.lifetime;
   });
 }
 
