@@ -112,6 +112,7 @@ Preemption AdmissionQueue::select_preemption(std::span<const TaskId> blocked_rea
   if (next == nullptr || now - next->time < (next->is_recovery ? kRecoveryDelay : kPreemptionDelay)) return {};
   Preemption preemption;
   int64_t blocked_bytes = 0;
+  int64_t open_part_bytes = 0;
   const Entry* youngest_reader = nullptr;
   for (const Entry& entry : entries_) {
     if (entry.pool != &main_pool_) continue;
@@ -123,21 +124,22 @@ Preemption AdmissionQueue::select_preemption(std::span<const TaskId> blocked_rea
     }
     if (!std::ranges::contains(blocked_readers, entry.id)) continue;
     blocked_bytes += entry.memory_bytes + entry.part_bytes;
+    open_part_bytes += entry.open_part_bytes;
     if (youngest_reader == nullptr || entry.time >= youngest_reader->time) youngest_reader = &entry;
   }
-  // Cancelling a reader repeats its traffic, so it only breaks a deadlock.
+  const int64_t required_bytes = next->memory_bytes + next->part_bytes + blocked_bytes;
+  // Cancelling a reader repeats its traffic, so it only breaks a deadlock. Its unfinished parts cannot be spilled.
   if (next->is_recovery && youngest_reader != nullptr && now - next->time >= kPreemptionDelay &&
-      next->memory_bytes + blocked_bytes > task_bytes_) {
+      required_bytes + open_part_bytes > task_bytes_) {
     preemption.cancelled_reader = youngest_reader->id;
   }
   // Parts hold back the tasks that would write further parts, but must not hold back other work for long.
-  const bool is_blocked_by_parts =
-      reserved_part_bytes_ > 0 &&
-      next->memory_bytes + next->part_bytes + blocked_bytes + reserved_part_bytes_ > task_bytes_;
+  const bool is_blocked_by_parts = reserved_part_bytes_ > 0 && required_bytes + reserved_part_bytes_ > task_bytes_;
   preemption.spills_parts = is_blocked_by_parts && std::ranges::any_of(entries_, [&](const Entry& entry) {
-                              const auto max_wait = entry.batch_id != part_batch_id_ ? kPreemptionDelay
-                                                    : entry.has_parts                ? kTimeSlice
-                                                                                     : kMaxPartWait;
+                              const auto max_wait = entry.is_recovery || entry.batch_id != part_batch_id_
+                                                        ? kPreemptionDelay
+                                                    : entry.has_parts ? kTimeSlice
+                                                                      : kMaxPartWait;
                               return entry.pool == nullptr && now - entry.time > max_wait;
                             });
   return preemption;
@@ -149,6 +151,7 @@ bool AdmissionQueue::try_reserve_part_bytes(TaskId id, int64_t size) {
   if (excess_size > std::max<int64_t>(0, main_pool_.free_bytes)) return false;
   main_pool_.free_bytes -= excess_size;
   entry.part_bytes -= size - excess_size;
+  entry.open_part_bytes += size;
   if (reserved_part_bytes_ == 0) part_batch_id_ = entry.batch_id;
   reserved_part_bytes_ += size;
   return true;

@@ -49,7 +49,8 @@ class AdmissionQueue {
     bool is_scan = false;
     bool has_parts = false;
     int64_t memory_bytes = 0;
-    int64_t part_bytes = 0;  // Expected and not yet reserved.
+    int64_t part_bytes = 0;       // Expected and not yet reserved.
+    int64_t open_part_bytes = 0;  // Reserved so far: an upper bound of what its unfinished parts hold.
     int64_t thread_count = 0;
     Clock::time_point time;  // Of queueing, then of admission.
     Pool* pool = nullptr;    // Set while admitted.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace tercet {
 namespace {
 
@@ -106,6 +108,33 @@ TEST_F(AdmissionQueueTest, RecoveryStopsScansAndCancelsAReaderOnlyInADeadlock) {
   EXPECT_THAT(preemption.stopped_scans, ElementsAre(3));
   EXPECT_EQ(preemption.cancelled_reader, std::nullopt);
   EXPECT_EQ(queue_.select_preemption(std::vector<TaskId>{1, 2}, now_ + 2s).cancelled_reader, 2);
+}
+
+// A part that reuses a memory file reserves it before its task reads any input. Only finished parts can be spilled.
+TEST_F(AdmissionQueueTest, RecoveryStartsWhateverMemoryABlockedReaderAndItsPartsHold) {
+  std::mt19937 generator(1);
+  const auto draw_size = [&](uint32_t max_size) -> uint32_t { return generator() % (max_size + 1); };
+  const auto draw_parts = [&] {
+    return std::vector<PartAssignment>{{.expected_bytes = draw_size(20), .is_in_memory = true}};
+  };
+  for (int iteration = 0; iteration < 1000; ++iteration) {
+    SCOPED_TRACE(iteration);
+    queue_ = AdmissionQueue({.task_bytes = 100}, 2);
+    const int64_t finished_part_bytes = draw_size(20);
+    add_task(1, "a", 10);
+    add_task(2, "a", draw_size(40), {.parts = draw_parts()});
+    ASSERT_THAT(admit_tasks(), ElementsAre(1, 2));
+    ASSERT_TRUE(queue_.try_reserve_part_bytes(1, finished_part_bytes));
+    finish_task(1, 1ms);
+    ASSERT_TRUE(queue_.try_reserve_part_bytes(2, draw_size(40)));
+
+    add_task(3, "a", draw_size(110), {.is_recovery = true, .parts = draw_parts()});
+    if (!admit_tasks().empty()) continue;
+    const Preemption preemption = queue_.select_preemption(std::vector<TaskId>{2}, now_ + 2s);
+    if (preemption.spills_parts) queue_.release_part_bytes(finished_part_bytes);
+    const bool is_deadlocked = admit_tasks().empty();
+    ASSERT_EQ(preemption.cancelled_reader.has_value(), is_deadlocked);
+  }
 }
 
 }  // namespace
