@@ -31,8 +31,7 @@ InputProgress AttemptInputs::get_input_progress() const {
   InputProgress progress{.awaited_source = awaited_source_};
   const std::scoped_lock lock(mutex_);
   for (const auto& [id, code] : failed_sources_) {
-    const bool is_lost = code == ErrorCode::kNotFound || code == ErrorCode::kCorrupt || code == ErrorCode::kIo;
-    (is_lost ? progress.lost_sources : progress.unreachable_sources).push_back(id);
+    (is_source_lost(code) ? progress.lost_sources : progress.unreachable_sources).push_back(id);
   }
   return progress;
 }

@@ -8,6 +8,11 @@
 
 namespace tercet {
 
+// Returns whether a fetch that failed with `code` reached the source's worker, and found the output missing or damaged.
+constexpr bool is_source_lost(ErrorCode code) {
+  return code == ErrorCode::kNotFound || code == ErrorCode::kCorrupt || code == ErrorCode::kIo;
+}
+
 // A source failed after its reader had returned some of its chunks, and the task cannot undo them.
 struct LostSourceError : Error {
   LostSourceError(const Error& cause, AttemptId source) : Error(cause), source(source) {}

@@ -41,6 +41,7 @@ struct WorkerLoad {
   uint64_t free_disk_bytes = 0;
   uint64_t total_disk_bytes = 0;
   uint64_t served_bytes = 0;  // Exchange bytes sent to other workers since the process started.
+  double running_share = 1;   // See ThrottleMeter.
 };
 
 // Names an attempt and its output. A new leader adopts an attempt whose `parameter_hash` matches its ledger.
@@ -225,7 +226,25 @@ struct SourceReplacement {
 // Tells the worker to start a new session, and so to offer the outputs that the leader has taken for lost.
 struct SessionRestart {};
 
-using WorkerCommand = std::variant<TaskAssignment, AttemptCommand, ScanUpdate, SourceReplacement, SessionRestart>;
+// Tells the worker to test its links to some peers.
+struct LinkProbeCommand {
+  uint64_t survey_id = 0;  // Unique across leaders.
+  uint32_t timeout_ms = 0;
+  std::map<WorkerId, std::string> peer_addresses;
+};
+
+struct LinkProbeResult {
+  static constexpr std::string_view kMethod = "link.report";
+  struct Response {
+    uint64_t epoch = 0;
+  };
+  WorkerId worker = 0;
+  uint64_t survey_id = 0;
+  std::vector<WorkerId> reachable_peers;
+};
+
+using WorkerCommand =
+    std::variant<TaskAssignment, AttemptCommand, ScanUpdate, SourceReplacement, SessionRestart, LinkProbeCommand>;
 
 inline constexpr Duration kHeartbeatInterval = 500ms;
 

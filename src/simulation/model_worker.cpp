@@ -54,8 +54,16 @@ void ModelWorker::execute_command(WorkerCommand command) {
     if (tasks_.contains(update->task_id)) tasks_.at(update->task_id).get_scan_units().apply_update(*update);
   } else if (const auto* replacement = std::get_if<SourceReplacement>(&command)) {
     for (auto& [id, task] : tasks_) task.replace_source(*replacement);
-  } else {
+  } else if (std::holds_alternative<SessionRestart>(command)) {
     end_session();
+  }
+}
+
+void ModelWorker::probe_links(const LinkProbeCommand& command, const std::deque<ModelWorker>& workers) {
+  LinkProbeResult& result = probe_result_.emplace(description_.id, command.survey_id);
+  for (const WorkerId id : command.peer_addresses | std::views::keys) {
+    const ServingState& peer = workers[id].serving_;
+    if (peer.is_running && peer.is_partitioned == serving_.is_partitioned) result.reachable_peers.push_back(id);
   }
 }
 
@@ -223,6 +231,7 @@ std::vector<WorkerEvent> ModelWorker::take_events() {
     events.emplace_back(std::move(session));
   }
   if (!ended_attempts_.empty()) events.emplace_back(AttemptsEnded{description_.id, std::exchange(ended_attempts_, {})});
+  if (auto result = std::exchange(probe_result_, {})) events.emplace_back(std::move(*result));
   ProgressReported report{description_.id, static_cast<uint64_t>(serving_.served_bytes)};
   report.tasks.reserve(tasks_.size());
   for (const auto& [id, task] : tasks_) report.tasks.push_back(task.get_progress());

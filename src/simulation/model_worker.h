@@ -14,6 +14,8 @@ class ModelWorker {
   ModelWorker(WorkerId id, const MachineModel& machine, ModelExchange& exchange);
 
   void execute_command(WorkerCommand command);
+  // `workers` is indexed by ID.
+  void probe_links(const LinkProbeCommand& command, const std::deque<ModelWorker>& workers);
   // A step has two phases, each for all workers: the first sets what others can read from this one.
   void start_step(double seconds);
   // Returns the attempts whose part has been exported.
@@ -64,6 +66,7 @@ class ModelWorker {
   std::map<AttemptId, AttemptStatus> succeeded_attempts_;
   std::vector<AttemptStatus> ended_attempts_;
   std::deque<WaitingPart> waiting_parts_;
+  std::optional<LinkProbeResult> probe_result_;
 };
 
 }  // namespace tercet::simulation

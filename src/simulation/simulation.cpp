@@ -148,6 +148,7 @@ class Simulation {
       const std::array<uint64_t, 4> fields{step_count_, command.worker, command.command.index(),
                                            task != nullptr ? task->scan_units.size() : 0};
       result_.trace_hash = hash_bytes(view_bytes(fields), result_.trace_hash);
+      if (const auto* probe = std::get_if<LinkProbeCommand>(&command.command)) worker.probe_links(*probe, workers_);
       worker.execute_command(std::move(command.command));
     }
   }

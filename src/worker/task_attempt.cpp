@@ -9,8 +9,7 @@ void describe_failure(const std::exception_ptr& failure, AttemptStatus& status) 
   try {
     std::rethrow_exception(failure);
   } catch (const LostSourceError& error) {
-    const bool is_unreachable = error.get_code() != ErrorCode::kNotFound && error.get_code() != ErrorCode::kCorrupt;
-    status.state = is_unreachable ? AttemptState::kSourceUnreachable : AttemptState::kSourceLost;
+    status.state = is_source_lost(error.get_code()) ? AttemptState::kSourceLost : AttemptState::kSourceUnreachable;
     status.failed_source = error.source;
     status.error_message = error.what();
   } catch (const MemoryLimitError& error) {

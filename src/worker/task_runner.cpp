@@ -31,6 +31,7 @@ TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, 
                        LeaderConnection& leader, StorageNode& storage)
     : leader_(leader),
       memory_cap_bytes_(config.memory_bytes),
+      link_prober_(config, server, leader),
       queue_(memory, config.thread_count),
       outputs_(server, {.directory = config.data_directory / "scratch",
                         .memory_cap_bytes = memory_cap_bytes_,
@@ -119,6 +120,8 @@ void TaskRunner::execute_command(WorkerCommand command) {
     if (tasks_.contains(update->task_id)) tasks_.at(update->task_id).task->get_scan_units().apply_update(*update);
   } else if (const auto* replacement = std::get_if<SourceReplacement>(&command)) {
     for (auto& [id, entry] : tasks_) entry.task->replace_source(*replacement);
+  } else if (auto* probe = std::get_if<LinkProbeCommand>(&command)) {
+    link_prober_.start_probes(std::move(*probe));
   }
 }
 

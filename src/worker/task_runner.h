@@ -4,6 +4,7 @@
 
 #include "rpc/monitoring.h"
 #include "worker/admission_queue.h"
+#include "worker/link_prober.h"
 #include "worker/worker_task.h"
 
 namespace tercet {
@@ -49,6 +50,7 @@ class TaskRunner {
 
   LeaderConnection& leader_;
   const uint64_t memory_cap_bytes_;
+  LinkProber link_prober_;
 
   std::mutex mutex_;  // The stores call back into it, so `parts_` is never called under it.
   AdmissionQueue queue_;

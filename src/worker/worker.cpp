@@ -13,6 +13,7 @@
 #include "worker/resident_memory.h"
 #include "worker/storage/disk_monitor.h"
 #include "worker/task_runner.h"
+#include "worker/throttle_meter.h"
 
 namespace tercet {
 namespace {
@@ -86,6 +87,7 @@ class LeaderSession {
     request_.attempts = request_.session_id == 0 ? runner_.list_attempts() : std::vector<AttemptStatus>();
     request_.progress = runner_.list_progress();
     request_.load.served_bytes = runner_.get_served_bytes();
+    request_.load.running_share = throttle_meter_.get_running_share();
     request_.contact.silence_ms = std::chrono::duration_cast<Duration>(Clock::now() - contact_time_).count();
     PollRequest::Response response = leader_.call_leader(request_, get_call_options());
     if (response.session_id != request_.session_id) request_.received_command_count = 0;
@@ -128,6 +130,7 @@ class LeaderSession {
   std::filesystem::file_time_type config_write_time_;
   LeaderConnection& leader_;
   TaskRunner& runner_;
+  ThrottleMeter throttle_meter_;
   const DiskMonitor& disk_monitor_;
   PollRequest request_;
   std::atomic<uint64_t> session_id_ = 0;

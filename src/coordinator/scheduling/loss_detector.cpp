@@ -15,6 +15,8 @@ constexpr size_t kWorkersPerSuspect = 10;
 constexpr double kCorrelatedGraceSeconds = 1.5;
 // A link has recovered if no reader has reported it for this long.
 constexpr Duration kLinkFailureTimeout = 3 * kHeartbeatInterval;
+// After a reader has received nothing for this time, the links are probed while its fetch is still waiting.
+constexpr Duration kSurveyDelay = 1s;
 
 }  // namespace
 
@@ -54,6 +56,11 @@ void LossDetector::check_suspect_workers() {
 }
 
 void LossDetector::check_sources(AttemptId reader, const InputProgress& input) {
+  const AttemptLocation* awaited = graph_.find_attempt(input.awaited_source);
+  if (awaited != nullptr && !workers_.get_worker(awaited->worker).suspect_time &&
+      graph_.get_time().now - graph_.get_tasks().get_attempt_task(reader).advance_time >= kSurveyDelay) {
+    links_.require_recent_survey();
+  }
   for (const bool is_lost : {true, false}) {
     for (const AttemptId source : is_lost ? input.lost_sources : input.unreachable_sources) {
       const AttemptLocation* location = graph_.find_attempt(reader);
@@ -65,8 +72,10 @@ void LossDetector::check_sources(AttemptId reader, const InputProgress& input) {
         if (!graph_.has_replacement(stage, source)) graph_.discard_attempt(reader);
       } else if (is_lost) {
         const std::string& name = workers_.get_worker(producer->worker).description.name;
-        graph_.record_failure(stage, std::format("{}: an output is missing or corrupt", name),
-                              graph_.get_tasks().get_attempt_task(reader).advance_time);
+        graph_.record_failure(
+            stage, std::format("{}: an output is missing or corrupt", name),
+            std::max(graph_.get_tasks().get_attempt_task(reader).advance_time, producer->assign_time));
+        graph_.record_damaged_output(source);
         graph_.abandon_attempt(source);
       } else {
         check_unreachable_source(reader, source);
@@ -75,21 +84,40 @@ void LossDetector::check_sources(AttemptId reader, const InputProgress& input) {
   }
 }
 
+void LossDetector::abandon_isolated_attempts(WorkerId worker) {
+  for (const AttemptId id : graph_.list_worker_attempts(worker)) {
+    const Stage& stage = *graph_.find_attempt(id)->stage;
+    // No other worker reads a part, so its task moves only if it still needs input.
+    if (stage.has_parts()) {
+      if (stage.get_units().get_outputs().contains(id)) continue;
+      const ScheduledTask& task = graph_.get_tasks().get_attempt_task(id);
+      const InputProgress& input = task.progress.input;
+      if (task.has_started() && input.awaited_source == 0 && !input.has_failed_source()) continue;
+    }
+    graph_.abandon_attempt(id);
+  }
+}
+
 void LossDetector::check_unreachable_source(AttemptId reader, AttemptId source) {
-  const auto [stage, reader_id] = *graph_.find_attempt(reader);
+  const auto [stage, reader_id, assign_time] = *graph_.find_attempt(reader);
   const ScheduledWorker& producer = workers_.get_worker(graph_.find_attempt(source)->worker);
-  if (producer.suspect_time) return;
   const SchedulerTime& time = graph_.get_time();
+  // Readers report a failure from before the producer's return until their next request is answered.
+  if (!producer.is_responsive_since(time.now - time.heartbeat_timeout)) return;
   LinkFailure& failure = link_failures_.try_emplace({reader_id, producer.description.id}, time.now).first->second;
   failure.last_time = time.now;
   // A dead producer would have become suspect by then.
   if (time.now - failure.first_time < get_suspicion_timeout(time.heartbeat_timeout) + kHeartbeatInterval) return;
 
-  workers_.record_broken_link(reader_id, producer.description.id, time.now);
   const ScheduledWorker& reader_worker = workers_.get_worker(reader_id);
+  // One link does not tell which of its endpoints is cut off.
+  const bool is_explained = producer.is_isolated || reader_worker.is_isolated;
+  if (!is_explained && !links_.require_survey(failure.first_time - time.get_fetch_timeout())) return;
+  links_.record_fetch_failure({reader_id, producer.description.id});
   const std::string cause =
       std::format("{} cannot reach {}", reader_worker.description.name, producer.description.name);
-  graph_.record_failure(*stage, cause, graph_.get_tasks().get_attempt_task(reader).assign_time);
+  // An unreachable replacement is a further failure. Otherwise one reader could outlive any number of them.
+  graph_.record_failure(*stage, cause, std::max(assign_time, graph_.find_attempt(source)->assign_time));
   if (producer.is_isolated) graph_.abandon_attempt(source);
   if (reader_worker.is_isolated) graph_.discard_attempt(reader);
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/scheduling/task_graph.h"
+#include "coordinator/scheduling/link_monitor.h"
 
 namespace tercet {
 
@@ -10,11 +10,14 @@ double compute_grace_seconds(const TaskGraph& graph, AttemptId id);
 // Decides which attempts are lost: those of a worker that stays suspect, and those that readers cannot read.
 class LossDetector {
  public:
-  LossDetector(TaskGraph& graph, WorkerTable& workers) : graph_(graph), workers_(workers) {}
+  LossDetector(TaskGraph& graph, WorkerTable& workers, LinkMonitor& links)
+      : graph_(graph), workers_(workers), links_(links) {}
 
   void check_suspect_workers();
   // Acts on the sources that a running task reports as lost or unreachable.
   void check_sources(AttemptId reader, const InputProgress& input);
+  // Moves the work of a newly isolated worker, without waiting for each of its fetches to time out.
+  void abandon_isolated_attempts(WorkerId worker);
 
  private:
   struct LinkFailure {
@@ -25,7 +28,8 @@ class LossDetector {
 
   TaskGraph& graph_;
   WorkerTable& workers_;
-  std::map<std::pair<WorkerId, WorkerId>, LinkFailure> link_failures_;  // By reader and producer.
+  LinkMonitor& links_;
+  std::map<WorkerLink, LinkFailure> link_failures_;  // By reader and producer.
 };
 
 }  // namespace tercet

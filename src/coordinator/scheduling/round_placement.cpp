@@ -31,12 +31,18 @@ struct RoundTarget {
 };
 
 // Old penalties must not concentrate a round on a few workers. So until the round itself has been blocked, workers are
-// avoided only if most others are healthy.
+// avoided only if most others are healthy. Isolation and damaged outputs of this round always count.
 std::vector<const ScheduledWorker*> list_round_workers(const WorkerTable& table, const Stage& stage) {
   std::vector<const ScheduledWorker*> workers;
   for (const ScheduledWorker& worker : table.get_workers() | std::views::values) {
     if (!worker.suspect_time) workers.push_back(&worker);
   }
+  if (workers.empty()) return workers;
+  const auto get_penalty = [&](const ScheduledWorker* worker) {
+    return std::pair(worker->is_isolated, stage.count_damaged_outputs(worker->description.id));
+  };
+  const auto min_penalty = std::ranges::min(workers | std::views::transform(get_penalty));
+  std::erase_if(workers, [&](const ScheduledWorker* worker) { return get_penalty(worker) > min_penalty; });
   const auto is_avoided = [](const ScheduledWorker* worker) { return worker->get_health() == WorkerHealth::kAvoided; };
   const size_t healthy_count = workers.size() - std::ranges::count_if(workers, is_avoided);
   if (stage.get_retry_policy().has_been_blocked() ? healthy_count > 0 : 2 * healthy_count > workers.size()) {

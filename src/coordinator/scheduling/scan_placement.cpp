@@ -33,7 +33,10 @@ class ScanTargets {
     for (const auto& [id, worker] : graph.get_workers().get_workers()) {
       if (worker.suspect_time) continue;
       indexes_[id] = targets_.size();
-      targets_.push_back({id, worker.get_health() == WorkerHealth::kAvoided});
+      Target target{.worker = id, .is_isolated = worker.is_isolated};
+      for (const Stage* stage : stages) target.damaged_output_count += stage->count_damaged_outputs(id);
+      target.is_avoided = worker.get_health() == WorkerHealth::kAvoided || target.damaged_output_count > 0;
+      targets_.push_back(target);
       loads_.push_back({overhead_seconds, estimate.get_worker_rate(id)});
     }
     for (const ScheduledTask* task : estimate.get_tasks()) {
@@ -65,6 +68,11 @@ class ScanTargets {
     groups.reserve(units.size());
     for (const uint32_t unit : units) groups.push_back(input.get_group(unit).id);
     const auto is_avoided = [&](uint32_t index) { return targets_[index].is_avoided; };
+    // A slow replica only delays the readers. One that damages its outputs may serve them, and an isolated one cannot.
+    const auto get_penalty = [&](uint32_t index) {
+      const Target& target = targets_[index];
+      return std::tuple(target.is_isolated, target.damaged_output_count, target.is_avoided);
+    };
     std::vector<ScanItem> items;
     items.reserve(units.size());
     for (const auto& [unit, replicas] : std::views::zip(units, graph_.get_replicas().list_replicas(groups))) {
@@ -73,8 +81,10 @@ class ScanTargets {
         if (worker != excluded_worker && indexes_.contains(worker)) item.candidates.push_back(indexes_.at(worker));
       }
       // A unit that already has a worker never moves to an avoided one.
-      if (excluded_worker || !std::ranges::all_of(item.candidates, is_avoided))
-        std::erase_if(item.candidates, is_avoided);
+      if (excluded_worker) std::erase_if(item.candidates, is_avoided);
+      if (item.candidates.empty()) continue;
+      const auto min_penalty = std::ranges::min(item.candidates | std::views::transform(get_penalty));
+      std::erase_if(item.candidates, [&](uint32_t index) { return get_penalty(index) > min_penalty; });
     }
     return items;
   }
@@ -129,6 +139,8 @@ class ScanTargets {
  private:
   struct Target {
     WorkerId worker = 0;
+    bool is_isolated = false;
+    size_t damaged_output_count = 0;
     bool is_avoided = false;
     const ScheduledTask* task = nullptr;  // A running task to which units can be added.
   };

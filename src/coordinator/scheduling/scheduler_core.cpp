@@ -16,6 +16,7 @@ constexpr Duration kRebalanceInterval = kHeartbeatInterval / 2;
 SchedulerCore::SchedulerCore(uint64_t epoch, ReplicaDirectory& replicas, const SchedulerTime& time)
     : time_(time),
       graph_(epoch, workers_, replicas, time_),
+      link_monitor_(epoch, graph_, workers_),
       start_time_(time.now),
       adoption_end_time_(time.now + kMaxAdoptionDuration) {}
 
@@ -24,10 +25,16 @@ void SchedulerCore::apply_event(WorkerEvent event) {
     workers_.start_session(session->description, session->session_id, time_.now);
     graph_.reconcile_attempts(session->description.id, std::move(session->attempts));
   } else if (const auto* ended = std::get_if<AttemptsEnded>(&event)) {
-    for (const AttemptStatus& status : ended->attempts) graph_.apply_status(ended->worker, status);
+    for (const AttemptStatus& status : ended->attempts) {
+      speed_monitor_.record_ended_attempt(ended->worker, status);
+      graph_.apply_status(ended->worker, status);
+    }
+  } else if (const auto* result = std::get_if<LinkProbeResult>(&event)) {
+    link_monitor_.record_probe_result(*result);
   } else {
     const auto& report = std::get<ProgressReported>(event);
     speed_monitor_.record_served_bytes(report.worker, report.served_bytes);
+    speed_monitor_.record_running_share(report.worker, report.running_share);
     for (const TaskProgress& progress : report.tasks) {
       const bool is_running = graph_.apply_progress(report.worker, progress);
       if (is_running && time_.now >= adoption_end_time_) loss_detector_.check_sources(progress.id, progress.input);
@@ -54,6 +61,9 @@ std::vector<AddressedCommand> SchedulerCore::run_pass() {
   if (graph_.get_plans().empty()) adoption_end_time_ = std::min(adoption_end_time_, start_time_ + kAdoptionIdleTimeout);
   if (time_.now < adoption_end_time_) return graph_.take_commands();
   loss_detector_.check_suspect_workers();
+  const std::vector<WorkerId> isolated_ids = link_monitor_.check_links();
+  for (const WorkerId id : isolated_ids) loss_detector_.abandon_isolated_attempts(id);
+  if (!isolated_ids.empty()) speed_monitor_.discard_partition_evidence();
   graph_.propagate_requirements();
   const std::vector<const Stage*> stages = graph_.list_active_stages();
   if (time_.now >= rebalance_time_) {

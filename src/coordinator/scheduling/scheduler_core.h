@@ -33,8 +33,9 @@ class SchedulerCore {
   SchedulerTime time_;
   WorkerTable workers_;
   TaskGraph graph_;
-  LossDetector loss_detector_{graph_, workers_};
-  SpeedMonitor speed_monitor_{graph_, workers_};
+  LinkMonitor link_monitor_;
+  LossDetector loss_detector_{graph_, workers_, link_monitor_};
+  SpeedMonitor speed_monitor_{graph_, workers_, link_monitor_};
   ScanSharing scan_sharing_{graph_};
   TimePoint rebalance_time_;
   // A new leader assigns nothing before `adoption_end_time_`, so that workers can first offer what they have.

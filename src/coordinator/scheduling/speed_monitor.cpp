@@ -14,6 +14,8 @@ namespace {
 
 // Healthy machines differ by up to a factor of 2, and their scans also by what else they run.
 constexpr double kSlowScanSpeed = 0.25;
+// A throttled worker is used again as soon as it runs at this speed.
+constexpr double kRecoveredSpeed = 0.5;
 // A slow worker gets no work, and so no further measurement. It is tried again after this time, which grows by the
 // factor with each time that it is still slow.
 constexpr Duration kInitialAvoidance = 2min;
@@ -66,13 +68,16 @@ void SpeedMonitor::check_speeds(std::span<const Stage* const> active_stages) {
   if (check_time_ == TimePoint()) check_time_ = graph_.get_time().now - kHeartbeatInterval;
   const bool is_idle = graph_.get_plans().empty();
   for (const auto& [worker, avoidance] : avoidances_) {
-    if (is_idle || graph_.get_time().now >= avoidance.end_time) workers_.set_slowdown(worker, std::nullopt);
+    const bool has_expired = !avoidance.is_throttled && graph_.get_time().now >= avoidance.end_time;
+    if (is_idle || has_expired) workers_.set_slowdown(worker, std::nullopt);
   }
   if (is_idle) {
     serving_rates_.clear();
     avoidances_.clear();
     evidence_.clear();
     slow_scan_seconds_.clear();
+  } else {
+    check_running_shares();
   }
   for (const Stage* stage : active_stages) {
     if (stage->is_scan()) check_scan_rates(*stage);
@@ -80,6 +85,37 @@ void SpeedMonitor::check_speeds(std::span<const Stage* const> active_stages) {
   check_serving_rates(active_stages);
   add_costs(active_stages);
   check_time_ = graph_.get_time().now;
+}
+
+void SpeedMonitor::check_running_shares() {
+  std::erase_if(running_shares_,
+                [&](const auto& entry) { return workers_.get_worker(entry.first).suspect_time.has_value(); });
+  if (running_shares_.size() < kMinMeasurementCount) return;
+  const double median_share = compute_upper_median(std::ranges::to<std::vector>(running_shares_ | std::views::values));
+  for (const auto& [worker, share] : running_shares_) {
+    const double speed = share / median_share;
+    if (speed < kSlowScanSpeed && mark_slow(worker, {SlowResource::kCpu, speed})) {
+      avoidances_.at(worker).is_throttled = true;
+    } else if (speed >= kRecoveredSpeed && avoidances_.contains(worker) && avoidances_.at(worker).is_throttled) {
+      avoidances_.erase(worker);
+      workers_.set_slowdown(worker, std::nullopt);
+    }
+  }
+}
+
+// Most scans of a small dataset end before check_scan_rates can measure them, so it sees only a worker's slowest ones.
+void SpeedMonitor::record_ended_attempt(WorkerId worker, const AttemptStatus& status) {
+  const AttemptLocation* location = graph_.find_attempt(status.name.id);
+  if (!slow_scan_seconds_.contains(worker) || status.state != AttemptState::kSucceeded || location == nullptr) return;
+  const Stage& stage = *location->stage;
+  if (!stage.is_scan() || stage.get_definition().block_kind != BlockKind::kRecords) return;
+  const ScanEstimate estimate(graph_, stage);
+  const double rate = stage.get_scan_input()->estimate_record_count(status.name.units) / status.run_seconds;
+  if (rate >= kSlowScanSpeed * estimate.get_median_rate()) slow_scan_seconds_.erase(worker);
+}
+
+void SpeedMonitor::discard_partition_evidence() {
+  std::erase_if(evidence_, [&](const auto& entry) { return !workers_.get_worker(entry.first).is_isolated; });
 }
 
 void SpeedMonitor::check_scan_rates(const Stage& stage) {
@@ -114,6 +150,7 @@ std::map<WorkerId, SpeedMonitor::ReaderQueue> SpeedMonitor::find_bottlenecks(
   for (const Stage* stage : active_stages) {
     if (stage->is_scan()) continue;
     for (const ScheduledTask* task : graph_.get_tasks().list_stage_tasks(*stage)) {
+      if (workers_.get_worker(task->worker).is_isolated) continue;
       const InputProgress& input = task->progress.input;
       reader_count += task->has_started() ? 1 : 0;
       // Requests over a saturated link time out, and its worker's heartbeats are late.
@@ -156,9 +193,10 @@ void SpeedMonitor::check_serving_rates(std::span<const Stage* const> active_stag
                   workers_.get_worker(worker).description.name, queue.length, evidence.seconds, speed);
     const size_t moved_count = std::ranges::count_if(
         avoidances_, [&](const auto& entry) { return entry.first != worker && entry.second.has_moved_outputs; });
+    // Readers that are cut off queue for a healthy worker too, so the links are probed first.
     if (moved_count <= workers_.get_workers().size() / kWorkersPerSlowLink &&
         evidence.seconds >= kMinServingEvidenceSeconds && evidence.sample_count >= kMinServingSampleCount &&
-        speed < kSlowServingSpeed) {
+        speed < kSlowServingSpeed && links_.require_recent_survey()) {
       mark_slow(worker, {SlowResource::kLink, speed});
     }
     // An output that an avoided worker computes later has no other replica, so it would only return to that worker.
@@ -179,9 +217,9 @@ void SpeedMonitor::abandon_outputs(WorkerId worker, const Stage& awaited_stage) 
   }
 }
 
-void SpeedMonitor::mark_slow(WorkerId id, Slowdown slowdown) {
+bool SpeedMonitor::mark_slow(WorkerId id, Slowdown slowdown) {
   const ScheduledWorker& worker = workers_.get_worker(id);
-  if (worker.slowdown || !workers_.can_avoid_another_worker()) return;
+  if (worker.slowdown || !workers_.can_avoid_another_worker()) return false;
   spdlog::info("worker_slow worker={} resource={} relative_speed={:.2f}", worker.description.name,
                get_resource_name(slowdown.resource), slowdown.relative_speed);
   workers_.set_slowdown(id, slowdown);
@@ -190,7 +228,9 @@ void SpeedMonitor::mark_slow(WorkerId id, Slowdown slowdown) {
   avoidance.duration =
       std::max(may_be_transient ? kTransientAvoidance : kInitialAvoidance, kAvoidanceGrowthFactor * avoidance.duration);
   avoidance.has_moved_outputs = false;
+  avoidance.is_throttled = false;
   avoidance.end_time = graph_.get_time().now + avoidance.duration;
+  return true;
 }
 
 void SpeedMonitor::add_costs(std::span<const Stage* const> active_stages) {

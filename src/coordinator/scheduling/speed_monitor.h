@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/scheduling/task_graph.h"
+#include "coordinator/scheduling/link_monitor.h"
 
 namespace tercet {
 
@@ -8,10 +8,17 @@ namespace tercet {
 // It forgets its measurements when no plan runs.
 class SpeedMonitor {
  public:
-  SpeedMonitor(TaskGraph& graph, WorkerTable& workers) : graph_(graph), workers_(workers) {}
+  SpeedMonitor(TaskGraph& graph, WorkerTable& workers, LinkMonitor& links)
+      : graph_(graph), workers_(workers), links_(links) {}
 
   // `served_bytes` is WorkerLoad::served_bytes.
   void record_served_bytes(WorkerId worker, uint64_t served_bytes);
+  // `share` is WorkerLoad::running_share.
+  void record_running_share(WorkerId worker, double share) { running_shares_[worker] = share; }
+  // Call it before the graph applies `status`.
+  void record_ended_attempt(WorkerId worker, const AttemptStatus& status);
+  // Call it when workers become isolated, since their readers have queued for healthy workers.
+  void discard_partition_evidence();
   void check_speeds(std::span<const Stage* const> active_stages);
   std::vector<SlowWorker> list_slow_workers(const std::string& batch_id) const;
   void remove_batch(const std::string& batch_id) { slow_workers_.erase(batch_id); }
@@ -33,6 +40,7 @@ class SpeedMonitor {
     Duration duration{};
     TimePoint end_time;
     bool has_moved_outputs = false;
+    bool is_throttled = false;  // Such a worker is measured without any work, so `end_time` does not apply.
   };
   // Sums over the time in which a worker was a bottleneck.
   struct BottleneckEvidence {
@@ -42,18 +50,22 @@ class SpeedMonitor {
 
     void scale_weight(double factor) { *this = {factor * sample_count, factor * seconds, factor * served_bytes}; }
   };
+  void check_running_shares();
   void check_scan_rates(const Stage& stage);
   // Returns the queues that hold a large share of all readers.
   std::map<WorkerId, ReaderQueue> find_bottlenecks(std::span<const Stage* const> active_stages) const;
   void check_serving_rates(std::span<const Stage* const> active_stages);
   void abandon_outputs(WorkerId worker, const Stage& awaited_stage);
-  void mark_slow(WorkerId id, Slowdown slowdown);
+  // Returns false if the worker is slow already, or too many are avoided.
+  bool mark_slow(WorkerId id, Slowdown slowdown);
   void add_costs(std::span<const Stage* const> active_stages);
 
   TaskGraph& graph_;
   WorkerTable& workers_;
+  LinkMonitor& links_;
   TimePoint check_time_;
   std::map<WorkerId, ServingRate> serving_rates_;
+  std::map<WorkerId, double> running_shares_;
   std::map<WorkerId, Avoidance> avoidances_;
   std::map<WorkerId, BottleneckEvidence> evidence_;
   // The run time of each worker's consecutive slow scans, by the time of their assignment.

@@ -33,6 +33,7 @@ class Stage {
   void record_retry(const std::map<JobIndex, JobTraffic>& traffic = {}) { meter_.record_retry(traffic); }
   void record_backup() { ++backup_count_; }
   void record_recall() { ++recall_count_; }
+  void record_damaged_output(WorkerId worker) { ++damaged_output_counts_[worker]; }
   void set_part_state(StagePartIndex index, PartDelivery state);
   // Sets whether a consumer is reading or waiting for this stage's chunks.
   void set_outputs_required(bool are_required) { units_.set_outputs_required(are_required); }
@@ -57,6 +58,9 @@ class Stage {
   const std::deque<AttemptSample>& get_recent_samples() const { return samples_; }
   // Counts running attempts and outputs.
   size_t count_attempts(WorkerId worker) const;
+  size_t count_damaged_outputs(WorkerId worker) const {
+    return damaged_output_counts_.contains(worker) ? damaged_output_counts_.at(worker) : 0;
+  }
   size_t get_backup_count() const { return backup_count_; }
   size_t get_reassignment_count() const { return backup_count_ + recall_count_; }
   StageStatus get_status() const;
@@ -97,6 +101,7 @@ class Stage {
   std::vector<bool> is_reported_;  // By unit: whether an attempt has ever been accepted.
   size_t reported_count_;
   std::map<WorkerId, size_t> attempt_counts_;
+  std::map<WorkerId, size_t> damaged_output_counts_;
   std::deque<AttemptSample> samples_;
   size_t backup_count_ = 0;
   size_t recall_count_ = 0;

@@ -18,6 +18,7 @@ struct ScheduledPlan {
 struct AttemptLocation {
   const Stage* stage = nullptr;
   WorkerId worker = 0;
+  TimePoint assign_time;
 };
 
 // The injected clock.
@@ -25,6 +26,9 @@ struct SchedulerTime {
   TimePoint now;
   int64_t unix_ms = 0;
   Duration heartbeat_timeout{};  // Grows with the cluster and with the load of the leader's host.
+
+  // A fetch outlasts the heartbeat timeout, so that a dead producer is not taken for a broken link.
+  Duration get_fetch_timeout() const { return 2 * heartbeat_timeout; }
 };
 
 // The plans, their stages, and the attempts that connect those to workers. It applies events and decisions, and queues
@@ -63,6 +67,8 @@ class TaskGraph {
   void discard_attempt(AttemptId id);
   // Computes an attempt's units again. An output stays on its worker, for its readers and for a later adoption.
   void abandon_attempt(AttemptId id);
+  // A reader found the output missing or corrupt, so its repetition avoids its worker. Ignores an unknown ID.
+  void record_damaged_output(AttemptId id);
   // See RetryPolicy for these two.
   void record_blockage(const Stage& stage, const std::string& cause);
   void record_failure(const Stage& stage, const std::string& cause, TimePoint assign_time);

@@ -7,16 +7,10 @@
 #include "coordinator/scheduling/task_graph.h"
 
 namespace tercet {
-namespace {
-
-// A fetch outlasts the heartbeat timeout, so that a dead producer is not taken for a broken link.
-constexpr int kFetchTimeoutFactor = 2;
-
-}  // namespace
 
 ScheduledTask& TaskGraph::add_attempt(const Stage& stage, WorkerId worker, TaskId task_id, const AttemptName& name) {
   get_mutable(stage).start_attempt(name.id, worker, name.units, time_.unix_ms);
-  attempts_[name.id] = {&stage, worker};
+  attempts_[name.id] = {&stage, worker, time_.now};
   worker_attempts_[worker].insert(name.id);
   ScheduledTask& task = tasks_.add_attempt(task_id, worker, name.id, stage, time_.now);
   if (stage.is_scan()) task.record_count = stage.get_scan_input()->estimate_record_count(name.units);
@@ -48,7 +42,7 @@ void TaskGraph::start_task(std::span<const Stage* const> stages, WorkerId worker
   const TaskId id = last_id_ + 1;
   TaskAssignment assignment = build_assignment(id, stages, worker, units, replicas_);
   assignment.inputs = std::move(inputs);
-  assignment.fetch_timeout_ms = kFetchTimeoutFactor * time_.heartbeat_timeout.count();
+  assignment.fetch_timeout_ms = time_.get_fetch_timeout().count();
   for (const Stage* stage : stages) add_attempt(*stage, worker, id, {.id = ++last_id_, .units = units}).role = role;
   send_command(worker, std::move(assignment));
 }
@@ -101,6 +95,13 @@ void TaskGraph::abandon_attempt(AttemptId id) {
   abandoned_outputs_[id] = remove_attempt(id);
   stage.remove_attempt(id);
   if (stage.has_parts()) stage.get_plan().signal->notify_change();
+}
+
+void TaskGraph::record_damaged_output(AttemptId id) {
+  const AttemptLocation* location = find_attempt(id);
+  if (location == nullptr) return;
+  get_mutable(*location->stage).record_damaged_output(location->worker);
+  workers_.start_quarantine(location->worker, time_.now);
 }
 
 void TaskGraph::reconcile_attempts(WorkerId worker, std::vector<AttemptStatus> attempts) {
@@ -265,6 +266,7 @@ void TaskGraph::apply_failure(Stage& stage, WorkerId worker, const AttemptStatus
   record_failure(stage, cause, assign_time);
   RetryPolicy& policy = stage.get_retry_policy();
   if (status.state == AttemptState::kSourceLost) {
+    record_damaged_output(status.failed_source);
     discard_attempt(status.failed_source);
   } else if (status.state == AttemptState::kFailed) {
     policy.record_permanent_failure(status.error_message);

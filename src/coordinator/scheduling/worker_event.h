@@ -14,6 +14,7 @@ struct ProgressReported {
   WorkerId worker = 0;
   uint64_t served_bytes = 0;
   std::vector<TaskProgress> tasks;
+  double running_share = 1;
 };
 
 struct AttemptsEnded {
@@ -21,8 +22,8 @@ struct AttemptsEnded {
   std::vector<AttemptStatus> attempts;
 };
 
-// What the scheduler learns from a worker. A worker's first event is SessionStarted.
-using WorkerEvent = std::variant<SessionStarted, ProgressReported, AttemptsEnded>;
+// What the scheduler learns from a worker. Only a LinkProbeResult can precede a worker's first SessionStarted.
+using WorkerEvent = std::variant<SessionStarted, ProgressReported, AttemptsEnded, LinkProbeResult>;
 
 struct AddressedCommand {
   WorkerId worker = 0;

@@ -22,6 +22,12 @@ WorkerSessions::WorkerSessions(uint64_t epoch, Membership& membership, RpcServer
       HandlerKind::kInline, [this](ReportAttemptsRequest request, ByteSpan, const Responder& responder) {
         serve_report(std::move(request), responder);
       });
+  server.add_handler<LinkProbeResult>(HandlerKind::kInline,
+                                      [this](LinkProbeResult result, ByteSpan, const Responder& responder) {
+                                        responder.send_response(LinkProbeResult::Response{epoch_});
+                                        const std::scoped_lock lock(mutex_);
+                                        events_.emplace_back(std::move(result));
+                                      });
   std::thread(&WorkerSessions::answer_due_polls, this).detach();
 }
 
@@ -51,7 +57,7 @@ void WorkerSessions::serve_poll(PollRequest request, const Responder& responder)
       ++session.acknowledged_count;
     }
     session.response_time = now + kHeartbeatInterval;
-    progress_[worker] = {worker, request.load.served_bytes, std::move(request.progress)};
+    progress_[worker] = {worker, request.load.served_bytes, std::move(request.progress), request.load.running_share};
   }
   std::vector<PendingResponse> responses;
   sessions_.at(worker).held_poll = responder;

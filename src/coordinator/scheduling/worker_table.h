@@ -23,11 +23,13 @@ struct ScheduledWorker {
   WorkerDescription description;
   uint64_t session_id = 0;
   std::optional<TimePoint> suspect_time;
+  TimePoint return_time;  // When it last stopped being suspect.
   std::optional<TimePoint> quarantine_end_time;
   std::optional<Slowdown> slowdown;
   bool is_isolated = false;  // Left out so that all other workers can reach each other.
 
   WorkerHealth get_health() const;
+  bool is_responsive_since(TimePoint time) const { return !suspect_time && return_time <= time; }
 };
 
 // The workers that have had a session with this leader, and their health.
@@ -38,24 +40,20 @@ class WorkerTable {
   void set_responsive(WorkerId id, bool is_responsive, TimePoint now);
   void start_quarantine(WorkerId id, TimePoint now);
   void set_slowdown(WorkerId id, std::optional<Slowdown> slowdown) { workers_.at(id).slowdown = slowdown; }
-  // `reader` cannot reach `producer`, although both answer the leader.
-  void record_broken_link(WorkerId reader, WorkerId producer, TimePoint now);
-  // Ends the quarantines and forgets the broken links whose time is over.
+  void set_isolated(WorkerId id, bool is_isolated) { workers_.at(id).is_isolated = is_isolated; }
+  // Ends the quarantines whose time is over.
   void expire_penalties(TimePoint now);
 
   const std::map<WorkerId, ScheduledWorker>& get_workers() const { return workers_; }
   const ScheduledWorker& get_worker(WorkerId id) const { return workers_.at(id); }
   size_t count_suspects() const;
-  // Returns whether most workers would still be healthy without one more.
+  // Returns whether most responsive workers would still be healthy without one more.
   bool can_avoid_another_worker() const;
   // Returns the task memory of the smallest worker.
   uint64_t get_task_memory_bytes() const { return task_memory_bytes_; }
 
  private:
-  void choose_isolated_workers();
-
   std::map<WorkerId, ScheduledWorker> workers_;
-  std::map<std::pair<WorkerId, WorkerId>, TimePoint> broken_links_;  // (reader, producer), with the expiry time.
   uint64_t task_memory_bytes_ = UINT64_MAX;
 };
 

@@ -7,6 +7,7 @@
 namespace tercet {
 namespace {
 
+using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
 
@@ -87,6 +88,40 @@ class RecoveryPlacementTest : public testing::Test {
     for (int pass_index = 0; pass_index < 10; ++pass_index) ASSERT_THAT(run_pass(), IsEmpty());
   }
 
+  // Completes a scan (stage 0), and starts one of its readers (stage 1) on each worker.
+  void start_readers() {
+    add_stage(0, 0);
+    add_stage(1, kWorkerCount, {0});
+    const std::vector<AddressedCommand> scans = run_pass();
+    finish_tasks(scans);
+    for (const AddressedCommand& scan : scans) sources_[scan.worker] = std::get<TaskAssignment>(scan.command).get_id();
+    for (const AddressedCommand& reader : run_pass()) {
+      readers_[reader.worker] = std::get<TaskAssignment>(reader.command).get_id();
+      report_reader(reader.worker, {});
+    }
+  }
+
+  void report_reader(WorkerId worker, InputProgress input, uint64_t work_count = 1) {
+    core_.apply_event(ProgressReported{
+        .worker = worker,
+        .tasks = {
+            {.id = readers_.at(worker), .run_seconds = 0.01, .work_count = work_count, .input = std::move(input)}}});
+  }
+
+  // Runs passes for 10 minutes, and returns the failure message of stage 1, or an empty string.
+  std::string run_until_failure(const std::function<void(const std::vector<AddressedCommand>&)>& handle_assignments) {
+    const Stage& stage = core_.get_graph().get_stage("plan", 1);
+    for (const TimePoint end_time = time_.now + 10min; time_.now < end_time && !stage.is_stopped();) {
+      std::vector<AddressedCommand> commands = run_pass();
+      std::erase_if(commands,
+                    [](const auto& command) { return !std::holds_alternative<TaskAssignment>(command.command); });
+      handle_assignments(commands);
+    }
+    return stage.get_status().failure.value_or(StageFailure()).message;
+  }
+
+  std::map<WorkerId, AttemptId> sources_;
+  std::map<WorkerId, TaskId> readers_;
   FullReplicaDirectory replicas_;
   SchedulerTime time_{.heartbeat_timeout = get_heartbeat_timeout(kWorkerCount)};
   SchedulerCore core_{1, replicas_, time_};
@@ -124,6 +159,131 @@ TEST_F(RecoveryPlacementTest, InputThatCompletedUnderAnEarlierLeaderIsARecovery)
                 {{.name = {.id = 1, .plan_id = "plan", .stage = 1, .units = {0}}, .state = AttemptState::kSucceeded}});
   ASSERT_THAT(run_pass(), SizeIs(kWorkerCount));
   lose_worker_and_expect_recovery(0);
+}
+
+TEST_F(RecoveryPlacementTest, ReaderThatCannotReadAnyReplacementAborts) {
+  start_readers();
+  const Stage& scan = core_.get_graph().get_stage("plan", 0);
+  const auto reject_replacements = [&](const auto& assignments) {
+    run_pass();  // A running recovery restarts the stall timeout of its readers.
+    finish_tasks(assignments);
+    report_reader(2, {.lost_sources = {scan.get_units().get_output(0)}});
+  };
+  EXPECT_THAT(run_until_failure(reject_replacements), HasSubstr("an output is missing or corrupt"));
+}
+
+TEST_F(RecoveryPlacementTest, IsolatedWorkerGetsNoTaskWhenAllOthersAreAvoidedToo) {
+  start_readers();
+  const auto fail_reader = [&](WorkerId worker) {
+    core_.apply_event(
+        AttemptsEnded{worker, {{.name = {.id = readers_.at(worker)}, .state = AttemptState::kFailedTransiently}}});
+  };
+  while (!core_.get_graph().get_workers().get_worker(kLostWorker).is_isolated) {
+    run_pass();
+    report_reader(kLostWorker, {.unreachable_sources = {sources_.at(2), sources_.at(3)}});
+  }
+  fail_reader(2);
+  fail_reader(3);
+  core_.get_graph().abandon_attempt(sources_.at(kLostWorker));
+  const auto finish_reachable_tasks = [&](const auto& assignments) {
+    for (const AddressedCommand& assignment : assignments) EXPECT_NE(assignment.worker, kLostWorker);
+    finish_tasks(assignments);
+  };
+  EXPECT_THAT(run_until_failure(finish_reachable_tasks), IsEmpty());
+  EXPECT_TRUE(core_.get_graph().get_stage("plan", 1).has_all_reports());
+}
+
+TEST_F(RecoveryPlacementTest, FailureFromBeforeAWorkersReturnBreaksNoLink) {
+  start_readers();
+  core_.set_responsive_workers(std::vector<WorkerId>{2, 3}, kWorkerCount);
+  core_.set_responsive_workers(std::vector<WorkerId>{1, 2, 3}, kWorkerCount);
+  for (int pass_index = 0; pass_index < 6; ++pass_index) {
+    report_reader(2, {.unreachable_sources = {sources_.at(kLostWorker)}});
+    EXPECT_THAT(run_pass(), IsEmpty());
+  }
+}
+
+// With a fourth worker, one may be avoided as slow.
+class SlowWorkerTest : public RecoveryPlacementTest {
+ protected:
+  SlowWorkerTest() {
+    start_session(4);
+    core_.set_responsive_workers(std::vector<WorkerId>{1, 2, 3, 4}, 4);
+  }
+  const ScheduledWorker& get_worker(WorkerId id) { return core_.get_graph().get_workers().get_worker(id); }
+
+  // Runs a scan that takes `run_seconds` on worker 1, and 10 ms on the others.
+  void run_scan(StageId stage, double run_seconds) {
+    add_stage(stage, 0);
+    add_stage(stage + 1, 1, {stage});
+    std::vector<AddressedCommand> scans = run_pass();
+    std::erase_if(scans, [](const auto& command) { return !std::holds_alternative<TaskAssignment>(command.command); });
+    ASSERT_EQ(scans.at(0).worker, 1);
+    finish_tasks({scans.begin() + 1, scans.end()});
+    const auto& task = std::get<TaskAssignment>(scans[0].command);
+    const TaskProgress progress{.id = task.get_id(),
+                                .run_seconds = run_seconds,
+                                .work_count = 1,
+                                .claimed_unit_count = UINT32_MAX,
+                                .scanned_record_count = 1};
+    core_.apply_event(ProgressReported{.worker = 1, .tasks = {progress}});
+    run_pass();
+    AttemptStatus status{.name = task.attempts[0].name, .state = AttemptState::kSucceeded, .run_seconds = run_seconds};
+    for (const ScanUnit& unit : task.scan_units) status.name.units.push_back(unit.index);
+    core_.apply_event(AttemptsEnded{1, {status}});
+    core_.get_graph().cancel_stage(core_.get_graph().get_stage("plan", stage + 1));
+  }
+};
+
+TEST_F(SlowWorkerTest, OnlyConsecutiveSlowScansAddUp) {
+  run_scan(0, 2);
+  run_scan(2, 0.01);
+  run_scan(4, 2);
+  ASSERT_FALSE(get_worker(1).slowdown);
+  run_scan(6, 2);
+  EXPECT_TRUE(get_worker(1).slowdown);
+}
+
+TEST_F(SlowWorkerTest, WorkerIsNotSlowBecauseCutOffReadersQueueForIt) {
+  add_stage(0, 0);
+  add_stage(1, 8, {0});
+  const std::vector<AddressedCommand> scans = run_pass();
+  finish_tasks(scans);
+  const InputProgress input{.awaited_source = std::get<TaskAssignment>(scans.at(0).command).get_id()};
+  ProgressReported cut_off_report{.worker = 4};
+  for (const AddressedCommand& reader : run_pass()) {
+    if (reader.worker != 4) continue;
+    cut_off_report.tasks.push_back(
+        {.id = std::get<TaskAssignment>(reader.command).get_id(), .run_seconds = 1, .input = input});
+  }
+  ASSERT_THAT(cut_off_report.tasks, SizeIs(2));
+  uint64_t survey_id = 0;
+  for (uint64_t pass_index = 0; pass_index < 20; ++pass_index) {
+    const uint64_t answered_survey_id = pass_index < 11 ? 0 : survey_id;  // The probes time out after 4 s.
+    for (const WorkerId worker : {1, 2, 3}) {
+      core_.apply_event(ProgressReported{.worker = worker,
+                                         .served_bytes = std::min<uint64_t>(pass_index, 1) * worker * worker * kMiB});
+      core_.apply_event(LinkProbeResult{worker, answered_survey_id, {1, 2, 3}});
+    }
+    core_.apply_event(LinkProbeResult{4, answered_survey_id});
+    core_.apply_event(cut_off_report);
+    for (const AddressedCommand& command : run_pass()) {
+      if (const auto* probe = std::get_if<LinkProbeCommand>(&command.command)) survey_id = probe->survey_id;
+    }
+    ASSERT_FALSE(get_worker(scans[0].worker).slowdown);
+  }
+  EXPECT_TRUE(get_worker(4).is_isolated);
+}
+
+TEST(WorkerTableTest, WorkersThatAreDownDoNotPreventAvoidingASlowOne) {
+  WorkerTable table;
+  for (WorkerId id = 0; id < 8; ++id) {
+    table.start_session({.id = id}, 1, {});
+    table.set_responsive(id, id >= 2, {});
+  }
+  EXPECT_TRUE(table.can_avoid_another_worker());
+  table.set_slowdown(2, Slowdown());
+  EXPECT_FALSE(table.can_avoid_another_worker());
 }
 
 }  // namespace

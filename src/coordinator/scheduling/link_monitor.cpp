@@ -1,0 +1,156 @@
+#include "coordinator/scheduling/link_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+#include <ranges>
+
+namespace tercet {
+namespace {
+
+// Keeps a survey linear in the cluster's size, and its TLS sessions within the memory of the smallest worker.
+constexpr size_t kProbedPeerCount = 8;
+// In heartbeat timeouts: the wait for a survey's results, and the age up to which a survey is recent.
+constexpr int kSurveyTimeoutFactor = 4;
+constexpr int kRecentSurveyFactor = 5;
+constexpr Duration kSurveyInterval = 5s;
+constexpr Duration kFetchFailureLifetime = 20s;
+
+// Adds random `candidates` other than `worker` until `peers` has `count` elements.
+void add_random_peers(std::set<WorkerId>& peers, size_t count, WorkerId worker, std::span<WorkerId> candidates,
+                      std::mt19937_64& generator) {
+  for (; peers.size() < count && !candidates.empty(); candidates = candidates.subspan(1)) {
+    std::swap(candidates[0], candidates[generator() % candidates.size()]);
+    if (candidates[0] != worker) peers.insert(candidates[0]);
+  }
+}
+
+}  // namespace
+
+bool LinkMonitor::require_survey(TimePoint min_start_time) {
+  if (finished_survey_start_time_ >= min_start_time) return true;
+  if (!survey_) start_survey();
+  return false;
+}
+
+bool LinkMonitor::require_recent_survey() {
+  return require_survey(graph_.get_time().now - kRecentSurveyFactor * graph_.get_time().heartbeat_timeout);
+}
+
+void LinkMonitor::start_survey() {
+  const SchedulerTime& time = graph_.get_time();
+  Survey survey{.start_time = time.now};
+  std::mt19937_64 generator(++survey_id_);
+  std::map<WorkerId, std::vector<WorkerId>> failed_peers;
+  for (const auto& [client, server] : probe_failures_) failed_peers[client].push_back(server);
+  std::vector<WorkerId> responsive_ids;
+  std::vector<WorkerId> affected_ids;  // Have a broken link, but are not isolated.
+  for (const auto& [id, worker] : workers_.get_workers()) {
+    if (worker.suspect_time) continue;
+    responsive_ids.push_back(id);
+    if (failed_peers.contains(id) && !worker.is_isolated) affected_ids.push_back(id);
+  }
+  std::vector<WorkerId> candidate_ids = responsive_ids;
+  for (const WorkerId id : responsive_ids) {
+    std::set<WorkerId>& peers = survey.pending_peers[id];
+    if (failed_peers.contains(id)) {
+      // A known broken link shows the end of the fault. Unknown ones are most likely between affected workers.
+      add_random_peers(peers, 1, id, failed_peers.at(id), generator);
+      if (!isolated_ids_.contains(id)) add_random_peers(peers, 1 + kProbedPeerCount / 2, id, affected_ids, generator);
+    }
+    add_random_peers(peers, kProbedPeerCount, id, candidate_ids, generator);
+    LinkProbeCommand command{.survey_id = survey_id_,
+                             .timeout_ms = static_cast<uint32_t>(time.get_fetch_timeout().count())};
+    for (const WorkerId peer : peers) command.peer_addresses[peer] = workers_.get_worker(peer).description.address;
+    graph_.send_command(id, std::move(command));
+  }
+  survey_ = std::move(survey);
+}
+
+void LinkMonitor::record_probe_result(const LinkProbeResult& result) {
+  if (!survey_ || result.survey_id != survey_id_) return;
+  Survey& survey = *survey_;
+  const auto entry = survey.pending_peers.extract(result.worker);
+  if (!entry) return;
+  for (const WorkerId peer : entry.mapped()) {
+    const bool is_reachable = std::ranges::contains(result.reachable_peers, peer);
+    (is_reachable ? survey.working_links : survey.broken_links).emplace(result.worker, peer);
+  }
+}
+
+void LinkMonitor::record_fetch_failure(const WorkerLink& link) {
+  // The probes explain this failure, and will show its end.
+  if (!probe_failures_.empty() && has_endpoint_in(link, isolated_ids_)) return;
+  fetch_failure_time_ = graph_.get_time().now;
+  if (fetch_failures_.insert(link).second) update_isolation();
+}
+
+std::vector<WorkerId> LinkMonitor::check_links() {
+  const SchedulerTime& time = graph_.get_time();
+  // A worker's own failure explains why others could not reach it.
+  const auto is_obsolete = [&](const WorkerLink& link) {
+    return is_suspect(link.second) || time.now - fetch_failure_time_ >= kFetchFailureLifetime;
+  };
+  if (std::erase_if(fetch_failures_, is_obsolete) > 0) update_isolation();
+
+  std::vector<WorkerId> added_ids;
+  if (survey_ && is_survey_finished(*survey_)) {
+    const std::set<WorkerId> previous_ids = isolated_ids_;
+    apply_survey(std::move(*survey_));
+    survey_.reset();
+    std::ranges::set_difference(isolated_ids_, previous_ids, std::back_inserter(added_ids));
+  }
+  if (!survey_ && !probe_failures_.empty() && time.now >= next_survey_time_) start_survey();
+  return added_ids;
+}
+
+bool LinkMonitor::is_survey_finished(const Survey& survey) const {
+  const auto is_awaited = [&](WorkerId id) { return workers_.get_worker(id).is_responsive_since(survey.start_time); };
+  return graph_.get_time().now - survey.start_time > kSurveyTimeoutFactor * graph_.get_time().heartbeat_timeout ||
+         std::ranges::none_of(survey.pending_peers | std::views::keys, is_awaited);
+}
+
+void LinkMonitor::apply_survey(Survey survey) {
+  const auto has_unresponsive_endpoint = [&](const WorkerLink& link) {
+    return !workers_.get_worker(link.first).is_responsive_since(survey.start_time) ||
+           !workers_.get_worker(link.second).is_responsive_since(survey.start_time);
+  };
+  std::erase_if(survey.broken_links, has_unresponsive_endpoint);
+  const auto has_suspect_endpoint = [&](const WorkerLink& link) {
+    return is_suspect(link.first) || is_suspect(link.second);
+  };
+  const bool has_lost_endpoint = std::erase_if(probe_failures_, has_suspect_endpoint) > 0;
+  const bool has_recovered_link =
+      std::ranges::any_of(survey.working_links, [&](const WorkerLink& link) { return probe_failures_.contains(link); });
+  const bool has_new_failure = std::ranges::any_of(
+      survey.broken_links, [&](const WorkerLink& link) { return !has_endpoint_in(link, isolated_ids_); });
+  finished_survey_start_time_ = survey.start_time;
+  // A sample can miss links, so a new failure is followed by another survey at once.
+  next_survey_time_ = graph_.get_time().now + (has_new_failure ? 0s : kSurveyInterval);
+  // A survey that only confirms the isolation changes nothing, so that no work moves back and forth.
+  if (!has_lost_endpoint && !has_recovered_link && !has_new_failure && !probe_failures_.empty()) return;
+  if (has_recovered_link) probe_failures_.clear();
+  probe_failures_.merge(survey.broken_links);
+  main_component_.clear();
+  if (has_new_failure) {
+    main_component_ = find_largest_component(survey.working_links);
+  } else if (!probe_failures_.empty()) {
+    // The remains of a partition must not isolate its other side.
+    std::ranges::set_difference(workers_.get_workers() | std::views::keys, isolated_ids_,
+                                std::inserter(main_component_, main_component_.end()));
+  }
+  update_isolation();
+}
+
+void LinkMonitor::update_isolation() {
+  std::set<WorkerLink> links = probe_failures_;
+  links.insert_range(fetch_failures_);
+  isolated_ids_ = choose_isolated_workers(links, main_component_);
+  for (const auto& [id, worker] : workers_.get_workers()) {
+    if (worker.is_isolated == isolated_ids_.contains(id)) continue;
+    workers_.set_isolated(id, !worker.is_isolated);
+    spdlog::info("worker_isolation_changed worker={} is_isolated={}", worker.description.name, worker.is_isolated);
+  }
+}
+
+}  // namespace tercet
