@@ -114,7 +114,7 @@ def run_exporters_in(cluster, parent_directory):
         for exporter in cluster.list_processes("exporter"):
             config_path = Path(f"/proc/{exporter['pid']}/cmdline").read_text().split("\0")[2]
             directory = parent_directory / json.loads(Path(config_path).read_text())["machine"]
-            directory.mkdir(parents=True)
+            directory.mkdir(parents=True, exist_ok=True)
             cluster.kill_process(exporter["id"])
             process = subprocess.Popen(
                 [TERCET_PROGRAM, "exporter", config_path],
@@ -243,16 +243,14 @@ def test_an_aborted_distributed_export_leaves_no_manifest(cluster, export_root, 
     monkeypatch.chdir(tmp_path)
     with run_exporters_in(cluster, machines_directory):
         cluster.set_failpoint("task.round.before_start", "sleep 200")
-        failpoint_path = cluster.set_failpoint("export.before_manifest", "once pause", "exporter-0")
+        cluster.set_failpoint("export.before_commit", "once pause")
         process, _ = start_export(cluster, False, MACHINE_LOCAL_PATH, "--distributed", "--run-id", "aborted")
-        cluster.wait_for_failpoint(failpoint_path)
-        # The silent machine's parts cannot be computed again, so the job leaves its publication and can be cancelled.
-        cluster.set_failpoint("task.round.before_start", "sleep 5000")
-        wait_until(lambda: list(machines_directory.glob(f"*/output/sorted/{MANIFEST_NAME}")), "a machine publishes")
+        wait_until(lambda: read_process_state(process.pid) == "T", "the client pauses at the last step that can abort")
         cluster.run_command("batch", "cancel", "aborted")
+        process.send_signal(signal.SIGCONT)
         cluster.finish_batch(process, expected_status=4)
 
-    assert not [*machines_directory.rglob(f"sorted/{MANIFEST_NAME}"), *tmp_path.rglob(MANIFEST_NAME)]
+    assert not [*machines_directory.rglob(MANIFEST_NAME), *tmp_path.rglob(MANIFEST_NAME)]
 
 
 def test_parts_on_a_lost_machine_are_named_and_repaired(cluster, export_root, tmp_path, monkeypatch):

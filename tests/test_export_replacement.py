@@ -46,7 +46,7 @@ def test_a_repeated_run_is_marked_and_fails_without_its_export(cluster, tmp_path
         for options in [("--output", tmp_path / "other"), ("--output", tmp_path, "--format", "csv")]:
             assert "batch repair" in cluster.run_command(*command, *options, expected_status=1).stderr
         assert cluster.run_json(*command, "--output", tmp_path) == first | {"is_replayed": True} != first
-    (tmp_path / "sorted/part-000001.parquet").unlink()
+    next(tmp_path.glob("sorted/part-000001*")).unlink()
     assert "had already finished" in cluster.run_command(*run, "--output", tmp_path, expected_status=1).stderr
 
 
@@ -63,7 +63,7 @@ def test_repair_computes_only_the_missing_parts(cluster, tmp_path, request, has_
     ]
     report = cluster.run_batch(jobs, tmp_path)
     assert (report["jobs"][0]["window_count"] > 1) == has_windows
-    (tmp_path / "sorted/part-000001.parquet").unlink()
+    next(tmp_path.glob("sorted/part-000001*")).unlink()
     shutil.rmtree(tmp_path / "sizes")
     inodes = {path: path.stat().st_ino for path in tmp_path.rglob("part-*")}
     repair = cluster.run_json("batch", "repair", report["batch_id"], "--output", tmp_path)

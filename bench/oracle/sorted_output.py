@@ -160,7 +160,8 @@ def check_parts(dataset: Dataset, job: Document, paths: list[Path]) -> tuple[int
 
 
 def check_part_names(names: list[str], part_count: int) -> None:
-    check_equal("the part names", names, [f"part-{index:06d}.parquet" for index in range(part_count)])
+    suffix = names[0][len("part-000000") :] if names else ""  # The export's key and the extension.
+    check_equal("the part names", names, [f"part-{index:06d}{suffix}" for index in range(part_count)])
 
 
 def check_fingerprint(record_count: int, fingerprint: int, expected: Document) -> None:

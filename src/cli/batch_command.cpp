@@ -98,8 +98,14 @@ void add_repair_command(CLI::App& batch, CommandContext& context) {
     const Json original = context.get_cluster().call_api("GET", get_batch_target(id) + "?details=0");
     check_input(original["is_finished"] == true, "batch \"{}\" is still running", id);
     const ExportProblems problems = files.export_batch(context.get_cluster(), id, options->output);
-    if (problems.incomplete_job_names.empty()) return context.print_result(original, "No exported part is missing\n");
-    run_batch(context, {{"repair_of", id}, {"only", problems.incomplete_job_names}}, *options);
+    for (const std::string& message : problems.replacement_messages) print_warning(message);
+    for (const std::string& message : problems.publication_errors) print_error(message);
+    if (problems.incomplete_job_names.empty()) {
+      context.print_result(original, problems.publication_errors.empty() ? "No exported part is missing\n" : "");
+    } else {
+      run_batch(context, {{"repair_of", id}, {"only", problems.incomplete_job_names}}, *options);
+    }
+    if (!problems.publication_errors.empty()) context.exit_status = std::max(context.exit_status, 1);
   };
   CLI::App& command =
       add_id_command(batch, "repair", "Compute the parts that are missing from a batch's exports", repair_batch);

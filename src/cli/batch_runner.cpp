@@ -91,7 +91,20 @@ ExportProblems wait_for_batch(ClusterClient& cluster, Json& batch, ExportOptions
   return exporter.valid() ? exporter.get() : ExportProblems();
 }
 
-void report_export_problems(const ExportProblems& problems, const std::string& batch_id, const Path& directory) {
+// Like wait_for_batch, and also computes the parts that an interrupted publication lacks.
+ExportProblems complete_batch(ClusterClient& cluster, Json& batch, const ExportOptions& output) {
+  ExportProblems problems = wait_for_batch(cluster, batch, output);
+  if (problems.interrupted_job_names.empty()) return problems;
+  const std::string repair_id = generate_random_id();
+  Json repair = cluster.call_api(
+      "PUT", get_batch_target(repair_id) + "?details=0",
+      {{"repair_of", batch["batch_id"]}, {"only", problems.interrupted_job_names}, {"request_id", repair_id}});
+  wait_for_batch(cluster, repair, output);
+  return wait_for_batch(cluster, batch, output);
+}
+
+// Returns the exit status.
+int report_export_problems(const ExportProblems& problems, const std::string& batch_id, const Path& directory) {
   for (const auto& [name, job_id] : problems.stale_job_ids)
     print_warning(std::format("{} still holds the earlier export of job {}", (directory / name).string(), job_id));
   for (const std::string& name : problems.incomplete_job_names) {
@@ -100,6 +113,12 @@ void report_export_problems(const ExportProblems& problems, const std::string& b
                     "`tercet batch repair {2} --output DIR` computes the missing parts",
                     name, (directory / name).string(), batch_id));
   }
+  for (const std::string& message : problems.replacement_messages) print_error(message);
+  for (const std::string& message : problems.publication_errors) print_error(message);
+  return problems.incomplete_job_names.empty() && problems.replacement_messages.empty() &&
+                 problems.publication_errors.empty()
+             ? 0
+             : 1;
 }
 
 }  // namespace
@@ -151,9 +170,9 @@ void run_batch(CommandContext& context, Json request, RunOptions options) {
 }
 
 void follow_batch(CommandContext& context, Json batch, const ExportOptions& output) {
-  const ExportProblems problems = wait_for_batch(context.get_cluster(), batch, output);
+  const ExportProblems problems = complete_batch(context.get_cluster(), batch, output);
   const Json& jobs = batch["jobs"];
-  context.exit_status = std::max(get_exit_status(jobs), problems.incomplete_job_names.empty() ? 0 : 1);
+  context.exit_status = get_exit_status(jobs);
   for (const Json& job : jobs) {
     if (context.is_json && job["error"].is_string()) print_error(job["error"].get<std::string>());
     if (batch["is_replayed"] == false || !job.contains("is_output_missing")) continue;
@@ -164,7 +183,8 @@ void follow_batch(CommandContext& context, Json batch, const ExportOptions& outp
                     job["name"].get<std::string>(), batch["batch_id"].get<std::string>()));
   }
   for (const std::string& warning : list_batch_warnings(batch)) print_warning(warning);
-  report_export_problems(problems, batch["batch_id"], output.output_directory);
+  context.exit_status =
+      std::max(context.exit_status, report_export_problems(problems, batch["batch_id"], output.output_directory));
   context.print_result(batch, context.is_json ? "" : format_run(batch));
 }
 

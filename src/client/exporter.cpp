@@ -24,7 +24,7 @@ ExportTarget make_target(const Path& directory, const PartListing& job, const Ex
 }
 
 PublishRequest make_publish_request(const Json& manifest) {
-  PublishRequest request;
+  PublishRequest request{.export_id = manifest.at("export_id")};
   for (const Json& part : manifest.at("parts")) {
     request.export_bytes += part.at("size_bytes").get<uint64_t>();
     if (!part.contains("machine")) continue;
@@ -48,6 +48,19 @@ std::string get_job_target(const std::string& job_id, std::string_view action) {
   return std::format("/v1/jobs/{}/{}", encode_url_component(job_id), action);
 }
 
+void check_export_id(const PartListing& job, const std::string& expected_id) {
+  if (job.export_id != expected_id)
+    throw_error(ErrorCode::kNotFound, "job {} was deleted during its export, and its ID was used again", job.job_id);
+}
+
+void commit_export(ClusterClient& cluster, const std::string& job_id, const Json& manifest) {
+  PublishRequest request = make_publish_request(manifest);
+  request.is_pending = true;
+  const Json job = cluster.call_api("POST", get_job_target(job_id, "publish"), format_export_message(request));
+  if (const std::string state = job.at("state"); state != "running" && state != "succeeded")
+    throw_error(ErrorCode::kCancelled, "job {} has ended with state={}", job_id, state);
+}
+
 class BatchExport {
  public:
   BatchExport(ClusterClient& cluster, const ExportOptions& options)
@@ -62,6 +75,7 @@ class BatchExport {
       if (!std::ranges::contains(response.jobs, ExportState::kRunning, &PartListing::state)) dispatcher_.release_pool();
       is_repair_ = response.is_repair;
       for (const PartListing& job : response.jobs) {
+        check_export_id(job, export_ids_.try_emplace(job.job_id, job.export_id).first->second);
         if (job.state <= ExportState::kPublishing) {
           advance_job(job);
         } else if (ended_job_ids_.insert(job.job_id).second) {
@@ -80,7 +94,12 @@ class BatchExport {
   }
 
   JobExport& get_export(const PartListing& job) {
-    return exports_.try_emplace(job.job_id, dispatcher_, make_job_target(job), false).first->second;
+    const ExportKind kind =
+        is_repair_ || job.state == ExportState::kSucceeded ? ExportKind::kRepair : ExportKind::kStreamed;
+    return exports_
+        .try_emplace(job.job_id, dispatcher_, make_job_target(job), kind,
+                     std::bind_front(commit_export, std::ref(cluster_), job.job_id))
+        .first->second;
   }
 
   PartExchangeRequest collect_outcomes(const PartExchangeResponse& response) {
@@ -120,41 +139,74 @@ class BatchExport {
     } catch (const std::exception& exception) {
       // The holder of the lock may be another client of this batch, whose job must not fail.
       if (convert_exception(exception).get_code() == ErrorCode::kConflict) throw;
-      job_export.discard_parts(!is_repair_);
+      job_export.abandon_export();
       exports_.erase(job.job_id);
-      publish_requests_[job.job_id] = {.error = exception.what()};
+      publish_requests_[job.job_id] = {.error = exception.what(), .export_id = job.export_id};
     }
   }
 
   void end_job(const PartListing& job) {
-    if (job.state != ExportState::kSucceeded) {
-      get_export(job).discard_parts(!is_repair_);
-      const Json manifest = ExportDirectory(make_job_target(job)).read_manifest();
-      if (!is_repair_ && manifest.contains("job_id"))
-        problems_.stale_job_ids[job.name] = format_json(manifest["job_id"]);
-    } else if (publish_requests_.contains(job.job_id)) {
-      published_record_count_ += get_export(job).get_staged_record_count();
-    } else if (!is_export_complete(job)) {
-      problems_.incomplete_job_names.push_back(job.name);
+    const auto request = publish_requests_.find(job.job_id);
+    try {
+      if (job.state != ExportState::kSucceeded) {
+        roll_back_export(job);
+      } else if (request != publish_requests_.end() && request->second.error.empty()) {
+        published_record_count_ += get_export(job).get_staged_record_count();
+      } else {
+        exports_.erase(job.job_id);  // Waits for a publication that is under way.
+        roll_forward_export(job);
+      }
+    } catch (const std::exception& exception) {
+      // The other jobs' exports go on. An unsuccessful job has its own error.
+      if (job.state == ExportState::kSucceeded) {
+        problems_.publication_errors.push_back(
+            std::format("job \"{}\" succeeded, but its export is not published or cannot be verified: {}; "
+                        "`tercet batch repair {} --output DIR` completes it",
+                        job.name, exception.what(), job.provenance.at("batch_id").get<std::string>()));
+      }
     }
     exports_.erase(job.job_id);
   }
 
-  bool is_export_complete(const PartListing& job) {
+  void roll_back_export(const PartListing& job) {
+    if (is_repair_) return get_export(job).abandon_export();
+    get_export(job).discard_parts();
+    const Json manifest = ExportDirectory(make_job_target(job)).read_manifest();
+    if (manifest.contains("job_id")) problems_.stale_job_ids[job.name] = format_json(manifest["job_id"]);
+  }
+
+  // Publishes a committed export from the parts that the directories have, unless that is done or too late.
+  void roll_forward_export(const PartListing& job) {
     const ExportTarget target = make_job_target(job);
-    Json manifest = ExportDirectory(target).read_manifest();
-    if (manifest["export_id"] != job.export_id) return false;
-    std::map<uint32_t, PartFiles> parts;
-    for (DirectorySite& site : dispatcher_.list_sites(target, DirectoryAction::kListPublishedParts))
-      parts.merge(site.inventory.parts);
-    return parts.size() == job.part_count;
+    const ExportDirectory directory(target);
+    const std::vector<DirectorySite> sites = dispatcher_.list_sites(target);
+    const bool has_all_parts = locate_parts(sites).size() == job.part_count;
+    if (is_export_published(job, directory.read_manifest(), sites) &&
+        !(has_all_parts && has_obsolete_files(job, sites)))
+      return;
+    if (const std::optional<std::string> job_id = find_replacing_job(job, sites)) {
+      problems_.replacement_messages.push_back(
+          std::format("job \"{}\" succeeded earlier, but {} now holds the export of job {:?}", job.name,
+                      target.directory, *job_id));
+      return;
+    }
+    if (has_all_parts) {
+      JobExport& job_export = get_export(job);
+      job_export.update_job(job);
+      do {
+        if (!job_export.publish_manifest(job, kLeaderWait).is_null()) return;
+      } while (job_export.is_publishing());
+    }
+    problems_.incomplete_job_names.push_back(job.name);
+    if (!is_repair_ && sites[0].inventory.has_assembly) problems_.interrupted_job_names.push_back(job.name);
   }
 
   ClusterClient& cluster_;
   const ExportOptions& options_;
   ExportDispatcher dispatcher_;
   bool is_repair_ = false;  // A repair that fails leaves the original export as it is.
-  // All three by job ID.
+  // All four by job ID.
+  std::map<std::string, std::string> export_ids_;
   std::map<std::string, JobExport> exports_;
   std::map<std::string, PublishRequest> publish_requests_;
   std::set<std::string> ended_job_ids_;
@@ -171,7 +223,8 @@ Json export_job(ClusterClient& cluster, const std::string& job_id, const ExportO
   PartListing job = list_parts();
   const ExportTarget target = make_target(options.output_directory, job, options);
   ExportDispatcher dispatcher(cluster, options.is_distributed);
-  JobExport job_export(dispatcher, target, true);
+  // The job has already succeeded, so the leader has nothing to decide.
+  JobExport job_export(dispatcher, target, ExportKind::kStored, [](const Json&) {});
   try {
     for (Clock::time_point list_time = Clock::now();;) {
       job_export.update_job(job);
@@ -184,12 +237,12 @@ Json export_job(ClusterClient& cluster, const std::string& job_id, const ExportO
       if (options.report_progress) options.report_progress(job_export.get_staged_record_count());
       if (Clock::now() - list_time > kReplicaRefreshInterval) {
         job = list_parts();
+        check_export_id(job, target.export_id);
         list_time = Clock::now();
       }
     }
   } catch (const std::exception&) {
-    // The client's manifest is published last, so the machines' manifests are valid only if it exists.
-    job_export.discard_parts(ExportDirectory(target).read_manifest()["export_id"] != target.export_id);
+    job_export.abandon_export();
     throw;
   }
 }

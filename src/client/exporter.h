@@ -21,6 +21,12 @@ Json export_job(ClusterClient& cluster, const std::string& job_id, const ExportO
 struct ExportProblems {
   // The jobs that had succeeded before, and whose export is absent from `output_directory` or incomplete.
   std::vector<std::string> incomplete_job_names;
+  // Those of them whose publication was interrupted, and needs a repair since a machine has lost parts.
+  std::vector<std::string> interrupted_job_names;
+  // One for each job that had succeeded before, and whose export another has replaced.
+  std::vector<std::string> replacement_messages;
+  // One for each job that succeeded, but whose export could not be verified or published.
+  std::vector<std::string> publication_errors;
   // For each unsuccessful job whose directory still holds an earlier export, that export's job ID.
   std::map<std::string, std::string> stale_job_ids;
 };

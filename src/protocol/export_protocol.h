@@ -77,6 +77,7 @@ struct PublishRequest {
   uint64_t export_bytes = 0;
   PartPlacement placement;
   bool is_pending = false;  // The export is assembled but not published. The leader commits it, and the job runs on.
+  std::string export_id;    // If not empty, it must be the job's, since a job ID can be used again.
 };
 
 Json format_part_layout(const PartLayout& layout);

@@ -48,7 +48,8 @@ def write_records(path, schema, records):
 
 def read_export(directory, schema, has_sign=True):
     manifest = json.loads((directory / "_manifest.json").read_text())
-    names = [f"part-{index:06}.parquet" for index in range(manifest["part_count"])]
+    suffix = re.fullmatch(r"part-000000((-[0-9a-f]{16})?\.parquet)", manifest["parts"][0]["file"])[1]
+    names = [f"part-{index:06}{suffix}" for index in range(manifest["part_count"])]
     assert sorted(path.name for path in directory.iterdir()) == ["_manifest.json", *names]
     records = []
     for name in names:

@@ -30,7 +30,7 @@ def check_manifest(directory):
     manifest = read_manifest(directory)
     actual_parts = [
         {"file": path.name, "record_count": pq.read_metadata(path).num_rows, "size_bytes": path.stat().st_size}
-        for path in sorted(directory.glob("part-??????.*"))
+        for path in sorted(directory.glob("part-[0-9]*"))
     ]
     assert manifest["parts"] == actual_parts
     assert manifest["part_count"] == len(actual_parts)

@@ -2,11 +2,10 @@
 
 #include <fcntl.h>
 #include <linux/fs.h>
-#include <sys/file.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <ranges>
 #include <regex>
 #include <thread>
 
@@ -15,19 +14,18 @@
 #include "base/failpoint.h"
 #include "base/hash.h"
 #include "base/message.h"
+#include "client/export/attributes.h"
+#include "formats/export_layout.h"
 
 namespace tercet {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kManifestName = "_manifest.json";
 // Readers of a Parquet directory skip names that start with an underscore.
 constexpr std::string_view kStagingPrefix = "_staging-";
-constexpr std::string_view kLockName = "_export.lock";
 constexpr std::string_view kPartitionListName = "files";
-// While files are replaced one by one, this invalid file fails a reader of *.parquet that ignores the manifest.
-constexpr std::string_view kIncompleteMarkerName = "part-incomplete.parquet";
+constexpr std::string_view kAssemblyName = "assembly";
 // A reader that has just opened the replaced directory needs it to stay complete until its listing ends.
 constexpr Duration kListingGracePeriod = 100ms;
 
@@ -68,9 +66,12 @@ void remove_staging_tree(const Path& staging) {
   for (int attempt = 0; attempt < 3 && (attempt == 0 || error); ++attempt) fs::remove_all(staging, error);
 }
 
-bool is_part_name(const std::string& name) {
-  static const std::regex pattern(R"(part-\d{6}\.(parquet|csv|raw))");
-  return std::regex_match(name, pattern);
+std::string format_export_key(std::string_view export_id, std::string_view format_name) {
+  return std::format("{:016x}", hash_bytes(view_bytes(std::format("{}.{}", export_id, format_name))));
+}
+
+Path get_staging_path(const Path& directory, std::string_view export_id, std::string_view format_name) {
+  return directory / (std::string(kStagingPrefix) + format_export_key(export_id, format_name));
 }
 
 bool is_staging_name(const std::string& name) {
@@ -79,25 +80,39 @@ bool is_staging_name(const std::string& name) {
 }
 
 Json read_manifest_in(const Path& directory) {
-  if (!fs::is_regular_file(directory / kManifestName)) return nullptr;
-  const Json manifest = Json::parse(read_file(directory / kManifestName), nullptr, false);
+  if (!fs::is_regular_file(directory / kExportManifestName)) return nullptr;
+  const Json manifest = Json::parse(read_file(directory / kExportManifestName), nullptr, false);
   return manifest.is_object() ? manifest : Json();
+}
+
+// Returns an empty string unless `manifest` has the string `name`.
+std::string get_manifest_string(const Json& manifest, const std::string& name) {
+  return manifest.contains(name) && manifest[name].is_string() ? manifest[name].get<std::string>() : "";
 }
 
 // Returns the "NAME=" of a partition's name, or else an empty string.
 std::string get_level_name(const std::string& name) { return name.substr(0, name.find('=') + 1); }
 
-// Returns the name of the first partition level of the export in `directory`.
-std::string read_level_name(const Path& directory) {
-  const Json manifest = read_manifest_in(directory);
-  const Json::json_pointer file("/parts/0/file");
-  return manifest.contains(file) && manifest[file].is_string() ? get_level_name(manifest[file]) : "";
+// Returns the path of the first part, or an empty string.
+std::string get_first_file(const Json& manifest) {
+  const Json::json_pointer part("/parts/0");
+  return manifest.contains(part) ? get_manifest_string(manifest[part], "file") : "";
+}
+
+// Returns the names of the first partition levels of the exports that have files in `directory`. The marker of an
+// unfinished replacement lists them, one per line.
+std::set<std::string> read_level_names(const Path& directory) {
+  std::set<std::string> names = {get_level_name(get_first_file(read_manifest_in(directory)))};
+  if (!fs::is_regular_file(directory / kIncompleteMarkerName)) return names;
+  const std::string marker_text = read_file(directory / kIncompleteMarkerName);
+  for (const auto line : std::views::split(marker_text, '\n')) names.insert(get_level_name({line.begin(), line.end()}));
+  return names;
 }
 
 // A directory with a manifest is another export.
 bool is_partition(const Path& path) {
   return path.filename().native().contains('=') && fs::is_directory(fs::symlink_status(path)) &&
-         !fs::exists(path / kManifestName);
+         !fs::exists(path / kExportManifestName);
 }
 
 bool is_partition_of_only_parts(const Path& path) {
@@ -120,13 +135,51 @@ void move_part_file(const Path& source, const Path& destination) {
   fs::rename(source, destination);
 }
 
-// Makes the relative paths `names` durable.
-void sync_part_names(const Path& directory, const std::set<std::string>& names) {
+// Returns the parts of `manifest` whose files are complete, each in the first of `directories` that has it.
+std::map<uint32_t, PartFiles> list_manifest_parts(const Json& manifest, const std::vector<Path>& directories) {
+  std::map<uint32_t, PartFiles> parts;
+  for (uint32_t index = 0; index < manifest.value("range_count", 0U); ++index) parts.try_emplace(index);
+  std::set<uint32_t> incomplete_indexes;
+  for (const Json& part : manifest.at("parts")) {
+    const uint32_t index = get_part_index(part);
+    Path path = part["file"].get<std::string>();
+    std::error_code error;
+    uint64_t size = 0;
+    for (const Path& directory : directories) {
+      size = fs::file_size(directory / path, error);
+      if (!error) break;
+    }
+    if (error || part.at("size_bytes") != size) incomplete_indexes.insert(index);
+    parts[index].push_back({part.at("record_count"), size, path.remove_filename()});
+  }
+  for (const uint32_t index : incomplete_indexes) parts.erase(index);
+  return parts;
+}
+
+// Returns the directories, of every level, of the relative paths `names`.
+std::set<Path> list_partitions(const std::set<std::string>& names) {
   std::set<Path> partitions;
   for (Path path : names) {
     while (path.has_parent_path()) partitions.insert(path = path.parent_path());
   }
-  for (const Path& partition : partitions) {
+  return partitions;
+}
+
+// Throws if the file system makes one directory of two partitions, such as "Acme" and "ACME".
+void create_partitions(const Path& directory, std::set<Path> partitions) {
+  for (const Path& partition : partitions) fs::create_directory(directory / partition);
+  for (const auto& entry : fs::recursive_directory_iterator(directory)) {
+    if (!entry.is_symlink() && entry.is_directory()) partitions.erase(entry.path().lexically_relative(directory));
+  }
+  if (partitions.empty()) return;
+  throw_error(ErrorCode::kIo,
+              "the output file system does not distinguish the partition {:?} from another; it may ignore case",
+              partitions.begin()->string());
+}
+
+// Makes the relative paths `names` durable.
+void sync_part_names(const Path& directory, const std::set<std::string>& names) {
+  for (const Path& partition : list_partitions(names)) {
     if (fs::exists(directory / partition)) sync_directory(directory / partition);
   }
   sync_directory(directory);
@@ -135,10 +188,11 @@ void sync_part_names(const Path& directory, const std::set<std::string>& names) 
 // Returns the entries that outlast an export. They include the lock.
 std::vector<std::string> list_kept_names(const Path& directory) {
   std::vector<std::string> names = list_names(directory);
-  const std::string level_name = read_level_name(directory);
+  const std::set<std::string> level_names = read_level_names(directory);
   std::erase_if(names, [&](const std::string& name) {
-    return name == kManifestName || name == kIncompleteMarkerName || is_part_name(name) || is_staging_name(name) ||
-           (get_level_name(name) == level_name && is_partition_of_only_parts(directory / name));
+    return name == kExportManifestName || name == kIncompleteMarkerName || is_part_name(name) ||
+           is_staging_name(name) ||
+           (level_names.contains(get_level_name(name)) && is_partition_of_only_parts(directory / name));
   });
   return names;
 }
@@ -150,13 +204,16 @@ void remove_parts_except(const Path& directory, const std::set<std::string>& kep
     const Path path = directory / (partition + name);
     if (is_part_name(name) && !kept_names.contains(partition + name)) fs::remove(path);
     if (!is_partition(path) || (partition.empty() && !level_names.contains(get_level_name(name)))) continue;
-    remove_parts_except(directory, kept_names, level_names, partition + name + '/');
-    if (fs::is_empty(path)) fs::remove(path);
+    const std::string prefix = partition + name + '/';
+    remove_parts_except(directory, kept_names, level_names, prefix);
+    // A partition that is used again keeps its permissions.
+    const auto kept_name = kept_names.lower_bound(prefix);
+    if ((kept_name == kept_names.end() || !kept_name->starts_with(prefix)) && fs::is_empty(path)) fs::remove(path);
   }
 }
 
 void remove_manifest(const Path& directory) {
-  if (fs::remove(directory / kManifestName)) sync_directory(directory);
+  if (fs::remove(directory / kExportManifestName)) sync_directory(directory);
 }
 
 // Returns where the directory's other version is during an exchange. The second level hides it from */*.parquet.
@@ -166,10 +223,24 @@ Path get_exchange_path(const Path& directory) {
   return canonical.parent_path() / std::format(".exchange-{:016x}", name_hash) / "directory";
 }
 
-// Deletes the version that an exchange has replaced, but first returns the files that were added to it meanwhile.
-void remove_replaced_version(const Path& directory) {
+// If an exchange was interrupted after it moved an assembly to the exchange path, returns the assembly's former path.
+// A completed exchange moves every staging directory out of `directory`.
+std::optional<Path> find_moved_assembly(const Path& directory) {
+  const Path other_version = get_exchange_path(directory);
+  if (std::error_code error; !fs::exists(other_version, error)) return std::nullopt;
+  const Json manifest = read_manifest_in(other_version);
+  const Path staging =
+      get_staging_path(directory, get_manifest_string(manifest, "export_id"), get_manifest_string(manifest, "format"));
+  if (!fs::exists(staging) || fs::exists(staging / kAssemblyName)) return std::nullopt;
+  return staging / kAssemblyName;
+}
+
+// Moves an assembly back. Deletes a replaced version, but first returns the files that were added to it meanwhile.
+void clear_exchange_path(const Path& directory) {
   const Path replaced = get_exchange_path(directory);
-  if (std::error_code error; fs::exists(replaced, error)) {
+  if (const std::optional<Path> assembly = find_moved_assembly(directory)) {
+    fs::rename(replaced, *assembly);
+  } else if (std::error_code error; fs::exists(replaced, error)) {
     for (const std::string& name : list_kept_names(replaced)) {
       if (is_partition_of_only_parts(replaced / name)) continue;  // An interrupted removal has left it.
       // An absent file has the earliest time.
@@ -180,41 +251,19 @@ void remove_replaced_version(const Path& directory) {
   remove_staging_tree(replaced.parent_path());
 }
 
-// Gives `copy` the owner and mode of `directory`, and a hard link to each of its kept entries. A subdirectory has none.
-bool try_copy_kept_entries(const Path& directory, const Path& copy) {
-  struct stat status{};
-  return stat(directory.c_str(), &status) == 0 && chown(copy.c_str(), status.st_uid, status.st_gid) == 0 &&
-         chmod(copy.c_str(), status.st_mode) == 0 &&
-         std::ranges::all_of(list_kept_names(directory), [&](const std::string& name) {
-           fs::remove(copy / name);
-           return link((directory / name).c_str(), (copy / name).c_str()) == 0;
-         });
-}
-
-bool is_linked(const File& file) {
-  struct stat file_status{};
-  struct stat path_status{};
-  return fstat(file.get_descriptor(), &file_status) == 0 && stat(file.get_path().c_str(), &path_status) == 0 &&
-         file_status.st_ino == path_status.st_ino;
+// Gives `copy` a hard link to each kept entry of `directory`. A subdirectory can have none.
+bool try_link_kept_entries(const Path& directory, const Path& copy) {
+  for (const std::string& name : list_kept_names(copy)) fs::remove_all(copy / name);  // Of an interrupted exchange.
+  return std::ranges::all_of(list_kept_names(directory), [&](const std::string& name) {
+    return link((directory / name).c_str(), (copy / name).c_str()) == 0;
+  });
 }
 
 }  // namespace
 
-ExportLock::ExportLock(const Path& directory) {
-  create_directories_durably(directory);
-  // The previous holder removes the file before it releases the lock.
-  while (!is_linked(file_)) {
-    file_ = File(directory / kLockName, O_RDWR | O_CREAT | O_NOFOLLOW, 0666);
-    // Other errors mean that the file system has no locks.
-    if (flock(file_.get_descriptor(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
-      throw_error(ErrorCode::kConflict, "another export is writing to {}", directory.string());
-  }
-}
-
-ExportLock::~ExportLock() { unlink(file_.get_path().c_str()); }
-
-std::string format_part_name(uint32_t index, OutputFormat format) {
-  return std::format("part-{:06}.{}", index, get_format_name(format));
+std::string format_part_name(uint32_t index, const ExportTarget& target) {
+  const auto format_name = get_format_name(target.format);
+  return std::format("part-{:06}-{}.{}", index, format_export_key(target.export_id, format_name), format_name);
 }
 
 uint32_t get_part_index(const Json& manifest_part) {
@@ -243,9 +292,8 @@ void write_partition_list(const Path& part_directory, const PartFiles& files) {
 ExportDirectory::ExportDirectory(ExportTarget target) : target_(std::move(target)), directory_(target_.directory) {
   check_input(directory_.is_absolute(), "output directory \"{}\" is not absolute", target_.directory);
   check_input(target_.format <= OutputFormat::kRaw, "unknown output format {}", std::to_underlying(target_.format));
-  const std::string key = std::format("{}.{}", target_.export_id, get_format_name(target_.format));
-  staging_ = directory_ / std::format("{}{:016x}", kStagingPrefix, hash_bytes(view_bytes(key)));
-  assembly_ = staging_ / "assembly";
+  staging_ = get_staging_path(directory_, target_.export_id, get_format_name(target_.format));
+  assembly_ = staging_ / kAssemblyName;
 }
 
 std::string ExportDirectory::prepare_staging() const {
@@ -266,39 +314,43 @@ std::string ExportDirectory::prepare_staging() const {
 
 Json ExportDirectory::read_manifest() const { return read_manifest_in(directory_); }
 
-bool ExportDirectory::has_own_manifest(const Path& directory) const {
-  Json manifest = read_manifest_in(directory);
-  return manifest["format_version"] == kExportManifestVersion && manifest["export_id"] == target_.export_id &&
-         manifest["format"] == get_format_name(target_.format);
+bool ExportDirectory::is_own_manifest(const Json& manifest) const {
+  return get_manifest_string(manifest, "export_id") == target_.export_id &&
+         get_manifest_string(manifest, "format") == get_format_name(target_.format) &&
+         manifest.value("format_version", Json()) == kExportManifestVersion;
 }
 
-bool ExportDirectory::has_own_files() const { return fs::exists(staging_) || has_own_manifest(directory_); }
-
-std::map<uint32_t, PartFiles> ExportDirectory::list_manifest_parts(const Path& directory) const {
-  std::map<uint32_t, PartFiles> parts;
-  if (!has_own_manifest(directory)) return parts;
-  const Json manifest = read_manifest_in(directory);
-  for (uint32_t index = 0; index < manifest.value("range_count", 0U); ++index) parts.try_emplace(index);
-  std::set<uint32_t> incomplete_indexes;
-  for (const Json& part : manifest.at("parts")) {
-    const uint32_t index = get_part_index(part);
-    Path path = part["file"].get<std::string>();
-    std::error_code error;
-    const uint64_t size = fs::file_size(directory / path, error);
-    if (error || part.at("size_bytes") != size) incomplete_indexes.insert(index);
-    parts[index].push_back({part.at("record_count"), size, path.remove_filename()});
-  }
-  for (const uint32_t index : incomplete_indexes) parts.erase(index);
-  return parts;
+bool ExportDirectory::has_own_part_names(const Json& manifest) const {
+  const std::string file = get_first_file(manifest);
+  return is_own_manifest(manifest) &&
+         (file.empty() || file.ends_with(format_part_name(get_part_index(manifest["parts"][0]), target_)));
 }
-
-std::map<uint32_t, PartFiles> ExportDirectory::list_published_parts() const { return list_manifest_parts(directory_); }
 
 DirectoryInventory ExportDirectory::read_inventory() const {
-  DirectoryInventory inventory{.directory_id = prepare_staging()};
-  for (const auto& [index, part] : list_staged_parts(staging_)) inventory.parts[index] = part.files;
-  inventory.parts.merge(list_manifest_parts(assembly_));
-  inventory.parts.merge(list_published_parts());
+  DirectoryInventory inventory;
+  if (!fs::exists(directory_)) return inventory;
+  std::error_code error;
+  inventory.has_temporary_files = fs::exists(get_exchange_path(directory_), error);
+  if (fs::exists(staging_)) {
+    inventory.has_temporary_files = true;
+    for (const auto& [index, part] : list_staged_parts(staging_)) inventory.parts[index] = part.files;
+    const Path assembly = find_moved_assembly(directory_) == assembly_ ? get_exchange_path(directory_) : assembly_;
+    const Json manifest = read_manifest_in(assembly);
+    inventory.has_assembly = has_own_part_names(manifest);
+    // An interrupted replacement in place has moved some of the files.
+    if (inventory.has_assembly) inventory.parts.merge(list_manifest_parts(manifest, {assembly, directory_}));
+  }
+  const Json manifest = read_manifest();
+  if (manifest.is_null()) return inventory;
+  const Json submit_time = manifest.value("submit_unix_ms", Json());
+  inventory.published = {.export_id = get_manifest_string(manifest, "export_id"),
+                         .job_id = get_manifest_string(manifest, "job_id"),
+                         .submit_unix_ms = submit_time.is_number() ? submit_time.get<int64_t>() : 0,
+                         .manifest_hash = hash_bytes(view_bytes(format_json(manifest)))};
+  if (!is_own_manifest(manifest)) return inventory;
+  std::map<uint32_t, PartFiles> published_parts = list_manifest_parts(manifest, {directory_});
+  inventory.published_indexes.assign_range(std::views::keys(published_parts));
+  if (has_own_part_names(manifest)) inventory.parts.merge(published_parts);
   return inventory;
 }
 
@@ -319,92 +371,117 @@ void ExportDirectory::stage_part(uint64_t task_id, uint32_t index, uint64_t reco
 
 void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint32_t>& indexes) const {
   const std::set<std::string> names = list_part_names(manifest, indexes);
+  clear_exchange_path(directory_);
   fs::create_directory(assembly_);
-  remove_parts_except(assembly_, names, {read_level_name(assembly_)});
+  remove_parts_except(assembly_, names, read_level_names(assembly_));
   evaluate_failpoint("export.after_clear");
-  write_file_durably(assembly_ / kManifestName, view_bytes(format_json(manifest, 1) + '\n'), 0666);
+  write_file_durably(assembly_ / kExportManifestName, view_bytes(format_json(manifest, 1) + '\n'), 0666);
+  create_partitions(assembly_, list_partitions(names));
   for (const auto& [index, part] : list_staged_parts(staging_)) {
     if (!indexes.contains(index)) continue;
     for (size_t file_index = 0; const PartFile& file : part.files) {
       // An interrupted call may have moved some of the files.
       if (const Path path = part.get_file_path(file_index++); fs::exists(path))
-        move_part_file(path, assembly_ / (file.partition + format_part_name(index, target_.format)));
+        move_part_file(path, assembly_ / (file.partition + format_part_name(index, target_)));
     }
     evaluate_failpoint("export.after_install");
   }
-  const bool is_published = has_own_manifest(directory_);
   for (const std::string& name : names) {
-    if (!fs::exists(assembly_ / name) && !(is_published && fs::exists(directory_ / name)))
+    if (!fs::exists(assembly_ / name) && !fs::exists(directory_ / name))
       throw_error(ErrorCode::kIo, "{} is missing", (assembly_ / name).string());
   }
   sync_part_names(assembly_, names);
-}
+  sync_directory(staging_);
 
-bool ExportDirectory::try_exchange_directory() const {
   // The caller's shell would be left in the deleted version of its working directory.
   std::error_code error;
-  if (target_.is_export_root || fs::equivalent(directory_, ".", error)) return false;
-  const Path canonical = fs::canonical(directory_);
-  const Path other_version = get_exchange_path(canonical);
-  if (!try_copy_kept_entries(canonical, assembly_) || !fs::create_directory(other_version.parent_path(), error))
-    return false;
-  fs::rename(assembly_, other_version, error);
-  if (!error &&
-      syscall(SYS_renameat2, AT_FDCWD, other_version.c_str(), AT_FDCWD, canonical.c_str(), RENAME_EXCHANGE) == 0) {
-    sync_directory(canonical.parent_path());
-    if (fs::exists(other_version / kManifestName)) std::this_thread::sleep_for(kListingGracePeriod);
-    return true;
-  }
-  if (!error) fs::rename(other_version, assembly_);
-  return false;
+  if (target_.is_export_root || fs::equivalent(directory_, ".", error)) return;
+  // The committed assembly passes through this directory, whose name must therefore be durable.
+  const Path exchange_directory = get_exchange_path(directory_).parent_path();
+  if (fs::create_directory(exchange_directory, error)) sync_directory(exchange_directory.parent_path());
 }
 
-void ExportDirectory::replace_files_in_place(const std::set<uint32_t>& indexes) const {
-  const std::set level_names = {read_level_name(directory_), read_level_name(assembly_)};
-  // The manifest of this same export stays true while its missing parts are added.
-  if (!has_own_manifest(directory_)) {
-    remove_manifest(directory_);
-    File::create_file(directory_ / kIncompleteMarkerName, 0666);
+bool ExportDirectory::try_exchange_directory(const std::set<std::string>& names) const {
+  const Path canonical = fs::canonical(directory_);
+  const Path other_version = get_exchange_path(canonical);
+  const auto is_assembled = [&](const std::string& name) { return fs::exists(assembly_ / name); };
+  const auto try_copy_partition_attributes = [&](const Path& partition) {
+    return !fs::exists(canonical / partition) || try_copy_attributes(canonical / partition, assembly_ / partition);
+  };
+  std::error_code error;
+  if (!fs::exists(other_version.parent_path(), error) || !std::ranges::all_of(names, is_assembled) ||
+      !try_link_kept_entries(canonical, assembly_) || !try_copy_attributes(canonical, assembly_) ||
+      !std::ranges::all_of(list_partitions(names), try_copy_partition_attributes))
+    return false;
+  sync_directory(assembly_);
+  fs::rename(assembly_, other_version, error);
+  if (error) return false;
+  evaluate_failpoint("export.before_exchange");
+  if (syscall(SYS_renameat2, AT_FDCWD, other_version.c_str(), AT_FDCWD, canonical.c_str(), RENAME_EXCHANGE) != 0) {
+    fs::rename(other_version, assembly_);
+    return false;
   }
-  const std::set<std::string> names = list_part_names(read_manifest_in(assembly_), indexes);
+  evaluate_failpoint("export.after_exchange");
+  sync_directory(canonical.parent_path());
+  if (fs::exists(other_version / kExportManifestName)) std::this_thread::sleep_for(kListingGracePeriod);
+  return true;
+}
+
+void ExportDirectory::replace_files_in_place(const std::set<std::string>& names) const {
+  std::set<std::string> level_names = read_level_names(directory_);
+  level_names.merge(read_level_names(assembly_));
+  // The manifest of this same export stays true while its missing parts are added.
+  if (!has_own_part_names(read_manifest())) {
+    std::string marker_text = "The export in this directory is incomplete.\n";
+    for (const std::string& name : level_names) marker_text += name + '\n';
+    write_file_durably(staging_ / kIncompleteMarkerName, view_bytes(marker_text), 0666);
+    fs::rename(staging_ / kIncompleteMarkerName, directory_ / kIncompleteMarkerName);
+    sync_directory(directory_);
+    remove_manifest(directory_);
+  }
+  evaluate_failpoint("export.before_remove_parts");
   remove_parts_except(directory_, names, level_names);
   for (const std::string& name : names) {
     if (fs::exists(assembly_ / name)) move_part_file(assembly_ / name, directory_ / name);
+    evaluate_failpoint("export.after_replace_part");
   }
   fs::remove(directory_ / kIncompleteMarkerName);
   sync_part_names(directory_, names);
-  fs::rename(assembly_ / kManifestName, directory_ / kManifestName);
+  fs::rename(assembly_ / kExportManifestName, directory_ / kExportManifestName);
   sync_directory(directory_);
 }
 
 void ExportDirectory::publish_export(const std::set<uint32_t>& indexes) const {
   evaluate_failpoint("export.before_manifest");
-  remove_other_staging();
-  const bool is_published = has_own_manifest(directory_);
-  if (has_own_manifest(assembly_)) {
-    fs::last_write_time(assembly_ / kManifestName, fs::file_time_type::clock::now());  // The time of publication.
-    if (is_published || !try_exchange_directory()) replace_files_in_place(indexes);
-  } else if (!is_published) {
-    throw_error(ErrorCode::kIo, "{} is missing", (assembly_ / kManifestName).string());
+  if (const Json manifest = read_manifest_in(assembly_); is_own_manifest(manifest)) {
+    remove_other_staging(true);
+    const std::set<std::string> names = list_part_names(manifest, indexes);
+    fs::last_write_time(assembly_ / kExportManifestName, fs::file_time_type::clock::now());  // The time of publication.
+    if (has_own_part_names(read_manifest()) || !try_exchange_directory(names)) replace_files_in_place(names);
+  } else if (!is_own_manifest(read_manifest())) {
+    throw_error(ErrorCode::kIo, "{} is missing", (assembly_ / kExportManifestName).string());
   }
   evaluate_failpoint("export.after_manifest");
   remove_staging();
-  remove_replaced_version(directory_);
 }
 
-void ExportDirectory::withdraw_export() const {
-  if (!has_own_manifest(directory_)) return;
-  const std::string level_name = read_level_name(directory_);
-  remove_manifest(directory_);
-  remove_parts_except(directory_, {}, {level_name});
+void ExportDirectory::remove_staging() const {
+  if (!fs::exists(directory_)) return;
+  clear_exchange_path(directory_);
+  remove_staging_tree(staging_);
 }
 
-void ExportDirectory::remove_staging() const { remove_staging_tree(staging_); }
+void ExportDirectory::remove_abandoned_files() const {
+  clear_exchange_path(directory_);
+  remove_other_staging(false);
+}
 
-void ExportDirectory::remove_other_staging() const {
-  remove_replaced_version(directory_);
+void ExportDirectory::remove_other_staging(bool removes_assemblies) const {
   for (const std::string& name : list_names(directory_)) {
-    if (is_staging_name(name) && directory_ / name != staging_) remove_staging_tree(directory_ / name);
+    const Path staging = directory_ / name;
+    if (!is_staging_name(name) || staging == staging_) continue;
+    if (std::error_code error; removes_assemblies || !fs::exists(staging / kAssemblyName / kExportManifestName, error))
+      remove_staging_tree(staging);
   }
 }
 

@@ -1,5 +1,4 @@
-// An export's directory. Parts collect in a staging subdirectory, so an earlier export stays intact until the new one
-// is complete. The two directories are then exchanged in one step. Publishing is idempotent, and at every step
+// An export's directory, and its steps of the protocol in docs/export.md. Each step is idempotent, and at all times
 // `_manifest.json` is absent or describes the parts beside it. Files that no export wrote are kept.
 #pragma once
 
@@ -19,6 +18,7 @@ struct ExportTarget {
   std::string export_id;
   OutputFormat format = OutputFormat::kParquet;
   bool is_export_root = false;  // If so, nothing may be written beside the directory.
+  std::string owner_id;         // Of the client's ExportLock.
 };
 
 struct PartFile {
@@ -35,28 +35,28 @@ uint64_t sum_part_files(const PartFiles& files, uint64_t PartFile::* member);
 Path get_partition_file_path(const Path& part_directory, size_t file_index);
 void write_partition_list(const Path& part_directory, const PartFiles& files);
 
+// The export whose manifest a directory has. Without a manifest, `export_id` is empty.
+struct PublishedExport {
+  std::string export_id;
+  std::string job_id;
+  int64_t submit_unix_ms = 0;
+  uint64_t manifest_hash = 0;
+};
+
 struct DirectoryInventory {
   // Equal for two processes exactly when they see the same directory, such as through a shared mount.
   std::string directory_id;
-  std::map<uint32_t, PartFiles> parts;  // The export's complete parts, by index.
+  std::map<uint32_t, PartFiles> parts;      // The export's complete parts, by index: staged, assembled or published.
+  std::vector<uint32_t> published_indexes;  // Sorted.
+  bool has_assembly = false;
+  bool has_temporary_files = false;  // The export has a staging directory, or an exchange is unfinished.
+  PublishedExport published;
 };
 
-std::string format_part_name(uint32_t index, OutputFormat format);
+// The names of two exports differ, so a reader that overlaps a replacement fails instead of mixing them.
+std::string format_part_name(uint32_t index, const ExportTarget& target);
 // Returns the index of the part that an element of a manifest's `parts` belongs to.
 uint32_t get_part_index(const Json& manifest_part);
-
-// Excludes other exports from a directory. It locks a regular file, since NFS locks a directory only on one client.
-class ExportLock {
- public:
-  // Creates `directory`. Throws kConflict if another export holds the lock.
-  explicit ExportLock(const Path& directory);
-  ExportLock(const ExportLock&) = delete;
-  ExportLock& operator=(const ExportLock&) = delete;
-  ~ExportLock();
-
- private:
-  File file_;
-};
 
 class ExportDirectory {
  public:
@@ -64,14 +64,10 @@ class ExportDirectory {
 
   // Creates the staging directory if it is absent, and returns its directory_id.
   std::string prepare_staging() const;
-  // Lists the staged, assembled and published parts.
+  // These two change nothing. The inventory has no directory_id.
   DirectoryInventory read_inventory() const;
-  // These three change nothing.
-  std::map<uint32_t, PartFiles> list_published_parts() const;
   // Returns the published manifest, of whichever export, or null.
   Json read_manifest() const;
-  // Returns whether this export has staged or published anything.
-  bool has_own_files() const;
 
   Path get_temporary_path(uint64_t task_id) const;
   // Makes the complete, fsynced get_temporary_path(task_id) a staged part.
@@ -79,21 +75,21 @@ class ExportDirectory {
 
   // Builds the directory's next version, of `manifest` and the parts `indexes`, within the staging directory.
   void assemble_export(const Json& manifest, const std::set<uint32_t>& indexes) const;
-  // Call it after assemble_export has succeeded on every directory of the export.
+  // Replaces the directory's export by the assembly. Call it only once the export is committed.
   void publish_export(const std::set<uint32_t>& indexes) const;
-  // Removes the manifest and the parts if this export has published them.
-  void withdraw_export() const;
 
   void remove_staging() const;
-  // Removes what interrupted exports of other jobs or formats left.
-  void remove_other_staging() const;
+  // Removes what interrupted exports of other jobs or formats left, except their assemblies, which may be committed.
+  void remove_abandoned_files() const;
 
  private:
-  bool has_own_manifest(const Path& directory) const;
-  std::map<uint32_t, PartFiles> list_manifest_parts(const Path& directory) const;
-  // Returns false, having changed nothing, if the directory or its file system does not allow the exchange.
-  bool try_exchange_directory() const;
-  void replace_files_in_place(const std::set<uint32_t>& indexes) const;
+  void remove_other_staging(bool removes_assemblies) const;
+  bool is_own_manifest(const Json& manifest) const;
+  // Like is_own_manifest, but false for the part names of version 0.2.0.
+  bool has_own_part_names(const Json& manifest) const;
+  // Returns false, having published nothing, if the directory or its file system does not allow the exchange.
+  bool try_exchange_directory(const std::set<std::string>& names) const;
+  void replace_files_in_place(const std::set<std::string>& names) const;
 
   ExportTarget target_;
   Path directory_;

@@ -1,9 +1,11 @@
 #include "client/export/dispatcher.h"
 
 #include <future>
-#include "base/page_pool.h"
+#include <ranges>
 
+#include "base/page_pool.h"
 #include "base/parallel.h"
+#include "client/export/lock.h"
 
 namespace tercet {
 namespace {
@@ -16,6 +18,10 @@ constexpr Duration kPingInterval = 1s;
 // After a failure, an exporter is used during this time only if every exporter has failed.
 constexpr Duration kExporterAvoidanceTime = 10s;
 constexpr size_t kMaxCallThreadCount = 64;
+constexpr Duration kLeaseRenewalInterval = 2s;
+constexpr Duration kLeaseRetryInterval = 200ms;
+// Within this time, the lease of a client that has died expires.
+constexpr Duration kLeaseWaitTimeout = kExportLeaseTimeout + 1s;
 
 void run_for_each_index(size_t count, const std::function<void(size_t)>& function) {
   std::atomic<size_t> next_index = 0;
@@ -39,12 +45,26 @@ DirectoryInventory call_directory_action(RpcClient& client, const std::string& a
   return response.get();
 }
 
+DirectoryInventory wait_for_lease(RpcClient& client, const std::string& address,
+                                  const ExportDirectoryRequest& request) {
+  for (const Clock::time_point deadline = Clock::now() + kLeaseWaitTimeout;;) {
+    const bool is_last_attempt = Clock::now() >= deadline;
+    try {
+      return call_directory_action(client, address, request);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kConflict || is_last_attempt) throw;
+    }
+    std::this_thread::sleep_for(kLeaseRetryInterval);
+  }
+}
+
 }  // namespace
 
 struct ExportDispatcher::Exporter {
   std::string address;
   size_t running_task_count = 0;
   std::set<std::string> export_ids;                           // The exports that have parts staged there.
+  std::map<std::string, std::string> directory_ids;           // The latest that it reported, by export ID.
   Clock::time_point timeout_time = Clock::time_point::min();  // Of the last inventory request, if that failed.
   std::vector<PartTask> tasks;                                // Without an outcome.
   std::condition_variable_any condition;
@@ -57,6 +77,7 @@ ExportDispatcher::ExportDispatcher(ClusterClient& cluster, bool is_distributed)
   for (const Json& exporter : list_exporters(cluster)) {
     exporters_[exporter.at("machine")] = std::make_unique<Exporter>(exporter.at("address"));
   }
+  lease_thread_ = std::jthread([this](const std::stop_token& token) { renew_leases(token); });
 }
 
 ExportDispatcher::~ExportDispatcher() {
@@ -160,6 +181,7 @@ std::vector<PartOutcome> ExportDispatcher::wait_for_outcomes(Duration timeout) {
     if (task.exporter != nullptr) {
       --task.exporter->running_task_count;
       if (outcome.status == PartStatus::kStaged) task.exporter->export_ids.insert(task.export_id);
+      if (!outcome.directory_id.empty()) task.exporter->directory_ids[task.export_id] = outcome.directory_id;
     }
     if (outcome.status == PartStatus::kExporterFailed) failure_times_[task.exporter->address] = Clock::now();
     if (outcome.status == PartStatus::kSourceFailed) failure_times_[task.worker_address] = Clock::now();
@@ -169,7 +191,7 @@ std::vector<PartOutcome> ExportDispatcher::wait_for_outcomes(Duration timeout) {
 
 std::vector<DirectorySite> ExportDispatcher::list_sites(const ExportTarget& target, DirectoryAction action) {
   const ExportDirectoryRequest request{.target = target, .action = action};
-  std::vector<DirectorySite> sites = {{"", apply_directory_action(request)}};
+  std::vector<DirectorySite> sites = {{.is_on_client = true, .inventory = apply_directory_action(request)}};
   // Otherwise a silent machine would cost every job of a batch several timeouts.
   const Clock::time_point horizon = Clock::now() - kExporterAvoidanceTime;
   for (const auto& [machine, exporter] : exporters_) {
@@ -179,7 +201,8 @@ std::vector<DirectorySite> ExportDispatcher::list_sites(const ExportTarget& targ
     DirectorySite& site = sites[index + 1];
     Exporter& exporter = *exporters_.at(site.machine);
     try {
-      site.inventory = call_directory_action(rpc_client_, exporter.address, request);
+      site.inventory = (action == DirectoryAction::kLock ? wait_for_lease : call_directory_action)(
+          rpc_client_, exporter.address, request);
       exporter.timeout_time = Clock::time_point::min();
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kUnavailable) throw;
@@ -187,15 +210,75 @@ std::vector<DirectorySite> ExportDispatcher::list_sites(const ExportTarget& targ
       exporter.export_ids.erase(target.export_id);
     }
   });
-  std::set<std::string> seen_ids = {""};
+  std::erase_if(sites, [&](const DirectorySite& site) {
+    if (site.is_on_client) return false;
+    const Exporter& exporter = *exporters_.at(site.machine);
+    if (exporter.timeout_time == Clock::time_point::min()) return false;
+    failure_times_[exporter.address] = exporter.timeout_time;
+    return true;
+  });
+  return sites;
+}
+
+std::vector<DirectorySite> ExportDispatcher::prepare_sites(const ExportTarget& target) {
+  std::vector<DirectorySite> sites = list_sites(target, DirectoryAction::kPrepareStaging);
+  for (const DirectorySite& site : std::span(sites).subspan(1))
+    exporters_.at(site.machine)->directory_ids[target.export_id] = site.inventory.directory_id;
+  // Only a second exporter shows that the client's directory would outlast the first one's machine.
+  std::vector<std::string> sharing_machines;
+  for (const auto& [machine, exporter] : exporters_) {
+    if (exporter->directory_ids[target.export_id] == sites[0].inventory.directory_id)
+      sharing_machines.push_back(machine);
+  }
+  if (sharing_machines.size() == 1) sites[0].machine = sharing_machines[0];
+  std::set<std::string> seen_ids;
   std::erase_if(sites, [&](const DirectorySite& site) { return !seen_ids.insert(site.inventory.directory_id).second; });
   return sites;
+}
+
+std::vector<DirectorySite> ExportDispatcher::lock_sites(const ExportTarget& target) {
+  {
+    const std::lock_guard lock(mutex_);
+    lease_owner_ids_.push_back(target.owner_id);
+  }
+  return list_sites(target, DirectoryAction::kLock);
+}
+
+void ExportDispatcher::unlock_sites(const ExportTarget& target) noexcept {
+  try {
+    if (const std::lock_guard lock(mutex_); std::erase(lease_owner_ids_, target.owner_id) == 0) return;
+    for (const auto& [machine, exporter] : exporters_) {
+      exporter->export_ids.erase(target.export_id);
+      exporter->directory_ids.erase(target.export_id);
+    }
+    list_sites(target, DirectoryAction::kUnlock);
+  } catch (const std::exception&) {
+    return;  // The leases expire.
+  }
+}
+
+void ExportDispatcher::renew_leases(const std::stop_token& stop_token) {
+  const auto addresses = std::ranges::to<std::vector>(
+      std::views::transform(exporters_, [](const auto& entry) { return entry.second->address; }));
+  while (sleep_unless_stopped(kLeaseRenewalInterval, stop_token)) {
+    std::unique_lock lock(mutex_);
+    const RenewExportLeasesRequest request{lease_owner_ids_};
+    lock.unlock();
+    if (request.owner_ids.empty()) continue;
+    run_for_each_index(addresses.size(), [&](size_t index) {
+      try {
+        rpc_client_.call_method(addresses[index], request, {kExporterTimeout, stop_token});
+      } catch (const Error&) {
+        return;  // The next request to this exporter verifies the lease.
+      }
+    });
+  }
 }
 
 void ExportDispatcher::apply_actions(std::span<const DirectorySite> sites,
                                      const std::function<ExportDirectoryRequest(const DirectorySite&)>& make_request) {
   run_for_each_index(sites.size(), [&](size_t index) {
-    if (sites[index].machine.empty()) {
+    if (sites[index].is_on_client) {
       apply_directory_action(make_request(sites[index]));
     } else {
       call_directory_action(rpc_client_, exporters_.at(sites[index].machine)->address, make_request(sites[index]));

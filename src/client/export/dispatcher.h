@@ -3,15 +3,9 @@
 
 #include "client/cluster_client.h"
 #include "client/export/service.h"
-#include "protocol/export_protocol.h"
+#include "client/export/sites.h"
 
 namespace tercet {
-
-// One of the distinct directories that an export's path names on the client and the exporters.
-struct DirectorySite {
-  std::string machine;  // Empty for the client's directory.
-  DirectoryInventory inventory;
-};
 
 // All methods but apply_actions must be called on one thread.
 class ExportDispatcher {
@@ -28,9 +22,14 @@ class ExportDispatcher {
   // with the publication. A later task starts them again.
   void release_pool();
 
-  // Returns the client's directory, then the other directories of the exporters that answer.
+  // Returns the client's directory, then those of the exporters that answer `action`.
   std::vector<DirectorySite> list_sites(const ExportTarget& target,
                                         DirectoryAction action = DirectoryAction::kReadInventory);
+  // Like list_sites, but creates the staging directories, and lists a directory that processes share only once.
+  std::vector<DirectorySite> prepare_sites(const ExportTarget& target);
+  // Like list_sites, and holds the exporters' leases until unlock_sites, which must follow even if this throws.
+  std::vector<DirectorySite> lock_sites(const ExportTarget& target);
+  void unlock_sites(const ExportTarget& target) noexcept;
   // Applies one request to each site, in parallel. Throws kUnavailable if an exporter does not answer.
   void apply_actions(std::span<const DirectorySite> sites,
                      const std::function<ExportDirectoryRequest(const DirectorySite&)>& make_request);
@@ -47,17 +46,20 @@ class ExportDispatcher {
   Exporter* choose_exporter(const std::string& machine);
   void poll_exporter(Exporter& exporter, const std::stop_token& stop_token);
   void record_outcome(PartOutcome outcome);
+  void renew_leases(const std::stop_token& stop_token);
 
   RpcClient& rpc_client_;
   std::map<uint64_t, RunningTask> running_tasks_;
   std::map<std::string, Clock::time_point> failure_times_;  // The latest, by worker or exporter address.
   std::map<std::string, size_t> submitted_counts_;          // By worker address.
-  std::mutex mutex_;                                        // Guards `outcomes_` and the exporters' queues.
+  std::mutex mutex_;  // Guards `outcomes_`, `lease_owner_ids_` and the exporters' queues.
   std::condition_variable outcome_condition_;
   std::vector<PartOutcome> outcomes_;
+  std::vector<std::string> lease_owner_ids_;
   std::map<std::string, std::unique_ptr<Exporter>> exporters_;  // By machine.
   std::unique_ptr<PartPool> pool_;
   std::jthread release_thread_;
+  std::jthread lease_thread_;
 };
 
 }  // namespace tercet

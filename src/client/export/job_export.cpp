@@ -9,10 +9,11 @@
 namespace tercet {
 namespace {
 
-// The export fails after this long with failures and without a staged part.
-constexpr Duration kStallTimeout = 60s;
 // Six digits keep the order of names equal to the order of indexes.
 constexpr size_t kMaxPartCount = 1'000'000;
+
+// The export fails once it has had failures for this long, and no staged part.
+Duration get_stall_timeout() { return evaluate_failpoint("export.shorten_stall_timeout") ? 5s : 60s; }
 
 // A failed clean-up must not hide the error that caused it.
 void try_clean_up(const std::function<void()>& clean_up) {
@@ -24,16 +25,7 @@ void try_clean_up(const std::function<void()>& clean_up) {
   }
 }
 
-// Returns, for each part that a site has, the index of the first such site.
-std::map<uint32_t, size_t> locate_parts(const std::vector<DirectorySite>& sites) {
-  std::map<uint32_t, size_t> site_indexes;
-  for (size_t site_index = 0; site_index < sites.size(); ++site_index) {
-    for (const auto& [index, file] : sites[site_index].inventory.parts) site_indexes.try_emplace(index, site_index);
-  }
-  return site_indexes;
-}
-
-Json build_manifest(const PartListing& job, OutputFormat format, const std::vector<DirectorySite>& sites) {
+Json build_manifest(const PartListing& job, const ExportTarget& target, const std::vector<DirectorySite>& sites) {
   Json parts = Json::array();
   uint64_t record_count = 0;
   std::set<std::string_view> partitions;
@@ -41,7 +33,7 @@ Json build_manifest(const PartListing& job, OutputFormat format, const std::vect
   for (const auto& [index, site_index] : site_indexes) {
     const DirectorySite& site = sites[site_index];
     for (const PartFile& file : site.inventory.parts.at(index)) {
-      parts.push_back({{"file", file.partition + format_part_name(index, format)},
+      parts.push_back({{"file", file.partition + format_part_name(index, target)},
                        {"record_count", file.record_count},
                        {"size_bytes", file.size}});
       if (!site.machine.empty()) parts.back()["machine"] = site.machine;
@@ -58,7 +50,7 @@ Json build_manifest(const PartListing& job, OutputFormat format, const std::vect
   Json manifest = {{"format_version", kExportManifestVersion}, {"export_id", job.export_id}};
   manifest.update(job.provenance);
   if (!job.layout->partition_levels.empty()) manifest["range_count"] = job.part_count;
-  manifest.update({{"format", get_format_name(format)},
+  manifest.update({{"format", get_format_name(target.format)},
                    {"schema", format_schema(get_file_schema(*job.layout))},
                    {"has_sign", job.layout->has_sign},
                    {"record_count", record_count},
@@ -69,40 +61,63 @@ Json build_manifest(const PartListing& job, OutputFormat format, const std::vect
   return manifest;
 }
 
-Json publish_on_sites(ExportDispatcher& dispatcher, const ExportTarget& target, std::span<const DirectorySite> sites,
-                      Json manifest) {
+}  // namespace
+
+JobExport::JobExport(ExportDispatcher& dispatcher, ExportTarget target, ExportKind kind, CommitHandler commit_export)
+    : dispatcher_(dispatcher), target_(std::move(target)), kind_(kind), commit_export_(std::move(commit_export)) {}
+
+JobExport::~JobExport() {
+  stop_tasks();
+  dispatcher_.unlock_sites(target_);
+}
+
+void JobExport::stop_tasks() {
+  stop_source_.request_stop();
+  if (is_publishing()) publication_.wait();
+}
+
+Json JobExport::publish_on_sites(std::span<const DirectorySite> sites, Json manifest) {
   const std::string manifest_text = format_json(manifest);
   std::map<std::string, std::vector<uint32_t>> indexes;
   for (const DirectorySite& site : sites) indexes.try_emplace(site.machine);
   for (const Json& part : manifest["parts"]) indexes[part.value("machine", "")].push_back(get_part_index(part));
   const auto make_publish_request = [&](const DirectorySite& site) {
     return ExportDirectoryRequest{
-        .target = target, .action = DirectoryAction::kPublish, .indexes = indexes.at(site.machine)};
+        .target = target_, .action = DirectoryAction::kPublish, .indexes = indexes.at(site.machine)};
   };
-  dispatcher.apply_actions(sites, [&](const DirectorySite& site) {
-    return ExportDirectoryRequest{target, DirectoryAction::kAssemble, manifest_text, indexes.at(site.machine)};
+  dispatcher_.apply_actions(sites, [&](const DirectorySite& site) {
+    return ExportDirectoryRequest{target_, DirectoryAction::kAssemble, manifest_text, indexes.at(site.machine)};
   });
+  evaluate_failpoint("export.before_commit");
+  may_be_committed_ = true;
+  commit_export_(manifest);
+  evaluate_failpoint("export.after_commit");
   // The first site is the client's. Its manifest comes last, and so shows that every machine has one.
-  dispatcher.apply_actions(sites.subspan(1), make_publish_request);
-  dispatcher.apply_actions(sites.first(1), make_publish_request);
+  dispatcher_.apply_actions(sites.subspan(1), make_publish_request);
+  evaluate_failpoint("export.before_client_manifest");
+  dispatcher_.apply_actions(sites.first(1), make_publish_request);
   return manifest;
 }
 
-}  // namespace
+std::vector<DirectorySite> JobExport::lock_directories() {
+  if (!lock_) target_.owner_id = lock_.emplace(target_.directory).get_owner_id();
+  std::vector<DirectorySite> sites = dispatcher_.lock_sites(target_);
+  is_locked_ = true;
+  return sites;
+}
 
-JobExport::JobExport(ExportDispatcher& dispatcher, ExportTarget target, bool is_stored)
-    : dispatcher_(dispatcher), target_(std::move(target)), is_stored_(is_stored) {}
-
-void JobExport::open_directory(const PartLayout& layout) {
-  create_record_writer(target_.format, get_file_schema(layout), layout.has_sign);  // Validates the format.
+void JobExport::open_directory(const PartListing& job) {
+  create_record_writer(target_.format, get_file_schema(*job.layout), job.layout->has_sign);  // Validates the format.
+  const std::vector<DirectorySite> sites = lock_directories();
+  if (const auto job_id = kind_ == ExportKind::kRepair ? find_replacing_job(job, sites) : std::nullopt)
+    throw_error(ErrorCode::kInvalidInput, "{} now holds the export of job {:?}", target_.directory, *job_id);
+  may_be_committed_ = std::ranges::any_of(sites, &DirectoryInventory::has_assembly, &DirectorySite::inventory);
   const ExportDirectory directory(target_);
-  lock_.emplace(target_.directory);
-  directory.remove_other_staging();
-  const DirectoryInventory inventory = directory.read_inventory();
-  directory_id_ = inventory.directory_id;
+  directory.remove_abandoned_files();
+  directory_id_ = directory.prepare_staging();
   // The workers no longer have the streamed parts that an earlier client acknowledged.
-  if (is_stored_) return;
-  for (const auto& [index, files] : inventory.parts)
+  if (kind_ == ExportKind::kStored) return;
+  for (const auto& [index, files] : sites[0].inventory.parts)
     parts_.add_staged_part(index, sum_part_files(files, &PartFile::record_count));
 }
 
@@ -110,12 +125,16 @@ void JobExport::update_job(const PartListing& job) {
   if (output_error_) throw Error(*output_error_);
   part_count_ = job.part_count;
   check_input(part_count_ <= kMaxPartCount, "part_count={} exceeds the limit of {}", part_count_, kMaxPartCount);
-  if (!lock_) open_directory(*job.layout);
+  if (!is_locked_) open_directory(job);
+  const bool is_stored = kind_ == ExportKind::kStored;
   const std::vector<const ReadyPart*> startable_parts = parts_.update_listing(job, Clock::now());
+  // While the cluster computes the remaining parts, the leader's stall timeout bounds the wait.
+  if (job.state == ExportState::kRunning && job.parts.empty()) stall_time_.reset();
   // After the timeout no part starts, but a long one that is running can still end the stall.
-  if (stall_time_ && Clock::now() - *stall_time_ >= kStallTimeout) {
+  if (stall_time_ && failure_time_ - *stall_time_ >= get_stall_timeout()) {
     if (parts_.has_tasks() || is_publishing()) return;
-    throw_error(ErrorCode::kUnavailable, "the export made no progress for {} s; {}", kStallTimeout / 1s, stall_reason_);
+    throw_error(ErrorCode::kUnavailable, "the export made no progress for {} s; {}", get_stall_timeout() / 1s,
+                stall_reason_);
   }
   for (const ReadyPart* part : startable_parts) {
     if (part->replicas.empty())
@@ -126,8 +145,8 @@ void JobExport::update_job(const PartListing& job) {
                   .index = part->index,
                   .record_count = part->record_count,
                   .rank_offsets = {part->first_rank, part->record_offset},
-                  .is_stored = is_stored_,
-                  .source_id = is_stored_ ? part->segment_id : part->attempt_id,
+                  .is_stored = is_stored,
+                  .source_id = is_stored ? part->segment_id : part->attempt_id,
                   .output_index = part->output_index};
     if (dispatcher_.try_submit_task(task, part->replicas, stop_source_.get_token()))
       parts_.start_task(part->index, task.task_id);
@@ -141,7 +160,7 @@ void JobExport::handle_outcome(const PartOutcome& outcome) {
     parts_.record_success(*index);
     has_remote_parts_ |= !outcome.directory_id.empty() && outcome.directory_id != directory_id_;
     stall_time_.reset();
-  } else if (outcome.status == PartStatus::kSourceFailed && !is_stored_) {
+  } else if (outcome.status == PartStatus::kSourceFailed && kind_ != ExportKind::kStored) {
     // From here the leader's retry budget bounds the wait.
     parts_.record_source_failure(*index, outcome.error_code != ErrorCode::kUnavailable, Clock::now());
   } else {
@@ -152,12 +171,13 @@ void JobExport::handle_outcome(const PartOutcome& outcome) {
 }
 
 void JobExport::record_stall(std::string reason) {
-  stall_time_ = stall_time_.value_or(Clock::now());
+  failure_time_ = Clock::now();
+  stall_time_ = stall_time_.value_or(failure_time_);
   stall_reason_ = std::move(reason);
 }
 
 std::vector<DirectorySite> JobExport::verify_staged_parts() {
-  std::vector<DirectorySite> sites = dispatcher_.list_sites(target_);
+  std::vector<DirectorySite> sites = dispatcher_.prepare_sites(target_);
   const std::map<uint32_t, size_t> site_indexes = locate_parts(sites);
   for (uint32_t index = 0; index < part_count_; ++index) {
     if (site_indexes.contains(index)) {
@@ -182,9 +202,10 @@ Json JobExport::publish_manifest(const PartListing& job, Duration timeout) {
     evaluate_failpoint("export.before_publish");
     std::vector<DirectorySite> sites = verify_staged_parts();
     if (!are_all_parts_staged()) return nullptr;
-    Json manifest = build_manifest(job, target_.format, sites);
-    publication_ = std::async(std::launch::async, publish_on_sites, std::ref(dispatcher_), target_, std::move(sites),
-                              std::move(manifest));
+    evaluate_failpoint("export.before_assemble");
+    Json manifest = build_manifest(job, target_, sites);
+    publication_ =
+        std::async(std::launch::async, &JobExport::publish_on_sites, this, std::move(sites), std::move(manifest));
   }
   if (publication_.wait_for(timeout) == std::future_status::timeout) return nullptr;
   try {
@@ -198,23 +219,28 @@ Json JobExport::publish_manifest(const PartListing& job, Duration timeout) {
   }
 }
 
-void JobExport::discard_parts(bool withdraws) {
-  stop_source_.request_stop();
-  if (is_publishing()) publication_.wait();
+void JobExport::abandon_export() {
+  stop_tasks();
+  if (!may_be_committed_) discard_parts();
+}
+
+void JobExport::discard_parts() {
+  stop_tasks();
   const auto remove_files = [&](const DirectorySite& site) {
-    // Each site is tried alone, so that one which fails does not keep the others' manifests.
+    // Each site is tried alone, so that one which fails does not keep the others' parts.
     try_clean_up([&] {
       dispatcher_.apply_actions({&site, 1}, [&](const DirectorySite&) {
-        return ExportDirectoryRequest{target_,
-                                      withdraws ? DirectoryAction::kWithdraw : DirectoryAction::kRemoveStaging};
+        return ExportDirectoryRequest{target_, DirectoryAction::kRemoveStaging};
       });
     });
   };
   try_clean_up([&] {
-    if (!lock_ && withdraws && ExportDirectory(target_).has_own_files()) lock_.emplace(target_.directory);
-    if (!lock_) return;
-    remove_files({});
-    const std::vector<DirectorySite> sites = dispatcher_.list_sites(target_, DirectoryAction::kListPublishedParts);
+    if (!is_locked_ && std::ranges::any_of(dispatcher_.list_sites(target_), &DirectoryInventory::has_temporary_files,
+                                           &DirectorySite::inventory))
+      lock_directories();
+    if (!is_locked_) return;
+    remove_files({.is_on_client = true});
+    const std::vector<DirectorySite> sites = dispatcher_.list_sites(target_);
     std::ranges::for_each(std::span(sites).subspan(1), remove_files);
   });
 }

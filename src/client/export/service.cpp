@@ -6,6 +6,7 @@
 
 #include "base/directory.h"
 #include "base/hash.h"
+#include "client/export/lock.h"
 #include "rpc/socket.h"
 
 namespace tercet {
@@ -30,6 +31,11 @@ class ExportService {
     server_.add_handler<PingExporterRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
       responder.send_response(PingExporterRequest::Response{has_directory_request()});
     });
+    server_.add_handler<RenewExportLeasesRequest>(HandlerKind::kInline,
+                                                  [this](auto request, ByteSpan, Responder responder) {
+                                                    leases_.renew_leases({std::from_range, request.owner_ids});
+                                                    responder.send_response(RenewExportLeasesRequest::Response{});
+                                                  });
     server_.add_handler<ExportPartsRequest>(HandlerKind::kBlocking,
                                             [this](auto request, ByteSpan, Responder responder) {
                                               for (const PartTask& task : request.tasks) start_task(task);
@@ -38,6 +44,7 @@ class ExportService {
     server_.add_handler<ExportDirectoryRequest>(HandlerKind::kBlocking,
                                                 [this](auto request, ByteSpan, Responder responder) {
                                                   confine_target(request.target);
+                                                  update_lease(request.target, request.action);
                                                   const auto mutex = get_directory_mutex(request.target.directory);
                                                   const std::lock_guard lock(*mutex);
                                                   responder.send_response(apply_directory_action(request));
@@ -54,11 +61,19 @@ class ExportService {
 
   // Resolves symbolic links in the target's directory, and throws kInvalidInput if it leaves the export root.
   void confine_target(ExportTarget& target) const {
-    const Path directory = std::filesystem::weakly_canonical(target.directory);
+    // The first call resolves no link after a missing component, but removes "missing/..".
+    Path directory = std::filesystem::weakly_canonical(std::filesystem::weakly_canonical(target.directory));
+    if (!directory.has_filename()) directory = directory.parent_path();
     check_input(Path(target.directory).is_absolute() && std::ranges::mismatch(root_, directory).in1 == root_.end(),
                 "output directory {} is outside the export root {}", target.directory, root_.string());
     target.directory = directory;
     target.is_export_root = directory / "" == root_ / "";
+  }
+
+  void update_lease(const ExportTarget& target, DirectoryAction action) {
+    if (action == DirectoryAction::kLock) leases_.acquire_lease(target.directory, target.owner_id);
+    if (action == DirectoryAction::kUnlock) leases_.release_lease(target.owner_id);
+    if (action > DirectoryAction::kUnlock) leases_.verify_lease(target.directory, target.owner_id);
   }
 
   // Keeps a repeated request from overlapping its first delivery.
@@ -80,6 +95,7 @@ class ExportService {
     if (const std::lock_guard lock(mutex_); !tasks_.try_emplace(task_id).second) return;
     try {
       confine_target(task.target);
+      leases_.verify_lease(task.target.directory, task.target.owner_id);
       const std::string directory_id = ExportDirectory(task.target).prepare_staging();
       pool_.submit_task(std::move(task), stop_source_.get_token(), [this, directory_id](PartOutcome outcome) {
         outcome.directory_id = directory_id;
@@ -116,6 +132,7 @@ class ExportService {
   }
 
   Path root_;
+  ExportLeaseTable leases_;
   std::mutex mutex_;
   std::map<std::string, std::weak_ptr<std::mutex>> directory_mutexes_;  // Of the requests in progress.
   std::condition_variable condition_;
@@ -132,18 +149,22 @@ DirectoryInventory apply_directory_action(const ExportDirectoryRequest& request)
   const ExportDirectory directory(request.target);
   switch (request.action) {
     case DirectoryAction::kReadInventory:
+    case DirectoryAction::kLock:
       return directory.read_inventory();
-    case DirectoryAction::kListPublishedParts:
-      return {.directory_id = generate_random_id(), .parts = directory.list_published_parts()};
+    case DirectoryAction::kUnlock:
+      break;
+    case DirectoryAction::kPrepareStaging: {
+      std::string directory_id = directory.prepare_staging();
+      DirectoryInventory inventory = directory.read_inventory();
+      inventory.directory_id = std::move(directory_id);
+      return inventory;
+    }
     case DirectoryAction::kAssemble:
       directory.assemble_export(parse_json(request.manifest, "the manifest"), {std::from_range, request.indexes});
       break;
     case DirectoryAction::kPublish:
       directory.publish_export({std::from_range, request.indexes});
       break;
-    case DirectoryAction::kWithdraw:
-      directory.withdraw_export();
-      [[fallthrough]];
     case DirectoryAction::kRemoveStaging:
       directory.remove_staging();
       break;

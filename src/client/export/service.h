@@ -24,19 +24,27 @@ struct ExportPartsRequest {
 // Bounds the size of an ExportPartsRequest.
 inline constexpr size_t kMaxExporterTaskCount = 32;
 
+struct RenewExportLeasesRequest {
+  static constexpr std::string_view kMethod = "export.renew_leases";
+  struct Response {};
+  std::vector<std::string> owner_ids;
+};
+
+// On an exporter, the actions after kUnlock need the directory's lease.
 enum class DirectoryAction : uint8_t {
   kReadInventory,
-  kListPublishedParts,
+  kLock,
+  kUnlock,
+  kPrepareStaging,
   kAssemble,
   kPublish,
-  kWithdraw,
   kRemoveStaging
 };
 
 // Calls a method of ExportDirectory.
 struct ExportDirectoryRequest {
   static constexpr std::string_view kMethod = "export.directory";
-  using Response = DirectoryInventory;  // Empty except for the first two actions.
+  using Response = DirectoryInventory;  // For kReadInventory, kLock and kPrepareStaging.
   ExportTarget target;
   DirectoryAction action = DirectoryAction::kReadInventory;
   std::string manifest;           // For kAssemble.

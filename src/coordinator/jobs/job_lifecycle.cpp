@@ -1,5 +1,7 @@
 #include "coordinator/jobs/job_lifecycle.h"
 
+#include "base/failpoint.h"
+
 namespace tercet {
 namespace {
 
@@ -70,12 +72,13 @@ void JobLifecycle::charge_retries(uint64_t repeated_shuffle_count) {
 
 void JobLifecycle::check_timeouts(const JobTimes& times) {
   const double exporter_timeout_seconds = kExporterTimeoutFactor * times.stall_timeout_seconds;
-  if (times.exporter_silence_seconds > exporter_timeout_seconds) {
+  if (times.exporter_silence_seconds > exporter_timeout_seconds ||
+      (times.exporter_silence_seconds > 0 && evaluate_failpoint("job.expire_client"))) {
     end_with_error(OutcomeKind::kAborted,
                    std::format("no client has fetched its parts for {} seconds", exporter_timeout_seconds));
   }
   if (state_ < JobState::kPublishing && !committed_outcome_ && spec_->deadline_seconds > 0 &&
-      times.elapsed_seconds > spec_->deadline_seconds) {
+      (times.elapsed_seconds > spec_->deadline_seconds || evaluate_failpoint("job.expire_deadline"))) {
     end_with_error(OutcomeKind::kAborted, std::format("it passed deadline_seconds={}", spec_->deadline_seconds));
   }
 }

@@ -141,6 +141,9 @@ void ExportSession::publish_job(JobIndex index, const PublishRequest& request) {
   JobEntry& job = table_.get_job(index);
   check_input(table_.get_submission().is_streaming && job.spec.has_parts, "job {} streams no parts",
               get_job_id(table_.get_submission().id, index));
+  if (!request.export_id.empty() && request.export_id != get_job_id(table_.get_submission().instance_id, index))
+    throw_error(ErrorCode::kNotFound, "the job of export_id={:?} was deleted, and its ID was used again",
+                request.export_id);
   const auto wait_for_state = [&, deadline = Clock::now() + kPublicationTimeout](JobState state) {
     if (!table_.wait_until([&] { return job.lifecycle.get_state() >= state; }, deadline))
       throw Error(ErrorCode::kUnavailable, "the job is not ready to be published");

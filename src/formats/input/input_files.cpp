@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "formats/input/export_check.h"
 #include "formats/input/table.h"
 
 namespace tercet {
@@ -74,10 +75,12 @@ InputFiles list_input_files(const std::vector<std::string>& arguments) {
   check_input(!arguments.empty(), "no input file is named");
   InputFiles input;
   std::set<Path> absolute_paths;
+  std::set<Path> absolute_directories;
   std::map<Path, std::shared_ptr<const Schema>> export_schemas;  // By directory.
   for (const std::string& argument : arguments) {
     std::error_code error;
     const bool is_directory = argument != "-" && filesystem::is_directory(argument, error);
+    if (is_directory) absolute_directories.insert(filesystem::absolute(argument).lexically_normal());
     for (const std::string& path :
          is_directory ? list_directory(argument, input.temporary_paths) : std::vector{argument}) {
       struct stat status{};
@@ -97,6 +100,7 @@ InputFiles list_input_files(const std::vector<std::string>& arguments) {
                              .may_be_empty = is_part || is_directory || arguments.size() > 1});
     }
   }
+  check_exported_parts(absolute_paths, absolute_directories);
   return input;
 }
 

@@ -1,0 +1,29 @@
+// What the directories of one export hold, taken together. These functions perform no I/O.
+#pragma once
+
+#include "client/export/directory.h"
+#include "protocol/export_protocol.h"
+
+namespace tercet {
+
+// The directory that an export's path names on the client or on an exporter. A list starts with the client's.
+struct DirectorySite {
+  std::string machine;  // Empty for the client's directory, unless that is on one exporter's own disk.
+  bool is_on_client = false;
+  DirectoryInventory inventory;
+};
+
+// Returns, for each part that a site has, the index of such a site. A published part stays where it is.
+std::map<uint32_t, size_t> locate_parts(const std::vector<DirectorySite>& sites);
+
+// Returns whether the client's `manifest` is that of `job`, each part is on the machine that it names, and no site has
+// another version of it.
+bool is_export_published(const PartListing& job, const Json& manifest, const std::vector<DirectorySite>& sites);
+
+// Returns whether a site has temporary files or another export, as after its machine was down.
+bool has_obsolete_files(const PartListing& job, const std::vector<DirectorySite>& sites);
+
+// Returns the ID of a job whose export has replaced that of `job`, which has succeeded.
+std::optional<std::string> find_replacing_job(const PartListing& job, const std::vector<DirectorySite>& sites);
+
+}  // namespace tercet

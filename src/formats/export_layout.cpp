@@ -1,0 +1,12 @@
+#include "formats/export_layout.h"
+
+#include <regex>
+
+namespace tercet {
+
+bool is_part_name(const std::string& name) {
+  static const std::regex pattern(R"(part-\d{6}(-[0-9a-f]{16})?\.(parquet|csv|raw))");
+  return std::regex_match(name, pattern);
+}
+
+}  // namespace tercet

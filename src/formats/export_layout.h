@@ -1,0 +1,16 @@
+// The names in an export's directory, which both the export and the ingest know.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace tercet {
+
+inline constexpr std::string_view kExportManifestName = "_manifest.json";
+// While files are replaced one by one, this invalid file fails a reader of *.parquet that ignores the manifest.
+inline constexpr std::string_view kIncompleteMarkerName = "part-incomplete.parquet";
+
+// Accepts the parts of any export, including those of version 0.2.0, whose names have no export key.
+bool is_part_name(const std::string& name);
+
+}  // namespace tercet
