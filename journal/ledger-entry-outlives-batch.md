@@ -1,6 +1,6 @@
-# A ledger entry outlived its batch (review lead 9)
+# A ledger entry outlived its batch (review lead 9, NC3)
 
-**Found by** the reviewer (a model), from reading.
+**Found by** the reviewer (a model), from reading. The core tester (a model) then saw such entries abort 388 of 400 jobs.
 
 **Symptom.** A plan that opened a round after `batch cancel` and `batch delete` left a key in etcd, under the prefix that
 a resumed batch with the same ID reads.

@@ -1,4 +1,4 @@
-# `BATCH.01` selected another job (CL2)
+# `BATCH.01` selected another job (CL2, NL19)
 
 **Found by** the client tester (a model).
 

@@ -15,5 +15,9 @@ reports 0.
 
 **Cost.** Commit records have version 4, which 0.2.0 refuses. The catalog grows by at most 96 KiB.
 
+**Script.** The tester's script drops every response of the leader before it starts the command. The command now reads
+`created_sequence` first, so it never reaches the commit, and the script times out, also as a control. The first test
+below replaces it.
+
 **Tests.** `test_command_reports_its_removal_after_a_leader_crash` in `tests/test_repeated_dataset_commands.py`, and
 `StoredFormatTest.ReadsCheckpointOfVersion3`.

@@ -9,8 +9,7 @@
 **Fix.** `select_manifest_jobs` marks such a job with `has_repeated_name`, so it fails in every rerun with the original
 error. Omitting it was rejected, because the rerun would exit 0 although the job never ran.
 
-**Also checked.** A repair keeps the whole manifest. A rerun or repair whose `--run-id` names a batch with the same
-manifest but another snapshot or original replayed that batch; it is now a conflict.
+**Also checked.** A repair keeps the whole manifest.
 
 **Cost.** None.
 

@@ -206,3 +206,51 @@ def test_rerun_does_not_run_a_job_that_repeated_a_name(cluster, tmp_path, option
         assert count_rows(read_parts(tmp_path / "a")) == expected[0]
         assert "repeats the name" in report["jobs"][-1]["error"]
         run_id = report["batch_id"]
+
+
+def test_rerun_does_not_replay_another_snapshot(cluster):
+    for day in range(2):
+        ingest_rows(cluster, "daily", generate_rows(10, day))
+        cluster.run_command("totals", "daily", "--run-id", f"day-{day}")
+    for _ in range(2):
+        cluster.run_command("batch", "rerun", "day-0", "--all", "--run-id", "retry")
+    result = cluster.run_command("batch", "rerun", "day-1", "--all", "--run-id", "retry", expected_status=1)
+    assert "does not rerun" in result.stderr
+
+
+@pytest.mark.parametrize("change", ["undo", "drop"])
+def test_rerun_aborts_a_job_whose_snapshot_is_gone(start_cluster, change):
+    cluster = start_cluster()
+    run_named_sorts(cluster, "night", ["changed", "unchanged"])
+    batch_id = cluster.run_json("dataset", "describe", "night-0")["batches"][0]["batch_id"]
+    cluster.run_command("dataset", change, "night-0", *[batch_id] * (change == "undo"))
+    ingest_rows(cluster, "night-0", generate_rows(10, 9))
+
+    def rerun_batch():
+        jobs = cluster.run_json("batch", "rerun", "night", "--all", expected_status=None)["jobs"]
+        return jobs[0]["state"] != "succeeded" and jobs
+
+    jobs = wait_until(rerun_batch, "the snapshot is purged")
+    assert [(job["state"], job["is_invalid"]) for job in jobs] == [("aborted", False), ("succeeded", False)]
+    assert "--current-data" in jobs[0]["error"]
+
+
+def test_recovery_discards_the_batches_of_a_rolled_back_etcd(start_cluster):
+    cluster = start_cluster()
+    command = ["totals", "t", "--run-id", "night"]
+    ingest_rows(cluster, "t", generate_rows(100, 0))
+    cluster.run_command(*command)
+    cluster.stop_cluster()
+    backup_directory = cluster.copy_data_directory("metadata-0")
+    cluster.run_command("cluster", "up")
+    ingest_rows(cluster, "t", generate_rows(70, 1))
+    cluster.run_command("batch", "delete", "night")
+    cluster.stop_cluster()
+    cluster.replace_data_directory("metadata-0", backup_directory)
+    assert cluster.run_json("cluster", "recover")["was_rebuilt"]
+    assert cluster.run_json("batch", "list")["batches"] == []
+    report = cluster.run_json(*command)
+    assert report["jobs"][0]["result"]["rows"] == [{"count": 170}]
+    cluster.kill_process("coordinator-0")
+    cluster.start_process("coordinator-0")
+    assert cluster.run_json(*command) == report | {"is_replayed": True}

@@ -207,6 +207,11 @@ void StorageService::delete_output(const std::string& output_id) {
   state_->outputs.delete_output(lock, output_id);
 }
 
+uint64_t StorageService::get_generation() const {
+  const Lock lock = state_->catalog.acquire_lock();
+  return state_->catalog.get_catalog().position.generation;
+}
+
 size_t StorageService::count_under_replicated_segments() const {
   const Lock lock = state_->catalog.acquire_lock();
   state_->placement.refresh_workers();

@@ -56,6 +56,8 @@ class StorageService {
   void rename_output(const std::string& old_id, const std::string& new_id);
   void delete_output(const std::string& output_id);
 
+  // Returns the catalog's generation, which `cluster recover` raises when it rebuilds the catalog.
+  uint64_t get_generation() const;
   size_t count_under_replicated_segments() const;
   // Returns the Unix milliseconds of each dataset's last ingest, by dataset name.
   std::map<std::string, int64_t> list_last_ingest_times() const;

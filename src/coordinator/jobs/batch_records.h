@@ -114,6 +114,7 @@ Record decode_record(ByteSpan bytes);
 struct PlanningInputs {
   ClusterProfile cluster;
   DatasetProfiles datasets;
+  std::vector<std::string> unreadable_datasets;  // They exist, but not as of the batch's sequence.
 };
 
 // Only the planners that wrote a ledger can replay it, so these inputs have no migration: decoding returns nullopt if

@@ -81,6 +81,10 @@ void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
     const auto lock = table_->lock_jobs();
     for (JobEntry& job : table_->list_jobs()) {
       job.estimate = planning.estimates.at(job.spec.index);
+      if (std::ranges::contains(inputs->unreadable_datasets, job.spec.dataset) &&
+          !manifest.invalid_reasons.contains(job.spec.index)) {
+        job.estimate.invalid_reason.clear();
+      }
       if (!job.estimate.invalid_reason.empty()) {
         job.lifecycle.end_job({.kind = OutcomeKind::kFailed, .error = job.estimate.invalid_reason});
       } else if (!job.estimate.refusal_reason.empty()) {

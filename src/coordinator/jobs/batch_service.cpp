@@ -41,12 +41,15 @@ DatasetSnapshots pin_readable_snapshots(StorageService& storage, const BatchSumm
   return snapshots;
 }
 
+std::set<std::string> list_datasets(const Manifest& manifest) {
+  return {std::from_range, std::views::transform(manifest.jobs, &JobSpec::dataset)};
+}
+
 // A rerun repeats invalid jobs too, whose snapshots were not held. It fails only if no snapshot is readable.
 DatasetSnapshots pin_manifest_snapshots(StorageService& storage, const Manifest& manifest, uint64_t sequence) {
   DatasetSnapshots snapshots;
   std::optional<Error> conflict;
-  for (const std::string& dataset :
-       std::ranges::to<std::set>(std::views::transform(manifest.jobs, &JobSpec::dataset))) {
+  for (const std::string& dataset : list_datasets(manifest)) {
     try {
       if (auto snapshot = storage.pin_snapshot(dataset, sequence)) snapshots[dataset] = std::move(snapshot);
     } catch (const Error& error) {
@@ -60,9 +63,21 @@ DatasetSnapshots pin_manifest_snapshots(StorageService& storage, const Manifest&
   return snapshots;
 }
 
+std::vector<std::string> list_unreadable_datasets(StorageService& storage, const Manifest& manifest,
+                                                  const DatasetSnapshots& snapshots, uint64_t latest_sequence) {
+  std::vector<std::string> datasets;
+  for (const std::string& dataset : list_datasets(manifest)) {
+    if (!snapshots.contains(dataset) && storage.pin_snapshot(dataset, latest_sequence)) datasets.push_back(dataset);
+  }
+  return datasets;
+}
+
 }  // namespace
 
 BatchService::BatchService(const LeaderServices& services) : services_(services), store_(services.store) {
+  const std::optional<uint64_t> stored_generation = store_.read_generation();
+  generation_ = stored_generation.value_or(services_.storage.get_generation());
+  if (!stored_generation) store_.write_generation(generation_);
   std::vector<BatchSummary> summaries = store_.read_summaries();
   migrate_outputs(services_.storage, [&](const std::string& id) -> std::unique_ptr<JobTable> {
     if (!std::ranges::contains(summaries, id, &BatchSummary::id)) return nullptr;
@@ -70,6 +85,23 @@ BatchService::BatchService(const LeaderServices& services) : services_(services)
   });
   for (BatchSummary& summary : summaries) restore_batch(std::move(summary));
   services_.storage.set_job_gateway(*this);
+}
+
+bool BatchService::is_generation_outdated() const { return generation_ != services_.storage.get_generation(); }
+
+void BatchService::delete_outdated_batches() {
+  const std::scoped_lock generation_lock(generation_mutex_);
+  const uint64_t generation = services_.storage.get_generation();
+  if (generation == generation_) return;
+  std::unique_lock lock(mutex_);
+  const std::map<std::string, Entry> entries = entries_;
+  lock.unlock();
+  for (const auto& [id, entry] : entries) {
+    if (entry.run) entry.run->cancel_jobs(std::nullopt);
+    delete_batch(id, std::nullopt);
+  }
+  store_.write_generation(generation);
+  generation_ = generation;
 }
 
 std::mutex& BatchService::get_batch_mutex(const std::string& id) {
@@ -157,9 +189,10 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
     submission.planning_inputs = std::move(request.repaired_submission->planning_inputs);
     submission.repair = std::move(request.repaired_submission->repair);
   } else {
-    submission.planning_inputs =
-        encode_planning_inputs({.cluster = measure_cluster_profile(services_, !request.is_streaming),
-                                .datasets = measure_dataset_profiles(snapshots)});
+    submission.planning_inputs = encode_planning_inputs(
+        {.cluster = measure_cluster_profile(services_, !request.is_streaming),
+         .datasets = measure_dataset_profiles(snapshots),
+         .unreadable_datasets = list_unreadable_datasets(storage, manifest, snapshots, *latest_sequence)});
   }
   auto run = std::make_shared<BatchRun>(services_, std::move(submission));
   check_capacity(run->get_summary());
@@ -169,6 +202,7 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
 
 BatchService::SubmitResult BatchService::submit_batch(BatchRequest request) {
   validate_batch_id(request.id);
+  delete_outdated_batches();
   const std::scoped_lock batch_lock(get_batch_mutex(request.id));
   if (!has_batch(request.id)) return {.batch = create_batch(std::move(request))};
   auto run = get_batch(request.id);
@@ -187,13 +221,16 @@ BatchService::SubmitResult BatchService::submit_batch(BatchRequest request) {
 }
 
 bool BatchService::has_batch(const std::string& id) {
+  if (is_generation_outdated()) return false;
   const std::scoped_lock lock(mutex_);
   return entries_.contains(id);
 }
 
 std::shared_ptr<BatchRun> BatchService::get_batch(const std::string& id) {
+  const bool is_outdated = is_generation_outdated();
   std::unique_lock lock(mutex_);
-  if (!entries_.contains(id)) throw_error(ErrorCode::kNotFound, "batch \"{}\" does not exist or has expired", id);
+  if (is_outdated || !entries_.contains(id))
+    throw_error(ErrorCode::kNotFound, "batch \"{}\" does not exist or has expired", id);
   Entry& entry = entries_.at(id);
   if (entry.run) return entry.run;
   const BatchSummary summary = entry.summary;
@@ -207,6 +244,7 @@ std::shared_ptr<BatchRun> BatchService::get_batch(const std::string& id) {
 }
 
 std::vector<BatchSummary> BatchService::list_batches() {
+  if (is_generation_outdated()) return {};
   const std::scoped_lock lock(mutex_);
   std::vector<BatchSummary> summaries;
   summaries.reserve(entries_.size());
@@ -241,9 +279,10 @@ bool BatchService::owns_output(const std::string& id, JobIndex index) {
 
 void BatchService::expire_batches() {
   try {
+    delete_outdated_batches();
     collect_outputs(services_.storage, std::bind_front(&BatchService::owns_output, this));
   } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
-    spdlog::debug("output_collection_postponed error={:?}", std::string_view(error.what()));
+    spdlog::debug("collection_postponed error={:?}", std::string_view(error.what()));
   }
   const int64_t now_unix_ms = get_unix_milliseconds();
   const std::vector<BatchSummary> summaries = list_batches();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 
 #include "coordinator/jobs/batch_run.h"
 #include "coordinator/storage/job_gateway.h"
@@ -61,6 +62,11 @@ class BatchService final : public JobGateway {
     BatchSummary get_summary() const { return run ? run->get_summary() : summary; }
   };
   std::mutex& get_batch_mutex(const std::string& id);
+  // Returns whether `cluster recover` has replaced the catalog. All batches are then from a rolled-back etcd, and
+  // hidden.
+  bool is_generation_outdated() const;
+  // Deletes those batches. Throws kUnavailable while one is still ending.
+  void delete_outdated_batches();
   bool owns_output(const std::string& id, JobIndex index);
   void restore_batch(BatchSummary summary);
   std::shared_ptr<BatchRun> load_batch(const BatchSummary& summary);
@@ -71,7 +77,9 @@ class BatchService final : public JobGateway {
 
   LeaderServices services_;
   BatchStore store_;
-  std::set<std::string> orphaned_ids_;  // Of the dataset operations of earlier leaders. Constant after construction.
+  std::atomic<uint64_t> generation_ = 0;  // As stored.
+  std::mutex generation_mutex_;           // Serializes delete_outdated_batches. Taken first.
+  std::set<std::string> orphaned_ids_;    // Of the dataset operations of earlier leaders. Constant after construction.
   std::array<std::mutex, 251> batch_mutexes_;  // Serialize the creation and deletion of one ID.
   std::mutex mutex_;                           // Taken after those, and before a JobTable's.
   std::map<std::string, Entry> entries_;

@@ -6,6 +6,7 @@ namespace tercet {
 namespace {
 
 constexpr size_t kMinGeneratedIdLength = 16;
+constexpr const char* kGenerationKey = "batches/v2/generation";
 
 std::string get_index_key(const std::string& id) { return "batches/v2/index/" + id; }
 std::string get_data_prefix(const std::string& id) { return std::format("batches/v2/data/{}/", id); }
@@ -40,6 +41,12 @@ bool is_generated_batch_id(std::string_view batch_id) {
 
 std::string get_ledger_prefix(const std::string& batch_id) { return get_data_prefix(batch_id) + "ledger/"; }
 
+std::optional<uint64_t> BatchStore::read_generation() {
+  return store_.read_value(kGenerationKey).transform([](const Bytes& value) {
+    return uint64_t{std::stoull(std::string(view_text(value)))};
+  });
+}
+
 std::vector<BatchSummary> BatchStore::read_summaries() {
   std::vector<BatchSummary> summaries;
   store_.read_prefix(get_index_key(""), [&](const std::string&, const Bytes& value) {
@@ -69,6 +76,10 @@ std::map<JobIndex, PartPlacement> BatchStore::read_placements(const std::string&
     placements[std::stoul(key.substr(prefix.size()))] = decode_record<PartPlacement>(value);
   });
   return placements;
+}
+
+void BatchStore::write_generation(uint64_t generation) {
+  store_.commit_writes({.puts = {{kGenerationKey, Bytes(std::from_range, std::to_string(generation))}}});
 }
 
 void BatchStore::write_batch(const BatchSubmission& record, const BatchSummary& summary) {

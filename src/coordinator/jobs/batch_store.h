@@ -1,4 +1,5 @@
 // The durable state of batches. Keys, under batches/v2/:
+//   generation                   the generation of the catalog that the batches were submitted to, in decimal
 //   index/BATCH                  BatchSummary
 //   data/BATCH/spec              BatchSubmission
 //   data/BATCH/results/JOB       the JobRecords that ended together, named by the first
@@ -23,6 +24,7 @@ class BatchStore {
  public:
   explicit BatchStore(MetadataStore& store) : store_(store) {}
 
+  std::optional<uint64_t> read_generation();
   std::vector<BatchSummary> read_summaries();
   // Throws kNotFound.
   BatchSubmission read_batch(const std::string& id);
@@ -30,6 +32,7 @@ class BatchStore {
   std::vector<JobRecord> read_export_commits(const std::string& id);
   std::map<JobIndex, PartPlacement> read_placements(const std::string& id);
 
+  void write_generation(uint64_t generation);
   void write_batch(const BatchSubmission& record, const BatchSummary& summary);
   // Stores `jobs` and `summary` together. A summary that has ended also deletes the ledger.
   void write_jobs(const std::vector<JobRecord>& jobs, const BatchSummary& summary);
