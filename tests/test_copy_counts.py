@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from support.cluster import wait_until
+from support.disks import fill_disk, mount_small_disks
 from support.failpoint_gate import FailpointGate
 from support.storage import (
     SCHEMA,
@@ -75,6 +76,23 @@ def test_an_expiry_does_not_need_a_faulty_third_machine(start_cluster, fault):
     expire_before(cluster, "t", 1)
     cluster.clear_failpoints()
     assert_dataset_equals(cluster, "t", [select_from(table, 1)])
+
+
+@pytest.mark.parametrize("free_percent", [1.8, 0.8])
+def test_an_expiry_runs_within_the_reserve_of_full_disks(start_cluster, free_percent):
+    cluster = start_cluster()
+    worker_ids = cluster.list_process_ids("worker")
+    mount_small_disks(cluster, worker_ids, "16m")
+    table = generate_rows(1000, seed=1, day_count=2)
+    ingest_rows(cluster, "t", table)
+    cluster.wait_until_healthy()
+    for worker_id in worker_ids:
+        fill_disk(cluster, worker_id, int(2**24 * free_percent / 100))
+    wait_until(
+        lambda: all(worker["free_disk_bytes"] < 2**20 for worker in cluster.run_json("storage", "status")["workers"]),
+        "the workers report their full disks",
+    )
+    assert expire_before(cluster, "t", 1)["removed_record_count"] == len(table) - len(select_from(table, 1))
 
 
 def test_an_index_file_is_committed_with_all_its_copies(start_cluster):
