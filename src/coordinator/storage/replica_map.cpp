@@ -275,7 +275,10 @@ bool ReplicaMap::is_copy_useful(const GroupState& group, const StorageWorker& wo
            count_distinct(group.holders, level, &StorageWorker::is_up) < required_count;
   };
   const size_t count = get_required_copy_count(group);
-  return worker.is_keeping_copies() &&
+  const WorkerLoad& load = worker.info.load;
+  const bool has_space =
+      worker.has_free_space() || load.free_disk_bytes >= get_disk_reserve_bytes(load.total_disk_bytes) / 2 + group.size;
+  return worker.is_keeping_copies() && has_space &&
          (is_gained(&StorageWorker::machine, count) || is_gained(&StorageWorker::domain, count));
 }
 

@@ -134,7 +134,7 @@ class ReplicaMap {
   // It then has all of them, except those for which only workers remain that are down, or that keep failing and are
   // either full or all in one domain.
   bool replicate_staged_group(GroupId id, uint32_t replica_count);
-  // Returns whether a copy on `worker` would give the group a machine or a domain that it lacks.
+  // Returns whether `worker` may have space for a copy, which would give the group a machine or a domain that it lacks.
   bool is_copy_useful(const GroupState& group, const StorageWorker& worker) const;
   // Records what `worker` says about its copy.
   void apply_report(WorkerId worker, const ReplicaReport& report);
