@@ -9,6 +9,7 @@ from support.failpoint_gate import FailpointGate
 from support.http_api import send_request
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows, wait_for_copies
 
+WORKER_COUNT = 2  # A rewrite cannot move away from a blocked worker.
 UNDO = ["undo", "t", "day-0"]
 EXPIRE = ["expire", "t", "--before", "1970-01-02"]
 
@@ -24,7 +25,7 @@ def load_days(cluster, seed):
         return cluster.run_json("dataset", "describe", "t")["segment_count"] == 1
 
     wait_until(merge_segments, "the segments are merged")
-    wait_for_copies(cluster, 3)
+    wait_for_copies(cluster, WORKER_COUNT)
     return tables
 
 
@@ -60,7 +61,7 @@ def interrupt_command(cluster, arguments, signal_number, failpoint="segment.befo
 @pytest.mark.parametrize("is_committed", [True, False], ids=["committed", "uncommitted"])
 @pytest.mark.parametrize("arguments", [UNDO, EXPIRE], ids=["undo", "expire"])
 def test_paused_command_spares_a_recreated_dataset(start_cluster, arguments, is_committed):
-    cluster = start_cluster()
+    cluster = start_cluster(WORKER_COUNT)
     load_days(cluster, seed=0)
     command, gate = interrupt_command(cluster, arguments, signal.SIGSTOP)
     if is_committed:
@@ -84,7 +85,7 @@ def test_paused_command_spares_a_recreated_dataset(start_cluster, arguments, is_
 
 
 def test_undo_ignores_the_result_of_an_interrupted_one(start_cluster):
-    cluster = start_cluster()
+    cluster = start_cluster(WORKER_COUNT)
     load_days(cluster, seed=0)
     interrupt_command(cluster, UNDO, signal.SIGKILL)[1].release_thread()
     wait_for_record_count(cluster, 100)
@@ -94,7 +95,7 @@ def test_undo_ignores_the_result_of_an_interrupted_one(start_cluster):
 
 
 def test_request_without_ids_fails_once_if_it_may_mean_a_dropped_dataset(start_cluster):
-    cluster = start_cluster()
+    cluster = start_cluster(WORKER_COUNT)
     load_days(cluster, seed=0)
     gate = FailpointGate(cluster, "segment.before_sync")
     assert post_operation(cluster, "undo", batch_id="day-0") == (200, {"is_finished": False})
