@@ -1,5 +1,6 @@
-"""A cluster directory of version 0.1.0 opens whole, also when its migration is killed at each step."""
+"""A cluster directory of each release opens whole, also when its migration is killed at each step."""
 
+import itertools
 import json
 import random
 import re
@@ -9,11 +10,12 @@ import tarfile
 import pyarrow.parquet as pq
 import pytest
 from faults.network import IsolatedCluster, has_network_namespaces
-from support.cluster import Cluster
+from support.cluster import Cluster, wait_until
 from support.data import REPOSITORY_DIRECTORY
 from support.storage import DAY_MS, generate_rows
 from upgrade.create_fixture import JOBS, SCHEMAS, get_archive_path
 
+VERSIONS = ["0.1.0", "0.2.0"]
 DATASET_FIELDS = ["record_count", "retraction_count", "replica_count", "schema", "watermark"]
 
 
@@ -25,9 +27,9 @@ def list_migration_failpoints():
 @pytest.fixture
 def cluster(request, tmp_path):
     """The stopped cluster, with the release's answers in `expected`."""
-    coordinator_count = getattr(request, "param", 1)
+    version, coordinator_count = getattr(request, "param", ("0.1.0", 1))
     cluster = (IsolatedCluster if coordinator_count > 1 and has_network_namespaces() else Cluster)(tmp_path)
-    with tarfile.open(get_archive_path(coordinator_count)) as archive:
+    with tarfile.open(get_archive_path(version, coordinator_count)) as archive:
         archive.extractall(tmp_path, filter="data")
     if coordinator_count == 1:  # Concurrent tests need different addresses. Three etcd members must keep theirs.
         path, octet = cluster.cluster_directory / "cluster.json", lambda: random.SystemRandom().randint(1, 254)
@@ -95,7 +97,7 @@ def check_everything(cluster):
     check_changes(cluster)
 
 
-@pytest.mark.parametrize("cluster", [1, 3], indirect=True)
+@pytest.mark.parametrize("cluster", list(itertools.product(VERSIONS, [1, 3])), indirect=True, ids=str)
 def test_a_released_cluster_opens_whole(cluster):
     cluster.run_command("cluster", "up")
     check_everything(cluster)
@@ -114,6 +116,20 @@ def test_a_killed_migration_resumes(cluster, failpoint_name):
     check_everything(cluster)
 
 
+@pytest.mark.parametrize("cluster", [("0.2.0", 1)], indirect=True, ids=str)
+def test_output_that_a_release_leaked_is_collected_and_not_adopted(cluster):
+    cluster.run_command("cluster", "up")
+    report = cluster.run_json("run", cluster.write_json({"seed": 7, "jobs": JOBS}), "--run-id", "leaked")
+    check_stored_output(cluster, report)
+    cluster.run_command("batch", "delete", "leaked")
+    expected_bytes = cluster.expected["output_bytes"]
+    wait_until(
+        lambda: cluster.run_json("storage", "status")["output_bytes"] == expected_bytes, "only owned output remains"
+    )
+    check_batches(cluster)
+
+
+@pytest.mark.parametrize("cluster", [(version, 1) for version in VERSIONS], indirect=True, ids=str)
 def test_recover_reads_the_commit_records_of_the_release(cluster):
     shutil.rmtree(cluster.cluster_directory / "data/metadata-0")
     assert cluster.run_json("cluster", "recover")["is_metadata_replaced"]

@@ -1,1 +1,1 @@
-"""Cluster directories that version 0.1.0 wrote, for tests/test_upgrade.py."""
+"""Cluster directories that the releases wrote, for tests/test_upgrade.py."""

@@ -1,15 +1,17 @@
-"""Writes the archives beside this file with a build of version 0.1.0. They are committed, and need no update.
+"""Writes the archives beside this file with a test build of a release. They are committed, and need no update.
 
-    PYTHONPATH=.:tests python -m upgrade.create_fixture RELEASE/build/bin/tercet WORK_DIRECTORY
+    PYTHONPATH=.:tests python -m upgrade.create_fixture VERSION RELEASE/build-test/bin/tercet WORK_DIRECTORY
 
 An archive holds `cluster/` without credentials, the live records of each dataset as DATASET.parquet, the ingested
 files, and the release's own answers in expected.json. The workers' records in etcd contain WORK_DIRECTORY.
+The clusters of 0.2.0 also have a decommissioned worker, and stored output that no batch owns.
 """
 
 import json
 import shutil
 import sys
 import tarfile
+import time
 from pathlib import Path
 
 import pyarrow as pa
@@ -33,8 +35,8 @@ JOBS = [
 RETENTION_SECONDS = 10**9
 
 
-def get_archive_path(coordinator_count):
-    return Path(__file__).with_name(f"coordinators-{coordinator_count}.tar.xz")
+def get_archive_path(version, coordinator_count):
+    return Path(__file__).with_name(f"{version}-coordinators-{coordinator_count}.tar.xz")
 
 
 def store_datasets(cluster, output_directory):
@@ -63,12 +65,34 @@ def store_datasets(cluster, output_directory):
     return acknowledgements
 
 
-def fill_cluster(cluster, output_directory):
+def leak_output(cluster):
+    """Crash the leader between a job's output and its outcome, let the deadline abort the job, and delete its batch."""
+    deadline_seconds = 5
+    leader_id = cluster.wait_for_leader()
+    failpoint = cluster.set_failpoint("job.before_store_outcome", "once crash")
+    job = JOBS[0] | {"key": ["value"], "deadline_seconds": deadline_seconds}
+    standby_ids = set(cluster.list_process_ids("coordinator")) - {leader_id}
+    for standby_id in standby_ids:
+        cluster.kill_process(standby_id)
+    command = cluster.start_command("run", cluster.write_json({"jobs": [job]}), "--run-id", "leaked")
+    cluster.wait_for_failpoint(failpoint)
+    time.sleep(deadline_seconds)
+    cluster.run_command("cluster", "up")
+    cluster.finish_command(command, expected_status=4)
+    cluster.run_command("batch", "delete", "leaked")
+
+
+def fill_cluster(cluster, version, output_directory):
     cluster.run_command("storage", "configure", f"batch_retention_seconds={RETENTION_SECONDS}", "quarantine_seconds=77")
     expected = {"acknowledgements": store_datasets(cluster, output_directory)}
     expected["datasets"] = {name: cluster.run_json("dataset", "describe", name) for name in SCHEMAS}
     manifest_path = cluster.write_json({"seed": 7, "retention_seconds": RETENTION_SECONDS, "jobs": JOBS})
     expected["report"] = cluster.run_json("run", manifest_path, "--run-id", "finished")
+    if version == "0.2.0":
+        expected["output_bytes"] = cluster.run_json("storage", "status")["output_bytes"]
+        leak_output(cluster)
+        assert cluster.run_json("storage", "status")["output_bytes"] > expected["output_bytes"]
+        cluster.run_command("cluster", "decommission", "worker-3")
     cluster.wait_until_healthy()
     failpoint = cluster.set_failpoint("round.after_barrier", "once pause")
     cluster.start_command("run", manifest_path, "--run-id", "interrupted")
@@ -76,14 +100,14 @@ def fill_cluster(cluster, output_directory):
     (output_directory / "expected.json").write_text(json.dumps(expected))
 
 
-def create_archive(program, directory, coordinator_count):
+def create_archive(version, program, directory, coordinator_count):
     cluster = Cluster(directory)
     cluster.program = program
     output_directory = directory / "output"
     output_directory.mkdir()
     try:
         cluster.start_cluster(4, "64MiB", 1, "--coordinators", coordinator_count)
-        fill_cluster(cluster, output_directory)
+        fill_cluster(cluster, version, output_directory)
     finally:
         for command in cluster.commands:
             command.kill()
@@ -93,10 +117,10 @@ def create_archive(program, directory, coordinator_count):
     for path in output_directory.rglob("*.wal"):  # etcd fills each log file with zeros in advance.
         content = path.read_bytes()
         path.write_bytes(content[: (len(content.rstrip(b"\0")) // 4096 + 2) * 4096])
-    with tarfile.open(get_archive_path(coordinator_count), "w:xz") as archive:
+    with tarfile.open(get_archive_path(version, coordinator_count), "w:xz") as archive:
         archive.add(output_directory, ".")
 
 
 if __name__ == "__main__":
     for count in (1, 3):
-        create_archive(Path(sys.argv[1]), Path(sys.argv[2]) / f"coordinators-{count}", count)
+        create_archive(sys.argv[1], Path(sys.argv[2]), Path(sys.argv[3]) / f"coordinators-{count}", count)
