@@ -97,8 +97,9 @@ class CompactionPlanner {
     // By copyset, holders, replica count and time bucket.
     boost::unordered_flat_map<std::tuple<uint32_t, uint64_t, uint32_t, std::pair<int, uint64_t>>, Merge> merges;
     for (const DatasetGroup* group : groups) {
-      const std::optional<uint64_t> holder_hash = hash_settled_holders(group->info.id);
-      if (group->info.record_count >= group_row_count_ || !holder_hash) continue;
+      if (group->info.record_count >= group_row_count_) continue;
+      const std::optional<uint64_t> holder_hash = hash_settled_holders(group->info.id, plan);
+      if (!holder_hash) continue;
       Merge& merge = merges[{replicas_.get_copyset_index(group->info.id, group->placement), *holder_hash,
                              group->placement.replica_count, get_group_bucket(*group)}];
       if (!merge.has_room(*group, group_row_count_, kMaxGroupMemberCount)) merge.finish_merge(plan.group_merges);
@@ -107,12 +108,12 @@ class CompactionPlanner {
     for (Merge& merge : merges | std::views::values) merge.finish_merge(plan.group_merges);
   }
 
-  // Returns nullopt unless the group has exactly its copies, all up. Another holder would have to copy the merged
-  // group.
-  std::optional<uint64_t> hash_settled_holders(GroupId id) const {
+  // Defers the group unless it has exactly its copies, all up. Another holder would have to copy the merged group.
+  std::optional<uint64_t> hash_settled_holders(GroupId id, CompactionPlan& plan) const {
     const GroupState* group = replicas_.find_group(id);
     if (group == nullptr || group->health != GroupHealth::kHealthy || group->copy_target ||
         group->holders.size() != replicas_.get_required_copy_count(*group)) {
+      ++plan.deferred_group_count;
       return std::nullopt;
     }
     uint64_t hash = 0;
@@ -134,7 +135,8 @@ class CompactionPlanner {
 }  // namespace
 
 CompactionPlan CompactionTrigger::plan_compaction(const Dataset& dataset, ReplicaMap& replicas,
-                                                  const StorageSettings& settings, bool is_requested) {
+                                                  const StorageSettings& settings, bool is_requested,
+                                                  uint64_t last_sequence) {
   const CompactionPlanner planner(dataset, replicas, settings.groups_per_worker);
   const size_t group_count = dataset.groups.size();
   merged_group_count_ = std::min(merged_group_count_, group_count);
@@ -145,13 +147,18 @@ CompactionPlan CompactionTrigger::plan_compaction(const Dataset& dataset, Replic
   std::vector<const DatasetGroup*> small_segments;
   std::vector<const DatasetGroup*> mergeable_groups;
   for (const DatasetGroup& group : dataset.groups) {
+    if (group.ingest_sequences.first > last_sequence) continue;
     if (planner.is_small_segment(group)) {
       const GroupState* state = replicas.find_group(group.info.id);
-      if (state != nullptr && state->health < GroupHealth::kUnavailable) small_segments.push_back(&group);
+      if (state != nullptr && state->health < GroupHealth::kUnavailable) {
+        small_segments.push_back(&group);
+      } else {
+        ++plan.deferred_group_count;
+      }
     } else if (group.runs.size() > kMaxCatalogRunCount) {
-      if (planner.hash_settled_holders(group.info.id)) plan.group_merges.push_back({group});
+      if (planner.hash_settled_holders(group.info.id, plan)) plan.group_merges.push_back({group});
     } else if (const uint32_t slice_count = planner.count_slices(group); slice_count > 1) {
-      if (planner.hash_settled_holders(group.info.id)) plan.splits.emplace_back(group, slice_count);
+      if (planner.hash_settled_holders(group.info.id, plan)) plan.splits.emplace_back(group, slice_count);
     } else if (are_groups_merged) {
       mergeable_groups.push_back(&group);
     }

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/failpoint.h"
+#include "base/parallel.h"
 #include "coordinator/storage/net_sort.h"
 #include "record/value.h"
 
@@ -14,6 +15,8 @@ namespace {
 
 // A dataset that has not changed is still examined this often, since the workers may have.
 constexpr Duration kExaminationInterval = 10s;
+constexpr Duration kDeferralInterval = 200ms;
+constexpr Duration kDeferralTimeout = 60s;
 
 void check_expiry(const std::string& name, const Dataset& dataset, const ExpiryRequest& request) {
   const std::string time = format_json(format_time(request.watermark));
@@ -222,10 +225,11 @@ Json DatasetOperations::import_net_records(const OperationScope& scope, const st
                        rewriter);
 }
 
-CompactionPlan DatasetOperations::plan_dataset_compaction(const std::string& name, bool is_requested) {
+CompactionPlan DatasetOperations::plan_dataset_compaction(const std::string& name, bool is_requested,
+                                                          uint64_t last_sequence) {
   const DatasetCatalog& catalog = catalog_.get_catalog();
   return compaction_states_[name].trigger.plan_compaction(catalog.get_dataset(name), services_.replicas,
-                                                          catalog.settings, is_requested);
+                                                          catalog.settings, is_requested, last_sequence);
 }
 
 Json DatasetOperations::run_compaction(const OperationScope& scope, CompactionPlan plan) {
@@ -239,8 +243,34 @@ Json DatasetOperations::run_compaction(const OperationScope& scope, CompactionPl
   return commit_change(scope, {.dataset = scope.dataset}, rewriter);
 }
 
+// The groups that one pass writes can be merged by the next. Later ingests are left out, so that the passes end.
 Json DatasetOperations::compact_groups(const OperationScope& scope) {
-  return run_compaction(scope, plan_dataset_compaction(scope.dataset, true));
+  const uint64_t last_sequence = catalog_.get_catalog().position.sequence;
+  size_t min_deferred_count = SIZE_MAX;
+  for (Clock::time_point progress_time = Clock::now(); !scope.stop_token.stop_requested();) {
+    catalog_.check_serving();
+    CompactionPlan plan = plan_dataset_compaction(scope.dataset, true, last_sequence);
+    const size_t deferred_count = plan.deferred_group_count;
+    if (!plan.is_empty()) {
+      // A pass leaves no receipt, so that a new leader continues the request.
+      run_compaction({scope.lock, scope.stop_token, scope.dataset}, std::move(plan));
+      min_deferred_count = SIZE_MAX;
+      continue;
+    }
+    if (deferred_count == 0) return describe_no_change();
+    if (deferred_count < min_deferred_count)
+      std::tie(min_deferred_count, progress_time) = std::pair(deferred_count, Clock::now());
+    if (Clock::now() - progress_time > kDeferralTimeout) {
+      throw_error(
+          ErrorCode::kIo,
+          "dataset \"{}\" is only partly compacted: {} groups lack a copy or have a holder that is down; repeat "
+          "the command after `tercet cluster wait`",
+          scope.dataset, deferred_count);
+    }
+    const ScopedUnlock unlock(scope.lock);
+    sleep_unless_stopped(kDeferralInterval, scope.stop_token);
+  }
+  throw Error(ErrorCode::kCancelled, "the compaction was cancelled");
 }
 
 void DatasetOperations::start_compactions() {
@@ -254,7 +284,7 @@ void DatasetOperations::start_compactions() {
     if (state.examined_group == last_group && Clock::now() - state.examination_time < kExaminationInterval) continue;
     state.examined_group = last_group;
     state.examination_time = Clock::now();
-    const auto plan = std::make_shared<CompactionPlan>(plan_dataset_compaction(name, false));
+    const auto plan = std::make_shared<CompactionPlan>(plan_dataset_compaction(name, false, catalog.position.sequence));
     if (plan->is_empty()) continue;
     runner_.start_in_background(name, [this, name, plan](Lock& lock, const std::stop_token& stop_token) {
       return run_compaction({lock, stop_token, name}, std::move(*plan));

@@ -65,7 +65,7 @@ class DatasetOperations {
   // Follows a change without a release of the lock, so that its receipt is in the same write. Returns the response.
   Json record_change(const OperationScope& scope, uint64_t removed_record_count);
   Json commit_change(const OperationScope& scope, ReplaceGroups change, const GroupRewriter& rewriter);
-  CompactionPlan plan_dataset_compaction(const std::string& name, bool is_requested);
+  CompactionPlan plan_dataset_compaction(const std::string& name, bool is_requested, uint64_t last_sequence);
   Json run_compaction(const OperationScope& scope, CompactionPlan plan);
   // Runs `sort`, and replaces the records that it read by its output; with a `watermark`, those below it.
   Json run_net_sort(const OperationScope& scope, const Json& sort, std::optional<Word> watermark);
