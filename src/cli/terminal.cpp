@@ -3,8 +3,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <print>
+#include <cstdio>
 #include <utility>
+
+#include "base/error.h"
 
 namespace tercet {
 
@@ -16,7 +18,16 @@ std::string escape_control_characters(std::string_view text) {
   return output;
 }
 
-void print_error(std::string_view message) { std::println(stderr, "tercet: {}", escape_control_characters(message)); }
+void write_to_stdout(std::string_view text) {
+  const bool is_written = std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0;
+  // A reader that has closed its pipe, such as `head`, expects no more output.
+  if (!is_written && errno != EPIPE) {
+    throw_error(ErrorCode::kIo, "cannot write to stdout: {}", std::generic_category().message(errno));
+  }
+}
+
+void print_diagnostic(std::string_view line) { std::fputs((escape_control_characters(line) + '\n').c_str(), stderr); }
+void print_error(std::string_view message) { print_diagnostic(std::format("tercet: {}", message)); }
 void print_warning(std::string_view message) { print_error(std::format("warning: {}", message)); }
 
 std::string format_table(const std::vector<std::vector<std::string>>& rows) {
@@ -41,12 +52,12 @@ void ProgressLine::show_text(std::string_view text) {
   if (Clock::now() - draw_time_ < 100ms || isatty(STDERR_FILENO) == 0) return;
   draw_time_ = Clock::now();
   is_visible_ = true;
-  std::print(stderr, "\r{}\x1b[K", escape_control_characters(text));
+  std::fprintf(stderr, "\r%s\x1b[K", escape_control_characters(text).c_str());
 }
 
 void ProgressLine::erase_line() {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(is_visible_, false)) std::print(stderr, "\r\x1b[K");
+  if (std::exchange(is_visible_, false)) std::fputs("\r\x1b[K", stderr);
 }
 
 }  // namespace tercet

@@ -10,7 +10,11 @@ namespace tercet {
 // Replaces control characters, so that users' text cannot act as a terminal command.
 std::string escape_control_characters(std::string_view text);
 
-// Each prints one line on stderr.
+// Throws kIo unless `text` was written, or the reader has closed its pipe.
+void write_to_stdout(std::string_view text);
+
+// Each prints one escaped line on stderr. A write error is ignored, so that a full log disk stops no command.
+void print_diagnostic(std::string_view line);
 void print_error(std::string_view message);
 void print_warning(std::string_view message);
 

@@ -1,6 +1,5 @@
 // `tercet ingest`.
 #include <boost/algorithm/string/join.hpp>
-#include <print>
 #include <ranges>
 
 #include "base/error.h"
@@ -115,7 +114,7 @@ InputReport read_with_progress(InputReader& reader, size_t thread_count, const B
 
 // Adds the report to `document`, prints its notes on stderr and returns its skipped rows as text.
 std::string report_input(const InputReport& report, Json& document) {
-  for (const std::string& note : report.notes) std::println(stderr, "note: {}", escape_control_characters(note));
+  for (const std::string& note : report.notes) print_diagnostic("note: " + note);
   uint64_t skipped_row_count = 0;
   std::vector<std::string> reasons;
   for (const auto& [reason, count] : report.skipped_row_counts) {
@@ -143,7 +142,7 @@ Json format_record(const Schema& schema, Block& block, size_t row) {
 void preview_input(InputReader& reader, bool has_batch_id, const CommandContext& context) {
   const Schema& schema = reader.get_schema();
   Json records = Json::array();
-  FileDigests digests(reader.list_paths());
+  FileDigests digests(reader.get_files());
   // One thread keeps the records in input order.
   const InputReport report = read_with_progress(reader, 1, [&](Block& block, size_t file_index) {
     digests.add_block(file_index, block.get_row_count(), compute_multiset_checksum(block, schema.get_word_count()));
@@ -184,9 +183,9 @@ void run_ingest(const IngestArguments& arguments, CommandContext& context) {
   const bool has_batch_id = !arguments.batch_id.empty();
   if (arguments.is_dry_run) return preview_input(reader, has_batch_id, context);
   if (reader.is_schema_inferred())
-    std::println(stderr, "note: inferred the schema {}", describe_columns(reader.get_schema()));
+    print_diagnostic("note: inferred the schema " + describe_columns(reader.get_schema()));
   const std::string batch_id = has_batch_id ? arguments.batch_id : generate_random_id();
-  if (!has_batch_id) std::println(stderr, "batch_id: {}", batch_id);
+  if (!has_batch_id) print_diagnostic("batch_id: " + batch_id);
 
   IngestSession session(context.get_cluster(), {.dataset = arguments.dataset,
                                                 .batch_id = batch_id,
@@ -194,7 +193,7 @@ void run_ingest(const IngestArguments& arguments, CommandContext& context) {
                                                 .replica_count = arguments.replica_count,
                                                 .estimated_record_count = reader.estimate_record_count(),
                                                 .has_explicit_batch_id = has_batch_id});
-  FileDigests digests(reader.list_paths());
+  FileDigests digests(reader.get_files());
   const InputReport report = read_with_progress(reader, arguments.thread_count, [&](Block& block, size_t file_index) {
     digests.add_block(file_index, block.get_row_count(), session.append_block(block));
   });

@@ -25,20 +25,23 @@ void FileDigests::add_block(size_t file_index, size_t record_count, uint64_t che
 }
 
 void FileDigests::check_files_differ() const {
-  std::map<std::pair<uint64_t, uint64_t>, std::string_view> paths;  // By record count and checksum.
-  for (const auto& [path, sums] : std::views::zip(paths_, sums_)) {
+  std::map<std::pair<uint64_t, uint64_t>, const InputFile*> files;  // By record count and checksum.
+  for (const auto& [file, sums] : std::views::zip(files_, sums_)) {
     if (sums.record_count == 0) continue;
-    const auto [entry, is_new] = paths.try_emplace({sums.record_count, sums.checksum}, path);
-    check_input(is_new, "{} has the same {} records as {}; remove one of them, or pass a new --batch-id to store both",
-                path, sums.record_count.load(), entry->second);
+    const auto [entry, is_new] = files.try_emplace({sums.record_count, sums.checksum}, &file);
+    // The copies of a frequent record can fill several parts.
+    const bool is_same_export = file.export_schema && file.export_schema == entry->second->export_schema;
+    check_input(is_new || is_same_export,
+                "{} has the same {} records as {}; remove one of them, or pass a new --batch-id to store both",
+                file.path, sums.record_count.load(), entry->second->path);
   }
 }
 
 std::vector<InputFileDigest> FileDigests::list_digests() const {
   std::vector<InputFileDigest> digests;
-  for (const auto& [path, sums] : std::views::zip(paths_, sums_)) {
+  for (const auto& [file, sums] : std::views::zip(files_, sums_)) {
     if (sums.record_count == 0) continue;
-    digests.push_back({.name = shorten_path(path), .record_count = sums.record_count, .checksum = sums.checksum});
+    digests.push_back({.name = shorten_path(file.path), .record_count = sums.record_count, .checksum = sums.checksum});
   }
   return digests;
 }

@@ -3,17 +3,18 @@
 #include <atomic>
 
 #include "client/ingest_session.h"
+#include "formats/input/input_files.h"
 
 namespace tercet {
 
 // Sums each input file's record count and multiset checksum, by which a second delivery of a file is recognized.
 class FileDigests {
  public:
-  explicit FileDigests(std::vector<std::string> paths) : paths_(std::move(paths)), sums_(paths_.size()) {}
+  explicit FileDigests(std::span<const InputFile> files) : files_(files), sums_(files.size()) {}
 
   // Thread-safe.
   void add_block(size_t file_index, size_t record_count, uint64_t checksum);
-  // Throws kInvalidInput if two files have the same records.
+  // Throws kInvalidInput if two files have the same records, unless they are parts of one export.
   void check_files_differ() const;
   // Omits the files without records.
   std::vector<InputFileDigest> list_digests() const;
@@ -24,7 +25,7 @@ class FileDigests {
     std::atomic<uint64_t> checksum = 0;
   };
 
-  std::vector<std::string> paths_;
+  std::span<const InputFile> files_;
   std::vector<Sums> sums_;
 };
 

@@ -166,14 +166,26 @@ std::optional<size_t> convert_valid_values(const arrow::Array& array, ColumnType
   }
 }
 
+// Arrow renders such a value in exponent form, which in a text file is the sign of a rounded number.
+std::optional<int64_t> find_exact_integer(const arrow::Array& array, size_t row) {
+  if (array.type_id() != Type::DOUBLE) return std::nullopt;
+  const double value = static_cast<const arrow::DoubleArray&>(array).Value(row);
+  return std::abs(value) <= 0x1p53 && value == std::trunc(value) ? std::optional(static_cast<int64_t>(value))
+                                                                 : std::nullopt;
+}
+
 }  // namespace
 
 std::shared_ptr<arrow::Array> simplify_array(std::shared_ptr<arrow::Array> array) {
   switch (array->type_id()) {
     case Type::EXTENSION:
       return simplify_array(static_cast<const arrow::ExtensionArray&>(*array).storage());
-    case Type::DICTIONARY:
-      return simplify_array(cast_array(*array, static_cast<const arrow::DictionaryType&>(*array->type()).value_type()));
+    case Type::DICTIONARY: {  // Arrow cannot decode a dictionary of views, so the values are simplified first.
+      const auto& encoded = static_cast<const arrow::DictionaryArray&>(*array);
+      const auto values = simplify_array(encoded.dictionary());
+      const auto type = arrow::dictionary(encoded.indices()->type(), values->type());
+      return cast_array(arrow::DictionaryArray(type, encoded.indices(), values), values->type());
+    }
     case Type::STRING:
     case Type::STRING_VIEW:
       return cast_array(*array, arrow::large_utf8());
@@ -203,7 +215,11 @@ std::vector<std::string_view> render_texts(const arrow::Array& array, std::strin
   }
   std::vector<size_t> offsets = {0};
   for (size_t row = 0; row < texts.size() && !is_text; ++row) {
-    storage += rendered ? get_bytes(*rendered, row) : "0x" + arrow::HexEncode(get_bytes(array, row));
+    if (const std::optional<int64_t> integer = find_exact_integer(array, row)) {
+      storage += std::to_string(*integer);
+    } else {
+      storage += rendered ? get_bytes(*rendered, row) : "0x" + arrow::HexEncode(get_bytes(array, row));
+    }
     offsets.push_back((storage += suffix).size());
   }
   for (size_t row = 0; row < texts.size(); ++row) {

@@ -34,24 +34,36 @@ class SequentialTable final : public Table {
   RecordBatchPointer first_rows_;
 };
 
+RecordBatchPointer validate_rows(RecordBatchPointer rows) {
+  if (rows) check_read_status(rows->ValidateFull());
+  return rows;
+}
+
+std::unique_ptr<Table> open_ipc_file(ByteStream& stream, const arrow::ipc::IpcReadOptions& options) {
+  using namespace std::string_view_literals;
+  const auto file = stream.open_random_access();
+  check_single_file(*file, 0, take_read_result(file->GetSize()), "ARROW1ARROW1\0\0"sv);
+  const auto reader = take_read_result(arrow::ipc::RecordBatchFileReader::Open(file, options));
+  return std::make_unique<SequentialTable>("Arrow IPC", reader->schema(), [reader, index = 0]() mutable {
+    return index < reader->num_record_batches() ? validate_rows(take_read_result(reader->ReadRecordBatch(index++)))
+                                                : nullptr;
+  });
+}
+
 }  // namespace
 
 std::unique_ptr<Table> open_ipc_table(std::shared_ptr<ByteStream> stream) {
-  // The file format is the stream format between a padded magic number and a footer.
-  if (stream->peek_bytes(8).starts_with("ARROW1")) {
-    stream->skip_bytes(std::min(stream->peek_bytes(64).find('\xff'), size_t{64}));
-  }
   auto options = arrow::ipc::IpcReadOptions::Defaults();
   options.use_threads = false;
   options.memory_pool = arrow::system_memory_pool();
+  if (stream->peek_bytes(8).starts_with("ARROW1")) return open_ipc_file(*stream, options);
   const auto reader = take_read_result(arrow::ipc::RecordBatchStreamReader::Open(stream, options));
   return std::make_unique<SequentialTable>("Arrow IPC", reader->schema(), [stream, reader] {
     RecordBatchPointer rows = take_read_result(reader->Next());
     check_input(!stream->has_short_read(), "the Arrow stream has no end-of-stream marker; it is truncated");
-    if (rows) check_read_status(rows->ValidateFull());
-    check_input(rows || !stream->peek_bytes(4).starts_with("\xff\xff\xff\xff"),
-                "a second Arrow stream follows the first");
-    return rows;
+    // Reading to the end also verifies the checksum of a compressed file.
+    check_input(rows || stream->peek_bytes(1).empty(), "a second Arrow stream follows the first, or other data does");
+    return validate_rows(std::move(rows));
   });
 }
 

@@ -39,9 +39,11 @@ ArrayPointer build_strings(const arrow::Array& array, GetText get_text) {
 }
 
 // The whole array decides, because one value of 16 bytes can be both an address and the text of another.
+// A value of 4 bytes is no evidence: "::11" is also 58.58.49.49.
 bool holds_address_text(const arrow::Array& array) {
   return holds_printable_text(array) && std::ranges::any_of(list_valid_rows(array), [&](int64_t row) {
-           return parse_ip_address(trim_spaces(get_unpadded_text(array, row))).has_value();
+           return get_bytes(array, row).size() != sizeof(uint32_t) &&
+                  parse_ip_address(trim_spaces(get_unpadded_text(array, row))).has_value();
          });
 }
 

@@ -17,6 +17,17 @@ void check_read_status(const arrow::Status& status) {
   throw_error(ErrorCode::kInvalidInput, "the input is truncated, corrupt or unsupported: {}", status.message());
 }
 
+void check_single_file(arrow::io::RandomAccessFile& file, int64_t begin, int64_t end, std::string_view boundary) {
+  constexpr int64_t kStepSize = kMiB;
+  std::string buffer;
+  for (int64_t offset = begin; offset < end; offset += kStepSize) {
+    buffer.resize(std::min(kStepSize, end - offset) + boundary.size());
+    buffer.resize(take_read_result(file.ReadAt(offset, std::ssize(buffer), buffer.data())));
+    check_input(!buffer.contains(boundary),
+                "the input consists of several concatenated files; name each as an argument");
+  }
+}
+
 std::shared_ptr<ByteStream> ByteStream::open_path(const std::string& path, std::atomic<uint64_t>& progress_bytes) {
   auto source = std::make_shared<ByteStream>();
   source->progress_bytes_ = &progress_bytes;
@@ -25,9 +36,11 @@ std::shared_ptr<ByteStream> ByteStream::open_path(const std::string& path, std::
     source->descriptor_ = source->file_.get_descriptor();
     source->is_regular_file_ = std::filesystem::is_regular_file(path);
   }
+  if (path.ends_with(".raw")) return source;  // Its records can start with any bytes.
   const std::string_view magic = source->peek_bytes(4);
   const bool is_gzip = magic.starts_with("\x1f\x8b\x08");
-  if (!is_gzip && magic != "\x28\xb5\x2f\xfd") return source;
+  const bool is_skippable_frame = magic.size() == 4 && magic.ends_with("\x2a\x4d\x18") && (magic[0] & 0xF0) == 0x50;
+  if (!is_gzip && !is_skippable_frame && magic != "\x28\xb5\x2f\xfd") return source;
   auto stream = std::make_shared<ByteStream>();
   stream->codec_ =
       take_read_result(arrow::util::Codec::Create(is_gzip ? arrow::Compression::GZIP : arrow::Compression::ZSTD));

@@ -19,6 +19,10 @@ Value take_read_result(arrow::Result<Value> result) {
   return std::move(result).ValueUnsafe();
 }
 
+// Throws kInvalidInput if bytes [begin, end) contain `boundary`, the end of one file and the start of the next. A
+// reader that starts from the footer would see only one of several concatenated files.
+void check_single_file(arrow::io::RandomAccessFile& file, int64_t begin, int64_t end, std::string_view boundary);
+
 // Sequential, decompressed bytes of a file or pipe, with lookahead.
 class ByteStream final : public arrow::io::InputStream {
  public:

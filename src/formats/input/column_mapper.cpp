@@ -20,16 +20,6 @@ bool is_edge_list(const Schema& schema) {
   return std::ranges::equal(schema.columns, kDeviceNames[0].names, {}, &Column::name);
 }
 
-// A code such as 007, which a numeric column does not keep as written.
-bool has_leading_zero(std::string_view text) {
-  if (text.starts_with(' ')) text = trim_spaces(text);
-  return text.size() > 1 && text[0] == '0' && is_digit(text[1]);
-}
-
-bool is_too_long_for_double(std::string_view text) {
-  return text.size() > std::numeric_limits<double>::digits10 && text.find_first_not_of("-0123456789") == text.npos;
-}
-
 bool has_formula_guard(std::string_view text) {
   const size_t offset = text.find_first_not_of('\'');
   return offset > 0 && offset != text.npos && std::string_view("=+-@\t\r").contains(text[offset]);
@@ -65,6 +55,7 @@ class ColumnMapper final : public RecordMapper {
       } else if (const auto field_index = select_column_field(table, schema, index)) {
         source.field_index = field_index;
         source.name = table.field_names[*source.field_index];
+        table.has_label_in_first_field |= field_index == 0 && column.type.kind == TypeKind::kString;
       } else {
         missing_names.push_back(column.name);
       }
@@ -186,7 +177,7 @@ class ColumnMapper final : public RecordMapper {
   std::optional<size_t> convert_typed_rows(const Source& source, const FieldBatch& batch, size_t begin, size_t end,
                                            Word* words, size_t stride) const {
     if (batch.find_array(*source.field_index) == nullptr) return std::nullopt;
-    return convert_array(*batch.arrays[*source.field_index]->Slice(begin, end - begin), source.type, options_.values,
+    return convert_array(*batch.arrays[*source.field_index]->Slice(begin, end - begin), source.type, value_options,
                          words, stride);
   }
 
@@ -216,7 +207,9 @@ class ColumnMapper final : public RecordMapper {
           }
         }
         if (removes_guards && has_formula_guard(text)) text.remove_prefix(1);
-        if (source.type.kind <= TypeKind::kF64) check_number_is_kept(source.type, text);
+        if (options_.has_inferred_types) parser.check_inferred_type(source.type, text);
+        if (source.type.kind <= TypeKind::kF64 && has_leading_zero(text) && !has_dropped_zero_)
+          has_dropped_zero_ = true;
         if (const auto number = source.is_protocol ? find_protocol_number(trim_spaces(text)) : std::nullopt) {
           words[row - begin] = *number;
           continue;
@@ -226,18 +219,6 @@ class ColumnMapper final : public RecordMapper {
     } catch (const Error& error) {
       failure = {row, &source, error.what()};
     }
-  }
-
-  // A type that was inferred from the first rows must not change a value that would have given another type.
-  void check_number_is_kept(ColumnType type, std::string_view text) {
-    const bool is_code = has_leading_zero(text);
-    if (!is_code && (type.kind != TypeKind::kF64 || !is_too_long_for_double(text))) [[likely]]
-      return;
-    check_input(!options_.has_inferred_types,
-                "the first rows gave this column the type {}, which would change the value; pass a --schema, with a "
-                "string column to keep it as written",
-                format_column_type(type));
-    if (is_code && !has_dropped_zero_) has_dropped_zero_ = true;
   }
 
   void map_signs(FieldBatch& batch, size_t begin, Word* words, Failure& failure) const {

@@ -113,6 +113,8 @@ std::optional<ParsedTime> DateParser::parse_time(std::string_view text) {
     if (!match) return std::nullopt;
     const auto& [format, date, size] = *match;
     if (format->order && !format->is_conventional && !options_.date_order) {
+      check_input(!std::string_view(format->pattern).contains('.'),
+                  "a date with points has its day first, unless you pass --date-order mdy");
       const auto other_match = match_date(text, kMonthFirst);
       check_input(!other_match || other_match->date.tm_mon == date.tm_mon,
                   "the order of day and month is ambiguous; pass --date-order dmy|mdy");

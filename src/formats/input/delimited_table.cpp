@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 
 #include "formats/input/readers.h"
 #include "formats/input/text_table.h"
@@ -9,12 +10,12 @@ namespace {
 class DelimitedTable final : public TextTable {
  public:
   DelimitedTable(std::shared_ptr<ByteStream> stream, const InputOptions& options,
-                 const HeaderPredicate& is_known_header)
+                 const std::function<TextLayout(std::string_view)>& detect_layout)
       : TextTable(std::move(stream), options.allows_truncation) {
     std::string_view head = stream_->peek_bytes(kHeadSize);
     if (head.size() == kHeadSize) head = head.substr(0, head.find_last_of("\r\n") + 1);
     check_input(!head.empty(), "the first line exceeds {} bytes", kHeadSize);
-    TextLayout layout = detect_text_layout(head, options, is_known_header);
+    TextLayout layout = detect_layout(head);
     dialect_ = layout.dialect;
     header_line_ = layout.header_line;
     has_header = layout.has_header;
@@ -44,6 +45,8 @@ class DelimitedTable final : public TextTable {
     std::vector<std::string_view> fields;
     try {
       while (!text.empty() && batch.row_count < FieldBatch::kMaxTextRowCount) {
+        // Each of several concatenated files can have the mark.
+        if (text.starts_with(kByteOrderMark) && !is_export_part) text.remove_prefix(kByteOrderMark.size());
         const std::string_view row_start = text;
         const size_t line_count = dialect_.split_row(text, fields, batch.text_storage);
         if (is_record(row_start.substr(0, row_start.size() - text.size()), fields, context)) {
@@ -57,24 +60,45 @@ class DelimitedTable final : public TextTable {
     }
   }
 
+  // Ignores quotes, spaces and letter case. Throws if `fields` are the header's names in another order.
+  bool is_header(std::span<const std::string_view> fields) const {
+    const auto names = std::span(field_names).first(stored_field_count);
+    const auto values = fields.first(stored_field_count) | std::views::transform(trim_spaces);
+    const auto is_same_name = [](std::string_view left, std::string_view right) {
+      return equals_ignoring_case(left, right);
+    };
+    if (std::ranges::none_of(names, std::bind_front(is_same_name, values[0]))) return false;
+    if (std::ranges::equal(values, names, is_same_name)) return true;
+    check_input(!std::ranges::is_permutation(values, names, is_same_name),
+                "this header has the fields in another order than the first; ingest the parts as separate files");
+    return false;
+  }
+
   // Returns false for a row to skip, and throws for a malformed one.
   bool is_record(std::string_view row, std::span<const std::string_view> fields, ChunkContext& context) const {
     const auto is_blank = [](std::string_view field) { return trim_spaces(field).empty(); };
     const size_t field_count = stored_field_count;
     const bool has_field_count =
         fields.size() >= field_count && std::ranges::all_of(fields.subspan(field_count), is_blank);
-    if (row.starts_with(dialect_.comment_prefix) && (dialect_.has_comments || !has_field_count)) {
+    const bool may_be_label = has_label_in_first_field && !has_header_line;
+    if (row.starts_with(dialect_.comment_prefix) && (!has_field_count || (dialect_.has_comments && !may_be_label))) {
       check_input(!row.starts_with("#fields") || trim_spaces(row) == header_line_,
                   "this #fields line differs from the first; ingest the logs as separate files");
-      if (read_trailer_line) read_trailer_line(fields);
+      if (read_trailer_line) {
+        read_trailer_line(fields);
+      } else {
+        context.count_skipped_row("comment");
+      }
       return false;
     }
-    if (has_field_count && is_any_row_a_record && !(field_count == 1 && is_blank(row))) return true;
+    // An export quotes its strings.
+    const bool is_verbatim = has_field_count && is_any_row_a_record && (is_export_part || row.starts_with('"'));
+    if (is_verbatim && !is_blank(row) && (is_export_part || trim_spaces(row) != header_line_)) return true;
     if (std::ranges::all_of(fields, is_blank)) {
       context.count_skipped_row("blank");
       return false;
     }
-    if (!header_line_.empty() && row.size() >= header_line_.size() && trim_spaces(row) == header_line_) {
+    if (has_header_line && (trim_spaces(row) == header_line_ || (has_field_count && is_header(fields)))) {
       context.count_skipped_row("repeated header");
       return false;
     }
@@ -97,8 +121,8 @@ class DelimitedTable final : public TextTable {
 }  // namespace
 
 std::unique_ptr<Table> open_delimited_table(std::shared_ptr<ByteStream> stream, const InputOptions& options,
-                                            const HeaderPredicate& is_known_header) {
-  return std::make_unique<DelimitedTable>(std::move(stream), options, is_known_header);
+                                            const std::function<TextLayout(std::string_view)>& detect_layout) {
+  return std::make_unique<DelimitedTable>(std::move(stream), options, detect_layout);
 }
 
 }  // namespace tercet

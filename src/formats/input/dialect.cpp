@@ -12,6 +12,7 @@ constexpr char kQuote = '"';
 
 // Returns true if the quote at `offset` is the first character of its field. Elsewhere, a quote is text.
 bool is_opening_quote(const Dialect& dialect, std::string_view text, size_t offset) {
+  if (dialect.separator == ' ') return offset == 0 || trim_spaces(text.substr(offset - 1, 1)).empty();
   while (dialect.is_padded && offset > 0 && text[offset - 1] == ' ') --offset;
   return offset == 0 || text[offset - 1] == dialect.separator || text[offset - 1] == dialect.line_end;
 }
@@ -36,14 +37,41 @@ QuotedField scan_quoted_field(const Dialect& dialect, std::string_view text, Cha
   return field;
 }
 
-void split_at_spaces(std::string_view& text, char line_end, std::vector<std::string_view>& fields) {
-  CharacterScanner scanner(text, {' ', '\t', '\r', line_end});
-  for (size_t start = 0;;) {
-    const size_t offset = scanner.find_next();
-    if (offset > start) fields.emplace_back(text.data() + start, offset - start);
-    start = offset + 1;
-    if (offset == text.size() || text[offset] == line_end) return text.remove_prefix(std::min(start, text.size()));
+// Returns the value of the field whose opening quote is at `offset`.
+std::string_view unquote_field(std::string_view row, size_t offset, const QuotedField& quoted, size_t field_index,
+                               std::deque<std::string>& text_storage) {
+  check_input(quoted.closing_offset < row.size(), "field {} has no closing quote", field_index + 1);
+  const std::string_view field = row.substr(offset + 1, quoted.closing_offset - offset - 1);
+  if (!quoted.has_escapes) return field;
+  return text_storage.emplace_back(boost::replace_all_copy(std::string(field), "\"\"", "\""));
+}
+
+// Returns the number of lines.
+size_t split_at_spaces(const Dialect& dialect, std::string_view& text, std::vector<std::string_view>& fields,
+                       std::deque<std::string>& text_storage) {
+  const auto is_space = [&](char character) {
+    return character == ' ' || character == '\t' || character == '\r' || character == dialect.line_end;
+  };
+  size_t line_count = 1;
+  while (!text.empty() && text[0] != dialect.line_end) {
+    size_t size = 1;
+    if (dialect.has_quotes && text[0] == kQuote) {
+      CharacterScanner scanner(text, {kQuote, dialect.line_end, dialect.line_end, dialect.line_end});
+      scanner.find_next();
+      const QuotedField quoted = scan_quoted_field(dialect, text, scanner);
+      fields.push_back(unquote_field(text, 0, quoted, fields.size(), text_storage));
+      line_count += quoted.line_end_count;
+      size = quoted.closing_offset + 1;
+      check_input(size == text.size() || is_space(text[size]), "field {} has text after its closing quote",
+                  fields.size());
+    } else if (!is_space(text[0])) {
+      size = std::ranges::find_if(text, is_space) - text.begin();
+      fields.push_back(text.substr(0, size));
+    }
+    text.remove_prefix(size);
   }
+  text.remove_prefix(text.empty() ? 0 : 1);
+  return line_count;
 }
 
 }  // namespace
@@ -51,10 +79,7 @@ void split_at_spaces(std::string_view& text, char line_end, std::vector<std::str
 size_t Dialect::split_row(std::string_view& text, std::vector<std::string_view>& fields,
                           std::deque<std::string>& text_storage) const {
   fields.clear();
-  if (separator == ' ') {
-    split_at_spaces(text, line_end, fields);
-    return 1;
-  }
+  if (separator == ' ') return split_at_spaces(*this, text, fields, text_storage);
   const std::string_view row = text;
   CharacterScanner scanner(row, {separator, line_end, has_quotes ? kQuote : line_end, line_end});
   size_t line_count = 1;
@@ -65,11 +90,8 @@ size_t Dialect::split_row(std::string_view& text, std::vector<std::string_view>&
     if (offset < row.size() && row[offset] == kQuote && is_opening_quote(*this, row, offset)) {
       const QuotedField quoted = scan_quoted_field(*this, row, scanner);
       closing_offset = quoted.closing_offset;
-      check_input(closing_offset < row.size(), "field {} has no closing quote", fields.size() + 1);
       line_count += quoted.line_end_count;
-      field = row.substr(offset + 1, closing_offset - offset - 1);
-      if (quoted.has_escapes)
-        field = text_storage.emplace_back(boost::replace_all_copy(std::string(*field), "\"\"", "\""));
+      field = unquote_field(row, offset, quoted, fields.size(), text_storage);
     }
     while (offset < row.size() && row[offset] == kQuote) offset = scanner.find_next();
     const bool is_last = offset == row.size() || row[offset] == line_end;

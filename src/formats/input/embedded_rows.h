@@ -3,6 +3,7 @@
 #pragma once
 
 #include "formats/input/byte_stream.h"
+#include "formats/input/dialect.h"
 #include "formats/input/options.h"
 #include "formats/input/table.h"
 
@@ -10,8 +11,8 @@ namespace tercet {
 
 struct EmbeddedRows {
   std::string_view field_name;  // That held them.
-  char separator = ' ';
-  std::shared_ptr<ByteStream> stream;
+  TextLayout layout;
+  std::shared_ptr<ByteStream> stream;  // Null if there is no row.
 };
 
 // Each returns nothing, and consumes no input, unless the input wraps rows and `options` do not ask for them as text.

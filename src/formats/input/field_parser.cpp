@@ -1,12 +1,14 @@
 #include "formats/input/field_parser.h"
 
 #include <algorithm>
+#include <ranges>
 #include <regex>
 
 #include "base/error.h"
 #include "formats/input/table.h"
 #include "record/address.h"
 #include "record/digit_scanner.h"
+#include "record/literal.h"
 #include "record/time_notation.h"
 #include "record/value.h"
 
@@ -79,7 +81,33 @@ std::optional<ScaledNumber> parse_recent_time(std::string_view text, const Value
   return number;
 }
 
+// Returns whether `text` is not `value` printed with as many digits, so that the double has lost some of them.
+bool is_rounded(std::string_view text, double value) {
+  const std::optional<Decimal> written = parse_decimal(text);
+  if (!written || written->digits.size() <= std::numeric_limits<double>::digits10) return false;
+  const auto has_digits = [&](const std::string& printed) {
+    return parse_decimal(printed).value_or(Decimal{}).digits == written->digits;
+  };
+  return !has_digits(std::format("{}", value)) &&
+         !has_digits(std::format("{:.{}e}", value, written->digits.size() - 1));
+}
+
+bool is_long_integer(std::string_view text) {
+  return text.size() > std::numeric_limits<double>::digits10 && text.find_first_not_of("+-0123456789") == text.npos;
+}
+
+std::string normalize_decimal_point(std::string_view text, const ValueOptions& options) {
+  const auto swap_marks = [](char character) { return character == ',' ? '.' : character == '.' ? ',' : character; };
+  return options.has_decimal_comma ? std::string(std::from_range, text | std::views::transform(swap_marks))
+                                   : std::string(text);
+}
+
 }  // namespace
+
+bool has_leading_zero(std::string_view text) {
+  if (text.starts_with(' ')) text = trim_spaces(text);
+  return text.size() > 1 && text[0] == '0' && is_digit(text[1]);
+}
 
 TypeKind classify_text(std::string_view text) {
   text = trim_spaces(text);
@@ -150,16 +178,31 @@ void FieldParser::parse_field(ColumnType type, std::string_view text, Word* word
     check_input(!time.is_truncated,
                 "a timestamp holds whole milliseconds; truncate the time, or store it as i64 or text");
     *words = encode_i64(time.milliseconds);
-  } else if (type.kind == kF64 && options_.has_decimal_comma) {
-    std::string swapped(text);
-    std::ranges::transform(swapped, swapped.begin(), [](char character) {
-      return character == ',' ? '.' : character == '.' ? ',' : character;
-    });
-    if (!try_parse_value(type, swapped, words)) reject_value(type, text);
+  } else if (type.kind == kF64) {
+    const std::string normalized = options_.has_decimal_comma ? normalize_decimal_point(text, options_) : "";
+    if (!try_parse_value(type, options_.has_decimal_comma ? normalized : text, words)) reject_value(type, text);
+    check_input(!is_long_integer(text) || !is_rounded(text, decode_f64(*words)),
+                "f64 would round this integer; it needs a u64 or i64 column");
   } else if (!try_parse_value(type, text, words, stride)) {
     if (type.kind > kI64) reject_value(type, text);
     *words = parse_integer(type, text);
   }
+}
+
+void FieldParser::check_inferred_type(ColumnType type, std::string_view text) const {
+  if (type.kind > kF64) return;
+  bool is_changed = has_leading_zero(text);
+  if (type.kind == kF64 && text.size() > std::numeric_limits<double>::digits10) {
+    const std::string number = normalize_decimal_point(trim_spaces(text), options_);
+    Word word = 0;
+    is_changed |=
+        is_long_integer(number) || (try_parse_value(type, number, &word) && is_rounded(number, decode_f64(word)));
+  }
+  if (!is_changed) return;
+  throw_error(ErrorCode::kInvalidInput,
+              "the first rows gave this column the type {}, which would change the value; pass a --schema, with a "
+              "string column to keep it as written",
+              format_column_type(type));
 }
 
 ParsedTime FieldParser::parse_time(std::string_view text) {

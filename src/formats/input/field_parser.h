@@ -12,6 +12,9 @@ TypeKind classify_text(std::string_view text);
 // Returns true for a number with a decimal comma or thousands separators.
 bool has_number_separators(std::string_view text);
 
+// Returns true for a code such as 007, which a numeric column does not keep as written.
+bool has_leading_zero(std::string_view text);
+
 // Throws kInvalidInput for an unknown time zone.
 void validate_value_options(const ValueOptions& options);
 
@@ -23,6 +26,8 @@ class FieldParser {
 
   // Writes the words of `text`, `stride` apart. Accepts only what `type` holds exactly.
   void parse_field(ColumnType type, std::string_view text, Word* words, size_t stride);
+  // Throws if `type`, which was inferred from the first rows, would not keep `text` as it is written.
+  void check_inferred_type(ColumnType type, std::string_view text) const;
   // Accepts spellings of a whole number such as 1810.0 and 1.5E7.
   Word parse_unsigned(TypeKind kind, std::string_view text) const;
   // Returns Unix milliseconds. Unless the options give or infer its unit, a number must be milliseconds beyond doubt.

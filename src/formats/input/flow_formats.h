@@ -49,18 +49,21 @@ struct FlowFormat {
   std::string_view packet_rate;      // Per second. It shows whether duration is in microseconds after all.
   std::string_view event_type;       // A row is a flow only if this equals flow_event_type.
   std::string_view flow_event_type;
-  std::string_view status;  // A row without bytes is skipped if this is one of empty_statuses.
+  std::string_view fallback_event_type;  // A file whose only flows are events of this type is an error.
+  std::string_view status;               // A row without bytes is skipped if this is one of empty_statuses.
   std::string_view empty_statuses;
-  std::string_view protocol_aliases;  // "name=number|...", which take precedence over find_protocol_number.
-  std::string_view marker_prefixes;   // Of lines that the collector writes between its rows.
-  std::optional<TimeUnit> time_unit;  // By default, it follows from a time's magnitude.
+  std::string_view protocol_aliases;     // "name=number|...", which take precedence over find_protocol_number.
+  std::string_view ambiguous_protocols;  // Names that the collector gives to several protocols.
+  std::string_view marker_prefixes;      // Of lines that the collector writes between its rows.
+  std::optional<TimeUnit> time_unit;     // By default, it follows from a time's magnitude.
   TimeUnit duration_unit = TimeUnit::kSeconds;
   std::optional<DateOrder> date_order;
   PortLayout port_layout = PortLayout::kNetFlow;
   FlagNotation flag_notation = FlagNotation::kDecimalOrLetters;
   uint64_t default_packet_count = 0;
   bool has_local_times = false;
-  bool has_utc_times = false;  // Although they are written without an offset.
+  bool has_utc_times = false;         // Although they are written without an offset.
+  bool has_dotted_icmp_port = false;  // dst_port is written as TYPE.CODE.
   bool has_base64_exporter = false;
   bool has_summary_trailer = false;
   bool has_close_line = false;

@@ -24,9 +24,10 @@ bool is_mac_address(std::string_view text) {
          text.find_first_not_of("0123456789abcdefABCDEF:") == text.npos;
 }
 
-ProtocolAliases parse_protocol_aliases(std::string_view list) {
+ProtocolAliases parse_protocol_aliases(const FlowFormat& format) {
   ProtocolAliases aliases;
-  for (const std::string& alias : split_names(list, '|')) {
+  for (const std::string& name : split_names(format.ambiguous_protocols, '|')) aliases.emplace_back(name, std::nullopt);
+  for (const std::string& alias : split_names(format.protocol_aliases, '|')) {
     const std::vector<std::string> parts = split_names(alias, '=');
     aliases.emplace_back(parts[0], std::stoi(parts[1]));
   }
@@ -39,12 +40,14 @@ struct RowStatistics {
   std::optional<size_t> empty_field_index;  // A required field that a row with a source address lacked.
   bool has_unknown_protocol = false;
   bool has_missing_counter = false;
+  bool has_fallback_event = false;
 
   void merge_statistics(const RowStatistics& other) {
     totals += other.totals;
     empty_field_index = std::max(empty_field_index, other.empty_field_index);
     has_unknown_protocol |= other.has_unknown_protocol;
     has_missing_counter |= other.has_missing_counter;
+    has_fallback_event |= other.has_fallback_event;
   }
 };
 
@@ -53,7 +56,7 @@ class FlowMapper final : public RecordMapper {
   FlowMapper(Table& table, const FlowFormat& format, const Schema& schema, const InputOptions& options)
       : options_(options),
         binding_(bind_flow_columns(table, format, schema, options)),
-        protocol_aliases_(parse_protocol_aliases(format.protocol_aliases)),
+        protocol_aliases_(parse_protocol_aliases(format)),
         empty_statuses_(split_names(format.empty_statuses, '|')),
         field_names_(table.field_names),
         is_field_selected_(table.is_field_selected),
@@ -111,6 +114,10 @@ class FlowMapper final : public RecordMapper {
                   "--set COLUMN=VALUE",
                   format_.name, field_names_[*statistics_.empty_field_index]);
     }
+    check_input(totals.record_count > 0 || !statistics_.has_fallback_event,
+                "the log has no {0} event, and its {1} events start too late to be recognized; select them with: "
+                "grep '\"{1}\"' FILE | tercet ingest DATASET -",
+                format_.flow_event_type, format_.fallback_event_type);
     auto& notes = description.notes;
     // nfdump -q omits both the header and the trailer.
     if (format_.has_summary_trailer && has_header_line_ && !trailer_.has_summary()) {
@@ -155,9 +162,10 @@ class FlowMapper final : public RecordMapper {
 
   // Each of these returns the reason to skip the row, or an empty string.
 
-  std::string check_row_type(FlowRowReader& reader) const {
+  std::string check_row_type(FlowRowReader& reader, RowStatistics& statistics) const {
     if (!fields_.event_type.empty()) {
       const std::string_view type = reader.read_text(fields_.event_type);
+      statistics.has_fallback_event |= !type.empty() && equals_ignoring_case(type, format_.fallback_event_type);
       if (!equals_ignoring_case(type, format_.flow_event_type)) return std::format("not a flow ({:.32})", type);
     }
     const std::string_view status = reader.read_text(fields_.status);
@@ -195,7 +203,7 @@ class FlowMapper final : public RecordMapper {
 
   std::string read_record(FlowRowReader& reader, FlowRecord& record, RowStatistics& statistics) const {
     if (!fields_.event_type.empty() || !fields_.status.empty()) {
-      if (std::string reason = check_row_type(reader); !reason.empty()) return reason;
+      if (std::string reason = check_row_type(reader, statistics); !reason.empty()) return reason;
     }
     const bool has_addresses = reader.try_read_address(fields_.src_addr, &record[kSrcAddr]) &&
                                reader.try_read_address(fields_.dst_addr, &record[kDstAddr]);
@@ -229,6 +237,9 @@ class FlowMapper final : public RecordMapper {
     for (const auto& [word, flow_word] : binding_.copied_words) words[word * stride] = record[flow_word];
     for (const auto& [word, value] : binding_.constant_words) words[word * stride] = value;
     for (const ExtraColumn& column : binding_.extra_columns) {
+      if (column.conversion == Conversion::kNone && !options_.kept_fields.empty()) {
+        parser.check_inferred_type(column.type, reader.read_text(column.fields));
+      }
       read_extra_column(reader, record, column, parser, words + column.first_word * stride, stride);
     }
     words[sign_word_ * stride] =

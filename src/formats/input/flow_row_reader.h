@@ -13,7 +13,8 @@
 
 namespace tercet {
 
-using ProtocolAliases = std::vector<std::pair<std::string, uint8_t>>;
+// A name without a number is ambiguous.
+using ProtocolAliases = std::vector<std::pair<std::string, std::optional<uint8_t>>>;
 
 // Each method throws kInvalidInput with the reason. `field_index` is then the field at fault.
 class FlowRowReader {
@@ -89,12 +90,12 @@ class FlowRowReader {
     return count;
   }
 
-  std::optional<int64_t> read_time(const FieldList& list) {
+  std::optional<int64_t> read_time(const FieldList& list, int64_t min_time = 0) {
     const std::string_view text = read_text(list, /*is_zero_unset=*/true);
     if (text.empty()) return std::nullopt;
     const int64_t time = parser_.parse_time(text).milliseconds;
     constexpr int64_t kYear10000 = 253'402'300'800'000;
-    check_input(time >= 0 && time < kYear10000,
+    check_input(time >= min_time && time < kYear10000,
                 "the time is outside the years 1970 to 9999; if it is a number, pass --time-unit s|ms|us|ns");
     return time;
   }
@@ -105,7 +106,9 @@ class FlowRowReader {
     if (const std::string_view text = read_text(fields_.duration); !text.empty()) {
       duration = parser_.parse_duration(text, unit);
     } else if (start_time) {
-      duration = read_time(fields_.end_time).value_or(0) - *start_time;
+      // An unset end can be the epoch in local time.
+      constexpr int64_t kMinEndTime = -86'400'000;
+      duration = read_time(fields_.end_time, kMinEndTime).value_or(0) - *start_time;
     }
     check_input(duration <= UINT32_MAX, "the flow lasts longer than duration_ms holds, 2^32 - 1");
     return std::max<int64_t>(duration, 0);  // Some exporters report an end before the start.
@@ -128,7 +131,9 @@ class FlowRowReader {
     const std::string_view text = read_text(list);
     if (const auto number = try_parse_number<uint8_t>(text)) return number;
     for (const auto& [name, number] : protocol_aliases_) {
-      if (equals_ignoring_case(text, name)) return number;
+      if (!equals_ignoring_case(text, name)) continue;
+      has_unknown_protocol |= !number;
+      return number.value_or(0);
     }
     // Zeek and Argus give ICMPv6 the name of ICMP.
     if (const auto number = find_protocol_number(text)) {
@@ -248,7 +253,7 @@ class FlowRowReader {
     }
     const Word src_port = read_port(fields_.src_port);
     const std::string_view text = read_text(fields_.dst_port);
-    if (const size_t point = text.find('.'); point != text.npos) {
+    if (const size_t point = text.find('.'); point != text.npos && format_.has_dotted_icmp_port) {
       return {src_port, parse_number(TypeKind::kU8, text.substr(0, point)) << 8 |
                             parse_number(TypeKind::kU8, text.substr(point + 1))};
     }

@@ -292,9 +292,7 @@ InputReader::~InputReader() = default;
 const Schema& InputReader::get_schema() const { return *state_->options.schema; }
 bool InputReader::is_schema_inferred() const { return state_->is_schema_inferred; }
 
-std::vector<std::string> InputReader::list_paths() const {
-  return state_->input.files | std::views::transform(&InputFile::path) | std::ranges::to<std::vector>();
-}
+std::span<const InputFile> InputReader::get_files() const { return state_->input.files; }
 
 const MappingDescription& InputReader::get_mapping() const { return state_->first_mapping; }
 uint64_t InputReader::estimate_record_count() const { return state_->estimated_record_count; }

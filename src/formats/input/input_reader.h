@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "formats/input/input_files.h"
 #include "formats/input/mapper.h"
 
 namespace tercet {
@@ -27,7 +28,7 @@ class InputReader {
   const Schema& get_schema() const;
   bool is_schema_inferred() const;
 
-  std::vector<std::string> list_paths() const;
+  std::span<const InputFile> get_files() const;
   // Describes the first file that has rows.
   const MappingDescription& get_mapping() const;
   // Returns 0 if the size is unknown.

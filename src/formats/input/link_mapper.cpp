@@ -1,4 +1,5 @@
 // What a link file needs beyond the column mapper: clean device names, and a decision about its up/down field.
+#include <arrow/array/array_base.h>
 #include <utf8proc.h>
 
 #include <algorithm>
@@ -57,15 +58,16 @@ class LinkMapper final : public RecordMapper {
       if (options.constants.contains(schema.columns[column].name)) continue;
       const std::string& name = description.column_sources[column].second;
       std::erase_if(state_fields_, [&](const StateField& field) { return field.name == name; });
-      if (schema.columns[column].type.kind == TypeKind::kString)
-        device_fields_.push_back({table.find_field(name).value(), name});
+      device_fields_.push_back(
+          {{table.find_field(name).value(), name}, schema.columns[column].type.kind == TypeKind::kString});
     }
     for (const StateField& field : state_fields_) {
       if (table.has_optional_fields && !table.is_field_selected[field.index])
         description.notes.insert(describe_unstored_fields({field.name}));
       table.is_field_selected[field.index] = true;
     }
-    table.is_any_row_a_record = false;
+    if (!has_sign && table.has_optional_fields) select_absent_state_fields(table);
+    table.is_any_row_a_record = table.has_label_in_first_field = false;
   }
 
   void map_rows(MappingContext& context, size_t begin, size_t end, Block& block) override {
@@ -99,8 +101,13 @@ class LinkMapper final : public RecordMapper {
     std::string name;
   };
 
+  struct DeviceField : Field {
+    bool has_names = false;
+  };
+
   struct StateField : Field {
-    bool is_certain = false;  // Otherwise a value that means neither up nor down is ignored.
+    bool is_certain = false;   // Otherwise a value that means neither up nor down is ignored.
+    bool is_optional = false;  // A row may lack the key.
   };
 
   void find_state_fields(Table& table) {
@@ -117,8 +124,20 @@ class LinkMapper final : public RecordMapper {
     }
   }
 
+  // Any JSON record can introduce a key that the first ones lack.
+  void select_absent_state_fields(Table& table) {
+    for (const WordList names : {kStateFieldNames, kPossibleStateFieldNames}) {
+      for (const std::string_view name : names) {
+        if (table.has_field(name)) continue;
+        state_fields_.push_back(
+            {{table.select_field(name).value(), std::string(name)}, contains_word(kStateFieldNames, name), true});
+      }
+    }
+  }
+
   void normalize_device_names(FieldBatch& batch) {
-    for (const Field& field : device_fields_) {
+    for (const DeviceField& field : device_fields_) {
+      if (!field.has_names) continue;
       if (batch.find_array(field.index) != nullptr)
         batch.arrays[field.index] = decode_text_values(batch.arrays[field.index], TypeKind::kString);
       for (std::string_view& name : batch.get_texts(field.index)) {
@@ -130,8 +149,12 @@ class LinkMapper final : public RecordMapper {
   }
 
   const Field* find_absent_device(FieldBatch& batch, size_t row) const {
-    for (const Field& field : device_fields_) {
-      const std::string_view name = batch.texts[field.index][row];
+    for (const DeviceField& field : device_fields_) {
+      if (const arrow::Array* array = batch.find_array(field.index); array != nullptr && !field.has_names) {
+        if (array->IsNull(row)) return &field;
+        continue;
+      }
+      const std::string_view name = trim_spaces(batch.texts[field.index][row]);
       if (is_null(name) || (name.size() <= kMaxAbsentNameSize && contains_word(kAbsentDeviceNames, name)))
         return &field;
     }
@@ -141,13 +164,14 @@ class LinkMapper final : public RecordMapper {
   const Field* find_state_other_than_up(FieldBatch& batch, size_t row) const {
     for (const StateField& field : state_fields_) {
       const std::string_view text = trim_spaces(batch.get_texts(field.index)[row]);
+      if (field.is_optional && text.data() == nullptr) continue;
       if (!means_link_up(text) && (field.is_certain || means_link_down(text))) return &field;
     }
     return nullptr;
   }
 
   std::unique_ptr<RecordMapper> mapper_;
-  std::vector<Field> device_fields_;  // Those that hold names.
+  std::vector<DeviceField> device_fields_;
   std::vector<StateField> state_fields_;
   std::atomic<bool> has_trimmed_name_ = false;
 };

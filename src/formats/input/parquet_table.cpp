@@ -14,12 +14,29 @@
 namespace tercet {
 namespace {
 
+constexpr int64_t kTrailerSize = 8;  // The footer's size, and the magic number.
+
+int64_t find_data_end(const parquet::FileMetaData& metadata) {
+  int64_t end = 0;
+  for (int index = 0; index < metadata.num_row_groups(); ++index) {
+    const auto row_group = metadata.RowGroup(index);
+    if (row_group->num_columns() == 0) continue;
+    const auto chunk = row_group->ColumnChunk(row_group->num_columns() - 1);
+    const bool has_dictionary = chunk->has_dictionary_page() && chunk->dictionary_page_offset() > 0;
+    const uint64_t start = has_dictionary ? chunk->dictionary_page_offset() : chunk->data_page_offset();
+    end = std::max(end, static_cast<int64_t>(start + chunk->total_compressed_size()));
+  }
+  return end;
+}
+
 class ParquetTable final : public Table {
  public:
   ParquetTable(ByteStream& stream, std::atomic<uint64_t>& progress_bytes) : file_(stream.open_random_access()) {
     if (stream.is_regular_file() && !stream.is_compressed()) progress_bytes_ = &progress_bytes;
     const auto reader = open_reader(kArrowChunkRowCount);
     metadata_ = reader->parquet_reader()->metadata();
+    check_single_file(*file_, find_data_end(*metadata_),
+                      take_read_result(file_->GetSize()) - metadata_->size() - kTrailerSize, "PAR1PAR1\x15");
     check_read_status(reader->GetSchema(&schema_));
     format_name = "Parquet";
     set_field_names(schema_->field_names());

@@ -12,7 +12,6 @@ namespace {
 using namespace std::string_view_literals;
 
 constexpr size_t kProbeSize = 4 * kKiB;
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kUtf16Advice = "the file is UTF-16; convert it with: iconv -f UTF-16 -t UTF-8 FILE";
 
 // Formats that cannot be read, by their first bytes.
@@ -95,11 +94,9 @@ bool is_empty_interval(std::string_view content) {
   });
 }
 
-std::unique_ptr<Table> open_embedded_table(const EmbeddedRows& rows, const HeaderPredicate& is_known_header) {
-  if (rows.stream->peek_bytes(1).empty()) return std::make_unique<EmptyTable>(/*is_collector_output=*/true);
-  auto table = open_delimited_table(rows.stream, {.separator = rows.separator, .has_header = false}, is_known_header);
-  check_input(table->has_header, "the rows in \"{}\" have {} fields in an unknown layout", rows.field_name,
-              table->stored_field_count);
+std::unique_ptr<Table> open_embedded_table(const EmbeddedRows& rows) {
+  if (!rows.stream) return std::make_unique<EmptyTable>(/*is_collector_output=*/true);
+  auto table = open_delimited_table(rows.stream, {}, [&](std::string_view /*head*/) { return rows.layout; });
   table->format_name += std::format(" in \"{}\"", rows.field_name);
   return table;
 }
@@ -111,6 +108,7 @@ std::unique_ptr<Table> open_content(const InputFile& file, const InputOptions& o
   const bool has_byte_order_mark = head.starts_with(kByteOrderMark);
   const std::string_view format = options.format.empty() ? detect_format(file.path, head, options) : options.format;
   if (format == "gensort" || format == "raw") {
+    if (file.export_schema && is_raw_schema(*file.export_schema)) return open_raw_table(stream, *file.export_schema);
     const Schema gensort_schema{{{"key", {TypeKind::kBytes, 10}}, {"value", {TypeKind::kBytes, 90}}}};
     return open_raw_table(stream, is_raw_schema(options.schema) ? *options.schema : gensort_schema);
   }
@@ -124,9 +122,10 @@ std::unique_ptr<Table> open_content(const InputFile& file, const InputOptions& o
   if (has_byte_order_mark) stream->skip_bytes(kByteOrderMark.size());
   if (format == "lldp") return open_lldp_table(*stream);
   if (const auto rows = format == "json" ? extract_json_rows(*stream, options) : std::nullopt)
-    return open_embedded_table(*rows, is_known_header);
+    return open_embedded_table(*rows);
+  const auto detect_layout = [&](std::string_view text) { return detect_text_layout(text, options, is_known_header); };
   auto table =
-      format == "json" ? open_json_table(stream, options) : open_delimited_table(stream, options, is_known_header);
+      format == "json" ? open_json_table(stream, options) : open_delimited_table(stream, options, detect_layout);
   constexpr double kTypicalCompressionRatio = 5;
   if (stream->is_compressed()) *table->estimated_row_size /= kTypicalCompressionRatio;
   return table;
@@ -143,7 +142,7 @@ std::unique_ptr<Table> open_table(const InputFile& file, const InputOptions& opt
   };
   std::unique_ptr<Table> table = open_content(file, options, is_known_with_partitions, progress_bytes);
   if (const auto rows = file.export_schema ? std::nullopt : extract_table_rows(*table, options))
-    table = open_embedded_table(*rows, is_known_header);
+    table = open_embedded_table(*rows);
   for (const PartitionField& field : file.partition_fields) table->add_constant_field(field.name, field.value);
   table->is_export_part = file.export_schema != nullptr;
   return table;

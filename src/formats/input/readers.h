@@ -13,7 +13,7 @@ std::unique_ptr<Table> open_table(const InputFile& file, const InputOptions& opt
                                   const HeaderPredicate& is_known_header, std::atomic<uint64_t>& progress_bytes);
 
 std::unique_ptr<Table> open_delimited_table(std::shared_ptr<ByteStream> stream, const InputOptions& options,
-                                            const HeaderPredicate& is_known_header);
+                                            const std::function<TextLayout(std::string_view head)>& detect_layout);
 // Objects in an array, one per line, or concatenated.
 std::unique_ptr<Table> open_json_table(std::shared_ptr<ByteStream> stream, const InputOptions& options);
 std::unique_ptr<Table> open_parquet_table(ByteStream& stream, std::atomic<uint64_t>& progress_bytes);

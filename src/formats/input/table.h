@@ -23,6 +23,8 @@ inline constexpr char kNullCharacters[] = "null";
 inline constexpr std::string_view kNullText = kNullCharacters;
 inline bool is_null(std::string_view text) { return text.data() == nullptr || text.data() == kNullText.data(); }
 
+inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
 // Removes spaces, tabs and line ends from both ends.
 inline std::string_view trim_spaces(std::string_view text) {
   const auto is_space = [](char character) { return character == ' ' || (character >= '\t' && character <= '\r'); };
@@ -123,8 +125,10 @@ class Table {
   bool has_known_fields = false;  // False for an empty JSON array.
   bool is_delimited_text = false;
   std::optional<double> estimated_row_size;  // In bytes of the file.
-  // Delimited text only. Whether a row of empty fields, or one equal to the header, is a record.
+  // Delimited text only. Whether a quoted row of empty fields, or of the header's names, is a record.
   bool is_any_row_a_record = false;
+  // Delimited text only. Whether the first field is free text, which may start as a comment does.
+  bool has_label_in_first_field = false;
   // Delimited text only. Receives each line that may not be a row, and returns true if it belongs to a trailer.
   std::function<bool(std::span<const std::string_view>)> read_trailer_line;
 

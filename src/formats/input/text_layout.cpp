@@ -41,18 +41,18 @@ char detect_comment_prefix(std::string_view head) {
 }
 
 Candidate split_head(std::string_view head, char separator, size_t row_count) {
-  const char line_end = !head.contains('\n') && head.contains('\r') ? '\r' : '\n';
-  Candidate candidate{{.separator = separator,
-                       .line_end = line_end,
-                       .has_quotes = separator != ' ',
-                       .is_padded = true,
-                       .comment_prefix = detect_comment_prefix(head)}};
+  const std::string_view content = trim_spaces(head);
+  const char line_end = !content.contains('\n') && (content.contains('\r') || head.ends_with('\r')) ? '\r' : '\n';
+  Candidate candidate{
+      {.separator = separator, .line_end = line_end, .is_padded = true, .comment_prefix = detect_comment_prefix(head)}};
   std::vector<std::string_view> fields;
   std::deque<std::string> text_storage;
   for (std::string_view text = head; !text.empty() && row_count > 0;) {
     const std::string_view line = text.substr(0, text.find(line_end));
     const std::string_view next_text = text.substr(std::min(line.size() + 1, text.size()));
-    const bool is_comment = line.starts_with(candidate.dialect.comment_prefix);
+    // A header can name its first field #.
+    const bool is_comment = line.starts_with(candidate.dialect.comment_prefix) &&
+                            (std::isspace(separator) || !line.substr(1).starts_with(separator));
     // A header can be written as a comment.
     text.remove_prefix(line.starts_with(kZeekHeaderPrefix) ? kZeekHeaderPrefix.size() : is_comment ? 1 : 0);
     try {
@@ -71,18 +71,25 @@ Candidate split_head(std::string_view head, char separator, size_t row_count) {
 
 bool is_typed_value(std::string_view text) { return classify_text(text) != TypeKind::kString; }
 
+bool has_padding(const Row& row, const Dialect& dialect) {
+  return row.line.contains(std::string{dialect.separator, ' '});
+}
+
 TextLayout build_header_layout(const Candidate& candidate, size_t header_index) {
   const Row& header = candidate.rows[header_index];
   TextLayout layout{candidate.dialect, header.fields, true, std::string(trim_spaces(header.line)), header.end_offset};
   while (layout.field_names.back().empty()) layout.field_names.pop_back();
+  const Row& last_row = candidate.rows.back();
   for (const Row& row : std::span(candidate.rows).first(header_index)) {
     if (row.is_comment) continue;
-    check_input(row.count_values() < header.count_values() || !is_typed_value(row.fields[0]),
+    const bool is_like_data = is_typed_value(row.fields[0]) ||
+                              std::ranges::equal(row.fields, last_row.fields, {}, is_typed_value, is_typed_value);
+    check_input(row.count_values() < header.count_values() || !is_like_data,
                 "the data row \"{:.80}\" precedes the header", row.line);
     ++layout.title_line_count;
   }
   Dialect& dialect = layout.dialect;
-  dialect.is_padded = header.line.contains(std::string{dialect.separator, ' '});
+  dialect.is_padded = has_padding(header, dialect);
   dialect.has_comments = header.line.starts_with(kZeekHeaderPrefix);
   dialect.has_quotes &= !dialect.has_comments;
   return layout;
@@ -95,6 +102,7 @@ TextLayout build_headerless_layout(const Candidate& candidate, const Row& first_
   if (!is_positional) layout.field_names = find_default_field_names(first_row.fields);
   if (candidate.rows[0].line.starts_with("sep=")) layout.data_offset = candidate.rows[0].end_offset;  // For Excel.
   layout.dialect.has_comments = true;
+  layout.dialect.is_padded = !layout.field_names.empty() || has_padding(first_row, layout.dialect);
   // Edge lists mix tabs and spaces.
   const bool is_numeric =
       std::ranges::all_of(first_row.fields, [](const auto& field) { return classify_text(field) <= TypeKind::kF64; });
@@ -121,6 +129,20 @@ std::pair<size_t, std::pair<size_t, size_t>> score_rows(std::span<const Row> row
   return *std::ranges::max_element(scores, {}, [](const auto& entry) { return entry.second.first; });
 }
 
+// `header` is the first row that is not a comment. Returns the index of the comment above it, if that is the header.
+std::optional<size_t> find_commented_header(std::span<const Row> rows, const Row& header) {
+  const auto row = std::ranges::find(rows, header.end_offset, &Row::end_offset);
+  if (row == rows.begin() || !row[-1].is_comment || row[-1].fields.size() != header.fields.size()) return std::nullopt;
+  const auto has_typed_value = [](const Row& other) { return std::ranges::any_of(other.fields, is_typed_value); };
+  if (!has_typed_value(header)) {
+    if (has_typed_value(rows.back())) return std::nullopt;
+    check_input(row[-1].line[1] != ' ',
+                "cannot tell whether \"{:.80}\" is a comment or the header; remove the line, or its {}",
+                trim_spaces(row[-1].line), row[-1].line[0]);
+  }
+  return row - rows.begin() - 1;
+}
+
 TextLayout infer_layout(std::string_view head, std::string_view separators, const InputOptions& options) {
   Candidate best;
   size_t field_count = 0;
@@ -138,6 +160,9 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, cons
         2 * std::ranges::count_if(candidate.rows, is_one_value) >= std::ssize(candidate.rows))
       continue;
     auto [count, score] = score_rows(candidate.rows);
+    // Nor does a space in the texts below a header of one word.
+    if (separator == ' ' && field_count > 0 && candidate.rows[0].fields.size() == 1 && options.has_header == true)
+      continue;
     if (count == 1 || (separator == ' ' && 2 * score.first <= candidate.rows.size())) score = {};
     if (field_count == 0 || score > best_score) best = std::move(candidate), field_count = count, best_score = score;
   }
@@ -154,6 +179,9 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, cons
               "cannot tell whether \"{:.80}\" is a header or a record; pass --header or --no-header",
               trim_spaces(first_row->line));
   if (has_header == true) {
+    const Candidate with_comments = split_head(head, best.dialect.separator, kSampleRowCount);
+    if (const auto index = find_commented_header(with_comments.rows, *first_row))
+      return build_header_layout(with_comments, *index);
     return build_header_layout(best, first_row - best.rows.begin());
   }
   return build_headerless_layout(best, *first_row, options);

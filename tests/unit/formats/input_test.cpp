@@ -207,7 +207,7 @@ TEST_F(InputTest, SimilarNamesRemainDistinctColumns) {
 
 TEST_F(InputTest, StringsKeepSpacesEmptyValuesAndHeaderText) {
   options.schema = make_schema("a:string(8) b:string(8)");
-  EXPECT_THAT(read_text("a,b\n x ,5\" \n,\na,b\n#c,null\n'=1,'x\n"),
+  EXPECT_THAT(read_text("a,b\n x ,5\" \n\"\",\n\"a\",b\n#c,null\n'=1,'x\n"),
               ElementsAre(" x |5\" |+", "||+", "a|b|+", "#c|null|+", "'=1|'x|+"));
   write_input(format_json({{"schema", format_schema(*options.schema)}}), "export/_manifest.json");
   const std::string part = write_input("a,b\n'=1,'x\n", "export/day=1/part-000000.csv");
