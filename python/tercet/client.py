@@ -39,8 +39,10 @@ def _convert_numpy_value(value: Any) -> Any:
 
 def _format_option(name: str, value: object) -> list[str]:
     """Return the arguments for an option. A list repeats it, and a mapping repeats it with KEY=VALUE."""
-    if value is None or isinstance(value, bool):
-        return [f"--{name}"] if value else []
+    if value is None or (value is False and name.startswith("no-")):
+        return []
+    if isinstance(value, bool):
+        return [f"--{name}" if value else f"--{name}=false"]
     if isinstance(value, Mapping):
         return [f"--{name}={key}={item}" for key, item in value.items()]
     if isinstance(value, list | tuple):

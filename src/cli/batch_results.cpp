@@ -7,6 +7,7 @@
 #include "base/number.h"
 #include "cli/batch_runner.h"
 #include "cli/file_support.h"
+#include "cli/terminal.h"
 
 namespace tercet {
 namespace {
@@ -53,10 +54,7 @@ void write_batch_results(CommandContext& context, const std::string& batch_id, c
   if (format == "parquet") load_file_support();
   const Json rows = context.get_cluster().call_api("GET", get_batch_target(batch_id) + "/results").at("rows");
   const std::string content = encode_table(format, rows);
-  if (options.output_path.empty()) {
-    std::fwrite(content.data(), 1, content.size(), stdout);
-    return;
-  }
+  if (options.output_path.empty()) return write_to_stdout(content);
   const Path path = std::filesystem::weakly_canonical(std::filesystem::absolute(options.output_path));
   check_input(!std::filesystem::exists(path) || std::filesystem::is_regular_file(path),
               "--output {} is not a regular file", options.output_path.string());

@@ -1,8 +1,6 @@
 // tercet cluster up|status|start|stop|down|restart|wait
 #include <unistd.h>
 
-#include <print>
-
 #include "base/units.h"
 #include "cli/cluster_options.h"
 #include "cli/terminal.h"
@@ -150,7 +148,7 @@ ProgressCallback WaitReporter::get_callback() {
     if (isatty(STDERR_FILENO) != 0 || Clock::now() - print_time_ < interval) return;
     print_time_ = Clock::now();
     printed_reason_ = reason;
-    std::println(stderr, "Waiting: {}", escape_control_characters(reason));
+    print_diagnostic("Waiting: " + reason);
   };
 }
 

@@ -1,5 +1,4 @@
 // tercet dataset list|describe|undo|expire|compact|drop, and tercet storage status|configure.
-#include <print>
 
 #include "base/hash.h"
 #include "base/units.h"
@@ -80,11 +79,10 @@ void print_snapshot_holders(CommandContext& context, const std::string& dataset,
     }
   }
   if (batch_ids.empty()) return;
-  std::println(
-      stderr,
+  print_diagnostic(std::format(
       "note: {} running or unsuccessful batches hold earlier snapshots, and so any removed files that they read; an "
       "unsuccessful one does for 24 hours, or until `tercet batch delete {}`",
-      batch_ids.size(), batch_ids.back());
+      batch_ids.size(), batch_ids.back()));
 }
 
 void run_operation(CommandContext& context, const std::string& name, std::string_view verb, Json body) {

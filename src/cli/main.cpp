@@ -5,7 +5,6 @@
 #include <boost/algorithm/string/join.hpp>
 #include <csignal>
 #include <map>
-#include <print>
 #include <ranges>
 
 #include "cli/command.h"
@@ -24,26 +23,40 @@ auto& get_registrations() {
   return registrations;
 }
 
-bool write_to_stdout(std::string_view text) {
-  return std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0;
-}
-
 int report_error(const CommandContext& context, const Error& error) {
   for (const auto line : std::views::split(std::string_view(error.what()), '\n')) {
-    std::println(stderr, "tercet: {}", escape_control_characters(std::string_view(line)));
+    print_error(std::string_view(line));
   }
   const Json document = {{"error", {{"code", get_error_code_name(error.get_code())}, {"message", error.what()}}}};
-  if (context.is_json) write_to_stdout(format_json(document, 1) + '\n');
+  if (context.is_json) std::puts(format_json(document, 1).c_str());
   return error.get_code() == ErrorCode::kInvalidInput ? kUsageExitStatus : 1;
 }
 
-// An unset shell variable must not pass for an omitted option, as in `--where "$FILTER"`.
-void reject_empty_values(CLI::App& command) {
+// CLI11 would take the argument after `--batch-id=` as its value.
+void reject_empty_assignments(std::span<char*> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") return;
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      throw CLI::ValidationError(std::string(argument.substr(0, argument.size() - 1)), "must not be empty");
+    }
+  }
+}
+
+// An unset shell variable must neither pass for an omitted option, as in `--where "$FILTER"`, nor make the next option
+// a value, as in `--batch-id $ID --retract`.
+void reject_empty_values(CLI::App& command, std::span<char*> arguments) {
   for (CLI::Option* option : command.get_options()) {
+    if (option->nonpositional() && option->get_items_expected_min() > 0) {
+      option->check([arguments](const std::string& text) {
+        const bool is_option = text.starts_with("--") && std::ranges::contains(arguments, text);
+        return is_option ? std::format("has no value before {:?}; a value that starts with -- must follow an =", text)
+                         : "";
+      });
+    }
     if (option->get_items_expected_max() != 1 || option->get_items_expected_min() != 1) continue;
     option->check([](const std::string& text) { return text.empty() ? "must not be empty" : ""; });
   }
-  for (CLI::App* subcommand : command.get_subcommands({})) reject_empty_values(*subcommand);
+  for (CLI::App* subcommand : command.get_subcommands({})) reject_empty_values(*subcommand, arguments);
 }
 
 // CLI11 reports a misspelled command only as a missing one.
@@ -68,6 +81,7 @@ std::string describe_usage_error(const CLI::App& app, const CLI::ParseError& err
 
 int run_command(CLI::App& app, CommandContext& context, int argument_count, char** arguments) {
   try {
+    reject_empty_assignments(std::span(arguments, argument_count));
     app.parse(argument_count, arguments);
     return context.exit_status;
   } catch (const CLI::CallForVersion& request) {
@@ -98,10 +112,7 @@ ClusterClient& CommandContext::get_cluster() {
 }
 
 void CommandContext::print_result(const Json& document, const std::string& text) const {
-  // A reader that has closed its pipe, such as `head`, expects no more output.
-  if (!write_to_stdout(is_json ? format_json(document, 1) + '\n' : text) && errno != EPIPE) {
-    throw_error(ErrorCode::kIo, "cannot write to stdout: {}", std::generic_category().message(errno));
-  }
+  write_to_stdout(is_json ? format_json(document, 1) + '\n' : text);
 }
 
 }  // namespace tercet
@@ -119,7 +130,7 @@ int main(int argument_count, char** arguments) {
   app.fallthrough();
   for (const auto& [order, add_commands] : get_registrations()) add_commands(app, context);
   add_help_examples(app);
-  for (CLI::App* command : app.get_subcommands({})) reject_empty_values(*command);
+  for (CLI::App* command : app.get_subcommands({})) reject_empty_values(*command, std::span(arguments, argument_count));
   app.require_subcommand(1);
   try {
     limit_vector_target();
