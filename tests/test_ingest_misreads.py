@@ -143,7 +143,8 @@ STORED_CASES = {
         0,
     ),
     "ambiguous_protocol_name": (
-        "StartTime,Dur,Proto,SrcAddr,Sport,Dir,DstAddr,Dport,TotPkts,TotBytes\n2026/01/05 00:00:00,1,merit-inp,192.0.2.1,,->,10.0.0.1,,1,7\n",
+        "StartTime,Dur,Proto,SrcAddr,Sport,Dir,DstAddr,Dport,TotPkts,TotBytes\n"
+        "2026/01/05 00:00:00,1,merit-inp,192.0.2.1,,->,10.0.0.1,,1,7\n",
         [],
         "protocol",
         ["0"],
