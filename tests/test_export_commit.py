@@ -307,14 +307,16 @@ def test_a_repair_is_interrupted_at_each_step(cluster, create_output, role, step
 
 def test_a_repair_uses_the_copy_on_a_machine_that_has_returned(cluster, create_output):
     output = create_output("local")
-    batch_id = output.run_job(NEW_JOB | {"rounds": 5})
+    values = range(100)  # One part, so that the second repair has nothing to compute.
+    cluster.ingest_table("small", build_table(SCHEMA, {"n": values}), SCHEMA)
+    batch_id = output.run_job(make_sort_job("small", key=["n"], rounds=5))
     for _ in range(2):
         output.restart_exporters()
         machine = output.get_first_machine()
         cluster.kill_process(machine.replace("worker", "exporter"))
         cluster.run_command("batch", "repair", batch_id, *output.options)
         assert output.get_first_machine() != machine
-        output.check_export(NEW_VALUES, [machine])
+        output.check_export(values, [machine])
 
 
 def test_a_repair_keeps_a_newer_export(cluster, create_output):

@@ -1,5 +1,6 @@
 """The permissions, names and partitions of an export's directory, and what `ingest` accepts of it."""
 
+import json
 import os
 import signal
 import subprocess
@@ -9,7 +10,7 @@ import uuid
 import pytest
 from support.cluster import read_process_state, wait_until
 from support.data import generate_flows
-from support.exports import check_export, make_sort_job, read_manifest, store_sort
+from support.exports import MANIFEST_NAME, check_export, make_sort_job, read_manifest, store_sort
 from test_export_faults import run_exporters_in
 
 from bench.oracle import FLOW_SCHEMA
@@ -41,6 +42,18 @@ def test_two_exports_share_no_part_name(cluster, tmp_path):
     old_paths = list(tmp_path.glob("sorted/part-*.parquet"))
     cluster.run_checked_batch([JOB | {"key": ["bytes"]}], output_directory=tmp_path)
     assert old_paths and not any(path.exists() for path in old_paths)
+
+
+def test_an_export_with_the_part_names_of_version_0_2_stays_valid(cluster, tmp_path):
+    report, directory = cluster.run_batch([JOB], tmp_path), tmp_path / "sorted"
+    manifest = read_manifest(directory)
+    for index, part in enumerate(manifest["parts"]):
+        part["file"] = (directory / part["file"]).rename(directory / f"part-{index:06}.parquet").name
+    (directory / MANIFEST_NAME).write_text(json.dumps(manifest))
+    cluster.run_command("batch", "wait", report["batch_id"], "--output", tmp_path)
+    assert read_manifest(directory) == manifest
+    assert cluster.ingest_files("old_names", [directory])["record_count"] == RECORD_COUNT
+    cluster.run_checked_batch([JOB], output_directory=tmp_path)
 
 
 def test_a_replacement_keeps_the_acls_of_the_directory_and_its_partitions(cluster, tmp_path):
