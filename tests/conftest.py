@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 from support.cluster import Cluster
+from support.deployment import Deployment
 
 
 @contextlib.contextmanager
@@ -38,6 +39,14 @@ def start_module_cluster(tmp_path_factory):
 def cluster(start_module_cluster):
     """Three workers of 64 MiB that a module's tests share. Use distinct dataset names, and inject no faults."""
     return start_module_cluster()
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    deployment = Deployment(tmp_path)
+    yield deployment
+    for host in deployment.hosts.values():
+        host.close_cluster()
 
 
 @pytest.fixture(scope="session")

@@ -8,6 +8,7 @@ import time
 import pytest
 from support.cluster import wait_until
 from support.failpoint_gate import FailpointGate
+from support.http_api import send_request
 from support.storage import (
     DAY_MS,
     assert_dataset_equals,
@@ -176,6 +177,97 @@ def test_rollback_of_one_of_two_machines_is_not_served_before_the_other_reports(
     assert_dataset_equals(cluster, "t", tables)
 
 
+def assert_leader_waits(cluster, text):
+    """Each request waits 2.5 s, so the last is answered after the leader has ceased to expect the workers' reports."""
+    cluster.wait_for_leader()
+    for path in ("/v1/datasets", "/v1/datasets", "/v1/datasets", "/v1/batches"):
+        status, document = send_request(cluster, "get", path)
+        assert status == 503, document
+    assert text in document
+
+
+def test_rollback_of_one_of_two_machines_is_not_served_while_the_other_is_down(start_cluster):
+    cluster = start_cluster(worker_count=2)
+    tables = [generate_rows(2_000, seed) for seed in range(2)]
+    ingest_rows(cluster, "t", tables[0])
+    backups = back_up_processes(cluster, [*CONTROL_PLANE, "worker-0"])
+    cluster.run_command("cluster", "up")
+    ingest_rows(cluster, "t", tables[1])
+    roll_back_processes(cluster, backups)
+    start_processes(cluster, backups)
+    assert_leader_waits(cluster, "worker-1 must confirm")
+    cluster.start_process("worker-1")
+    cluster.run_command("cluster", "recover")
+    assert_dataset_equals(cluster, "t", tables)
+
+
+def test_decommissioned_workers_do_not_confirm_a_rolled_back_catalog(start_cluster):
+    cluster = start_cluster(worker_count=2)
+    ingest_rows(cluster, "t", generate_rows(2_000, 0))
+    old_worker_ids = list_worker_ids(range(2))
+    backups = back_up_processes(cluster, CONTROL_PLANE + old_worker_ids)
+    configs = {path: path.read_text() for path in cluster.cluster_directory.glob("config/worker-*.json")}
+    cluster.run_command("cluster", "up", "--workers", 4)
+    cluster.run_command("cluster", "decommission", *old_worker_ids)
+    ingest_rows(cluster, "t", generate_rows(2_000, 1))
+    roll_back_processes(cluster, backups)
+    start_processes(cluster, CONTROL_PLANE)
+    with contextlib.ExitStack() as stack:
+        for path, text in configs.items():
+            path.write_text(text)
+            worker = stack.enter_context(subprocess.Popen([cluster.program.with_name("tercet-server"), path]))
+            stack.callback(worker.kill)
+        assert_leader_waits(cluster, "confirm")
+
+
+def test_rolled_back_leader_neither_serves_nor_deletes_batches(start_cluster):
+    cluster = start_cluster()
+    ingest_rows(cluster, "t", generate_rows(100, 0))
+    submission = ["totals", "t", "--run-id", "nightly"]
+    cluster.run_command(*submission)
+    backups = back_up_processes(cluster, ["metadata-0"])
+    cluster.run_command("cluster", "up")
+    ingest_rows(cluster, "t", generate_rows(100, 1))
+    roll_back_processes(cluster, backups)
+    start_processes(cluster, CONTROL_PLANE + list_worker_ids(range(3)))
+    wait_for_refusal(cluster)
+    for arguments in (submission, ["batch", "list"], *(["batch", verb, "nightly"] for verb in ("show", "delete"))):
+        assert "cluster recover" in cluster.run_command(*arguments, expected_status=1).stderr
+    assert send_request(cluster, "delete", "/v1/workers/0/drain")[0] == 409
+
+
+@pytest.mark.parametrize("is_leader_restarted", [False, True])
+def test_no_job_reads_a_batch_with_one_commit_record(start_cluster, is_leader_restarted):
+    cluster = start_cluster(worker_count=2)
+    tables = [generate_rows(1_000, seed) for seed in range(2)]
+    ingest_rows(cluster, "t", tables[0])
+    cluster.set_failpoint("commit_record.before_write", "error", "worker-1")
+    ingest = start_ingest(cluster, "t", tables[1])
+    wait_until(lambda: cluster.run_json("storage", "status")["sequence"] == 2, "etcd has the second batch")
+    if is_leader_restarted:  # The new leader cannot tell whether its predecessor sent the receipt.
+        cluster.kill_process("coordinator-0")
+        cluster.start_process("coordinator-0")
+        cluster.wait_until_healthy()
+        status, document = send_request(
+            cluster, "put", "/v1/batches/early", {"manifest": {"jobs": [build_sort_job("t")]}}
+        )
+        assert status == 503, document
+    else:
+        assert_dataset_equals(cluster, "t", tables[:1])
+    cluster.clear_failpoints()
+    cluster.finish_command(ingest)
+    assert_dataset_equals(cluster, "t", tables)
+
+
+def test_a_job_reads_a_dataset_whose_drop_has_one_commit_record(start_cluster):
+    cluster = start_cluster(worker_count=2)
+    ingest_rows(cluster, "t", table := generate_rows(1_000, 0))
+    cluster.kill_process("worker-1")
+    cluster.start_command("dataset", "drop", "t")
+    wait_until(lambda: cluster.run_json("storage", "status")["sequence"] == 2, "etcd has the drop")
+    assert_dataset_equals(cluster, "t", [table])
+
+
 def test_rollback_to_before_most_workers_joined_is_not_served(start_cluster):
     cluster = start_cluster(worker_count=3)
     tables = [generate_rows(2_000, seed) for seed in range(2)]
@@ -256,14 +348,20 @@ def test_stored_sort_aborts_when_a_rollback_is_detected(start_cluster):
     ingest_rows(cluster, "t", generate_rows(2_000, 1))
     roll_back_processes(cluster, backups)
     start_processes(cluster, process_ids)
+    cluster.run_command("cluster", "recover", "--force")  # A cold start waits for worker-2.
     gate = FailpointGate(cluster, "job.before_commit_output")
     command = cluster.start_batch([build_sort_job("t")])
     gate.wait_for_thread()
     cluster.start_process("worker-2")
     wait_for_refusal(cluster)
     gate.release_thread()
-    assert "cluster recover" in cluster.finish_batch(command, expected_status=4)["jobs"][0]["error"]
+    assert "cluster recover" in cluster.finish_batch(command, expected_status=1)["error"]["message"]
+    log_path = cluster.cluster_directory / "logs/coordinator-0.log"
+    wait_until(lambda: "batch_ended" in log_path.read_text(), "the job aborts")
     assert cluster.run_json("cluster", "recover")["sequence"] == 2
+    (batch,) = cluster.run_json("batch", "list")["batches"]
+    (job,) = cluster.run_json("batch", "show", batch["batch_id"], expected_status=None)["jobs"]
+    assert job["state"] == "aborted" and "cluster recover" in job["error"]
 
 
 def test_recover_reaches_workers_that_have_seen_an_epoch_ahead_of_the_clock(start_cluster):
@@ -374,11 +472,14 @@ def test_recover_gives_up_forked_batches_only_when_forced(start_cluster):
     assert_dataset_equals(cluster, "t", tables)
 
 
-def test_cold_start_proceeds_without_one_recorder_and_other_workers(start_cluster):
+@pytest.mark.parametrize("is_recorder_down", [False, True])
+def test_cold_start_proceeds_without_other_workers_and_if_forced_without_a_recorder(start_cluster, is_recorder_down):
     cluster = start_cluster(worker_count=8)
     ingest_rows(cluster, "t", generate_rows(2_000, 0))
     cluster.stop_cluster()
-    start_processes(cluster, CONTROL_PLANE + list_worker_ids(range(1, 5)))
+    start_processes(cluster, CONTROL_PLANE + list_worker_ids(range(int(is_recorder_down), 5)))
+    if is_recorder_down:
+        assert not cluster.run_json("cluster", "recover", "--force")["was_rebuilt"]
     table = generate_rows(2_000, 1)
     ingest_rows(cluster, "u", table)
     assert_dataset_equals(cluster, "u", [table])

@@ -152,3 +152,17 @@ def test_an_occupied_port_is_named_and_keeps_the_log(start_cluster):
         cluster.start_process("metadata-0")
         check_state_is_kept(cluster, "Address already in use")
     assert get_comparable_results(cluster.run_json("batch", "show", "night")) == expected
+
+
+def test_a_member_that_cannot_rejoin_keeps_its_log(start_cluster):
+    cluster = start_cluster(coordinator_count=3)
+    store_results(cluster)
+    host, _, port = cluster.get_process("metadata-0")["addresses"][-1].rpartition(":")
+    cluster.run_command("cluster", "stop", "metadata-0")
+    EtcdHistory(cluster).write_keys("metadata-1")
+    with socket.create_server((host, int(port))):
+        cluster.start_process("metadata-0")
+        wait_until(lambda: "already in use" in cluster.get_process("metadata-0")["detail"], "the cause is named")
+        databases = cluster.get_data_directory("metadata-0").glob("etcd/member/snap/db")
+        assert any(b'"count":21131' in path.read_bytes() for path in databases)
+    cluster.wait_until_healthy()

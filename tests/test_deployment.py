@@ -2,7 +2,6 @@
 
 import json
 import os
-import random
 import shutil
 import subprocess
 import sys
@@ -15,33 +14,6 @@ from support.data import REPOSITORY_DIRECTORY, generate_links
 from bench.oracle import EDGE_SCHEMA
 
 SORT_JOB = {"name": "all", "kind": "sort", "dataset": "links", "key": ["src_device"]}
-
-
-class Deployment(Cluster):
-    def __init__(self, directory):
-        super().__init__(directory)
-        self.network = f"127.{random.SystemRandom().randint(1, 254)}.{random.SystemRandom().randint(0, 255)}"
-        self.hosts = {}
-
-    def run_init(self, lines, *options, expected_status=0):
-        host_list = self.create_path()
-        host_list.write_text("".join(f"{self.network}.{line}\n" for line in lines))
-        return self.run_json("cluster", "init", host_list, *options, expected_status=expected_status)
-
-    def start_host(self, number):
-        host = self.hosts.setdefault(number, Cluster(self.directory / f"host-{number}"))
-        source_directory = self.cluster_directory / f"hosts/{self.network}.{number}"
-        shutil.copytree(source_directory, host.cluster_directory, dirs_exist_ok=True)
-        host.program = self.program
-        host.run_command("cluster", "up")
-
-
-@pytest.fixture
-def deployment(tmp_path):
-    deployment = Deployment(tmp_path)
-    yield deployment
-    for host in deployment.hosts.values():
-        host.close_cluster()
 
 
 def test_hosts_join_restart_and_leave(deployment):

@@ -15,6 +15,7 @@ from independent import generator, grouping, model
 from independent.driver import PROGRAM, build_target_prefix, open_cluster, wait_until
 from independent.history import EXIT_STATUSES
 from independent.machines import open_deployment
+from support.cluster import is_sanitized_build
 
 SEEDS = range(*map(int, os.environ.get("TERCET_INDEPENDENT_SEEDS", "0:1").split(":")))
 UNSHARE = ["unshare", "--map-root-user", "--net"]
@@ -199,6 +200,12 @@ def test_timed_waits_use_the_monotonic_clock():
     # A test may not set the host's clock. std::condition_variable calls this function only if it ignores that clock.
     for name in ("tercet-server", "tercet-files"):
         assert b"pthread_cond_clockwait" in PROGRAM.with_name(name).read_bytes(), name
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer's runtime can name the function")
+def test_no_mutex_wait_uses_the_wall_clock():
+    # std::timed_mutex calls this function, whose deadline is on the wall clock.
+    assert PROGRAM.with_name("tercet-server").read_bytes().count(b"pthread_mutex_timedlock") == 0
 
 
 def test_the_guarantees_name_existing_tests():

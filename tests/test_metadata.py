@@ -1,6 +1,7 @@
 """etcd's supervisors: no restart on an old, empty or damaged directory loses a committed write."""
 
 import os
+import re
 import shutil
 import signal
 
@@ -60,6 +61,21 @@ def wait_for_detail(cluster, member_ids, text):
         return any(text in process["detail"] for process in cluster.list_processes() if process["id"] in member_ids)
 
     wait_until(has_detail, f"one of {member_ids} reports {text!r}")
+
+
+def start_without_the_missing_member(cluster):
+    wait_for_detail(cluster, MEMBER_IDS, "the missing member may have the most recent log")
+    assert not cluster.run_json("cluster", "recover", "--force")["is_metadata_replaced"]
+
+
+def assert_members_wait(cluster):
+    """Check that the members decide to wait for a missing one, and form no quorum."""
+
+    def list_decided_states():
+        members = cluster.list_processes("metadata")
+        return [member["state"] for member in members if member["state"] == "up" or "--force" in member["detail"]]
+
+    assert "up" not in wait_until(list_decided_states, "a member serves or is blocked")
 
 
 def check_recovered(cluster, history):
@@ -166,6 +182,7 @@ def test_a_supervisor_paused_during_a_cold_start(cluster, history):
     (paused,) = wait_until(
         lambda: [process for process in cluster.list_processes("metadata") if process["is_paused"]], "one pauses"
     )
+    start_without_the_missing_member(cluster)
     history.write_keys(next(member_id for member_id in MEMBER_IDS if member_id != paused["id"]))
     ingest_batch(cluster)
     os.kill(paused["supervisor_pid"], signal.SIGCONT)
@@ -186,6 +203,7 @@ def test_a_supervisor_cut_off_during_a_cold_start(tmp_path):
         cluster.replace_data_directory(FIRST, backup_directory)
         with cluster.partition_process(FIRST, [SECOND, THIRD], "both"):
             start_members(cluster, MEMBER_IDS)
+            start_without_the_missing_member(cluster)
             ingest_batch(cluster)
             process = cluster.get_process(FIRST)
             assert process["pid"] == process["supervisor_pid"]
@@ -193,6 +211,99 @@ def test_a_supervisor_cut_off_during_a_cold_start(tmp_path):
         cluster.run_checked_batch([SORT_JOB])
     finally:
         cluster.close_cluster()
+
+
+@pytest.mark.parametrize("is_lagging_member_running", [False, True])
+def test_an_old_and_a_lagging_member_wait_for_the_third(cluster, history, is_lagging_member_running):
+    cluster.set_failpoint("commit_record.before_write", "error")  # So no worker reveals the lost writes.
+    backup_directory = copy_member(cluster, FIRST)
+    if is_lagging_member_running:
+        cluster.pause_process(THIRD)
+        for _ in range(24):  # Fills the socket buffers, from which the member would catch up.
+            history.call_until_answered(
+                FIRST, "kv/put", {"key": encode_text("filler"), "value": encode_text("x" * 2**20)}
+            )
+    else:
+        kill_members(cluster, [THIRD])
+    history.write_keys(FIRST)
+    kill_members(cluster, [FIRST, SECOND])
+    cluster.replace_data_directory(FIRST, backup_directory)
+    wait_until(lambda: cluster.get_process(THIRD)["state"] != "up", "the lagging member reports no quorum")
+    cluster.resume_process(THIRD)
+    start_members(cluster, [FIRST] if is_lagging_member_running else [FIRST, THIRD])
+    assert_members_wait(cluster)
+    start_members(cluster, [SECOND])
+    check_recovered(cluster, history)
+
+
+@pytest.mark.parametrize("returning_id", [SECOND, THIRD])
+def test_a_member_that_outlived_both_others_needs_only_one_of_them(cluster, history, returning_id):
+    kill_members(cluster, [THIRD])
+    supervisor_pid = cluster.get_process(FIRST)["supervisor_pid"]
+    for _ in range(2):  # The second probe starts after the exit.
+        cluster.wait_for_failpoint(cluster.set_failpoint(f"metadata.after_probe@{supervisor_pid}", "once enable"))
+    history.write_keys(FIRST)
+    kill_members(cluster, [SECOND])
+    cluster.replace_data_directory(returning_id)
+    start_members(cluster, [returning_id])
+    history.check_member(returning_id)
+    ingest_batch(cluster)
+
+
+@pytest.mark.parametrize("outcome", ["refused", "forced", "refused_with_empty_members"])
+def test_recover_keeps_the_logs_while_a_member_and_two_workers_are_late(start_cluster, outcome):
+    cluster = start_cluster(worker_count=4, coordinator_count=3)
+    ingest_batch(cluster)
+    batch_id = cluster.run_checked_batch([SORT_JOB])["batch_id"]
+    history = EtcdHistory(cluster)
+    history.write_keys(THIRD)
+    history.check_member(THIRD)
+    cluster.stop_cluster()
+    for member_id in [FIRST, SECOND] if outcome == "refused_with_empty_members" else []:
+        cluster.replace_data_directory(member_id)
+    start_members(cluster, [FIRST, SECOND, "coordinator-0", "worker-0", "worker-1"])
+    if outcome == "forced":
+        assert not cluster.run_json("cluster", "recover", "--force")["is_metadata_replaced"]
+    else:
+        cluster.run_command("cluster", "recover", expected_status=1)
+    assert not list(cluster.cluster_directory.glob("data/metadata-*/before-*"))
+    cluster.run_command("cluster", "up")
+    check_recovered(cluster, history)
+    assert cluster.run_json("batch", "show", batch_id)["is_finished"]
+
+
+# The last group of each pattern is the first byte of a field of etcd's KeyValue message that has no checksum.
+VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
+COMPARED_FIELDS = {
+    "leader_revision": rb"\x0a\x06leader\x10" + VARINT + rb"\x18(.)",
+    "lane_version": rb"epoch/lane/\d+\x10" + VARINT + rb"\x18" + VARINT + rb"\x20(.)",
+}
+
+
+@pytest.mark.parametrize("field", COMPARED_FIELDS)
+def test_a_running_member_that_skips_writes_is_replaced_and_elects_no_leader(cluster, history, field):
+    ingest_batch(cluster)
+    for coordinator_id in cluster.list_process_ids("coordinator"):  # After its start, coordinator-N uses metadata-N.
+        cluster.kill_process(coordinator_id)
+        cluster.start_process(coordinator_id)
+    cluster.run_checked_batch([SORT_JOB])
+    leader_index = int(cluster.wait_for_leader()[-1])
+    damaged_id = MEMBER_IDS[(leader_index + 1) % 3]
+    database_path = get_etcd_path(cluster, damaged_id, "snap/db")
+    history.call_until_answered(damaged_id, "kv/put", {"key": encode_text("last-write")})
+    wait_until(lambda: b"last-write" in database_path.read_bytes(), "the member writes its database")
+    supervisor_pid = cluster.get_process(damaged_id)["supervisor_pid"]
+    os.kill(supervisor_pid, signal.SIGSTOP)  # So the coordinator has to find the damage itself.
+    with database_path.open("r+b") as file:
+        for match in re.finditer(COMPARED_FIELDS[field], file.read(), re.DOTALL):
+            os.pwrite(file.fileno(), bytes([match[1][0] ^ 1]), match.start(1))
+    batch_id = cluster.run_checked_batch([SORT_JOB])["batch_id"]
+    for index in ((leader_index + 2) % 3, leader_index):
+        cluster.kill_process(f"coordinator-{index}")
+    assert cluster.run_json("batch", "show", batch_id, expected_status=None).get("is_finished")
+    os.kill(supervisor_pid, signal.SIGCONT)
+    wait_for_detail(cluster, [damaged_id], "replaced a damaged database")
+    history.check_member(damaged_id)
 
 
 def lose_the_last_batch_in_two_members(cluster, history):

@@ -43,6 +43,35 @@ def test_a_takeover_reads_only_the_newest_changes(start_cluster):
     assert_dataset_equals(cluster, "events", tables)
 
 
+def test_a_standby_does_not_hide_a_rollback_of_etcd(start_cluster):
+    cluster = start_cluster(coordinator_count=3)
+    tables = [generate_rows(1000, seed) for seed in range(3)]
+    ingest_rows(cluster, "events", tables[0])
+    cluster.stop_cluster()
+    backups = {member_id: cluster.copy_data_directory(member_id) for member_id in MEMBER_IDS}
+    cluster.run_command("cluster", "up")
+    ingest_rows(cluster, "events", tables[1])
+    wait_for_standbys(cluster)
+    leader_id = cluster.wait_for_leader()
+    for member_id, backup_directory in backups.items():
+        stop_process(cluster, member_id)
+        cluster.replace_data_directory(member_id, backup_directory)
+    # While the workers are down, the supervisors cannot detect the rollback, so the new leader must.
+    worker_ids = cluster.list_process_ids("worker")
+    for process_id in [leader_id, *worker_ids]:
+        cluster.kill_process(process_id)
+    for member_id in MEMBER_IDS:
+        cluster.start_process(member_id)
+    cluster.wait_for_leader()
+    for worker_id in worker_ids:
+        cluster.start_process(worker_id)
+    assert "cluster recover" in cluster.run_command("totals", "events", expected_status=1).stderr
+    assert cluster.run_json("cluster", "recover")["was_rebuilt"]
+    ingest_rows(cluster, "events", tables[2])
+    cluster.kill_process(cluster.wait_for_leader())
+    assert_dataset_equals(cluster, "events", tables)
+
+
 def test_a_standby_discards_a_change_that_etcd_has_lost(start_cluster):
     """Otherwise its next change would not continue the history in etcd, which no later leader could load."""
     cluster = start_cluster(coordinator_count=3)

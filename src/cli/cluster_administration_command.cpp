@@ -80,7 +80,8 @@ void add_administration_commands(CLI::App& cluster, CommandContext& context) {
   decommission->callback([&context, worker_ids] { run_decommission(context, *worker_ids); });
 
   CLI::App* recover = cluster.add_subcommand("recover", "Rebuild a lost catalog from the workers' commit records");
-  const CLI::Option* force = recover->add_flag("--force", "Proceed without workers that are down; batches can be lost");
+  const CLI::Option* force =
+      recover->add_flag("--force", "Proceed without processes that are down; batches can be lost");
   recover->callback([&context, force] { run_recover(context, force->count() > 0); });
 }
 

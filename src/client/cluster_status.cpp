@@ -50,7 +50,7 @@ void probe_supervisor(RpcClient& client, ProcessStatus& status) {
   status.state = member.is_serving && has_etcd_pid ? ProcessState::kUp : ProcessState::kRecovering;
   status.is_leader = member.is_raft_leader;
   status.is_waiting = member.is_waiting;
-  status.is_blocked = member.is_blocked;
+  status.block_cause = member.block_cause;
   status.has_host_problem = member.has_host_problem;
   status.is_answering = true;
   status.generation = member.generation;

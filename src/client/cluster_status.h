@@ -4,6 +4,7 @@
 
 #include "base/json.h"
 #include "client/cluster_layout.h"
+#include "metadata/supervisor/protocol.h"
 
 namespace tercet {
 
@@ -20,10 +21,12 @@ struct ProcessStatus {
   uint64_t generation = 0;  // Of an etcd member's state.
   bool is_answering = false;
   bool is_waiting = false;  // These three are those of MemberStatus.
-  bool is_blocked = false;
+  BlockCause block_cause = BlockCause::kNone;
   bool has_host_problem = false;
   uint64_t peak_memory_bytes = 0;
   std::string detail;
+
+  bool is_blocked() const { return block_cause != BlockCause::kNone; }
 };
 
 struct ClusterStatus {

@@ -13,8 +13,8 @@ constexpr Duration kJoinPollInterval = 10ms;
 }  // namespace
 
 void add_api_fence(HttpServer& server, MetadataStore& store, const Membership& membership,
-                   const ProcessConfig& config) {
-  server.set_interceptor([&store, &membership, &config, join_deadline = Clock::now() + kJoinTimeout](
+                   const std::atomic<StorageService*>& storage, const ProcessConfig& config) {
+  server.set_interceptor([&store, &membership, &storage, &config, join_deadline = Clock::now() + kJoinTimeout](
                              std::string_view path, const std::function<HttpResponse()>& run_handler) {
     // /v1/cluster has to describe an outage of etcd too, so it reports the confirmation in a field.
     if (!path.starts_with("/v1/") || path == "/v1/cluster") return run_handler();
@@ -22,6 +22,7 @@ void add_api_fence(HttpServer& server, MetadataStore& store, const Membership& m
     while (Clock::now() < join_deadline && membership.list_workers().size() < config.workers.size()) {
       std::this_thread::sleep_for(kJoinPollInterval);
     }
+    if (storage != nullptr && path != "/v1/storage" && path != "/v1/recover") storage.load()->wait_until_serving();
     HttpResponse response = run_handler();
     if (config.coordinator_addresses.size() > 1 && !store.wait_for_confirmation(start_time, kConfirmationTimeout)) {
       throw Error(ErrorCode::kUnavailable, "etcd does not confirm that this coordinator still leads");

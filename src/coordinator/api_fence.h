@@ -1,7 +1,6 @@
 #pragma once
 
-#include "coordinator/membership.h"
-#include "rpc/http.h"
+#include "coordinator/storage_service.h"
 
 namespace tercet {
 
@@ -10,6 +9,10 @@ namespace tercet {
 // A lone coordinator can have no successor, so its answers do not wait.
 //
 // For its first seconds, a leader also delays requests until it has heard of as many workers as `config` lists.
-void add_api_fence(HttpServer& server, MetadataStore& store, const Membership& membership, const ProcessConfig& config);
+//
+// Once `storage` is set, only the routes for diagnosis and recovery answer while etcd may have been lost or rolled
+// back. The routes that exist before then are those of the storage service, which check that themselves.
+void add_api_fence(HttpServer& server, MetadataStore& store, const Membership& membership,
+                   const std::atomic<StorageService*>& storage, const ProcessConfig& config);
 
 }  // namespace tercet

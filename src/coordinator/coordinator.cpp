@@ -42,10 +42,12 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   control_view.set_leader_epoch(store.get_epoch());
   Membership membership(store);
   WorkerSessions sessions(store.get_epoch(), membership, rpc_server);
-  add_api_fence(http_server, store, membership, config);
+  std::atomic<StorageService*> leader_storage = nullptr;
+  add_api_fence(http_server, store, membership, leader_storage, config);
   store.seal_old_entries();
   evaluate_failpoint("leader.before_load");
   StorageService storage(config, store, membership, rpc_server, http_server, follower.take_history());
+  leader_storage = &storage;
   Scheduler scheduler(sessions, membership, storage);
   const LeaderServices services{
       store, membership, storage, scheduler, !config.credentials.certificate_path.empty(), config.rates};
@@ -59,7 +61,7 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
 
   for (auto expiry_time = Clock::now();; std::this_thread::sleep_for(kMaintenanceInterval)) {
     membership.persist_changes();
-    if (Clock::now() < expiry_time) continue;
+    if (Clock::now() < expiry_time || !storage.is_serving()) continue;
     batches.expire_batches();
     malloc_trim(0);
     expiry_time = Clock::now() + kExpiryInterval;

@@ -129,10 +129,7 @@ std::shared_ptr<const DatasetSnapshot> StorageService::pin_snapshot(const std::s
 std::shared_ptr<const uint64_t> StorageService::hold_sequence(std::optional<uint64_t> sequence) {
   CatalogService& catalog = state_->catalog;
   Lock lock = sequence ? catalog.acquire_lock() : catalog.lock_for_serving();
-  const HistoryPosition position = catalog.get_log().get_durable_position();
-  auto hold = state_->collector.add_hold(sequence.value_or(position.sequence));
-  if (!sequence) catalog.wait_until_recoverable(lock, position);
-  return hold;
+  return state_->collector.add_hold(sequence ? *sequence : catalog.wait_for_snapshot_sequence(lock));
 }
 
 void StorageService::start_collection() { state_->collector.start_collection(); }
@@ -226,6 +223,13 @@ std::map<std::string, int64_t> StorageService::list_last_ingest_times() const {
   }
   return times;
 }
+
+bool StorageService::is_serving() const {
+  const Lock lock = state_->catalog.acquire_lock();
+  return state_->catalog.is_serving();
+}
+
+void StorageService::wait_until_serving() const { const Lock lock = state_->catalog.lock_for_serving(); }
 
 std::optional<std::string> StorageService::get_refusal() const {
   CatalogService& catalog = state_->catalog;

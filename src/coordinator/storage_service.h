@@ -61,6 +61,10 @@ class StorageService {
   size_t count_under_replicated_segments() const;
   // Returns the Unix milliseconds of each dataset's last ingest, by dataset name.
   std::map<std::string, int64_t> list_last_ingest_times() const;
+  // Returns whether the workers have confirmed that etcd was not lost or rolled back.
+  bool is_serving() const;
+  // Waits briefly for that, and throws kUnavailable or kConflict without it.
+  void wait_until_serving() const;
   // Returns why the leader refuses to serve, if its catalog disagrees with the workers' commit records.
   std::optional<std::string> get_refusal() const;
 

@@ -34,7 +34,9 @@ void retry_members(ClusterClient& cluster) {
   }
 }
 
-ClusterStatus wait_until_serving_or_blocked(const ClusterLayout& layout, const ProgressCallback& show_progress) {
+ClusterStatus wait_until_serving_or_blocked(ClusterClient& cluster, bool is_forced,
+                                            const ProgressCallback& show_progress) {
+  const ClusterLayout& layout = cluster.get_layout();
   const auto start_time = Clock::now();
   auto unblocked_time = start_time;
   return wait_for_status(layout, kStepTimeout, show_progress, [&](const ClusterStatus& status) {
@@ -46,17 +48,35 @@ ClusterStatus wait_until_serving_or_blocked(const ClusterLayout& layout, const P
       throw_error(ErrorCode::kUnavailable, "only {} of {} metadata processes answer: start the others first",
                   answer_count, layout.count_role(kMetadataRole));
     }
-    if (std::ranges::none_of(list_members(status), &ProcessStatus::is_blocked)) unblocked_time = Clock::now();
+    // One member can be blocked while the others are starting.
+    const size_t active_count = answer_count - std::ranges::count_if(list_members(status), &ProcessStatus::is_waiting);
+    if (active_count > layout.count_role(kMetadataRole) / 2 ||
+        std::ranges::none_of(list_members(status), &ProcessStatus::is_blocked)) {
+      unblocked_time = Clock::now();
+    }
+    for (const ProcessStatus& member : list_members(status)) {
+      if (!is_forced || member.block_cause != BlockCause::kUnconfirmedLog) continue;
+      cluster.get_rpc_client().call_method(member.process.address, ForceMemberStartRequest{});
+      unblocked_time = Clock::now();
+    }
     return Clock::now() - unblocked_time >= kBlockedDuration ? "" : "the etcd members are trying to restore a quorum";
   });
 }
 
-void replace_metadata(ClusterClient& cluster, const ClusterStatus& before, const ProgressCallback& show_progress) {
-  for (const ProcessStatus& member : list_members(before)) {
+// Throws kConflict if etcd may yet start on its state.
+void check_metadata_lost(const ClusterStatus& status, bool is_forced) {
+  for (const ProcessStatus& member : list_members(status)) {
     if (!member.has_host_problem) continue;
     throw_error(ErrorCode::kConflict, "{} cannot start: {}; its state is kept, and needs no recovery",
                 member.process.id, member.detail);
   }
+  for (const ProcessStatus& member : list_members(status)) {
+    if (is_forced || !member.is_blocked() || member.block_cause == BlockCause::kLostLog) continue;
+    throw_error(ErrorCode::kConflict, "nothing was changed, because {} waits: {}", member.process.id, member.detail);
+  }
+}
+
+void replace_metadata(ClusterClient& cluster, const ClusterStatus& before, const ProgressCallback& show_progress) {
   // The clock exceeds the generations of directories that are lost or out of reach.
   uint64_t generation = get_unix_milliseconds();
   for (const ProcessStatus& member : list_members(before)) generation = std::max(generation, member.generation + 1);
@@ -161,9 +181,12 @@ std::vector<std::string> decommission_workers(ClusterClient& cluster, std::span<
 
 Json recover_cluster(ClusterClient& cluster, bool is_forced, const ProgressCallback& show_progress) {
   retry_members(cluster);
-  const ClusterStatus status = wait_until_serving_or_blocked(cluster.get_layout(), show_progress);
+  const ClusterStatus status = wait_until_serving_or_blocked(cluster, is_forced, show_progress);
   const bool is_replaced = !has_quorum(status);
-  if (is_replaced) replace_metadata(cluster, status, show_progress);
+  if (is_replaced) {
+    check_metadata_lost(status, is_forced);
+    replace_metadata(cluster, status, show_progress);
+  }
   evaluate_failpoint("recover.before_rebuild");
   const Json request = {{"force", is_forced},
                         {"worker_count", cluster.get_layout().count_role(kWorkerRole)},

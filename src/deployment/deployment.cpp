@@ -7,7 +7,6 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "deployment/credentials.h"
-#include "metadata/supervisor/member_directory.h"
 
 namespace tercet {
 namespace {
@@ -33,6 +32,17 @@ void assign_addresses(ProcessEntry& process, uint32_t port) {
 
 Path get_host_directory(const ClusterLayout& layout, const std::string& host) {
   return layout.directory / "hosts" / host;
+}
+
+// Versions up to 0.2.0 put a bootstrap marker into hosts/HOST/data/, where each copy overwrites the host's links.
+void remove_bootstrap_markers(const ClusterLayout& layout) {
+  for (const ProcessEntry& process : layout.list_role(kMetadataRole)) {
+    const Path directory = get_host_directory(layout, process.machine) / process.data_directory;
+    if (!std::filesystem::remove(directory / "bootstrap")) continue;
+    for (const Path& path : {directory, directory.parent_path()}) {
+      if (std::filesystem::is_empty(path)) std::filesystem::remove(path);
+    }
+  }
 }
 
 void add_control_processes(ClusterLayout& layout, std::span<const HostEntry> hosts, const DeploymentOptions& options) {
@@ -169,17 +179,12 @@ ClusterLayout provision_deployment(const Path& directory, std::span<const HostEn
     }
   }
   create_missing_credentials(layout.get_credentials_directory(), {});
-  if (is_new) {
-    for (const ProcessEntry& process : layout.list_role(kMetadataRole)) {
-      create_private_directory(get_host_directory(layout, process.machine));
-      MemberDirectory(get_host_directory(layout, process.machine) / process.data_directory).prepare_first_bootstrap();
-    }
-  }
   write_all_layouts(layout);
   return layout;
 }
 
 void write_all_layouts(const ClusterLayout& layout) {
+  remove_bootstrap_markers(layout);
   std::set<std::string> hosts;
   if (!layout.is_local) hosts.insert_range(layout.processes | std::views::transform(&ProcessEntry::machine));
   run_in_parallel(std::min(hosts.size(), kWriterThreadCount), [&](size_t thread_index) {

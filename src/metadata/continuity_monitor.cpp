@@ -21,7 +21,7 @@ ContinuityMonitor::ContinuityMonitor(const ProcessConfig& config, MetadataStore&
       store_(store),
       is_history_trusted_(std::move(is_history_trusted)),
       client_(config.credentials, kMiB),
-      verified_ids_(members_.size(), kFirstRunId) {
+      verified_ids_(members_.size()) {
   if (const auto value = store.read_value(kVerifiedRunsKey)) {
     verified_ids_ = decode_message<std::vector<uint64_t>>(*value);
     verified_ids_.resize(members_.size());

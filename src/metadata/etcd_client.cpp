@@ -58,6 +58,22 @@ Json EtcdClient::call_cluster(std::string_view method, std::string_view body, Du
   }
 }
 
+Json EtcdClient::commit_barrier(size_t member_index, Duration timeout) {
+  return call_member(member_index, "kv/deleterange", format_json(make_barrier_request()), timeout);
+}
+
+std::optional<uint64_t> EtcdClient::read_other_revision(Duration timeout) {
+  if (members_.size() == 1) return 0;
+  for (size_t offset = 1; offset < members_.size(); ++offset) {
+    try {
+      return get_revision(commit_barrier((preferred_index_ + offset) % members_.size(), timeout));
+    } catch (const Error& error) {
+      spdlog::debug("revision_unknown error={:?}", std::string_view(error.what()));
+    }
+  }
+  return {};
+}
+
 Json EtcdClient::read_local_membership(size_t member_index, Duration timeout) {
   const std::string& address = members_[member_index].peer_address;
   return parse_etcd_response(http_client_.send_request(address, "GET", "/members", "", timeout), address, "members");
@@ -135,5 +151,11 @@ const Json& get_read_entry(const Json& transaction_response, size_t index) {
 }
 
 uint64_t get_revision(const Json& response) { return get_integer_field(response.at("header"), "revision"); }
+
+void check_revision(const Json& response, uint64_t other_revision) {
+  if (get_revision(response) >= other_revision) return;
+  throw_error(ErrorCode::kCorrupt, "it has skipped a write: its revision={} is below revision={} of another member",
+              get_revision(response), other_revision);
+}
 
 }  // namespace tercet

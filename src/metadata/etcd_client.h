@@ -18,12 +18,18 @@ class EtcdClient {
   Json call_member(size_t member_index, std::string_view method, std::string_view body, Duration timeout);
   // The same on the member that answered last. After kUnavailable, the next call uses another member.
   Json call_cluster(std::string_view method, std::string_view body, Duration timeout);
+  // Returns the response to make_barrier_request: the member has then applied every earlier write.
+  Json commit_barrier(size_t member_index, Duration timeout);
+  // Returns the revision after such a barrier on another member than that of call_cluster, if one answers. Returns 0 if
+  // the cluster has one member.
+  std::optional<uint64_t> read_other_revision(Duration timeout);
   // Returns the membership that a member has applied, from its peer listener, which answers without a quorum.
   Json read_local_membership(size_t member_index, Duration timeout);
   // After an election, etcd 3.4 can block every linearizable read of a member for over 6 seconds, while writes
   // proceed. True for that long after a failed call: a read should then be accompanied by make_barrier_request.
   bool are_reads_suspect() const { return Clock::now() < blocked_read_deadline_.load(); }
   size_t get_member_count() const { return members_.size(); }
+  size_t get_preferred_index() const { return preferred_index_; }
   // Makes call_cluster use the next member.
   void switch_member() { preferred_index_ = (preferred_index_ + 1) % members_.size(); }
   // Returns false if the supervisor of call_cluster's member has yet to verify that member's entries.
@@ -68,5 +74,7 @@ const Json& get_array_field(const Json& object, const char* name);
 // Returns the entry found by read operation `index` of a transaction, or an empty object.
 const Json& get_read_entry(const Json& transaction_response, size_t index);
 uint64_t get_revision(const Json& response);
+// Throws kCorrupt if the linearizable `response` is behind the revision that another member had before the request.
+void check_revision(const Json& response, uint64_t other_revision);
 
 }  // namespace tercet

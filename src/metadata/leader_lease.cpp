@@ -1,8 +1,6 @@
 #include "metadata/leader_lease.h"
 
-#include <poll.h>
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
 
 #include <cstdlib>
 
@@ -35,19 +33,6 @@ constexpr Duration kIsolationTimeout = 3s;
 constexpr int kIsolationProbeCount = 3;
 
 bool is_fencing_disabled() { return evaluate_failpoint("bug.unfenced_leader"); }
-
-bool is_connection_refused(const std::string& address) {
-  try {
-    const Socket socket = Socket::open_connection(address, nullptr);
-    pollfd event{.fd = socket.get_descriptor(), .events = POLLOUT};
-    int error_number = 0;
-    socklen_t size = sizeof(error_number);
-    poll(&event, 1, kRetryDelay.count());
-    return getsockopt(event.fd, SOL_SOCKET, SO_ERROR, &error_number, &size) == 0 && error_number == ECONNREFUSED;
-  } catch (const Error&) {
-    return false;
-  }
-}
 
 Json make_renewal() { return make_sealed_put(kRenewalKey, generate_random_id()); }
 
@@ -150,7 +135,9 @@ void LeaderLease::acquire_lease(const ProcessConfig& config, const TakeoverCondi
       if (!etcd_.is_member_verified()) {
         etcd_.switch_member();
         delay = kRetryDelay;
-      } else if (take_over(config, leader_entry, renewal_entry)) {
+      } else if (const std::optional<Json> verified = read_verified_lease();
+                 verified && get_read_entry(*verified, 1) == renewal_entry &&
+                 take_over(config, leader_entry, renewal_entry)) {
         return;
       }
     }
@@ -158,6 +145,29 @@ void LeaderLease::acquire_lease(const ProcessConfig& config, const TakeoverCondi
       record_epoch(recorded_epoch = epoch, epoch_path_);
     }
   }
+}
+
+// A takeover that compares a damaged or outdated renewal would succeed on that member alone.
+std::optional<Json> LeaderLease::read_verified_lease() {
+  const size_t member_index = etcd_.get_preferred_index();
+  const std::optional<uint64_t> other_revision = etcd_.read_other_revision(comparison_timeout_);
+  if (!other_revision) {
+    comparison_timeout_ = std::min(comparison_timeout_ * 2, kMaxTimeout);
+    return {};
+  }
+  Json response = call_until_answered("kv/txn", {{"success", make_lease_reads()}});
+  if (etcd_.get_preferred_index() != member_index) return {};
+  try {
+    check_revision(response, *other_revision);
+    if (parse_leader_record(get_read_entry(response, 0)).contains("checksum") &&
+        !try_unseal_value(kRenewalKey, get_bytes_field(get_read_entry(response, 1), "value"))) {
+      throw Error(ErrorCode::kCorrupt, "the lease's renewal in etcd fails its checksum");
+    }
+  } catch (const Error& error) {
+    etcd_.report_damage(error);
+    return {};
+  }
+  return response;
 }
 
 bool LeaderLease::take_over(const ProcessConfig& config, const Json& leader_entry, const Json& renewal_entry) {

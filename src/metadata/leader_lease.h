@@ -39,6 +39,8 @@ class LeaderLease {
 
  private:
   void acquire_lease(const ProcessConfig& config, const TakeoverCondition& should_take_over);
+  // Returns the lease's entries, unless the member that answers is damaged or cannot be compared with another.
+  std::optional<Json> read_verified_lease();
   bool take_over(const ProcessConfig& config, const Json& leader_entry, const Json& renewal_entry);
   Json make_fenced_transaction(Json conditions, Json operations, Json failure_operations) const;
   void check_fence(const Json& response, uint64_t min_renewal_revision);
@@ -51,6 +53,7 @@ class LeaderLease {
   std::function<void()> on_leadership_lost_;
   Path epoch_path_;
   uint64_t epoch_ = 0;
+  Duration comparison_timeout_ = 100ms;  // Grows while no other member answers.
   uint64_t leader_revision_ = 0;
   std::atomic<uint64_t> renewal_revision_ = 0;
   std::atomic<Clock::time_point> contact_time_;  // When etcd last confirmed the leadership.

@@ -82,7 +82,8 @@ struct MetadataStore::State {
   }
 
   // A lane has one transaction in flight, which requires and increments the version of the lane's key. So a repeated
-  // or delayed copy of a request cannot apply, and a retry learns from the version that the first attempt did.
+  // or delayed copy of a request cannot apply, and a retry learns that the first attempt did from the key's value,
+  // which unlike the version has a checksum.
   void commit_operations(Json operations) {
     std::unique_lock lock(mutex);
     lane_condition.wait(lock, [&] { return !idle_lanes.empty(); });
@@ -96,7 +97,8 @@ struct MetadataStore::State {
     });
     const std::string key = std::format("{}lane/{}", kEpochScopedPrefix, lane);
     uint64_t& version = lane_versions[lane];
-    operations.push_back(make_sealed_put(key, ""));
+    const std::string content = std::to_string(version + 1);
+    operations.push_back(make_sealed_put(key, content));
     Json response;
     try {
       response = lease.run_fenced_transaction(Json::array({make_comparison(key, "VERSION", "EQUAL", version)}),
@@ -105,7 +107,8 @@ struct MetadataStore::State {
       lease.abandon_leadership(exception.what());  // The outcome of the write is unknown.
     }
     ++version;
-    if (!response.value("succeeded", false) && get_integer_field(get_read_entry(response, 0), "version") != version) {
+    if (!response.value("succeeded", false) &&
+        try_unseal_value(key, get_bytes_field(get_read_entry(response, 0), "value")) != content) {
       lease.abandon_leadership("etcd has lost committed writes");
     }
     const std::scoped_lock revision_lock(mutex);

@@ -34,6 +34,12 @@ Json make_sealed_put(std::string_view stored_key, std::string_view content) {
   return make_put_operation(stored_key, make_seal(stored_key, content).append(content));
 }
 
+std::optional<std::string> try_unseal_value(std::string_view stored_key, std::string_view stored_value) {
+  const std::string_view content = stored_value.substr(std::min(kSealSize, stored_value.size()));
+  if (!stored_value.starts_with(make_seal(stored_key, content))) return {};
+  return std::string(content);
+}
+
 std::optional<ChunkedValue> parse_chunked_value(std::string_view content) {
   if (!content.starts_with(kChunkedTag)) return {};
   return decode_message<ChunkedValue>(view_bytes(content).subspan(1));
@@ -101,9 +107,9 @@ std::string ValueReader::unseal_entry(const std::string& stored_key, const Json&
     }
     if (!*has_sealed_marker_) return stored_value;
   }
-  std::string content = stored_value.substr(std::min(kSealSize, stored_value.size()));
-  if (!stored_value.starts_with(make_seal(stored_key, content))) throw_damaged(stored_key);
-  return content;
+  std::optional<std::string> content = try_unseal_value(stored_key, stored_value);
+  if (!content) throw_damaged(stored_key);
+  return std::move(*content);
 }
 
 Bytes ValueReader::read_whole_value(const std::string& stored_key, const Json& entry) {

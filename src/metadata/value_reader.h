@@ -26,6 +26,8 @@ struct ChunkedValue {
 
 // Returns the operation that puts a sealed entry.
 Json make_sealed_put(std::string_view stored_key, std::string_view content);
+// Returns what follows the seal, or nothing if `stored_value` has no intact one.
+std::optional<std::string> try_unseal_value(std::string_view stored_key, std::string_view stored_value);
 std::optional<ChunkedValue> parse_chunked_value(std::string_view content);
 std::string make_chunk_key(const std::string& blob_id, size_t index, const std::string& key);
 // Returns the blob ID and the key.

@@ -4,6 +4,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/resource.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
@@ -206,6 +207,20 @@ uint16_t Socket::get_local_port() const {
   Endpoint endpoint;
   getsockname(descriptor_, endpoint.get_address(), &endpoint.size);
   return ntohs(endpoint.get_port());
+}
+
+bool is_connection_refused(const std::string& address) {
+  constexpr int kTimeoutMilliseconds = 25;
+  try {
+    const Socket socket = Socket::open_connection(address, nullptr);
+    pollfd event{.fd = socket.get_descriptor(), .events = POLLOUT};
+    int error_number = 0;
+    socklen_t size = sizeof(error_number);
+    poll(&event, 1, kTimeoutMilliseconds);
+    return getsockopt(event.fd, SOL_SOCKET, SO_ERROR, &error_number, &size) == 0 && error_number == ECONNREFUSED;
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 }  // namespace tercet

@@ -45,6 +45,9 @@ class Socket {
 // processes of a local cluster. Call it before the first thread starts.
 void set_source_host(const std::string& host);
 
+// Returns whether the host of `address` refuses a connection at once, because no process listens there.
+bool is_connection_refused(const std::string& address);
+
 // Converts an errno value. EAGAIN gives `blocked_status`.
 Transfer convert_socket_error(int error_number, Transfer::Status blocked_status);
 

@@ -19,7 +19,7 @@ auto rank_position(const HistoryPosition& position) {
 
 // Throws kConflict if installing `recovered` may lose an acknowledged change.
 void check_complete(const DatasetCatalog& current, ReplicaMap& replicas, const DatasetCatalog& recovered,
-                    const HistoryPosition& newest_position, size_t worker_count) {
+                    const HistoryPosition& newest_position, const std::set<std::string>& configured_names) {
   if (recovered.position.generation < newest_position.generation ||
       recovered.position.sequence < newest_position.sequence) {
     throw_error(ErrorCode::kConflict,
@@ -28,7 +28,7 @@ void check_complete(const DatasetCatalog& current, ReplicaMap& replicas, const D
                 newest_position.sequence, recovered.position.sequence);
   }
   // What destroyed etcd's state can have rolled back a recorder too, so none may be missing.
-  const std::string missing = describe_missing_witnesses(recovered, replicas, worker_count, 0);
+  const std::string missing = describe_missing_witnesses(recovered, replicas, configured_names);
   if (!missing.empty()) {
     throw_error(ErrorCode::kConflict,
                 "{} may hold commit records after sequence={}; start them, or pass --force to give those up", missing,
@@ -43,20 +43,30 @@ void check_complete(const DatasetCatalog& current, ReplicaMap& replicas, const D
 }
 
 // A directory of version 0.1.0 has no identity file, so only its history shows that it comes from another cluster.
+// But after `recover --force` on an empty etcd, the cluster's own earlier history looks the same.
 void check_related(const DatasetCatalog& current, ReplicaMap& replicas, const DatasetCatalog& recovered,
                    const std::string& source_name) {
   const auto& terms = current.terms;
   const auto get_hash = [](const auto& term) { return term.hash; };
   if (std::ranges::find_first_of(terms, recovered.terms, {}, get_hash, get_hash) != terms.end()) return;
-  const auto count_holders = [&](const DatasetCatalog& catalog) {
-    return std::ranges::count_if(replicas.get_workers() | std::views::values, [&](const StorageWorker& worker) {
-      return worker.commit_log.position.sequence > 0 && catalog.shares_history(worker.commit_log.position);
-    });
+  const auto list_holders = [&](const DatasetCatalog& catalog) {
+    std::vector<std::string> names;
+    for (const StorageWorker& worker : replicas.get_workers() | std::views::values) {
+      const HistoryPosition& position = worker.commit_log.position;
+      if (position.sequence > 0 && catalog.shares_history(position) && !replicas.is_down_for(worker, 0s)) {
+        names.push_back(worker.info.description.name);
+      }
+    }
+    return names;
   };
-  if (count_holders(current) < std::max<ptrdiff_t>(count_holders(recovered), 1)) return;
+  const std::vector<std::string> current_holders = list_holders(current);
+  if (current_holders.size() < std::max<size_t>(list_holders(recovered).size(), 1)) return;
   throw_error(ErrorCode::kConflict,
-              "{} holds the commit records of another cluster; stop it, and start it with an empty data directory",
-              source_name);
+              "{} holds the commit records of another cluster, or of this one from before its metadata was lost, so "
+              "do not delete them; to keep the current catalog, stop it and move its data directory aside; to restore "
+              "its history instead, stop {}, and pass --force",
+              source_name,
+              current_holders | std::views::join_with(std::string_view(", ")) | std::ranges::to<std::string>());
 }
 
 }  // namespace
@@ -75,7 +85,7 @@ std::optional<DatasetCatalog> CatalogRecovery::read_catalog(const WorkerDescript
   }
 }
 
-void CatalogRecovery::rebuild_catalog(Lock& lock, size_t worker_count, bool is_forced) {
+void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
   // Where the two histories differ, the workers' is the one that was acknowledged.
   std::vector<std::pair<HistoryPosition, WorkerDescription>> sources;
   HistoryPosition newest_position = catalog_.get_acknowledged_position();
@@ -103,7 +113,8 @@ void CatalogRecovery::rebuild_catalog(Lock& lock, size_t worker_count, bool is_f
     }
   }
   DatasetCatalog catalog = std::move(newest_copy).value_or(catalog_.get_catalog());
-  if (!is_forced) check_complete(catalog_.get_catalog(), replicas_, catalog, newest_position, worker_count);
+  if (!is_forced)
+    check_complete(catalog_.get_catalog(), replicas_, catalog, newest_position, catalog_.read_configured_names());
   catalog.position.sequence = std::max(catalog.position.sequence, newest_position.sequence);
   const uint64_t generation =
       std::max({catalog.position.generation, newest_position.generation, catalog_.get_catalog().position.generation,
@@ -118,7 +129,7 @@ void CatalogRecovery::rebuild_catalog(Lock& lock, size_t worker_count, bool is_f
 
 Json CatalogRecovery::recover_catalog(size_t worker_count, bool is_forced) {
   Json unfinished = {{"is_finished", false}};
-  const std::unique_lock recovery_lock(mutex_, kRequestWaitTime);
+  const std::unique_lock recovery_lock(mutex_, std::try_to_lock);
   if (!recovery_lock) return unfinished;
   Lock lock = catalog_.acquire_lock();
   worker_count = std::max<size_t>(
@@ -140,7 +151,7 @@ Json CatalogRecovery::recover_catalog(size_t worker_count, bool is_forced) {
                 reported_count, worker_count);
   }
   if (catalog_.get_divergence()) {
-    rebuild_catalog(lock, worker_count, is_forced);
+    rebuild_catalog(lock, is_forced);
     return unfinished;
   }
   if (is_forced) catalog_.accept_history();

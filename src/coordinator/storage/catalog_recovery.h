@@ -18,12 +18,12 @@ class CatalogRecovery {
  private:
   // Returns nothing if the recorder's copy has no intact checkpoint.
   std::optional<DatasetCatalog> read_catalog(const WorkerDescription& recorder);
-  void rebuild_catalog(Lock& lock, size_t worker_count, bool is_forced);
+  void rebuild_catalog(Lock& lock, bool is_forced);
 
   CatalogService& catalog_;
   ReplicaMap& replicas_;
   RpcClient client_;
-  std::timed_mutex mutex_;
+  std::mutex mutex_;
   std::optional<Clock::time_point> start_time_;
   bool was_rebuilt_ = false;
   std::set<std::string> damaged_recorders_;  // Since the last report.

@@ -16,7 +16,7 @@ constexpr uint64_t kSeedLimit = uint64_t{1} << 53;  // Every JSON reader keeps a
 CatalogService::CatalogService(const ProcessConfig& config, MetadataStore& store, ReplicaMap& replicas,
                                CatalogHistory history)
     : replicas_(replicas),
-      configured_worker_count_(config.workers.size()),
+      config_path_(config.path),
       position_file_(config.data_directory),
       log_(
           store, mutex_, std::bind_front(&ReplicaMap::set_reference, &replicas), [this] { notify_record_listener(); },
@@ -31,9 +31,15 @@ CatalogService::CatalogService(const ProcessConfig& config, MetadataStore& store
   }
   append_change(StartTerm{generate_random_bits()});
   start_catalog();
+  advance_recoverable_sequence(position_file_.get_position());
+}
+
+std::set<std::string> CatalogService::read_configured_names() const {
+  return {std::from_range, read_process_config(config_path_).workers | std::views::transform(&WorkerEndpoint::id)};
 }
 
 void CatalogService::start_catalog() {
+  inherited_sequence_ = get_catalog().position.sequence;
   replicas_.reset_groups();
   replicas_.set_copyset_table(get_catalog().copyset_table);
   get_catalog().visit_groups(std::bind_front(&ReplicaMap::set_reference, &replicas_));
@@ -47,8 +53,14 @@ void CatalogService::install_catalog(Lock& lock, DatasetCatalog catalog) {
   awaited_index_ = 0;
   was_seed_awaited_ = false;
   is_history_confirmed_ = false;
-  is_history_accepted_ = true;
+  recoverable_sequence_ = 0;
+  accept_history();
   divergence_.reset();
+}
+
+void CatalogService::accept_history() {
+  is_history_accepted_ = true;
+  recoverable_sequence_ = std::max(recoverable_sequence_, inherited_sequence_);
 }
 
 void CatalogService::notify_record_listener() const {
@@ -68,17 +80,11 @@ std::string CatalogService::describe_missing_confirmation() {
   if (std::ranges::none_of(workers, &StorageWorker::has_matching_history)) {
     return "no worker has confirmed the catalog's history yet";
   }
-  const bool is_report_expected = replicas_.get_leader_age() < kWorkerReportTimeout;
-  // A new etcd cluster can also be the replacement of a lost one.
-  const bool may_be_replacement = is_report_expected && get_catalog().position.sequence == 0;
-  if (is_history_accepted_ || (continuity_.is_continuous() && !may_be_replacement)) return "";
-  // Every acknowledged change is on two recorders, so one may be down. A late one is waited for, since the other can
-  // have been rolled back together with etcd.
-  const std::string missing =
-      describe_missing_witnesses(get_catalog(), replicas_, configured_worker_count_, is_report_expected ? 0 : 1);
+  if (is_history_accepted_ || continuity_.is_continuous()) return "";
+  const std::string missing = describe_missing_witnesses(get_catalog(), replicas_, configured_names_);
   if (missing.empty()) return "";
   return std::format(
-      "etcd has restarted, and {} must confirm that it was not rolled back; start them, or run "
+      "etcd is new or has restarted, and {} must confirm that it was not lost or rolled back; start them, or run "
       "`tercet cluster recover --force` to proceed without the batches that only they may have recorded",
       missing);
 }
@@ -107,10 +113,12 @@ bool CatalogService::wait_until_recorded(Lock& lock, uint64_t index) {
   return is_recorded;
 }
 
-// Recovery gives the sequence of a change that no worker has recorded to another change, so no job may report it.
-void CatalogService::wait_until_recoverable(Lock& lock, const HistoryPosition& position) {
-  if (recorded_position_.sequence >= position.sequence || wait_until_recorded(lock, position.index)) return;
-  // Jobs also run while only one machine is up.
+// Recovery can give the sequence of a change with fewer than two commit records to another change, so no job may read
+// it. If it is a change of this leader, it has no receipt either, so a job can read the snapshot before it.
+uint64_t CatalogService::wait_for_snapshot_sequence(Lock& lock) {
+  const HistoryPosition position = log_.get_durable_position();
+  if (recoverable_sequence_ < position.sequence) wait_until_recorded(lock, position.index);
+  if (recoverable_sequence_ >= position.sequence) return recoverable_sequence_;
   const auto has_record = [&](const StorageWorker& worker) {
     return worker.commit_log.position.sequence >= position.sequence;
   };
@@ -118,6 +126,13 @@ void CatalogService::wait_until_recoverable(Lock& lock, const HistoryPosition& p
     throw_error(ErrorCode::kUnavailable, "no worker has stored the commit record of sequence={} yet",
                 position.sequence);
   }
+  if (recoverable_sequence_ < inherited_sequence_) {
+    throw_error(ErrorCode::kUnavailable,
+                "the commit record of sequence={} is known to be in only one failure domain; start a worker in "
+                "another, or run `tercet cluster recover --force`",
+                inherited_sequence_);
+  }
+  return recoverable_sequence_;
 }
 
 // Jobs also run while only one machine is up, so each leader waits once, and then serves the seed in any case.
@@ -141,6 +156,7 @@ void CatalogService::check_worker_history(const SyncStorageRequest& request) {
     report_divergence(std::format("worker {}", request.worker),
                       std::max(request.known_position.sequence, request.commit_log.position.sequence));
   }
+  advance_recoverable_sequence(request.known_position);
   if (!divergence_ && std::ranges::contains(catalog.recorders.ids, request.worker)) advance_recorded_position();
 }
 
@@ -163,8 +179,14 @@ void CatalogService::advance_recorded_position() {
   const std::optional<HistoryPosition> position = find_recorded_position(get_catalog(), replicas_);
   if (!position || position->index <= recorded_position_.index) return;
   recorded_position_ = *position;
+  advance_recoverable_sequence(recorded_position_);
   position_file_.store_position(recorded_position_);
   recorded_condition_.notify_all();
+}
+
+void CatalogService::advance_recoverable_sequence(const HistoryPosition& position) {
+  if (get_catalog().shares_history(position))
+    recoverable_sequence_ = std::max(recoverable_sequence_, position.sequence);
 }
 
 }  // namespace tercet

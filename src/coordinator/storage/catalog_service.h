@@ -31,8 +31,10 @@ class CatalogService {
   void wait_until_durable(Lock& lock) { log_.wait_until_durable(lock); }
   // Waits up to kRequestWaitTime until recorders in two domains have the change with `index`; returns whether they do.
   bool wait_until_recorded(Lock& lock, uint64_t index);
-  // Waits until a loss of etcd cannot undo the changes to datasets up to `position`, or throws kUnavailable.
-  void wait_until_recoverable(Lock& lock, const HistoryPosition& position);
+  // Returns the newest sequence that a loss of etcd and of one failure domain is known not to undo.
+  uint64_t get_recoverable_sequence() const { return recoverable_sequence_; }
+  // Returns that sequence once it includes every change that was acknowledged before the call, or throws kUnavailable.
+  uint64_t wait_for_snapshot_sequence(Lock& lock);
   uint64_t get_cluster_seed(Lock& lock);
   // Progress is a finished task, inventory or operation.
   void wait_for_progress(Lock& lock, Duration timeout) { progress_condition_.wait_for(lock, timeout); }
@@ -56,26 +58,33 @@ class CatalogService {
   // `listener` is called, with the lock, when there are commit records to send.
   void set_record_listener(std::function<void()> listener) { record_listener_ = std::move(listener); }
 
-  // These three are for `cluster recover`.
+  // These four are for `cluster recover`.
+  // Reads the workers' names from the configuration file, which can change while this process runs.
+  std::set<std::string> read_configured_names() const;
   const HistoryPosition& get_acknowledged_position() const { return position_file_.get_position(); }
   // Ends the wait for witnesses.
-  void accept_history() { is_history_accepted_ = true; }
+  void accept_history();
   void install_catalog(Lock& lock, DatasetCatalog catalog);
 
  private:
   void report_divergence(std::string_view source, uint64_t sequence);
   void advance_recorded_position();
+  // `position` must have been on recorders in two domains.
+  void advance_recoverable_sequence(const HistoryPosition& position);
   void start_catalog();
   void notify_record_listener() const;
 
   ReplicaMap& replicas_;
-  const size_t configured_worker_count_;
+  const Path config_path_;
+  const std::set<std::string> configured_names_ = read_configured_names();
   std::mutex mutex_;
   std::condition_variable_any progress_condition_;
   std::condition_variable_any recorded_condition_;
   std::function<void()> record_listener_;
   PositionFile position_file_;
   HistoryPosition recorded_position_;
+  uint64_t recoverable_sequence_ = 0;
+  uint64_t inherited_sequence_ = 0;  // An earlier leader may have acknowledged every change up to it.
   uint64_t awaited_index_ = 0;
   bool was_seed_awaited_ = false;
   bool is_history_confirmed_ = false;

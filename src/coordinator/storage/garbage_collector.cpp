@@ -33,7 +33,7 @@ void GarbageCollector::start_collection() {
 void GarbageCollector::purge_history() {
   std::erase_if(holds_, [](const Hold& hold) { return hold.sequence.use_count() == 1; });
   std::ranges::sort(holds_, {}, [](const Hold& hold) { return *hold.sequence; });
-  PurgeHistory purge{.sequence = catalog_.get_log().get_durable_position().sequence, .time = get_unix_milliseconds()};
+  PurgeHistory purge{.sequence = catalog_.get_recoverable_sequence(), .time = get_unix_milliseconds()};
   for (const auto& [dataset, sequence] : holds_) {
     if (!dataset) {
       purge.sequence = std::min(purge.sequence, *sequence);

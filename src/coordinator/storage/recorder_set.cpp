@@ -95,23 +95,26 @@ std::optional<HistoryPosition> find_recorded_position(const DatasetCatalog& cata
   return {};
 }
 
-std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap& replicas, size_t worker_count,
-                                       size_t spare_count) {
-  const size_t reported_count = count_members(replicas, std::mem_fn(&StorageWorker::has_reported));
-  worker_count = std::max(worker_count, count_members(replicas));
-  if (reported_count < (are_recorders_binding(catalog) ? (worker_count + 1) / 2 : worker_count)) {
-    return std::format("{} of {} workers", worker_count - reported_count, worker_count);
+std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap& replicas,
+                                       const std::set<std::string>& configured_names) {
+  // After a rollback, the members include decommissioned workers, whose reports prove nothing.
+  const size_t reported_member_count = count_members(replicas, std::mem_fn(&StorageWorker::has_reported));
+  const size_t reported_configured_count = count_members(replicas, [&](const StorageWorker& worker) {
+    return worker.has_reported() && configured_names.contains(worker.info.description.name);
+  });
+  for (const auto& [reported_count, worker_count] : {std::pair(reported_configured_count, configured_names.size()),
+                                                     std::pair(reported_member_count, count_members(replicas))}) {
+    if (reported_count < (are_recorders_binding(catalog) ? (worker_count + 1) / 2 : worker_count)) {
+      return std::format("{} of {} workers", worker_count - reported_count, worker_count);
+    }
   }
+  // A change can be on only two recorders, and what rolled etcd back can have rolled one of those back too.
   for (const std::vector<WorkerId>& ids : {catalog.recorders.ids, catalog.recorders.previous_ids}) {
     std::string names;
     for (const WorkerId id : ids) {
       if (!replicas.get_worker(id).has_reported()) names += std::format("{}worker-{}", names.empty() ? "" : ", ", id);
     }
-    // A recorder that has lost its copy proves nothing, but waiting for it would not help.
-    const size_t missing_count = count_domains(ids, replicas, [](const StorageWorker& worker) {
-      return !worker.has_reported() || worker.commit_log.checkpoint_hash == 0;
-    });
-    if (missing_count > spare_count && !names.empty()) return names;
+    if (!names.empty()) return names;
   }
   return "";
 }

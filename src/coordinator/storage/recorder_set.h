@@ -19,9 +19,8 @@ std::optional<SetRecorders> plan_recorder_change(const DatasetCatalog& catalog, 
 std::optional<HistoryPosition> find_recorded_position(const DatasetCatalog& catalog, ReplicaMap& replicas);
 
 // Names the workers that have yet to report to this leader and may know of a change that `catalog` lacks. Returns ""
-// if the others' reports exclude such a change, with the recorders of at most `spare_count` domains missing.
-// `worker_count` is the configured number, which includes workers that joined after `catalog`.
-std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap& replicas, size_t worker_count,
-                                       size_t spare_count);
+// if there is none. `configured_names` are the workers of the configuration, which can be newer than `catalog`.
+std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap& replicas,
+                                       const std::set<std::string>& configured_names);
 
 }  // namespace tercet

@@ -1,5 +1,7 @@
 #include "metadata/supervisor/member_audit.h"
 
+#include <map>
+#include <set>
 #include <thread>
 
 #include "base/hash.h"
@@ -12,6 +14,7 @@ namespace {
 
 constexpr Duration kValueTimeout = 5s;
 constexpr Duration kKeyTimeout = 1s;
+constexpr Duration kStatusTimeout = 200ms;
 // Another member may not have applied a revision yet.
 constexpr int kRevisionAttemptCount = 8;
 constexpr Duration kRevisionRetryDelay = 25ms;
@@ -115,6 +118,24 @@ std::optional<size_t> audit_own_member(const ProcessConfig& config, bool is_rebu
     throw_error(ErrorCode::kCorrupt, "its entries at revision={} differ from those of the other members", own.revision);
   }
   return {};
+}
+
+void check_own_revision(const ProcessConfig& config, EtcdClient& etcd) {
+  std::map<uint64_t, std::set<uint64_t>> revisions_by_cluster_id;
+  for (size_t index = 0; index < etcd.get_member_count(); ++index) {
+    if (index == config.index) continue;
+    try {
+      const Json status = etcd.call_member(index, "maintenance/status", "{}", kStatusTimeout);
+      revisions_by_cluster_id[get_integer_field(status.at("header"), "cluster_id")].insert(get_revision(status));
+    } catch (const Error&) {
+      continue;
+    }
+  }
+  if (revisions_by_cluster_id.empty()) return;
+  const Json status = etcd.call_member(config.index, "maintenance/status", "{}", kKeyTimeout);
+  const auto& revisions = revisions_by_cluster_id[get_integer_field(status.at("header"), "cluster_id")];
+  if (revisions.empty() || get_revision(status) >= *revisions.begin()) return;
+  check_revision(etcd.commit_barrier(config.index, kKeyTimeout), *revisions.begin());
 }
 
 }  // namespace tercet

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "base/config.h"
+#include "metadata/etcd_client.h"
 
 namespace tercet {
 
@@ -11,5 +11,9 @@ namespace tercet {
 // the index of a member that differs from both others. `is_rebuilt` means that this member started on an empty
 // directory.
 std::optional<size_t> audit_own_member(const ProcessConfig& config, bool is_rebuilt);
+
+// Each member evaluates a transaction's comparisons by itself, so one with a damaged entry skips the transaction, and
+// its revision stays behind. Throws kCorrupt if the member `config.index` is behind all others that answer.
+void check_own_revision(const ProcessConfig& config, EtcdClient& etcd);
 
 }  // namespace tercet

@@ -11,14 +11,24 @@ namespace tercet {
 // The generation of a new cluster. Each `cluster recover` that replaces etcd's state starts a higher one.
 inline constexpr uint64_t kFirstGeneration = 1;
 
+// Why a stopped member stays stopped. No timeout ends the wait.
+enum class BlockCause : uint8_t {
+  kNone,
+  kUnconfirmedLog,  // A log can start, but may lack committed writes. `cluster recover --force` starts it.
+  kMissingProcess,  // No log can start without a process that is down. `cluster recover --force` replaces them.
+  kLostLog,         // `cluster recover` replaces the logs.
+};
+
 struct MemberStatus {
   uint64_t generation = 0;     // 0 for an empty data directory.
   bool can_bootstrap = false;  // The member was created for this generation, and has not served yet.
   bool is_running = false;
   bool is_serving = false;  // The member is a voter, and has just answered a linearizable read.
   bool is_raft_leader = false;
-  bool is_waiting = false;        // The member waits for a process that does not answer, or is blocked.
-  bool is_blocked = false;        // No timeout ends the wait.
+  bool is_waiting = false;  // The member waits for a process that does not answer, or is blocked.
+  BlockCause block_cause = BlockCause::kNone;
+  // The member runs without a quorum, and the other two cannot have formed one since its log was last complete.
+  bool has_every_commit = false;
   bool has_host_problem = false;  // etcd cannot start for a cause other than its directory, such as a full disk.
   // Without a quorum, the running member with the most recent log names the one member that may start.
   std::optional<uint32_t> next_voter_index;
@@ -30,9 +40,6 @@ struct ReadMemberStatusRequest {
   static constexpr std::string_view kMethod = "metadata.read_status";
   using Response = MemberStatus;
 };
-
-// The run ID of an etcd process that created the cluster.
-inline constexpr uint64_t kFirstRunId = 1;
 
 // A run ID is random for each start of etcd, and 0 while etcd is stopped.
 struct ReadRunIdRequest {
@@ -54,6 +61,12 @@ struct VerifyMemberRequest {
 // Lets etcd start again on a directory on which it has repeatedly exited.
 struct RetryMemberRequest {
   static constexpr std::string_view kMethod = "metadata.retry";
+  struct Response {};
+};
+
+// Ends a wait with BlockCause::kUnconfirmedLog. It applies only to the supervisor's next decision.
+struct ForceMemberStartRequest {
+  static constexpr std::string_view kMethod = "metadata.force_start";
   struct Response {};
 };
 

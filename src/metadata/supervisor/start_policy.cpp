@@ -1,6 +1,7 @@
 #include "metadata/supervisor/start_policy.h"
 
 #include <algorithm>
+#include <format>
 #include <ranges>
 
 namespace tercet {
@@ -28,6 +29,36 @@ bool has_suspect(std::span<const MemberView> members) {
   return std::ranges::contains(members, Reachability::kSuspect, &MemberView::reachability);
 }
 
+StartDecision block_start(BlockCause cause, std::string reason) {
+  return {.action = StartAction::kBlock, .reason = std::move(reason), .block_cause = cause};
+}
+
+// Replacing the logs also discards that of a silent member, so the workers must be known to suffice for a recovery.
+StartDecision block_for_lost_log(std::string_view problem, bool is_member_silent, const CommitEvidence& evidence) {
+  if (is_member_silent && evidence.silent_worker_count > 0) {
+    return block_start(BlockCause::kMissingProcess,
+                       std::format("{}: start the missing member; or start the {} workers that do not answer, and "
+                                   "run `tercet cluster recover`",
+                                   problem, evidence.silent_worker_count));
+  }
+  return block_start(BlockCause::kLostLog, std::format("{}: {}run `tercet cluster recover`", problem,
+                                                       is_member_silent ? "start the missing member, or " : ""));
+}
+
+StartDecision decide_without_log(const MemberStatus& own_status, std::span<const MemberView> members,
+                                 bool is_member_silent, const CommitEvidence& evidence) {
+  const bool has_been_used = evidence.has_commit_record || std::ranges::any_of(members, [](const MemberView& member) {
+                               return member.status.generation > (member.status.can_bootstrap ? kFirstGeneration : 0);
+                             });
+  if (has_been_used) return block_for_lost_log("no member that answers has a log", is_member_silent, evidence);
+  if (is_member_silent || evidence.silent_worker_count > 0) {
+    return block_start(is_member_silent ? BlockCause::kMissingProcess : BlockCause::kLostLog,
+                       "a new cluster starts once all of its members and workers answer; one that has lost its "
+                       "metadata needs `tercet cluster recover`");
+  }
+  return {own_status.can_bootstrap ? StartAction::kWait : StartAction::kMarkNew, "the cluster is new"};
+}
+
 }  // namespace
 
 std::optional<uint32_t> choose_next_voter(size_t own_index, std::span<const MemberView> members) {
@@ -38,12 +69,14 @@ std::optional<uint32_t> choose_next_voter(size_t own_index, std::span<const Memb
                   return is_available(members[index]) && index < voter_ids.size() && voter_ids[index] != 0;
                 });
   if (std::ranges::count_if(voters, [&](size_t index) { return members[index].status.is_running; }) >= 2) return {};
-  const auto next = std::ranges::find_if(voters, [&](size_t index) { return !members[index].status.is_running; });
+  const auto next = std::ranges::find_if(voters, [&](size_t index) {
+    return !members[index].status.is_running && !members[index].status.has_host_problem;
+  });
   return next == voters.end() ? std::optional<uint32_t>() : *next;
 }
 
 StartDecision decide_start(size_t own_index, std::span<const MemberView> members,
-                           const std::function<CommitEvidence(const LogPosition&)>& collect_evidence) {
+                           const std::function<CommitEvidence(const LogPosition&)>& collect_evidence, bool is_forced) {
   const uint64_t generation =
       std::ranges::max(members | std::views::transform([](const MemberView& view) { return view.status.generation; }));
   const auto count_current = [&](auto predicate) -> size_t {
@@ -64,18 +97,19 @@ StartDecision decide_start(size_t own_index, std::span<const MemberView> members
   }
   if (has_suspect(members)) return {StartAction::kDefer, "another member does not answer"};
   const std::vector<size_t> ranking = rank_members(members);
-  if (ranking.size() < majority) return {StartAction::kBlock, "no other member answers"};
+  if (ranking.size() < majority) return block_start(BlockCause::kMissingProcess, "no other member answers");
+  const bool is_member_silent = ranking.size() < members.size();
   const size_t best_index = ranking[0];
   const MemberView& best = members[best_index];
   // The log of a member with a host problem is hidden, but intact.
   const auto hindered = std::ranges::find_if(members, [](const auto& view) { return view.status.has_host_problem; });
-  if (!has_log(best) && hindered != members.end()) return {StartAction::kBlock, hindered->status.detail};
   if (!has_log(best)) {
-    return {StartAction::kBlock, own_status.can_bootstrap
-                                     ? "a new cluster starts once all of its members answer"
-                                     : "no member that answers has a log: run `tercet cluster recover`"};
+    return hindered != members.end() ? block_start(BlockCause::kMissingProcess, hindered->status.detail)
+                                     : decide_without_log(own_status, members, is_member_silent, collect_evidence({}));
   }
-  if (!is_available(best)) return {StartAction::kBlock, "the member with the most recent log does not answer"};
+  if (!is_available(best)) {
+    return block_start(BlockCause::kMissingProcess, "the member with the most recent log does not answer");
+  }
   if (best_index != own_index && best.status.next_voter_index != own_index) {
     if (best.status.is_waiting) return {StartAction::kDefer, best.status.detail};
     return {StartAction::kWait, "other members restore the quorum first"};
@@ -83,19 +117,27 @@ StartDecision decide_start(size_t own_index, std::span<const MemberView> members
 
   const CommitEvidence evidence = collect_evidence(best.status.log.end);
   if (evidence.is_contradicted) {
-    return {StartAction::kBlock,
-            "the available logs lack an acknowledged batch: start the missing member, or run `tercet cluster recover`"};
+    return block_for_lost_log("the available logs lack an acknowledged batch", is_member_silent, evidence);
   }
-  if (!evidence.is_complete && (ranking.size() < members.size() || count_current(has_log) < majority)) {
-    return {StartAction::kBlock, "too few workers answer to confirm the log: start them, or the missing member"};
-  }
-  if (best_index == own_index) {
+  if (!is_forced && count_current([](const MemberView& member) { return member.status.has_every_commit; }) == 0) {
     // The workers confirm only batches; the third log can hold other writes too.
-    if (ranking.size() < members.size() && std::ranges::none_of(members, &MemberView::is_overdue)) {
-      return {StartAction::kDefer, "the missing member has a few more seconds to answer"};
+    if (is_member_silent) {
+      return block_start(BlockCause::kUnconfirmedLog,
+                         "the missing member may have the most recent log: start it, or run `tercet cluster recover "
+                         "--force` to proceed without the writes that only it may have");
     }
-    return {StartAction::kStartOwnLog, "this member has the most recent log"};
+    if (hindered != members.end() && !has_log(*hindered)) {
+      return block_start(BlockCause::kUnconfirmedLog,
+                         "a member that cannot start may have the most recent log: repair its host, or run `tercet "
+                         "cluster recover --force` to proceed without the writes that only it may have");
+    }
+    if (!evidence.is_complete && count_current(has_log) < majority) {
+      return block_start(
+          BlockCause::kUnconfirmedLog,
+          "too few workers answer to confirm the log: start them, or run `tercet cluster recover --force`");
+    }
   }
+  if (best_index == own_index) return {StartAction::kStartOwnLog, "this member has the most recent log", own_index};
   const bool is_current_identity = own_status.generation == generation && has_log(members[own_index]) &&
                                    own_status.log.member_id == best.voter_ids[own_index];
   return {is_current_identity ? StartAction::kStartOwnLog : StartAction::kStartEmpty,

@@ -3,12 +3,15 @@
 //  - With a quorum elsewhere, the member is replaced: it is removed, emptied, added as a learner and promoted.
 //  - Without one, the most recent log starts first, and names exactly one other voter, which can elect only that log.
 //    With at most one damaged directory of three, the most recent log holds every committed entry.
-//  - With fewer logs to compare, the workers' commit records must confirm the most recent one.
+//  - The log of a silent member can be the most recent, so the others wait for it, unless one has every commit.
+//  - If only one member has a log, the workers' commit records must confirm it.
+//  - Empty directories belong to a new cluster only if every worker answers, and none has a commit record.
 #pragma once
 
 #include <functional>
 #include <optional>
 
+#include "metadata/supervisor/commit_evidence.h"
 #include "metadata/supervisor/protocol.h"
 
 namespace tercet {
@@ -22,21 +25,16 @@ enum class Reachability : uint8_t {
 
 struct MemberView {
   Reachability reachability = Reachability::kAvailable;
-  bool is_overdue = false;  // Unreachable for longer than hosts that start together take to boot.
   MemberStatus status;
   // From an available, running member: by member index, the ID of each voter in its configuration, or 0.
   std::vector<uint64_t> voter_ids;
-};
-
-struct CommitEvidence {
-  bool is_contradicted = false;  // A worker has a commit record that the log lacks.
-  bool is_complete = false;      // Enough workers answered to include a replica of every commit record.
 };
 
 enum class StartAction : uint8_t {
   kWait,         // For another member, which is expected to act.
   kDefer,        // For a missing member, for a limited time.
   kBlock,        // Until a missing process returns, or `cluster recover`.
+  kMarkNew,      // Write the bootstrap marker.
   kBootstrap,    // Start a new etcd cluster.
   kRejoin,       // Replace this member through the serving member `source_index`.
   kStartOwnLog,  //
@@ -47,14 +45,16 @@ struct StartDecision {
   StartAction action = StartAction::kWait;
   std::string reason;
   size_t source_index = 0;
+  BlockCause block_cause = BlockCause::kNone;
 };
 
 // For a running member without a quorum: returns the stopped voter that should complete it. Returns nothing unless
 // this member has the most recent log and fewer than two voters run.
 std::optional<uint32_t> choose_next_voter(size_t own_index, std::span<const MemberView> members);
 
-// For a stopped member.
+// For a stopped member. With `is_forced`, a log needs no confirmation.
 StartDecision decide_start(size_t own_index, std::span<const MemberView> members,
-                           const std::function<CommitEvidence(const LogPosition&)>& collect_evidence);
+                           const std::function<CommitEvidence(const LogPosition&)>& collect_evidence,
+                           bool is_forced = false);
 
 }  // namespace tercet

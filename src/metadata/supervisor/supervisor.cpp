@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <set>
 #include <thread>
 
 #include "base/failpoint.h"
@@ -18,6 +17,7 @@
 #include "metadata/supervisor/start_policy.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
+#include "rpc/socket.h"
 
 namespace tercet {
 namespace {
@@ -25,9 +25,8 @@ namespace {
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kPollInterval = 25ms;
 constexpr Duration kIdleInterval = 300ms;
-// How long a silent member is waited for before the others act without it.
+// After this time without an answer, a member counts as missing.
 constexpr Duration kSuspectDuration = 3s;
-constexpr Duration kOverdueDuration = 10s;
 // A member that receives a snapshot can miss its own registration, and then answers no client until it repeats that
 // 6 seconds later. A restart is quicker.
 constexpr Duration kRegistrationTimeout = 700ms;
@@ -35,7 +34,7 @@ constexpr Duration kRegistrationTimeout = 700ms;
 constexpr int kMaxFailureCount = 3;
 constexpr Duration kDamageRetryDelay = 30s;
 constexpr Duration kAuditInterval = 10min;
-constexpr size_t kWorkerCallThreadCount = 32;
+constexpr Duration kRevisionCheckInterval = 1s;
 
 class Supervisor {
  public:
@@ -43,6 +42,7 @@ class Supervisor {
       : config_(config),
         directory_(config.data_directory),
         etcd_(config),
+        revision_client_(config),
         rpc_client_(config.credentials, kMiB),
         answer_times_(config.metadata_members.size(), Clock::now()),
         server_(config.address, config.credentials, {}) {
@@ -60,6 +60,10 @@ class Supervisor {
       is_retry_requested_ = true;
       responder.send_response(RetryMemberRequest::Response{});
     });
+    server_.add_handler<ForceMemberStartRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
+      is_start_forced_ = true;
+      responder.send_response(ForceMemberStartRequest::Response{});
+    });
     server_.add_handler<ResetMemberRequest>(HandlerKind::kInline, [this](auto request, ByteSpan, Responder responder) {
       requested_generation_ = request.generation;
       responder.send_response(ResetMemberRequest::Response{});
@@ -71,8 +75,9 @@ class Supervisor {
     while (true) {
       try {
         reset_if_requested();
+        const bool is_forced = is_start_forced_.exchange(false);
         if (!process_) {
-          try_start();
+          try_start(is_forced);
         } else if (const auto exit_status = process_->poll_exit()) {
           spdlog::warn("etcd_exited wait_status={}", *exit_status);
           handle_exit();
@@ -108,6 +113,14 @@ class Supervisor {
     state_ = std::move(state);
   }
 
+  std::vector<uint64_t> read_voter_ids(size_t index) {
+    std::vector<uint64_t> ids;
+    for (const ConfiguredMember& member : read_configuration(config_, etcd_, index)) {
+      ids.push_back(member.is_learner ? 0 : member.id);
+    }
+    return ids;
+  }
+
   MemberView observe_member(size_t index) {
     MemberView view;
     Reachability silent_reachability = Reachability::kUnreachable;
@@ -117,15 +130,10 @@ class Supervisor {
                         : rpc_client_.call_method(config_.metadata_members[index].supervisor_address,
                                                   ReadMemberStatusRequest{}, {.timeout = kCallTimeout});
       silent_reachability = Reachability::kUnresponsive;
-      if (view.status.is_running) {
-        for (const ConfiguredMember& member : read_configuration(config_, etcd_, index)) {
-          view.voter_ids.push_back(member.is_learner ? 0 : member.id);
-        }
-      }
+      if (view.status.is_running) view.voter_ids = read_voter_ids(index);
       answer_times_[index] = Clock::now();
     } catch (const Error&) {
       view.status.is_serving = false;
-      view.is_overdue = Clock::now() - answer_times_[index] >= kOverdueDuration || has_small_limits();
       view.reachability =
           Clock::now() - answer_times_[index] < kSuspectDuration ? Reachability::kSuspect : silent_reachability;
     }
@@ -136,31 +144,6 @@ class Supervisor {
     std::vector<MemberView> views(config_.metadata_members.size());
     run_in_parallel(views.size(), [&](size_t index) { views[index] = observe_member(index); });
     return views;
-  }
-
-  // Every commit record is in two racks, or without racks on two machines, so the workers of one may be silent.
-  CommitEvidence collect_evidence(const LogPosition& end) {
-    // The list is read again, because workers can be added while this process runs.
-    const std::vector<WorkerEndpoint> workers = read_process_config(config_.path).workers;
-    std::mutex mutex;
-    std::set<std::string> silent_domains;
-    std::atomic<bool> is_contradicted = false;
-    std::atomic<size_t> next_index = 0;
-    run_in_parallel(std::min(workers.size(), kWorkerCallThreadCount), [&](size_t) {
-      for (size_t index = next_index++; index < workers.size(); index = next_index++) {
-        try {
-          const LogPosition commit =
-              rpc_client_.call_method(workers[index].address, ReadCommitPositionRequest{}, {.timeout = kCallTimeout});
-          if (commit.cluster_id == end.cluster_id && (commit.term > end.term || commit.index > end.index)) {
-            is_contradicted = true;
-          }
-        } catch (const Error&) {
-          const std::scoped_lock lock(mutex);
-          silent_domains.insert(workers[index].rack.empty() ? workers[index].machine : workers[index].rack);
-        }
-      }
-    });
-    return {.is_contradicted = is_contradicted, .is_complete = silent_domains.size() <= 1};
   }
 
   void retry_hidden_log() {
@@ -175,16 +158,23 @@ class Supervisor {
     return is_log_hidden_ ? "etcd exits on its directory; " + decision.reason : decision.reason;
   }
 
-  void try_start() {
+  void try_start(bool is_forced) {
     retry_hidden_log();
     const std::vector<MemberView> views = observe_members();
     if (views[config_.index].reachability != Reachability::kAvailable)
       throw_error(ErrorCode::kIo, "cannot read {}", config_.data_directory.string());
-    const StartDecision decision =
-        decide_start(config_.index, views, std::bind_front(&Supervisor::collect_evidence, this));
-    const bool is_blocked = decision.action == StartAction::kBlock;
-    set_state({.is_waiting = is_blocked || decision.action == StartAction::kDefer,
-               .is_blocked = is_blocked,
+    StartDecision decision = decide_start(
+        config_.index, views,
+        [this](const LogPosition& end) { return collect_commit_evidence(config_, rpc_client_, end); }, is_forced);
+    // A member that cannot start keeps its log, which the others may yet need.
+    const bool is_log_discarded =
+        decision.action == StartAction::kRejoin || decision.action == StartAction::kStartEmpty;
+    if (is_log_discarded || !host_problem_.empty()) host_problem_ = describe_host_problem(config_);
+    if (is_log_discarded && !host_problem_.empty()) {
+      decision = {.action = StartAction::kBlock, .block_cause = BlockCause::kMissingProcess};
+    }
+    set_state({.is_waiting = decision.action == StartAction::kBlock || decision.action == StartAction::kDefer,
+               .block_cause = decision.block_cause,
                .has_host_problem = !host_problem_.empty(),
                .detail = describe_wait(decision)});
     const size_t source_index = decision.source_index;
@@ -194,10 +184,16 @@ class Supervisor {
       case StartAction::kBlock:
         std::this_thread::sleep_for(Clock::now() - exit_time_ < kSuspectDuration ? kPollInterval : kIdleInterval);
         return;
+      case StartAction::kMarkNew: {
+        const std::scoped_lock lock(mutex_);
+        directory_.prepare_first_bootstrap();
+        return;
+      }
       case StartAction::kBootstrap:
       case StartAction::kStartOwnLog:
         evaluate_failpoint("metadata.before_cold_start");
         start_etcd(decision.action == StartAction::kBootstrap, {});
+        is_first_voter_ = decision.action == StartAction::kStartOwnLog && source_index == config_.index;
         return;
       case StartAction::kRejoin:
         remove_own_member(config_, etcd_, source_index);
@@ -232,9 +228,11 @@ class Supervisor {
     is_bootstrapping_ = is_new_cluster;
     is_rebuilt_ = source_index.has_value();
     ++suspicion_count_;
-    run_id_ = is_new_cluster && options.generation == kFirstGeneration ? kFirstRunId : generate_random_bits();
+    run_id_ = generate_random_bits();
     process_.emplace(config_, options);
     has_served_ = false;
+    is_first_voter_ = false;
+    degraded_voter_ids_.reset();
     probe_count_ = 0;
     promotion_time_.reset();
     set_state({.is_running = true, .detail = state_.detail});
@@ -292,8 +290,13 @@ class Supervisor {
   // Returns false after stopping a damaged member, whose log then counts as empty.
   bool verify_member() {
     const uint64_t suspicion_count = suspicion_count_;
-    if (verified_suspicion_count_ == suspicion_count && Clock::now() - audit_time_ < kAuditInterval) return true;
+    const bool is_audit_due =
+        verified_suspicion_count_ != suspicion_count || Clock::now() - audit_time_ >= kAuditInterval;
+    if (!is_audit_due && Clock::now() - revision_check_time_ < kRevisionCheckInterval) return true;
     try {
+      revision_check_time_ = Clock::now();
+      check_own_revision(config_, revision_client_);
+      if (!is_audit_due) return true;
       if (const std::optional<size_t> outvoted_index = audit_own_member(config_, is_rebuilt_)) {
         rpc_client_.call_method(config_.metadata_members[*outvoted_index].supervisor_address,
                                 VerifyMemberRequest{.is_damage_suspected = true}, {.timeout = kCallTimeout});
@@ -327,11 +330,32 @@ class Supervisor {
     set_state({.is_running = true, .is_serving = true, .is_raft_leader = is_raft_leader, .detail = serving_detail_});
   }
 
+  // etcd exits with its supervisor. Unlike silence, a refused connection proves that.
+  bool has_other_member_exited() const {
+    return std::ranges::any_of(config_.metadata_members, [&](const MetadataMember& member) {
+      return member.id != config_.id && is_connection_refused(member.supervisor_address);
+    });
+  }
+
+  // A member that has exited votes again only under a new ID, or after a start that this supervisor takes part in.
+  bool has_every_commit(std::span<const MemberView> views) {
+    if (std::ranges::all_of(views, [](const MemberView& view) { return view.status.is_running; })) {
+      degraded_voter_ids_.reset();
+      is_first_voter_ = false;
+    }
+    return is_first_voter_ || degraded_voter_ids_ == views[config_.index].voter_ids;
+  }
+
   void monitor_member() {
+    const bool is_degraded = has_other_member_exited();
     if (const auto status = probe_own_member()) {
+      is_first_voter_ = false;
+      degraded_voter_ids_ = is_degraded ? std::optional(read_voter_ids(config_.index)) : std::nullopt;
+      evaluate_failpoint("metadata.after_probe");
       return monitor_serving_member(*status);
     }
     MemberStatus state{.is_running = true,
+                       .has_every_commit = state_.has_every_commit,
                        .next_voter_index = state_.next_voter_index,
                        .detail = has_served_ ? "etcd has no quorum or does not answer" : state_.detail};
     set_state(state);
@@ -343,6 +367,8 @@ class Supervisor {
         return finish_rejoin(index);
       }
     }
+    state.has_every_commit = has_every_commit(views);
+    set_state(state);
     // The configuration changes while etcd replays its log. A choice stands until its member has had time to start.
     const bool is_settled = std::exchange(previous_voter_ids_, own_view.voter_ids) == own_view.voter_ids;
     if (!is_settled || (state.next_voter_index && Clock::now() - choice_time_ < kSuspectDuration)) return;
@@ -360,18 +386,23 @@ class Supervisor {
   const ProcessConfig& config_;
   MemberDirectory directory_;
   EtcdClient etcd_;
+  EtcdClient revision_client_;  // Its calls to a member that is down do not make the reads of `etcd_` suspect.
   RpcClient rpc_client_;
   std::vector<Clock::time_point> answer_times_;
   std::optional<EtcdProcess> process_;
   Clock::time_point exit_time_ = Clock::now();
   bool has_served_ = false;  // Since etcd last started.
   bool is_rebuilt_ = false;
+  bool is_first_voter_ = false;  // etcd started on the most recent log, and has had no quorum since.
+  // The configuration at the last probe that found a quorum, if another member had exited before that probe.
+  std::optional<std::vector<uint64_t>> degraded_voter_ids_;
   int64_t probe_count_ = 0;  // Since etcd last started.
   std::optional<Clock::time_point> promotion_time_;
   int failure_count_ = 0;
   Clock::time_point choice_time_;  // When state_.next_voter_index was set.
   std::vector<uint64_t> previous_voter_ids_;
   Clock::time_point audit_time_;
+  Clock::time_point revision_check_time_;
   std::string host_problem_;  // Found when etcd last exited.
   std::string damage_;        // Found by an audit of the current directory.
   std::string serving_detail_;
@@ -379,6 +410,7 @@ class Supervisor {
   std::atomic<bool> is_bootstrapping_ = false;
   std::atomic<bool> is_log_hidden_ = false;  // The directory counts as empty.
   std::atomic<bool> is_retry_requested_ = false;
+  std::atomic<bool> is_start_forced_ = false;
   // Counts etcd's starts and the coordinators' reports of damage, and how many of them preceded the last audit.
   std::atomic<uint64_t> suspicion_count_ = 0;
   std::atomic<uint64_t> verified_suspicion_count_ = 0;

@@ -8,10 +8,10 @@
 namespace tercet {
 namespace {
 
-constexpr CommitEvidence kConfirmed{.is_complete = true};
-constexpr CommitEvidence kIncomplete{};
-constexpr CommitEvidence kContradicted{.is_contradicted = true, .is_complete = true};
-const MemberView kUnreachable{.reachability = Reachability::kUnreachable, .is_overdue = true};
+constexpr CommitEvidence kConfirmed{.is_complete = true, .has_commit_record = true};
+constexpr CommitEvidence kIncomplete{.silent_worker_count = 2};
+constexpr CommitEvidence kContradicted{.is_contradicted = true, .is_complete = true, .has_commit_record = true};
+const MemberView kUnreachable{.reachability = Reachability::kUnreachable};
 const MemberView kEmpty{};
 const MemberView kNew{.status = {.generation = kFirstGeneration, .can_bootstrap = true}};
 
@@ -48,21 +48,40 @@ TEST(StartPolicyTest, BootstrapsOnlyMembersThatWereJustCreated) {
   EXPECT_EQ(decide(0, {kEmpty}), StartAction::kBlock);
 }
 
-TEST(StartPolicyTest, TwoLogsNeedTheWorkers) {
-  const std::vector members = {make_stopped(1, 2, 50), make_stopped(2, 2, 40), kUnreachable};
+TEST(StartPolicyTest, OneLogNeedsTheWorkers) {
+  const std::vector members = {make_stopped(1, 2, 50), kEmpty, kEmpty};
   EXPECT_EQ(decide(0, members, kConfirmed), StartAction::kStartOwnLog);
   EXPECT_EQ(decide(0, members, kIncomplete), StartAction::kBlock);
   EXPECT_EQ(decide(0, members, kContradicted), StartAction::kBlock);
-  EXPECT_EQ(decide(0, {make_stopped(1, 2, 50), kEmpty, kEmpty}, kIncomplete), StartAction::kBlock);
   EXPECT_EQ(decide(0, {make_stopped(1, 2, 50), make_stopped(2, 2, 40), kEmpty}, kIncomplete),
             StartAction::kStartOwnLog);
   EXPECT_EQ(decide(0, {make_stopped(1, 2, 50), kUnreachable, kUnreachable}), StartAction::kBlock);
 }
 
-TEST(StartPolicyTest, AColdStartGivesTheThirdMemberTime) {
-  const MemberView booting{.reachability = Reachability::kUnreachable};
-  EXPECT_EQ(decide(0, {make_stopped(1, 2, 50), kEmpty, booting}), StartAction::kDefer);
-  EXPECT_EQ(decide(1, {make_running(make_stopped(1, 2, 50)), kEmpty, booting}), StartAction::kStartEmpty);
+TEST(StartPolicyTest, TwoMembersWaitForTheThirdUnlessForced) {
+  const std::vector members = {make_stopped(1, 2, 50), make_stopped(2, 2, 40), kUnreachable};
+  const auto decide_with = [&](CommitEvidence evidence, bool is_forced) {
+    return decide_start(0, members, [&](const LogPosition&) { return evidence; }, is_forced);
+  };
+  EXPECT_EQ(decide_with(kConfirmed, false).block_cause, BlockCause::kUnconfirmedLog);
+  EXPECT_EQ(decide_with(kIncomplete, false).block_cause, BlockCause::kUnconfirmedLog);
+  EXPECT_EQ(decide_with(kIncomplete, true).action, StartAction::kStartOwnLog);
+  EXPECT_EQ(decide_with(kContradicted, true).block_cause, BlockCause::kLostLog);
+  EXPECT_EQ(decide_with({.is_contradicted = true, .silent_worker_count = 1}, false).block_cause,
+            BlockCause::kMissingProcess);
+}
+
+TEST(StartPolicyTest, ARunningMemberReplacesTheThirdOnlyIfItHasEveryCommit) {
+  MemberView running = make_running(make_stopped(1, 2, 50));
+  EXPECT_EQ(decide(1, {running, kEmpty, kUnreachable}), StartAction::kBlock);
+  running.status.has_every_commit = true;
+  EXPECT_EQ(decide(1, {running, kEmpty, kUnreachable}), StartAction::kStartEmpty);
+}
+
+TEST(StartPolicyTest, EmptyMembersAreNewOnlyIfEveryWorkerIs) {
+  EXPECT_EQ(decide(0, {kEmpty, kNew, kEmpty}, {}), StartAction::kMarkNew);
+  EXPECT_EQ(decide(0, {kEmpty, kEmpty, kUnreachable}, {}), StartAction::kBlock);
+  EXPECT_EQ(decide(0, {kEmpty}, {.silent_worker_count = 1}), StartAction::kBlock);
 }
 
 TEST(StartPolicyTest, NeverStartsWithoutAMoreRecentLogThatIsKnown) {
