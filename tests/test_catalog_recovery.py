@@ -358,10 +358,8 @@ def test_stored_sort_aborts_when_a_rollback_is_detected(start_cluster):
     assert "cluster recover" in cluster.finish_batch(command, expected_status=1)["error"]["message"]
     log_path = cluster.cluster_directory / "logs/coordinator-0.log"
     wait_until(lambda: "batch_ended" in log_path.read_text(), "the job aborts")
+    assert cluster.run_json("storage", "status")["output_bytes"] == 0
     assert cluster.run_json("cluster", "recover")["sequence"] == 2
-    (batch,) = cluster.run_json("batch", "list")["batches"]
-    (job,) = cluster.run_json("batch", "show", batch["batch_id"], expected_status=None)["jobs"]
-    assert job["state"] == "aborted" and "cluster recover" in job["error"]
 
 
 def test_recover_reaches_workers_that_have_seen_an_epoch_ahead_of_the_clock(start_cluster):

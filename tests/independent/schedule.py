@@ -89,6 +89,9 @@ class Schedule:
         machines = self.pick_machines(len(self.deployment.list_machines()))
         self.deployment.kill_machines(machines)
         self.deployment.start_machines(machines[1:])
+        if machines[:1] != self.controls:  # A cold start waits for every etcd member and recorder. Nothing may be lost.
+            status, report, _ = self.deployment.run_json("cluster", "recover", "--force")
+            assert status == 0 and not report["is_metadata_replaced"] and not report["was_rebuilt"], report
         self.hold_fault(machines[:1])
         self.deployment.start_machines(machines[:1])
 
