@@ -83,6 +83,7 @@ def test_a_backup_replaces_a_lost_cluster(start_cluster, copy_cluster):
     ingest_rows(cluster, "events", tables[1], "--batch-id", 1)
     cluster.stop_cluster()
     shutil.rmtree(cluster.cluster_directory)
+    backup.cluster_directory = backup.cluster_directory.rename(cluster.cluster_directory)
     backup.run_command("cluster", "up")
     assert list_addresses(backup) == addresses
     is_duplicate = [
@@ -121,4 +122,4 @@ def test_a_disk_of_another_cluster_is_moved_aside(start_cluster, process_id):
     assert_dataset_equals(cluster, "events", [table])
     (moved_directory,) = cluster.get_data_directory(process_id).glob("foreign-*")
     foreign_names = {path.name for path in other.get_data_directory(process_id).iterdir()}
-    assert {path.name for path in moved_directory.iterdir()} == foreign_names - {"identity"}
+    assert {path.name for path in moved_directory.iterdir()} == foreign_names

@@ -31,6 +31,8 @@ def cluster(request, tmp_path):
     cluster = (IsolatedCluster if coordinator_count > 1 and has_network_namespaces() else Cluster)(tmp_path)
     with tarfile.open(get_archive_path(version, coordinator_count)) as archive:
         archive.extractall(tmp_path, filter="data")
+    # A file that was written after the extraction makes it the directory in which the release ran, and not a backup.
+    (cluster.cluster_directory / "data/metadata-0/etcd/member/snap/db").touch()
     if coordinator_count == 1:  # Concurrent tests need different addresses. Three etcd members must keep theirs.
         path, octet = cluster.cluster_directory / "cluster.json", lambda: random.SystemRandom().randint(1, 254)
         path.write_text(re.sub(r'"127\.\d+\.\d+\.', f'"127.{octet()}.{octet()}.', path.read_text()))

@@ -12,13 +12,6 @@ namespace {
 
 constexpr int kConfigVersion = 1;
 
-void check_private_file(const Path& path) {
-  using std::filesystem::perms;
-  check_input(std::filesystem::exists(path), "credential file {} does not exist", path.string());
-  check_input((std::filesystem::status(path).permissions() & (perms::others_all | perms::group_write)) == perms::none,
-              "credential file {} is accessible to other users: run chmod 600 on it", path.string());
-}
-
 ProcessConfig parse_process_config(const Json& document, const Path& directory) {
   const auto resolve_path = [&](const char* field) {
     return (directory / document.at(field).get<std::string>()).lexically_normal();
@@ -86,12 +79,22 @@ std::string derive_cluster_id(std::string_view first_coordinator_address) {
   return std::format("{:08x}", hash_bytes(view_bytes(first_coordinator_address)) >> 32);
 }
 
+void check_private_file(const Path& path) {
+  using std::filesystem::perms;
+  check_input(std::filesystem::exists(path), "credential file {} does not exist", path.string());
+  check_input((std::filesystem::status(path).permissions() & (perms::others_all | perms::group_all)) == perms::none,
+              "credential file {} is accessible to other users: run chmod 600 on it", path.string());
+}
+
 Credentials read_credentials(const Path& directory, bool is_tls) {
   const Path token_path = directory / kTokenFileName;
   check_private_file(token_path);
   Credentials credentials{.token = read_file(token_path)};
   credentials.token.erase(credentials.token.find_last_not_of(" \r\n") + 1);
   check_input(!credentials.token.empty(), "{} is empty", token_path.string());
+  for (const std::string_view name : {kKeyFileName, kAuthorityKeyFileName}) {
+    if (std::filesystem::exists(directory / name)) check_private_file(directory / name);
+  }
   if (is_tls) {
     credentials.authority_path = directory / kAuthorityFileName;
     credentials.certificate_path = directory / kCertificateFileName;

@@ -21,6 +21,10 @@ inline constexpr std::string_view kTokenFileName = "token";
 inline constexpr std::string_view kAuthorityFileName = "authority.pem";
 inline constexpr std::string_view kCertificateFileName = "certificate.pem";
 inline constexpr std::string_view kKeyFileName = "key.pem";
+inline constexpr std::string_view kAuthorityKeyFileName = "authority-key.pem";
+
+// Throws kInvalidInput unless `path` exists and only its owner can access it.
+void check_private_file(const Path& path);
 
 // The listeners of one etcd member and of its supervisor.
 struct MetadataMember {

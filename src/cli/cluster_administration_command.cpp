@@ -42,7 +42,8 @@ void run_decommission(CommandContext& context, const std::vector<std::string>& w
 }
 
 void run_recover(CommandContext& context, bool is_forced) {
-  if (const auto layout = ClusterLayout::read_layout(get_cluster_directory(context)); layout.is_stopped()) {
+  if (const auto layout = ClusterLayout::read_layout(get_cluster_directory(context));
+      layout.is_local && !layout.has_live_process()) {
     const File lock = lock_cluster_directory(layout.directory);
     spawn_stopped_processes(provision_local_cluster(layout.directory, {}));
   }

@@ -5,6 +5,8 @@
 #include "base/directory.h"
 #include "base/error.h"
 #include "base/json.h"
+#include "base/parallel.h"
+#include "client/cluster_home.h"
 #include "client/cluster_processes.h"
 
 namespace tercet {
@@ -12,12 +14,15 @@ namespace tercet {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessEntry, id, role, index, machine, rack, address, http_address, peer_address,
                                    memory_bytes, thread_count, data_directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeclaredRates, link_bytes_per_second, disk_bytes_per_second)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, cluster_id, home_directory, is_local, host, is_tls, rates,
-                                   next_worker_index, processes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, cluster_id, home_directory, home_directory_id,
+                                   previous_home_directories, source_cluster_id, requested_thread_count, is_local, host,
+                                   is_tls, rates, next_worker_index, processes)
 
 namespace {
 
-constexpr int kLayoutVersion = 1;
+// Raise it with every new field: a program that rewrites the layout drops the fields that it does not know.
+constexpr int kLayoutVersion = 2;
+constexpr int kConfigVersion = 1;
 constexpr const char* kLayoutName = "cluster.json";
 
 Json list_endpoints(const ClusterLayout& layout, std::string_view role, std::initializer_list<const char*> fields) {
@@ -31,7 +36,7 @@ Json list_endpoints(const ClusterLayout& layout, std::string_view role, std::ini
 }
 
 Json make_process_config(const ClusterLayout& layout, const ProcessEntry& process, const Json& coordinators) {
-  Json config = {{"version", kLayoutVersion}};
+  Json config = {{"version", kConfigVersion}};
   config.update(process);
   config["data_directory"] = (Path("..") / process.data_directory).string();
   config["credentials_directory"] =
@@ -64,9 +69,21 @@ void write_if_changed(const Path& path, const Json& document, bool is_durable) {
   File::create_file(path).write_at(0, view_bytes(text));
 }
 
-// Adds the fields that version 0.1.0 did not write.
+// Version 1 did not record `--threads`, so a count other than the default is taken for it.
+uint32_t infer_requested_thread_count(const ClusterLayout& layout) {
+  auto workers = layout.list_role(kWorkerRole);
+  if (workers.empty()) return 0;
+  const ProcessEntry& worker = workers.front();
+  const uint32_t local_default = limit_task_thread_count(
+      worker.memory_bytes, get_cpu_count() / std::max<size_t>(layout.count_role(kWorkerRole), 1));
+  return layout.is_local && worker.thread_count == local_default ? 0 : worker.thread_count;
+}
+
+// Adds the fields that versions 0.1.0 and 0.2.0 did not write.
 Json add_missing_fields(Json document) {
-  document.emplace("home_directory", "");
+  for (const char* name : {"home_directory", "home_directory_id", "source_cluster_id"}) document.emplace(name, "");
+  document.emplace("previous_home_directories", Json::array());
+  document.emplace("requested_thread_count", 0);
   document.emplace("rates", DeclaredRates());
   std::string coordinator_address;
   for (Json& process : document.at("processes")) {
@@ -89,10 +106,11 @@ ClusterLayout ClusterLayout::read_layout(const Path& directory) {
   try {
     const Json document = Json::parse(read_file(path));
     const int version = document.at("version");
-    check_input(version == kLayoutVersion, "{} has version={}, but this program reads version={}", path.string(),
-                version, kLayoutVersion);
+    check_input(version >= 1 && version <= kLayoutVersion, "{} has version={}, but this program reads version={}",
+                path.string(), version, kLayoutVersion);
     ClusterLayout layout = add_missing_fields(document);
     layout.directory = std::filesystem::canonical(directory);
+    if (version == 1) layout.requested_thread_count = infer_requested_thread_count(layout);
     check_input(layout.count_role(kCoordinatorRole) > 0, "{} lists no coordinator", path.string());
     return layout;
   } catch (const Json::exception& exception) {
@@ -114,7 +132,7 @@ void ClusterLayout::write_layout() const {
 
 bool ClusterLayout::is_stopped() const {
   if (!is_local) return false;
-  return !std::filesystem::exists(get_run_directory()) || (home_directory != directory && !has_live_process());
+  return !std::filesystem::exists(get_run_directory()) || (!is_at_home(*this) && !has_live_process());
 }
 
 bool ClusterLayout::has_live_process() const {

@@ -65,12 +65,16 @@ struct ClusterLayout {
 
   Path directory;  // Absolute.
   std::string cluster_id;
-  std::string home_directory;  // Where a local cluster was last started. It differs from `directory` in a copy.
-  bool is_local = false;       // Made by `cluster up`: every process runs on this machine.
-  std::string host;            // In a host's directory made by `cluster init`: that host.
+  std::string home_directory;     // Where a local cluster was last started. It differs from `directory` in a copy.
+  std::string home_directory_id;  // From read_directory_id. Empty in a layout of version 1.
+  std::vector<std::string> previous_home_directories;  // A backup that is restored at one of these paths takes the ID.
+  std::string source_cluster_id;  // While a copy is being separated: the ID that its data directories may still have.
+  bool is_local = false;          // Made by `cluster up`: every process runs on this machine.
+  std::string host;               // In a host's directory made by `cluster init`: that host.
   bool is_tls = false;
   DeclaredRates rates;
-  uint32_t next_worker_index = 0;  // The index of a decommissioned worker is not used again.
+  uint32_t requested_thread_count = 0;  // The last `--threads`, or 0 for the default.
+  uint32_t next_worker_index = 0;       // The index of a decommissioned worker is not used again.
   std::vector<ProcessEntry> processes;
 };
 

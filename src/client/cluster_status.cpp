@@ -8,6 +8,7 @@
 #include "client/cluster_processes.h"
 #include "client/export/service.h"
 #include "metadata/data_directory.h"
+#include "metadata/process_probe.h"
 #include "metadata/supervisor/protocol.h"
 #include "rpc/client.h"
 #include "rpc/http.h"
@@ -18,13 +19,15 @@ namespace {
 constexpr Duration kProbeTimeout = 1s;
 constexpr size_t kProbeThreadCount = 32;
 
+void report_foreign_directory(const std::string& path, ProcessStatus& status) {
+  if (!path.empty()) status.detail = "the files of another cluster were moved to " + path;
+}
+
 // Returns false if the process is known not to run, or to be paused.
 bool inspect_local_process(const ClusterLayout& layout, ProcessStatus& status) {
   if (!layout.is_managed(status.process)) return true;
   if (status.process.role != kExporterRole) {
-    for (const Path& path : list_foreign_directories(layout.get_data_directory(status.process))) {
-      status.detail = std::format("the files of another cluster were moved to {}", path.string());
-    }
+    report_foreign_directory(find_foreign_directory(layout.get_data_directory(status.process)), status);
   }
   auto live_process = find_live_process(layout, status.process);
   // A host's processes may be run by a service manager, which leaves no pid file.
@@ -40,6 +43,16 @@ bool inspect_local_process(const ClusterLayout& layout, ProcessStatus& status) {
   status.state = status.is_paused ? ProcessState::kDown : ProcessState::kRecovering;
   if (status.is_paused) status.detail = "paused";
   return !status.is_paused;
+}
+
+void probe_foreign_directory(RpcClient& client, ProcessStatus& status) {
+  try {
+    const auto response =
+        client.call_method(status.process.address, FindForeignDirectoryRequest{}, {.timeout = kProbeTimeout});
+    report_foreign_directory(response.path, status);
+  } catch (const Error& error) {
+    status.detail = error.what();
+  }
 }
 
 void probe_supervisor(RpcClient& client, ProcessStatus& status) {
@@ -85,6 +98,9 @@ void apply_leader_view(const Json& worker, ProcessStatus& status) {
   status.state = state == "up"           ? ProcessState::kUp
                  : state == "recovering" ? ProcessState::kRecovering
                                          : ProcessState::kDown;
+  if (const Json path = worker.value("foreign_directory", Json()); path.is_string()) {
+    report_foreign_directory(path, status);
+  }
   if (const Json error = worker.value("disk_error", Json()); error.is_string()) {
     status.detail = "its disk has failed: " + error.get<std::string>();
   }
@@ -148,6 +164,13 @@ ClusterStatus read_cluster_status(const ClusterLayout& layout, const Credentials
       }
     }
   });
+  for (ProcessStatus* status : probed) {
+    const bool is_remote = !layout.directory.empty() && !layout.is_managed(status->process);
+    if (is_remote && status->process.role != kExporterRole && status->state == ProcessState::kUp &&
+        status->detail.empty()) {
+      probe_foreign_directory(rpc_client, *status);
+    }
+  }
   if (leader == nullptr) return cluster;
   leader->is_leader = true;
   if (const Json refusal = cluster.leader_view.value("refusal", Json()); refusal.is_string()) cluster.refusal = refusal;

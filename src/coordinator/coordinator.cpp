@@ -10,6 +10,7 @@
 #include "coordinator/status_routes.h"
 #include "coordinator/storage/catalog_history.h"
 #include "coordinator/storage_service.h"
+#include "metadata/process_probe.h"
 
 namespace tercet {
 namespace {
@@ -31,6 +32,7 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
                         .memory_bytes = server_memory_bytes,
                         .max_request_bytes = server_memory_bytes / 4,
                         .unknown_method_code = ErrorCode::kNotLeader});
+  add_process_probes(rpc_server, config);
   HttpServer http_server(config.http_address, config.credentials, {.unknown_route_code = ErrorCode::kNotLeader});
   std::atomic<BatchService*> leader_batches = nullptr;
   add_standby_routes(http_server, leader_batches);

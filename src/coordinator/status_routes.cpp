@@ -21,21 +21,23 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
   Json workers = Json::array();
   for (const WorkerInfo& worker : services.membership.list_workers()) {
     const WorkerDescription& description = worker.description;
-    workers.push_back({{"id", description.name},
-                       {"index", description.id},
-                       {"machine", description.machine},
-                       {"rack", description.rack.empty() ? Json() : Json(description.rack)},
-                       {"address", description.address},
-                       {"pid", description.pid},
-                       {"data_directory", description.data_directory},
-                       {"state", get_worker_state_name(worker.state)},
-                       {"is_draining", worker.is_draining},
-                       {"thread_count", description.thread_count},
-                       {"memory_bytes", description.memory_cap_bytes},
-                       {"peak_memory_bytes", worker.load.peak_memory_bytes},
-                       {"free_disk_bytes", worker.load.free_disk_bytes},
-                       {"total_disk_bytes", worker.load.total_disk_bytes},
-                       {"disk_error", worker.disk_error.empty() ? Json() : Json(worker.disk_error)}});
+    workers.push_back(
+        {{"id", description.name},
+         {"index", description.id},
+         {"machine", description.machine},
+         {"rack", description.rack.empty() ? Json() : Json(description.rack)},
+         {"address", description.address},
+         {"pid", description.pid},
+         {"data_directory", description.data_directory},
+         {"state", get_worker_state_name(worker.state)},
+         {"is_draining", worker.is_draining},
+         {"thread_count", description.thread_count},
+         {"memory_bytes", description.memory_cap_bytes},
+         {"peak_memory_bytes", worker.load.peak_memory_bytes},
+         {"free_disk_bytes", worker.load.free_disk_bytes},
+         {"total_disk_bytes", worker.load.total_disk_bytes},
+         {"foreign_directory", worker.load.foreign_directory.empty() ? Json() : Json(worker.load.foreign_directory)},
+         {"disk_error", worker.disk_error.empty() ? Json() : Json(worker.disk_error)}});
   }
   Json exporters = Json::array();
   for (const WorkerEndpoint& exporter : config.exporters) {

@@ -7,8 +7,6 @@
 namespace tercet {
 namespace {
 
-constexpr std::string_view kAuthorityKeyFileName = "authority-key.pem";
-
 void write_certified_key(const CertifiedKey& identity, const Path& certificate_path, const Path& key_path) {
   write_file_durably(key_path, view_bytes(identity.key_pem));
   write_file_durably(certificate_path, view_bytes(identity.certificate_pem));
@@ -31,6 +29,8 @@ void update_host_credentials(const Path& authority_directory, const Path& host_d
   const std::string authority_pem = read_file(authority_directory / kAuthorityFileName);
   const Path authority_path = host_directory / kAuthorityFileName;
   if (std::filesystem::exists(authority_path) && read_file(authority_path) == authority_pem) return;
+  check_private_file(authority_directory / kTokenFileName);
+  check_private_file(authority_directory / kAuthorityKeyFileName);
   create_private_directory(host_directory);
   write_file_durably(host_directory / kTokenFileName, view_bytes(read_file(authority_directory / kTokenFileName)));
   const CertifiedKey authority{authority_pem, read_file(authority_directory / kAuthorityKeyFileName)};

@@ -173,11 +173,6 @@ ClusterLayout provision_deployment(const Path& directory, std::span<const HostEn
   check_input(layout.count_role(kWorkerRole) > 0, "the host list gives no host a worker");
   assign_racks(layout, hosts, options.control_move.has_value());
   apply_process_options(layout, options.provisioning, 0);
-  for (ProcessEntry& process : layout.processes) {
-    if (process.role == kWorkerRole && options.provisioning.thread_count) {
-      process.thread_count = limit_task_thread_count(process.memory_bytes, *options.provisioning.thread_count);
-    }
-  }
   create_missing_credentials(layout.get_credentials_directory(), {});
   write_all_layouts(layout);
   return layout;

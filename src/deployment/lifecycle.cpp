@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "client/cluster_home.h"
 #include "client/cluster_processes.h"
 #include "deployment/provisioning.h"
 
@@ -123,9 +124,9 @@ ClusterStatus start_cluster(const ClusterLayout& layout, const ProgressCallback&
 
 ProcessStatus start_process(const ClusterLayout& layout, const ProcessEntry& process) {
   check_input(layout.is_managed(process), "{} runs on the host {}: start it there", process.id, process.machine);
-  check_input(!layout.is_stopped() || layout.home_directory.empty() || layout.home_directory == layout.directory,
-              "{} was moved or copied from {}: run `tercet cluster up` first", layout.directory.string(),
-              layout.home_directory);
+  check_input(!layout.is_stopped() || is_at_home(layout),
+              "{} was moved, copied or written by an older version: run `tercet cluster up` first",
+              layout.directory.string());
   if (const File lock = lock_cluster_directory(layout.directory); !is_running(layout, process)) {
     spawn_processes(layout, {&process, 1});
   }

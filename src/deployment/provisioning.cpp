@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "base/units.h"
+#include "client/cluster_home.h"
 #include "deployment/credentials.h"
 #include "deployment/relocation.h"
 #include "metadata/supervisor/member_directory.h"
@@ -28,6 +29,7 @@ ClusterLayout create_local_layout(const Path& directory, const ProvisioningOptio
   ClusterLayout layout = create_empty_layout(directory);
   layout.is_local = true;
   layout.home_directory = layout.directory;
+  layout.home_directory_id = read_directory_id(layout.directory);
   layout.is_tls = options.is_tls.value_or(false);
   for (const std::string_view role : {kMetadataRole, kCoordinatorRole}) {
     for (uint32_t index = 0; index < options.coordinator_count.value_or(options.rack_count ? 3 : 1); ++index) {
@@ -60,6 +62,12 @@ void assign_local_racks(ClusterLayout& layout, std::optional<uint32_t> rack_coun
     } else {  // An exporter is listed after its worker.
       process.rack = process.role == kExporterRole ? racks_by_machine[process.machine] : format_rack(process.index);
     }
+  }
+}
+
+void set_worker_threads(ClusterLayout& layout, size_t thread_count) {
+  for (ProcessEntry& process : layout.processes) {
+    if (process.role == kWorkerRole) process.thread_count = limit_task_thread_count(process.memory_bytes, thread_count);
   }
 }
 
@@ -139,6 +147,8 @@ void apply_process_options(ClusterLayout& layout, const ProvisioningOptions& opt
       process.memory_bytes = options.memory_bytes.value_or(default_worker_bytes);
     }
   }
+  layout.requested_thread_count = options.thread_count.value_or(layout.requested_thread_count);
+  if (layout.requested_thread_count != 0) set_worker_threads(layout, layout.requested_thread_count);
 }
 
 void add_missing_exporters(ClusterLayout& layout, const std::function<void(ProcessEntry&)>& assign_addresses) {
@@ -165,7 +175,6 @@ ClusterLayout provision_local_cluster(const Path& directory, const ProvisioningO
   check_input(worker_count >= previous_count,
               "the cluster has {} workers, which hold data: use `tercet cluster decommission` to reach --workers={}",
               previous_count, worker_count);
-  if (layout.home_directory != layout.directory) adopt_directory(layout);
   for (size_t count = previous_count; count < worker_count; ++count) {
     assign_loopback_addresses(layout.add_process(kWorkerRole, ""));
   }
@@ -174,13 +183,10 @@ ClusterLayout provision_local_cluster(const Path& directory, const ProvisioningO
   }
   assign_local_racks(layout, options.rack_count);
   apply_process_options(layout, options, kDefaultLocalWorkerBytes);
-  if (options.thread_count || options.memory_bytes || worker_count != previous_count) {
-    for (ProcessEntry& process : layout.processes) {
-      if (process.role != kWorkerRole) continue;
-      process.thread_count =
-          limit_task_thread_count(process.memory_bytes, options.thread_count.value_or(get_cpu_count() / worker_count));
-    }
+  if (layout.requested_thread_count == 0 && (options.memory_bytes || worker_count != previous_count)) {
+    set_worker_threads(layout, get_cpu_count() / worker_count);
   }
+  if (!is_at_home(layout)) adopt_directory(layout);  // After every check, because it changes the data directories.
   std::vector<std::string> control_hosts;
   for (const ProcessEntry& process : layout.processes) {
     if (process.role == kMetadataRole || process.role == kCoordinatorRole)

@@ -1,9 +1,12 @@
 #include "deployment/relocation.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/error.h"
+#include "base/failpoint.h"
 #include "base/hash.h"
+#include "client/cluster_home.h"
 #include "metadata/data_directory.h"
 #include "metadata/supervisor/host_problem.h"
 #include "metadata/supervisor/member_directory.h"
@@ -14,11 +17,34 @@ namespace {
 constexpr uint32_t kMinLocalPort = 10000;  // Below the ephemeral range.
 constexpr uint32_t kLocalPortCount = 6000;
 
-std::optional<ClusterLayout> find_original(const ClusterLayout& layout) {
-  if (layout.home_directory.empty() || !ClusterLayout::has_layout(layout.home_directory)) return {};
-  ClusterLayout original = ClusterLayout::read_layout(layout.home_directory);
-  if (original.cluster_id != layout.cluster_id || original.directory == layout.directory) return {};
-  return original;
+std::vector<Path> list_data_directories(const ClusterLayout& layout) {
+  std::vector<Path> directories;
+  for (const ProcessEntry& process : layout.processes) {
+    if (process.role != kExporterRole) directories.push_back(layout.get_data_directory(process));
+  }
+  return directories;
+}
+
+bool is_inside(const Path& path, const Path& directory) {
+  return std::ranges::mismatch(directory, path).in1 == directory.end();
+}
+
+bool has_linked_data(const ClusterLayout& layout) {
+  return std::ranges::any_of(list_data_directories(layout), [&](const Path& directory) {
+    return !is_inside(std::filesystem::weakly_canonical(directory), layout.directory);
+  });
+}
+
+// A layout of version 1 can lack the ID that all of its data directories have: version 0.1.0 drops it when it rewrites
+// the file, and version 0.2.0 wrote a copy's new ID there last. Returns whether the ID changed.
+bool restore_cluster_id(ClusterLayout& layout) {
+  std::set<std::string> owner_ids;
+  for (const Path& directory : list_data_directories(layout)) {
+    if (std::filesystem::exists(directory)) owner_ids.insert(read_identity(directory));
+  }
+  if (owner_ids.size() != 1 || owner_ids.contains("") || owner_ids.contains(layout.cluster_id)) return false;
+  layout.cluster_id = *owner_ids.begin();
+  return true;
 }
 
 // A copy of a symbolic link leads to the original's data.
@@ -50,18 +76,54 @@ void relocate_members(const ClusterLayout& layout) {
   }
 }
 
-void separate_copy(ClusterLayout& layout) {
-  const std::string new_id =
-      std::format("{:016x}", hash_bytes(view_bytes(layout.cluster_id + layout.directory.string())));
-  for (ProcessEntry& process : layout.processes) {
-    assign_loopback_addresses(process);
-    if (process.role == kExporterRole) continue;
-    const File lock = lock_data_directory(layout.get_data_directory(process));
-    transfer_data_directory(layout.get_data_directory(process), layout.cluster_id, new_id);
+// An original that is not found may only have been renamed, so a copy keeps the identity at the original's path alone.
+// A directory that links to the data is no second cluster: it is taken for one that moved between file systems.
+bool is_separation_needed(const ClusterLayout& layout) {
+  if (const std::optional<ClusterLayout> original = find_original(layout)) {
+    check_separate_data(layout, *original);
+    return true;
+  }
+  const auto is_address_used = [](const ProcessEntry& process) { return bool(try_bind(process.address)); };
+  if (layout.home_directory == layout.directory) {
+    return is_copied(layout) && std::ranges::any_of(layout.processes, is_address_used);
+  }
+  return (!has_linked_data(layout) && is_copied(layout)) || std::ranges::any_of(layout.processes, is_address_used);
+}
+
+void begin_separation(ClusterLayout& layout) {
+  layout.source_cluster_id = std::exchange(layout.cluster_id, generate_random_id());
+  layout.previous_home_directories.clear();
+  for (ProcessEntry& process : layout.processes) assign_loopback_addresses(process);
+  layout.write_layout();
+}
+
+// Idempotent, so that it can be repeated after an interruption, also at another path.
+void finish_separation(ClusterLayout& layout) {
+  for (const Path& directory : list_data_directories(layout)) {
+    const File lock = lock_data_directory(directory);
+    transfer_data_directory(directory, layout.source_cluster_id, layout.cluster_id);
+    evaluate_failpoint("separation.after_transfer");
   }
   relocate_members(layout);
-  layout.cluster_id = new_id;
   std::filesystem::remove_all(layout.get_credentials_directory());
+  evaluate_failpoint("separation.before_finish");
+  layout.source_cluster_id.clear();
+  layout.write_layout();
+}
+
+void set_home(ClusterLayout& layout) {
+  const std::string previous_home = std::exchange(layout.home_directory, layout.directory);
+  layout.home_directory_id = read_directory_id(layout.directory);
+  if (previous_home.empty()) return;
+  layout.previous_home_directories.push_back(previous_home);
+  std::erase(layout.previous_home_directories, layout.home_directory);
+  // An export root in the cluster directory moves with it.
+  for (ProcessEntry& process : layout.processes) {
+    const Path root = Path(process.data_directory).lexically_normal();
+    if (process.role == kExporterRole && is_inside(root, previous_home) && !is_inside(root, layout.directory)) {
+      process.data_directory = root.lexically_relative(previous_home);
+    }
+  }
 }
 
 }  // namespace
@@ -81,13 +143,16 @@ void assign_loopback_addresses(ProcessEntry& process) {
 }
 
 void adopt_directory(ClusterLayout& layout) {
-  if (!layout.has_live_process()) {
-    const std::optional<ClusterLayout> original = find_original(layout);
-    if (original) check_separate_data(layout, *original);
-    const auto is_address_used = [](const ProcessEntry& process) { return bool(try_bind(process.address)); };
-    if (original || std::ranges::any_of(layout.processes, is_address_used)) separate_copy(layout);
-  }
-  layout.home_directory = layout.directory;
+  if (layout.has_live_process()) return set_home(layout);
+  const bool is_half_separated =
+      layout.home_directory_id.empty() && restore_cluster_id(layout) && !layout.home_directory.empty();
+  const bool needs_separation = is_separation_needed(layout) || is_half_separated;
+  if (needs_separation) std::ranges::for_each(list_data_directories(layout), lock_data_directory);  // None is in use.
+  if (!layout.source_cluster_id.empty()) finish_separation(layout);
+  set_home(layout);
+  if (!needs_separation) return;
+  begin_separation(layout);
+  finish_separation(layout);
 }
 
 }  // namespace tercet

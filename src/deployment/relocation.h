@@ -10,9 +10,10 @@ namespace tercet {
 // apart.
 void assign_loopback_addresses(ProcessEntry& process);
 
-// Makes the current directory the home of a local cluster. While the original still exists, the copy becomes a cluster
-// of its own: it gets a new ID and new addresses, and loses its credentials. The caller creates those and writes the
-// layout; until then, the call can be repeated.
+// Makes the current directory the home of a local cluster. A copy becomes a cluster of its own, unless it replaces the
+// original at its path: it gets a new ID and new addresses, and loses its credentials. cluster.json records that before
+// any data directory changes, so the next call finishes an interrupted one. The caller creates the credentials and
+// writes the layout.
 void adopt_directory(ClusterLayout& layout);
 
 }  // namespace tercet

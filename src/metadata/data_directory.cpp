@@ -18,6 +18,7 @@ namespace {
 
 constexpr std::string_view kIdentityName = "identity";
 constexpr std::string_view kForeignPrefix = "foreign-";
+constexpr std::string_view kUnknownOwner = "unknown";
 // The ID of derive_cluster_id is shorter than a drawn one.
 constexpr size_t kDrawnIdSize = 16;
 // These are written only after the identity, so without one they come from version 0.1.0.
@@ -26,14 +27,6 @@ constexpr Duration kLockTimeout = 3s;
 
 std::string format_identity(std::string_view cluster_id) {
   return std::format("{} {:016x}\n", cluster_id, hash_bytes(view_bytes(cluster_id)));
-}
-
-// Returns "" if the file is missing or damaged.
-std::string read_identity(const Path& directory) {
-  if (!std::filesystem::exists(directory / kIdentityName)) return "";
-  const std::string text = read_file(directory / kIdentityName);
-  const std::string cluster_id = text.substr(0, text.find(' '));
-  return text == format_identity(cluster_id) ? cluster_id : "";
 }
 
 void write_identity(const Path& directory, const std::string& cluster_id) {
@@ -47,26 +40,54 @@ std::optional<std::string> find_foreign_owner(const Path& directory, const std::
   }
   const bool has_state =
       std::ranges::any_of(kStateNames, [&](const char* name) { return std::filesystem::exists(directory / name); });
-  return has_state && cluster_id.size() == kDrawnIdSize ? std::optional<std::string>("unknown") : std::nullopt;
+  return has_state && cluster_id.size() == kDrawnIdSize ? std::optional<std::string>(kUnknownOwner) : std::nullopt;
 }
 
 bool is_foreign_directory(const Path& path) { return path.filename().string().starts_with(kForeignPrefix); }
 
-// The identity stays, so that a process that is killed meanwhile moves the rest at its next start.
+std::vector<Path> list_foreign_directories(const Path& directory) {
+  std::error_code unreadable_directory;
+  std::vector<Path> paths(std::filesystem::directory_iterator(directory, unreadable_directory), {});
+  std::erase_if(paths, std::not_fn(is_foreign_directory));
+  return paths;
+}
+
+// The identity stays, so that a process that is killed meanwhile moves the rest at its next start. The
+// destination gets its unique name last, so that the rest joins the first part.
 void move_foreign_files(const Path& directory, const std::string& owner_id) {
   const std::vector<Path> paths(std::filesystem::directory_iterator(directory), {});
-  const Path destination = directory / std::format("{}{}-{}", kForeignPrefix, owner_id, get_unix_milliseconds());
+  const Path destination = directory / std::format("{}{}-partial", kForeignPrefix, owner_id);
   create_directories_durably(destination);
   for (const Path& path : paths) {
     if (is_foreign_directory(path) || path.filename() == kIdentityName || path.filename() == "lost+found") continue;
     std::filesystem::rename(path, destination / path.filename());
+    evaluate_failpoint("identity.after_foreign_file");
   }
   sync_directory(destination);
+  const Path final_path = directory / std::format("{}{}-{}", kForeignPrefix, owner_id, get_unix_milliseconds());
+  std::filesystem::rename(destination, final_path);
   sync_directory(directory);
-  spdlog::error("foreign_files_moved owner_cluster_id={} destination={:?}", owner_id, destination.string());
+  spdlog::error("foreign_files_moved owner_cluster_id={} destination={:?}", owner_id, final_path.string());
+}
+
+// Writes the ID in the name `foreign-ID-TIME` to `identity`, so that the owner accepts the files when they return.
+void label_foreign_directory(const Path& directory) {
+  const std::string suffix = directory.filename().string().substr(kForeignPrefix.size());
+  const std::string owner_id = suffix.substr(0, suffix.find('-'));
+  if (owner_id != kUnknownOwner && std::filesystem::is_directory(directory) && !std::filesystem::is_empty(directory) &&
+      !std::filesystem::exists(directory / kIdentityName)) {
+    write_identity(directory, owner_id);
+  }
 }
 
 }  // namespace
+
+std::string read_identity(const Path& directory) {
+  if (!std::filesystem::exists(directory / kIdentityName)) return "";
+  const std::string text = read_file(directory / kIdentityName);
+  const std::string cluster_id = text.substr(0, text.find(' '));
+  return text == format_identity(cluster_id) ? cluster_id : "";
+}
 
 // Locks the directory itself, so that no file in it has to survive. A killed predecessor may still be exiting.
 File lock_data_directory(const Path& directory) {
@@ -82,21 +103,21 @@ File lock_data_directory(const Path& directory) {
 }
 
 void claim_data_directory(const Path& directory, const std::string& cluster_id) {
-  if (read_identity(directory) == cluster_id) return;
-  if (const auto owner_id = find_foreign_owner(directory, cluster_id)) move_foreign_files(directory, *owner_id);
-  evaluate_failpoint("migration.before_identity");
-  write_identity(directory, cluster_id);
+  if (read_identity(directory) != cluster_id) {
+    if (const auto owner_id = find_foreign_owner(directory, cluster_id)) move_foreign_files(directory, *owner_id);
+    evaluate_failpoint("migration.before_identity");
+    write_identity(directory, cluster_id);
+  }
+  std::ranges::for_each(list_foreign_directories(directory), label_foreign_directory);
 }
 
 void transfer_data_directory(const Path& directory, const std::string& previous_id, const std::string& new_id) {
   if (!find_foreign_owner(directory, previous_id)) write_identity(directory, new_id);
 }
 
-std::vector<Path> list_foreign_directories(const Path& directory) {
-  std::error_code unreadable_directory;
-  std::vector<Path> paths(std::filesystem::directory_iterator(directory, unreadable_directory), {});
-  std::erase_if(paths, std::not_fn(is_foreign_directory));
-  return paths;
+std::string find_foreign_directory(const Path& directory) {
+  const std::vector<Path> paths = list_foreign_directories(directory);
+  return paths.empty() ? "" : paths.back().string();
 }
 
 }  // namespace tercet

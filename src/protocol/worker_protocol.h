@@ -40,8 +40,9 @@ struct WorkerLoad {
   uint64_t peak_memory_bytes = 0;
   uint64_t free_disk_bytes = 0;
   uint64_t total_disk_bytes = 0;
-  uint64_t served_bytes = 0;  // Exchange bytes sent to other workers since the process started.
-  double running_share = 1;   // See ThrottleMeter.
+  std::string foreign_directory;  // Where it has moved another cluster's files, or empty.
+  uint64_t served_bytes = 0;      // Exchange bytes sent to other workers since the process started.
+  double running_share = 1;       // See ThrottleMeter.
 };
 
 // Names an attempt and its output. A new leader adopts an attempt whose `parameter_hash` matches its ledger.

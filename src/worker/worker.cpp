@@ -10,6 +10,8 @@
 #include "base/parallel.h"
 #include "base/write_pacing.h"
 #include "catalog/dataset_replication.h"
+#include "metadata/data_directory.h"
+#include "metadata/process_probe.h"
 #include "worker/resident_memory.h"
 #include "worker/storage/disk_monitor.h"
 #include "worker/task_runner.h"
@@ -109,6 +111,10 @@ class LeaderSession {
     request_.description.file_system_id = status.f_fsid;
     request_.load = {read_peak_memory_bytes(getpid()), status.f_bavail * status.f_frsize,
                      status.f_blocks * status.f_frsize};
+    if (has_foreign_directory_) {
+      request_.load.foreign_directory = find_foreign_directory(request_.description.data_directory);
+      has_foreign_directory_ = !request_.load.foreign_directory.empty();
+    }
     load_time_ = Clock::now();
   }
 
@@ -133,6 +139,7 @@ class LeaderSession {
   ThrottleMeter throttle_meter_;
   const DiskMonitor& disk_monitor_;
   PollRequest request_;
+  bool has_foreign_directory_ = true;  // None appears after the process has started.
   std::atomic<uint64_t> session_id_ = 0;
   std::atomic<uint32_t> worker_count_ = 0;
   std::atomic<bool> is_connected_ = false;
@@ -153,6 +160,7 @@ void run_worker(const ProcessConfig& config) {
                    {.io_thread_count = divide_rounding_up(config.thread_count, 3),
                     .blocking_thread_count = std::clamp<size_t>(config.memory_bytes / (32 * kMiB), 2, 16),
                     .memory_bytes = memory.server_bytes});
+  add_process_probes(server, config);
   RpcClient client(config.credentials, memory.client_bytes);
   // Its own connections keep the leader's from being evicted during a shuffle.
   RpcClient leader_client(config.credentials, 256 * kKiB);

@@ -9,6 +9,7 @@
 #include "base/failpoint.h"
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "metadata/process_probe.h"
 #include "metadata/supervisor/etcd_process.h"
 #include "metadata/supervisor/host_problem.h"
 #include "metadata/supervisor/member_audit.h"
@@ -46,6 +47,7 @@ class Supervisor {
         rpc_client_(config.credentials, kMiB),
         answer_times_(config.metadata_members.size(), Clock::now()),
         server_(config.address, config.credentials, {}) {
+    add_process_probes(server_, config);
     server_.add_handler<ReadMemberStatusRequest>(HandlerKind::kBlocking, [this](auto, ByteSpan, Responder responder) {
       responder.send_response(read_status());
     });
