@@ -101,6 +101,11 @@ int create_descriptor(const Endpoint& endpoint) {
   return socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
 }
 
+bool has_ipv6_support() {
+  const int descriptor = socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  return descriptor >= 0 && close(descriptor) == 0;
+}
+
 std::optional<Endpoint> source_endpoint;
 
 Transfer convert_result(ssize_t result, Transfer::Status blocked_status) {
@@ -133,11 +138,11 @@ void Socket::set_option(int level, int name, const auto& value) {
 Socket Socket::open_listener(const std::string& address) {
   Endpoint endpoint = resolve_address(address);
   if (endpoint.is_resolved_name) {
-    // A machine can resolve its own name to another address than its peers do, such as 127.0.1.1.
-    const std::string wildcard = endpoint.storage.ss_family == AF_INET ? "0.0.0.0" : "[::]";
-    endpoint = resolve_address(wildcard + address.substr(address.rfind(':')));
+    // A machine can resolve its own name to another address and family than its peers do, such as 127.0.1.1.
+    endpoint = resolve_address((has_ipv6_support() ? "[::]" : "0.0.0.0") + address.substr(address.rfind(':')));
   }
   Socket listener(create_descriptor(endpoint));
+  listener.set_option(IPPROTO_IPV6, IPV6_V6ONLY, 0);
   // Accepted sockets inherit these options. Keepalive detects a vanished peer in 25 s.
   listener.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
   listener.set_option(IPPROTO_TCP, TCP_NODELAY, 1);

@@ -12,6 +12,7 @@
 #include "base/memory.h"
 #include "coordinator/coordinator.h"
 #include "metadata/data_directory.h"
+#include "metadata/process_probe.h"
 #include "metadata/supervisor/supervisor.h"
 #include "record/vector_target.h"
 #include "rpc/socket.h"
@@ -67,6 +68,7 @@ void configure_logging(const std::string& process_id) {
   if (const std::string host = get_address_host(config.address); host.starts_with("127.")) set_source_host(host);
   spdlog::info("started version={} pid={} address={} vector_target={}", TERCET_VERSION, getpid(), config.address,
                limit_vector_target());
+  monitor_own_address(config);
   if (config.role == "worker") run_worker(config);
   if (config.role == "coordinator") {
     const Path program = std::filesystem::read_symlink("/proc/self/exe");

@@ -1,0 +1,19 @@
+# A replaced host that returned displaced its replacement
+
+NO12, found by an operations tester (a model).
+
+**Symptom.** The two machines' workers and etcd members replaced each other without end.
+
+**Cause.** No process checked that its host name still led to itself.
+
+**Fix.** A server with a host name asks which process answers at its address: directly, and through a coordinator on
+another host, because /etc/hosts may map the name to 127.0.1.1. It exits if another process answers. It checks before it
+serves, and then at intervals that grow to 30 s, which covers a machine that was only cut off.
+
+**Cost.** Three short connections per process and check. A start waits up to 1 s for each silent coordinator.
+
+**Not covered.** A machine that returns without restarting can displace its replacement until its next check. While the
+replacement is down, the old machine's processes run.
+
+**Test.** `test_a_replaced_host_that_returns_stops`. It replaces the original script, which expects `cluster up` to
+succeed on the old machine.

@@ -1,0 +1,120 @@
+"""Hosts that are listed by name, each with its own network namespace and /etc/hosts."""
+
+import contextlib
+import shutil
+import subprocess
+
+import pytest
+from faults.network import TOOL_ENVIRONMENT, IsolatedCluster, has_network_namespaces
+from support.cluster import Cluster, read_process_state, wait_until
+from support.storage import assert_dataset_equals, generate_rows, ingest_rows
+
+pytestmark = pytest.mark.skipif(not has_network_namespaces(), reason="network namespaces are not available")
+HOST_NAMES = ["node-0.test", "node-1.test", "node-2.test"]
+TABLE = generate_rows(200, seed=1)
+
+
+class Machine(Cluster):
+    """A machine on the bridge in the namespace of `network`. Like Debian, it maps its own name to 127.0.1.1."""
+
+    def __init__(self, network, index, name, is_ipv6):
+        super().__init__(network.directory / f"machine-{index}")
+        self.name = name
+        self.ip_address = f"fd00::{index + 1}" if is_ipv6 else f"192.0.2.{index + 1}"
+        self.write_hosts([])
+        script = f"mount --bind {self.directory}/hosts /etc/hosts && ip link set lo up && echo ready && exec cat"
+        self.namespace_holder = subprocess.Popen(
+            [*network.command_prefix, "unshare", "--net", "--mount", "sh", "-c", script],
+            env=TOOL_ENVIRONMENT,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        )
+        assert self.namespace_holder.stdout.readline() == b"ready\n"
+        pid = self.namespace_holder.pid
+        self.command_prefix = ["nsenter", f"--target={pid}", "-U", "-n", "-m", "--preserve-credentials"]
+        run_script(network, f"ip link add port{index} type veth peer name eth0 netns {pid}")
+        run_script(network, f"ip link set port{index} master bridge0 up")
+        suffix = "/64 nodad" if is_ipv6 else "/24"
+        run_script(self, f"ip link set eth0 up && ip address add {self.ip_address}{suffix} dev eth0")
+
+    def write_hosts(self, machines):
+        lines = [f"127.0.1.1 {self.name}\n"]
+        lines += [f"{machine.ip_address} {machine.name}\n" for machine in machines if machine.name != self.name]
+        (self.directory / "hosts").write_text("".join(lines))
+
+    def build_command(self, *arguments):
+        return self.command_prefix + super().build_command(*arguments)
+
+    def install_host(self, administrator):
+        shutil.copytree(administrator.cluster_directory / "hosts" / self.name, self.cluster_directory)
+        self.run_command("cluster", "up")
+
+    def close_cluster(self):
+        try:
+            if self.name in HOST_NAMES:
+                super().close_cluster()
+        finally:
+            self.namespace_holder.communicate()
+
+
+def run_script(machine, script):
+    subprocess.run([*machine.command_prefix, "sh", "-c", script], env=TOOL_ENVIRONMENT, check=True)
+
+
+@pytest.fixture
+def start_machines(tmp_path):
+    """A function that deploys HOST_NAMES. It returns the administrator's machine, the hosts and a spare node-1.test."""
+    with contextlib.ExitStack() as stack:
+        network = IsolatedCluster(tmp_path)
+        stack.callback(network.close_cluster)
+        run_script(network, "ip link add bridge0 type bridge && ip link set bridge0 up")
+
+        def deploy_hosts(is_ipv6):
+            machines = []
+            for index, name in enumerate(["administrator.test", *HOST_NAMES, HOST_NAMES[1]]):
+                machines.append(Machine(network, index, name, is_ipv6))
+                stack.callback(machines[-1].close_cluster)
+            administrator, *hosts, spare = machines
+            for machine in machines:
+                machine.write_hosts(hosts)
+            (host_list := administrator.create_path()).write_text("\n".join(HOST_NAMES))
+            administrator.run_command("cluster", "init", host_list, "--memory", "64MiB", "--threads", 1)
+            for host in hosts:
+                host.install_host(administrator)
+            administrator.run_command("cluster", "wait", "--timeout", 120)
+            ingest_rows(administrator, "events", TABLE)
+            return administrator, hosts, spare
+
+        yield deploy_hosts
+
+
+def test_hosts_with_only_ipv6_names_form_a_cluster(start_machines):
+    administrator, _, _ = start_machines(is_ipv6=True)
+    assert_dataset_equals(administrator, "events", [TABLE])
+
+
+@pytest.mark.parametrize("is_rebooted", [True, False])
+def test_a_replaced_host_that_returns_stops(start_machines, is_rebooted):
+    administrator, hosts, replacement = start_machines(is_ipv6=False)
+    replaced = hosts[1]
+    pid_paths = [replaced.cluster_directory / f"run/{role}-1.pid" for role in ("worker", "coordinator", "metadata")]
+    pids = [int(path.read_text().split()[0]) for path in pid_paths]
+    if is_rebooted:
+        replaced.stop_cluster()
+    else:
+        run_script(replaced, "ip link set eth0 down")
+    hosts[1] = replacement
+    for machine in [administrator, *hosts]:
+        machine.write_hosts(hosts)
+    replacement.install_host(administrator)
+    administrator.wait_until_healthy()
+
+    if is_rebooted:  # The command fails, unless the other hosts still have the old address in their caches.
+        replaced.run_command("cluster", "up", expected_status=None)
+        pids = [int(path.read_text().split()[0]) for path in pid_paths if path.exists()]
+    else:
+        run_script(replaced, "ip link set eth0 up")
+    wait_until(lambda: not any(map(read_process_state, pids)), "the processes of the replaced machine exit")
+    assert any("has been replaced" in path.read_text() for path in replaced.cluster_directory.glob("logs/*.log"))
+    administrator.wait_until_healthy()
+    assert_dataset_equals(administrator, "events", [TABLE])
