@@ -137,6 +137,7 @@ class Client:
     ) -> BatchReport:
         """Run a batch and wait for it. A job that does not succeed raises nothing: check each `state`.
 
+        A successful job whose export or stored output is missing raises TercetError.
         `params` has the value of each ${NAME} in the manifest. Without it, ${NAME} is plain text.
         """
         options = {"output": output_directory, "run-id": run_id}
@@ -206,4 +207,6 @@ class Client:
         document: dict[str, Any] = json.loads(stdout)
         if "error" in document:
             raise TercetError(document["error"]["code"], document["error"]["message"])
+        if "output_errors" in document:
+            raise TercetError("not_found", "\n".join(document["output_errors"]))
         return document

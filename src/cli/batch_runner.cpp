@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <future>
-#include <print>
 
 #include "base/directory.h"
 #include "base/hash.h"
@@ -48,8 +47,7 @@ class BatchProgress {
       ++ended_count_;
       if (isatty(STDERR_FILENO) == 0) continue;
       line_.erase_line();
-      std::println(stderr, "{} {}", jobs[index]["state"].get<std::string>(),
-                   escape_control_characters(jobs[index]["name"].get<std::string>()));
+      print_diagnostic(jobs[index]["state"].get<std::string>() + ' ' + jobs[index]["name"].get<std::string>());
     }
     const double elapsed_seconds = batch["elapsed_seconds"];
     const Json& remaining_seconds = batch["remaining_seconds"];
@@ -61,7 +59,7 @@ class BatchProgress {
     const double interval_seconds = std::clamp(elapsed_seconds / 10, kMinLogIntervalSeconds, kMaxLogIntervalSeconds);
     if (isatty(STDERR_FILENO) != 0 || get_seconds_since(log_time_) < interval_seconds) return;
     log_time_ = Clock::now();
-    std::println(stderr, "{}", text);
+    print_diagnostic(text);
   }
 
   std::atomic<uint64_t> exported_record_count = 0;
@@ -103,22 +101,26 @@ ExportProblems complete_batch(ClusterClient& cluster, Json& batch, const ExportO
   return wait_for_batch(cluster, batch, output);
 }
 
-// Returns the exit status.
-int report_export_problems(const ExportProblems& problems, const std::string& batch_id, const Path& directory) {
-  for (const auto& [name, job_id] : problems.stale_job_ids)
-    print_warning(std::format("{} still holds the earlier export of job {}", (directory / name).string(), job_id));
+// Returns why the output of successful jobs is not where the command was to put it.
+std::vector<std::string> list_output_errors(const Json& batch, const ExportProblems& problems, const Path& directory) {
+  const std::string batch_id = batch["batch_id"];
+  std::vector<std::string> errors;
+  for (const Json& job : batch["jobs"]) {
+    if (batch["is_replayed"] == false || !job.contains("is_output_missing")) continue;
+    errors.push_back(
+        std::format("job \"{}\" succeeded earlier, but its stored output no longer exists; "
+                    "`tercet batch rerun {} --only NAME` computes it again",
+                    job["name"].get<std::string>(), batch_id));
+  }
   for (const std::string& name : problems.incomplete_job_names) {
-    print_error(
+    errors.push_back(
         std::format("job \"{0}\" succeeded earlier, but {1} does not hold its whole export in this format; "
                     "`tercet batch repair {2} --output DIR` computes the missing parts",
                     name, (directory / name).string(), batch_id));
   }
-  for (const std::string& message : problems.replacement_messages) print_error(message);
-  for (const std::string& message : problems.publication_errors) print_error(message);
-  return problems.incomplete_job_names.empty() && problems.replacement_messages.empty() &&
-                 problems.publication_errors.empty()
-             ? 0
-             : 1;
+  errors.append_range(problems.replacement_messages);
+  errors.append_range(problems.publication_errors);
+  return errors;
 }
 
 }  // namespace
@@ -165,7 +167,7 @@ void run_batch(CommandContext& context, Json request, RunOptions options) {
   if (has_export) load_file_support();
   for (const std::string& warning : options.warnings) print_warning(warning);
   if (options.is_detached) return context.print_result(batch, options.batch_id + '\n');
-  if (batch["is_finished"] == false && !context.is_json) std::println(stderr, "Running batch {}", options.batch_id);
+  if (batch["is_finished"] == false && !context.is_json) print_diagnostic("Running batch " + options.batch_id);
   follow_batch(context, std::move(batch), has_export ? options.output : ExportOptions());
 }
 
@@ -175,16 +177,17 @@ void follow_batch(CommandContext& context, Json batch, const ExportOptions& outp
   context.exit_status = get_exit_status(jobs);
   for (const Json& job : jobs) {
     if (context.is_json && job["error"].is_string()) print_error(job["error"].get<std::string>());
-    if (batch["is_replayed"] == false || !job.contains("is_output_missing")) continue;
-    context.exit_status = std::max(context.exit_status, 1);
-    print_error(
-        std::format("job \"{}\" succeeded earlier, but its stored output no longer exists; "
-                    "`tercet batch rerun {} --only NAME` computes it again",
-                    job["name"].get<std::string>(), batch["batch_id"].get<std::string>()));
   }
   for (const std::string& warning : list_batch_warnings(batch)) print_warning(warning);
-  context.exit_status =
-      std::max(context.exit_status, report_export_problems(problems, batch["batch_id"], output.output_directory));
+  for (const auto& [name, job_id] : problems.stale_job_ids) {
+    print_warning(
+        std::format("{} still holds the earlier export of job {}", (output.output_directory / name).string(), job_id));
+  }
+  if (const auto errors = list_output_errors(batch, problems, output.output_directory); !errors.empty()) {
+    std::ranges::for_each(errors, print_error);
+    context.exit_status = std::max(context.exit_status, 1);
+    batch["output_errors"] = errors;
+  }
   context.print_result(batch, context.is_json ? "" : format_run(batch));
 }
 

@@ -1,6 +1,6 @@
 #include "client/export/job_export.h"
 
-#include <print>
+#include <spdlog/spdlog.h>
 
 #include "base/failpoint.h"
 #include "base/hash.h"
@@ -20,8 +20,7 @@ void try_clean_up(const std::function<void()>& clean_up) {
   try {
     clean_up();
   } catch (const std::exception& exception) {
-    std::println(stderr, "tercet: warning: cannot remove an unfinished export: {:?}",
-                 std::string_view(exception.what()));
+    spdlog::warn("cannot remove an unfinished export: {:?}", std::string_view(exception.what()));
   }
 }
 
