@@ -14,13 +14,9 @@ constexpr size_t kMaxRowGroupRowCount = size_t{1} << 20;
 // After a page that Snappy shrinks by less than a third, this many pages of the column skip it.
 constexpr size_t kUncompressedPageCount = 15;
 
-// fastparquet silently misreads wider deltas. A few of them each start a new page. With more, the page is PLAIN, as
-// long as that has added at most 5% to the file (1/21 of its new size), or kMinPlainOverheadBytes. See
-// journal/export-encoders.md.
+// fastparquet silently misreads wider deltas. A few of them each start a new page. With more, the page is PLAIN.
 constexpr size_t kMaxPortableDeltaWidth = 28;
 constexpr size_t kDeltaPageOverheadBytes = 160;  // The headers, and the padding of the last miniblock.
-constexpr uint64_t kPlainOverheadDivisor = 21;
-constexpr uint64_t kMinPlainOverheadBytes = 256 * kKiB;
 
 // Split delta pages are the largest: their overhead is below 8 bytes per value, and their values take 28 bits.
 constexpr size_t kMaxBytesPerWord = 12;
@@ -69,8 +65,6 @@ size_t BlockEncoder::get_max_list_size(size_t word_count) {
 void BlockEncoder::start_file() {
   start_row_group();
   for (ColumnState& column : columns_) column.address_codec.reset();
-  file_size_ = 0;
-  plain_overhead_bytes_ = 0;
 }
 
 void BlockEncoder::start_row_group() {
@@ -105,7 +99,6 @@ size_t BlockEncoder::encode_block(BlockView& block, uint8_t* output) {
       add_snappy_page(column);
     }
   }
-  file_size_ += output_ - output;
   group_size_ += output_ - output;
   group_row_count_ += row_count_;
   if (group_size_ >= kRowGroupBytes || group_row_count_ >= kMaxRowGroupRowCount) {
@@ -181,12 +174,9 @@ void BlockEncoder::add_integer_pages(const ColumnState& column) {
       }
       return;
     }
-    if (plain_overhead_bytes_ + added_size <= std::max(kMinPlainOverheadBytes, file_size_ / kPlainOverheadDivisor)) {
-      plain_overhead_bytes_ += added_size;
-      add_page(column, {.value_count = row_count_},
-               encode_plain_integers(words, column.get_sign_bit(), bit_count, get_page_start()));
-      return;
-    }
+    add_page(column, {.value_count = row_count_},
+             encode_plain_integers(words, column.get_sign_bit(), bit_count, get_page_start()));
+    return;
   }
   add_page(column, {.kind = PageKind::kDelta, .value_count = row_count_}, end);
 }

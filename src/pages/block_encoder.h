@@ -42,8 +42,6 @@ class BlockEncoder {
 
   std::vector<ColumnState> columns_;
   Array<uint8_t> scratch_;
-  uint64_t file_size_ = 0;
-  uint64_t plain_overhead_bytes_ = 0;  // What PLAIN pages in place of delta pages have added to the file.
   size_t group_size_ = 0;
   size_t group_row_count_ = 0;
 

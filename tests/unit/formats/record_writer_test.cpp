@@ -243,7 +243,7 @@ TEST_F(RecordWriterTest, APageStreamDetectsAChangeOfAnyByteAndAnotherStream) {
 }
 
 // fastparquet misreads deltas of more than 28 bits.
-TEST_F(RecordWriterTest, ParquetAvoidsWideDeltasUnlessThatEnlargesTheFile) {
+TEST_F(RecordWriterTest, ParquetAvoidsWideDeltas) {
   std::mt19937_64 random(4);
   const auto count_delta_pages = [&](const std::string& type, size_t value_width, size_t page_count) {
     const Schema schema = make_schema({type});
@@ -260,7 +260,7 @@ TEST_F(RecordWriterTest, ParquetAvoidsWideDeltasUnlessThatEnlargesTheFile) {
   EXPECT_EQ(count_delta_pages("u32", 28, 1), 0);
   EXPECT_EQ(count_delta_pages("u64", 33, 1), 0);
   EXPECT_EQ(count_delta_pages("u64", 64, 1), 0);
-  EXPECT_GE(count_delta_pages("u64", 33, 60), 40);
+  EXPECT_EQ(count_delta_pages("u64", 33, 60), 0);
 }
 
 // Polars and others cannot read DELTA_BYTE_ARRAY for this type, so every page must be PLAIN.
