@@ -190,13 +190,8 @@ class FilterParser : FilterTokenizer {
   }
 
   ValueRange locate_token(size_t column, const Token& literal) {
-    const auto& [name, type] = schema_.columns[column];
-    if (type.is_unsigned() && boost::icontains(name, "proto")) {
-      if (const auto number = find_protocol_number(literal.text)) return locate_literal(type, std::to_string(*number));
-    }
-    if (const auto number = parse_hexadecimal(literal.text); number && type.is_unsigned()) {
-      return locate_literal(type, std::to_string(*number));
-    }
+    if (const auto range = try_locate_code(schema_.columns[column], literal.text)) return *range;
+    const ColumnType type = schema_.columns[column].type;
     check_quoting(column, literal);
     const bool is_integer_address = type.kind == TypeKind::kIpv4 && literal.kind == TokenKind::kNumber;
     return locate_literal(is_integer_address ? ColumnType{TypeKind::kU32} : type, literal.text);

@@ -1,11 +1,13 @@
 #include "record/literal.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 
 #include "base/error.h"
 #include "base/number.h"
 #include "record/address.h"
+#include "record/protocol_names.h"
 #include "record/time_notation.h"
 #include "record/value.h"
 
@@ -57,6 +59,26 @@ ValueRange locate_integer(ColumnType type, const Decimal& number) {
   if (word < 0) return {std::vector<Word>{0}, std::vector<Word>{0}};
   if (word >= value_count) return {};
   return locate_value({static_cast<Word>(word)}, is_exact);
+}
+
+// A fraction means the nearest double, as it does in an ingest. An integer that no double holds lies between two.
+ValueRange locate_double(std::string_view text, const Decimal& number) {
+  const auto get_magnitude = [](const Decimal& decimal) {
+    return std::pair(std::ssize(decimal.digits) + decimal.exponent, decimal.digits);
+  };
+  const auto locate_beside = [&](double value, bool has_greater_magnitude) {
+    const bool is_above = has_greater_magnitude != number.is_negative;
+    return locate_value({encode_f64(value) - (is_above ? 0 : 1)}, false);
+  };
+  Word word = 0;
+  if (!try_parse_value({TypeKind::kF64}, text, &word)) {
+    constexpr double kMaximum = std::numeric_limits<double>::max();
+    return locate_beside(get_magnitude(number).first < 0 ? 0 : number.is_negative ? -kMaximum : kMaximum, true);
+  }
+  const double value = decode_f64(word);
+  if (number.exponent < 0 || !is_rounded(text, value)) return locate_value({word}, true);
+  return locate_beside(value,
+                       get_magnitude(number) > get_magnitude(parse_decimal(std::format("{:.0f}", value)).value()));
 }
 
 // Timestamps hold milliseconds, so further digits of the fraction put a literal between two values.
@@ -115,6 +137,16 @@ std::optional<Decimal> parse_decimal(std::string_view text) {
   return number;
 }
 
+bool is_rounded(std::string_view text, double value) {
+  const std::optional<Decimal> written = parse_decimal(text);
+  if (!written || written->digits.size() <= std::numeric_limits<double>::digits10) return false;
+  const auto has_digits = [&](const std::string& printed) {
+    return parse_decimal(printed).value_or(Decimal{}).digits == written->digits;
+  };
+  return !has_digits(std::format("{}", value)) &&
+         !has_digits(std::format("{:.{}e}", value, written->digits.size() - 1));
+}
+
 Boundary compute_successor(std::vector<Word> value) {
   for (size_t index = value.size(); index-- > 0;) {
     if (++value[index] != 0) return value;
@@ -125,6 +157,7 @@ Boundary compute_successor(std::vector<Word> value) {
 ValueRange locate_literal(ColumnType type, std::string_view text) {
   using enum TypeKind;
   if (type.kind == kString) return locate_string(type, text);
+  if (const auto number = type.kind == kF64 ? parse_decimal(text) : std::nullopt) return locate_double(text, *number);
   if (type.kind <= kI64 || type.kind == kTimestamp) {
     if (const auto number = parse_decimal(text)) {
       ValueRange range = locate_integer(type, *number);
@@ -137,6 +170,14 @@ ValueRange locate_literal(ColumnType type, std::string_view text) {
     }
   }
   return type.kind == kTimestamp ? locate_time(type, text) : locate_value(parse_words(type, text), true);
+}
+
+std::optional<ValueRange> try_locate_code(const Column& column, std::string_view text) {
+  if (!column.type.is_unsigned()) return std::nullopt;
+  std::optional<Word> number;
+  if (boost::icontains(column.name, "proto")) number = find_protocol_number(text);
+  if (boost::istarts_with(text, "0x")) number = try_parse_number<Word>(text.substr(2), 16);
+  return number.transform([&](Word value) { return locate_literal(column.type, std::to_string(value)); });
 }
 
 std::vector<ValueRange> locate_prefix(ColumnType type, std::string_view text) {

@@ -42,6 +42,9 @@ struct Decimal {
 // Parses text such as "-12", "99.9" or "1e6" without rounding.
 std::optional<Decimal> parse_decimal(std::string_view text);
 
+// Returns whether `text` is not `value` printed with as many digits, so that the double has lost some of them.
+bool is_rounded(std::string_view text, double value);
+
 // Returns the boundary directly after `value`.
 Boundary compute_successor(std::vector<Word> value);
 
@@ -49,6 +52,9 @@ Boundary compute_successor(std::vector<Word> value);
 // integer, a string that is too long), the range is empty and lies where the literal would sort.
 // Throws kInvalidInput if `text` is not a literal of that type.
 ValueRange locate_literal(ColumnType type, std::string_view text);
+
+// The same for the name of a protocol or a hexadecimal number. Returns nullopt for any other `text`.
+std::optional<ValueRange> try_locate_code(const Column& column, std::string_view text);
 
 // Returns the addresses of an ip or ipv4 column within a prefix such as "10.0.0.0/8", in the prefix's family only.
 std::vector<ValueRange> locate_prefix(ColumnType type, std::string_view text);

@@ -1,5 +1,6 @@
 #include "record/prefix_table.h"
 
+#include <boost/algorithm/string.hpp>
 #include <climits>
 
 #include "record/address.h"
@@ -32,7 +33,7 @@ Uint128 shift_right(Uint128 value, unsigned bit_count) { return bit_count < kIpv
 Uint128 shift_left(Uint128 value, unsigned bit_count) { return bit_count < kIpv6BitCount ? value << bit_count : 0; }
 
 // Consumes one RFC 4180 row from `text`.
-void read_csv_row(std::string_view& text, std::vector<std::string>& fields) {
+void read_csv_row(std::string_view& text, char separator, std::vector<std::string>& fields) {
   fields.clear();
   for (bool has_next_field = true; has_next_field;) {
     std::string& field = fields.emplace_back();
@@ -44,13 +45,51 @@ void read_csv_row(std::string_view& text, std::vector<std::string>& fields) {
       text.remove_prefix(end + 1);
       if (text.starts_with('"')) field += '"';
     }
-    std::string_view unquoted = text.substr(0, text.find_first_of(",\n"));
-    has_next_field = text.substr(unquoted.size()).starts_with(',');
-    text.remove_prefix(std::min(unquoted.size() + 1, text.size()));
-    if (!has_next_field && unquoted.ends_with('\r')) unquoted.remove_suffix(1);
+    const std::string_view unquoted = text.substr(0, text.find_first_of(std::string{separator, '\r', '\n'}));
+    text.remove_prefix(unquoted.size());
+    has_next_field = text.starts_with(separator);
+    text.remove_prefix(text.starts_with("\r\n") ? 2 : text.empty() ? 0 : 1);
     check_input(!is_quoted || unquoted.empty(), "text follows a closing quote");
     field += unquoted;
   }
+}
+
+struct TableLayout {
+  char separator = ',';
+  size_t field_count = 0;
+  size_t prefix_index = 0;
+  size_t label_index = 0;
+  bool is_padded = false;  // Spaces around a label are not part of it.
+  uint32_t header_row_number = 0;
+};
+
+// Consumes the header from `text`, with any title and blank rows above it.
+TableLayout read_header(std::string_view& text) {
+  constexpr uint32_t kMaxHeaderRowNumber = 30;
+  const std::string_view first_line = text.substr(0, text.find_first_of("\r\n"));
+  for (uint32_t row_number = 1; row_number <= kMaxHeaderRowNumber && !text.empty(); ++row_number) {
+    const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
+    text.remove_prefix(std::min(text.size(), line.size() + (text.substr(line.size()).starts_with("\r\n") ? 2 : 1)));
+    for (const char separator : std::string_view(",;\t|")) {
+      std::vector<std::string> names;
+      boost::split(names, line, [&](char character) { return character == separator; });
+      for (std::string& name : names) name = boost::to_lower_copy(boost::trim_copy_if(name, boost::is_any_of(" \"")));
+      check_input(std::ranges::none_of(names,
+                                       [](std::string_view name) {
+                                         return parse_ip_address(name.substr(0, name.find('/'))).has_value();
+                                       }),
+                  "row {} has a prefix, but no header prefix,label precedes it", row_number);
+      if (std::ranges::count(names, "prefix") != 1 || std::ranges::count(names, "label") != 1) continue;
+      const auto find_name = [&](std::string_view name) -> size_t {
+        return std::ranges::find(names, name) - names.begin();
+      };
+      return {
+          separator, names.size(), find_name("prefix"), find_name("label"), line.contains(std::string{separator, ' '}),
+          row_number};
+    }
+  }
+  throw_error(ErrorCode::kInvalidInput, "no header has the fields prefix and label; the first row is {:.80?}",
+              first_line);
 }
 
 Prefix parse_prefix(std::string_view text) {
@@ -111,20 +150,24 @@ PrefixTable parse_prefix_table(std::string_view text) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   std::vector<std::string> fields;
-  read_csv_row(text, fields);
-  check_input(fields == std::vector<std::string>{"prefix", "label"}, "the first row must be prefix,label");
+  const TableLayout layout = read_header(text);
 
   std::vector<Prefix> prefixes;
   std::vector<LabelUse> label_uses;
   std::vector<Word> label_words(kLabelType.get_word_count());
-  for (uint32_t row_number = 2; !text.empty(); ++row_number) {
+  for (uint32_t row_number = layout.header_row_number + 1; !text.empty(); ++row_number) {
     try {
-      read_csv_row(text, fields);
-      if (fields.size() == 1 && fields[0].empty()) continue;
-      check_input(fields.size() == 2, "expected 2 fields, found {}", fields.size());
-      parse_value(kLabelType, fields[1], label_words);
-      label_uses.push_back({std::move(fields[1]), prefixes.size()});
-      prefixes.emplace_back(parse_prefix(fields[0])).row_number = row_number;
+      read_csv_row(text, layout.separator, fields);
+      if (std::ranges::all_of(fields, [](const std::string& field) { return boost::all(field, boost::is_space()); }))
+        continue;
+      check_input(fields.size() == layout.field_count, "expected {} fields, found {}", layout.field_count,
+                  fields.size());
+      std::string& label = fields[layout.label_index];
+      if (layout.is_padded) boost::trim(label);
+      boost::trim(fields[layout.prefix_index]);
+      parse_value(kLabelType, label, label_words);
+      label_uses.push_back({std::move(label), prefixes.size()});
+      prefixes.emplace_back(parse_prefix(fields[layout.prefix_index])).row_number = row_number;
     } catch (const Error& error) {
       throw_error(error.get_code(), "row {}: {}", row_number, error.what());
     }

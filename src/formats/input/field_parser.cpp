@@ -81,17 +81,6 @@ std::optional<ScaledNumber> parse_recent_time(std::string_view text, const Value
   return number;
 }
 
-// Returns whether `text` is not `value` printed with as many digits, so that the double has lost some of them.
-bool is_rounded(std::string_view text, double value) {
-  const std::optional<Decimal> written = parse_decimal(text);
-  if (!written || written->digits.size() <= std::numeric_limits<double>::digits10) return false;
-  const auto has_digits = [&](const std::string& printed) {
-    return parse_decimal(printed).value_or(Decimal{}).digits == written->digits;
-  };
-  return !has_digits(std::format("{}", value)) &&
-         !has_digits(std::format("{:.{}e}", value, written->digits.size() - 1));
-}
-
 bool is_long_integer(std::string_view text) {
   return text.size() > std::numeric_limits<double>::digits10 && text.find_first_not_of("+-0123456789") == text.npos;
 }

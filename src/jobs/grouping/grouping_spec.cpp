@@ -163,6 +163,10 @@ class GroupedJobParser {
     const ColumnTerm bin = parse_term(schema_, job_.tables, reader.read_string("bin"));
     check_input(bin.kind == TermKind::kTimeBin, "field \"bin\" must be a time bin, such as start_time/5m");
     const auto parse_bound = [&](const Json& value) {
+      if (value.is_number() || value.is_string()) {
+        locate_literal(kTimeType,
+                       value.is_string() ? value.get<std::string>() : format_json(value));  // Checks the notation.
+      }
       Word time = 0;
       parse_json_value(kTimeType, value, {&time, 1});
       check_input(decode_i64(time) % static_cast<int64_t>(bin.bin_milliseconds) == 0, "{} is not a multiple of the bin",

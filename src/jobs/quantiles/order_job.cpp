@@ -43,7 +43,9 @@ OrderJob parse_order_job(const JobSpec& job, const Schema& schema) {
     parsed.values = read_list(reader, "values", [&](const Json& value) {
       check_input(value.is_string() || type.kind < TypeKind::kIp, "expected a string, found {:.80}",
                   format_json(value));
-      return locate_literal(type, get_literal_text(value));
+      const std::string text = get_literal_text(value);
+      const auto range = try_locate_code(schema.columns[parsed.column], text);
+      return range ? *range : locate_literal(type, text);
     });
   } else {
     parsed.percentiles = read_list(reader, "percentiles", parse_percentile);

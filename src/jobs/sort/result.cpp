@@ -62,6 +62,7 @@ Json format_record(const SortSpec& spec, const Schema& schema, std::span<const W
   for (size_t word = 0; word < sort_record.size(); ++word) record[spec.source_words[word]] = sort_record[word];
   Json object = Json::object();
   for (size_t index = 0; index < schema.columns.size(); ++index) {
+    if (!std::ranges::contains(spec.source_words, schema.get_first_word(index))) continue;  // The sort did not read it.
     const auto& [name, type] = schema.columns[index];
     object[name] =
         format_json_value(type, std::span(record).subspan(schema.get_first_word(index), type.get_word_count()));
