@@ -7,6 +7,7 @@ import gzip
 import ipaddress
 import json
 import os
+import shutil
 import subprocess
 import time
 
@@ -204,7 +205,7 @@ def test_raw_records_export_as_they_were_ingested(cluster, tmp_path):
     assert ingest_stdin(cluster, "raw", b"".join(records)[:-1]).returncode == 2
 
 
-def ingest_within_memory_limit(cluster, dataset, path, *options):
+def ingest_within_memory_limit(cluster, dataset, path, *options, limit_bytes=512 << 20):
     """Return the receipt, and check that the client stayed under 512 MiB."""
     # ru_maxrss would include the memory of this process at the fork.
     process = cluster.start_command("ingest", dataset, path, "--threads", 16, "--json", *options)
@@ -212,7 +213,7 @@ def ingest_within_memory_limit(cluster, dataset, path, *options):
     while os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None:
         peak_bytes = max(peak_bytes, read_peak_memory_bytes(process.pid))
         time.sleep(0.01)
-    assert 0 < peak_bytes < 512 << 20
+    assert 0 < peak_bytes < limit_bytes
     return json.loads(cluster.finish_command(process).stdout)
 
 
@@ -233,6 +234,32 @@ def test_memory_does_not_follow_the_column_count(cluster, tmp_path):
     receipt = ingest_within_memory_limit(cluster, "columns", tmp_path / "spooled.parquet", "--batch-id", "a")
     assert receipt["record_count"] == len(table)
     assert cluster.ingest_files("columns", [tmp_path / "direct.parquet"], "--batch-id", "a")["duplicate"]
+
+
+@pytest.mark.skipif(not shutil.which("zstd"), reason="zstd is not installed")
+def test_memory_does_not_follow_the_zstd_window(cluster, tmp_path):
+    rows = b"".join(b"%d,%s\n" % (index, b"x" * 1000) for index in range(1000))
+    directory = cluster.create_path()
+    directory.mkdir()
+    subprocess.run(
+        ["zstd", "-q", "-1", "--long", "-o", directory / "0.zst"], input=b"n,note\n" + rows * 200, check=True
+    )
+    for index in range(1, 8):
+        os.link(directory / "0.zst", directory / f"{index}.zst")
+    options = ["--schema", cluster.write_schema({"n": "u64"}), "--batch-id", "a"]
+    assert ingest_within_memory_limit(cluster, "windows", directory, *options)["record_count"] == 8 * 200_000
+
+
+def test_memory_does_not_follow_the_file_count(cluster, tmp_path):
+    """A file's mapper has the names of all its columns."""
+    names = [f"{'c' * 120}{index}" for index in range(20)]
+    (tmp_path / "0.csv").write_text(",".join(names) + "\n" + ",".join("1" * len(names)) + "\n")
+    for index in range(1, 4000):
+        os.link(tmp_path / "0.csv", tmp_path / f"{index}.csv")
+    options = ["--schema", cluster.write_schema(dict.fromkeys(names, "u8")), "--batch-id", "a", "--dry-run"]
+    assert (
+        ingest_within_memory_limit(cluster, "files", tmp_path, *options, limit_bytes=64 << 20)["record_count"] == 4000
+    )
 
 
 def test_generate_is_seeded_skewed_and_retracts_only_its_own_records(cluster, tmp_path):

@@ -298,3 +298,34 @@ def test_export_with_equal_parts_is_ingested(cluster):
     row_counts = [pq.read_metadata(path).num_rows for path in directory.rglob("part-*")]
     assert len(set(row_counts)) < len(row_counts)
     assert cluster.ingest_files(f"{dataset}-copy", [directory])["record_count"] == 1_200_000
+
+
+def test_write_test_file_of_a_cloudwatch_export_is_not_read(cluster):
+    directory = write_files(cluster, f"2026-01-05T08:00:00.000Z {format_vpc_row(7)}\n")
+    (directory / "aws-logs-write-test").write_text("Permission Check Successful")
+    cluster.ingest_files(directory.name, [directory])
+    assert read_records(cluster, directory.name, ["bytes"]) == ["7"]
+
+
+def test_file_that_a_symbolic_link_repeats_is_refused(cluster):
+    directory = write_files(cluster, "x\n1\n")
+    (directory / "latest").symlink_to("file-0")
+    result = cluster.run_command("ingest", directory.name, directory, "--batch-id", "a", expected_status=2)
+    assert "named twice" in result.stderr
+
+
+@pytest.mark.parametrize("export_format", ["csv", "parquet"])
+def test_export_with_sums_is_ingested(cluster, export_format):
+    dataset, _ = ingest_contents(cluster, "port,size\n80,1\n80,2\n443,4\n", [])
+    directory = cluster.create_path()
+    cluster.run_command(
+        "totals", dataset, "--group-by", "port", "--sum", "size", "--output", directory, "--format", export_format
+    )
+    cluster.ingest_files(f"{dataset}-copy", [directory])
+    assert read_records(cluster, f"{dataset}-copy", ["port", "sum_size"]) == ["443|4", "80|3"]
+
+
+def test_partitions_of_a_column_with_a_leading_underscore_are_visible(cluster):
+    dataset, _ = ingest_contents(cluster, "_cell,size\n1,5\n2,7\n", [{"_cell": "u8", "size": "u64"}])
+    directory = export_dataset(cluster, dataset, "--key", "size", "--partition-by", "_cell")
+    assert pq.read_table(directory / "sort")["size"].to_pylist() == [5, 7]

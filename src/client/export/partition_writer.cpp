@@ -24,7 +24,8 @@ std::string format_partition(const PartLayout& layout, std::span<const Word> wor
     const Json value = term.kind == TermKind::kLookup
                            ? Json(labels.at(words[0]))
                            : format_term_value(layout.schema, {}, term, words.first(type.get_word_count()));
-    path += std::format("{}={}/", escape_path_name(name),
+    // Readers skip a directory whose name starts with an underscore.
+    path += std::format("{}={}/", name.starts_with('_') ? "%5F" + name.substr(1) : name,
                         escape_path_name(value.is_string() ? value.get<std::string>() : format_json(value)));
     words = words.subspan(type.get_word_count());
   }

@@ -6,6 +6,8 @@
 #include <arrow/memory_pool.h>
 #include <arrow/util/compression.h>
 #include <unistd.h>
+#define ZSTD_STATIC_LINKING_ONLY
+#include <zstd.h>
 
 #include <cstring>
 
@@ -42,6 +44,11 @@ std::shared_ptr<ByteStream> ByteStream::open_path(const std::string& path, std::
   const bool is_skippable_frame = magic.size() == 4 && magic.ends_with("\x2a\x4d\x18") && (magic[0] & 0xF0) == 0x50;
   if (!is_gzip && !is_skippable_frame && magic != "\x28\xb5\x2f\xfd") return source;
   auto stream = std::make_shared<ByteStream>();
+  if (!is_gzip) {
+    const std::string_view header = source->peek_bytes(ZSTD_FRAMEHEADERSIZE_MAX);
+    const size_t size = ZSTD_estimateDStreamSize_fromFrame(header.data(), header.size());
+    stream->decompressor_size_ = ZSTD_isError(size) ? 0 : size;
+  }
   stream->codec_ =
       take_read_result(arrow::util::Codec::Create(is_gzip ? arrow::Compression::GZIP : arrow::Compression::ZSTD));
   stream->decompressor_ = take_read_result(

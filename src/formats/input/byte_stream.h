@@ -42,6 +42,7 @@ class ByteStream final : public arrow::io::InputStream {
   // Returns the whole content for random access; a pipe or compressed file is first copied to a temporary file.
   std::shared_ptr<arrow::io::RandomAccessFile> open_random_access();
   bool is_compressed() const { return decompressor_ != nullptr; }
+  size_t get_decompressor_size() const { return decompressor_size_; }
   bool is_regular_file() const { return is_regular_file_; }
 
   arrow::Result<int64_t> Read(int64_t size, void* output) override;
@@ -59,6 +60,7 @@ class ByteStream final : public arrow::io::InputStream {
   std::shared_ptr<arrow::io::InputStream> decompressor_;
   std::atomic<uint64_t>* progress_bytes_ = nullptr;
   std::string lookahead_;
+  size_t decompressor_size_ = 0;  // Estimated from the window of the first frame.
   int64_t position_ = 0;
   bool is_regular_file_ = false;
   bool has_short_read_ = false;

@@ -20,7 +20,7 @@ namespace filesystem = std::filesystem;
 bool is_temporary_file(const Path& path) {
   return contains_word({".tmp", ".part", ".partial", ".inprogress", ".crdownload", "._COPYING_"},
                        path.extension().native()) ||
-         path.filename().native().starts_with("nfcapd.current");
+         path.filename().native().starts_with("nfcapd.current") || path.filename() == "aws-logs-write-test";
 }
 
 std::vector<std::string> list_directory(const std::string& directory, std::vector<std::string>& temporary_paths) {
@@ -63,10 +63,14 @@ std::shared_ptr<const Schema> find_export_schema(const Path& directory) {
   if (!filesystem::exists(manifest_path)) {
     return directory.filename().native().contains('=') ? find_export_schema(directory.parent_path()) : nullptr;
   }
-  const Json manifest = parse_json(read_file(manifest_path), manifest_path.string());
-  return manifest.contains("schema") && manifest["schema"].contains("columns")
-             ? std::make_shared<Schema>(parse_schema(manifest["schema"]))
-             : nullptr;
+  Json manifest = parse_json(read_file(manifest_path), manifest_path.string());
+  if (!manifest.contains("schema") || !manifest["schema"].contains("columns")) return nullptr;
+  // No dataset can hold the decimal type of a sum.
+  for (Json& column : manifest["schema"]["columns"]) {
+    if (column.contains("type") && column["type"] == format_column_type({TypeKind::kDecimal128}))
+      column["type"] = "i64";
+  }
+  return std::make_shared<Schema>(parse_schema(manifest["schema"]));
 }
 
 }  // namespace
@@ -76,6 +80,7 @@ InputFiles list_input_files(const std::vector<std::string>& arguments) {
   InputFiles input;
   std::set<Path> absolute_paths;
   std::set<Path> absolute_directories;
+  std::map<std::string, size_t> file_indexes;                    // By canonical path.
   std::map<Path, std::shared_ptr<const Schema>> export_schemas;  // By directory.
   for (const std::string& argument : arguments) {
     std::error_code error;
@@ -90,6 +95,13 @@ InputFiles list_input_files(const std::vector<std::string>& arguments) {
                                                                      : std::nullopt;
       const Path absolute_path = path == "-" ? Path("stdin") : filesystem::absolute(path).lexically_normal();
       check_input(absolute_paths.insert(absolute_path).second, "{} is named twice", path == "-" ? "stdin" : path);
+      if (S_ISREG(status.st_mode)) {
+        const auto [entry, is_new] = file_indexes.try_emplace(filesystem::canonical(path), input.files.size());
+        if (!is_new) {
+          throw_error(ErrorCode::kInvalidInput, "{} is named twice, since {} is the same file through a symbolic link",
+                      input.files[entry->second].path, path);
+        }
+      }
       const Path directory = absolute_path.parent_path();
       const bool is_part = absolute_path.filename().native().starts_with("part-");
       if (is_part && !export_schemas.contains(directory)) export_schemas[directory] = find_export_schema(directory);

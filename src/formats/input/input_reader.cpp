@@ -65,7 +65,8 @@ struct InputReader::State {
   std::condition_variable condition;
   std::deque<std::shared_ptr<OpenFile>> pending_files;  // Open, with streams yet to open.
   std::deque<std::shared_ptr<Stream>> streams;
-  std::map<size_t, std::shared_ptr<RecordMapper>> mappers;  // By file index.
+  std::map<size_t, std::pair<std::weak_ptr<OpenFile>, std::shared_ptr<RecordMapper>>>
+      unfinished_files;  // By file index.
   size_t next_file_index = 0;
   size_t opening_file_count = 0;
   size_t stream_memory_size = 0;
@@ -200,10 +201,26 @@ struct InputReader::State {
     --opening_file_count;
     if (file) add_file(std::move(file));
     condition.notify_all();
+    finish_closed_files(lock);
+  }
+
+  // Runs the checks at the end of each file that no thread reads any more, and frees its mapper.
+  void finish_closed_files(std::unique_lock<std::mutex>& lock) {
+    while (!error) {
+      const auto entry =
+          std::ranges::find_if(unfinished_files, [](const auto& other) { return other.second.first.expired(); });
+      if (entry == unfinished_files.end()) return;
+      const auto node = unfinished_files.extract(entry);
+      RecordMapper& mapper = *node.mapped().second;
+      lock.unlock();
+      run_at_position({node.key(), 0, 0}, [&] { mapper.finish_file(); });
+      lock.lock();
+      report.notes.merge(mapper.description.notes);
+    }
   }
 
   void add_file(std::shared_ptr<OpenFile> file) {
-    if (file->mapper) mappers[file->index] = file->mapper;
+    if (file->mapper) unfinished_files[file->index] = {file, file->mapper};
     pending_files.push_back(std::move(file));
   }
 
@@ -312,12 +329,10 @@ InputReport InputReader::read_blocks(size_t thread_count, const BlockConsumer& c
     if (++chunk_count == 2 && thread_count > 1) other_threads = std::async(std::launch::async, run_other_threads);
   });
   if (other_threads.valid()) other_threads.get();
-  for (const auto& [index, mapper] : state_->mappers) {
-    if (state_->error) break;
-    state_->run_at_position({index, 0, 0}, [&] { mapper->finish_file(); });
-    state_->report.notes.merge(mapper->description.notes);
-  }
+  std::unique_lock lock(state_->mutex);
+  state_->finish_closed_files(lock);
   if (state_->error) std::rethrow_exception(state_->error);
+  check_invariant(state_->unfinished_files.empty(), "{} input files are still open", state_->unfinished_files.size());
   InputReport& report = state_->report;
   if (!state_->unstored_keys.empty())
     report.notes.insert(describe_unstored_fields({std::from_range, state_->unstored_keys}));

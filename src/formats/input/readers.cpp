@@ -101,9 +101,9 @@ std::unique_ptr<Table> open_embedded_table(const EmbeddedRows& rows) {
   return table;
 }
 
-std::unique_ptr<Table> open_content(const InputFile& file, const InputOptions& options,
-                                    const HeaderPredicate& is_known_header, std::atomic<uint64_t>& progress_bytes) {
-  const auto stream = ByteStream::open_path(file.path, progress_bytes);
+std::unique_ptr<Table> open_content(const std::shared_ptr<ByteStream>& stream, const InputFile& file,
+                                    const InputOptions& options, const HeaderPredicate& is_known_header,
+                                    std::atomic<uint64_t>& progress_bytes) {
   const std::string_view head = stream->peek_bytes(kProbeSize);
   const bool has_byte_order_mark = head.starts_with(kByteOrderMark);
   const std::string_view format = options.format.empty() ? detect_format(file.path, head, options) : options.format;
@@ -140,7 +140,9 @@ std::unique_ptr<Table> open_table(const InputFile& file, const InputOptions& opt
     for (const PartitionField& field : file.partition_fields) names.push_back(field.name);
     return is_known_header(names);
   };
-  std::unique_ptr<Table> table = open_content(file, options, is_known_with_partitions, progress_bytes);
+  const auto stream = ByteStream::open_path(file.path, progress_bytes);
+  std::unique_ptr<Table> table = open_content(stream, file, options, is_known_with_partitions, progress_bytes);
+  table->decompressor_size = stream->get_decompressor_size();
   if (const auto rows = file.export_schema ? std::nullopt : extract_table_rows(*table, options))
     table = open_embedded_table(*rows);
   for (const PartitionField& field : file.partition_fields) table->add_constant_field(field.name, field.value);

@@ -106,7 +106,7 @@ class Table {
   FieldBatch read_sample();
   // Streams are the parts of a file that can be read independently.
   virtual size_t get_stream_count() const { return 1; }
-  virtual size_t estimate_stream_memory(size_t /*stream_index*/) const { return 4 * kMiB; }
+  virtual size_t estimate_stream_memory(size_t /*stream_index*/) const { return 4 * kMiB + decompressor_size; }
   virtual ChunkStream open_stream(size_t stream_index) = 0;
 
   std::string format_name;
@@ -121,6 +121,7 @@ class Table {
   bool has_header_line = false;                 // Delimited text only.
   bool requires_line_end = false;               // Text only. A last row without one is truncated.
   bool has_header = true;                       // Otherwise the fields are named column1, column2...
+  size_t decompressor_size = 0;
   bool has_optional_fields = false;
   bool has_known_fields = false;  // False for an empty JSON array.
   bool is_delimited_text = false;
