@@ -20,4 +20,5 @@ and second.
 check it against. With three members only two start on their own files, which gives no majority; reading the third one's files was not
 tried. The catalog is not affected, since its records had checksums.
 
-**Test.** `test_a_running_member_that_skips_writes_is_replaced_and_elects_no_leader`.
+**Tests.** `test_a_running_member_that_skips_writes_is_replaced_and_elects_no_leader`.
+`test_a_result_that_was_damaged_before_the_upgrade_is_not_served` is expected to fail.

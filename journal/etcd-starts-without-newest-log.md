@@ -20,4 +20,5 @@ other, or if the first one's host is off or cut off.
 **Tests.** `test_an_old_and_a_lagging_member_wait_for_the_third`, and for the exception
 `test_a_member_that_outlived_both_others_needs_only_one_of_them`. `test_a_supervisor_paused_during_a_cold_start` and
 `test_a_supervisor_cut_off_during_a_cold_start` relied on the timeout. They now check the wait and force the start, and keep their assertions.
-Two cases of `StartPolicyTest` that stated the old rule state the new one.
+Two cases of `StartPolicyTest` that stated the old rule state the new one. The independent schedule's `restart_without_one_machine`
+now runs `cluster recover --force`, and requires that it replaces nothing and that no client call fails.

@@ -12,6 +12,7 @@ import pytest
 from faults.network import IsolatedCluster, has_network_namespaces
 from support.cluster import Cluster, wait_until
 from support.data import REPOSITORY_DIRECTORY
+from support.etcd import damage_database
 from support.storage import DAY_MS, generate_rows
 from upgrade.create_fixture import JOBS, SCHEMAS, get_archive_path
 
@@ -149,3 +150,11 @@ def test_a_released_disk_of_another_cluster_is_moved_aside(cluster, start_cluste
     assert "another cluster" in other.get_process("worker-0")["detail"]
     other.wait_until_healthy()
     other.run_checked_batch(JOBS[:1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.1.0 stored job results without a checksum")
+def test_a_result_that_was_damaged_before_the_upgrade_is_not_served(cluster):
+    damage_database(cluster.cluster_directory / "data/metadata-0", rb'"device_count":67', 16)  # To 66.
+    cluster.run_command("cluster", "up", expected_status=None)
+    report = cluster.run_json("batch", "show", "finished", expected_status=None)
+    assert 66 not in [job["result"].get("device_count") for job in report.get("jobs", [])]
