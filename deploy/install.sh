@@ -10,35 +10,45 @@ unit_directory=$(dirname "$(realpath "$0")")
 id tercet &>/dev/null || useradd --system --home-dir $cluster_directory --shell /usr/sbin/nologin tercet
 # Root keeps the configuration and the parents of the data directories, because the units follow links there as root.
 cd $cluster_directory
-mkdir -p data export
+mkdir -p config credentials data export
 chown root:tercet . data cluster.json config config/*
 chmod u=rwX,g=rX,o= . data cluster.json config config/*
-chown -R tercet: credentials export data/*
+# Running processes delete files meanwhile, so a missing file is no error.
+chown_errors=$(realpath -mz credentials data/* | LC_ALL=C xargs -0 chown -R tercet: export 2>&1 |
+  grep -v 'No such file or directory$' || true)
+[[ -z $chown_errors ]] || { echo "$chown_errors" >&2; exit 1; }
 install -m 644 "$unit_directory"/tercet{@.service,-exporter@.service,.target} /etc/systemd/system
 systemctl daemon-reload
 
+# cluster.json lists every host's processes, and a copy leaves the files of former ones in config/.
+process_ids=
+while IFS='"' read -r _ field _ value _; do
+  case $field in
+    host) own_host=$value ;;
+    id) process_id=$value ;;
+    machine) [[ $value != "$own_host" ]] || process_ids+=$process_id$'\n' ;;
+  esac
+done <cluster.json
 for link in /etc/systemd/system/tercet.target.wants/*.service; do
   unit=${link##*/}
   instance=${unit#*@}
-  grep -qF "\"id\": \"${instance%.service}\"" $cluster_directory/cluster.json || systemctl disable --now "$unit"
+  grep -qxF "${instance%.service}" <<<"$process_ids" || systemctl disable --now "$unit"
 done
-for config in "$cluster_directory"/config/*.json; do
-  process_id=$(basename "$config" .json)
-  grep -qF "\"id\": \"$process_id\"" $cluster_directory/cluster.json || continue
-  template=tercet
+for process_id in $process_ids; do
+  unit=tercet@$process_id.service
+  data_directory=data/$process_id
   if [[ $process_id == exporter-* ]]; then
-    template=tercet-exporter
+    unit=tercet-exporter@$process_id.service
     # The user cannot create an export root outside the host's directory. An existing one keeps its owner.
-    export_root=$(sed -n 's|.*"data_directory": "\(/.*\)",\?$|\1|p' "$config")
+    export_root=$(sed -n 's|.*"data_directory": "\(/.*\)",\?$|\1|p' "config/$process_id.json")
     [[ -z $export_root || -e $export_root ]] || install -d -o tercet -g tercet "$export_root"
-  else
-    # RequiresMountsFor does not follow a symbolic link, so the unit would start before the link's disk is mounted.
-    drop_in_directory=/etc/systemd/system/tercet@$process_id.service.d
-    data_directory=$(realpath -m "data/$process_id")
-    mkdir -p "$drop_in_directory"
-    printf '[Unit]\nRequiresMountsFor="%s"\n' "${data_directory//%/%%}" >"$drop_in_directory/mounts.conf"
-    systemctl daemon-reload
+    data_directory=${export_root:-export}
   fi
-  systemctl enable --now "$template@$process_id.service"
+  # RequiresMountsFor does not follow a symbolic link, so the unit would start before the link's disk is mounted.
+  data_directory=$(realpath -m "$data_directory")
+  mkdir -p "/etc/systemd/system/$unit.d"
+  printf '[Unit]\nRequiresMountsFor="%s"\n' "${data_directory//%/%%}" >"/etc/systemd/system/$unit.d/mounts.conf"
+  systemctl daemon-reload
+  systemctl enable --now "$unit"
 done
 systemctl enable --now tercet.target

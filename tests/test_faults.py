@@ -1,7 +1,7 @@
 """Seeded fault schedules, and planted bugs that prove the harness can fail.
 
 TERCET_FAULT_SEEDS=FIRST:END selects other schedules; `make soak` runs 200. TERCET_DISK_FAULT_SEEDS does the same for
-the schedules of disk faults.
+the schedules of disk faults, and TERCET_DECOMMISSION_SEEDS for those that remove workers.
 """
 
 import os
@@ -17,12 +17,14 @@ from faults.schedule import (
     Fault,
     Phase,
     Schedule,
+    draw_decommission_schedule,
     draw_disk_schedule,
     draw_schedule,
 )
 from support.data import REPOSITORY_DIRECTORY
 
 SEEDS = range(*map(int, os.environ.get("TERCET_FAULT_SEEDS", "0:2").split(":")))
+DECOMMISSION_SEEDS = range(*map(int, os.environ.get("TERCET_DECOMMISSION_SEEDS", "0:2").split(":")))
 DISK_SEEDS = range(*map(int, os.environ.get("TERCET_DISK_FAULT_SEEDS", "0:4").split(":")))
 
 
@@ -47,6 +49,11 @@ def test_schedule(seed, tmp_path):
 @pytest.mark.parametrize("seed", DISK_SEEDS)
 def test_disk_faults(seed, tmp_path):
     check_schedule(draw_disk_schedule(seed), tmp_path)
+
+
+@pytest.mark.parametrize("seed", DECOMMISSION_SEEDS)
+def test_decommissioning(seed, tmp_path):
+    check_schedule(draw_decommission_schedule(seed), tmp_path)
 
 
 @pytest.mark.skipif(not has_network_namespaces(), reason="needs unshare, ip, nft and user namespaces")

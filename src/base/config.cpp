@@ -32,6 +32,7 @@ ProcessConfig parse_process_config(const Json& document, const Path& directory) 
       .thread_count = document.value("thread_count", 1U),
       .rates = {.link_bytes_per_second = rates.value("link_bytes_per_second", uint64_t{0}),
                 .disk_bytes_per_second = rates.value("disk_bytes_per_second", uint64_t{0})},
+      .removed_workers = document.value("removed_workers", std::vector<uint32_t>()),
       .credentials = read_credentials(resolve_path("credentials_directory"), document.at("tls")),
       .metadata_credentials = read_credentials(resolve_path("credentials_directory"), true),
   };

@@ -65,6 +65,7 @@ struct ProcessConfig {
   std::vector<MetadataMember> metadata_members;         // In index order.
   std::vector<WorkerEndpoint> workers;                  // Set for the roles "metadata" and "coordinator".
   std::vector<WorkerEndpoint> exporters;                // Set for the role "coordinator" only.
+  std::vector<uint32_t> removed_workers;                // Their indexes. Set for the role "coordinator" only.
   Credentials credentials;
   Credentials metadata_credentials;  // For etcd, which always requires mutual TLS and takes no token.
   Path path;                         // The file that this configuration was read from.

@@ -123,10 +123,23 @@ struct SetRecorders {
   std::vector<WorkerId> ids;
   std::vector<WorkerId> previous_ids;  // Set until the change is witnessed; nothing is acknowledged meanwhile.
 };
+// A worker has joined, or its location has changed.
+struct RegisterWorker {
+  WorkerId id = 0;
+  std::string name;
+  std::string machine;
+  std::string rack;
+  std::string address;
+  bool operator==(const RegisterWorker&) const = default;
+};
+struct RemoveWorker {
+  WorkerId id = 0;
+};
 
 // The order of the alternatives is part of the stored format.
-using CatalogChange = std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups,
-                                   DropDataset, PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput,
-                                   StorageSettings, SetRecorders, CopysetTable, RenameOutput, OperationReceipt>;
+using CatalogChange =
+    std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups, DropDataset,
+                 PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput, StorageSettings, SetRecorders,
+                 CopysetTable, RenameOutput, OperationReceipt, RegisterWorker, RemoveWorker>;
 
 }  // namespace tercet

@@ -101,6 +101,13 @@ struct ChangeApplier {
     catalog.receipts.push_back(receipt);
   }
 
+  void operator()(const RegisterWorker& change) const { catalog.members[change.id] = change; }
+
+  void operator()(const RemoveWorker& change) const {
+    catalog.members.erase(change.id);
+    catalog.removed_workers.insert(change.id);
+  }
+
   void operator()(const CopysetTable& table) const { catalog.copyset_table = table; }
 
   void operator()(const StorageSettings& settings) const { catalog.settings = settings; }
@@ -117,7 +124,10 @@ DatasetCatalog take_checkpoint(ByteSpan& stream) {
   const ByteSpan body = take_commit_record(stream).body;
   if (version == kCommitRecordVersion) return decode_message<DatasetCatalog>(body);
   Bytes extended_body(std::from_range, body);
-  extended_body.append_range(encode_message(std::vector<OperationReceipt>()));
+  const DatasetCatalog empty;
+  extended_body.append_range(encode_message(empty.receipts));
+  extended_body.append_range(encode_message(empty.members));
+  extended_body.append_range(encode_message(empty.removed_workers));
   return decode_message<DatasetCatalog>(extended_body);
 }
 

@@ -31,7 +31,10 @@ struct DatasetCatalog {
   std::set<UploadId> open_uploads;
   std::multimap<std::string, Dataset> datasets;  // A dropped dataset stays until it is purged.
   std::map<std::string, std::vector<PlacedFile>> outputs;
-  std::vector<OperationReceipt> receipts;  // The latest ones, oldest first. Version 3 lacks this field.
+  // Version 3 ends here.
+  std::vector<OperationReceipt> receipts;  // The latest ones, oldest first.
+  std::map<WorkerId, RegisterWorker> members;
+  std::set<WorkerId> removed_workers;  // They are never admitted again.
 
   // Applies `change`, whose encoding is `body`. The caller has validated it against this state.
   void apply_change(const CatalogChange& change, ByteSpan body, const GroupObserver& observer);

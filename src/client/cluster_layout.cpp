@@ -5,6 +5,7 @@
 #include "base/directory.h"
 #include "base/error.h"
 #include "base/json.h"
+#include "base/number.h"
 #include "base/parallel.h"
 #include "client/cluster_home.h"
 #include "client/cluster_processes.h"
@@ -56,6 +57,7 @@ Json make_process_config(const ClusterLayout& layout, const ProcessEntry& proces
   }
   if (process.role == kCoordinatorRole) {
     config["exporters"] = list_endpoints(layout, kExporterRole, {"machine", "address"});
+    config["removed_workers"] = layout.list_removed_workers();
   }
   return config;
 }
@@ -128,6 +130,30 @@ void ClusterLayout::write_layout() const {
   Json document = {{"version", kLayoutVersion}};
   document.update(*this);
   write_if_changed(directory / kLayoutName, document, true);
+  for (const ProcessEntry& process : list_obsolete_processes(directory / "config", ".json")) {
+    std::filesystem::remove(get_config_path(process));
+  }
+}
+
+std::set<uint32_t> ClusterLayout::list_removed_workers() const {
+  std::set<uint32_t> indexes(std::from_range, std::views::iota(0U, next_worker_index));
+  for (const ProcessEntry& worker : list_role(kWorkerRole)) indexes.erase(worker.index);
+  return indexes;
+}
+
+std::vector<ProcessEntry> ClusterLayout::list_obsolete_processes(const Path& parent, std::string_view extension) const {
+  std::vector<ProcessEntry> obsolete;
+  if (!std::filesystem::exists(parent)) return obsolete;
+  for (const auto& entry : std::filesystem::directory_iterator(parent)) {
+    const std::string id = entry.path().stem();
+    const std::string role = id.substr(0, id.find('-'));
+    const bool is_process_file =
+        entry.path().extension() == extension && try_parse_number<uint32_t>(id.substr(id.find('-') + 1)) &&
+        std::ranges::contains(std::array{kWorkerRole, kCoordinatorRole, kMetadataRole, kExporterRole}, role);
+    const auto process = std::ranges::find(processes, id, &ProcessEntry::id);
+    if (is_process_file && (process == processes.end() || !is_managed(*process))) obsolete.push_back({id, role});
+  }
+  return obsolete;
 }
 
 bool ClusterLayout::is_stopped() const {

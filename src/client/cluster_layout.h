@@ -6,6 +6,7 @@
 #pragma once
 
 #include <ranges>
+#include <set>
 
 #include "base/config.h"
 
@@ -34,7 +35,7 @@ struct ClusterLayout {
   static bool has_layout(const Path& directory);
   // Throws kInvalidInput if `directory` is not a cluster directory.
   static ClusterLayout read_layout(const Path& directory);
-  // Writes cluster.json, and the configuration of each managed process.
+  // Writes cluster.json, and the configuration of each managed process. Deletes that of every other process.
   void write_layout() const;
 
   auto list_role(std::string_view role) const {
@@ -45,6 +46,10 @@ struct ClusterLayout {
   const ProcessEntry& get_process(std::string_view id) const;
   // Appends a process with the next index of `role`, without addresses.
   ProcessEntry& add_process(std::string_view role, const std::string& machine);
+  // Returns the indexes of the decommissioned workers.
+  std::set<uint32_t> list_removed_workers() const;
+  // Returns the ID and role of each process that has a file ID.EXTENSION in `parent`, but is no longer managed.
+  std::vector<ProcessEntry> list_obsolete_processes(const Path& parent, std::string_view extension) const;
   // Whether `process` runs from this directory.
   bool is_managed(const ProcessEntry& process) const { return is_local || process.machine == host; }
 

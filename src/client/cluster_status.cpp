@@ -187,6 +187,12 @@ ClusterStatus read_cluster_status(const ClusterLayout& layout, const Credentials
       apply_leader_view(worker, *entry->second);
     }
   }
+  const auto removed_indexes = cluster.leader_view.value("removed_workers", std::set<uint32_t>());
+  for (ProcessStatus& status : cluster.processes) {
+    status.is_removed = status.process.role == kWorkerRole && !layout.directory.empty() &&
+                        removed_indexes.contains(status.process.index);
+    if (status.is_removed) status.detail = "its ID was decommissioned, but cluster.json still lists it";
+  }
   return cluster;
 }
 

@@ -62,12 +62,16 @@ WorkerInfo decode_record(ByteSpan value) {
   return info;
 }
 
+void check_not_removed(const std::set<WorkerId>& removed_ids, WorkerId id) {
+  if (removed_ids.contains(id)) throw_error(ErrorCode::kConflict, "worker {} was decommissioned", id);
+}
+
 }  // namespace
 
 Membership::Membership(MetadataStore& store) : store_(store) {
   store.read_prefix(std::string(kKeyPrefix), [&](const std::string&, const Bytes& value) {
     const WorkerInfo info = decode_record(value);
-    entries_[info.description.id] = {.info = info, .is_persisted = true};
+    entries_[info.description.id] = info;
   });
 }
 
@@ -75,14 +79,14 @@ std::vector<WorkerInfo> Membership::list_workers() const {
   const std::scoped_lock lock(mutex_);
   std::vector<WorkerInfo> workers;
   workers.reserve(entries_.size());
-  for (const auto& [id, entry] : entries_) workers.push_back(entry.info);
+  for (const auto& [id, entry] : entries_) workers.push_back(entry);
   return workers;
 }
 
 std::optional<WorkerInfo> Membership::find_worker(WorkerId id) const {
   const std::scoped_lock lock(mutex_);
   const auto entry = entries_.find(id);
-  return entry == entries_.end() ? std::nullopt : std::optional(entry->second.info);
+  return entry == entries_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 uint64_t Membership::get_version() const {
@@ -90,20 +94,35 @@ uint64_t Membership::get_version() const {
   return version_;
 }
 
-void Membership::set_state(Entry& entry, WorkerState state) {
-  if (entry.info.state == state) return;
-  entry.info.state = state;
-  entry.info.state_time = Clock::now();
+uint32_t Membership::count_contacted_workers() const {
+  const std::scoped_lock lock(mutex_);
+  return static_cast<uint32_t>(contacted_ids_.size());
+}
+
+std::set<WorkerId> Membership::list_removed_workers() const {
+  const std::scoped_lock lock(mutex_);
+  return removed_ids_;
+}
+
+void Membership::check_admission(WorkerId id) const {
+  const std::scoped_lock lock(mutex_);
+  check_not_removed(removed_ids_, id);
+}
+
+void Membership::set_state(WorkerInfo& entry, WorkerState state) {
+  if (entry.state == state) return;
+  entry.state = state;
+  entry.state_time = Clock::now();
   ++version_;
-  spdlog::info("worker_state_changed worker={} state={}", entry.info.description.name, get_worker_state_name(state));
+  spdlog::info("worker_state_changed worker={} state={}", entry.description.name, get_worker_state_name(state));
 }
 
 void Membership::mark_reconciled(WorkerId id, uint64_t incarnation) {
   const std::scoped_lock lock(mutex_);
   reconciled_incarnations_[id] = incarnation;
   const auto entry = entries_.find(id);
-  if (entry != entries_.end() && entry->second.info.description.incarnation == incarnation &&
-      entry->second.info.state == WorkerState::kRecovering) {
+  if (entry != entries_.end() && entry->second.description.incarnation == incarnation &&
+      entry->second.state == WorkerState::kRecovering) {
     set_state(entry->second, WorkerState::kUp);
   }
 }
@@ -115,35 +134,71 @@ void Membership::set_draining(WorkerId id, bool is_draining) {
   info->is_draining = is_draining;
   store_.commit_writes({.puts = {encode_record(*info)}});
   const std::scoped_lock lock(mutex_);
-  entries_.at(id).info.is_draining = is_draining;
+  if (entries_.contains(id)) entries_.at(id).is_draining = is_draining || unconfigured_ids_.contains(id);
+  ++version_;
+}
+
+void Membership::restore_worker(const WorkerDescription& description) {
+  const std::scoped_lock lock(mutex_);
+  if (entries_.contains(description.id) || unconfigured_ids_.contains(description.id)) return;
+  entries_[description.id] = {.description = description, .state_time = start_time_};
+  changed_ids_.insert(description.id);
+  ++version_;
+}
+
+void Membership::erase_entry(WorkerId id) {
+  if (entries_.erase(id) == 0) return;
+  contacted_ids_.erase(id);
+  detector_.remove_worker(id);
+  changed_ids_.insert(id);
   ++version_;
 }
 
 void Membership::remove_worker(WorkerId id) {
-  const std::scoped_lock write_lock(write_mutex_);
-  store_.commit_writes({.deleted_keys = {get_key(id)}});
   const std::scoped_lock lock(mutex_);
-  entries_.erase(id);
-  detector_.remove_worker(id);
+  removed_ids_.insert(id);
+  unconfigured_ids_.erase(id);
+  erase_entry(id);
+}
+
+void Membership::mark_unconfigured(WorkerId id) {
+  const std::scoped_lock lock(mutex_);
+  if (removed_ids_.contains(id) || !unconfigured_ids_.insert(id).second) return;
+  if (entries_.contains(id)) entries_.at(id).is_draining = true;
   ++version_;
+}
+
+std::set<WorkerId> Membership::list_unconfigured_workers() const {
+  const std::scoped_lock lock(mutex_);
+  return unconfigured_ids_;
+}
+
+void Membership::forget_unconfigured_workers() {
+  const std::scoped_lock lock(mutex_);
+  for (const WorkerId id : unconfigured_ids_) {
+    if (entries_.contains(id) && entries_.at(id).state == WorkerState::kDown) erase_entry(id);
+  }
 }
 
 uint64_t Membership::record_heartbeat(const WorkerDescription& description, const WorkerLoad& load) {
   const std::scoped_lock lock(mutex_);
-  Entry& entry = entries_[description.id];
-  if (entry.info.description.incarnation != description.incarnation) {
+  check_not_removed(removed_ids_, description.id);
+  contacted_ids_.insert(description.id);
+  WorkerInfo& entry = entries_[description.id];
+  entry.is_draining |= unconfigured_ids_.contains(description.id);
+  if (entry.description.incarnation != description.incarnation) {
     set_state(entry, WorkerState::kDown);
-    entry.info.description = description;
-    entry.is_persisted = false;
+    entry.description = description;
+    changed_ids_.insert(description.id);
     detector_.remove_worker(description.id);
   }
-  if (entry.info.description.rack != description.rack) {
-    entry.info.description.rack = description.rack;
-    entry.is_persisted = false;
+  if (entry.description.rack != description.rack) {
+    entry.description.rack = description.rack;
+    changed_ids_.insert(description.id);
     ++version_;
   }
-  entry.info.load = load;
-  entry.info.disk_error.clear();
+  entry.load = load;
+  entry.disk_error.clear();
   const bool is_reconciled = reconciled_incarnations_[description.id] == description.incarnation;
   set_state(entry, is_reconciled ? WorkerState::kUp : WorkerState::kRecovering);
   return detector_.record_heartbeat(description.id, Clock::now());
@@ -151,7 +206,7 @@ uint64_t Membership::record_heartbeat(const WorkerDescription& description, cons
 
 void Membership::record_disk_failure(WorkerId id, const std::string& error) {
   const std::scoped_lock lock(mutex_);
-  if (const auto entry = entries_.find(id); entry != entries_.end()) entry->second.info.disk_error = error;
+  if (const auto entry = entries_.find(id); entry != entries_.end()) entry->second.disk_error = error;
 }
 
 void Membership::record_disconnect(WorkerId id, uint64_t heartbeat_number) {
@@ -169,18 +224,21 @@ Duration Membership::expire_workers() {
 }
 
 void Membership::persist_changes() {
-  constexpr size_t kMaxPutCount = 100;
+  constexpr size_t kMaxWriteCount = 100;
   const std::scoped_lock write_lock(write_mutex_);
   WriteBatch batch;
   {
     const std::scoped_lock lock(mutex_);
-    for (auto& [id, entry] : entries_) {
-      if (batch.puts.size() < kMaxPutCount && !std::exchange(entry.is_persisted, true)) {
-        batch.puts.push_back(encode_record(entry.info));
+    for (size_t count = 0; count < kMaxWriteCount && !changed_ids_.empty(); ++count) {
+      const WorkerId id = changed_ids_.extract(changed_ids_.begin()).value();
+      if (entries_.contains(id)) {
+        batch.puts.push_back(encode_record(entries_.at(id)));
+      } else {
+        batch.deleted_keys.push_back(get_key(id));
       }
     }
   }
-  if (!batch.puts.empty()) store_.commit_writes(batch);
+  if (!batch.puts.empty() || !batch.deleted_keys.empty()) store_.commit_writes(batch);
 }
 
 }  // namespace tercet

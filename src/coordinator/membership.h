@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "coordinator/failure_detector.h"
 #include "metadata/metadata_store.h"
@@ -27,7 +28,8 @@ struct WorkerInfo {
   std::string disk_error;        // Set if it sends no heartbeats because its disk has failed.
 };
 
-// The workers that have ever joined, and their liveness. Thread-safe; it calls no other component.
+// The workers that have joined and were not removed, and their liveness. WorkerRegistry keeps it consistent with the
+// catalog. Thread-safe; it calls no other component.
 class Membership {
  public:
   explicit Membership(MetadataStore& store);
@@ -36,36 +38,52 @@ class Membership {
   std::optional<WorkerInfo> find_worker(WorkerId id) const;
   // Increases whenever a worker's state, incarnation or rack changes.
   uint64_t get_version() const;
+  // Counts the members that have sent this leader a heartbeat.
+  uint32_t count_contacted_workers() const;
+  std::set<WorkerId> list_removed_workers() const;
+  // Throws kConflict if the worker was removed.
+  void check_admission(WorkerId id) const;
 
   // Makes this incarnation kUp, now or at its next heartbeat.
   void mark_reconciled(WorkerId id, uint64_t incarnation);
-  // These two are durable on return.
+  // Durable on return.
   void set_draining(WorkerId id, bool is_draining);
+  // Adds a member that etcd has lost, as kDown.
+  void restore_worker(const WorkerDescription& description);
+  // Forgets the worker, and refuses it from now on.
   void remove_worker(WorkerId id);
+  // An *unconfigured* worker was removed from the configuration, but perhaps not in the catalog: versions up to 0.2.0
+  // stored no removal, and let it join again. It may hold data, so it is admitted, but only as draining.
+  void mark_unconfigured(WorkerId id);
+  std::set<WorkerId> list_unconfigured_workers() const;
+  // Forgets the unconfigured workers that are down.
+  void forget_unconfigured_workers();
 
-  // These four do not block. See FailureDetector for `heartbeat_number`.
+  // These four do not block. See FailureDetector for `heartbeat_number`. The first throws as check_admission.
   uint64_t record_heartbeat(const WorkerDescription& description, const WorkerLoad& load);
   void record_disk_failure(WorkerId id, const std::string& error);
   void record_disconnect(WorkerId id, uint64_t heartbeat_number);
   // Returns the current heartbeat timeout, which grows under load.
   Duration expire_workers();
-  // Stores the descriptions of workers that joined or changed since the last call.
+  // Updates the records of the workers that joined, changed or were forgotten since the last call.
   void persist_changes();
 
  private:
-  struct Entry {
-    WorkerInfo info;
-    bool is_persisted = false;
-  };
-  void set_state(Entry& entry, WorkerState state);
+  void set_state(WorkerInfo& entry, WorkerState state);
+  void erase_entry(WorkerId id);
 
   MetadataStore& store_;
   std::mutex write_mutex_;
   mutable std::mutex mutex_;
-  std::map<WorkerId, Entry> entries_;
+  std::map<WorkerId, WorkerInfo> entries_;
   std::map<WorkerId, uint64_t> reconciled_incarnations_;
+  std::set<WorkerId> contacted_ids_;
+  std::set<WorkerId> unconfigured_ids_;
+  std::set<WorkerId> removed_ids_;
+  std::set<WorkerId> changed_ids_;  // Their records in etcd are outdated.
   uint64_t version_ = 0;
-  FailureDetector detector_{Clock::now()};
+  const Clock::time_point start_time_ = Clock::now();
+  FailureDetector detector_{start_time_};
 };
 
 }  // namespace tercet

@@ -51,6 +51,7 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
           {"epoch", services.store.get_epoch()},
           {"under_replicated_segment_count", services.storage.count_under_replicated_segments()},
           {"workers", workers},
+          {"removed_workers", services.membership.list_removed_workers()},
           {"exporters", exporters}};
 }
 

@@ -27,6 +27,7 @@ struct StorageService::State {
       : default_repair_rate(get_default_repair_rate(config.rates)),
         catalog(config, store, replicas, std::move(history)),
         placement(config, catalog, replicas, membership),
+        registry(config, catalog, replicas, placement, membership),
         uploads(catalog),
         planner(replicas),
         dispatcher(catalog, replicas, planner, store.get_epoch(), rpc_server),
@@ -38,7 +39,7 @@ struct StorageService::State {
         outputs(catalog, replicas, placement, uploads),
         collector(catalog, replicas, uploads, outputs, store),
         recovery(catalog, replicas, config.credentials),
-        routes(http_server, catalog, replicas, placement, membership, recovery) {
+        routes(http_server, catalog, replicas, placement, membership, registry, recovery) {
     add_dataset_queries(http_server, catalog, replicas);
     add_dataset_operations(http_server, catalog, runner, operations);
     scheduling_thread = std::jthread(std::bind_front(&State::run_scheduling_loop, this));
@@ -52,6 +53,7 @@ struct StorageService::State {
   ReplicaMap replicas;
   CatalogService catalog;
   PlacementService placement;
+  WorkerRegistry registry;
   UploadTable uploads;
   RepairPlanner planner;
   TaskDispatcher dispatcher;
@@ -80,10 +82,12 @@ void StorageService::State::run_scheduling_loop(const std::stop_token& stop_toke
   bool has_backlog = false;
   while (sleep_unless_stopped(has_backlog ? 1ms : kSchedulingInterval, stop_token)) {
     const Lock lock = catalog.acquire_lock();
+    registry.load_members();
     placement.refresh_workers();
     catalog.update_witnesses();
     has_backlog = false;
     if (catalog.is_serving()) {
+      registry.store_members();
       // The first ingest builds the table, when all workers have joined.
       if (!catalog.get_catalog().datasets.empty() || !catalog.get_catalog().outputs.empty())
         placement.refresh_copysets();
@@ -94,6 +98,7 @@ void StorageService::State::run_scheduling_loop(const std::stop_token& stop_toke
         periodic_work_time = Clock::now();
         planner.retry_deferred_groups();
         dispatcher.retry_failed_verifications();
+        registry.remove_unconfigured_workers();
         runner.discard_old_results();
         operations.start_compactions();
       }

@@ -111,21 +111,32 @@ std::vector<ProcessEntry> remove_workers(ClusterLayout& layout, std::span<const 
   return removed;
 }
 
-std::set<uint32_t> list_removed_workers(const ClusterLayout& layout) {
-  std::set<uint32_t> indexes(std::from_range, std::views::iota(0U, layout.next_worker_index));
-  for (const ProcessEntry& worker : layout.list_role(kWorkerRole)) indexes.erase(worker.index);
-  return indexes;
-}
-
-// A worker that never joined holds nothing.
 Json call_worker_route(ClusterClient& cluster, std::string_view method, const ProcessEntry& worker,
                        std::string_view suffix) {
+  return cluster.call_api(method, std::format("/v1/workers/{}{}", worker.index, suffix), Json::object());
+}
+
+// Returns false if a failure since the drain has made segments depend on a worker again.
+bool try_remove_members(ClusterClient& cluster, std::span<const ProcessEntry> workers) {
   try {
-    return cluster.call_api(method, std::format("/v1/workers/{}{}", worker.index, suffix), Json::object());
+    for (const ProcessEntry& worker : workers) call_worker_route(cluster, "DELETE", worker, "");
+    return true;
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kNotFound) throw;
-    return {{"is_finished", true}};
+    if (error.get_code() != ErrorCode::kConflict) throw;
+    return false;
   }
+}
+
+std::vector<std::string> list_running_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers,
+                                              const ProgressCallback& show_progress) {
+  const ClusterStatus status = wait_for_status(
+      cluster.get_layout(), kStepTimeout, show_progress,
+      [](const ClusterStatus& current) { return current.leader_view.is_null() ? "no coordinator leads" : ""; });
+  std::vector<std::string> ids;
+  for (const ProcessEntry& worker : workers) {
+    if (status.get_process(worker.id).state != ProcessState::kDown) ids.push_back(worker.id);
+  }
+  return ids;
 }
 
 void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers,
@@ -155,22 +166,12 @@ std::vector<std::string> decommission_workers(ClusterClient& cluster, std::span<
     check_input(workers.back().role == kWorkerRole, "{} is not a worker", id);
   }
   remove_workers(layout, worker_ids);  // Checks what would remain.
-  drain_workers(cluster, workers, show_progress);
-
-  // A worker that still runs would join again as soon as the leader forgets it.
-  std::vector<std::string> running_ids;
-  if (layout.is_local) {
-    stop_processes(layout, workers);
-  } else {
-    const ClusterStatus status = wait_for_status(
-        cluster.get_layout(), kStepTimeout, show_progress,
-        [](const ClusterStatus& current) { return current.leader_view.is_null() ? "no coordinator leads" : ""; });
-    for (const ProcessEntry& worker : workers) {
-      if (status.get_process(worker.id).state != ProcessState::kDown) running_ids.push_back(worker.id);
-    }
-  }
-  if (!running_ids.empty()) return running_ids;
-  for (const ProcessEntry& worker : workers) call_worker_route(cluster, "DELETE", worker, "");
+  do {
+    drain_workers(cluster, workers, show_progress);
+    if (layout.is_local) continue;
+    if (auto ids = list_running_workers(cluster, workers, show_progress); !ids.empty()) return ids;
+  } while (!try_remove_members(cluster, workers));
+  evaluate_failpoint("decommission.after_removal");
   const File lock = lock_cluster_directory(layout.directory);
   layout = ClusterLayout::read_layout(layout.directory);
   const std::vector<ProcessEntry> removed = remove_workers(layout, worker_ids);
@@ -190,7 +191,7 @@ Json recover_cluster(ClusterClient& cluster, bool is_forced, const ProgressCallb
   evaluate_failpoint("recover.before_rebuild");
   const Json request = {{"force", is_forced},
                         {"worker_count", cluster.get_layout().count_role(kWorkerRole)},
-                        {"removed_workers", list_removed_workers(cluster.get_layout())}};
+                        {"removed_workers", cluster.get_layout().list_removed_workers()}};
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     show_progress("rebuilding the catalog from the workers");
     Json report = cluster.call_api("POST", "/v1/recover", request, kStepTimeout);

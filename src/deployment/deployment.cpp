@@ -45,6 +45,12 @@ void remove_bootstrap_markers(const ClusterLayout& layout) {
   }
 }
 
+ClusterLayout make_host_layout(ClusterLayout layout, const std::string& host) {
+  layout.directory = get_host_directory(layout, host);
+  layout.host = host;
+  return layout;
+}
+
 void add_control_processes(ClusterLayout& layout, std::span<const HostEntry> hosts, const DeploymentOptions& options) {
   const size_t count = options.provisioning.coordinator_count.value_or(hosts.size() >= 3 ? 3 : 1);
   check_input(hosts.size() >= count, "--coordinators={} needs as many hosts, but the list has {}", count, hosts.size());
@@ -77,7 +83,7 @@ void move_control_processes(ClusterLayout& layout, const std::string& old_host, 
   }
 }
 
-void assign_racks(ClusterLayout& layout, std::span<const HostEntry> hosts, bool is_control_moved) {
+void assign_racks(ClusterLayout& layout, std::span<const HostEntry> hosts, const DeploymentOptions& options) {
   for (ProcessEntry& process : layout.processes) {
     const std::string& rack = std::ranges::find(hosts, process.machine, &HostEntry::name)->rack;
     check_input(!rack.empty() || process.rack.empty(), "the host list lacks rack={} for {}", process.rack,
@@ -86,7 +92,12 @@ void assign_racks(ClusterLayout& layout, std::span<const HostEntry> hosts, bool 
   }
   check_worker_racks(layout);
   for (const auto& [rack, count] : count_by_rack(layout, kCoordinatorRole)) {
-    check_input(count == 1 || is_control_moved,
+    // Three control hosts in one rack need two moves, so only the target's rack is checked during one.
+    if (options.control_move &&
+        rack != std::ranges::find(hosts, options.control_move->second, &HostEntry::name)->rack) {
+      continue;
+    }
+    check_input(count == 1,
                 "{} coordinators and etcd members are in rack={}: move them to different racks, one at a time, with "
                 "--move-control OLD_HOST NEW_HOST",
                 count, rack);
@@ -171,7 +182,7 @@ ClusterLayout provision_deployment(const Path& directory, std::span<const HostEn
   add_missing_exporters(layout,
                         [&](ProcessEntry& exporter) { assign_addresses(exporter, base_port + kExporterPortOffset); });
   check_input(layout.count_role(kWorkerRole) > 0, "the host list gives no host a worker");
-  assign_racks(layout, hosts, options.control_move.has_value());
+  assign_racks(layout, hosts, options);
   apply_process_options(layout, options.provisioning, 0);
   create_missing_credentials(layout.get_credentials_directory(), {});
   write_all_layouts(layout);
@@ -182,11 +193,17 @@ void write_all_layouts(const ClusterLayout& layout) {
   remove_bootstrap_markers(layout);
   std::set<std::string> hosts;
   if (!layout.is_local) hosts.insert_range(layout.processes | std::views::transform(&ProcessEntry::machine));
+  // A host without a process left gets the layout too, so that a copy stops its processes, but no new credentials.
+  if (const Path parent = layout.directory / "hosts"; !layout.is_local && std::filesystem::exists(parent)) {
+    for (const auto& entry : std::filesystem::directory_iterator(parent)) {
+      if (!hosts.contains(entry.path().filename()) && ClusterLayout::has_layout(entry.path())) {
+        make_host_layout(layout, entry.path().filename()).write_layout();
+      }
+    }
+  }
   run_in_parallel(std::min(hosts.size(), kWriterThreadCount), [&](size_t thread_index) {
-    ClusterLayout host_layout = layout;
     for (const std::string& host : hosts | std::views::drop(thread_index) | std::views::stride(kWriterThreadCount)) {
-      host_layout.host = host;
-      host_layout.directory = get_host_directory(layout, host);
+      const ClusterLayout host_layout = make_host_layout(layout, host);
       create_private_directory(host_layout.directory);
       update_host_credentials(layout.get_credentials_directory(), host_layout.get_credentials_directory(), host);
       host_layout.write_layout();

@@ -46,8 +46,9 @@ bool is_running(const ClusterLayout& layout, const ProcessEntry& process) {
 }
 
 std::string describe_unavailable_processes(const ClusterStatus& cluster) {
-  auto pending = cluster.processes |
-                 std::views::filter([](const ProcessStatus& status) { return status.state != ProcessState::kUp; });
+  auto pending = cluster.processes | std::views::filter([](const ProcessStatus& status) {
+                   return status.state != ProcessState::kUp && !status.is_removed;
+                 });
   if (!cluster.refusal.empty()) return cluster.refusal;
   if (pending.empty()) return cluster.leader_view.is_null() ? "no coordinator leads" : "";
   const ProcessStatus& first = pending.front();
@@ -59,9 +60,13 @@ std::string describe_unavailable_processes(const ClusterStatus& cluster) {
 std::vector<ProcessEntry> list_managed_processes(const ClusterLayout& layout) {
   auto processes = layout.processes | std::views::filter(std::bind_front(&ClusterLayout::is_managed, &layout)) |
                    std::ranges::to<std::vector>();
-  check_input(!processes.empty(), "no process runs from {}: use the directory of a host, on that host",
-              layout.directory.string());
+  check_input(layout.is_local || !layout.host.empty(),
+              "no process runs from {}: use the directory of a host, on that host", layout.directory.string());
   return processes;
+}
+
+std::vector<ProcessEntry> list_obsolete_processes(const ClusterLayout& layout) {
+  return layout.list_obsolete_processes(layout.get_run_directory(), ".pid");
 }
 
 }  // namespace
@@ -85,6 +90,7 @@ ClusterStatus wait_for_status(const ClusterLayout& layout, Duration timeout, con
 
 std::vector<ProcessEntry> spawn_stopped_processes(const ClusterLayout& layout) {
   std::vector<ProcessEntry> processes = list_managed_processes(layout);
+  stop_processes(layout, list_obsolete_processes(layout));
   std::erase_if(processes, std::bind_front(is_running, std::cref(layout)));
   try {
     spawn_processes(layout, processes);
@@ -144,7 +150,8 @@ ProcessStatus start_process(const ClusterLayout& layout, const ProcessEntry& pro
 }
 
 size_t stop_cluster(const ClusterLayout& layout) {
-  const std::vector<ProcessEntry> processes = list_managed_processes(layout);
+  std::vector<ProcessEntry> processes = list_managed_processes(layout);
+  processes.append_range(list_obsolete_processes(layout));
   const size_t running_count = std::ranges::count_if(
       processes, [&](const ProcessEntry& process) { return find_live_process(layout, process).has_value(); });
   stop_processes(layout, processes);

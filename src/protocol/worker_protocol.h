@@ -271,7 +271,7 @@ struct PollRequest {
     uint64_t epoch = 0;
     uint64_t session_id = 0;  // 0 tells the worker to poll again with `attempts`.
     std::vector<WorkerCommand> commands;
-    uint32_t worker_count = 0;  // The workers that have a session.
+    uint32_t worker_count = 0;  // The members that have a session.
   };
   WorkerDescription description;
   WorkerLoad load;

@@ -13,6 +13,7 @@
 #include "coordinator/coordinator.h"
 #include "metadata/data_directory.h"
 #include "metadata/process_probe.h"
+#include "metadata/supervisor/control_move.h"
 #include "metadata/supervisor/supervisor.h"
 #include "record/vector_target.h"
 #include "rpc/socket.h"
@@ -69,6 +70,7 @@ void configure_logging(const std::string& process_id) {
   spdlog::info("started version={} pid={} address={} vector_target={}", TERCET_VERSION, getpid(), config.address,
                limit_vector_target());
   monitor_own_address(config);
+  monitor_control_move(config);
   if (config.role == "worker") run_worker(config);
   if (config.role == "coordinator") {
     const Path program = std::filesystem::read_symlink("/proc/self/exe");

@@ -40,10 +40,15 @@ class LeaderSession {
       try {
         poll_once();
         is_connected_ = true;
+        is_removed_ = false;
       } catch (const std::exception& exception) {
         if (is_connected_.exchange(false))
           spdlog::info("leader_poll_failed error={:?}", std::string_view(exception.what()));
-        std::this_thread::sleep_for(kRetryDelay);
+        const auto* error = dynamic_cast<const Error*>(&exception);
+        if (error != nullptr && error->get_code() == ErrorCode::kConflict && !is_removed_.exchange(true)) {
+          spdlog::error("worker_refused error={:?}", std::string_view(exception.what()));
+        }
+        std::this_thread::sleep_for(is_removed_ ? kHeartbeatInterval : kRetryDelay);
       }
     }
   }
@@ -57,6 +62,7 @@ class LeaderSession {
   }
 
   bool is_connected() const { return is_connected_; }
+  bool is_removed() const { return is_removed_; }
 
  private:
   // The timeout bounds what a paused leader costs. It grows with the cluster, whose reconnections would add to the
@@ -90,6 +96,7 @@ class LeaderSession {
     request_.progress = runner_.list_progress();
     request_.load.served_bytes = runner_.get_served_bytes();
     request_.load.running_share = throttle_meter_.get_running_share();
+    if (is_removed_) contact_time_ = Clock::now();  // Standbys must not count it as cut off from the leader.
     request_.contact.silence_ms = std::chrono::duration_cast<Duration>(Clock::now() - contact_time_).count();
     PollRequest::Response response = leader_.call_leader(request_, get_call_options());
     if (response.session_id != request_.session_id) request_.received_command_count = 0;
@@ -143,6 +150,7 @@ class LeaderSession {
   std::atomic<uint64_t> session_id_ = 0;
   std::atomic<uint32_t> worker_count_ = 0;
   std::atomic<bool> is_connected_ = false;
+  std::atomic<bool> is_removed_ = false;
   Clock::time_point load_time_;
   Clock::time_point contact_time_ = Clock::now();
 };
@@ -178,6 +186,7 @@ void run_worker(const ProcessConfig& config) {
     runner.collect_metrics(page);
   };
   add_monitoring_routes(http_server, collect_metrics, [&] {
+    if (session.is_removed()) return std::string("this worker was decommissioned");
     const std::string disk_error = disk_monitor.get_error();
     return session.is_connected() || !disk_error.empty() ? disk_error : "no leader answers";
   });

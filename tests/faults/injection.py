@@ -4,11 +4,13 @@ import contextlib
 import math
 import os
 import random
+import shutil
 from pathlib import Path
 
 import numpy as np
 from support.cluster import read_process_state, wait_until
 from support.disks import hide_data_directory, inject_read_errors, stall_fsync
+from support.removed_workers import list_members, run_server
 
 
 def resolve_targets(cluster, name):
@@ -111,6 +113,19 @@ def lose_disk(cluster, process_id):
 
 
 @contextlib.contextmanager
+def decommission_worker(cluster, process_id):
+    """Remove the worker and delete its data. It then runs again with its old configuration."""
+    config_path = cluster.cluster_directory / f"config/{process_id}.json"
+    old_config_path = shutil.copy(config_path, config_path.with_suffix(".old"))
+    cluster.run_command("cluster", "decommission", process_id)
+    cluster.replace_data_directory(process_id)
+    del cluster.known_processes[process_id]
+    with run_server(cluster, old_config_path):
+        yield
+        assert process_id not in list_members(cluster)
+
+
+@contextlib.contextmanager
 def corrupt_member(cluster, process_id, pattern, seed):
     """Stop every etcd member, since only then does one start on its own files. Flip bits in the files of one."""
     generator = random.Random(seed)
@@ -162,6 +177,7 @@ INJECTORS = {
     "stalled_disk": stall_fsync,
     "hidden_disk": hide_data_directory,
     "lost_disk": lose_disk,
+    "decommission": decommission_worker,
     "corrupt_member": corrupt_member,
     "partition": partition_process,
     "failpoint": arm_failpoint,

@@ -200,3 +200,26 @@ def draw_disk_schedule(seed):
         has_racks=generator.random() < 0.3,
         has_small_groups=generator.random() < 0.5,
     )
+
+
+def draw_decommission_schedule(seed):
+    """Two workers are decommissioned: the first alone, the second during a fault of the leader or of another worker."""
+    generator = random.Random(seed)
+    worker_count = generator.randint(5, 6)
+    first_id, second_id, other_id = (f"worker-{index}" for index in generator.sample(range(worker_count), 3))
+    other_fault = Fault(
+        generator.choice(["kill", "pause"]),
+        ["leader", other_id][seed % 2],
+        delay_seconds=round(generator.uniform(0, 1), 2),
+    )
+    return Schedule(
+        seed,
+        [
+            Phase([Fault("decommission", first_id)], is_held=True),
+            Phase([Fault("decommission", second_id), other_fault]),
+        ],
+        worker_count=worker_count,
+        replica_count=generator.choice([2, 3]),
+        has_small_groups=generator.random() < 0.5,
+        recovery_fault=Fault("pause", other_id) if seed % 2 else None,
+    )

@@ -17,9 +17,12 @@ class Deployment(Cluster):
         host_list.write_text("".join(f"{self.network}.{line}\n" for line in lines))
         return self.run_json("cluster", "init", host_list, *options, expected_status=expected_status)
 
-    def start_host(self, number):
+    def copy_host(self, number):
         host = self.hosts.setdefault(number, Cluster(self.directory / f"host-{number}"))
         source_directory = self.cluster_directory / f"hosts/{self.network}.{number}"
         shutil.copytree(source_directory, host.cluster_directory, dirs_exist_ok=True)
         host.program = self.program
-        host.run_command("cluster", "up")
+        return host
+
+    def start_host(self, number):
+        self.copy_host(number).run_command("cluster", "up")

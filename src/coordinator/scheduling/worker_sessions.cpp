@@ -86,7 +86,7 @@ void WorkerSessions::collect_response(Session& session, Clock::time_point now,
                          PollRequest::Response{.epoch = epoch_,
                                                .session_id = session.id,
                                                .commands = {session.commands.begin(), session.commands.end()},
-                                               .worker_count = static_cast<uint32_t>(sessions_.size())});
+                                               .worker_count = membership_.count_contacted_workers()});
   session.held_poll.reset();
   session.response_time = now;
 }

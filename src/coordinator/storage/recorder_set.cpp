@@ -97,12 +97,15 @@ std::optional<HistoryPosition> find_recorded_position(const DatasetCatalog& cata
 
 std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap& replicas,
                                        const std::set<std::string>& configured_names) {
+  // The configuration can be older than a removal.
+  std::set<std::string> required_names = configured_names;
+  for (const WorkerId id : catalog.removed_workers) required_names.erase(std::format("worker-{}", id));
   // After a rollback, the members include decommissioned workers, whose reports prove nothing.
   const size_t reported_member_count = count_members(replicas, std::mem_fn(&StorageWorker::has_reported));
   const size_t reported_configured_count = count_members(replicas, [&](const StorageWorker& worker) {
-    return worker.has_reported() && configured_names.contains(worker.info.description.name);
+    return worker.has_reported() && required_names.contains(worker.info.description.name);
   });
-  for (const auto& [reported_count, worker_count] : {std::pair(reported_configured_count, configured_names.size()),
+  for (const auto& [reported_count, worker_count] : {std::pair(reported_configured_count, required_names.size()),
                                                      std::pair(reported_member_count, count_members(replicas))}) {
     if (reported_count < (are_recorders_binding(catalog) ? (worker_count + 1) / 2 : worker_count)) {
       return std::format("{} of {} workers", worker_count - reported_count, worker_count);
@@ -112,7 +115,8 @@ std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap
   for (const std::vector<WorkerId>& ids : {catalog.recorders.ids, catalog.recorders.previous_ids}) {
     std::string names;
     for (const WorkerId id : ids) {
-      if (!replicas.get_worker(id).has_reported()) names += std::format("{}worker-{}", names.empty() ? "" : ", ", id);
+      if (catalog.removed_workers.contains(id) || replicas.get_worker(id).has_reported()) continue;
+      names += std::format("{}worker-{}", names.empty() ? "" : ", ", id);
     }
     if (!names.empty()) return names;
   }

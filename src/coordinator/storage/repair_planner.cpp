@@ -81,7 +81,7 @@ bool RepairPlanner::examine_group(GroupId id, GroupState& group) {
   }
   WorkerList up_holder;
   for (const WorkerId holder : group.holders) {
-    if (replicas_.get_worker(holder).is_up) up_holder = {holder};
+    if (replicas_.get_worker(holder).is_keeping_copies()) up_holder = {holder};
   }
   const auto is_in_new_domain = [&](const StorageWorker& worker) {
     return can_receive(worker, id) && (up_holder.empty() || worker.domain != replicas_.get_worker(up_holder[0]).domain);

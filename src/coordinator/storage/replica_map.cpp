@@ -263,7 +263,11 @@ void ReplicaMap::stage_group(const GroupInfo& info, GroupPlacement placement,
 }
 
 bool ReplicaMap::is_durable(GroupId id) {
-  return count_distinct(get_group(id).holders, &StorageWorker::domain, &StorageWorker::is_up) >= kAcknowledgedCopyCount;
+  const GroupState& group = get_group(id);
+  const auto is_counted = [&](const StorageWorker& worker) {
+    return group.is_referenced() ? worker.is_up : worker.is_keeping_copies();
+  };
+  return count_distinct(group.holders, &StorageWorker::domain, is_counted) >= kAcknowledgedCopyCount;
 }
 
 bool ReplicaMap::is_copy_useful(const GroupState& group, const StorageWorker& worker) const {

@@ -128,7 +128,8 @@ class ReplicaMap {
   void set_reference(const GroupInfo& info, const GroupPlacement& placement);
   // Records the `receipts` that no report supersedes, and has a copy made in a second domain if it is missing.
   void stage_group(const GroupInfo& info, GroupPlacement placement, std::span<const ReplicaReceipt> receipts);
-  // Returns whether the group is on workers that are up in enough domains for an acknowledgement.
+  // Returns whether the group is on workers that are up in enough domains for an acknowledgement. Before its commit,
+  // draining workers do not count, because their drain may have finished.
   bool is_durable(GroupId id);
   // For a staged group that replaces others: has `replica_count` copies made, and returns whether it may be committed.
   // It then has all of them, except those for which only workers remain that are down, or that keep failing and are

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/number.h"
-#include "coordinator/storage/recorder_set.h"
 
 namespace tercet {
 namespace {
@@ -28,13 +27,13 @@ WorkerId parse_worker_index(const HttpRequest& request) {
 
 // A rollback of etcd makes decommissioned workers members again.
 void forget_removed_workers(Membership& membership, const Json& indexes) {
-  check_input(indexes.is_array() && std::ranges::all_of(indexes, &Json::is_number_unsigned),
+  const auto is_index = [](const Json& index) {
+    return index.is_number_unsigned() && std::in_range<WorkerId>(index.get<uint64_t>());
+  };
+  check_input(indexes.is_array() && std::ranges::all_of(indexes, is_index),
               "\"removed_workers\" must be an array of worker indexes");
-  for (const WorkerInfo& info : membership.list_workers()) {
-    if (info.state == WorkerState::kDown && std::ranges::contains(indexes, Json(info.description.id))) {
-      membership.remove_worker(info.description.id);
-    }
-  }
+  for (const Json& index : indexes) membership.mark_unconfigured(index);
+  membership.forget_unconfigured_workers();
 }
 
 }  // namespace
@@ -91,88 +90,30 @@ Json StorageRoutes::describe_storage() {
           {"workers", std::move(workers)}};
 }
 
-// Counts the segments that would lack a copy without this worker.
-size_t StorageRoutes::count_dependent_segments(WorkerId id) {
-  placement_.refresh_workers();
-  const StorageWorker& worker = replicas_.get_worker(id);
-  const auto is_other_keeper = [&](const StorageWorker& other) { return other.id != id && other.is_keeping_copies(); };
-  size_t segment_count = 0;
-  for (const auto& [group_id, group] : replicas_.get_groups()) {
-    // What a worker holds is unknown until it has reported to this leader.
-    const bool may_hold_group = !worker.was_reconciled || worker.groups.contains(group_id);
-    if (may_hold_group && !replicas_.is_replicated(group, is_other_keeper)) segment_count += group.member_count;
-  }
-  return segment_count;
-}
-
-bool StorageRoutes::wait_until_recorder_replaced(Lock& lock, WorkerId id) {
-  if (std::ranges::contains(catalog_.get_catalog().recorders.ids, id)) return false;
-  const uint64_t change_index = catalog_.get_catalog().recorder_change_index;
-  // Dead workers cannot witness the change, and only their removal may leave the others a majority.
-  return catalog_.wait_until_recorded(lock, change_index) ||
-         (catalog_.get_recorded_position().index >= change_index &&
-          replicas_.is_down_for(replicas_.get_worker(id), kRecorderTimeout));
-}
-
-Json StorageRoutes::drain_worker(WorkerId id) {
-  Lock lock = catalog_.lock_for_serving();
-  placement_.refresh_workers();
-  std::set<uint32_t> remaining_domains;
-  for (const auto& [other_id, other] : replicas_.get_workers()) {
-    if (other_id != id && other.is_member && !other.info.is_draining) remaining_domains.insert(other.domain);
-  }
-  const std::optional<WorkerInfo> info = membership_.find_worker(id);
-  if (!info) throw_error(ErrorCode::kNotFound, "worker {} is not a member", id);
-  if (remaining_domains.size() < kAcknowledgedCopyCount) {
-    throw_error(ErrorCode::kConflict, "without worker {}, fewer than {} {} would remain", id, kAcknowledgedCopyCount,
-                info->description.rack.empty() ? "machines" : "racks");
-  }
-  lock.unlock();
-  if (!info->is_draining) membership_.set_draining(id, true);
-  lock.lock();
-  if (count_dependent_segments(id) > 0) {
-    lock.unlock();
-    std::this_thread::sleep_for(kRequestWaitTime / 3);
-    lock.lock();
-  }
-  const bool is_recorder_replaced = wait_until_recorder_replaced(lock, id);
-  const size_t segment_count = count_dependent_segments(id);
-  return {{"is_finished", segment_count == 0 && is_recorder_replaced}, {"remaining_segment_count", segment_count}};
-}
-
-Json StorageRoutes::remove_worker(WorkerId id) {
-  if (const Lock lock = catalog_.lock_for_serving(); membership_.find_worker(id)) {
-    const size_t segment_count = count_dependent_segments(id);
-    const StorageWorker& worker = replicas_.get_worker(id);
-    if (!replicas_.is_down_for(worker, 0s) && (segment_count > 0 || !worker.info.is_draining)) {
-      throw_error(ErrorCode::kConflict, "worker {} is running and has not been drained", id);
-    }
-  }
-  membership_.remove_worker(id);
-  return Json::object();
-}
-
 StorageRoutes::StorageRoutes(HttpServer& server, CatalogService& catalog, ReplicaMap& replicas,
-                             PlacementService& placement, Membership& membership, CatalogRecovery& recovery)
-    : catalog_(catalog), replicas_(replicas), placement_(placement), membership_(membership) {
+                             PlacementService& placement, Membership& membership, WorkerRegistry& registry,
+                             CatalogRecovery& recovery)
+    : catalog_(catalog), replicas_(replicas), placement_(placement) {
   server.add_json_route("GET", "/v1/storage", [&](const HttpRequest&, const Json&) { return describe_storage(); });
   server.add_json_route("PUT", "/v1/storage/settings",
                         [&](const HttpRequest&, const Json& body) { return update_settings(body); });
   server.add_json_route("POST", "/v1/recover", [&](const HttpRequest&, const Json& body) {
     check_input(body.is_object() && body.value("worker_count", Json(0U)).is_number_unsigned(),
                 "the body must be an object with an unsigned \"worker_count\"");
-    forget_removed_workers(membership_, body.value("removed_workers", Json::array()));
+    forget_removed_workers(membership, body.value("removed_workers", Json::array()));
     return recovery.recover_catalog(body.value("worker_count", size_t{0}), body.value("force", Json()) == true);
   });
   server.add_json_route("POST", "/v1/workers/{index}/drain", [&](const HttpRequest& request, const Json&) {
-    return drain_worker(parse_worker_index(request));
+    const DrainProgress progress = registry.drain_worker(parse_worker_index(request));
+    return Json{{"is_finished", progress.is_finished}, {"remaining_segment_count", progress.remaining_segment_count}};
   });
   server.add_json_route("DELETE", "/v1/workers/{index}/drain", [&](const HttpRequest& request, const Json&) {
-    membership_.set_draining(parse_worker_index(request), false);
+    membership.set_draining(parse_worker_index(request), false);
     return Json::object();
   });
   server.add_json_route("DELETE", "/v1/workers/{index}", [&](const HttpRequest& request, const Json&) {
-    return remove_worker(parse_worker_index(request));
+    registry.remove_worker(parse_worker_index(request));
+    return Json::object();
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include "coordinator/storage/catalog_recovery.h"
 #include "coordinator/storage/dataset_operations.h"
+#include "coordinator/storage/worker_registry.h"
 #include "rpc/http.h"
 
 namespace tercet {
@@ -16,20 +17,15 @@ void add_dataset_operations(HttpServer& server, CatalogService& catalog, Operati
 class StorageRoutes {
  public:
   StorageRoutes(HttpServer& server, CatalogService& catalog, ReplicaMap& replicas, PlacementService& placement,
-                Membership& membership, CatalogRecovery& recovery);
+                Membership& membership, WorkerRegistry& registry, CatalogRecovery& recovery);
 
  private:
   Json update_settings(const Json& changes);
   Json describe_storage();
-  size_t count_dependent_segments(WorkerId id);
-  bool wait_until_recorder_replaced(Lock& lock, WorkerId id);
-  Json drain_worker(WorkerId id);
-  Json remove_worker(WorkerId id);
 
   CatalogService& catalog_;
   ReplicaMap& replicas_;
   PlacementService& placement_;
-  Membership& membership_;
 };
 
 }  // namespace tercet

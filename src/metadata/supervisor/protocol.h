@@ -49,6 +49,15 @@ struct ReadRunIdRequest {
   };
 };
 
+// Asks for the address of member `index` in the supervisor's configuration.
+struct ReadPeerAddressRequest {
+  static constexpr std::string_view kMethod = "metadata.read_peer_address";
+  struct Response {
+    std::string peer_address;
+  };
+  uint32_t index = 0;
+};
+
 // Asks whether the member's entries have been verified since etcd started, and since the last suspicion.
 struct VerifyMemberRequest {
   static constexpr std::string_view kMethod = "metadata.verify";

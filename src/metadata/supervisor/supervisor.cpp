@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "metadata/process_probe.h"
+#include "metadata/supervisor/control_move.h"
 #include "metadata/supervisor/etcd_process.h"
 #include "metadata/supervisor/host_problem.h"
 #include "metadata/supervisor/member_audit.h"
@@ -54,6 +55,11 @@ class Supervisor {
     server_.add_handler<ReadRunIdRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
       responder.send_response(ReadRunIdRequest::Response{run_id_});
     });
+    server_.add_handler<ReadPeerAddressRequest>(
+        HandlerKind::kInline, [this](auto request, ByteSpan, Responder responder) {
+          responder.send_response(
+              ReadPeerAddressRequest::Response{config_.metadata_members.at(request.index).peer_address});
+        });
     server_.add_handler<VerifyMemberRequest>(HandlerKind::kInline, [this](auto request, ByteSpan, Responder responder) {
       if (request.is_damage_suspected) ++suspicion_count_;
       responder.send_response(VerifyMemberRequest::Response{verified_suspicion_count_ == suspicion_count_});
@@ -198,6 +204,7 @@ class Supervisor {
         is_first_voter_ = decision.action == StartAction::kStartOwnLog && source_index == config_.index;
         return;
       case StartAction::kRejoin:
+        if (is_control_host_moved(config_, rpc_client_)) throw_error(ErrorCode::kConflict, "{} was moved", config_.id);
         remove_own_member(config_, etcd_, source_index);
         evaluate_failpoint("metadata.after_remove");
         discard_log(views[source_index].status.generation);

@@ -1,0 +1,132 @@
+#include "coordinator/storage/worker_registry.h"
+
+#include <ranges>
+
+#include "coordinator/storage/recorder_set.h"
+
+namespace tercet {
+
+WorkerRegistry::WorkerRegistry(const ProcessConfig& config, CatalogService& catalog, ReplicaMap& replicas,
+                               PlacementService& placement, Membership& membership)
+    : catalog_(catalog), replicas_(replicas), placement_(placement), membership_(membership) {
+  for (const WorkerId id : config.removed_workers) membership.mark_unconfigured(id);
+  const Lock lock = catalog.acquire_lock();
+  load_members();
+  placement.refresh_workers();
+}
+
+void WorkerRegistry::load_members() {
+  const DatasetCatalog& catalog = catalog_.get_catalog();
+  if (loaded_generation_ == catalog.position.generation) return;
+  for (const WorkerId id : catalog.removed_workers) membership_.remove_worker(id);
+  for (const auto& [id, member] : catalog.members) {
+    membership_.restore_worker(
+        {.id = id, .name = member.name, .machine = member.machine, .address = member.address, .rack = member.rack});
+  }
+  loaded_generation_ = catalog.position.generation;
+  stored_version_.reset();
+}
+
+void WorkerRegistry::store_members() {
+  const uint64_t version = membership_.get_version();
+  if (stored_version_ == version) return;
+  const auto& members = catalog_.get_catalog().members;
+  for (const WorkerInfo& info : membership_.list_workers()) {
+    const WorkerDescription& worker = info.description;
+    const RegisterWorker change{worker.id, worker.name, worker.machine, worker.rack, worker.address};
+    if (!members.contains(worker.id) || members.at(worker.id) != change) catalog_.append_change(change);
+  }
+  stored_version_ = version;
+}
+
+void WorkerRegistry::remove_unconfigured_workers() {
+  for (const WorkerId id : membership_.list_unconfigured_workers()) {
+    if (!is_recorder_replaced(id) || count_dependent_segments(id).count > 0) return;
+    append_removal(id);
+  }
+}
+
+void WorkerRegistry::append_removal(WorkerId id) {
+  catalog_.append_change(RemoveWorker{id});
+  membership_.remove_worker(id);
+  placement_.refresh_workers();
+}
+
+WorkerRegistry::DependentSegments WorkerRegistry::count_dependent_segments(WorkerId id) {
+  placement_.refresh_workers();
+  const StorageWorker& worker = replicas_.get_worker(id);
+  const auto is_other_keeper = [&](const StorageWorker& other) { return other.id != id && other.is_keeping_copies(); };
+  DependentSegments segments;
+  for (const auto& [group_id, group] : replicas_.get_groups()) {
+    // What a worker holds is unknown until it has reported to this leader.
+    const bool may_hold_group = !worker.was_reconciled || worker.groups.contains(group_id);
+    if (!may_hold_group || replicas_.is_replicated(group, is_other_keeper)) continue;
+    segments.count += group.member_count;
+    if (replicas_.count_distinct(group.holders, &StorageWorker::machine, is_other_keeper) == 0) {
+      segments.last_copy_count += group.member_count;
+    }
+  }
+  return segments;
+}
+
+void WorkerRegistry::check_remaining_domains(WorkerId id) {
+  placement_.refresh_workers();
+  std::set<uint32_t> domains;
+  for (const auto& [other_id, other] : replicas_.get_workers()) {
+    if (other_id != id && other.is_member && !other.info.is_draining) domains.insert(other.domain);
+  }
+  if (domains.size() >= kAcknowledgedCopyCount) return;
+  throw_error(ErrorCode::kConflict, "without worker {}, fewer than {} {} would remain", id, kAcknowledgedCopyCount,
+              replicas_.get_worker(id).info.description.rack.empty() ? "machines" : "racks");
+}
+
+bool WorkerRegistry::is_recorder_replaced(WorkerId id) const {
+  const DatasetCatalog& catalog = catalog_.get_catalog();
+  return !std::ranges::contains(catalog.recorders.ids, id) &&
+         catalog_.get_recorded_position().index >= catalog.recorder_change_index;
+}
+
+DrainProgress WorkerRegistry::drain_worker(WorkerId id) {
+  Lock lock = catalog_.lock_for_serving();
+  if (catalog_.get_catalog().removed_workers.contains(id)) return {.is_finished = true};
+  check_remaining_domains(id);
+  lock.unlock();
+  if (const auto info = membership_.find_worker(id); info && !info->is_draining) membership_.set_draining(id, true);
+  lock.lock();
+  if (count_dependent_segments(id).count > 0) {
+    lock.unlock();
+    std::this_thread::sleep_for(kRequestWaitTime / 3);
+    lock.lock();
+  }
+  const DatasetCatalog& catalog = catalog_.get_catalog();
+  // Dead workers cannot witness the change, and only their removal may leave the others a majority.
+  const bool are_records_moved =
+      !std::ranges::contains(catalog.recorders.ids, id) &&
+      (catalog_.wait_until_recorded(lock, catalog.recorder_change_index) ||
+       (is_recorder_replaced(id) && replicas_.is_down_for(replicas_.get_worker(id), kRecorderTimeout)));
+  const size_t segment_count = count_dependent_segments(id).count;
+  return {segment_count == 0 && are_records_moved, segment_count};
+}
+
+void WorkerRegistry::remove_worker(WorkerId id) {
+  Lock lock = catalog_.lock_for_serving();
+  if (!catalog_.get_catalog().removed_workers.contains(id)) {
+    const DependentSegments segments = count_dependent_segments(id);
+    const StorageWorker& worker = replicas_.get_worker(id);
+    if (!replicas_.is_down_for(worker, 0s) && !worker.info.is_draining) {
+      throw_error(ErrorCode::kConflict, "worker {} is running and has not been drained", id);
+    }
+    if (const size_t count = worker.info.is_draining ? segments.count : segments.last_copy_count; count > 0) {
+      throw_error(ErrorCode::kConflict, "worker {} has not been drained: segment_count={} may depend on it", id, count);
+    }
+    check_remaining_domains(id);
+    append_removal(id);
+  }
+  const uint64_t index = catalog_.get_catalog().position.index;
+  if (!catalog_.wait_until_recorded(lock, index) && catalog_.get_recorded_position().index < index) {
+    throw_error(ErrorCode::kUnavailable, "the removal of worker {} is not recorded in {} failure domains yet", id,
+                kAcknowledgedCopyCount);
+  }
+}
+
+}  // namespace tercet

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "coordinator/storage/placement_service.h"
+
+namespace tercet {
+
+struct DrainProgress {
+  bool is_finished = false;
+  size_t remaining_segment_count = 0;
+};
+
+// Stores the members and the removed workers in the catalog, so that both survive `cluster recover`, and decommissions
+// workers.
+class WorkerRegistry {
+ public:
+  WorkerRegistry(const ProcessConfig& config, CatalogService& catalog, ReplicaMap& replicas,
+                 PlacementService& placement, Membership& membership);
+
+  // These three need the catalog's lock, and the last two a serving catalog.
+  // Applies the members and removals of a loaded or recovered catalog to the membership.
+  void load_members();
+  // Stores the workers that have joined or moved.
+  void store_members();
+  // Removes the drained workers that only the configuration lists as removed.
+  void remove_unconfigured_workers();
+
+  // These two take the lock, and are idempotent.
+  DrainProgress drain_worker(WorkerId id);
+  // Throws kConflict if segments depend on the worker, and kUnavailable until the removal is recorded.
+  void remove_worker(WorkerId id);
+
+ private:
+  struct DependentSegments {
+    size_t count = 0;            // They would lack a copy without the worker.
+    size_t last_copy_count = 0;  // Those of them that would have none.
+  };
+  DependentSegments count_dependent_segments(WorkerId id);
+  void check_remaining_domains(WorkerId id);
+  bool is_recorder_replaced(WorkerId id) const;
+  void append_removal(WorkerId id);
+
+  CatalogService& catalog_;
+  ReplicaMap& replicas_;
+  PlacementService& placement_;
+  Membership& membership_;
+  std::optional<uint64_t> loaded_generation_;
+  std::optional<uint64_t> stored_version_;
+};
+
+}  // namespace tercet

@@ -1,0 +1,99 @@
+"""deploy/install.sh, in a mount namespace with a private /etc and /var/lib, and a mock of systemctl."""
+
+import os
+import shutil
+import subprocess
+import threading
+
+import pytest
+from support.data import REPOSITORY_DIRECTORY
+
+USER_ID = 4321
+SYSTEMCTL_MOCK = """#!/bin/bash
+link=/etc/systemd/system/tercet.target.wants/$3
+case $1-$3 in enable-*@*) touch "$link" ;; disable-*) rm "$link" ;; esac
+"""
+RUN_ON_HOST = 'mount --bind "$1/etc" /etc && mount --bind "$1/lib" /var/lib && PATH=$1/bin:$PATH exec bash "$2"'
+
+pytestmark = pytest.mark.skipif(
+    os.geteuid() != 0 or subprocess.run(["unshare", "--mount", "true"], check=False).returncode != 0,
+    reason="needs root and mount namespaces",
+)
+
+
+class Host:
+    def __init__(self, deployment, number):
+        self.source_directory = deployment.cluster_directory / f"hosts/{deployment.network}.{number}"
+        self.root = deployment.create_path()
+        self.cluster_directory = self.root / "lib/tercet"
+        self.unit_directory = self.root / "etc/systemd/system"
+        (self.unit_directory / "tercet.target.wants").mkdir(parents=True)
+        (self.root / "etc/passwd").write_text(f"root:x:0:0::/:/bin/sh\ntercet:x:{USER_ID}:{USER_ID}::/:/bin/sh\n")
+        (self.root / "etc/group").write_text(f"root:x:0:\ntercet:x:{USER_ID}:\n")
+        (self.root / "bin").mkdir()
+        (self.root / "bin/systemctl").write_text(SYSTEMCTL_MOCK)
+        (self.root / "bin/systemctl").chmod(0o755)
+
+    def install_units(self):
+        """Copy the host's directory, run the script, and return the process IDs of the enabled units."""
+        shutil.copytree(self.source_directory, self.cluster_directory, dirs_exist_ok=True)
+        script_path = REPOSITORY_DIRECTORY / "deploy/install.sh"
+        subprocess.run(["unshare", "--mount", "sh", "-c", RUN_ON_HOST, "sh", self.root, script_path], check=True)
+        return {path.stem.partition("@")[2] for path in self.unit_directory.glob("*.wants/*")}
+
+
+def test_units_of_moved_processes_are_disabled(deployment):
+    lines = ["1", "2", "3 workers=0", "4", "5"]
+    deployment.run_init(lines, "--memory", "64MiB")
+    for number, remaining_ids in {2: {"worker-1", "exporter-1"}, 3: set()}.items():
+        host = Host(deployment, number)
+        assert host.install_units() == remaining_ids | {f"metadata-{number - 1}", f"coordinator-{number - 1}"}
+        deployment.run_init(lines, "--move-control", *(f"{deployment.network}.{number + step}" for step in (0, 2)))
+        assert host.install_units() == remaining_ids
+
+
+def test_exporter_requires_the_mount_of_its_root(deployment, tmp_path):
+    (tmp_path / "disk").mkdir()
+    (tmp_path / "link").symlink_to(tmp_path / "disk")
+    deployment.run_init("12", "--memory", "64MiB", "--export-root", tmp_path / "link/exports")
+    host = Host(deployment, 2)
+    host.install_units()
+    drop_in = (host.unit_directory / "tercet-exporter@exporter-1.service.d/mounts.conf").read_text()
+    assert f'RequiresMountsFor="{tmp_path.resolve()}/disk/exports"' in drop_in
+
+
+def test_files_behind_a_data_link_get_their_owner(deployment, tmp_path):
+    deployment.run_init("12", "--memory", "64MiB")
+    host = Host(deployment, 2)
+    disk, unrelated_path = tmp_path / "disk", tmp_path / "unrelated"
+    disk.mkdir()
+    (disk / "identity").touch()
+    unrelated_path.touch()
+    (disk / "link").symlink_to(unrelated_path)
+    (host.cluster_directory / "data").mkdir(parents=True)
+    (host.cluster_directory / "data/worker-1").symlink_to(disk)
+    host.install_units()
+    assert ((disk / "identity").stat().st_uid, unrelated_path.stat().st_uid) == (USER_ID, 0)
+
+
+def test_files_may_be_deleted_during_the_installation(deployment):
+    deployment.run_init("12", "--memory", "64MiB")
+    host = Host(deployment, 2)
+    scratch_directory = host.cluster_directory / "data/worker-1/scratch"
+    scratch_directory.mkdir(parents=True)
+    stop_event = threading.Event()
+
+    def replace_files():
+        index = 0
+        while not stop_event.is_set():
+            (scratch_directory / str(index := index + 1)).touch()
+            (scratch_directory / str(index - 1000)).unlink(missing_ok=True)
+
+    thread = threading.Thread(target=replace_files)
+    thread.start()
+    try:
+        for _ in range(10):
+            assert host.install_units() == {"worker-1", "exporter-1"}
+    finally:
+        stop_event.set()
+        thread.join()
