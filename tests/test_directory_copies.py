@@ -175,3 +175,28 @@ def test_foreign_files_return_to_their_cluster(original, start_cluster, is_inter
         (foreign_directory,) = other.get_data_directory(worker_id).glob("foreign-*")
         original.replace_data_directory(worker_id, foreign_directory)
     assert_cluster_opens(original)
+
+
+def test_a_deployment_restores_after_a_host_was_added(deployment, create_cluster):
+    def start_hosts(numbers):
+        deployment.run_init(numbers, "--memory", "64MiB", "--threads", 1)
+        for number in numbers:
+            deployment.start_host(number)
+        deployment.wait_until_healthy()
+
+    def stop_hosts():
+        for host in deployment.hosts.values():
+            host.stop_cluster()
+        return [deployment, *deployment.hosts.values()]
+
+    start_hosts([1, 2])
+    ingest_rows(deployment, "events", TABLE)
+    backups = [(copy_directory(cluster, create_cluster()), cluster) for cluster in stop_hosts()]
+    start_hosts([1, 2, 3])
+    deployment.run_command("dataset", "drop", "events")
+    for cluster in stop_hosts():
+        shutil.rmtree(cluster.cluster_directory)
+    for backup, cluster in backups:
+        move_directory(backup, cluster)
+    start_hosts([1, 2, 3])
+    assert_dataset_equals(deployment, "events", [TABLE])
