@@ -10,6 +10,9 @@ NO12, found by an operations tester (a model).
 another host, because /etc/hosts may map the name to 127.0.1.1. It exits if another process answers. It checks before it
 serves, and then at intervals that grow to 30 s, which covers a machine that was only cut off.
 
+**Failed attempt.** The first version believed one coordinator, whose address cache could still lead to the old machine;
+the test then saw the replacement exit. Probes now bypass that cache, and any coordinator's confirmation prevails.
+
 **Cost.** Three short connections per process and check. A start waits up to 1 s for each silent coordinator.
 
 **Not covered.** A machine that returns without restarting can displace its replacement until its next check. While the

@@ -109,7 +109,7 @@ def test_a_replaced_host_that_returns_stops(start_machines, is_rebooted):
     replacement.install_host(administrator)
     administrator.wait_until_healthy()
 
-    if is_rebooted:  # The command fails, unless the other hosts still have the old address in their caches.
+    if is_rebooted:  # The command fails, unless the coordinators are busy with other probes.
         replaced.run_command("cluster", "up", expected_status=None)
         pids = [int(path.read_text().split()[0]) for path in pid_paths if path.exists()]
     else:

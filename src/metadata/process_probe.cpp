@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "metadata/data_directory.h"
 #include "rpc/client.h"
+#include "rpc/socket.h"
 
 namespace tercet {
 namespace {
@@ -22,8 +23,10 @@ uint64_t get_instance_id() {
   return instance_id;
 }
 
-// Uses a new connection, so that the name is resolved again. Returns nothing if `address` does not answer.
+// Uses a new lookup and connection, since old ones may lead to a replaced machine. Returns nothing if `address` does
+// not answer.
 std::optional<uint64_t> send_probe(const ProcessConfig& config, const std::string& address, const auto& request) {
+  invalidate_cached_host(get_address_host(address));
   try {
     return RpcClient(config.credentials, 0).call_method(address, request, {.timeout = kProbeTimeout}).instance_id;
   } catch (const std::exception&) {
@@ -31,21 +34,22 @@ std::optional<uint64_t> send_probe(const ProcessConfig& config, const std::strin
   }
 }
 
+// /etc/hosts may map the name to this machine, so only a coordinator on another host can confirm it. One confirmation
+// suffices: while the coordinators' lookups disagree, neither machine is known to be the replacement.
 void check_own_address(const ProcessConfig& config) {
-  const auto check_instance = [&](uint64_t instance_id) {
-    if (instance_id == 0 || instance_id == get_instance_id()) return;
+  const uint64_t direct_id = send_probe(config, config.address, ProbeProcessRequest{}).value_or(0);
+  bool is_replaced = direct_id != 0 && direct_id != get_instance_id();
+  const std::vector<std::string>& coordinators = config.coordinator_addresses;
+  for (size_t count = 0; count < coordinators.size(); ++count) {
+    const std::string& address = coordinators[(config.index + count) % coordinators.size()];
+    if (get_address_host(address) == get_address_host(config.address)) continue;
+    const uint64_t instance_id = send_probe(config, address, ProbeAddressRequest{config.address}).value_or(0);
+    if (instance_id == get_instance_id()) return;
+    is_replaced |= instance_id != 0;
+  }
+  if (is_replaced) {
     throw_error(ErrorCode::kConflict, "address={} leads to another process: this machine has been replaced",
                 config.address);
-  };
-  check_instance(send_probe(config, config.address, ProbeProcessRequest{}).value_or(0));
-  // /etc/hosts may map the name to this machine, whatever it means to the others.
-  for (size_t count = 0; count < config.coordinator_addresses.size(); ++count) {
-    const std::string& address =
-        config.coordinator_addresses[(config.index + count) % config.coordinator_addresses.size()];
-    if (get_address_host(address) == get_address_host(config.address)) continue;
-    if (const auto instance_id = send_probe(config, address, ProbeAddressRequest{config.address})) {
-      return check_instance(*instance_id);
-    }
   }
 }
 

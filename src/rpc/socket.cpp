@@ -60,17 +60,23 @@ Endpoint resolve_address(const std::string& address) {
   return endpoint;
 }
 
+struct AddressCache {
+  std::mutex mutex;
+  std::unordered_map<std::string, Endpoint> endpoints;  // By host. Has no IP addresses.
+  Clock::time_point expiry_time;
+};
+
+AddressCache& get_address_cache() {
+  static auto& cache = *new AddressCache;  // Detached threads can connect during exit.
+  return cache;
+}
+
 // A small worker opens a connection for nearly every request, and each lookup of a name parses /etc/hosts or waits for
 // DNS. Failures are not cached. Thread-safe.
 Endpoint resolve_cached_address(const std::string& address) {
   // A host that moves to another IP address is unreachable for at most this long.
   constexpr Duration kLifetime = 5s;
-  struct Cache {
-    std::mutex mutex;
-    std::unordered_map<std::string, Endpoint> endpoints;  // By host. Has no IP addresses.
-    Clock::time_point expiry_time;
-  };
-  static auto& cache = *new Cache;  // Detached threads can connect during exit.
+  AddressCache& cache = get_address_cache();
   const auto [host, port] = split_address(address);
   std::unique_lock lock(cache.mutex);
   if (const auto now = Clock::now(); now > cache.expiry_time) {
@@ -116,6 +122,12 @@ Transfer convert_result(ssize_t result, Transfer::Status blocked_status) {
 }  // namespace
 
 void set_source_host(const std::string& host) { source_endpoint = resolve_address(host + ":0"); }
+
+void invalidate_cached_host(const std::string& host) {
+  AddressCache& cache = get_address_cache();
+  const std::scoped_lock lock(cache.mutex);
+  cache.endpoints.erase(host);
+}
 
 Transfer convert_socket_error(int error_number, Transfer::Status blocked_status) {
   if (error_number == EAGAIN || error_number == EINTR) return {blocked_status};

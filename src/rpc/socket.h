@@ -48,6 +48,9 @@ void set_source_host(const std::string& host);
 // Returns whether the host of `address` refuses a connection at once, because no process listens there.
 bool is_connection_refused(const std::string& address);
 
+// Makes the next connection to `host` resolve that name again.
+void invalidate_cached_host(const std::string& host);
+
 // Converts an errno value. EAGAIN gives `blocked_status`.
 Transfer convert_socket_error(int error_number, Transfer::Status blocked_status);
 
