@@ -5,7 +5,8 @@
 
 **Cause.** No dataset can hold that type.
 
-**Fix.** A sum becomes `i64`. A larger one is an ordinary out-of-range error, and `--schema` can name `u64`.
+**Fix.** A sum becomes `u64`. A negative one is an ordinary out-of-range error, and `--schema` can name `i64`. Choosing `i64`
+first failed, because the copy's column could not be summed again.
 
 **Cost.** None.
 

@@ -1,5 +1,8 @@
 """The values in a job's fields and results mean what they do in filters and ingests."""
 
+import itertools
+
+import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -73,3 +76,14 @@ def test_unmatched_example_has_only_values_of_its_record(cluster):
 def test_prefix_table_is_read_as_users_save_it(cluster, form):
     tables = {"customer": {"content": TABLE_FORMS[form]}}
     assert count_records(cluster, "customer(address) = 'Acme'", tables=tables) == 2
+
+
+def test_rounds_of_a_job_do_not_overlap(cluster):
+    values = np.random.default_rng(1).integers(0, 2**40, 1_000_000)
+    cluster.ingest_table("values", pa.table({"value": values}), {"value": "i64"})
+    rounds = run_job(cluster, {"kind": "percentiles", "dataset": "values", "column": "value", "percentiles": [50]})[
+        "round_details"
+    ]
+    assert len(rounds) == 3
+    for earlier, later in itertools.pairwise(rounds):
+        assert later["start_seconds"] >= earlier["start_seconds"] + earlier["duration_seconds"] - 1e-6

@@ -3,12 +3,13 @@
 import json
 import re
 import shutil
+import time
 
 import pytest
 from support.browser import Browser, import_credentials
 from support.cluster import wait_until
 from support.http_api import get_http_address, get_token
-from support.storage import build_sort_job, generate_rows, ingest_rows
+from support.storage import build_sort_job, generate_rows, ingest_rows, list_segment_files
 
 pytestmark = pytest.mark.skipif(not shutil.which("chromium"), reason="chromium is not installed")
 
@@ -170,3 +171,54 @@ def test_a_leader_that_refuses_to_serve_over_tls(start_cluster, start_browser):
     cluster.run_command("cluster", "recover")
     browser.wait_for_text("#datasets", "2,000")
     wait_until(lambda: browser.list_texts("#error") == [""], "the warning ends")
+
+
+def test_failure_counts_and_percentiles_are_visible(start_cluster, start_browser):
+    cluster = start_cluster()
+    table = generate_rows(100, seed=1)
+    ingest_rows(cluster, "events", table)
+    run_jobs(cluster, [MAXIMUM_JOB], "--run-id", "w" * 43)
+    run_jobs(
+        cluster, [*(MAXIMUM_JOB | {"name": f"job-{index}"} for index in range(100)), FAILING_JOB], "--run-id", "night"
+    )
+    browser = start_browser(cluster)
+    browser.wait_for_text("#batches", "1 failed")
+    assert browser.evaluate_script("batches.scrollWidth <= batches.clientWidth")
+    browser.wait_for_text(JOB_LINKS, "job-0")
+    browser.click_element('#jobs a[title="job-0"]')
+    browser.wait_for_text("#job-details", "night.0")
+    assert f"p100={max(table['value'].to_pylist())}" in browser.list_texts("#job-details")[0]
+
+
+def test_a_stalled_batch(start_cluster, start_browser):
+    cluster = start_cluster(worker_count=4)
+    ingest_rows(cluster, "events", generate_rows(100, seed=1))
+    cluster.wait_until_healthy()
+    holder_ids = [name for name in cluster.list_process_ids("worker") if list_segment_files(cluster, name)]
+    for worker_id in holder_ids:
+        cluster.kill_process(worker_id)
+    manifest_path = cluster.write_json({"jobs": [MAXIMUM_JOB], "stall_timeout_seconds": 600})
+    cluster.run_command("run", manifest_path, "--run-id", "night", "--no-wait")
+    browser = start_browser(cluster)
+    browser.wait_for_text("#jobs", "stalled")
+    time.sleep(1)
+    report = cluster.run_json("batch", "show", "night")
+    assert report["jobs"][0]["round_details"][0]["duration_seconds"] >= 1
+    browser.wait_for_text("#batch-title", "1 stalled")
+    browser.wait_for_text("#batches", "1 stalled")
+
+
+def test_a_new_leader_raises_no_alarm_before_the_workers_report(start_cluster, start_browser):
+    cluster = start_cluster()
+    ingest_rows(cluster, "events", generate_rows(100, seed=1))
+    cluster.wait_until_healthy()
+    browser = start_browser(cluster)
+    for worker_id in cluster.list_process_ids("worker"):
+        cluster.pause_process(worker_id)
+    cluster.kill_process("coordinator-0")
+    browser.wait_for_text("#error", "does not answer")
+    browser.evaluate_script("""summary.replaceChildren(); window.summaries = [];
+        setInterval(() => refreshWorkers().then(() => summaries.push(summary.textContent), () => {}), 100)""")
+    cluster.start_process("coordinator-0")
+    browser.wait_for_text("#summary", "0 of 3 workers up")
+    assert "waiting for the workers" in browser.evaluate_script("summaries[0]")

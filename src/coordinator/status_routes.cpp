@@ -18,6 +18,7 @@ constexpr Duration kConfirmationTimeout = 500ms;  // Below the timeout of `clust
 
 Json describe_cluster(const ProcessConfig& config, const LeaderServices& services) {
   const auto start_time = Clock::now();
+  const bool is_inventory_pending = services.storage.is_inventory_pending();  // Before the figures that it qualifies.
   Json workers = Json::array();
   for (const WorkerInfo& worker : services.membership.list_workers()) {
     const WorkerDescription& description = worker.description;
@@ -49,6 +50,7 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
           {"is_lease_confirmed", services.store.wait_for_confirmation(start_time, kConfirmationTimeout)},
           {"refusal", refusal ? Json(*refusal) : Json()},
           {"epoch", services.store.get_epoch()},
+          {"is_inventory_pending", is_inventory_pending},
           {"under_replicated_segment_count", services.storage.count_under_replicated_segments()},
           {"workers", workers},
           {"removed_workers", services.membership.list_removed_workers()},

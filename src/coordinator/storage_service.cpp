@@ -214,6 +214,12 @@ uint64_t StorageService::get_generation() const {
   return state_->catalog.get_catalog().position.generation;
 }
 
+bool StorageService::is_inventory_pending() const {
+  const Lock lock = state_->catalog.acquire_lock();
+  state_->placement.refresh_workers();
+  return state_->replicas.is_inventory_pending();
+}
+
 size_t StorageService::count_under_replicated_segments() const {
   const Lock lock = state_->catalog.acquire_lock();
   state_->placement.refresh_workers();

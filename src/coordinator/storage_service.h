@@ -58,6 +58,8 @@ class StorageService {
 
   // Returns the catalog's generation, which `cluster recover` raises when it rebuilds the catalog.
   uint64_t get_generation() const;
+  // Returns whether this leader is so new that running workers may have yet to report.
+  bool is_inventory_pending() const;
   size_t count_under_replicated_segments() const;
   // Returns the Unix milliseconds of each dataset's last ingest, by dataset name.
   std::map<std::string, int64_t> list_last_ingest_times() const;

@@ -3,7 +3,9 @@
 namespace tercet {
 namespace {
 
-Json describe_round(const BudgetRound& round, JobIndex job, int64_t submit_unix_ms, size_t planned_worker_count) {
+// A round can read the output of an earlier round's scan, but it starts no sooner than `previous_end_seconds`.
+Json describe_round(const BudgetRound& round, JobIndex job, int64_t submit_unix_ms, double previous_end_seconds,
+                    size_t planned_worker_count) {
   const int64_t now_unix_ms = get_unix_milliseconds();
   StageMeasurement total{.start_unix_ms = now_unix_ms};
   size_t task_count = 0;
@@ -18,8 +20,11 @@ Json describe_round(const BudgetRound& round, JobIndex job, int64_t submit_unix_
     const int64_t end_unix_ms = measurement.end_unix_ms != 0 ? measurement.end_unix_ms : now_unix_ms;
     total.end_unix_ms = std::max(total.end_unix_ms, end_unix_ms);
     total.start_unix_ms =
-        std::min(total.start_unix_ms, measurement.start_unix_ms != 0 ? measurement.start_unix_ms : end_unix_ms);
+        std::min(total.start_unix_ms, measurement.start_unix_ms != 0 ? measurement.start_unix_ms
+                                                                     : std::min(round.open_unix_ms, end_unix_ms));
   }
+  const int64_t previous_end_unix_ms = submit_unix_ms + std::llround(previous_end_seconds * 1e3);
+  total.start_unix_ms = std::min(std::max(total.start_unix_ms, previous_end_unix_ms), total.end_unix_ms);
   const JobMeasurement usage = round.measure_job(job);
   const double busiest_share = usage.busiest_worker_bytes / std::max<double>(1, usage.received_bytes);
   // Workers that joined after the submission can have taken part.
@@ -55,6 +60,7 @@ Json build_job_report(const JobTable& table, JobEntry& job, bool has_outcome, Sc
   const std::optional<PlanningInputs>& inputs = table.get_planning_inputs();
   Json round_details = Json::array();
   Json stall_reason;
+  double end_seconds = 0;
   uint64_t retry_bytes = 0;
   uint32_t full_shuffle_count = 0;
   uint32_t window_count = job.estimate.window_count;
@@ -64,7 +70,9 @@ Json build_job_report(const JobTable& table, JobEntry& job, bool has_outcome, Sc
       if (!has_outcome && !stage.get_status().stall_reason.empty()) stall_reason = stage.get_status().stall_reason;
     }
     round_details.push_back(
-        describe_round(*round, spec.index, submission.submit_unix_ms, inputs->cluster.worker_count));
+        describe_round(*round, spec.index, submission.submit_unix_ms, end_seconds, inputs->cluster.worker_count));
+    end_seconds =
+        round_details.back()["start_seconds"].get<double>() + round_details.back()["duration_seconds"].get<double>();
     retry_bytes += round_details.back()["retry_bytes"].get<uint64_t>();
     if (!round->is_full_shuffle(spec.index)) continue;
     ++full_shuffle_count;

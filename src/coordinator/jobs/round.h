@@ -44,6 +44,7 @@ struct BudgetRound {
   std::string name;
   uint32_t window_count = 1;
   std::deque<RoundStage> stages;  // Those that have started.
+  int64_t open_unix_ms = get_unix_milliseconds();
 
   bool is_full_shuffle(JobIndex job) const { return stages.front().get_meter().is_full_shuffle(job); }
   // Returns the sum over the stages.

@@ -68,7 +68,7 @@ std::shared_ptr<const Schema> find_export_schema(const Path& directory) {
   // No dataset can hold the decimal type of a sum.
   for (Json& column : manifest["schema"]["columns"]) {
     if (column.contains("type") && column["type"] == format_column_type({TypeKind::kDecimal128}))
-      column["type"] = "i64";
+      column["type"] = "u64";
   }
   return std::make_shared<Schema>(parse_schema(manifest["schema"]));
 }

@@ -1,0 +1,11 @@
+# A stalled batch was shown as running (PG7)
+
+**Found by** the status page tester (a model). Its time left counted up, also in `run`.
+
+**Cause.** Only the jobs' rows knew of the stall.
+
+**Fix.** The batch's title and row count its stalled jobs, and `remaining_seconds` is null while a job is stalled.
+
+**Cost.** None.
+
+**Test.** `test_a_stalled_batch` in `tests/test_status_page.py` failed without the fix.
