@@ -13,6 +13,7 @@ from faults.network import IsolatedCluster, has_network_namespaces
 from support.cluster import Cluster, wait_until
 from support.data import REPOSITORY_DIRECTORY
 from support.etcd import damage_database
+from support.http_api import send_request
 from support.storage import DAY_MS, generate_rows
 from upgrade.create_fixture import JOBS, SCHEMAS, get_archive_path
 
@@ -138,6 +139,17 @@ def test_recover_reads_the_commit_records_of_the_release(cluster):
     assert cluster.run_json("cluster", "recover")["is_metadata_replaced"]
     check_datasets(cluster)
     check_changes(cluster)
+
+
+@pytest.mark.parametrize("cluster", [("0.2.0", 1)], indirect=True, ids=str)
+def test_a_removal_by_a_release_becomes_permanent(cluster):
+    cluster.run_command("cluster", "up")
+
+    def list_removed_workers():
+        return json.loads(send_request(cluster, "get", "/v1/cluster")[1]).get("removed_workers")
+
+    assert wait_until(list_removed_workers, "the leader stores the removal") == [3]
+    check_datasets(cluster)
 
 
 def test_a_released_disk_of_another_cluster_is_moved_aside(cluster, start_cluster):
