@@ -222,3 +222,13 @@ def test_a_new_leader_raises_no_alarm_before_the_workers_report(start_cluster, s
     cluster.start_process("coordinator-0")
     browser.wait_for_text("#summary", "0 of 3 workers up")
     assert "waiting for the workers" in browser.evaluate_script("summaries[0]")
+
+
+def test_the_page_opens_the_newest_batch_with_any_run_id(start_cluster, start_browser):
+    cluster = start_cluster(2)
+    ingest_rows(cluster, "events", generate_rows(10, seed=1))
+    for options in (["--run-id", "demo"], ["--run-id", "20270108101500123"], []):
+        run_jobs(cluster, [MAXIMUM_JOB], *options)
+    browser = start_browser(cluster)
+    browser.wait_for_text("#batch-title", ": 1 job")
+    assert browser.list_texts("#batch-title")[0].startswith("Batch 20270108101500123")

@@ -2,10 +2,8 @@
 
 import itertools
 import json
-import random
 import re
 import shutil
-import tarfile
 
 import pyarrow.parquet as pq
 import pytest
@@ -15,6 +13,7 @@ from support.data import REPOSITORY_DIRECTORY
 from support.etcd import damage_database
 from support.http_api import send_request
 from support.storage import DAY_MS, generate_rows
+from upgrade.archives import extract_archive
 from upgrade.create_fixture import JOBS, SCHEMAS, get_archive_path
 
 VERSIONS = ["0.1.0", "0.2.0"]
@@ -31,13 +30,7 @@ def cluster(request, tmp_path):
     """The stopped cluster, with the release's answers in `expected`."""
     version, coordinator_count = getattr(request, "param", ("0.1.0", 1))
     cluster = (IsolatedCluster if coordinator_count > 1 and has_network_namespaces() else Cluster)(tmp_path)
-    with tarfile.open(get_archive_path(version, coordinator_count)) as archive:
-        archive.extractall(tmp_path, filter="data")
-    # A file that was written after the extraction makes it the directory in which the release ran, and not a backup.
-    (cluster.cluster_directory / "data/metadata-0/etcd/member/snap/db").touch()
-    if coordinator_count == 1:  # Concurrent tests need different addresses. Three etcd members must keep theirs.
-        path, octet = cluster.cluster_directory / "cluster.json", lambda: random.SystemRandom().randint(1, 254)
-        path.write_text(re.sub(r'"127\.\d+\.\d+\.', f'"127.{octet()}.{octet()}.', path.read_text()))
+    extract_archive(cluster, get_archive_path(version, coordinator_count), coordinator_count)
     cluster.expected = json.loads((tmp_path / "expected.json").read_text())
     for name, schema in SCHEMAS.items():
         cluster.tables[name] = pq.read_table(tmp_path / f"{name}.parquet")

@@ -92,7 +92,7 @@ struct DropDataset {
 // retention limits.
 struct PurgeHistory {
   uint64_t sequence = 0;
-  int64_t time = 0;
+  int64_t time = 0;                                               // On the clock of IngestPeriod.
   std::map<std::string, std::vector<uint64_t>> pinned_sequences;  // By dataset; ascending.
 };
 // Replaces the shard that starts at the first hash of `shards`.
@@ -135,11 +135,16 @@ struct RegisterWorker {
 struct RemoveWorker {
   WorkerId id = 0;
 };
+// Stores the *retention clock*: the milliseconds for which the cluster has had a leader, by the leaders' monotonic
+// clocks. It never runs faster than real time, so no wall clock can end a retention early.
+struct SetRetentionTime {
+  int64_t time = 0;
+};
 
 // The order of the alternatives is part of the stored format.
 using CatalogChange =
     std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups, DropDataset,
                  PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput, StorageSettings, SetRecorders,
-                 CopysetTable, RenameOutput, OperationReceipt, RegisterWorker, RemoveWorker>;
+                 CopysetTable, RenameOutput, OperationReceipt, RegisterWorker, RemoveWorker, SetRetentionTime>;
 
 }  // namespace tercet

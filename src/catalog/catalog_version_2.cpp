@@ -169,6 +169,20 @@ std::vector<InputFileDigest> list_files(const version_2::Ingest& ingest) {
   return {{.record_count = ingest.input_record_count, .checksum = ingest.input_checksum}};
 }
 
+// Version 2 does not say when its watermark rose. An earlier snapshot gets the highest one that its records allow.
+std::map<uint64_t, Word> convert_watermarks(const version_2::Dataset& old) {
+  if (old.watermark == 0) return {};
+  std::map<uint64_t, Word> watermarks{{old.created_sequence, old.watermark},
+                                      {old.last_deletion_sequence, old.watermark}};
+  for (const uint64_t sequence : old.removed_segments | std::views::keys) watermarks[sequence] = old.watermark;
+  for (const version_2::Segment& segment : old.segments) {
+    for (auto& [sequence, watermark] : watermarks) {
+      if (sequence < segment.removed_sequence) watermark = std::min(watermark, segment.time_bounds.minimum);
+    }
+  }
+  return watermarks;
+}
+
 // Converts a checkpoint, and then each change to its present form.
 class CatalogMigration {
  public:
@@ -192,12 +206,13 @@ class CatalogMigration {
     catalog_.apply_change(std::visit([&](const auto& change) { return convert_change(change); }, old_change), body,
                           ignore_group);
     if (const auto* commit = std::get_if<version_2::CommitIngest>(&old_change)) {
-      remember_last_ingest(catalog_.get_dataset(commit->dataset));
+      remember_last_ingest(const_cast<Dataset&>(catalog_.get_dataset(commit->dataset)));
     }
   }
 
  private:
-  void remember_last_ingest(const Dataset& dataset) {
+  void remember_last_ingest(Dataset& dataset) {
+    dataset.single_digest_ingest_count = dataset.ingests.ingest_count;
     const IngestRecord& ingest = dataset.ingests.recent_ingests.back();
     const IndexKey key{hash_ingest_id(ingest.id, dataset.ingests.hash_seed), dataset.ingests.ingest_count - 1};
     entries_[dataset.created_sequence][ingest.sequence] = {key, {.content = ingest}};
@@ -213,7 +228,8 @@ class CatalogMigration {
                     .netting_job_id = old.netting_job_id,
                     .summaries = old.summaries,
                     .ingests = {.hash_seed = catalog_.position.history_hash}};
-    if (old.watermark != 0) dataset.watermarks[old.last_deletion_sequence] = old.watermark;
+    dataset.watermarks = convert_watermarks(old);
+    dataset.record_truncation(old.created_sequence, old.watermark);
     for (const version_2::Segment& segment : old.segments) {
       auto& groups = segment.removed_sequence == kNeverRemoved ? dataset.groups : dataset.removed_groups;
       groups.push_back(convert_segment(segment));
@@ -221,7 +237,7 @@ class CatalogMigration {
     for (const DatasetGroup& group : dataset.groups) dataset.totals.add_group(group.info);
     for (const auto& [sequence, ingest] : old.ingests) {
       dataset.ingests.add_ingest(convert_ingest(ingest, sequence), list_files(ingest), ingest.change_index,
-                                 catalog_.settings);
+                                 ingest.commit_time, catalog_.settings);
       remember_last_ingest(dataset);
     }
     if (old.dropped_sequence != kNeverRemoved) dataset.drop_groups(old.dropped_sequence);

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxSummaryCount = 64;
 constexpr size_t kMaxExporterNameCount = 16'384;
+constexpr size_t kMaxReplacedTimezoneCount = 1024;
 constexpr size_t kRecentIngestCount = 100;
 constexpr uint64_t kPeriodsPerRetentionTime = 256;
 
@@ -51,6 +52,19 @@ void apply_watermark(Dataset& dataset, const ReplaceGroups& change, uint64_t seq
   }
 }
 
+void set_timezone(Dataset& dataset, uint64_t sequence, const std::string& timezone) {
+  auto& replaced = dataset.replaced_timezones;
+  if (replaced.size() == kMaxReplacedTimezoneCount) replaced.erase(replaced.begin());
+  replaced[sequence] = std::exchange(dataset.timezone, timezone);
+}
+
+void undo_timezone(Dataset& dataset, uint64_t sequence) {
+  const auto undone = dataset.replaced_timezones.extract(sequence);
+  if (undone.empty()) return;
+  const auto next = dataset.replaced_timezones.upper_bound(sequence);
+  (next == dataset.replaced_timezones.end() ? dataset.timezone : next->second) = undone.mapped();
+}
+
 // New IDs are near the end, so this does not move the whole list.
 void add_groups(Dataset& dataset, std::vector<DatasetGroup> added, uint64_t sequence, const GroupObserver& observer) {
   if (added.empty()) return;
@@ -82,7 +96,7 @@ void remove_groups(Dataset& dataset, uint64_t sequence, const std::function<bool
 }  // namespace
 
 void IngestHistory::add_ingest(const IngestRecord& ingest, std::span<const InputFileDigest> files,
-                               uint64_t change_index, const StorageSettings& settings) {
+                               uint64_t change_index, int64_t time, const StorageSettings& settings) {
   const uint64_t ordinal = ingest_count++;
   buffer[{hash_ingest_id(ingest.id, hash_seed), ordinal}] = {change_index, ingest};
   for (const InputFileDigest& file : files) {
@@ -92,11 +106,20 @@ void IngestHistory::add_ingest(const IngestRecord& ingest, std::span<const Input
   recent_ingests.push_back(ingest);
   last_commit_time = ingest.commit_time;
   const auto period_duration = static_cast<int64_t>(1000 * settings.batch_retention_seconds / kPeriodsPerRetentionTime);
-  if (periods.empty() || ingest.commit_time - periods.back().first_time > period_duration) {
-    periods.push_back({.first_time = ingest.commit_time});
+  if (periods.empty() || time - periods.back().first_time > period_duration) {
+    periods.push_back({.first_time = time});
   }
-  periods.back().last_time = std::max(periods.back().last_time, ingest.commit_time);
+  periods.back().last_time = std::max(periods.back().last_time, time);
   periods.back().end_ordinal = ingest_count;
+}
+
+void IngestHistory::rebase_periods(int64_t time) {
+  if (periods.empty()) return;
+  const int64_t offset = time - periods.back().last_time;
+  for (IngestPeriod& period : periods) {
+    period.first_time = std::min(period.first_time + offset, time);
+    period.last_time = std::min(period.last_time + offset, time);
+  }
 }
 
 void IngestHistory::mark_undone(IndexEntry entry, uint64_t change_index) {
@@ -162,6 +185,8 @@ DatasetSnapshot Dataset::make_snapshot(uint64_t sequence) const {
   DatasetSnapshot snapshot{.schema = schema, .sequence = sequence, .watermark = get_watermark(sequence)};
   const auto select_visible = std::views::filter(
       [&](const auto& item) { return item.added_sequence <= sequence && sequence < item.removed_sequence; });
+  if (sequence >= truncation_sequence)
+    snapshot.truncation_watermark = std::min(truncation_watermark, snapshot.watermark);
   std::vector<GroupInfo>& infos = snapshot.groups;
   infos.reserve(groups.size());
   for (const DatasetGroup& group : removed_groups | select_visible) infos.push_back(group.info);
@@ -179,12 +204,13 @@ void Dataset::visit_groups(const GroupObserver& observer) const {
   for (const IndexShard& shard : ingests.shards) report_shard(shard, true, observer);
 }
 
-void Dataset::commit_ingest(const CommitIngest& change, const HistoryPosition& position,
+void Dataset::commit_ingest(const CommitIngest& change, const HistoryPosition& position, int64_t time,
                             const StorageSettings& settings, const GroupObserver& observer) {
   IngestRecord ingest = change.ingest;
   ingest.sequence = position.sequence;
-  ingests.add_ingest(ingest, change.provenance.files, position.index, settings);
-  if (!change.provenance.timezone.empty()) timezone = change.provenance.timezone;
+  ingests.add_ingest(ingest, change.provenance.files, position.index, time, settings);
+  if (ingest.record_count < ingest.input_record_count) record_truncation(position.sequence, get_watermark());
+  if (!change.provenance.timezone.empty()) set_timezone(*this, position.sequence, change.provenance.timezone);
   for (const auto& entry : change.provenance.exporter_names) {
     if (exporter_names.size() < kMaxExporterNameCount) exporter_names.insert(entry);
   }
@@ -196,6 +222,9 @@ void Dataset::commit_ingest(const CommitIngest& change, const HistoryPosition& p
 
 void Dataset::replace_groups(const ReplaceGroups& change, const HistoryPosition& position,
                              const GroupObserver& observer) {
+  if (change.netted_sequence == 0 && totals.time_bounds.minimum < change.watermark) {
+    record_truncation(position.sequence, change.watermark);
+  }
   std::vector<GroupId> removed = change.removed;
   std::ranges::sort(removed);
   remove_groups(*this, position.sequence, [&](GroupId id) { return std::ranges::binary_search(removed, id); });
@@ -203,10 +232,19 @@ void Dataset::replace_groups(const ReplaceGroups& change, const HistoryPosition&
   if (change.watermark != 0 || change.undone_ingest || change.netted_sequence != 0) {
     last_deletion_sequence = position.sequence;
   }
-  if (change.undone_ingest) ingests.mark_undone(*change.undone_ingest, position.index);
+  if (change.undone_ingest) {
+    ingests.mark_undone(*change.undone_ingest, position.index);
+    undo_timezone(*this, std::get<IngestRecord>(change.undone_ingest->second.content).sequence);
+  }
   netted_sequence = std::max(netted_sequence, change.netted_sequence);
   if (!change.netting_job_id.empty()) netting_job_id = change.netting_job_id;
   if (change.watermark != 0) apply_watermark(*this, change, position.sequence);
+}
+
+void Dataset::record_truncation(uint64_t sequence, Word watermark) {
+  if (watermark == 0) return;
+  truncation_sequence = std::min(truncation_sequence, sequence);
+  truncation_watermark = watermark;
 }
 
 void Dataset::drop_groups(uint64_t sequence) {

@@ -18,7 +18,8 @@ struct SummaryPartition {
   uint64_t removed_sequence = kNeverRemoved;
 };
 
-// Consecutive ingests, which are forgotten together once the last is beyond the retention time.
+// Consecutive ingests, which are forgotten together once the last is beyond the retention time. The times are those
+// of the retention clock, or Unix milliseconds before a catalog's first SetRetentionTime.
 struct IngestPeriod {
   int64_t first_time = 0;
   int64_t last_time = 0;
@@ -37,7 +38,9 @@ struct IngestHistory {
   std::vector<IndexShard> shards{1};         // They cover all hashes, in order.
 
   void add_ingest(const IngestRecord& ingest, std::span<const InputFileDigest> files, uint64_t change_index,
-                  const StorageSettings& settings);
+                  int64_t time, const StorageSettings& settings);
+  // Shifts the periods so that the newest ends at `time`, and none later.
+  void rebase_periods(int64_t time);
   void mark_undone(IndexEntry entry, uint64_t change_index);
   void flush_buffer(const FlushIngestIndex& change, const GroupObserver& observer);
   // Returns the `forgotten_count` that the retention limits demand at `time`, with `slack` ingests above the count.
@@ -79,6 +82,15 @@ struct Dataset {
   std::vector<SummaryPartition> summaries;
   IngestHistory ingests;
 
+  // Version 3 ends here.
+  // From this sequence on, records below `truncation_watermark` are missing and were not folded.
+  uint64_t truncation_sequence = kNeverRemoved;
+  Word truncation_watermark = 0;
+  // The `timezone` before each of the latest ingests that set one, by the ingest's sequence.
+  std::map<uint64_t, std::string> replaced_timezones;
+  // The ingests with a lower ordinal may have one digest of their whole input, as release 0.1.0 stored it.
+  uint64_t single_digest_ingest_count = 0;
+
   Word get_watermark(uint64_t sequence = kNeverRemoved) const;
   bool is_readable(uint64_t sequence) const;
   DatasetSnapshot make_snapshot(uint64_t sequence) const;
@@ -86,9 +98,11 @@ struct Dataset {
   void visit_groups(const GroupObserver& observer) const;
 
   // `position` is that of the change.
-  void commit_ingest(const CommitIngest& change, const HistoryPosition& position, const StorageSettings& settings,
-                     const GroupObserver& observer);
+  void commit_ingest(const CommitIngest& change, const HistoryPosition& position, int64_t time,
+                     const StorageSettings& settings, const GroupObserver& observer);
   void replace_groups(const ReplaceGroups& change, const HistoryPosition& position, const GroupObserver& observer);
+  // Notes that the change with `sequence` discarded records below `watermark`, unless that is 0.
+  void record_truncation(uint64_t sequence, Word watermark);
   void drop_groups(uint64_t sequence);
   // Returns whether purge_groups would release a group.
   bool has_purgeable_group(uint64_t sequence, std::span<const uint64_t> pins) const;

@@ -51,7 +51,8 @@ struct ChangeApplier {
                                                        .ingests = {.hash_seed = catalog.position.history_hash}});
     }
     catalog.open_uploads.erase(change.ingest.upload);
-    get_dataset(change.dataset).commit_ingest(change, catalog.position, catalog.settings, observer);
+    const int64_t time = catalog.retention_time.value_or(change.ingest.commit_time);
+    get_dataset(change.dataset).commit_ingest(change, catalog.position, time, catalog.settings, observer);
   }
 
   void operator()(const ReplaceGroups& change) const {
@@ -108,6 +109,13 @@ struct ChangeApplier {
     catalog.removed_workers.insert(change.id);
   }
 
+  void operator()(const SetRetentionTime& change) const {
+    if (!catalog.retention_time) {
+      for (Dataset& dataset : catalog.datasets | std::views::values) dataset.ingests.rebase_periods(change.time);
+    }
+    catalog.retention_time = change.time;
+  }
+
   void operator()(const CopysetTable& table) const { catalog.copyset_table = table; }
 
   void operator()(const StorageSettings& settings) const { catalog.settings = settings; }
@@ -122,13 +130,7 @@ DatasetCatalog take_checkpoint(ByteSpan& stream) {
   const uint32_t version = get_first_record_version(stream);
   if (version == 2) return replay_version_2(stream);
   const ByteSpan body = take_commit_record(stream).body;
-  if (version == kCommitRecordVersion) return decode_message<DatasetCatalog>(body);
-  Bytes extended_body(std::from_range, body);
-  const DatasetCatalog empty;
-  extended_body.append_range(encode_message(empty.receipts));
-  extended_body.append_range(encode_message(empty.members));
-  extended_body.append_range(encode_message(empty.removed_workers));
-  return decode_message<DatasetCatalog>(extended_body);
+  return version == 3 ? decode_version_3_checkpoint(body) : decode_message<DatasetCatalog>(body);
 }
 
 }  // namespace

@@ -34,7 +34,8 @@ struct DatasetCatalog {
   // Version 3 ends here.
   std::vector<OperationReceipt> receipts;  // The latest ones, oldest first.
   std::map<WorkerId, RegisterWorker> members;
-  std::set<WorkerId> removed_workers;  // They are never admitted again.
+  std::set<WorkerId> removed_workers;     // They are never admitted again.
+  std::optional<int64_t> retention_time;  // Of the last SetRetentionTime.
 
   // Applies `change`, whose encoding is `body`. The caller has validated it against this state.
   void apply_change(const CatalogChange& change, ByteSpan body, const GroupObserver& observer);
@@ -63,5 +64,6 @@ void replay_changes(DatasetCatalog& catalog, ByteSpan stream);
 DatasetCatalog replay_history(ByteSpan stream);
 // Removes the checkpoint and the changes of version 2 from `stream`, and returns their catalog.
 DatasetCatalog replay_version_2(ByteSpan& stream);
+DatasetCatalog decode_version_3_checkpoint(ByteSpan body);
 
 }  // namespace tercet

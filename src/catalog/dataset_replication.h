@@ -136,7 +136,8 @@ struct StorageTaskResult {
   std::vector<ReplicaReceipt> receipts;
   // Of an assembly: the members that `rule` deletes in part, which the new group lacks.
   std::vector<GroupMember> split_members;
-  bool is_source_unchanged = false;  // The rule deletes nothing from the only source, so no group was made.
+  bool is_source_unchanged = false;    // The rule deletes nothing from the only source, so no group was made.
+  uint64_t last_deleted_sequence = 0;  // Of the latest ingest that lost a row.
 };
 
 // A worker runs one task at a time, so a task that this request does not report was lost.

@@ -144,6 +144,8 @@ void StorageService::set_job_gateway(JobGateway& gateway) {
   state_->operations.set_job_gateway(gateway);
 }
 
+int64_t StorageService::get_retention_time() const { return state_->catalog.get_log().get_retention_time(); }
+
 uint64_t StorageService::get_cluster_seed() {
   Lock lock = state_->catalog.lock_for_serving();
   return state_->catalog.get_cluster_seed(lock);

@@ -31,6 +31,8 @@ class StorageService {
   void set_job_gateway(JobGateway& gateway);
   // Returns the default seed of jobs: random, below 2^53, and kept across recovery. It waits as hold_sequence does.
   uint64_t get_cluster_seed();
+  // Returns the time of the retention clock; see SetRetentionTime. It takes no lock.
+  int64_t get_retention_time() const;
 
   // The next four methods never wait for etcd or the network.
   // Returns, for each group, the workers believed to hold an intact copy, whether up or down.

@@ -180,7 +180,7 @@ std::vector<JobField> list_common_job_fields() {
           {"rounds", kNumber, "Round budget; by default 3"},
           {"seed", kNumber, "Seed of the hash functions; by default the cluster's"},
           {"min_record_count", kNumber, "Fail if the filter selects fewer records"},
-          {"allow_expired", kBoolean, "Accept a filter that starts below the dataset's watermark"},
+          {"allow_expired", kBoolean, "Accept that records which the job would read have expired"},
           {"deadline_seconds", kNumber, "Abort the job after this time"},
           {"priority", kNumber, "Higher runs first"},
           {"name", kText, "The job's name; by default the command's"}};

@@ -10,10 +10,15 @@ namespace {
 // Validates the job against its dataset, and sets its scanned_share.
 JobSpec resolve_job(JobSpec job, const DatasetProfile& dataset, TimePruner& pruner) {
   const WordBounds bounds = pruner.get_job_bounds(job);
+  const auto format_time = [](Word time) { return format_json(format_json_value({TypeKind::kTimestamp}, {&time, 1})); };
+  // A link's state depends on all its events, however old.
+  if (!job.allows_expired && job.kind == "components" && bounds.minimum == 0 && dataset.truncation_watermark != 0) {
+    throw_error(ErrorCode::kInvalidInput,
+                "events of dataset \"{}\" below {} may have expired without being folded, so live links can be "
+                "missing; start \"where\" at the watermark or set \"allow_expired\" to use only the remaining events",
+                job.dataset, format_time(dataset.truncation_watermark));
+  }
   if (!job.allows_expired && dataset.watermark && bounds.minimum > 0 && bounds.minimum < *dataset.watermark) {
-    const auto format_time = [](Word time) {
-      return format_json(format_json_value({TypeKind::kTimestamp}, {&time, 1}));
-    };
     throw_error(ErrorCode::kInvalidInput,
                 "field \"where\" starts at {}, but the records below the watermark {} have expired; set "
                 "\"allow_expired\" to accept the partial window",

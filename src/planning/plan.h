@@ -55,6 +55,7 @@ struct DatasetProfile {
   RecordSummary summary;          // Empty for a hypothetical dataset.
   std::optional<Word> watermark;  // Records below this time have expired.
   std::vector<TimeBucketProfile> time_buckets;
+  Word truncation_watermark = 0;  // Records below this time have expired without being folded.
 };
 
 struct StageSpec {

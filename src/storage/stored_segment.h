@@ -65,6 +65,7 @@ struct DatasetSnapshot {
   RecordSummary summary;
   std::vector<GroupInfo> groups;  // Ascending by ID, and so in the same order on every leader.
   Word watermark = 0;             // As of `sequence`; 0 if nothing had expired.
+  Word truncation_watermark = 0;  // Records below this time have expired without being folded.
 };
 
 // A worker's statement that it has fsynced a segment.

@@ -8,9 +8,7 @@ The clusters of 0.2.0 also have a decommissioned worker, and stored output that 
 """
 
 import json
-import shutil
 import sys
-import tarfile
 import time
 from pathlib import Path
 
@@ -21,6 +19,7 @@ from support.data import ALL_TYPES_SCHEMA, generate_flows, generate_table, set_s
 from support.storage import DAY_MS, SCHEMA, generate_rows
 
 from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA
+from upgrade.archives import write_archive
 
 SCHEMAS = {"events": SCHEMA, "flows": FLOW_SCHEMA, "links": EDGE_SCHEMA, "types": ALL_TYPES_SCHEMA}
 JOBS = [
@@ -112,13 +111,7 @@ def create_archive(version, program, directory, coordinator_count):
         for command in cluster.commands:
             command.kill()
         cluster.stop_cluster()
-    omitted_names = shutil.ignore_patterns("credentials", "logs", "*.tmp")
-    shutil.copytree(cluster.cluster_directory, output_directory / "cluster", ignore=omitted_names)
-    for path in output_directory.rglob("*.wal"):  # etcd fills each log file with zeros in advance.
-        content = path.read_bytes()
-        path.write_bytes(content[: (len(content.rstrip(b"\0")) // 4096 + 2) * 4096])
-    with tarfile.open(get_archive_path(version, coordinator_count), "w:xz") as archive:
-        archive.add(output_directory, ".")
+    write_archive(cluster, output_directory, get_archive_path(version, coordinator_count))
 
 
 if __name__ == "__main__":

@@ -46,9 +46,10 @@ Json split_result(const Json& result, const Json& parameters) {
 
 }  // namespace
 
-Json describe_batch_summary(const BatchSummary& summary) {
-  const bool has_snapshot = holds_snapshot(summary, get_unix_milliseconds());
+Json describe_batch_summary(const BatchSummary& summary, int64_t retention_time) {
+  const bool has_snapshot = holds_snapshot(summary, retention_time);
   return {{"batch_id", summary.id},
+          {"has_generated_id", summary.has_generated_id},
           {"sequence", summary.sequence},
           {"is_finished", summary.end_unix_ms != 0},
           {"holds_snapshot", has_snapshot},

@@ -5,7 +5,7 @@
 
 namespace tercet {
 
-Json describe_batch_summary(const BatchSummary& summary);
+Json describe_batch_summary(const BatchSummary& summary, int64_t retention_time);
 // Without `has_details`, a batch that still runs lists only each job's name and state.
 Json describe_batch(BatchRun& batch, bool has_details);
 Json describe_job(BatchRun& batch, JobIndex index);

@@ -29,7 +29,7 @@ void add_batch_metrics(MetricsPage& page, BatchService& batches) {
       job_counts[state] += count;
       if (state != get_outcome_name(kSucceeded)) unsuccessful_count += count;
     }
-    if (summary.end_unix_ms == 0 || is_generated_batch_id(summary.id)) continue;
+    if (summary.end_unix_ms == 0 || summary.has_generated_id) continue;
     const std::string series = get_series_name(summary.id);
     if (durations.size() == kMaxSeriesCount && !durations.contains(series)) continue;
     durations.try_emplace(series, (summary.end_unix_ms - summary.submit_unix_ms) / 1e3);

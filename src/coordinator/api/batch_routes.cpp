@@ -45,7 +45,7 @@ Json list_batches(BatchService& batches, const HttpRequest& request) {
   for (const BatchSummary& summary : batches.list_batches()) {
     if (documents.size() >= get_number_parameter(request, "limit", 100)) break;
     if (request.parameters.contains("batch_id") && request.parameters.at("batch_id") != summary.id) continue;
-    documents.push_back(describe_batch_summary(summary));
+    documents.push_back(describe_batch_summary(summary, batches.get_services().storage.get_retention_time()));
   }
   return {{"batches", documents}};
 }

@@ -9,6 +9,35 @@ namespace {
 constexpr uint32_t kHeaderMarker = 0xFFFFFFFF;
 constexpr std::string_view kPlannerVersion = TERCET_VERSION "\n";
 
+namespace version3 {
+
+// These records do not say who chose the ID, so one is taken for generated if it has the form that the client
+// generated.
+void infer_origin(BatchSummary& summary) {
+  constexpr size_t kGeneratedIdLength = 16;
+  constexpr double kDefaultRetentionSeconds = 3 * 24 * 3600;
+  summary.has_generated_id =
+      summary.id.size() == kGeneratedIdLength && summary.id.find_first_not_of("0123456789abcdef") == std::string::npos;
+  summary.is_evictable &= summary.has_generated_id && summary.retention_seconds == kDefaultRetentionSeconds;
+}
+
+template <class Record>
+Record migrate_record(ByteSpan bytes) {
+  return decode_message<Record>(bytes);
+}
+
+template <>
+BatchSummary migrate_record(ByteSpan bytes) {
+  BatchSummary summary;
+  Bytes extended_bytes(std::from_range, bytes);
+  MessageWriter{extended_bytes}(summary.has_generated_id, summary.end_retention_time);
+  summary = decode_message<BatchSummary>(extended_bytes);
+  infer_origin(summary);
+  return summary;
+}
+
+}  // namespace version3
+
 namespace version2 {
 
 // The planning inputs follow these fields.
@@ -72,6 +101,7 @@ void migrate_record(ByteSpan bytes, BatchSummary& summary) {
              .stored_bytes = old_summary.stored_bytes,
              .state_counts = old_summary.state_counts,
              .output_jobs = old_summary.output_jobs};
+  version3::infer_origin(summary);
 }
 
 void migrate_record(ByteSpan bytes, std::vector<JobRecord>& records) {
@@ -101,6 +131,7 @@ Record decode_record(ByteSpan bytes) {
   MessageReader{bytes}(header);
   const uint32_t version = header[0] == kHeaderMarker ? header[1] : 2;
   if (version == kBatchRecordVersion) return decode_message<Record>(bytes.subspan(sizeof(header)));
+  if (version == 3) return version3::migrate_record<Record>(bytes.subspan(sizeof(header)));
   if constexpr (requires(Record& record) { version2::migrate_record(bytes, record); }) {
     if (Record record; version == 2) {
       version2::migrate_record(bytes, record);

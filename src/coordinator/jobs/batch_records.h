@@ -9,7 +9,7 @@
 
 namespace tercet {
 
-inline constexpr uint32_t kBatchRecordVersion = 3;
+inline constexpr uint32_t kBatchRecordVersion = 4;
 
 struct JobOutputRecord {
   std::string layout_text;                            // The JSON of format_part_layout.
@@ -64,6 +64,9 @@ struct BatchSummary {
   std::vector<std::string> held_datasets;  // Those whose snapshot a rerun or a repair would read.
   std::map<std::string, uint64_t> io_bytes;
   std::vector<SlowMachineRecord> slow_machines;
+  // Version 3 ends here.
+  bool has_generated_id = false;  // Whether the batch was submitted under its request ID, and not under a run ID.
+  std::optional<int64_t> end_retention_time;  // See SetRetentionTime. Absent while the batch runs, and in version 3.
 };
 
 // What one stage moved for one job, with the job's share of the data that served several.
@@ -104,7 +107,8 @@ struct LedgerCheckpoint {
 };
 
 // Both are defined for BatchSubmission, BatchSummary, std::vector<JobRecord>, PartPlacement, LedgerEntry and
-// LedgerCheckpoint. decode_record migrates the first three from version 2, and throws kCorrupt for another version.
+// LedgerCheckpoint. decode_record migrates all from version 3 and the first three from version 2, and throws kCorrupt
+// for another version.
 template <class Record>
 Bytes encode_record(const Record& record);
 template <class Record>

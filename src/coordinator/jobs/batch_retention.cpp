@@ -12,27 +12,27 @@ struct KeptTotals {
   bool is_past_limits() const { return batch_count > kMaxKeptBatchCount || byte_count > kMaxKeptResultBytes; }
 };
 
-double get_age_seconds(const BatchSummary& summary, int64_t now_unix_ms) {
-  return summary.end_unix_ms == 0 ? 0 : (now_unix_ms - summary.end_unix_ms) / 1e3;
+double get_age_seconds(const BatchSummary& summary, int64_t retention_time) {
+  return (retention_time - summary.end_retention_time.value_or(retention_time)) / 1e3;
 }
 
 }  // namespace
 
-bool is_within_rerun_period(const BatchSummary& summary, int64_t now_unix_ms) {
-  return get_age_seconds(summary, now_unix_ms) < kRerunPeriodSeconds;
+bool is_within_rerun_period(const BatchSummary& summary, int64_t retention_time) {
+  return get_age_seconds(summary, retention_time) < kRerunPeriodSeconds;
 }
 
-bool holds_snapshot(const BatchSummary& summary, int64_t now_unix_ms) {
-  return !summary.held_datasets.empty() && is_within_rerun_period(summary, now_unix_ms);
+bool holds_snapshot(const BatchSummary& summary, int64_t retention_time) {
+  return !summary.held_datasets.empty() && is_within_rerun_period(summary, retention_time);
 }
 
-RetentionDecision apply_retention(std::span<const BatchSummary> summaries, int64_t now_unix_ms) {
+RetentionDecision apply_retention(std::span<const BatchSummary> summaries, int64_t retention_time) {
   RetentionDecision decision;
   KeptTotals evictable_totals;
   KeptTotals retained_totals;
   for (const BatchSummary& summary : summaries) {
     if (summary.end_unix_ms == 0) continue;
-    if (get_age_seconds(summary, now_unix_ms) > summary.retention_seconds) {
+    if (get_age_seconds(summary, retention_time) > summary.retention_seconds) {
       decision.expired_ids.insert(summary.id);
       continue;
     }

@@ -10,8 +10,8 @@ inline constexpr size_t kMaxKeptBatchCount = 20'000;
 inline constexpr uint64_t kMaxKeptResultBytes = 256 * kMiB;
 
 // Returns whether the batch runs, or has ended recently enough to be rerun or repaired on its own snapshot.
-bool is_within_rerun_period(const BatchSummary& summary, int64_t now_unix_ms);
-bool holds_snapshot(const BatchSummary& summary, int64_t now_unix_ms);
+bool is_within_rerun_period(const BatchSummary& summary, int64_t retention_time);
+bool holds_snapshot(const BatchSummary& summary, int64_t retention_time);
 
 struct RetentionDecision {
   std::set<std::string> expired_ids;
@@ -20,6 +20,6 @@ struct RetentionDecision {
 
 // Expires the batches past their retention, and the oldest evictable ones beyond the limits. `summaries` has the
 // newest first.
-RetentionDecision apply_retention(std::span<const BatchSummary> summaries, int64_t now_unix_ms);
+RetentionDecision apply_retention(std::span<const BatchSummary> summaries, int64_t retention_time);
 
 }  // namespace tercet

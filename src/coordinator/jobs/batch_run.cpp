@@ -206,7 +206,10 @@ bool BatchRun::store_outcomes() {
     }
     if (records.empty() && !is_last) return false;
     summary = build_summary();
-    if (is_last) summary.end_unix_ms = get_unix_milliseconds();
+    if (is_last) {
+      summary.end_unix_ms = get_unix_milliseconds();
+      summary.end_retention_time = services_.storage.get_retention_time();
+    }
   }
   add_usage(summary, services_.scheduler.get_batch_usage(get_instance_name(table_->get_submission())));
 
@@ -241,7 +244,9 @@ BatchSummary BatchRun::build_summary() const {
                        .retention_seconds = table_->get_manifest().retention_seconds,
                        .stored_bytes = stored_bytes_,
                        .io_bytes = inherited_summary_.io_bytes,
-                       .slow_machines = inherited_summary_.slow_machines};
+                       .slow_machines = inherited_summary_.slow_machines,
+                       .has_generated_id = submission.id == submission.request_id,
+                       .end_retention_time = inherited_summary_.end_retention_time};
   uint64_t export_bytes = 0;
   std::set<std::string> held_datasets;
   for (const JobEntry& job : table_->list_jobs()) {
@@ -254,7 +259,7 @@ BatchSummary BatchRun::build_summary() const {
   add_usage(summary, {});
   summary.io_bytes[kExportBytesField] = export_bytes;
   summary.held_datasets.assign_range(held_datasets);
-  summary.is_evictable = is_generated_batch_id(submission.id) && summary.output_jobs.empty() &&
+  summary.is_evictable = summary.has_generated_id && summary.output_jobs.empty() &&
                          !table_->get_manifest_document().contains("retention_seconds");
   return summary;
 }

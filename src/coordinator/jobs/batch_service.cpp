@@ -72,6 +72,20 @@ std::vector<std::string> list_unreadable_datasets(StorageService& storage, const
   return datasets;
 }
 
+// Dates the batches that an earlier release ended, so that the last of them ended when the retention clock started.
+void assign_retention_times(std::vector<BatchSummary>& summaries) {
+  const auto is_undated = [](const BatchSummary& summary) {
+    return summary.end_unix_ms != 0 && !summary.end_retention_time;
+  };
+  int64_t last_unix_ms = 0;
+  for (const BatchSummary& summary : summaries) {
+    if (is_undated(summary)) last_unix_ms = std::max(last_unix_ms, summary.end_unix_ms);
+  }
+  for (BatchSummary& summary : summaries) {
+    if (is_undated(summary)) summary.end_retention_time = summary.end_unix_ms - last_unix_ms;
+  }
+}
+
 }  // namespace
 
 BatchService::BatchService(const LeaderServices& services) : services_(services), store_(services.store) {
@@ -83,6 +97,7 @@ BatchService::BatchService(const LeaderServices& services) : services_(services)
     if (!std::ranges::contains(summaries, id, &BatchSummary::id)) return nullptr;
     return std::make_unique<JobTable>(store_.read_batch(id), store_.read_jobs(id));
   });
+  assign_retention_times(summaries);
   for (BatchSummary& summary : summaries) restore_batch(std::move(summary));
   services_.storage.set_job_gateway(*this);
 }
@@ -126,14 +141,14 @@ void BatchService::restore_batch(BatchSummary summary) {
     if (orphaned_ids_.contains(summary.id)) return start_batch(run, {}, true);
     return start_batch(run, pin_readable_snapshots(services_.storage, run->get_summary()), true);
   }
+  const int64_t retention_time = services_.storage.get_retention_time();
   // A summary of version 2 has neither counters nor held_datasets.
-  if (summary.io_bytes.empty() && is_within_rerun_period(summary, get_unix_milliseconds()) &&
+  if (summary.io_bytes.empty() && is_within_rerun_period(summary, retention_time) &&
       summary.state_counts.size() > summary.state_counts.count(get_outcome_name(OutcomeKind::kSucceeded))) {
     summary = load_batch(summary)->get_summary();
   }
   Entry entry{.summary = summary};
-  if (holds_snapshot(summary, get_unix_milliseconds()))
-    entry.snapshots = pin_readable_snapshots(services_.storage, summary);
+  if (holds_snapshot(summary, retention_time)) entry.snapshots = pin_readable_snapshots(services_.storage, summary);
   const std::scoped_lock lock(mutex_);
   entries_[summary.id] = std::move(entry);
 }
@@ -284,9 +299,9 @@ void BatchService::expire_batches() {
   } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
     spdlog::debug("collection_postponed error={:?}", std::string_view(error.what()));
   }
-  const int64_t now_unix_ms = get_unix_milliseconds();
+  const int64_t retention_time = services_.storage.get_retention_time();
   const std::vector<BatchSummary> summaries = list_batches();
-  const RetentionDecision decision = apply_retention(summaries, now_unix_ms);
+  const RetentionDecision decision = apply_retention(summaries, retention_time);
   for (const BatchSummary& summary : summaries) {
     if (decision.expired_ids.contains(summary.id) || orphaned_ids_.contains(summary.id)) {
       try {
@@ -294,7 +309,7 @@ void BatchService::expire_batches() {
       } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
         spdlog::debug("expiry_postponed batch={} error={:?}", summary.id, std::string_view(error.what()));
       }
-    } else if (!summary.held_datasets.empty() && !holds_snapshot(summary, now_unix_ms)) {
+    } else if (!summary.held_datasets.empty() && !holds_snapshot(summary, retention_time)) {
       DatasetSnapshots released_snapshots;
       const std::scoped_lock lock(mutex_);
       const auto entry = entries_.find(summary.id);
@@ -312,7 +327,7 @@ void BatchService::expire_batches() {
 
 std::string BatchService::run_job(const std::string& batch_id, const Json& manifest,
                                   const std::stop_token& stop_token) {
-  const auto run = submit_batch({.id = batch_id, .manifest = manifest}).batch;
+  const auto run = submit_batch({.id = batch_id, .request_id = batch_id, .manifest = manifest}).batch;
   while (run->get_summary().end_unix_ms == 0) {
     if (stop_token.stop_requested()) {
       run->cancel_jobs(std::nullopt);

@@ -5,7 +5,6 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kMinGeneratedIdLength = 16;
 constexpr const char* kGenerationKey = "batches/v2/generation";
 
 std::string get_index_key(const std::string& id) { return "batches/v2/index/" + id; }
@@ -32,11 +31,6 @@ std::pair<std::string, JobIndex> parse_job_id(const std::string& job_id) {
     throw_error(ErrorCode::kNotFound, "\"{}\" is not a job ID of the form BATCH_ID.INDEX", job_id);
   }
   return {job_id.substr(0, separator), *index};
-}
-
-bool is_generated_batch_id(std::string_view batch_id) {
-  return batch_id.size() >= kMinGeneratedIdLength &&
-         batch_id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 
 std::string get_ledger_prefix(const std::string& batch_id) { return get_data_prefix(batch_id) + "ledger/"; }

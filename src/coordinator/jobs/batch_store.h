@@ -16,8 +16,6 @@ namespace tercet {
 std::string get_job_id(const std::string& batch_id, JobIndex index);
 // Splits a job ID into its batch ID and index. Throws kNotFound.
 std::pair<std::string, JobIndex> parse_job_id(const std::string& job_id);
-// Returns whether `batch_id` has the form that a client generates for a batch that its user did not name.
-bool is_generated_batch_id(std::string_view batch_id);
 std::string get_ledger_prefix(const std::string& batch_id);
 
 class BatchStore {

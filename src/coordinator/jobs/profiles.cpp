@@ -99,6 +99,7 @@ DatasetProfiles measure_dataset_profiles(const DatasetSnapshots& snapshots) {
   for (const auto& [name, snapshot] : snapshots) {
     DatasetProfile& profile = profiles[name] = {
         .schema = snapshot->schema, .summary = snapshot->summary, .time_buckets = summarize_times(*snapshot)};
+    profile.truncation_watermark = snapshot->truncation_watermark;
     if (snapshot->watermark != 0) profile.watermark = snapshot->watermark;
     for (const GroupInfo& group : snapshot->groups) {
       profile.record_count += group.record_count;

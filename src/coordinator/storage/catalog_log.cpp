@@ -39,6 +39,7 @@ void CatalogLog::adopt_history(CatalogHistory history) {
     history.read_updates(store_);
   }
   catalog_ = std::move(history.catalog);
+  resume_retention_clock();
   stream_ = std::move(history.stream);
   checkpoint_size_ = history.checkpoint_size;
   checkpoint_hash_ = history.checkpoint_position.history_hash;
@@ -54,6 +55,14 @@ void CatalogLog::adopt_history(CatalogHistory history) {
   spdlog::info("catalog_loaded size={} read_bytes={} seconds={:.3f}", stream_.size(), history.read_bytes,
                get_seconds_since(start_time));
   if (key_prefixes_.empty()) key_prefixes_.insert(get_key_prefix(catalog_.position.index));
+}
+
+void CatalogLog::resume_retention_clock() {
+  retention_epoch_ = Clock::now() - Duration(catalog_.retention_time.value_or(0));
+}
+
+int64_t CatalogLog::get_retention_time() const {
+  return std::chrono::duration_cast<Duration>(Clock::now() - retention_epoch_.load()).count();
 }
 
 void CatalogLog::append_change(const CatalogChange& change) {
@@ -152,6 +161,7 @@ void CatalogLog::run_checkpoint_loop(const std::stop_token& stop_token) {
 void CatalogLog::replace_catalog(Lock& lock, DatasetCatalog catalog) noexcept {
   durable_condition_.wait(lock, [&] { return durable_size_ == stream_.size() && !is_checkpoint_running_; });
   catalog_ = std::move(catalog);
+  resume_retention_clock();
   write_checkpoint(lock, true);
   evaluate_failpoint("catalog.after_replacement");
 }

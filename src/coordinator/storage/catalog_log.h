@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <thread>
 
@@ -35,6 +36,8 @@ class CatalogLog {
   void append_change(const CatalogChange& change);
   const HistoryPosition& get_durable_position() const { return durable_position_; }
   size_t get_size() const { return stream_.size(); }
+  // Returns the time of the retention clock, which continues from the catalog's. It does not need `mutex`.
+  int64_t get_retention_time() const;
   // Waits for all changes appended so far.
   void wait_until_durable(Lock& lock);
 
@@ -45,6 +48,7 @@ class CatalogLog {
 
  private:
   void adopt_history(CatalogHistory history);
+  void resume_retention_clock();
   // An exception would leave the catalog different from its history, so it ends the process.
   void apply_change(const CatalogChange& change, ByteSpan body) noexcept;
   bool is_checkpoint_due() const;
@@ -60,6 +64,7 @@ class CatalogLog {
   std::condition_variable_any durable_condition_;
 
   DatasetCatalog catalog_;
+  std::atomic<Clock::time_point> retention_epoch_;
   Bytes stream_;  // A checkpoint and every later change.
   size_t checkpoint_size_ = 0;
   uint64_t checkpoint_hash_ = 0;

@@ -205,18 +205,15 @@ Json DatasetOperations::import_net_records(const OperationScope& scope, const st
                 scope.dataset, sequence);
   }
   const DeletionRule rule{.sequences = {.first = 0, .last = sequence}, .watermark = watermark};
-  // Later ingests keep all their rows, and so can still be undone.
-  uint64_t netted_sequence = watermark ? dataset.created_sequence : sequence;
-  for (const DatasetGroup& group : dataset.groups) {
-    if (rule.may_delete_rows(group))
-      netted_sequence = std::clamp(group.ingest_sequences.last, netted_sequence, sequence);
-  }
   GroupRewriter rewriter(services_, scope.lock, scope.stop_token, dataset);
   // Output parts have no sample, so they are rewritten.
   const std::optional<Word> net_time = watermark.transform([](Word time) { return time - 1; });
   const uint32_t replica_count = get_max_replica_count(dataset, rule);
   for (const PlacedFile& part : output->second) rewriter.import_part(part.info, net_time, replica_count);
   delete_rows(scope, rule, rewriter);
+  // Later ingests keep all their rows, and so can still be undone.
+  const uint64_t netted_sequence =
+      watermark ? std::max(dataset.created_sequence, rewriter.get_last_deleted_sequence()) : sequence;
   return commit_change(scope,
                        {.dataset = scope.dataset,
                         .watermark = watermark.value_or(0),

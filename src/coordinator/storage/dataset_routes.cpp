@@ -1,7 +1,9 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "base/number.h"
 #include "coordinator/storage/storage_routes.h"
+#include "record/time_notation.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -20,6 +22,24 @@ bool get_flag(const Json& body, const char* name) {
 std::optional<uint64_t> find_number(const Json& body, const char* name) {
   if (!body.contains(name)) return std::nullopt;
   return get_field(body, name, Json::value_t::number_unsigned).get<uint64_t>();
+}
+
+// A field such as "dry_run" must not be ignored by a request that removes records.
+void check_field_names(const Json& body, const std::set<std::string>& names) {
+  check_input(body.is_object() || body.is_null(), "the body must be an object");
+  for (const auto& [name, value] : body.items()) {
+    check_input(names.contains(name) || name == "request_id" || name == "created_sequence", "unknown field \"{:.80}\"",
+                name);
+  }
+}
+
+Word parse_watermark(const Json& text) {
+  const auto notation = try_parse_number<int64_t>(text.get<std::string>()).and_then(find_other_time_notation);
+  check_input(!notation, "before={} looks like {}; write ISO 8601, such as 2026-01-06, or Unix milliseconds",
+              format_json(text), notation.value_or(""));
+  Word watermark = 0;
+  parse_json_value({TypeKind::kTimestamp}, text, std::span(&watermark, 1));
+  return watermark;
 }
 
 Json summarize_dataset(const std::string& name, const Dataset& dataset) {
@@ -135,29 +155,31 @@ void add_dataset_queries(HttpServer& server, CatalogService& catalog, ReplicaMap
 
 void add_dataset_operations(HttpServer& server, CatalogService& catalog, OperationRunner& runner,
                             DatasetOperations& operations) {
-  const auto add_operation = [&](std::string_view verb, const Action& action) {
+  const auto add_operation = [&](std::string_view verb, const std::set<std::string>& field_names,
+                                 const Action& action) {
     server.add_json_route("POST", std::format("/v1/datasets/{{name}}/{}", verb),
-                          [&catalog, &runner, verb, action](const HttpRequest& request, const Json& body) {
+                          [&catalog, &runner, verb, field_names, action](const HttpRequest& request, const Json& body) {
+                            check_field_names(body, field_names);
                             return poll_request(catalog, runner, request.parameters.at("name"), verb, body, action);
                           });
   };
-  add_operation("drop", [&](const OperationScope& scope, const Json& body) {
+  add_operation("drop", {}, [&](const OperationScope& scope, const Json& body) {
     return operations.drop_dataset(scope, get_field(body, "created_sequence", Json::value_t::number_unsigned));
   });
-  add_operation("undo", [&](const OperationScope& scope, const Json& body) {
+  add_operation("undo", {"batch_id"}, [&](const OperationScope& scope, const Json& body) {
     return operations.undo_ingest(scope, get_field(body, "batch_id", Json::value_t::string));
   });
-  add_operation("expire", [&](const OperationScope& scope, const Json& body) {
-    ExpiryRequest request{.is_future_allowed = get_flag(body, "allow_future"),
-                          .is_emptying_allowed = get_flag(body, "allow_empty")};
-    parse_json_value({TypeKind::kTimestamp}, get_field(body, "before", Json::value_t::string),
-                     std::span(&request.watermark, 1));
-    return operations.expire_records(scope, request);
-  });
-  add_operation("compact", [&](const OperationScope& scope, const Json& body) {
+  add_operation("expire", {"before", "allow_future", "allow_empty"},
+                [&](const OperationScope& scope, const Json& body) {
+                  ExpiryRequest request{.watermark = parse_watermark(get_field(body, "before", Json::value_t::string)),
+                                        .is_future_allowed = get_flag(body, "allow_future"),
+                                        .is_emptying_allowed = get_flag(body, "allow_empty")};
+                  return operations.expire_records(scope, request);
+                });
+  add_operation("compact", {"net"}, [&](const OperationScope& scope, const Json& body) {
     return get_flag(body, "net") ? operations.net_records(scope) : operations.compact_groups(scope);
   });
-  add_operation("replace", [&](const OperationScope& scope, const Json& body) {
+  add_operation("replace", {"job_id", "sequence"}, [&](const OperationScope& scope, const Json& body) {
     return operations.replace_with_output(scope, get_field(body, "job_id", Json::value_t::string),
                                           find_number(body, "sequence"));
   });

@@ -11,6 +11,8 @@ namespace tercet {
 namespace {
 
 constexpr Duration kCollectionInterval = 250ms;
+// A leader change can set the retention clock back by this much.
+constexpr Duration kRetentionTimeInterval = 10min;
 
 }  // namespace
 
@@ -33,7 +35,11 @@ void GarbageCollector::start_collection() {
 void GarbageCollector::purge_history() {
   std::erase_if(holds_, [](const Hold& hold) { return hold.sequence.use_count() == 1; });
   std::ranges::sort(holds_, {}, [](const Hold& hold) { return *hold.sequence; });
-  PurgeHistory purge{.sequence = catalog_.get_recoverable_sequence(), .time = get_unix_milliseconds()};
+  const int64_t time = catalog_.get_log().get_retention_time();
+  const std::optional<int64_t> stored_time = catalog_.get_catalog().retention_time;
+  if (!stored_time || Duration(time - *stored_time) > kRetentionTimeInterval)
+    catalog_.append_change(SetRetentionTime{time});
+  PurgeHistory purge{.sequence = catalog_.get_recoverable_sequence(), .time = time};
   for (const auto& [dataset, sequence] : holds_) {
     if (!dataset) {
       purge.sequence = std::min(purge.sequence, *sequence);

@@ -52,6 +52,7 @@ void GroupRewriter::delete_rows(const DatasetGroup& group, const DeletionRule& r
   const GroupId id = group.info.id;
   if (rule.deletes_all_rows(group)) {
     deleted_groups_.push_back(id);
+    last_deleted_sequence_ = std::max(last_deleted_sequence_, group.ingest_sequences.last);
   } else if (group.info.is_single_segment()) {
     queue_rewrite({{.group = id, .member = group.get_single_member()}}, rule, get_current_placement(group), {id});
   } else {
@@ -188,6 +189,7 @@ void GroupRewriter::finish_step(Step& step, const StorageTaskResult& result, std
   }
   if (step.was_finished) return;
   step.was_finished = true;
+  last_deleted_sequence_ = std::max(last_deleted_sequence_, result.last_deleted_sequence);
   progress_time_ = Clock::now();
   if (result.is_source_unchanged) step.replaced.clear();
   for (const GroupMember& member : result.split_members) {

@@ -43,6 +43,8 @@ class GroupRewriter {
   bool advance_steps();
   // Appends the replaced and the new groups to `change`. Valid right after advance_steps has returned true.
   void describe_change(ReplaceGroups& change) const;
+  // Returns the sequence of the latest ingest that loses a row, or 0. Valid when describe_change is.
+  uint64_t get_last_deleted_sequence() const { return last_deleted_sequence_; }
 
  private:
   enum class StepState : uint8_t { kWaiting, kRunning, kFinished };
@@ -82,6 +84,7 @@ class GroupRewriter {
   std::list<Step> steps_;
   std::vector<GroupId> deleted_groups_;
   std::vector<DatasetGroup> staged_groups_;
+  uint64_t last_deleted_sequence_ = 0;
   size_t peak_copy_count_ = 0;  // Of all new groups.
   Clock::time_point progress_time_ = Clock::now();
   std::string last_error_;

@@ -19,7 +19,8 @@ constexpr Duration kCopyTimeout = 20s;
 // A flush then still moves about 64 entries.
 constexpr uint64_t kBuffersPerShard = 6;
 constexpr uint64_t kShardsPerBuffer = 128;
-// Of the ingests that stored one file again and again, the latest are kept.
+// Of the ingests that stored one file again and again, a shard keeps the latest. A hash with this many entries
+// in its shard is *saturated*: older live entries may have been dropped.
 constexpr size_t kMaxEntriesPerHash = 8;
 
 bool is_flush_due(const IngestHistory& ingests, const StorageSettings& settings) {
@@ -34,14 +35,41 @@ std::vector<IndexEntry> merge_entries(std::vector<IndexEntry> buffered, std::vec
   entries.reserve(buffered.size() + stored.size());
   std::ranges::set_union(std::views::as_rvalue(buffered), std::views::as_rvalue(stored), std::back_inserter(entries),
                          {}, &IndexEntry::first, &IndexEntry::first);
+  std::erase_if(entries, [&](const IndexEntry& entry) { return entry.first.ordinal < forgotten_count; });
+  return entries;
+}
+
+bool have_same_hash(const IndexEntry& left, const IndexEntry& right) { return left.first.hash == right.first.hash; }
+
+std::set<uint64_t> list_saturated_hashes(std::span<const IndexEntry> stored, uint64_t forgotten_count) {
+  std::set<uint64_t> hashes;
+  for (const auto entries : stored | std::views::chunk_by(have_same_hash)) {
+    const IndexKey& oldest = entries.front().first;
+    if (entries.size() >= kMaxEntriesPerHash && oldest.ordinal >= forgotten_count) hashes.insert(oldest.hash);
+  }
+  return hashes;
+}
+
+// Keeps the latest live entries of each hash that reaches kMaxEntriesPerHash. A saturated hash stays saturated.
+std::vector<IndexEntry> limit_entries(std::vector<IndexEntry> entries, const std::set<uint64_t>& saturated_hashes,
+                                      IngestLookup& lookup) {
   std::vector<IndexEntry> kept;
   kept.reserve(entries.size());
-  for (size_t index = 0; index < entries.size(); ++index) {
-    const IndexKey& key = entries[index].first;
-    const bool is_superseded =
-        index + kMaxEntriesPerHash < entries.size() && entries[index + kMaxEntriesPerHash].first.hash == key.hash;
-    if (key.ordinal >= forgotten_count && !is_superseded) kept.push_back(std::move(entries[index]));
+  for (const auto repeats : entries | std::views::reverse | std::views::chunk_by(have_same_hash)) {
+    const size_t count = repeats.size();
+    const bool is_prunable = count >= kMaxEntriesPerHash && !saturated_hashes.contains(repeats.front().first.hash);
+    size_t droppable_count = is_prunable ? count : count - std::min(count, kMaxEntriesPerHash);
+    const size_t max_size = kept.size() + kMaxEntriesPerHash;
+    for (IndexEntry& entry : repeats) {
+      if (kept.size() == max_size) break;
+      if (droppable_count > 0 && lookup.is_file_removed(entry)) {
+        --droppable_count;
+      } else {
+        kept.push_back(std::move(entry));
+      }
+    }
   }
+  std::ranges::reverse(kept);
   return kept;
 }
 
@@ -147,11 +175,15 @@ void IngestIndex::flush_shard(Lock& lock, const std::string& name) {
   const uint64_t forgotten_count = ingests.forgotten_count;
   const uint64_t max_entry_count = kBuffersPerShard * catalog.settings.index_buffer_entry_count;
   std::vector<IndexEntry> entries = list_buffered_entries(ingests, first_hash, last_hash);
+  std::set<uint64_t> saturated_hashes;
   {
     std::vector<IndexEntry> stored = read_pages(lock, name, old_shard.file.info.id, 0, page_count);
     const ScopedUnlock unlock(lock);
+    saturated_hashes = list_saturated_hashes(stored, forgotten_count);
     entries = merge_entries(std::move(entries), std::move(stored), forgotten_count);
   }
+  IngestLookup lookup(*this, lock, name);
+  entries = limit_entries(std::move(entries), saturated_hashes, lookup);
   const Uint128 hash_count = Uint128{last_hash - first_hash} + 1;
   const Uint128 shard_count = std::clamp<Uint128>(divide_rounding_up(entries.size(), max_entry_count), 1, hash_count);
   std::span remaining(entries);
@@ -229,17 +261,43 @@ std::optional<IndexEntry> IngestLookup::find_ingest(const std::string& id) {
   return std::nullopt;
 }
 
-std::optional<IngestedFile> IngestLookup::find_live_file(const InputFileDigest& digest) {
-  for (const auto& [key, value] : find_entries([&](uint64_t seed) { return hash_file_digest(digest, seed); })) {
-    const auto* file = std::get_if<IngestedFile>(&value.content);
-    if (file == nullptr || file->digest.record_count != digest.record_count ||
-        file->digest.checksum != digest.checksum) {
-      continue;
+bool IngestLookup::is_file_removed(const IndexEntry& entry) {
+  const auto* file = std::get_if<IngestedFile>(&entry.second.content);
+  if (file == nullptr) return false;
+  const std::optional<IndexEntry> ingest = find_ingest(file->ingest_id);
+  return !ingest || ingest->first.ordinal != entry.first.ordinal ||
+         std::get<IngestRecord>(ingest->second.content).is_undone;
+}
+
+std::optional<RepeatedFile> IngestLookup::find_live_file(const InputFileDigest& digest) {
+  const std::vector<IndexEntry> entries = find_entries([&](uint64_t seed) { return hash_file_digest(digest, seed); });
+  if (entries.empty()) return std::nullopt;
+  const auto& buffer = index_.catalog_.get_catalog().get_dataset(dataset_).ingests.buffer;
+  const auto stored_count =
+      std::ranges::count_if(entries, [&](const IndexEntry& entry) { return !buffer.contains(entry.first); });
+  for (const IndexEntry& entry : entries) {
+    const auto* file = std::get_if<IngestedFile>(&entry.second.content);
+    if (file != nullptr && file->digest.record_count == digest.record_count &&
+        file->digest.checksum == digest.checksum && !is_file_removed(entry)) {
+      return RepeatedFile{.file = digest, .earlier_file = *file};
     }
-    const std::optional<IndexEntry> ingest = find_ingest(file->ingest_id);
-    if (ingest && ingest->first.ordinal == key.ordinal && !std::get<IngestRecord>(ingest->second.content).is_undone) {
-      return *file;
-    }
+  }
+  if (std::cmp_less(stored_count, kMaxEntriesPerHash)) return std::nullopt;
+  return RepeatedFile{.file = digest};
+}
+
+std::optional<RepeatedFile> IngestLookup::find_repeated_file(std::span<const InputFileDigest> files) {
+  const Dataset* dataset = index_.catalog_.get_catalog().find_dataset(dataset_);
+  const bool has_single_digests =
+      dataset != nullptr && dataset->ingests.forgotten_count < dataset->single_digest_ingest_count;
+  InputFileDigest prefix;  // Digests add up, so the first files can match the whole input of such an ingest.
+  for (const InputFileDigest& file : files) {
+    if (auto repeat = find_live_file(file)) return repeat;
+    if (!has_single_digests) continue;
+    prefix = {.name = std::format("the input from {} to {}", files.front().name, file.name),
+              .record_count = prefix.record_count + file.record_count,
+              .checksum = prefix.checksum + file.checksum};
+    if (auto repeat = find_live_file(prefix)) return repeat;
   }
   return std::nullopt;
 }

@@ -34,6 +34,12 @@ class IngestIndex {
   std::jthread flush_thread_;
 };
 
+struct RepeatedFile {
+  InputFileDigest file;
+  // Absent if the index has dropped entries of the file, so that one of their ingests may still have its records.
+  std::optional<IngestedFile> earlier_file;
+};
+
 // One request's lookups in the ingest index of one dataset. A lookup that needs a shard releases the lock, and throws
 // kUnavailable if no replica answers.
 class IngestLookup {
@@ -43,12 +49,15 @@ class IngestLookup {
 
   // Returns the entry, whose content is an IngestRecord, of the remembered ingest `id`.
   std::optional<IndexEntry> find_ingest(const std::string& id);
-  // Returns a file with the content of `digest` that a remembered ingest has stored, unless that was undone.
-  std::optional<IngestedFile> find_live_file(const InputFileDigest& digest);
+  // Returns one of `files` whose content a remembered ingest has stored, unless that was undone.
+  std::optional<RepeatedFile> find_repeated_file(std::span<const InputFileDigest> files);
+  // Returns whether `entry` is that of a file whose ingest was undone or forgotten.
+  bool is_file_removed(const IndexEntry& entry);
   // Repeats `lookups` until they have not released the lock, so that their results all hold now.
   void run_atomically(const std::function<void()>& lookups);
 
  private:
+  std::optional<RepeatedFile> find_live_file(const InputFileDigest& digest);
   // Returns the remembered entries with the hash that `hash_key(seed)` returns, newest first.
   std::vector<IndexEntry> find_entries(const std::function<uint64_t(uint64_t)>& hash_key);
 

@@ -71,12 +71,19 @@ void check_repeat(const CommitUploadRequest& request, const IngestRecord& ingest
               "batch \"{}\" was undone; use another batch ID to ingest its records again", ingest.id);
 }
 
-void refuse_duplicate_file(const InputFileDigest& file, const IngestedFile& earlier_file) {
-  const std::string& earlier_name = earlier_file.digest.name;
+void refuse_duplicate_file(const RepeatedFile& repeat) {
+  const auto& [file, earlier_file] = repeat;
+  if (!earlier_file) {
+    throw_error(ErrorCode::kInvalidInput,
+                "{} has the same {} records as more batches than the index tracks, and not all of them may be undone, "
+                "so nothing is stored; pass a new --batch-id to store them",
+                file.name, file.record_count);
+  }
+  const std::string& earlier_name = earlier_file->digest.name;
   throw_error(ErrorCode::kInvalidInput,
               "{} has the same {} records as {}batch \"{}\", so nothing is stored; pass a new --batch-id to store them "
               "again",
-              file.name, file.record_count, earlier_name.empty() ? "" : earlier_name + " of ", earlier_file.ingest_id);
+              file.name, file.record_count, earlier_name.empty() ? "" : earlier_name + " of ", earlier_file->ingest_id);
 }
 
 }  // namespace tercet

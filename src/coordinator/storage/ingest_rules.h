@@ -2,6 +2,7 @@
 #pragma once
 
 #include "catalog/dataset.h"
+#include "coordinator/storage/ingest_index.h"
 
 namespace tercet {
 
@@ -11,6 +12,6 @@ void validate_commit(const CommitUploadRequest& request);
 void check_exporter_names(const Dataset& dataset, const IngestProvenance& provenance);
 // Requires that `request` repeats the records of `ingest`, which has the same ID, and that it was not undone.
 void check_repeat(const CommitUploadRequest& request, const IngestRecord& ingest);
-[[noreturn]] void refuse_duplicate_file(const InputFileDigest& file, const IngestedFile& earlier_file);
+[[noreturn]] void refuse_duplicate_file(const RepeatedFile& repeat);
 
 }  // namespace tercet

@@ -193,19 +193,14 @@ void IngestService::check_upload_open(const CommitUploadRequest& request) const 
 
 std::optional<IndexEntry> IngestService::check_commit(IngestLookup& lookup, const CommitUploadRequest& request) {
   std::optional<IndexEntry> entry;
-  std::optional<std::pair<InputFileDigest, IngestedFile>> duplicate;
+  std::optional<RepeatedFile> duplicate;
   lookup.run_atomically([&] {
-    duplicate.reset();
     entry = lookup.find_ingest(request.ingest.ingest_id);
-    for (const InputFileDigest& file : request.provenance.files) {
-      if (entry || duplicate || request.ingest.has_explicit_id) break;
-      if (const std::optional<IngestedFile> earlier_file = lookup.find_live_file(file))
-        duplicate = {file, *earlier_file};
-    }
+    if (!entry && !request.ingest.has_explicit_id) duplicate = lookup.find_repeated_file(request.provenance.files);
   });
   const Dataset* dataset = find_dataset(request.ingest);
   if (entry) return entry;
-  if (duplicate) refuse_duplicate_file(duplicate->first, duplicate->second);
+  if (duplicate) refuse_duplicate_file(*duplicate);
   if (dataset != nullptr) check_exporter_names(*dataset, request.provenance);
   check_upload_open(request);
   return std::nullopt;
@@ -261,8 +256,7 @@ void IngestService::append_ingest(CommitIngest change) {
   IngestRecord& ingest = change.ingest;
   ingest.commit_time = get_unix_milliseconds();
   for (const DatasetGroup& group : change.groups) ingest.record_count += group.info.record_count;
-  const Dataset* dataset = catalog_.get_catalog().find_dataset(change.dataset);
-  const Word watermark = dataset == nullptr ? 0 : dataset->get_watermark();
+  const Word watermark = get_ingest_watermark(catalog_.get_catalog().find_dataset(change.dataset));
   const auto is_expired = [&](const DatasetGroup& group) { return group.info.time_bounds.maximum < watermark; };
   if (ingest.input_record_count > 0 && std::ranges::all_of(change.groups, is_expired)) {
     throw_error(ErrorCode::kInvalidInput,
@@ -270,6 +264,7 @@ void IngestService::append_ingest(CommitIngest change) {
                 ingest.input_record_count, format_json(format_time(watermark)), change.dataset);
   }
   evaluate_failpoint("commit.before_catalog");
+  catalog_.append_change(SetRetentionTime{catalog_.get_log().get_retention_time()});
   catalog_.append_change(std::move(change));
   activity_.record_commit();
   open_spare_upload();

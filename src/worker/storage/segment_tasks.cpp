@@ -151,6 +151,8 @@ class TaskRunner {
           kept.push_back(std::move(member));
         } else if (!task.rule.deletes_all_rows(member)) {
           result_.split_members.push_back(std::move(member));
+        } else {
+          for (const RowRun& run : member.runs) record_deletion(run.sequence);
         }
       }
     }
@@ -167,6 +169,10 @@ class TaskRunner {
 
  private:
   void report_progress() const { ++control_.progress_count; }
+
+  void record_deletion(uint64_t sequence) const {
+    result_.last_deleted_sequence = std::max(result_.last_deleted_sequence, sequence);
+  }
 
   std::vector<GroupMember> read_own_members(const DatasetGroup& group) const try {
     std::vector<GroupMember> members = group.info.is_single_segment() ? std::vector{group.get_single_member()}
@@ -304,21 +310,22 @@ class TaskRunner {
   }
 
   // Appends the kept rows in [`begin`, `end`), which came from the ingest with `sequence`.
-  static void pack_rows(const DeletionRule& rule, uint64_t sequence, BlockView& block, size_t begin, size_t end,
-                        BlockPacker& packer, std::vector<RowRun>& output_runs) {
+  void pack_rows(const DeletionRule& rule, uint64_t sequence, BlockView& block, size_t begin, size_t end,
+                 BlockPacker& packer, std::vector<RowRun>& output_runs) const {
     size_t row_count = end - begin;
     if (rule.sequences.has_sequence(sequence)) {
       row_count = rule.watermark ? packer.append_rows(block, begin, end) : 0;
     } else {
       packer.copy_rows(block, begin, end);
     }
+    if (row_count < end - begin) record_deletion(sequence);
     if (row_count == 0) return;
     if (output_runs.empty() || output_runs.back().sequence != sequence) output_runs.push_back({.sequence = sequence});
     output_runs.back().row_count += row_count;
   }
 
-  static void pack_input(const RewriteTask& task, const GroupMember& input, const Path& path, MemoryBudget& budget,
-                         BlockPacker& packer, std::vector<RowRun>& output_runs) {
+  void pack_input(const RewriteTask& task, const GroupMember& input, const Path& path, MemoryBudget& budget,
+                  BlockPacker& packer, std::vector<RowRun>& output_runs) const {
     auto run = input.runs.begin();
     uint64_t run_offset = 0;
     const auto pack_block = [&](BlockView& block) {

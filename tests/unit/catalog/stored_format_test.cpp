@@ -41,20 +41,20 @@ TEST(StoredFormatTest, LayoutIsThatOfVersion4) {
   EXPECT_EQ(describe_layout<DatasetCatalog>(),
             "((88888)[(888)]88(8888888888)([4][4])8([[(44)]]8)8[8][[1](([([1](14))])488[1][4[1]]8[8]88[1][88][((84888"
             "(88)8)(444)(88)8[(88)]88)][((84888(88)8)(444)(88)8[(88)]88)](8888(88))[(([(88)][[1]][1])888)](8888[(888)"
-            "][([1]8888881)][(88)(8<([1]8888881)(([1]88)[1])>)][((884)((8888)(444))8)]))][[1][((8888)(444))]][(888)]"
-            "[4(4[1][1][1][1])][4])");
+            "][([1]8888881)][(88)(8<([1]8888881)(([1]88)[1])>)][((884)((8888)(444))8)])88[8[1]]8)][[1][((8888)(444))]]"
+            "[(888)][4(4[1][1][1][1])][4][8])");
   EXPECT_EQ(describe_layout<CatalogChange>(),
             "<(88)(8)(8)(8)([1]([([1](14))])4([1]8888881)([([1]88)][1][4[1]])([(88)][[1]][1])[((84888(88)8)(444)(88)8"
             "[(88)]88)])([1][8][((84888(88)8)(444)(88)8[(88)]88)]88[1][(88)(8<([1]8888881)(([1]88)[1])>)])([1])(88[[1"
             "][8]])([1][((884)((8888)(444))8)]8)([1][((8888)(444))])([1])(8888888888)([4][4])([[(44)]]8)([1][1])(888)"
-            "(4[1][1][1][1])(4)>");
+            "(4[1][1][1][1])(4)(8)>");
   EXPECT_EQ(describe_layout<GroupMember>(), "((8888)(88)[(88)])");
 }
 
 TEST(StoredFormatTest, ReadsCheckpointOfVersion3) {
   const DatasetCatalog catalog{.cluster_seed = 7, .outputs = {{"night.0", {{.info = {.id = 5, .size = 100}}}}}};
   Bytes body = encode_message(catalog);
-  body.resize(body.size() - 3 * sizeof(uint32_t));  // The lengths of the fields that version 4 appends.
+  body.resize(body.size() - 3 * sizeof(uint32_t) - sizeof(bool));  // The empty fields that version 4 appends.
   CommitRecordHeader header{.body_size = body.size(), .body_hash = hash_commit_record_body(body)};
   std::memcpy(&header.format, "TCTCMT03", sizeof(header.format));
   const ByteSpan header_bytes = view_bytes(std::span(&header, 1));

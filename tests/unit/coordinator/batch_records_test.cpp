@@ -10,10 +10,10 @@ namespace {
 using namespace std::string_literals;
 
 // A failure means that a stored type has changed, which needs a new version and a migration.
-TEST(BatchRecordsTest, Version3KeepsItsLayout) {
-  ASSERT_EQ(kBatchRecordVersion, 3);
+TEST(BatchRecordsTest, Version4KeepsItsLayout) {
+  ASSERT_EQ(kBatchRecordVersion, 4);
   EXPECT_EQ(encode_record(BatchSubmission{.repair = ExportRepair()}).size(), 70);
-  EXPECT_EQ(encode_record(BatchSummary{.slow_machines = {{}}}).size(), 101);
+  EXPECT_EQ(encode_record(BatchSummary{.slow_machines = {{}}}).size(), 103);
   EXPECT_EQ(encode_record(std::vector{JobRecord{.output = JobOutputRecord()}}).size(), 33);
   EXPECT_EQ(encode_record(LedgerEntry{.earlier_results = {{0, {}}}}).size(), 73);
   EXPECT_EQ(encode_record(LedgerCheckpoint{.measurement = {.jobs = {{0, {}}}}}).size(), 120);

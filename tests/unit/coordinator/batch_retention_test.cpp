@@ -10,7 +10,8 @@ BatchSummary make_summary(std::string id, bool is_evictable) {
           .end_unix_ms = 1000,
           .retention_seconds = 10,
           .is_evictable = is_evictable,
-          .stored_bytes = kMaxKeptResultBytes};
+          .stored_bytes = kMaxKeptResultBytes,
+          .end_retention_time = 1000};
 }
 
 TEST(BatchRetentionTest, QueriesDisplaceOnlyOtherQueries) {

@@ -1,0 +1,22 @@
+# Files that 0.1.0 had ingested were stored again (OP10, NO15)
+
+**Found by** the operations testers (models).
+
+**Symptom.** After an upgrade, a repeated directory without a batch ID was stored twice (OP10). So was a single file
+whose rows now convert differently (NO15).
+
+**Cause.** Release 0.1.0 kept one count and checksum per ingest, of the converted records. The leader looked up only
+single files.
+
+**Fix.** Digests add up. While a dataset remembers ingests of 0.1.0, the leader also looks up the sum of each prefix of
+the files. That recognizes the same files in any order, also when new ones follow them.
+
+**Still open.** Another selection of those files, and a file that converts differently (NO15). Release 0.1.0 stored no
+name, size or hash of a file, so nothing identifies one. Matching by record count would refuse new files of equal
+length, and miss conversions that add records. Refusing every ingest without an ID for 35 days would stop plain use.
+Release 0.1.0 itself stored every such repeat again. A repeat with its original batch ID is never stored twice.
+
+**Cost.** Up to twice the index lookups for an ingest without an ID into such a dataset.
+
+**Tests.** `test_files_that_were_ingested_together_are_not_stored_again`, and the expected failure
+`test_every_file_of_the_first_release_is_recognized`, in `tests/test_upgrade_retention.py`.
