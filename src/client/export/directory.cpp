@@ -150,7 +150,7 @@ std::map<uint32_t, PartFiles> list_manifest_parts(const Json& manifest, const st
       if (!error) break;
     }
     if (error || part.at("size_bytes") != size) incomplete_indexes.insert(index);
-    parts[index].push_back({part.at("record_count"), size, path.remove_filename()});
+    parts[index].push_back({part.at("record_count"), size, part.value("partition", path.remove_filename().string())});
   }
   for (const uint32_t index : incomplete_indexes) parts.erase(index);
   return parts;
@@ -260,6 +260,23 @@ bool try_link_kept_entries(const Path& directory, const Path& copy) {
 }
 
 }  // namespace
+
+std::string shorten_partition(std::string_view partition) {
+  std::string path;
+  for (const auto level : std::views::split(partition, '/')) {
+    std::string_view name(level);
+    if (name.empty()) continue;
+    const std::string suffix = name.size() > NAME_MAX ? std::format("~{:016x}", hash_bytes(view_bytes(name))) : "";
+    if (!suffix.empty()) {
+      size_t size = NAME_MAX - suffix.size();
+      // Neither a UTF-8 sequence nor an escape is cut.
+      while ((name[size] & 0xC0) == 0x80 || name.substr(size - 2, 2).contains('%')) --size;
+      name = name.substr(0, size);
+    }
+    path.append(name).append(suffix) += '/';
+  }
+  return path;
+}
 
 std::string format_part_name(uint32_t index, const ExportTarget& target) {
   const auto format_name = get_format_name(target.format);
@@ -382,7 +399,7 @@ void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint3
     for (size_t file_index = 0; const PartFile& file : part.files) {
       // An interrupted call may have moved some of the files.
       if (const Path path = part.get_file_path(file_index++); fs::exists(path))
-        move_part_file(path, assembly_ / (file.partition + format_part_name(index, target_)));
+        move_part_file(path, assembly_ / (shorten_partition(file.partition) + format_part_name(index, target_)));
     }
     evaluate_failpoint("export.after_install");
   }

@@ -23,6 +23,16 @@ constexpr Duration kLeaseRetryInterval = 200ms;
 // Within this time, the lease of a client that has died expires.
 constexpr Duration kLeaseWaitTimeout = kExportLeaseTimeout + 1s;
 
+// Each task of a request has all the labels of its layout.
+size_t get_max_task_count(const PartLayout& layout) {
+  constexpr size_t kMaxLabelBytes = 8 * kMiB;
+  size_t size = 1;
+  for (const PartitionLevel& level : layout.partition_levels) {
+    for (const std::string& label : level.labels) size += label.size() + sizeof(uint64_t);
+  }
+  return std::clamp<size_t>(kMaxLabelBytes / size, 1, kMaxExporterTaskCount);
+}
+
 void run_for_each_index(size_t count, const std::function<void(size_t)>& function) {
   std::atomic<size_t> next_index = 0;
   run_in_parallel(std::clamp<size_t>(count, 1, kMaxCallThreadCount), [&](size_t) {
@@ -121,7 +131,7 @@ bool ExportDispatcher::try_submit_task(PartTask& task, const std::vector<PartRep
     pool_->submit_task(task, std::move(stop_token),
                        [this](PartOutcome outcome) { record_outcome(std::move(outcome)); });
   } else {
-    if (exporter->running_task_count == kMaxExporterTaskCount) return false;
+    if (exporter->running_task_count >= get_max_task_count(task.layout)) return false;
     ++exporter->running_task_count;
     if (!exporter->thread.joinable()) {
       exporter->thread =

@@ -32,10 +32,12 @@ Json build_manifest(const PartListing& job, const ExportTarget& target, const st
   for (const auto& [index, site_index] : site_indexes) {
     const DirectorySite& site = sites[site_index];
     for (const PartFile& file : site.inventory.parts.at(index)) {
-      parts.push_back({{"file", file.partition + format_part_name(index, target)},
+      const std::string directory = shorten_partition(file.partition);
+      parts.push_back({{"file", directory + format_part_name(index, target)},
                        {"record_count", file.record_count},
                        {"size_bytes", file.size}});
       if (!site.machine.empty()) parts.back()["machine"] = site.machine;
+      if (directory != file.partition) parts.back()["partition"] = file.partition;
       record_count += file.record_count;
       partitions.insert(file.partition);
     }

@@ -16,18 +16,21 @@ constexpr Duration kMaxOutcomeWait = 500ms;
 // Outcomes that a vanished client never collects are dropped after this long.
 constexpr Duration kOutcomeLifetime = 10min;
 constexpr size_t kDefaultMemoryBytes = 512 * kMiB;
-// A manifest takes about 100 bytes per part.
-constexpr size_t kMaxRequestBytes = 16 * kMiB;
+
+size_t get_memory_bytes(const ProcessConfig& config) {
+  return config.memory_bytes > 0 ? config.memory_bytes : kDefaultMemoryBytes;
+}
 
 class ExportService {
  public:
   explicit ExportService(const ProcessConfig& config)
       : root_(std::filesystem::canonical(config.data_directory)),
         rpc_client_(config.credentials, kMiB),
-        pool_(rpc_client_, config.thread_count, config.memory_bytes > 0 ? config.memory_bytes : kDefaultMemoryBytes),
-        server_(
-            config.address, config.credentials,
-            {.blocking_thread_count = 8, .memory_bytes = 4 * kMaxRequestBytes, .max_request_bytes = kMaxRequestBytes}) {
+        pool_(rpc_client_, config.thread_count, get_memory_bytes(config)),
+        server_(config.address, config.credentials,
+                {.blocking_thread_count = 8,
+                 .memory_bytes = get_memory_bytes(config) / 4,
+                 .max_request_bytes = get_memory_bytes(config) / 8}) {
     server_.add_handler<PingExporterRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
       responder.send_response(PingExporterRequest::Response{has_directory_request()});
     });

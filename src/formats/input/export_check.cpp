@@ -28,10 +28,19 @@ bool is_within(Path path, const std::set<Path>& directories) {
   return false;
 }
 
-void check_manifest(const Path& manifest_path, std::set<Path> parts, const std::set<Path>& files,
+std::shared_ptr<const Schema> parse_export_schema(const Json& manifest) {
+  if (!manifest.contains("schema") || !manifest["schema"].contains("columns")) return nullptr;
+  Json schema = manifest["schema"];
+  // No dataset can hold the decimal type of a sum.
+  for (Json& column : schema["columns"]) {
+    if (column.contains("type") && column["type"] == format_column_type({TypeKind::kDecimal128}))
+      column["type"] = "u64";
+  }
+  return std::make_shared<Schema>(parse_schema(schema));
+}
+
+void check_manifest(const Json& manifest, const Path& manifest_path, std::set<Path> parts, const std::set<Path>& files,
                     const std::set<Path>& directories) {
-  const Json manifest = parse_json(read_file(manifest_path), manifest_path.string());
-  if (!manifest.contains("export_id") || !manifest.contains("parts")) return;
   const auto check_part = [&](bool is_valid, const Path& path, std::string_view problem) {
     check_input(is_valid, "{}: {} {}; to ingest the files anyway, remove that manifest", path.native(), problem,
                 manifest_path.native());
@@ -59,15 +68,30 @@ void check_manifest(const Path& manifest_path, std::set<Path> parts, const std::
 
 }  // namespace
 
-void check_exported_parts(const std::set<Path>& files, const std::set<Path>& directories) {
-  std::map<Path, std::set<Path>> parts_by_manifest;
+std::map<Path, ExportedPart> read_exported_parts(const std::set<Path>& files, const std::set<Path>& directories) {
+  std::map<Path, std::set<Path>> paths_by_manifest;
   for (const Path& file : files) {
-    if (is_part_name(file.filename()) || file.filename() == kIncompleteMarkerName)
-      parts_by_manifest[find_manifest(file.parent_path())].insert(file);
+    if (file.filename().native().starts_with("part-"))
+      paths_by_manifest[find_manifest(file.parent_path())].insert(file);
   }
-  for (auto& [manifest_path, parts] : parts_by_manifest) {
-    if (!manifest_path.empty()) check_manifest(manifest_path, std::move(parts), files, directories);
+  paths_by_manifest.erase(Path());
+  std::map<Path, ExportedPart> parts;
+  for (auto& [manifest_path, paths] : paths_by_manifest) {
+    const Json manifest = parse_json(read_file(manifest_path), manifest_path.string());
+    const std::shared_ptr<const Schema> schema = parse_export_schema(manifest);
+    for (const Path& path : paths) parts[path].schema = schema;
+    if (!manifest.contains("export_id") || !manifest.contains("parts")) continue;
+    std::erase_if(paths, [](const Path& path) { return !is_part_name(path.filename()); });  // The user compressed them.
+    check_manifest(manifest, manifest_path, std::move(paths), files, directories);
+    for (const Json& part : manifest["parts"]) {
+      if (!part.contains("partition")) continue;
+      const std::string path = manifest_path.parent_path() / part["file"].get<std::string>();
+      for (const char* extension : {"", ".gz", ".zst"}) {
+        if (parts.contains(path + extension)) parts[path + extension].partition = part["partition"];
+      }
+    }
   }
+  return parts;
 }
 
 }  // namespace tercet

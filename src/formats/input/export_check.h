@@ -1,13 +1,21 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "base/file.h"
+#include "record/schema.h"
 
 namespace tercet {
 
+struct ExportedPart {
+  std::shared_ptr<const Schema> schema;
+  std::string partition;  // Its NAME=VALUE directories in full, if their names were shortened.
+};
+
 // Throws kInvalidInput if a part among `files` belongs to an unfinished export or differs from its manifest, or if one
 // of `directories`, whose files are all in `files`, lacks a part. All paths are absolute and lexically normal.
-void check_exported_parts(const std::set<Path>& files, const std::set<Path>& directories);
+// Returns those of `files` that have a manifest.
+std::map<Path, ExportedPart> read_exported_parts(const std::set<Path>& files, const std::set<Path>& directories);
 
 }  // namespace tercet

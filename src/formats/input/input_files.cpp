@@ -41,6 +41,10 @@ std::vector<std::string> list_directory(const std::string& directory, std::vecto
   return paths;
 }
 
+Path get_absolute_path(const std::string& path) {
+  return path == "-" ? Path("stdin") : filesystem::absolute(path).lexically_normal();
+}
+
 // Of two directories with one name, the inner one counts.
 std::vector<PartitionField> list_partition_fields(const Path& directory) {
   std::vector<PartitionField> fields;
@@ -57,22 +61,6 @@ std::vector<PartitionField> list_partition_fields(const Path& directory) {
   return fields;
 }
 
-// A partitioned export has one manifest, above its NAME=VALUE directories.
-std::shared_ptr<const Schema> find_export_schema(const Path& directory) {
-  const Path manifest_path = directory / "_manifest.json";
-  if (!filesystem::exists(manifest_path)) {
-    return directory.filename().native().contains('=') ? find_export_schema(directory.parent_path()) : nullptr;
-  }
-  Json manifest = parse_json(read_file(manifest_path), manifest_path.string());
-  if (!manifest.contains("schema") || !manifest["schema"].contains("columns")) return nullptr;
-  // No dataset can hold the decimal type of a sum.
-  for (Json& column : manifest["schema"]["columns"]) {
-    if (column.contains("type") && column["type"] == format_column_type({TypeKind::kDecimal128}))
-      column["type"] = "u64";
-  }
-  return std::make_shared<Schema>(parse_schema(manifest["schema"]));
-}
-
 }  // namespace
 
 InputFiles list_input_files(const std::vector<std::string>& arguments) {
@@ -80,8 +68,7 @@ InputFiles list_input_files(const std::vector<std::string>& arguments) {
   InputFiles input;
   std::set<Path> absolute_paths;
   std::set<Path> absolute_directories;
-  std::map<std::string, size_t> file_indexes;                    // By canonical path.
-  std::map<Path, std::shared_ptr<const Schema>> export_schemas;  // By directory.
+  std::map<std::string, size_t> file_indexes;  // By canonical path.
   for (const std::string& argument : arguments) {
     std::error_code error;
     const bool is_directory = argument != "-" && filesystem::is_directory(argument, error);
@@ -93,7 +80,7 @@ InputFiles list_input_files(const std::vector<std::string>& arguments) {
         throw_error(ErrorCode::kInvalidInput, "{}: {}", path, std::strerror(errno));
       input.total_size = S_ISREG(status.st_mode) && input.total_size ? std::optional(*input.total_size + status.st_size)
                                                                      : std::nullopt;
-      const Path absolute_path = path == "-" ? Path("stdin") : filesystem::absolute(path).lexically_normal();
+      const Path absolute_path = get_absolute_path(path);
       check_input(absolute_paths.insert(absolute_path).second, "{} is named twice", path == "-" ? "stdin" : path);
       if (S_ISREG(status.st_mode)) {
         const auto [entry, is_new] = file_indexes.try_emplace(filesystem::canonical(path), input.files.size());
@@ -102,17 +89,19 @@ InputFiles list_input_files(const std::vector<std::string>& arguments) {
                       input.files[entry->second].path, path);
         }
       }
-      const Path directory = absolute_path.parent_path();
       const bool is_part = absolute_path.filename().native().starts_with("part-");
-      if (is_part && !export_schemas.contains(directory)) export_schemas[directory] = find_export_schema(directory);
       // A sole input without any byte is more likely the output of a failed command than an empty interval.
-      input.files.push_back({.path = path,
-                             .partition_fields = list_partition_fields(directory),
-                             .export_schema = is_part ? export_schemas[directory] : nullptr,
-                             .may_be_empty = is_part || is_directory || arguments.size() > 1});
+      input.files.push_back({.path = path, .may_be_empty = is_part || is_directory || arguments.size() > 1});
     }
   }
-  check_exported_parts(absolute_paths, absolute_directories);
+  const std::map<Path, ExportedPart> parts = read_exported_parts(absolute_paths, absolute_directories);
+  for (InputFile& file : input.files) {
+    const Path path = get_absolute_path(file.path);
+    const auto part = parts.find(path);
+    if (part != parts.end()) file.export_schema = part->second.schema;
+    file.partition_fields =
+        list_partition_fields(path.parent_path() / (part != parts.end() ? part->second.partition : ""));
+  }
   return input;
 }
 
