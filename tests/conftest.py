@@ -1,5 +1,6 @@
 import contextlib
 import os
+import shutil
 from pathlib import Path
 
 import pytest
@@ -26,6 +27,16 @@ def start_cluster(tmp_path):
     """A function that starts a cluster, which is stopped after the test."""
     with manage_clusters(lambda: tmp_path / f"cluster-{len(list(tmp_path.glob('cluster-*')))}") as function:
         yield function
+
+
+@pytest.fixture(scope="module", autouse=True)
+def remove_module_directories(request, tmp_path_factory):
+    """Delete what a module's fixtures have written, unless one of its tests failed."""
+    earlier_paths, earlier_failure_count = set(tmp_path_factory.getbasetemp().iterdir()), request.session.testsfailed
+    yield
+    if request.session.testsfailed == earlier_failure_count:
+        for path in set(tmp_path_factory.getbasetemp().iterdir()) - earlier_paths:
+            shutil.rmtree(path, ignore_errors=True)
 
 
 @pytest.fixture(scope="module")
