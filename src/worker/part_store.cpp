@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <boost/scope/scope_fail.hpp>
 #include <ranges>
 
 #include "base/failpoint.h"
@@ -46,6 +47,11 @@ PartBuffer::~PartBuffer() {
 
 void PartBuffer::append_bytes(ByteSpan bytes) {
   if (is_in_memory_ && !store_.try_reserve_memory(attempt_id_, bytes.size())) move_to_disk();
+  // The destructor releases only `size_`.
+  const boost::scope::scope_fail release_reservation([&] {
+    if (is_in_memory_) store_.release_memory(bytes.size());
+  });
+  evaluate_failpoint("part.before_write");
   is_stored_ ? get_file()->write_with_writeback(size_, bytes) : get_file()->write_at(size_, bytes);
   size_ += bytes.size();
 }

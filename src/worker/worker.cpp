@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "base/failpoint.h"
 #include "base/page_pool.h"
 #include "base/parallel.h"
 #include "base/write_pacing.h"
@@ -72,6 +73,7 @@ class LeaderSession {
   }
 
   bool send_report(ReportAttemptsRequest& request) {
+    evaluate_failpoint("task.before_send_report");
     request.session_id = session_id_;
     try {
       if (request.session_id != 0) leader_.call_leader(request, get_call_options());

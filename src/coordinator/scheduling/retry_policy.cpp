@@ -20,6 +20,7 @@ void RetryPolicy::record_success() {
 void RetryPolicy::record_blockage(const std::string& cause, TimePoint now) {
   const TimePoint start_time = blocked_time_.value_or(now);
   blocked_time_ = start_time;
+  last_blockage_time_ = now;
   last_cause_ = cause;
   delay_retries(now + std::clamp((now - start_time) / kRetryDelayDivisor, kMinRetryDelay, kMaxRetryDelay));
   abort_if_timed_out(start_time, cause, now);

@@ -25,6 +25,9 @@ class RetryPolicy {
   bool has_been_blocked() const { return !last_cause_.empty(); }
   // Returns an empty string if the stage has advanced since its last blockage.
   std::string get_blockage_cause() const { return blocked_time_ ? last_cause_ : ""; }
+  std::optional<TimePoint> get_last_blockage_time() const {
+    return blocked_time_ ? std::optional(last_blockage_time_) : std::nullopt;
+  }
   const std::optional<StageFailure>& get_failure() const { return failure_; }
 
  private:
@@ -33,6 +36,7 @@ class RetryPolicy {
   double stall_timeout_seconds_;
   std::optional<StageFailure> failure_;
   std::optional<TimePoint> blocked_time_;  // Of the first blockage since the last progress.
+  TimePoint last_blockage_time_;
   TimePoint retry_time_;
   // A series counts the failed attempts since the last success that were each assigned after the previous failure.
   uint32_t series_length_ = 0;

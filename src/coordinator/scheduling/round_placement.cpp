@@ -19,6 +19,8 @@ constexpr double kMaxWaitingPartShare = 0.25;
 constexpr double kMinStragglerSeconds = 2;
 constexpr double kStragglerDurationFactor = 2;
 constexpr double kStragglerRateShare = 0.25;
+// Until most tasks have ended, only one that has neither advanced nor awaited input for this time is a straggler.
+constexpr Duration kStoppedTaskBackupDelay = 10s;
 // Backups repeat traffic that is charged to the round budget, so a round has at most one per this many tasks.
 constexpr size_t kTasksPerBackup = 4;
 
@@ -112,8 +114,9 @@ class RoundTargets {
 
   bool has_capacity(const RoundTarget& target) const {
     const WorkerDescription& worker = target.worker->description;
-    return target.similar_thread_count + stage_.get_definition().thread_count <=
-               kTasksPerThread * worker.thread_count &&
+    // The worker may have restarted with fewer threads than the round was planned for.
+    const uint32_t thread_count = std::min(stage_.get_definition().thread_count, worker.thread_count);
+    return target.similar_thread_count + thread_count <= kTasksPerThread * worker.thread_count &&
            stage_.count_attempts(worker.id) < target.max_attempt_count;
   }
 
@@ -164,11 +167,16 @@ std::optional<std::string> find_missing_workers(const WorkerTable& table, const 
 }
 
 AttemptSample compute_median_sample(const Stage& stage) {
+  if (stage.get_recent_samples().empty()) return {};
   const auto compute = [&](double AttemptSample::* field) {
     return compute_upper_median(
         std::ranges::to<std::vector>(stage.get_recent_samples() | std::views::transform(field)));
   };
   return {.run_seconds = compute(&AttemptSample::run_seconds), .work_count = compute(&AttemptSample::work_count)};
+}
+
+bool is_task_stopped(const ScheduledTask& task, TimePoint now) {
+  return task.progress.input.awaited_source == 0 && now - task.advance_time > kStoppedTaskBackupDelay;
 }
 
 // A task that is merely large, or that waits for a lost source, would not end sooner on another worker.
@@ -195,7 +203,7 @@ void place_round(TaskGraph& graph, const Stage& stage) {
 }
 
 void rebalance_round(TaskGraph& graph, const Stage& stage) {
-  if (stage.has_pending_units() || !stage.has_all_inputs() || stage.get_recent_samples().empty()) return;
+  if (stage.has_pending_units() || !stage.has_all_inputs()) return;
   RoundTargets targets(graph, stage);
   targets.keep_idle_targets();
   if (targets.is_empty()) return;
@@ -209,12 +217,13 @@ void rebalance_round(TaskGraph& graph, const Stage& stage) {
     if (task->role != TaskRole::kPrimary || recall_count >= targets.get_count()) continue;
     if (!task->has_started()) {
       // A queued recovery preempts readers after a delay, which every recall would start again.
-      if (stage.is_recovery()) continue;
+      if (stage.is_recovery() || stage.get_recent_samples().empty()) continue;
       if (task->is_recalled || convert_to_seconds(graph.get_time().now - task->assign_time) < max_queue_seconds)
         continue;
       graph.recall_task(*task);
       ++recall_count;
-    } else if (is_median_reliable && is_straggler(graph, *task, median) &&
+    } else if ((is_median_reliable || is_task_stopped(*task, graph.get_time().now)) &&
+               is_straggler(graph, *task, median) &&
                kTasksPerBackup * stage.get_backup_count() <= stage.get_units().get_unit_count()) {
       targets.remove_worker(task->worker);
       if (targets.is_empty()) return;

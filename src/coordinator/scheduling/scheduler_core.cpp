@@ -25,6 +25,7 @@ void SchedulerCore::apply_event(WorkerEvent event) {
     workers_.start_session(session->description, session->session_id, time_.now);
     graph_.reconcile_attempts(session->description.id, std::move(session->attempts));
   } else if (const auto* ended = std::get_if<AttemptsEnded>(&event)) {
+    stall_detector_.record_ended_attempts(*ended);
     for (const AttemptStatus& status : ended->attempts) {
       speed_monitor_.record_ended_attempt(ended->worker, status);
       graph_.apply_status(ended->worker, status);
@@ -33,6 +34,7 @@ void SchedulerCore::apply_event(WorkerEvent event) {
     link_monitor_.record_probe_result(*result);
   } else {
     const auto& report = std::get<ProgressReported>(event);
+    stall_detector_.record_heartbeat(report);
     speed_monitor_.record_served_bytes(report.worker, report.served_bytes);
     speed_monitor_.record_running_share(report.worker, report.running_share);
     for (const TaskProgress& progress : report.tasks) {
@@ -70,6 +72,7 @@ std::vector<AddressedCommand> SchedulerCore::run_pass() {
     rebalance_time_ = time_.now + kRebalanceInterval;
     workers_.expire_penalties(time_.now);
     speed_monitor_.check_speeds(stages);
+    stall_detector_.check_stages(stages);
     for (const Stage* stage : stages)
       stage->is_scan() ? rebalance_scan(graph_, *stage) : rebalance_round(graph_, *stage);
   }

@@ -3,6 +3,7 @@
 #include "coordinator/scheduling/loss_detector.h"
 #include "coordinator/scheduling/scan_sharing.h"
 #include "coordinator/scheduling/speed_monitor.h"
+#include "coordinator/scheduling/stall_detector.h"
 #include "coordinator/scheduling/worker_event.h"
 
 namespace tercet {
@@ -37,6 +38,7 @@ class SchedulerCore {
   LossDetector loss_detector_{graph_, workers_, link_monitor_};
   SpeedMonitor speed_monitor_{graph_, workers_, link_monitor_};
   ScanSharing scan_sharing_{graph_};
+  StallDetector stall_detector_{graph_, workers_};
   TimePoint rebalance_time_;
   // A new leader assigns nothing before `adoption_end_time_`, so that workers can first offer what they have.
   const TimePoint start_time_;

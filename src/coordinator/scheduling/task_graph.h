@@ -69,7 +69,8 @@ class TaskGraph {
   void abandon_attempt(AttemptId id);
   // A reader found the output missing or corrupt, so its repetition avoids its worker. Ignores an unknown ID.
   void record_damaged_output(AttemptId id);
-  // See RetryPolicy for these two.
+  // See RetryPolicy for these three.
+  void clear_blockage(const Stage& stage) { get_mutable(stage).get_retry_policy().record_progress(); }
   void record_blockage(const Stage& stage, const std::string& cause);
   void record_failure(const Stage& stage, const std::string& cause, TimePoint assign_time);
   void send_command(WorkerId worker, WorkerCommand command);

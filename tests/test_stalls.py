@@ -1,0 +1,92 @@
+"""A task that does not start, advance or report runs elsewhere, or ends its job with the reason."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from support.cluster import is_sanitized_build
+from support.data import generate_flows, generate_links
+
+from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA
+
+HANG = "sleep 3600000"
+F2 = {"name": "skew", "kind": "f2", "dataset": "flows", "key": ["src_addr"], "epsilon": 0.05}
+SORT = {"name": "sorted", "kind": "sort", "dataset": "flows", "key": ["src_addr"]}
+
+
+def ingest_flows(cluster, record_count=20_000):
+    cluster.ingest_table("flows", generate_flows(record_count), FLOW_SCHEMA)
+    cluster.wait_until_healthy()
+    return cluster
+
+
+def start_job(cluster, job, stall_timeout_seconds, *options):
+    manifest_path = cluster.write_json({"stall_timeout_seconds": stall_timeout_seconds, "jobs": [job]})
+    return cluster.start_command("run", manifest_path, "--json", *options)
+
+
+def run_job_across_restart(cluster, job, memory, thread_count):
+    """Plan `job`, restart the cluster with other limits before a scan ends, and return the batch's report."""
+    cluster.set_failpoint("task.scan.before_start", HANG)
+    cluster.finish_command(start_job(cluster, job, 10, "--run-id", "resumed", "--no-wait"), 0)
+    cluster.stop_cluster()
+    cluster.clear_failpoints()
+    cluster.run_command("cluster", "up", "--memory", memory, "--threads", thread_count)
+    return cluster.run_json("batch", "wait", "resumed", expected_status=None)
+
+
+def test_only_task_of_a_round_gets_a_backup(start_cluster):
+    cluster = ingest_flows(start_cluster())
+    failpoint_path = cluster.set_failpoint("task.round.before_start", f"once {HANG}")
+    report = cluster.run_checked_batch([SORT])
+    assert not failpoint_path.exists()
+    assert report["jobs"][0]["round_details"][0]["task_count"] == 1
+
+
+def test_task_whose_report_does_not_arrive_runs_elsewhere(start_cluster):
+    cluster = ingest_flows(start_cluster())
+    failpoint_path = cluster.set_failpoint("task.before_send_report", f"once {HANG}")
+    cluster.run_checked_batch([F2])
+    assert not failpoint_path.exists()
+
+
+def test_job_aborts_with_the_reason_if_its_tasks_hang_on_every_worker(start_cluster):
+    cluster = ingest_flows(start_cluster(worker_count=2))
+    cluster.set_failpoint("task.round.before_start", HANG)
+    (job,) = cluster.finish_batch(start_job(cluster, F2, 1), expected_status=4)["jobs"]
+    assert "a running task does not advance" in job["error"]
+
+
+def test_resumed_round_runs_on_workers_with_fewer_threads(start_cluster):
+    cluster = start_cluster(memory="256MiB", thread_count=4)
+    cluster.ingest_table("links", generate_links(400_000), EDGE_SCHEMA)
+    job = {"name": "topology", "kind": "components", "dataset": "links", "membership": True, "rounds": 2}
+    (actual,) = run_job_across_restart(cluster, job, "256MiB", 1)["jobs"]
+    assert actual["state"] == "succeeded", actual["error"]
+    (expected,) = cluster.run_checked_batch([job])["jobs"]
+    assert actual["result"]["component_count"] == expected["result"]["component_count"]
+
+
+def test_failed_part_write_releases_its_memory(start_cluster):
+    cluster = ingest_flows(start_cluster(worker_count=2, memory="32MiB"))
+    random = np.random.default_rng(1)
+    schema = {f"text_{index}": "string(1000)" for index in range(4)}
+    table = pa.table({name: [random.bytes(500).hex() for _ in range(9000)] for name in schema})
+    cluster.ingest_table("wide", table, schema)
+    cluster.set_failpoint("part.before_write", "error")
+    cluster.finish_batch(start_job(cluster, SORT, 1, "--output", cluster.create_path()), expected_status=4)
+    cluster.clear_failpoints()
+    # Its tasks need all of a worker's task memory.
+    cluster.run_checked_batch([SORT | {"dataset": "wide", "key": ["text_0"], "where": "text_0 != ''"}])
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitized build enforces no cap")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a resumed batch keeps the plan for its original memory cap",
+)
+def test_resumed_job_spills_under_a_lower_memory_cap(start_cluster):
+    cluster = ingest_flows(start_cluster(worker_count=2, memory="1GiB"), 2_000_000)
+    job = {"name": "totals", "kind": "totals", "dataset": "flows", "group_by": ["src_addr"], "distinct": ["dst_addr"]}
+    (report,) = run_job_across_restart(cluster, job, "32MiB", 1)["jobs"]
+    assert report["state"] == "succeeded", report["error"]
