@@ -26,7 +26,7 @@ class DistinctAlgorithm final : public Algorithm {
     return {.plan_name = "key-sample",
             .explanation =
                 std::format("A pilot of {} keys sets the rate of a sample with up to {} live keys. The sample is a "
-                            "full shuffle only if nearly every key is retracted.",
+                            "full shuffle only if it includes much of the dataset.",
                             kPilotKeyCount, max_sample_size_),
             .planned_rounds = round_count_,
             .full_shuffle_count = 1,
@@ -76,8 +76,9 @@ class DistinctAlgorithm final : public Algorithm {
     Step step =
         build_netting_step("net", get_query(), get_resources(), netting, {rate * selected_count_, rate * key_count},
                            {.kind = ReductionKind::kCountKeys}, round_ == kMaxRoundCount ? 1 : 0);
-    step.is_full_shuffle = max_hash == UINT64_MAX && !has_small_input() && !do_keys_fit_cache_ &&
-                           (round_count_ == 1 || key_count > std::max(4.0 * max_sample_size_, selected_count_ / 16));
+    step.is_full_shuffle |= max_hash == UINT64_MAX && !has_small_input() &&
+                            (round_count_ == 1 || key_count > std::max(4.0 * max_sample_size_, selected_count_ / 16));
+    step.is_full_shuffle &= !do_keys_fit_cache_;
     return step;
   }
 

@@ -47,7 +47,8 @@ class F2Algorithm final : public Algorithm {
     if (should_net_all_keys(record_count) && !can_split()) {
       return {.plan_name = "exact",
               .explanation = "The dataset is smaller than the sketch, so every key is netted.",
-              .planned_rounds = 1};
+              .planned_rounds = 1,
+              .full_shuffle_count = has_small_input() ? 0U : 1U};
     }
     if (do_keys_fit_cache()) return describe_few_keys_plan();
     const double sketch_bytes =
@@ -72,6 +73,7 @@ class F2Algorithm final : public Algorithm {
                                    "certify epsilon, takes {} rows that agree, or {}.",
                                    bucket_count_, agreement_shape_.row_count, median),
         .planned_rounds = 3,
+        .full_shuffle_count = can_shuffle_fully() ? 1U : 0U,
         // On skewed keys, about 50 buckets are heavy. An entry has 20 bytes.
         .network_bytes = 20.0 * record_count * 50 / bucket_count_};
   }
@@ -117,6 +119,13 @@ class F2Algorithm final : public Algorithm {
   bool should_net_all_keys(uint64_t record_count) const {
     return record_count <= std::max(kMaxSmallRecordCount, 2 * shape_.get_counter_count());
   }
+  bool can_shuffle_fully() const {
+    const uint64_t max_netted_record_count =
+        std::max<uint64_t>(2 * shape_.get_counter_count(), agreement_shape_.get_counter_count());
+    const double max_entry_count = std::max<double>(std::max(kMaxSmallRecordCount, max_netted_record_count),
+                                                    kMaxNettedKeyCount * get_resources().producer_count);
+    return max_entry_count >= kMinFullShuffleShare * get_resources().record_count;
+  }
   uint32_t get_max_heavy_count() const {
     return bucket_count_ / (needs_wide_row() ? kWideRowBucketsPerHeavyBucket : kBucketsPerHeavyBucket);
   }
@@ -133,8 +142,10 @@ class F2Algorithm final : public Algorithm {
 
   Step build_exact_step() {
     state_ = State::kNettingAllKeys;
-    return build_square_step("net", {},
-                             {.record_count = static_cast<double>(selected_count_), .key_count = estimate_key_count()});
+    Step step = build_square_step(
+        "net", {}, {.record_count = static_cast<double>(selected_count_), .key_count = estimate_key_count()});
+    step.is_full_shuffle &= !do_keys_fit_cache();
+    return step;
   }
 
   Step build_row_step(State state, SketchShape shape) {

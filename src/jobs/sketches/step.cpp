@@ -157,7 +157,12 @@ Step build_netting_step(std::string name, const Query& query, const Resources& r
       std::clamp(kMinPartialBytes * producer_count, kPartitionBytes, resources.cluster.memory_cap_bytes / 4.0);
   const double max_partition_count =
       netting.is_pilot ? 1 : std::max(kMinPartitionLimit, 2.0 * resources.cluster.worker_count);
-  const double partition_count = std::clamp(std::ceil(step.expected_bytes / partition_bytes), 1.0, max_partition_count);
+  step.is_full_shuffle = !netting.is_pilot && resources.record_count > kMaxSmallRecordCount &&
+                         entry_count >= kMinFullShuffleShare * resources.record_count;
+  // Otherwise one lost task would be charged a whole round.
+  const double min_partition_count = step.is_full_shuffle ? 2 : 1;
+  const double partition_count =
+      std::clamp(std::ceil(step.expected_bytes / partition_bytes), min_partition_count, max_partition_count);
 
   step.local_record_count = load.record_count / producer_count + kRecordsPerHotKey * load.hot_key_count;
   step.nets_all_keys = nets_all_keys;

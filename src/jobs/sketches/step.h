@@ -11,6 +11,9 @@ namespace tercet::statistics {
 // Up to this many records, netting every key costs less than sketching, and its traffic is bounded by a constant.
 inline constexpr uint64_t kMaxSmallRecordCount = uint64_t{1} << 17;
 
+// A netting step is a full shuffle if it is expected to send this many entries per record of the dataset.
+inline constexpr double kMinFullShuffleShare = 0.25;
+
 // The fields of a statistics job.
 struct Query {
   JobSpec job;
