@@ -36,7 +36,7 @@ uint64_t compute_manifest_checksum(ByteSpan manifest) { return hash_bytes(manife
 
 }  // namespace
 
-// Fails once the run has left memory. The reader then asks for the same stream again, and gets it from the file.
+// Fails once the run has left memory. The reader then asks for the rest of the stream, and gets it from the file.
 class AttemptOutput::ResidentChunks final : public PayloadSource {
  public:
   ResidentChunks(std::shared_ptr<const AttemptOutput> output, std::vector<PageChainReader> chains)

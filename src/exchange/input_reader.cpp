@@ -69,6 +69,16 @@ void AttemptInputs::add_traffic(const std::map<JobIndex, JobTraffic>& traffic) {
   for (const auto& [job, job_traffic] : traffic) traffic_[job].add_traffic(job_traffic);
 }
 
+void AttemptInputs::record_chunk(JobIndex job, uint64_t size) {
+  const std::scoped_lock lock(mutex_);
+  interim_traffic_[job].received_bytes += size;
+}
+
+std::map<JobIndex, JobTraffic> AttemptInputs::get_interim_traffic() const {
+  const std::scoped_lock lock(mutex_);
+  return interim_traffic_;
+}
+
 void AttemptInputs::stop_fetches() {
   const std::scoped_lock lock(mutex_);
   for (std::stop_source& source : watched_sources_ | std::views::values) source.request_stop();

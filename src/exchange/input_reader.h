@@ -43,6 +43,8 @@ class AttemptInputs {
   InputProgress get_input_progress() const;
   // Grows with the bytes that the readers receive, and with each answer of a busy producer.
   uint64_t get_progress() const { return progress_; }
+  // Returns only `received_bytes`, of every chunk so far.
+  std::map<JobIndex, JobTraffic> get_interim_traffic() const;
   // These two count a reader's bytes when it finishes or abandons a source.
   std::map<JobIndex, JobTraffic> get_traffic() const;
   uint64_t get_scratch_read_bytes() const { return scratch_read_bytes_; }
@@ -57,6 +59,7 @@ class AttemptInputs {
   void record_failure(AttemptId id, const Error& error);
   void record_success(AttemptId id);
   void add_traffic(const std::map<JobIndex, JobTraffic>& traffic);
+  void record_chunk(JobIndex job, uint64_t size);
   void stop_fetches();
 
   const AttemptInputOptions options_;
@@ -70,6 +73,7 @@ class AttemptInputs {
   std::map<AttemptId, std::stop_source> watched_sources_;
   std::map<AttemptId, ErrorCode> failed_sources_;  // Those whose last fetch failed.
   std::map<JobIndex, JobTraffic> traffic_;
+  std::map<JobIndex, JobTraffic> interim_traffic_;
   std::stop_callback<std::function<void()>> stop_callback_;
 };
 

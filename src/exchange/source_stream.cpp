@@ -57,6 +57,22 @@ bool SourceStream::try_open(bool has_event) {
   return is_open;
 }
 
+bool SourceStream::try_read_payload(MutableByteSpan output) {
+  const Clock::time_point deadline = Clock::now() + call_options_.timeout;
+  try {
+    is_local() ? local_payload_.value().read_bytes(output) : call_.value().read_payload(output);
+    return true;
+  } catch (const Error& error) {
+    if (response_.is_from_file || error.get_code() != ErrorCode::kUnavailable || Clock::now() >= deadline) throw;
+    // An evicted output is one run with the same bytes.
+    request_.position = {.offset = stream_offset_};
+    send_request();
+    while (!receive_response()) continue;
+    if (!response_.is_from_file) throw;
+    return false;
+  }
+}
+
 size_t SourceStream::read_bytes(MutableByteSpan output) {
   size_t total_size = 0;
   while (total_size < output.size() && get_remaining_size() > 0) {
@@ -67,7 +83,8 @@ size_t SourceStream::read_bytes(MutableByteSpan output) {
       while (!receive_response()) continue;
     }
     const MutableByteSpan piece = output.subspan(total_size, std::min(unread_size_, output.size() - total_size));
-    is_local() ? local_payload_.value().read_bytes(piece) : call_.value().read_payload(piece);
+    if (!try_read_payload(piece)) continue;
+    stream_offset_ += piece.size();
     unread_size_ -= piece.size();
     total_size += piece.size();
   }

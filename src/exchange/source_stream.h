@@ -30,6 +30,8 @@ class SourceStream {
   void send_request();
   // Returns false, and repeats the request, if the producer is busy.
   bool receive_response();
+  // Returns false if the output has left memory. The stream then continues from its file, before `output`.
+  bool try_read_payload(MutableByteSpan output);
 
   AttemptInputs& inputs_;
   std::string address_;
@@ -41,6 +43,7 @@ class SourceStream {
   std::optional<PendingCall> call_;
   std::optional<PayloadCursor> local_payload_;
   ReadChunksRequest::Response response_;
+  uint64_t stream_offset_ = 0;
   uint64_t unread_size_ = 0;  // Of the current piece.
 };
 

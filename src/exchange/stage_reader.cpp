@@ -152,6 +152,7 @@ bool StageReader::parse_chunk() {
   }
   unparsed_bytes_ = unparsed_bytes_.subspan(framed_size);
   received_bytes_ += framed_size;
+  inputs_.record_chunk(header.partition.job, framed_size);
   JobTraffic& traffic = traffic_[header.partition.job];
   traffic.received_bytes += framed_size;
   if (!stream.is_local()) traffic.network_bytes += framed_size;

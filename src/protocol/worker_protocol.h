@@ -43,6 +43,8 @@ struct WorkerLoad {
   std::string foreign_directory;  // Where it has moved another cluster's files, or empty.
   uint64_t served_bytes = 0;      // Exchange bytes sent to other workers since the process started.
   double running_share = 1;       // See ThrottleMeter.
+
+  bool is_disk_full() const { return free_disk_bytes < get_disk_reserve_bytes(total_disk_bytes); }
 };
 
 // Names an attempt and its output. A new leader adopts an attempt whose `parameter_hash` matches its ledger.
@@ -105,6 +107,7 @@ struct TaskAssignment {
   std::shared_ptr<const std::vector<StageInput>> inputs;
   uint32_t fetch_timeout_ms = 0;
   std::vector<PartAssignment> parts;
+  bool must_save_output = false;  // Its output survives a restart from the moment of its report.
 
   TaskId get_id() const { return attempts.at(0).name.id; }
   bool is_scan() const { return !scan_units.empty(); }
@@ -161,6 +164,7 @@ enum class AttemptState : uint8_t {
 struct AttemptPart {
   StoredSegment segment;  // Has receipts only if the part was stored.
   bool is_exported = false;
+  bool is_on_disk = false;  // It waits for its export in a scratch file.
 
   bool is_delivered() const { return is_exported || !segment.receipts.empty(); }
 };
@@ -289,7 +293,7 @@ struct ReportAttemptsRequest {
   };
   WorkerId worker = 0;
   uint64_t session_id = 0;
-  std::vector<AttemptStatus> attempts;
+  std::vector<AttemptStatus> attempts;  // A running one has only its ID and its received bytes.
 };
 
 // The response's payload is the stage's parameters.

@@ -6,13 +6,9 @@
 #include <set>
 
 #include "storage/segment.h"
+#include "storage/stored_segment.h"
 
 namespace tercet {
-
-// Returns the free space below which a file system of `total_bytes` accepts no new data.
-constexpr uint64_t get_disk_reserve_bytes(uint64_t total_bytes) {
-  return std::min<uint64_t>(total_bytes / 50, 8 * kGiB);
-}
 
 // The state of a worker's copy of a segment group.
 struct ReplicaReport {

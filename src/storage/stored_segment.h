@@ -94,4 +94,9 @@ struct ReadSegmentRequest {
   bool has_payload = true;  // False for a reader that tries the location first.
 };
 
+// Returns the free space below which a file system of `total_bytes` accepts no new data.
+constexpr uint64_t get_disk_reserve_bytes(uint64_t total_bytes) {
+  return std::min<uint64_t>(total_bytes / 50, 8 * kGiB);
+}
+
 }  // namespace tercet

@@ -1,6 +1,7 @@
 #include "worker/part_store.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -36,10 +37,20 @@ FileLocation locate_part_file(const File& file) {
 PartBuffer::PartBuffer(PartStore& store, AttemptId attempt_id, uint32_t output_index, const PartAssignment& assignment)
     : store_(store),
       attempt_id_(attempt_id),
-      disk_path_(store.directory_ / std::format("{:016x}-{}.part", attempt_id, output_index)),
+      disk_path_(store.get_disk_path(attempt_id, output_index)),
       is_stored_(assignment.placement.has_value()),
       is_in_memory_(assignment.is_in_memory),
-      file_(assignment.is_in_memory ? store.create_memory_file() : store.create_disk_file(disk_path_)) {}
+      file_(assignment.is_in_memory ? store.create_memory_file()
+                                    : store.share_disk_file(File::create_file(disk_path_))) {}
+
+PartBuffer::PartBuffer(PartStore& store, AttemptId attempt_id, uint32_t output_index)
+    : store_(store),
+      attempt_id_(attempt_id),
+      disk_path_(store.get_disk_path(attempt_id, output_index)),
+      is_stored_(false),
+      is_in_memory_(false),
+      file_(store.share_disk_file(File::open_for_reading(disk_path_))),
+      size_(file_->get_size()) {}
 
 PartBuffer::~PartBuffer() {
   if (is_in_memory_) store_.release_memory(size_);
@@ -64,7 +75,7 @@ std::shared_ptr<File> PartBuffer::get_file() const {
 void PartBuffer::move_to_disk() {
   if (!is_in_memory_) return;
   const std::shared_ptr<File> source = get_file();
-  std::shared_ptr<File> target = store_.create_disk_file(disk_path_);
+  std::shared_ptr<File> target = store_.share_disk_file(File::create_file(disk_path_));
   Bytes buffer(kCopyBufferBytes);
   for (uint64_t offset = 0; offset < size_; offset += buffer.size()) {
     const auto piece = MutableByteSpan(buffer).first(std::min(buffer.size(), size_ - offset));
@@ -117,8 +128,12 @@ std::shared_ptr<File> PartStore::create_memory_file() {
           }};
 }
 
-std::shared_ptr<File> PartStore::create_disk_file(const Path& path) {
-  return {new File(File::create_file(path)), [this](File* released_file) {
+Path PartStore::get_disk_path(AttemptId id, uint32_t output_index) const {
+  return directory_ / std::format("{:016x}-{}.part", id, output_index);
+}
+
+std::shared_ptr<File> PartStore::share_disk_file(File file) {
+  return {new File(std::move(file)), [this](File* released_file) {
             const std::unique_ptr<File> owner(released_file);
             unlink(owner->get_path().c_str());
             const std::scoped_lock lock(mutex_);
@@ -135,6 +150,29 @@ std::shared_ptr<File> PartStore::find_file(AttemptId id, uint32_t output_index) 
 void PartStore::add_part(AttemptId id, uint32_t output_index, std::shared_ptr<PartBuffer> part) {
   const std::scoped_lock lock(mutex_);
   parts_[{id, output_index}] = std::move(part);
+}
+
+bool PartStore::try_load_parts(const AttemptStatus& status) {
+  const AttemptId id = status.name.id;
+  try {
+    for (uint32_t index = 0; index < status.parts.size(); ++index) {
+      if (status.parts[index].is_delivered()) continue;
+      const auto part = std::make_shared<PartBuffer>(*this, id, index);
+      if (const uint64_t size = status.parts[index].segment.info.size; part->get_disk_bytes() != size)
+        throw_error(ErrorCode::kCorrupt, "part {} has size={}; expected {}", index, part->get_disk_bytes(), size);
+      add_part(id, index, part);
+    }
+  } catch (const Error& error) {
+    spdlog::warn("saved_parts_rejected id={:016x} error={:?}", id, std::string_view(error.what()));
+    delete_parts(id);
+  }
+  bool is_complete = true;
+  for (uint32_t index = 0; index < status.parts.size(); ++index) {
+    if (find_file(id, index)) continue;
+    unlink(get_disk_path(id, index).c_str());
+    is_complete &= status.parts[index].is_delivered();
+  }
+  return is_complete;
 }
 
 void PartStore::delete_parts(AttemptId id, std::optional<uint32_t> output_index) {

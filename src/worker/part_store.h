@@ -1,4 +1,4 @@
-// The parts that wait on a worker for their exporter. They live in memory files, so they never reach the disk, yet a
+// The parts that wait on a worker for their exporter. Most live in memory files, so they never reach the disk, yet a
 // socket sends them without a copy and an exporter on the same machine reads them directly.
 #pragma once
 
@@ -17,6 +17,8 @@ class PartStore;
 class PartBuffer {
  public:
   PartBuffer(PartStore& store, AttemptId attempt_id, uint32_t output_index, const PartAssignment& assignment);
+  // Opens a finished part that an earlier process left on the disk.
+  PartBuffer(PartStore& store, AttemptId attempt_id, uint32_t output_index);
   PartBuffer(const PartBuffer&) = delete;
   PartBuffer& operator=(const PartBuffer&) = delete;
   ~PartBuffer();
@@ -55,6 +57,8 @@ class PartStore {
 
   // Serves a finished part until it is deleted.
   void add_part(AttemptId id, uint32_t output_index, std::shared_ptr<PartBuffer> part);
+  // Serves the undelivered parts of an earlier process's attempt. Returns false if one is missing or truncated.
+  bool try_load_parts(const AttemptStatus& status);
   // Without `output_index`, deletes all parts of the attempt.
   void delete_parts(AttemptId id, std::optional<uint32_t> output_index = std::nullopt);
   void move_parts_to_disk();
@@ -73,7 +77,9 @@ class PartStore {
   // Reuses a released file, since overwriting pages takes a fifth of the CPU time of allocating and freeing them. A
   // socket can still refer to its old pages; the reader of a segment detects another part's bytes.
   std::shared_ptr<File> create_memory_file();
-  std::shared_ptr<File> create_disk_file(const Path& path);
+  Path get_disk_path(AttemptId id, uint32_t output_index) const;
+  // The file is deleted with its last owner.
+  std::shared_ptr<File> share_disk_file(File file);
   std::shared_ptr<File> find_file(AttemptId id, uint32_t output_index);
 
   const Path directory_;

@@ -19,6 +19,8 @@ class StorageNode {
   // Returns the members of `range` from the group's member list, which it verifies against `range.group`. It may read
   // the disk. Throws kNotFound or kCorrupt, after which the group is to be reported as a bad replica.
   std::vector<LocalSegment> resolve_range(const GroupRange& range) const;
+  // Throws if store_segment would fail for lack of disk space.
+  void check_free_space() const;
   // Moves the finished segment file at `path` into the store and copies it to one peer. Both copies are durable
   // on return.
   StoredSegment store_segment(const Path& path, const SegmentInfo& info, const SegmentPlacement& placement,

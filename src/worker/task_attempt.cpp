@@ -62,6 +62,8 @@ void TaskAttempt::prepare_attempt() {
   output_writer_ =
       std::make_unique<OutputWriter>(environment_.outputs.create_output(name.id, name.parameter_hash), budget_);
   for (const PartAssignment& part : task_.parts) {
+    // A failure after the input is read would be charged to the round budget.
+    if (part.placement) environment_.storage.check_free_space();
     parts_.push_back({.file = std::make_shared<PartBuffer>(environment_.parts, name.id, parts_.size(), part)});
   }
   environment_.parts.close_released_files();
@@ -87,7 +89,7 @@ AttemptPart TaskAttempt::finish_part(uint32_t output_index) {
   status_.io.scratch_written_bytes += part.file->get_disk_bytes();
   status_.io.scratch_read_bytes += part.file->get_disk_bytes();
   environment_.parts.add_part(assignment_.name.id, output_index, part.file);
-  return {.segment = {.info = info}};
+  return {.segment = {.info = info}, .is_on_disk = !task_.parts[output_index].is_in_memory};
 }
 
 AttemptStatus TaskAttempt::end_attempt(const std::exception_ptr& error) {

@@ -20,9 +20,14 @@ constexpr size_t kRequestBytes = 40 * kKiB;
 constexpr size_t kMinRequestCount = 4;
 constexpr size_t kMaxRequestCount = 16;
 
-// A part that waits for its exporter does not survive a restart.
+// A running attempt reports its input whenever that has grown by this fraction, so it sends few reports.
+constexpr uint64_t kInterimGrowthDivisor = 8;
+constexpr Duration kInterimCheckInterval = 50ms;
+
+// A part that waits for its exporter in memory does not survive a restart.
 bool can_survive_restart(const AttemptStatus& status) {
-  return std::ranges::all_of(status.parts, &AttemptPart::is_delivered);
+  return std::ranges::all_of(status.parts,
+                             [](const AttemptPart& part) { return part.is_delivered() || part.is_on_disk; });
 }
 
 }  // namespace
@@ -50,7 +55,11 @@ TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, 
   for (const Bytes& message : outputs_.take_loaded_statuses()) {
     auto status = decode_message<AttemptStatus>(message);
     const AttemptId id = status.name.id;
-    succeeded_attempts_[id] = std::move(status);
+    if (parts_.try_load_parts(status)) {
+      succeeded_attempts_[id] = std::move(status);
+    } else {
+      outputs_.discard_output(id);
+    }
   }
   std::thread(&TaskRunner::maintain_files, this).detach();
   std::thread(&TaskRunner::admit_tasks, this).detach();
@@ -106,7 +115,9 @@ void TaskRunner::execute_commands(std::vector<WorkerCommand> commands) {
   const std::scoped_lock lock(mutex_);
   for (WorkerCommand& command : commands) execute_command(std::move(command));
   start_admitted_tasks();
-  if (!commands.empty()) admission_condition_.notify_one();
+  if (commands.empty()) return;
+  admission_condition_.notify_one();
+  ended_condition_.notify_one();
 }
 
 void TaskRunner::execute_command(WorkerCommand command) {
@@ -130,7 +141,8 @@ void TaskRunner::apply_action(const AttemptCommand& command) {
     if (command.action == AttemptAction::kDiscard) {
       succeeded_attempts_.erase(entry);
       discard_outputs(command.id);
-    } else if (command.action == AttemptAction::kDeletePart && !can_survive_restart(entry->second)) {
+    } else if (command.action == AttemptAction::kDeletePart &&
+               !entry->second.parts.at(command.output_index).is_delivered()) {
       entry->second.parts.at(command.output_index).is_exported = true;
       schedule_save(entry->second);
     }
@@ -209,6 +221,8 @@ void TaskRunner::run_task(WorkerTask& task) {
                 "attempt_ended id={:016x} task={:016x} plan={} stage={} function={} seconds={:.3f} error={:?}",
                 status.name.id, status.task_id, status.name.plan_id, status.name.stage, attempt.function,
                 status.run_seconds, status.error_message);
+    if (task.get_assignment().must_save_output && status.state == AttemptState::kSucceeded)
+      outputs_.save_output(status.name.id, encode_message(status));
   }
   const std::scoped_lock lock(mutex_);
   scanned_record_count_ += task.get_progress().scanned_record_count;
@@ -254,10 +268,28 @@ std::vector<TaskProgress> TaskRunner::list_progress() {
   return progress;
 }
 
-std::vector<AttemptStatus> TaskRunner::take_ended_attempts() {
+void TaskRunner::append_interim_reports(std::vector<AttemptStatus>& reports) {
+  for (auto& [id, entry] : tasks_) {
+    AttemptStatus status{.name = {.id = id},
+                         .traffic = entry.task->find_attempt(id)->get_inputs().get_interim_traffic()};
+    uint64_t input_bytes = 0;
+    for (const auto& [job, traffic] : status.traffic) input_bytes += traffic.received_bytes;
+    if (input_bytes <= entry.reported_input_bytes + entry.reported_input_bytes / kInterimGrowthDivisor) continue;
+    entry.reported_input_bytes = input_bytes;
+    reports.push_back(std::move(status));
+  }
+}
+
+std::vector<AttemptStatus> TaskRunner::take_reports() {
   std::unique_lock lock(mutex_);
-  ended_condition_.wait(lock, [&] { return !ended_attempts_.empty(); });
-  return std::exchange(ended_attempts_, {});
+  std::vector<AttemptStatus> reports;
+  while (reports.empty()) {
+    ended_condition_.wait(lock, [&] { return !ended_attempts_.empty() || !tasks_.empty(); });
+    ended_condition_.wait_for(lock, kInterimCheckInterval, [&] { return !ended_attempts_.empty(); });
+    reports.swap(ended_attempts_);
+    append_interim_reports(reports);
+  }
+  return reports;
 }
 
 void TaskRunner::collect_metrics(MetricsPage& page) {

@@ -21,8 +21,8 @@ class TaskRunner {
   // Returns the status of every attempt that is running or has an output, for the start of a session.
   std::vector<AttemptStatus> list_attempts();
   std::vector<TaskProgress> list_progress();
-  // Waits for attempts to end, and returns each status once.
-  std::vector<AttemptStatus> take_ended_attempts();
+  // Waits for attempts to end or to receive much input, and returns each status once.
+  std::vector<AttemptStatus> take_reports();
   uint64_t get_served_bytes() const { return outputs_.get_served_bytes(); }
   void collect_metrics(MetricsPage& page);
 
@@ -30,12 +30,15 @@ class TaskRunner {
   struct TaskEntry {
     std::unique_ptr<WorkerTask> task;
     bool is_admitted = false;
+    uint64_t reported_input_bytes = 0;
   };
   // The methods of this group require `mutex_`.
   void execute_command(WorkerCommand command);
   void apply_action(const AttemptCommand& command);
   void discard_outputs(AttemptId id);
   void schedule_save(const AttemptStatus& status);
+  // Appends the traffic of running attempts, which the leader charges if this worker dies.
+  void append_interim_reports(std::vector<AttemptStatus>& reports);
   void start_admitted_tasks();
   // Returns whether the waiting parts must move to the disk.
   bool preempt_tasks();

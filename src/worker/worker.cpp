@@ -57,8 +57,9 @@ class LeaderSession {
   // The leader ignores a status that it already has, so a report may overlap the start of a session.
   [[noreturn]] void report_attempts() {
     while (true) {
-      ReportAttemptsRequest request{.worker = request_.description.id, .attempts = runner_.take_ended_attempts()};
+      ReportAttemptsRequest request{.worker = request_.description.id, .attempts = runner_.take_reports()};
       while (!send_report(request)) std::this_thread::sleep_for(kRetryDelay);
+      if (request.attempts.back().state == AttemptState::kRunning) evaluate_failpoint("task.after_interim_report");
     }
   }
 

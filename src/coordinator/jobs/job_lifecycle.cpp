@@ -52,8 +52,11 @@ void JobLifecycle::end_with_error(OutcomeKind kind, std::string_view message) {
 
 void JobLifecycle::check_round_budget(std::string_view round_name) {
   if (get_used_round_count() < spec_->round_budget) return;
-  end_with_error(OutcomeKind::kAborted, std::format("round \"{}\" would be round {}, past the budget of rounds={}",
-                                                    round_name, get_used_round_count() + 1, spec_->round_budget));
+  const std::string cause =
+      has_retry_charge() ? std::format("retries repeated its full shuffle {} times, so ", charged_round_count_) : "";
+  end_with_error(OutcomeKind::kAborted,
+                 std::format("{}round \"{}\" would be round {}, past the budget of rounds={}", cause, round_name,
+                             get_used_round_count() + 1, spec_->round_budget));
 }
 
 void JobLifecycle::open_round(std::string_view round_name) {

@@ -156,8 +156,8 @@ StageDefinition PlanRun::define_round_stage(RoundSpec& round) const {
   definition.jobs = round.jobs;
   definition.inputs = round.inputs;
   definition.task_parameters = std::move(round.task_parameters);
-  definition.has_stored_reports =
-      ledger_.find_result(definition.id) != nullptr || (submission_.repair && !round.part_outputs.empty());
+  definition.is_repair = submission_.repair && !round.part_outputs.empty();
+  definition.has_stored_reports = ledger_.find_result(definition.id) != nullptr || definition.is_repair;
   for (const PartOutput& output : round.part_outputs) {
     definition.parts.push_back({.job = output.job,
                                 .word_count = static_cast<uint32_t>(output.layout.schema.get_word_count()),
@@ -183,6 +183,20 @@ void PlanRun::check_budgets(const RoundSpec& round) {
   if (is_refused) throw_error(ErrorCode::kConflict, "the ledger refused round \"{}\" of a shared plan", round.name);
 }
 
+std::optional<uint32_t> PlanRun::count_spare_rounds(const RoundSpec& round, StageId id) {
+  // The scheduler does not know which tasks an earlier leader has repeated.
+  const bool was_retried = ledger_.get_checkpoint(id).retry_count > 0;
+  std::optional<uint32_t> min_count;
+  for (const JobIndex index : round.full_shuffle_jobs) {
+    const JobEntry* job = table_->find_active_job(index);
+    if (job == nullptr) continue;
+    const uint32_t count =
+        was_retried || job->lifecycle.has_retry_charge() ? 0 : job->spec.round_budget - job->estimate.planned_rounds;
+    min_count = std::min(min_count.value_or(count), count);
+  }
+  return min_count;
+}
+
 StageId PlanRun::start_round(RoundSpec round) {
   // Stands for job code that opens more rounds than it planned.
   if (!is_opening_extra_round_ && round.window_index == 0 && evaluate_failpoint("plan.extra_round")) {
@@ -202,6 +216,7 @@ StageId PlanRun::start_round(RoundSpec round) {
 
   const auto lock = table_->lock_jobs();
   track_stage(round, definition);
+  definition.spare_round_count = count_spare_rounds(round, id);
   scheduler_.add_stage(id_, std::move(definition));
   // A repair computes a part only once the client reports that its file is missing.
   if (submission_.repair && part_stages_.contains(id)) {

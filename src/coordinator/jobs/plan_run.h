@@ -41,6 +41,7 @@ class PlanRun final : public PlanContext {
 
   // The caller of these holds the table's lock.
   void check_budgets(const RoundSpec& round);
+  std::optional<uint32_t> count_spare_rounds(const RoundSpec& round, StageId id);
   void track_stage(const RoundSpec& round, const StageDefinition& definition);
   // Makes the checks that precede a job's success.
   void verify_completion(JobEntry& job);

@@ -58,7 +58,7 @@ void StageMeter::update_usage(const RoundUsage& usage) {
         std::max(total.transferred_bytes, stored.transferred_bytes) + current.transferred_bytes;
     if (!closed_measurement_) total = current;
     if (!is_full_shuffle(job)) total.worker_bytes = std::vector<uint64_t>();
-    total.input_bytes = std::max(total.input_bytes, stored.input_bytes);
+    total.input_bytes = std::max({total.input_bytes, stored.input_bytes, current.input_bytes});
     // Adopted attempts may have ended after the checkpoint.
     total.transferred_bytes = std::max(transferred_bytes, total.received_bytes + retry_bytes);
     // Whatever exceeds one copy of the input was repeated. Until the stage ends, a worker may still return with the

@@ -27,7 +27,7 @@ struct PlanDefinition {
 
 // What one round moved for one job, as measured by the readers.
 struct JobUsage {
-  uint64_t input_bytes = 0;     // Written for the job by the round's producers.
+  uint64_t input_bytes = 0;     // The largest size that the producers' outputs have had for the job.
   uint64_t received_bytes = 0;  // By each task's first accepted attempt.
   uint64_t network_bytes = 0;
   uint64_t spilled_bytes = 0;
@@ -74,6 +74,9 @@ struct StageDefinition {
   std::vector<Bytes> task_parameters;
   std::vector<PartDefinition> parts;
   bool has_stored_reports = false;  // An earlier leader closed the round.
+  bool is_repair = false;           // Its tasks run only for missing parts, so their first attempts are no retries.
+  // Set for a full shuffle: the fewest rounds that one of its jobs has left for retries.
+  std::optional<uint32_t> spare_round_count;
 };
 
 struct StageFailure {

@@ -24,6 +24,9 @@ constexpr Duration kSurveyDelay = 1s;
 double compute_grace_seconds(const TaskGraph& graph, AttemptId id) {
   const Stage& stage = *graph.find_attempt(id)->stage;
   const auto& outputs = stage.get_units().get_outputs();
+  // A paused or restarting worker returns with its work, whose repetition could abort the job.
+  if (stage.is_retry_budget_low() && (outputs.contains(id) || !graph.find_attempt(id)->interim_traffic.empty()))
+    return kMaxGraceSeconds;
   const double run_seconds =
       outputs.contains(id) ? outputs.at(id).run_seconds : graph.get_tasks().get_attempt_task(id).progress.run_seconds;
   const double repetition_seconds =
@@ -99,7 +102,8 @@ void LossDetector::abandon_isolated_attempts(WorkerId worker) {
 }
 
 void LossDetector::check_unreachable_source(AttemptId reader, AttemptId source) {
-  const auto [stage, reader_id, assign_time] = *graph_.find_attempt(reader);
+  const AttemptLocation& location = *graph_.find_attempt(reader);
+  const WorkerId reader_id = location.worker;
   const ScheduledWorker& producer = workers_.get_worker(graph_.find_attempt(source)->worker);
   const SchedulerTime& time = graph_.get_time();
   // Readers report a failure from before the producer's return until their next request is answered.
@@ -117,7 +121,8 @@ void LossDetector::check_unreachable_source(AttemptId reader, AttemptId source) 
   const std::string cause =
       std::format("{} cannot reach {}", reader_worker.description.name, producer.description.name);
   // An unreachable replacement is a further failure. Otherwise one reader could outlive any number of them.
-  graph_.record_failure(*stage, cause, std::max(assign_time, graph_.find_attempt(source)->assign_time));
+  graph_.record_failure(*location.stage, cause,
+                        std::max(location.assign_time, graph_.find_attempt(source)->assign_time));
   if (producer.is_isolated) graph_.abandon_attempt(source);
   if (reader_worker.is_isolated) graph_.discard_attempt(reader);
 }

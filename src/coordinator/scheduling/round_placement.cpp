@@ -33,7 +33,8 @@ struct RoundTarget {
 };
 
 // Old penalties must not concentrate a round on a few workers. So until the round itself has been blocked, workers are
-// avoided only if most others are healthy. Isolation and damaged outputs of this round always count.
+// avoided only if most others are healthy. Isolation, damaged outputs of this round, and a disk that would refuse
+// its parts always count.
 std::vector<const ScheduledWorker*> list_round_workers(const WorkerTable& table, const Stage& stage) {
   std::vector<const ScheduledWorker*> workers;
   for (const ScheduledWorker& worker : table.get_workers() | std::views::values) {
@@ -41,11 +42,14 @@ std::vector<const ScheduledWorker*> list_round_workers(const WorkerTable& table,
   }
   if (workers.empty()) return workers;
   const auto get_penalty = [&](const ScheduledWorker* worker) {
-    return std::pair(worker->is_isolated, stage.count_damaged_outputs(worker->description.id));
+    return std::tuple(worker->is_isolated, worker->is_disk_full && stage.has_stored_parts(),
+                      stage.count_damaged_outputs(worker->description.id));
   };
   const auto min_penalty = std::ranges::min(workers | std::views::transform(get_penalty));
   std::erase_if(workers, [&](const ScheduledWorker* worker) { return get_penalty(worker) > min_penalty; });
-  const auto is_avoided = [](const ScheduledWorker* worker) { return worker->get_health() == WorkerHealth::kAvoided; };
+  const auto is_avoided = [](const ScheduledWorker* worker) {
+    return worker->get_health() == WorkerHealth::kAvoided || worker->is_disk_full;
+  };
   const size_t healthy_count = workers.size() - std::ranges::count_if(workers, is_avoided);
   if (stage.get_retry_policy().has_been_blocked() ? healthy_count > 0 : 2 * healthy_count > workers.size()) {
     std::erase_if(workers, is_avoided);
@@ -222,7 +226,7 @@ void rebalance_round(TaskGraph& graph, const Stage& stage) {
         continue;
       graph.recall_task(*task);
       ++recall_count;
-    } else if ((is_median_reliable || is_task_stopped(*task, graph.get_time().now)) &&
+    } else if (((is_median_reliable && !stage.is_retry_budget_low()) || is_task_stopped(*task, graph.get_time().now)) &&
                is_straggler(graph, *task, median) &&
                kTasksPerBackup * stage.get_backup_count() <= stage.get_units().get_unit_count()) {
       targets.remove_worker(task->worker);

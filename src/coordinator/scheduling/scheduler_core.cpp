@@ -27,7 +27,7 @@ void SchedulerCore::apply_event(WorkerEvent event) {
   } else if (const auto* ended = std::get_if<AttemptsEnded>(&event)) {
     stall_detector_.record_ended_attempts(*ended);
     for (const AttemptStatus& status : ended->attempts) {
-      speed_monitor_.record_ended_attempt(ended->worker, status);
+      if (status.state != AttemptState::kRunning) speed_monitor_.record_ended_attempt(ended->worker, status);
       graph_.apply_status(ended->worker, status);
     }
   } else if (const auto* result = std::get_if<LinkProbeResult>(&event)) {
@@ -35,6 +35,7 @@ void SchedulerCore::apply_event(WorkerEvent event) {
   } else {
     const auto& report = std::get<ProgressReported>(event);
     stall_detector_.record_heartbeat(report);
+    workers_.set_disk_full(report.worker, report.is_disk_full);
     speed_monitor_.record_served_bytes(report.worker, report.served_bytes);
     speed_monitor_.record_running_share(report.worker, report.running_share);
     for (const TaskProgress& progress : report.tasks) {

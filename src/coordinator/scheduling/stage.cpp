@@ -18,7 +18,8 @@ Stage::Stage(const PlanDefinition& plan, StageDefinition definition, std::vector
       retry_policy_(plan.stall_timeout_seconds),
       reports_(definition_.task_parameters.size()),
       is_reported_(units_.get_unit_count(), definition_.has_stored_reports),
-      reported_count_(definition_.has_stored_reports ? units_.get_unit_count() : 0) {
+      reported_count_(definition_.has_stored_reports ? units_.get_unit_count() : 0),
+      is_computed_(units_.get_unit_count(), definition_.has_stored_reports && !definition_.is_repair) {
   if (scan_input_) coverage_ = scan_input_->get_coverage();
   for (size_t task_index = 0; task_index < reports_.size(); ++task_index) {
     coverage_.add_unit(task_index, 0);
@@ -43,12 +44,16 @@ UnitTable::Acceptance Stage::accept_attempt(const AttemptStatus& status, bool is
   const WorkerId worker = units_.get_running_attempts().at(id).worker;
   units_.set_running_units(id, status.name.units);
   UnitTable::Acceptance acceptance = units_.accept_attempt(id, status.run_seconds);
-  for (const auto& [other_id, other_worker] : acceptance.displaced_outputs) --attempt_counts_[other_worker];
+  for (const auto& [other_id, other_worker] : acceptance.displaced_outputs) {
+    --attempt_counts_[other_worker];
+    meter_.remove_output(other_id);
+  }
   if (!acceptance.is_accepted) {
     --attempt_counts_[worker];
     if (!is_adopted) meter_.record_retry(status.traffic);
     return acceptance;
   }
+  meter_.add_output(status);
   has_completed_ |= units_.has_all_outputs();
   retry_policy_.record_success();
   record_result(worker, status, is_adopted, unix_ms);
@@ -65,14 +70,15 @@ UnitTable::Acceptance Stage::accept_attempt(const AttemptStatus& status, bool is
 
 void Stage::record_result(WorkerId worker, const AttemptStatus& status, bool is_adopted, int64_t unix_ms) {
   const std::vector<uint32_t>& units = status.name.units;
-  const size_t new_unit_count = std::ranges::count_if(units, [&](uint32_t unit) { return !is_reported_[unit]; });
-  if (new_unit_count == 0) {
+  if (std::ranges::all_of(units, [&](uint32_t unit) -> bool { return is_computed_[unit]; })) {
     if (!is_adopted) meter_.record_retry(status.traffic);
     return;
   }
+  for (const uint32_t unit : units) is_computed_[unit] = true;
+  meter_.record_first_result(worker, status, is_adopted);
+  if (definition_.is_repair) return;
+  reported_count_ += std::ranges::count_if(units, [&](uint32_t unit) { return !is_reported_[unit]; });
   for (const uint32_t unit : units) is_reported_[unit] = true;
-  reported_count_ += new_unit_count;
-  meter_.record_first_result(worker, status, static_cast<double>(new_unit_count) / units.size(), is_adopted);
   if (!is_scan()) reports_[units[0]] = status.report;
   if (!has_all_reports()) return;
   meter_inputs();
@@ -85,6 +91,7 @@ void Stage::remove_attempt(AttemptId id) {
   if (is_output && has_parts()) parts_.remove_parts(attempt.units[0]);
   --attempt_counts_[attempt.worker];
   units_.remove_attempt(id);
+  meter_.remove_output(id);
 }
 
 void Stage::set_part_state(StagePartIndex index, PartDelivery state) {
@@ -93,9 +100,15 @@ void Stage::set_part_state(StagePartIndex index, PartDelivery state) {
 }
 
 void Stage::meter_inputs() {
-  if (has_metered_inputs_ || !(has_all_inputs() || has_all_reports())) return;
+  if (!has_all_inputs() && (!has_all_reports() || definition_.has_stored_reports)) return;
+  std::vector<const UsageMeter*> producers;
+  producers.reserve(inputs_.size());
+  for (const Stage* input : inputs_) {
+    producers.push_back(&input->meter_);
+    if (!has_metered_inputs_ && input->is_scan()) meter_.add_scan_usage(input->meter_, definition_.jobs);
+  }
   has_metered_inputs_ = true;
-  for (const Stage* input : inputs_) meter_.add_producer_usage(input->meter_, input->is_scan(), definition_.jobs);
+  meter_.update_input_bytes(producers, definition_.jobs);
 }
 
 size_t Stage::count_attempts(WorkerId worker) const {

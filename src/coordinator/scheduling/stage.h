@@ -31,7 +31,10 @@ class Stage {
   // Removes a running attempt or an output.
   void remove_attempt(AttemptId id);
   void record_retry(const std::map<JobIndex, JobTraffic>& traffic = {}) { meter_.record_retry(traffic); }
+  void add_lost_traffic(const std::map<JobIndex, JobTraffic>& traffic) { meter_.add_lost_traffic(traffic); }
+  void withdraw_lost_traffic(const std::map<JobIndex, JobTraffic>& traffic) { meter_.withdraw_lost_traffic(traffic); }
   void record_backup() { ++backup_count_; }
+  void record_repeated_task() { ++repeated_task_count_; }
   void record_recall() { ++recall_count_; }
   void record_damaged_output(WorkerId worker) { ++damaged_output_counts_[worker]; }
   void set_part_state(StagePartIndex index, PartDelivery state);
@@ -39,7 +42,7 @@ class Stage {
   void set_outputs_required(bool are_required) { units_.set_outputs_required(are_required); }
   void set_recovery_input(bool is_recovery_input) { is_recovery_input_ = is_recovery_input; }
   void clear_sources() { units_.clear_sources(); }
-  // Charges the producers' usage to this round, once they are complete or the round is. Later calls have no effect.
+  // Measures the round's input, once that or the round is complete. Charges the usage of its scans only once.
   void meter_inputs();
   void release_outputs() { is_released_ = true; }
   void cancel_stage() { is_cancelled_ = true; }
@@ -76,6 +79,15 @@ class Stage {
   // Returns whether running readers may be waiting for the stage's attempts, directly or through another recovery.
   // Those readers keep their memory and threads, so no limit that counts them may keep a recovery from being assigned.
   bool is_recovery() const { return is_recovery_input_ || (has_completed_ && !has_parts()); }
+  // Returns whether further outputs must survive a restart of their worker, to keep a job within its round budget.
+  bool needs_saved_outputs() const {
+    return definition_.spare_round_count && (definition_.spare_round_count == 0 || repeated_task_count_ > 0);
+  }
+  // Returns whether repeating one more task would take over half of the retries that the round budget allows.
+  bool is_retry_budget_low() const {
+    return definition_.spare_round_count &&
+           2 * (repeated_task_count_ + 1) > (size_t{*definition_.spare_round_count} + 1) * units_.get_unit_count();
+  }
   bool has_pending_units() const { return !is_stopped() && !units_.get_pending_units().empty(); }
   bool has_running_attempts() const { return !units_.get_running_attempts().empty(); }
   bool is_active() const { return has_pending_units() || has_running_attempts(); }
@@ -100,6 +112,8 @@ class Stage {
   std::vector<Bytes> reports_;
   std::vector<bool> is_reported_;  // By unit: whether an attempt has ever been accepted.
   size_t reported_count_;
+  std::vector<bool> is_computed_;  // Like `is_reported_`, but without the stored reports of a repair.
+  size_t repeated_task_count_ = 0;
   std::map<WorkerId, size_t> attempt_counts_;
   std::map<WorkerId, size_t> damaged_output_counts_;
   std::deque<AttemptSample> samples_;

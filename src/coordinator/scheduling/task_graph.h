@@ -19,6 +19,8 @@ struct AttemptLocation {
   const Stage* stage = nullptr;
   WorkerId worker = 0;
   TimePoint assign_time;
+  std::map<JobIndex, JobTraffic> interim_traffic;  // The last report of an attempt that has no final status.
+  std::optional<TimePoint> unreadable_time;        // When the exporter first failed to read one of its parts.
 };
 
 // The injected clock.
@@ -99,9 +101,13 @@ class TaskGraph {
   std::shared_ptr<const ScanInput> share_scan_input(const PlanDefinition& plan, const StageDefinition& stage) const;
   void propagate_requirements(ScheduledPlan& plan);
   void discard_stage_attempts(Stage& stage);
+  // Returns whether the worker of an unreadable part may be restarting, so that the part may become readable again.
+  bool is_restart_possible(AttemptId id);
 
   ScheduledTask& add_attempt(const Stage& stage, WorkerId worker, TaskId task_id, const AttemptName& name);
   AttemptLocation remove_attempt(AttemptId id);
+  // Withdraws the interim traffic of a cancelled attempt, and returns its stage. Returns null for any other ID.
+  const Stage* take_cancelled_attempt(AttemptId id);
   void adopt_attempt(WorkerId worker, AttemptStatus status);
   void set_task_units(const ScheduledTask& task, const std::vector<uint32_t>& units);
   void apply_success(Stage& stage, WorkerId worker, const AttemptStatus& status, bool is_adopted);

@@ -10,7 +10,7 @@ namespace tercet {
 
 ScheduledTask& TaskGraph::add_attempt(const Stage& stage, WorkerId worker, TaskId task_id, const AttemptName& name) {
   get_mutable(stage).start_attempt(name.id, worker, name.units, time_.unix_ms);
-  attempts_[name.id] = {&stage, worker, time_.now};
+  attempts_[name.id] = {.stage = &stage, .worker = worker, .assign_time = time_.now};
   worker_attempts_[worker].insert(name.id);
   ScheduledTask& task = tasks_.add_attempt(task_id, worker, name.id, stage, time_.now);
   if (stage.is_scan()) task.record_count = stage.get_scan_input()->estimate_record_count(name.units);
@@ -82,15 +82,27 @@ void TaskGraph::discard_attempt(AttemptId id) {
   if (!attempts_.contains(id)) return;
   const AttemptLocation location = remove_attempt(id);
   const Stage& stage = *location.stage;
-  if (stage.get_units().get_running_attempts().contains(id)) cancelled_attempts_[id] = location;
+  if (stage.get_units().get_running_attempts().contains(id)) {
+    cancelled_attempts_[id] = location;
+    get_mutable(stage).add_lost_traffic(location.interim_traffic);
+  }
   get_mutable(stage).remove_attempt(id);
   send_command(location.worker, AttemptCommand{id});
   if (stage.has_parts()) stage.get_plan().signal->notify_change();
 }
 
+const Stage* TaskGraph::take_cancelled_attempt(AttemptId id) {
+  const auto entry = cancelled_attempts_.extract(id);
+  if (entry.empty()) return nullptr;
+  const AttemptLocation& location = entry.mapped();
+  get_mutable(*location.stage).withdraw_lost_traffic(location.interim_traffic);
+  return location.stage;
+}
+
 void TaskGraph::abandon_attempt(AttemptId id) {
   Stage& stage = get_mutable(*attempts_.at(id).stage);
   stage.record_retry();
+  stage.record_repeated_task();
   if (stage.get_units().get_running_attempts().contains(id)) return discard_attempt(id);
   abandoned_outputs_[id] = remove_attempt(id);
   stage.remove_attempt(id);
@@ -156,7 +168,7 @@ void TaskGraph::adopt_attempt(WorkerId worker, AttemptStatus status) {
       !stage.get_units().can_adopt(status.name.units, status.state == AttemptState::kSucceeded)) {
     return send_command(worker, AttemptCommand{id});
   }
-  cancelled_attempts_.erase(id);
+  take_cancelled_attempt(id);
   add_attempt(stage, worker, status.task_id, status.name);
   if (!is_running) apply_status(worker, status, true);
 }
@@ -180,8 +192,13 @@ bool TaskGraph::apply_progress(WorkerId worker, const TaskProgress& progress) {
 
 void TaskGraph::apply_status(WorkerId worker, const AttemptStatus& status, bool is_adopted) {
   const AttemptId id = status.name.id;
-  if (const auto cancelled = cancelled_attempts_.extract(id)) {
-    const Stage& stage = *cancelled.mapped().stage;
+  if (status.state == AttemptState::kRunning) {
+    const auto entry = attempts_.find(id);
+    if (entry != attempts_.end()) entry->second.interim_traffic = status.traffic;
+    return;
+  }
+  if (const Stage* cancelled_stage = take_cancelled_attempt(id)) {
+    const Stage& stage = *cancelled_stage;
     record_io(stage, status);
     if (status.work_count > 0) get_mutable(stage).record_retry(status.traffic);
     return stage.get_plan().signal->notify_change();
@@ -216,6 +233,7 @@ void TaskGraph::record_io(const Stage& stage, const AttemptStatus& status) {
 void TaskGraph::apply_success(Stage& stage, WorkerId worker, const AttemptStatus& status, bool is_adopted) {
   const AttemptId id = status.name.id;
   tasks_.remove_attempt(id);
+  attempts_.at(id).interim_traffic.clear();
   const UnitTable::Acceptance acceptance = stage.accept_attempt(status, is_adopted, time_.unix_ms);
   if (!acceptance.is_accepted) return send_command(remove_attempt(id).worker, AttemptCommand{id});
   for (const AttemptId other_id : acceptance.displaced_outputs | std::views::keys) {
@@ -261,6 +279,7 @@ void TaskGraph::apply_failure(Stage& stage, WorkerId worker, const AttemptStatus
   stage.get_plan().signal->notify_change();
   if (status.state != AttemptState::kCancelled || status.work_count > 0) stage.record_retry(status.traffic);
   if (status.state == AttemptState::kCancelled) return;
+  stage.record_repeated_task();
 
   const std::string cause = std::format("{}: {}", workers_.get_worker(worker).description.name, status.error_message);
   record_failure(stage, cause, assign_time);

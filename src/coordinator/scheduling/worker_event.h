@@ -15,8 +15,10 @@ struct ProgressReported {
   uint64_t served_bytes = 0;
   std::vector<TaskProgress> tasks;
   double running_share = 1;
+  bool is_disk_full = false;
 };
 
+// Also has the interim traffic of running attempts.
 struct AttemptsEnded {
   WorkerId worker = 0;
   std::vector<AttemptStatus> attempts;

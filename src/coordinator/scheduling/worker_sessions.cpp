@@ -57,7 +57,8 @@ void WorkerSessions::serve_poll(PollRequest request, const Responder& responder)
       ++session.acknowledged_count;
     }
     session.response_time = now + kHeartbeatInterval;
-    progress_[worker] = {worker, request.load.served_bytes, std::move(request.progress), request.load.running_share};
+    progress_[worker] = {worker, request.load.served_bytes, std::move(request.progress), request.load.running_share,
+                         request.load.is_disk_full()};
   }
   std::vector<PendingResponse> responses;
   sessions_.at(worker).held_poll = responder;

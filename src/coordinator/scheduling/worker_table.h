@@ -27,6 +27,7 @@ struct ScheduledWorker {
   std::optional<TimePoint> quarantine_end_time;
   std::optional<Slowdown> slowdown;
   bool is_isolated = false;  // Left out so that all other workers can reach each other.
+  bool is_disk_full = false;
 
   WorkerHealth get_health() const;
   bool is_responsive_since(TimePoint time) const { return !suspect_time && return_time <= time; }
@@ -41,6 +42,7 @@ class WorkerTable {
   void start_quarantine(WorkerId id, TimePoint now);
   void set_slowdown(WorkerId id, std::optional<Slowdown> slowdown) { workers_.at(id).slowdown = slowdown; }
   void set_isolated(WorkerId id, bool is_isolated) { workers_.at(id).is_isolated = is_isolated; }
+  void set_disk_full(WorkerId id, bool is_disk_full) { workers_.at(id).is_disk_full = is_disk_full; }
   // Ends the quarantines whose time is over.
   void expire_penalties(TimePoint now);
 

@@ -15,9 +15,7 @@ constexpr Duration kInventoryTimeout = 10s;
 
 }  // namespace
 
-bool StorageWorker::has_free_space() const {
-  return info.load.free_disk_bytes >= get_disk_reserve_bytes(info.load.total_disk_bytes);
-}
+bool StorageWorker::has_free_space() const { return !info.load.is_disk_full(); }
 
 StorageWorker& ReplicaMap::get_worker(WorkerId id) {
   StorageWorker*& worker = workers_by_id_[id];

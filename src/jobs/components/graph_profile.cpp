@@ -33,7 +33,8 @@ uint32_t GraphProfile::choose_task_count(double row_count) const {
 
 uint32_t GraphProfile::choose_group_count() const {
   const uint32_t task_count = choose_task_count(record_count);
-  uint32_t group_count = std::min(task_count, 2U);
+  // With a worker for each task of two groups, one loss repeats a share of the shuffle instead of a whole round.
+  uint32_t group_count = cluster.worker_count >= get_pair_count(2) ? 2 : std::min(task_count, 2U);
   while (get_pair_count(group_count + 1) <= task_count) ++group_count;
   return group_count;
 }

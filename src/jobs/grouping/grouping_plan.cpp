@@ -45,9 +45,7 @@ StageId start_reduce_round(PlanContext& context, GroupRound& round, StageId inpu
   if (round.is_full_shuffle) spec.full_shuffle_jobs = {job};
   if (const auto& layout = round.parameters.part_layout)
     spec.part_outputs.push_back({.job = job, .layout = {.schema = layout->output_schema, .has_sign = false}});
-  const StageId stage = context.start_round(std::move(spec));
-  context.release_stage(input);
-  return stage;
+  return context.start_round(std::move(spec));
 }
 
 Json format_group_key(const GroupingPlan& plan, Row key) {
@@ -100,10 +98,13 @@ GroupReport merge_reports(std::span<const Bytes> encoded_reports) {
 void run_grouping_plan(PlanContext& context, GroupingPlan plan) {
   const JobIndex job = plan.job.spec.job;
   if (plan.sample && !run_sample(context, *plan.sample, plan)) return;
-  StageId stage = context.define_scan(encode_stage(plan.scan));
+  const StageId scan = context.define_scan(encode_stage(plan.scan));
+  StageId stage = scan;
   GroupReport report;
   for (GroupRound& round : plan.rounds) {
     stage = start_reduce_round(context, round, stage);
+    // The outputs of rounds stay, since one lost output or part would otherwise repeat a whole shuffle.
+    context.release_stage(scan);
     const std::optional<std::vector<Bytes>> reports = context.wait_for_round(stage);
     if (!reports) return;
     report = merge_reports(*reports);

@@ -194,11 +194,10 @@ TEST_F(OutputStoreTest, OutputStaysInMemoryOnlyWhileThatIsIdle) {
     add_source(*worker, {1, 2}, 100'000, build_buffer(kGiB));
     EXPECT_EQ(written_.scratch_written_bytes + worker->store->evict_outputs(), 0);
     open_reader();
-    reader_->set_discard_handler([&](uint32_t producer_index) { received_.erase(producer_index); });
     ASSERT_TRUE(read_chunk());
     worker->idle_bytes = kMiB;
     EXPECT_GT(worker->store->evict_outputs(), 20 * kMiB);
-    EXPECT_TRUE(read_sorted_chunks() == expected_chunks_);
+    EXPECT_TRUE(read_sorted_chunks() == expected_chunks_) << "the reader continues from the file";
   }
 }
 
