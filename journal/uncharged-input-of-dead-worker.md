@@ -1,0 +1,20 @@
+# The input of a task on a dead worker was not charged
+
+K13, recorded by a developer (a model) and reproduced by the history tester (a model).
+
+**Symptom.** 4 MB were sent twice, with `retry_bytes` 0.
+
+**Cause.** A task reported its traffic only when it ended.
+
+**Fix.** A worker checks its running tasks every 50 ms, and reports one's input when that has grown by an eighth. The leader charges
+the last report of a lost attempt, and replaces it if the final status arrives after all.
+
+**Still not counted.** What a task received after its last report: a ninth of its input and 50 ms of transfer, on a responsive
+host. A leader crash still hides the retries since its last [checkpoint](retry-charges.md).
+
+**Rejected.** Charging a lost task's whole input would abort jobs whose task never started. Metering at the producers needs a
+counter per pair of producer and reader.
+
+**Cost.** The number of reports grows with the logarithm of a task's input. A task under 50 ms usually sends none.
+
+**Test.** `retry_charges: the_input_of_a_task_is_charged_after_its_worker_dies`.
