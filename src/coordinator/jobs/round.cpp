@@ -25,8 +25,9 @@ void RoundStage::poll_status(Scheduler& scheduler) {
 
 void RoundStage::poll_usage(Scheduler& scheduler) {
   status_ = scheduler.get_stage_status(plan_id_, id_);
-  const bool has_changed =
-      status_.reported_count != metered_status_.reported_count || status_.retry_count != metered_status_.retry_count;
+  const bool has_changed = status_.reported_count != metered_status_.reported_count ||
+                           status_.repaired_count != metered_status_.repaired_count ||
+                           status_.retry_count != metered_status_.retry_count;
   if (!has_changed && status_.reported_count > 0) return;
   metered_status_ = status_;
   meter_.update_usage(scheduler.get_stage_usage(plan_id_, id_));

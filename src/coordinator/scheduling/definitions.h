@@ -88,6 +88,7 @@ struct StageStatus {
   std::optional<StageFailure> failure;
   size_t task_count = 0;  // A scan counts its units instead.
   size_t reported_count = 0;
+  size_t repaired_count = 0;  // The tasks that a repair has computed.
   bool has_all_reports = false;
   bool is_settled = false;  // Cancelled, or every task has reported and every part is delivered.
   bool is_cancelled = false;

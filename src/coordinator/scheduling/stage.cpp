@@ -76,7 +76,10 @@ void Stage::record_result(WorkerId worker, const AttemptStatus& status, bool is_
   }
   for (const uint32_t unit : units) is_computed_[unit] = true;
   meter_.record_first_result(worker, status, is_adopted);
-  if (definition_.is_repair) return;
+  if (definition_.is_repair) {
+    ++repaired_count_;
+    return;
+  }
   reported_count_ += std::ranges::count_if(units, [&](uint32_t unit) { return !is_reported_[unit]; });
   for (const uint32_t unit : units) is_reported_[unit] = true;
   if (!is_scan()) reports_[units[0]] = status.report;
@@ -124,6 +127,7 @@ StageStatus Stage::get_status() const {
   return {.failure = retry_policy_.get_failure(),
           .task_count = units_.get_unit_count(),
           .reported_count = reported_count_,
+          .repaired_count = repaired_count_,
           .has_all_reports = has_all_reports(),
           .is_settled = is_settled(),
           .is_cancelled = is_cancelled_,

@@ -113,6 +113,7 @@ class Stage {
   std::vector<bool> is_reported_;  // By unit: whether an attempt has ever been accepted.
   size_t reported_count_;
   std::vector<bool> is_computed_;  // Like `is_reported_`, but without the stored reports of a repair.
+  size_t repaired_count_ = 0;
   size_t repeated_task_count_ = 0;
   std::map<WorkerId, size_t> attempt_counts_;
   std::map<WorkerId, size_t> damaged_output_counts_;
