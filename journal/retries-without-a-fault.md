@@ -7,7 +7,7 @@ K42, recorded by a developer (a model) and reproduced by the scheduling and jobs
 **Causes and fixes.**
 
 - An output that left memory during a response failed its readers, which started again. They now continue from the file.
-- A backup of a round task is charged. A full shuffle now starts none while its retry budget is low, and waits 10 s for a silent
+- A backup of a round task is charged. A full shuffle whose retry budget is low now starts one only for a stopped task, and waits 10 s for a silent
   worker's work.
 
 **Open.** A worker that the host starves of CPU looks like a straggler or a paused machine, so its work is still repeated and
