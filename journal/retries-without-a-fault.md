@@ -14,3 +14,4 @@ K42, recorded by a developer (a model) and reproduced by the scheduling and jobs
 `retry_count` can be positive. The leader cannot tell the two apart.
 
 **Test.** `OutputStoreTest.OutputStaysInMemoryOnlyWhileThatIsIdle`, whose reader can no longer discard chunks.
+The open part shows only on a loaded host: `retry_charges: many_workers_retry_nothing_without_a_fault` may fail.

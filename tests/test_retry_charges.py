@@ -3,7 +3,7 @@
 import numpy as np
 import pyarrow as pa
 import pytest
-from support.cluster import wait_until
+from support.cluster import is_sanitized_build, wait_until
 from support.data import generate_flows, generate_links
 from support.disks import fill_disk, mount_small_disks
 from support.failpoint_gate import FailpointGate
@@ -173,3 +173,10 @@ def test_stored_parts_avoid_full_disks(start_cluster):
         (report,) = cluster.run_batch([job])["jobs"]
         shuffle = report["round_details"][1]
         assert shuffle["bytes_sent"] > 0 and not any(shuffle["worker_bytes"][: len(full_ids)])
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a worker that its host starves of CPU gets backups")
+def test_many_workers_retry_nothing_without_a_fault(start_cluster):
+    worker_count = 8 if is_sanitized_build() else 64
+    (report,) = start_loaded_cluster(start_cluster, "flows", worker_count).run_batch([SORT])["jobs"]
+    assert sum(entry["retry_count"] for entry in report["round_details"]) == 0
