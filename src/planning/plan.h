@@ -154,6 +154,7 @@ struct JobEstimate {
   uint32_t window_count = 0;        // The key windows of a sort.
   double disk_operation_count = 0;  // Reads and writes of temporary files.
   double scan_count = 0;            // The consecutive scans that the job takes part in, shared or not.
+  uint64_t result_bytes = 0;        // The JSON text of the rows in the job's result.
 };
 
 struct PlanningResult {

@@ -8,12 +8,13 @@ namespace tercet {
 WordBounds TimePruner::get_filter_bounds(const std::string& where, std::string_view field) {
   if (const auto entry = filter_bounds_.find(where); entry != filter_bounds_.end()) return entry->second;
   try {
+    if (const std::optional<uint32_t> time_word = find_time_word(dataset_.schema))
+      return filter_bounds_[where] = compute_filter_bounds(dataset_.schema, where, *time_word);
     validate_filter(dataset_.schema, where);
+    return filter_bounds_[where] = WordBounds();
   } catch (const Error& error) {
     throw_error(error.get_code(), "{}: {}", field, error.what());
   }
-  const std::optional<uint32_t> time_word = find_time_word(dataset_.schema);
-  return filter_bounds_[where] = time_word ? compute_filter_bounds(dataset_.schema, where, *time_word) : WordBounds();
 }
 
 WordBounds TimePruner::get_job_bounds(const JobSpec& job) {

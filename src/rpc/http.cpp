@@ -3,8 +3,12 @@
 namespace tercet {
 
 Json parse_json_response(const HttpResponse& response) {
-  if (response.status / 100 == 2) return response.body.empty() ? Json() : parse_json(response.body, "the response");
-  const Json body = Json::parse(response.body, nullptr, false);
+  // The checks of parse_json take quadratic time on an array of objects.
+  Json body = response.body.empty() ? Json() : Json::parse(response.body, nullptr, false);
+  if (response.status / 100 == 2) {
+    check_input(!body.is_discarded(), "the response is not valid JSON: {:.200}", response.body);
+    return body;
+  }
   const Json error = body.is_object() ? body.value("error", Json()) : Json();
   if (error.is_object() && error.value("code", Json()).is_string() && error.value("message", Json()).is_string()) {
     throw Error(parse_error_code(error["code"].get<std::string>()), error["message"].get<std::string>());

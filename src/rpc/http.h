@@ -34,7 +34,8 @@ struct HttpServerOptions {
   ErrorCode unknown_route_code = ErrorCode::kNotFound;
 };
 
-// Every route requires the token, as a bearer token or as the password of basic authentication.
+// Every route requires the token, as a bearer token or as the password of basic authentication. A request with
+// `Prefer: processing` gets the interim response 102 for each second in which its handler computes.
 class HttpServer {
  public:
   HttpServer(const std::string& address, const Credentials& credentials, const HttpServerOptions& options);
@@ -47,6 +48,9 @@ class HttpServer {
   // The same for a handler that takes the parsed body (null if empty) and returns JSON.
   void add_json_route(std::string_view method, std::string_view pattern,
                       std::function<Json(const HttpRequest&, const Json& body)> handler);
+  // The same for a handler that returns JSON text.
+  void add_json_text_route(std::string_view method, std::string_view pattern,
+                           std::function<std::string(const HttpRequest&, const Json& body)> handler);
   void set_unknown_route_code(ErrorCode code);
   // Passes every later request through `interceptor`.
   void set_interceptor(HttpInterceptor interceptor);
@@ -63,7 +67,8 @@ class HttpClient {
   explicit HttpClient(const Credentials& credentials);
   ~HttpClient();
 
-  // Returns a response of any status. Throws kUnavailable on a network failure or after `timeout`.
+  // Returns a response of any status. Throws kUnavailable on a network failure or after `timeout`, which
+  // starts again when the server reports progress or sends a part of the response.
   HttpResponse send_request(const std::string& address, std::string_view method, std::string_view target,
                             std::string_view body, Duration timeout, const std::stop_token& stop_token = {});
 

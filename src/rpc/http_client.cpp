@@ -18,24 +18,34 @@ struct ReceivedResponse {
 };
 
 // Returns nothing if the connection was closed before the first byte.
-std::optional<ReceivedResponse> read_response(ClientConnection& connection, const WaitLimits& limits, bool has_body) {
+std::optional<ReceivedResponse> read_message(ClientConnection& connection, WaitLimits& limits, bool has_body,
+                                             std::string& input) {
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxResponseBytes);
   parser.eager(true);
   parser.skip(!has_body);
-  std::string input;
   std::array<uint8_t, 16 * kKiB> buffer;
-  while (!parser.is_done()) {
+  auto error = feed_parser(parser, input);
+  while (!error && !parser.is_done()) {
     const size_t size = connection.read_some(buffer, limits);
     if (size == 0 && !parser.got_some()) return std::nullopt;
+    limits.deadline = Clock::now() + limits.timeout;
     input += view_text({buffer.data(), size});
-    auto error = feed_parser(parser, input);
+    error = feed_parser(parser, input);
     if (size == 0 && !error) parser.put_eof(error);
-    if (error) throw_error(ErrorCode::kUnavailable, "invalid HTTP response: {}", error.message());
   }
+  if (error) throw_error(ErrorCode::kUnavailable, "invalid HTTP response: {}", error.message());
   auto& message = parser.get();
   return ReceivedResponse{{message.result_int(), message[http::field::content_type], std::move(message.body())},
                           parser.keep_alive() && input.empty()};
+}
+
+// Skips interim responses.
+std::optional<ReceivedResponse> read_response(ClientConnection& connection, WaitLimits limits, bool has_body) {
+  for (std::string input;;) {
+    auto received = read_message(connection, limits, has_body, input);
+    if (!received || received->response.status >= 200) return received;
+  }
 }
 
 }  // namespace
@@ -60,9 +70,10 @@ HttpResponse HttpClient::send_request(const std::string& address, std::string_vi
                                       std::string_view body, Duration timeout, const std::stop_token& stop_token) {
   check_input(is_header_safe(address) && is_header_safe(target), "URL {:?} has an unescaped character",
               std::format("{}{}", address, target));
-  const std::string request =
-      std::format("{} {} HTTP/1.1\r\nHost: {}\r\n{}Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{}",
-                  method, target, address, state_->authorization_line, body.size(), body);
+  const std::string request = std::format(
+      "{} {} HTTP/1.1\r\nHost: {}\r\n{}Prefer: processing\r\nContent-Type: application/json\r\nContent-Length: "
+      "{}\r\n\r\n{}",
+      method, target, address, state_->authorization_line, body.size(), body);
   const WaitLimits limits{.timeout = timeout, .deadline = Clock::now() + timeout, .stop_token = stop_token};
   try {
     while (true) {

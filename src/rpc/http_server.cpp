@@ -1,7 +1,11 @@
+#include <pthread.h>
+
 #include <boost/asio/as_tuple.hpp>
 #include <boost/hash2/sha2.hpp>
 
 #include "base/base64.h"
+#include "base/memory.h"
+#include "base/memory_cap.h"
 #include "rpc/http.h"
 #include "rpc/http_parser.h"
 #include "rpc/http_router.h"
@@ -16,6 +20,12 @@ constexpr size_t kMaxHeaderBytes = 16 * kKiB;
 // Allows about 8,000 plaintext or 2,000 TLS connections. Only the open ones use memory.
 constexpr ListenerOptions kListenerOptions{.memory_bytes = 128 * kMiB, .connection_bytes = kMaxHeaderBytes};
 constexpr size_t kMaxBufferedBodyCount = 4;  // At max_body_bytes each.
+// The body, the JSON parser's two growing buffers, and the tree.
+constexpr uint64_t kBodyMemoryFactor = 10;
+constexpr size_t kMaxCopiedBodyBytes = 16 * kKiB;
+constexpr Duration kProgressInterval = 1s;
+// A handler that only polls or retries uses less CPU time than this in one interval.
+constexpr Duration kMinProgressCpuTime = 30ms;
 
 using Parser = http::request_parser<http::string_body>;
 using Message = http::request<http::string_body>;
@@ -42,14 +52,21 @@ bool is_cross_origin(const Message& message) {
   return !origin.empty() && !origin.ends_with("://" + std::string(message[http::field::host]));
 }
 
-std::string encode_response(const HttpResponse& response, bool is_persistent, bool has_body = true) {
+std::chrono::nanoseconds read_cpu_time(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// Returns the header, followed by `body_prefix`.
+std::string encode_response(const HttpResponse& response, bool is_persistent, std::string_view body_prefix) {
   return std::format(
       "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nCache-Control: no-store\r\n"
       "X-Content-Type-Options: nosniff\r\nX-Frame-Options: DENY\r\n{}Connection: {}\r\n\r\n{}",
       response.status, std::string_view(http::obsolete_reason(http::int_to_status(response.status))),
       response.content_type, response.body.size(),
       response.status == 401 ? "WWW-Authenticate: Basic realm=\"Tercet\"\r\n" : "",
-      is_persistent ? "keep-alive" : "close", has_body ? std::string_view(response.body) : "");
+      is_persistent ? "keep-alive" : "close", body_prefix);
 }
 
 }  // namespace
@@ -71,7 +88,8 @@ struct HttpServer::State {
       parser.header_limit(kMaxHeaderBytes);
       parser.body_limit(max_body_bytes);
       if (!co_await read_message(connection, parser, input) ||
-          !co_await authenticate_request(connection, parser.get())) {
+          !co_await authenticate_request(connection, parser.get()) ||
+          !co_await admit_body(connection, parser.content_length().value_or(0))) {
         co_return;
       }
       connection.set_phase(ConnectionPhase::kHandling);
@@ -86,10 +104,17 @@ struct HttpServer::State {
 
       connection.set_phase(ConnectionPhase::kHandling);
       const bool is_persistent = parser.keep_alive();
-      const std::string response = co_await run_handler(connection.get_loop(), parser.release());
+      const bool is_head = parser.get().method() == http::verb::head;
+      const HttpResponse response = co_await run_handler(connection, parser.release());
       lease.reset();
       connection.set_phase(ConnectionPhase::kSending);
-      if (!co_await connection.write_bytes(view_bytes(response)) || !is_persistent) co_return;
+      const std::string_view body = is_head ? std::string_view() : response.body;
+      const std::string head = encode_response(response, is_persistent, body.substr(0, kMaxCopiedBodyBytes));
+      if (!co_await connection.write_bytes(view_bytes(head))) co_return;
+      if (body.size() > kMaxCopiedBodyBytes) {
+        if (!co_await connection.write_bytes(view_bytes(body).subspan(kMaxCopiedBodyBytes))) co_return;
+      }
+      if (!is_persistent) co_return;
       connection.set_phase(ConnectionPhase::kIdle);
       input.shrink_to_fit();
     }
@@ -125,24 +150,39 @@ struct HttpServer::State {
     co_return false;
   }
 
+  static Awaitable<bool> admit_body(ServerConnection& connection, uint64_t size) {
+    HttpResponse refusal;
+    try {
+      check_memory_cap(kBodyMemoryFactor * size, std::format("a request of {} bytes", size));
+      co_return true;
+    } catch (const MemoryLimitError& error) {
+      refusal = create_error_response(error);
+    }
+    co_await refuse_request(connection, std::move(refusal));
+    co_return false;
+  }
+
   static Awaitable<> refuse_request(ServerConnection& connection, HttpResponse response) {
-    const std::string text = encode_response(response, false);
+    const std::string text = encode_response(response, false, response.body);
     co_await connection.send_refusal(view_bytes(text));
   }
 
-  Awaitable<std::string> run_handler(EventLoop& loop, Message message) {
+  Awaitable<HttpResponse> run_handler(ServerConnection& connection, Message message) {
     struct Completion {
       asio::steady_timer timer;
-      std::string response;
+      std::optional<HttpResponse> response;
     };
+    EventLoop& loop = connection.get_loop();
+    bool reports_progress = message["Prefer"] == "processing";
+    const auto cpu_clock = std::make_shared<std::atomic<clockid_t>>(CLOCK_REALTIME);  // Until the handler starts.
     const auto completion =
         std::make_shared<Completion>(asio::steady_timer(loop.get_context(), Clock::time_point::max()));
-    pool.submit_task([this, handle = loop.get_handle(), weak_completion = std::weak_ptr(completion),
+    pool.submit_task([this, cpu_clock, handle = loop.get_handle(), weak_completion = std::weak_ptr(completion),
                       message = std::move(message)]() mutable {
       const bool is_head = message.method() == http::verb::head;
-      std::string response = encode_response(
-          router.handle_request(is_head ? "GET" : message.method_string(), message.target(), std::move(message.body())),
-          message.keep_alive(), !is_head);
+      if (clockid_t clock{}; pthread_getcpuclockid(pthread_self(), &clock) == 0) *cpu_clock = clock;
+      HttpResponse response =
+          router.handle_request(is_head ? "GET" : message.method_string(), message.target(), std::move(message.body()));
       handle->post_function([weak_completion, response = std::move(response)]() mutable {
         if (const auto completion = weak_completion.lock()) {
           completion->response = std::move(response);
@@ -150,8 +190,17 @@ struct HttpServer::State {
         }
       });
     });
-    co_await completion->timer.async_wait(asio::as_tuple);
-    co_return std::move(completion->response);
+    std::optional<std::chrono::nanoseconds> cpu_time;
+    while (!completion->response) {
+      completion->timer.expires_after(cpu_time ? kProgressInterval : kProgressInterval / 4);
+      co_await completion->timer.async_wait(asio::as_tuple);
+      if (completion->response || *cpu_clock == CLOCK_REALTIME) continue;
+      const auto previous_time = std::exchange(cpu_time, read_cpu_time(*cpu_clock));
+      if (!reports_progress || !previous_time || *cpu_time - *previous_time < kMinProgressCpuTime) continue;
+      reports_progress =
+          co_await connection.write_bytes(view_bytes(std::string_view("HTTP/1.1 102 Processing\r\n\r\n")));
+    }
+    co_return std::move(*completion->response);
   }
 
   size_t max_body_bytes;
@@ -176,9 +225,16 @@ void HttpServer::add_route(std::string_view method, std::string_view pattern,
 
 void HttpServer::add_json_route(std::string_view method, std::string_view pattern,
                                 std::function<Json(const HttpRequest&, const Json& body)> handler) {
+  add_json_text_route(method, pattern, [handler = std::move(handler)](const HttpRequest& request, const Json& body) {
+    return format_json(handler(request, body));
+  });
+}
+
+void HttpServer::add_json_text_route(std::string_view method, std::string_view pattern,
+                                     std::function<std::string(const HttpRequest&, const Json& body)> handler) {
   add_route(method, pattern, [handler = std::move(handler)](const HttpRequest& request) {
     const Json body = request.body.empty() ? Json() : parse_json(request.body, "the request body");
-    return HttpResponse{.body = format_json(handler(request, body))};
+    return HttpResponse{.body = handler(request, body)};
   });
 }
 

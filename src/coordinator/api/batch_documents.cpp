@@ -1,20 +1,72 @@
 #include "coordinator/api/batch_documents.h"
 
+#include "base/json_text.h"
+#include "base/memory_cap.h"
 #include "coordinator/jobs/batch_retention.h"
+#include "planning/result_table.h"
 
 namespace tercet {
 namespace {
 
 // The first moments of a batch say little about its speed.
 constexpr double kMinProgressForEstimate = 0.01;
+constexpr uint64_t kMaxResultTableBytes = kGiB;
+constexpr size_t kTypicalReportBytes = 2 * kKiB;
 
-Json get_job_report(BatchRun& batch, JobEntry& job, const std::map<JobIndex, PartPlacement>& lost_parts) {
+// The caller of these four holds the table's lock.
+std::string_view get_result_text(const JobEntry& job) {
+  return job.lifecycle.has_ended() ? job.result_text : std::string_view();
+}
+
+Json describe_job_state(const JobEntry& job) {
+  return {{"name", job.spec.name},
+          {"state", job.lifecycle.has_ended() ? job.report["state"] : Json(kRunningStateName)}};
+}
+
+Json describe_job_outcome(const JobTable& table, const JobEntry& job) {
+  Json outcome = describe_job_state(job);
+  outcome["error"] = job.lifecycle.has_ended() ? job.report["error"] : Json();
+  outcome["parameters"] = table.get_manifest_document()["jobs"][job.spec.index];
+  return outcome;
+}
+
+void append_job_report(std::string& text, BatchRun& batch, JobEntry& job,
+                       const std::map<JobIndex, PartPlacement>& lost_parts) {
   Json report = batch.get_job_report(job);
   if (batch.is_output_missing(job)) report["is_output_missing"] = true;
-  if (!lost_parts.contains(job.spec.index)) return report;
-  for (const auto& [machine, indexes] : lost_parts.at(job.spec.index))
-    report["lost_parts"].push_back({{"machine", machine}, {"indexes", indexes}});
-  return report;
+  if (lost_parts.contains(job.spec.index)) {
+    for (const auto& [machine, indexes] : lost_parts.at(job.spec.index))
+      report["lost_parts"].push_back({{"machine", machine}, {"indexes", indexes}});
+  }
+  append_json_object(text, report, "result", get_result_text(job));
+}
+
+// Returns `document` with a last member `jobs`. `append_job(text, job)` runs under the table's lock.
+std::string format_with_jobs(Json document, JobTable& table, bool has_results, const auto& append_job) {
+  constexpr std::string_view kSuffix = "]}";
+  document["jobs"] = Json::array();
+  std::string text = format_json(document);
+  text.resize(text.size() - kSuffix.size());
+  const auto lock = table.lock_jobs();
+  size_t size = text.size();
+  for (const JobEntry& job : table.list_jobs()) size += kTypicalReportBytes + get_result_text(job).size();
+  if (has_results) text.reserve(size);
+  for (JobEntry& job : table.list_jobs()) {
+    if (text.back() != '[') text += ',';
+    append_job(text, job);
+  }
+  text += kSuffix;
+  return text;
+}
+
+bool has_stalled_job(JobTable& table) {
+  const auto is_stalled = [](const RoundStage& stage) { return !stage.get_status().stall_reason.empty(); };
+  const auto lock = table.lock_jobs();
+  return std::ranges::any_of(table.list_jobs(), [&](const JobEntry& job) {
+    return !job.lifecycle.has_outcome() && std::ranges::any_of(job.rounds, [&](const auto& round) {
+      return std::ranges::any_of(round->stages, is_stalled);
+    });
+  });
 }
 
 double get_elapsed_seconds(const BatchSummary& summary) {
@@ -33,17 +85,6 @@ Json describe_slow_machines(const BatchSummary& summary) {
   return machines;
 }
 
-Json split_result(const Json& result, const Json& parameters) {
-  for (const char* name : {"rows", "items", "ranks"}) {
-    if (result.contains(name)) return result[name];
-  }
-  if (!result.contains("values")) return Json::array({result});
-  Json rows = Json::array();
-  for (size_t index = 0; index < result["values"].size(); ++index)
-    rows.push_back({{"percentile", parameters.at("percentiles").at(index)}, {"value", result["values"][index]}});
-  return rows;
-}
-
 }  // namespace
 
 Json describe_batch_summary(const BatchSummary& summary, int64_t retention_time) {
@@ -59,66 +100,80 @@ Json describe_batch_summary(const BatchSummary& summary, int64_t retention_time)
           {"state_counts", summary.state_counts}};
 }
 
-Json describe_batch(BatchRun& batch, bool has_details) {
+std::string describe_batch(BatchRun& batch, bool has_details, bool is_replayed) {
   // The summary is read first, so a finished batch lists no running job.
   const BatchSummary summary = batch.get_summary();
   const bool is_finished = summary.end_unix_ms != 0;
   const double elapsed_seconds = get_elapsed_seconds(summary);
   const double progress = is_finished ? 1 : batch.measure_progress();
   std::map<JobIndex, PartPlacement> lost_parts;
-  if (has_details || is_finished) lost_parts = batch.get_export_session().list_lost_parts();
+  has_details |= is_finished;
+  if (has_details) lost_parts = batch.get_export_session().list_lost_parts();
   JobTable& table = batch.get_table();
-  Json jobs = Json::array();
-  for (const auto lock = table.lock_jobs(); JobEntry& job : table.list_jobs()) {
-    if (has_details || is_finished) {
-      jobs.push_back(get_job_report(batch, job, lost_parts));
-    } else {
-      jobs.push_back({{"name", job.spec.name},
-                      {"state", job.lifecycle.has_ended() ? job.report["state"] : Json(kRunningStateName)}});
-    }
-  }
-  return {{"version", 1},
-          {"batch_id", summary.id},
-          {"is_finished", is_finished},
-          {"is_replayed", false},
-          {"is_streaming", table.get_submission().is_streaming},
-          {"submit_unix_ms", summary.submit_unix_ms},
-          {"elapsed_seconds", elapsed_seconds},
-          {"progress", progress},
-          {"remaining_seconds",
-           progress >= kMinProgressForEstimate ? Json(elapsed_seconds * (1 - progress) / progress) : Json()},
-          {"io", summary.io_bytes},
-          {"slow_machines", describe_slow_machines(summary)},
-          {"jobs", std::move(jobs)}};
+  Json document = {{"version", 1},
+                   {"batch_id", summary.id},
+                   {"is_finished", is_finished},
+                   {"is_replayed", is_replayed},
+                   {"is_streaming", table.get_submission().is_streaming},
+                   {"submit_unix_ms", summary.submit_unix_ms},
+                   {"elapsed_seconds", elapsed_seconds},
+                   {"progress", progress},
+                   {"remaining_seconds", progress >= kMinProgressForEstimate && !has_stalled_job(table)
+                                             ? Json(elapsed_seconds * (1 - progress) / progress)
+                                             : Json()},
+                   {"io", summary.io_bytes},
+                   {"slow_machines", describe_slow_machines(summary)}};
+  return format_with_jobs(std::move(document), table, has_details, [&](std::string& text, JobEntry& job) {
+    if (has_details) return append_job_report(text, batch, job, lost_parts);
+    text += format_json(describe_job_state(job));
+  });
 }
 
-Json describe_job(BatchRun& batch, JobIndex index) {
+std::string describe_job(BatchRun& batch, JobIndex index) {
   const auto lost_parts = batch.get_export_session().list_lost_parts();
   const auto lock = batch.get_table().lock_jobs();
-  return get_job_report(batch, batch.get_table().get_job(index), lost_parts);
+  std::string text;
+  append_job_report(text, batch, batch.get_table().get_job(index), lost_parts);
+  return text;
 }
 
-Json list_result_rows(BatchRun& batch) {
+std::string list_job_results(BatchRun& batch) {
   JobTable& table = batch.get_table();
-  Json rows = Json::array();
-  Json null_row = {{"job", nullptr}, {"parameters", nullptr}};
+  return format_with_jobs(Json::object(), table, true, [&](std::string& text, const JobEntry& job) {
+    append_json_object(text, describe_job_outcome(table, job), "result", get_result_text(job));
+  });
+}
+
+std::string list_result_rows(BatchRun& batch) {
+  JobTable& table = batch.get_table();
+  std::vector<std::pair<Json, std::string_view>> results;
+  uint64_t size = kTypicalReportBytes;
   for (const auto lock = table.lock_jobs(); const JobEntry& job : table.list_jobs()) {
-    if (!job.lifecycle.has_ended() || !job.lifecycle.has_succeeded()) continue;
-    const Json& parameters = table.get_manifest_document()["jobs"][job.spec.index];
-    const std::string parameters_text = format_json(parameters);
-    for (Json& row : split_result(job.report["result"], parameters)) {
-      for (const auto& [name, value] : row.items()) null_row[name] = nullptr;
-      row["job"] = job.spec.name;
-      row["parameters"] = parameters_text;
-      rows.push_back(std::move(row));
+    if (get_result_text(job).empty()) continue;
+    results.emplace_back(describe_job_outcome(table, job), job.result_text);
+    size += job.result_text.size();
+  }
+  const ResultTable result_table([&](const ResultTable::Visitor& visit) {
+    for (auto [job, result_text] : results) {
+      job["result"] = Json::parse(result_text);
+      visit(job);
     }
+  });
+  size += result_table.get_repeated_bytes();
+  if (size > kMaxResultTableBytes) {
+    throw_error(ErrorCode::kResourceExhausted,
+                "the rows take {} bytes, above the limit of {}; pass compact=1, or use `tercet batch results`", size,
+                kMaxResultTableBytes);
   }
-  for (Json& row : rows) {
-    Json full_row = null_row;
-    full_row.update(row);
-    row = std::move(full_row);
-  }
-  return rows;
+  check_free_memory(size + size / 4, "these rows without the parameter compact=1");
+  std::string text = R"({"rows":[)";
+  text.reserve(size);
+  result_table.visit_rows([&](const Json& row) {
+    if (text.back() != '[') text += ',';
+    text += format_json(row);
+  });
+  text += "]}";
+  return text;
 }
 
 }  // namespace tercet

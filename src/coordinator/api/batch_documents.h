@@ -6,10 +6,13 @@
 namespace tercet {
 
 Json describe_batch_summary(const BatchSummary& summary, int64_t retention_time);
+// The remaining functions return JSON text.
 // Without `has_details`, a batch that still runs lists only each job's name and state.
-Json describe_batch(BatchRun& batch, bool has_details);
-Json describe_job(BatchRun& batch, JobIndex index);
-// Returns the results so far as an array of objects that all have the same members.
-Json list_result_rows(BatchRun& batch);
+std::string describe_batch(BatchRun& batch, bool has_details, bool is_replayed = false);
+std::string describe_job(BatchRun& batch, JobIndex index);
+// Returns `jobs` with each one's state, and the members that a ResultTable reads.
+std::string list_job_results(BatchRun& batch);
+// Returns the `rows` of that table. Throws kResourceExhausted if they are too large.
+std::string list_result_rows(BatchRun& batch);
 
 }  // namespace tercet

@@ -1,9 +1,11 @@
 #include "coordinator/api/batch_routes.h"
 
+#include "base/failpoint.h"
 #include "base/number.h"
 #include "coordinator/api/batch_documents.h"
 #include "coordinator/api/batch_lookup.h"
 #include "coordinator/api/batch_request.h"
+#include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/profiles.h"
 #include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/storage_service.h"
@@ -21,18 +23,16 @@ uint64_t get_number_parameter(const HttpRequest& request, const std::string& nam
   return *value;
 }
 
-Json wait_and_describe(BatchRun& batch, const HttpRequest& request) {
+std::string wait_and_describe(BatchRun& batch, const HttpRequest& request, bool is_replayed = false) {
   batch.wait_for_jobs(get_number_parameter(request, "ended_count", UINT32_MAX),
                       Duration(std::min<uint64_t>(get_number_parameter(request, "wait_ms", 0), kMaxWaitMilliseconds)));
-  return describe_batch(batch, get_number_parameter(request, "details", 1) != 0);
+  return describe_batch(batch, get_number_parameter(request, "details", 1) != 0, is_replayed);
 }
 
-Json submit_batch(BatchService& batches, const HttpRequest& request, const Json& body) {
+std::string submit_batch(BatchService& batches, const HttpRequest& request, const Json& body) {
   const auto [batch, is_replayed] =
       batches.submit_batch(parse_batch_request(batches, request.parameters.at("batch_id"), body));
-  Json document = wait_and_describe(*batch, request);
-  document["is_replayed"] = is_replayed;
-  return document;
+  return wait_and_describe(*batch, request, is_replayed);
 }
 
 std::optional<int64_t> get_submit_time(const HttpRequest& request) {
@@ -50,9 +50,13 @@ Json list_batches(BatchService& batches, const HttpRequest& request) {
   return {{"batches", documents}};
 }
 
-Json plan_manifest(const LeaderServices& services, const Json& body) {
+Json plan_manifest(const LeaderServices& services, const HttpRequest& request, const Json& body) {
   check_input(body.contains("manifest"), "field \"manifest\" is required");
   const Manifest manifest = parse_manifest(body["manifest"]);
+  const Reservation memory = reserve_batch_memory(
+      estimate_manifest_memory(manifest, request.body.size(), services.membership.list_workers().size()));
+  evaluate_failpoint("plan.before_planning");
+  while (evaluate_failpoint("plan.keep_planning")) continue;
   const auto sequence = services.storage.hold_sequence();
   FieldReader reader(body);
   const auto read_rate = [&](const std::string& name) -> std::optional<double> {
@@ -78,28 +82,28 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
   const LeaderServices& services = batches.get_services();
   using Request = const HttpRequest&;
   const auto add_batch_route = [&](std::string_view method, std::string_view suffix, auto handle) {
-    server.add_json_route(method, std::format("/v1/batches/{{batch_id}}{}", suffix),
-                          [&batches, handle](Request request, const Json& body) -> Json {
-                            return handle(
-                                *find_batch(batches, request.parameters.at("batch_id"), get_submit_time(request)),
-                                request, body);
-                          });
+    server.add_json_text_route(method, std::format("/v1/batches/{{batch_id}}{}", suffix),
+                               [&batches, handle](Request request, const Json& body) {
+                                 return handle(
+                                     *find_batch(batches, request.parameters.at("batch_id"), get_submit_time(request)),
+                                     request, body);
+                               });
   };
   const auto add_job_route = [&](std::string_view method, std::string_view suffix, auto handle) {
-    server.add_json_route(method, std::format("/v1/jobs/{{job_id}}{}", suffix),
-                          [&batches, handle](Request request, const Json& body) -> Json {
-                            const auto [batch, index] =
-                                find_job(batches, request.parameters.at("job_id"), get_submit_time(request));
-                            return handle(*batch, index, body);
-                          });
+    server.add_json_text_route(
+        method, std::format("/v1/jobs/{{job_id}}{}", suffix), [&batches, handle](Request request, const Json& body) {
+          const auto [batch, index] = find_job(batches, request.parameters.at("job_id"), get_submit_time(request));
+          return handle(*batch, index, body);
+        });
   };
 
-  server.add_json_route("POST", "/v1/plan",
-                        [services](Request, const Json& body) { return plan_manifest(services, body); });
+  server.add_json_route("POST", "/v1/plan", [services](Request request, const Json& body) {
+    return plan_manifest(services, request, body);
+  });
   server.add_json_route("GET", "/v1/batches",
                         [&](Request request, const Json&) { return list_batches(batches, request); });
-  server.add_json_route("PUT", "/v1/batches/{batch_id}",
-                        [&](Request request, const Json& body) { return submit_batch(batches, request, body); });
+  server.add_json_text_route("PUT", "/v1/batches/{batch_id}",
+                             [&](Request request, const Json& body) { return submit_batch(batches, request, body); });
   server.add_json_route("DELETE", "/v1/batches/{batch_id}", [&](Request request, const Json&) {
     batches.delete_batch(request.parameters.at("batch_id"), get_submit_time(request));
     return Json::object();
@@ -111,33 +115,34 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
     return describe_batch(batch, true);
   });
   add_batch_route("POST", "/parts", [](BatchRun& batch, Request, const Json& body) {
-    return format_export_message(
-        batch.get_export_session().exchange_parts(parse_export_message<PartExchangeRequest>(body)));
+    return format_json(format_export_message(
+        batch.get_export_session().exchange_parts(parse_export_message<PartExchangeRequest>(body))));
   });
-  add_batch_route("GET", "/results",
-                  [](BatchRun& batch, Request, const Json&) { return Json{{"rows", list_result_rows(batch)}}; });
+  add_batch_route("GET", "/results", [](BatchRun& batch, Request request, const Json&) {
+    return get_number_parameter(request, "compact", 0) != 0 ? list_job_results(batch) : list_result_rows(batch);
+  });
 
   add_job_route("GET", "", [](BatchRun& batch, JobIndex index, const Json&) { return describe_job(batch, index); });
   add_job_route("GET", "/parts", [](BatchRun& batch, JobIndex index, const Json&) {
-    return format_export_message(batch.get_export_session().list_stored_parts(index));
+    return format_json(format_export_message(batch.get_export_session().list_stored_parts(index)));
   });
   add_job_route("POST", "/cancel", [](BatchRun& batch, JobIndex index, const Json&) {
     batch.cancel_jobs(index);
     return describe_job(batch, index);
   });
   // An exporter sends BATCH_ID.INDEX, which no job's name may make ambiguous.
-  server.add_json_route("POST", "/v1/jobs/{job_id}/publish", [&](Request request, const Json& body) {
+  server.add_json_text_route("POST", "/v1/jobs/{job_id}/publish", [&](Request request, const Json& body) {
     const auto [batch_id, index] = parse_job_id(request.parameters.at("job_id"));
     const auto batch = find_batch(batches, batch_id, get_submit_time(request));
     batch->get_export_session().publish_job(index, parse_export_message<PublishRequest>(body));
     return describe_job(*batch, index);
   });
   add_job_route("DELETE", "/output", [services](BatchRun& batch, JobIndex index, const Json&) {
-    const Json job = describe_job(batch, index);
+    const Json job = Json::parse(describe_job(batch, index));
     if (job["state"] == kRunningStateName)
       throw_error(ErrorCode::kConflict, "job {} is running; cancel it first", job["job_id"].get<std::string>());
     services.storage.delete_output(get_output_id(batch.get_table().get_submission(), index));
-    return Json::object();
+    return format_json(Json::object());
   });
 }
 

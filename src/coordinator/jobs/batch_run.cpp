@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/failpoint.h"
+#include "base/json_text.h"
+#include "base/message.h"
+#include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/job_report.h"
 #include "coordinator/jobs/plan_run.h"
 #include "coordinator/jobs/stored_outputs.h"
@@ -48,6 +51,10 @@ bool needs_snapshot(const JobEntry& job) {
                                        : job.report["is_invalid"] == false;
 }
 
+uint64_t measure_record_bytes(const JobRecord& record) {
+  return record.report_text.size() + encode_message(record.output).size();
+}
+
 }  // namespace
 
 BatchRun::BatchRun(const LeaderServices& services, BatchSubmission submission, const std::vector<JobRecord>& ended_jobs,
@@ -56,13 +63,29 @@ BatchRun::BatchRun(const LeaderServices& services, BatchSubmission submission, c
       table_(std::make_shared<JobTable>(std::move(submission), ended_jobs)),
       export_session_(services, *table_),
       inherited_summary_(std::move(stored_summary)),
+      plans_(services, table_),
       stored_bytes_(table_->get_submission().manifest_text.size() + table_->get_submission().planning_inputs.size()) {
-  for (const JobRecord& job : ended_jobs) stored_bytes_ += job.report_text.size();
-  if (!inherited_summary_.id.empty() && inherited_summary_.end_unix_ms == 0) export_session_.restore_commits();
+  for (const JobRecord& job : ended_jobs) stored_bytes_ += measure_record_bytes(job);
+  if (!inherited_summary_.id.empty() && ended_jobs.size() < table_->list_jobs().size()) {
+    export_session_.restore_commits();
+    if (inherited_summary_.end_unix_ms != 0) end_abandoned_jobs();
+  }
   durable_summary_ = build_summary();
 }
 
 BatchRun::~BatchRun() = default;
+
+void BatchRun::end_abandoned_jobs() {
+  for (const auto lock = table_->lock_jobs(); JobEntry& job : table_->list_jobs()) {
+    if (job.lifecycle.has_ended()) continue;
+    job.lifecycle.end_with_error(OutcomeKind::kAborted,
+                                 "the coordinator's memory cap had no room to resume its batch; after a larger "
+                                 "--coordinator-memory, `tercet batch rerun` runs it again");
+    finalize_job(job);
+    job.report["elapsed_seconds"] = (inherited_summary_.end_unix_ms - inherited_summary_.submit_unix_ms) / 1e3;
+    job.lifecycle.apply_event(JobEvent::kOutcomeStored);
+  }
+}
 
 void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
   const std::optional<PlanningInputs>& inputs = table_->get_planning_inputs();
@@ -74,7 +97,12 @@ void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
     return;
   }
   const Manifest& manifest = table_->get_manifest();
+  const uint64_t manifest_bytes =
+      estimate_manifest_memory(manifest, table_->get_submission().manifest_text.size(), inputs->cluster.worker_count);
+  memory_ = reserve_batch_memory(manifest_bytes);
   PlanningResult planning = plan_batch(manifest, inputs->datasets, inputs->cluster);
+  memory_ = {};
+  memory_ = reserve_batch_memory(manifest_bytes + estimate_execution_memory(planning));
   if (!is_resumed) BatchStore(services_.store).write_batch(table_->get_submission(), get_summary());
   evaluate_failpoint("batch.after_submit");
   {
@@ -98,28 +126,26 @@ void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
             estimate_work_seconds(job.spec, job.estimate, inputs->datasets, inputs->cluster);
       }
     }
-    for (Plan& plan : planning.plans) {
-      if (std::ranges::none_of(plan.jobs, [&](JobIndex index) { return table_->find_active_job(index) != nullptr; }))
-        plan.run = nullptr;
-    }
   }
   for (auto&& [plan_index, plan] : std::views::enumerate(planning.plans)) {
-    if (!plan.run) continue;
-    const auto& snapshot = snapshots.at(manifest.jobs[plan.jobs[0]].dataset);
-    plans_.push_back(std::make_unique<PlanRun>(services_, table_, std::move(plan), plan_index, snapshot, is_resumed));
+    const auto snapshot = snapshots.find(manifest.jobs[plan.jobs[0]].dataset);
+    if (snapshot == snapshots.end()) continue;
+    const uint64_t memory_bytes = estimate_plan_memory(plan, planning);
+    plans_.add_plan({.plan = std::move(plan),
+                     .index = static_cast<uint32_t>(plan_index),
+                     .snapshot = snapshot->second,
+                     .memory_bytes = memory_bytes,
+                     .is_resumed = is_resumed});
   }
-}
-
-void BatchRun::start_plans() noexcept {
-  for (const auto& plan : plans_) plan_threads_.emplace_back(&PlanRun::run_plan, plan.get());
 }
 
 void BatchRun::supervise_jobs() {
   const ChangeSignal& signal = *table_->get_signal();
   for (Clock::time_point checkpoint_time = Clock::now();;) {
     const uint64_t version = signal.get_version();
+    plans_.start_plans();
     const auto start_time = Clock::now();
-    for (const auto& plan : plans_) plan->check_stages();
+    plans_.visit_running_plans(&PlanRun::check_stages);
     check_jobs();
     const auto check_duration = Clock::now() - start_time;
     for (JobEntry& job : table_->list_jobs()) {
@@ -127,19 +153,19 @@ void BatchRun::supervise_jobs() {
     }
     if (store_outcomes()) break;
     if (Clock::now() - checkpoint_time >= kCheckpointInterval) {
-      for (const auto& plan : plans_) plan->write_checkpoints();
+      plans_.visit_running_plans(&PlanRun::write_checkpoints);
       checkpoint_time = Clock::now();
     }
     pause_after_check(check_duration, table_->get_manifest().jobs.size());
     signal.wait_for_change(version, kSupervisionInterval);
   }
-  plan_threads_.clear();
+  plans_.join_plans();
   services_.scheduler.remove_batch(get_instance_name(table_->get_submission()));
 }
 
 JobTimes BatchRun::measure_times(const JobEntry& job) const {
   const BatchSubmission& submission = table_->get_submission();
-  return {.elapsed_seconds = (get_unix_milliseconds() - submission.submit_unix_ms) / 1e3,
+  return {.elapsed_seconds = table_->get_elapsed_seconds(),
           .exporter_silence_seconds = job.parts && submission.is_streaming ? export_session_.get_silence_seconds() : 0,
           .stall_timeout_seconds = table_->get_manifest().stall_timeout_seconds};
 }
@@ -180,6 +206,17 @@ void BatchRun::commit_stored_output(JobEntry& job) {
   }
 }
 
+JobRecord BatchRun::finalize_job(JobEntry& job) {
+  job.set_report(build_job_report(*table_, job, true, services_.scheduler));
+  JobRecord record{.index = job.spec.index, .output = job.parts.transform(&PartTable::build_record)};
+  append_json_object(record.report_text, job.report, "result", job.result_text);
+  if (job.committed_output) {
+    record.output = job.committed_output;
+    job.parts.emplace(*job.committed_output, job.lifecycle.get_outcome().result);
+  }
+  return record;
+}
+
 bool BatchRun::store_outcomes() {
   std::vector<JobRecord> records;
   std::vector<JobIndex> abandoned_outputs;
@@ -194,15 +231,8 @@ bool BatchRun::store_outcomes() {
           !table_->get_submission().is_streaming)
         abandoned_outputs.push_back(job.spec.index);
       if (!is_ending) continue;
-      job.report = build_job_report(*table_, job, true, services_.scheduler);
-      records.push_back({.index = job.spec.index,
-                         .report_text = format_json(job.report),
-                         .output = job.parts.transform(&PartTable::build_record)});
-      if (job.committed_output) {
-        records.back().output = job.committed_output;
-        job.parts.emplace(*job.committed_output, job.lifecycle.get_outcome().result);
-      }
-      stored_bytes_ += records.back().report_text.size();
+      records.push_back(finalize_job(job));
+      stored_bytes_ += measure_record_bytes(records.back());
     }
     if (records.empty() && !is_last) return false;
     summary = build_summary();
@@ -220,9 +250,7 @@ bool BatchRun::store_outcomes() {
   } catch (const Error& error) {  // The leader has stopped serving, and `cluster recover` discards all output.
     spdlog::warn("output_not_deleted batch={} error={:?}", summary.id, std::string_view(error.what()));
   }
-  if (summary.end_unix_ms != 0) {
-    for (const auto& plan : plans_) plan->close_ledger();
-  }
+  if (summary.end_unix_ms != 0) plans_.visit_running_plans(&PlanRun::close_ledger);
   BatchStore(services_.store).write_jobs(records, summary);
   evaluate_failpoint("job.after_store_outcome");
   if (summary.end_unix_ms != 0)
@@ -230,6 +258,7 @@ bool BatchRun::store_outcomes() {
 
   const auto lock = table_->lock_jobs();
   for (const JobRecord& record : records) table_->get_job(record.index).lifecycle.apply_event(JobEvent::kOutcomeStored);
+  if (summary.end_unix_ms != 0) memory_ = {};
   durable_summary_ = std::move(summary);
   table_->get_signal()->notify_change();
   return durable_summary_.end_unix_ms != 0;

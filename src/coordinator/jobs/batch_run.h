@@ -1,16 +1,13 @@
 #pragma once
 
-#include <thread>
-
 #include "coordinator/jobs/job_table.h"
 #include "coordinator/jobs/leader_services.h"
+#include "coordinator/jobs/plan_queue.h"
 #include "coordinator/output/export_session.h"
 
 namespace tercet {
 
-class PlanRun;
-
-// One batch, running or finished. While it runs, one thread per plan drives the rounds, and a supervisor enforces
+// One batch, running or finished. While it runs, its plans drive the rounds, and a supervisor enforces
 // timeouts and retry budgets, commits output and stores outcomes. Thread-safe.
 class BatchRun {
  public:
@@ -19,17 +16,18 @@ class BatchRun {
            BatchSummary stored_summary = {});
   ~BatchRun();
 
-  // Plans the batch and adds its plans to the scheduler. A new batch is durable on return.
+  // Plans the batch and queues its plans. A new batch is durable on return. Throws MemoryLimitError, before anything is
+  // stored, if the leader has no room for it.
   void add_plans(const DatasetSnapshots& snapshots, bool is_resumed);
-  // Starts a thread per plan. A failure terminates the process, and the next leader resumes the batch.
-  void start_plans() noexcept;
+  // Adds the first plans to the scheduler. The supervisor starts the others.
+  void start_plans() noexcept { plans_.start_plans(); }
   // Follows start_plans, and returns when every job's outcome is durable.
   void supervise_jobs();
 
   JobTable& get_table() const { return *table_; }
   ExportSession& get_export_session() { return export_session_; }
   BatchSummary get_summary();
-  // Returns the job's report. The caller holds the table's lock.
+  // Returns the job's report without its result. The caller holds the table's lock.
   Json get_job_report(JobEntry& job) const;
   // Returns whether the job succeeded with stored output that no longer exists. The caller holds the table's lock.
   bool is_output_missing(const JobEntry& job) const;
@@ -41,11 +39,15 @@ class BatchRun {
   void cancel_jobs(std::optional<JobIndex> only_index);
 
  private:
+  // Gives reports to the jobs that BatchStore::abandon_batch has left without.
+  void end_abandoned_jobs();
   void check_jobs();
   void commit_stored_output(JobEntry& job);
   // Returns whether the batch has ended.
   bool store_outcomes();
-  // The caller of these two holds the table's lock.
+  // The caller of these three holds the table's lock.
+  // Builds the final report of a job that has an outcome.
+  JobRecord finalize_job(JobEntry& job);
   JobTimes measure_times(const JobEntry& job) const;
   // Counts a job as ended once it has its final report.
   BatchSummary build_summary() const;
@@ -54,8 +56,8 @@ class BatchRun {
   std::shared_ptr<JobTable> table_;
   ExportSession export_session_;
   BatchSummary inherited_summary_;  // As an earlier leader stored it.
-  std::vector<std::unique_ptr<PlanRun>> plans_;
-  std::vector<std::jthread> plan_threads_;
+  Reservation memory_;
+  PlanQueue plans_;
   // The table's lock guards the remaining members.
   BatchSummary durable_summary_;
   std::map<JobIndex, double> estimated_seconds_;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/hash.h"
+#include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/batch_retention.h"
 #include "coordinator/jobs/profiles.h"
 #include "coordinator/jobs/stored_outputs.h"
@@ -16,7 +17,7 @@ namespace {
 constexpr size_t kMaxBatchIdBytes = 128;
 constexpr size_t kMaxRunningBatchCount = 1000;
 constexpr Duration kStopPollInterval = 200ms;
-// Loading an ended batch with large tables can outlast a client's timeout, so it stays in memory for the retry.
+// Loading a large ended batch can outlast a client's timeout, so the latest one stays in memory for the retry.
 constexpr size_t kMinCachedBatchBytes = 4 * kMiB;
 constexpr Duration kCachedBatchLifetime = 60s;
 
@@ -124,6 +125,7 @@ std::mutex& BatchService::get_batch_mutex(const std::string& id) {
 }
 
 std::shared_ptr<BatchRun> BatchService::load_batch(const BatchSummary& summary) {
+  check_load_memory(summary);
   // The submission is read last, which shows that the ID was not reused during the reads.
   const std::vector<JobRecord> jobs = store_.read_jobs(summary.id);
   BatchSubmission submission = store_.read_batch(summary.id);
@@ -132,14 +134,28 @@ std::shared_ptr<BatchRun> BatchService::load_batch(const BatchSummary& summary) 
   return std::make_shared<BatchRun>(services_, std::move(submission), jobs, summary);
 }
 
+void BatchService::resume_batch(const BatchSummary& summary) {
+  spdlog::info("batch_resumed batch={}", summary.id);
+  const auto run = load_batch(summary);
+  // Without a snapshot, its jobs abort.
+  if (orphaned_ids_.contains(summary.id)) return start_batch(run, {}, true);
+  start_batch(run, pin_readable_snapshots(services_.storage, run->get_summary()), true);
+}
+
 void BatchService::restore_batch(BatchSummary summary) {
   if (summary.id.starts_with(kNetSortBatchPrefix)) orphaned_ids_.insert(summary.id);
   if (summary.end_unix_ms == 0) {
-    spdlog::info("batch_resumed batch={}", summary.id);
-    const auto run = load_batch(summary);
-    // Without a snapshot, its jobs abort.
-    if (orphaned_ids_.contains(summary.id)) return start_batch(run, {}, true);
-    return start_batch(run, pin_readable_snapshots(services_.storage, run->get_summary()), true);
+    try {
+      return resume_batch(summary);
+    } catch (const std::exception& exception) {
+      const Error error = convert_exception(exception);
+      if (error.get_code() != ErrorCode::kResourceExhausted) throw;
+      spdlog::warn("batch_abandoned batch={} error={:?}", summary.id, std::string_view(error.what()));
+    }
+    summary.end_unix_ms = get_unix_milliseconds();
+    summary.state_counts[get_outcome_name(OutcomeKind::kAborted)] += summary.state_counts[kRunningStateName];
+    summary.state_counts.erase(kRunningStateName);
+    store_.abandon_batch(summary);
   }
   const int64_t retention_time = services_.storage.get_retention_time();
   // A summary of version 2 has neither counters nor held_datasets.
@@ -155,6 +171,10 @@ void BatchService::restore_batch(BatchSummary summary) {
 
 void BatchService::start_batch(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots, bool is_resumed) {
   run->add_plans(snapshots, is_resumed);
+  start_supervisor(run, std::move(snapshots));
+}
+
+void BatchService::start_supervisor(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots) noexcept {
   const std::string& id = run->get_table().get_submission().id;
   const std::scoped_lock lock(mutex_);
   entries_[id] = {.summary = run->get_summary(), .run = run, .snapshots = std::move(snapshots)};
@@ -198,6 +218,8 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
                              .request_id = request.request_id,
                              .instance_id = generate_random_id(),
                              .default_seed = request.default_seed ? *request.default_seed : storage.get_cluster_seed()};
+  check_batch_memory(
+      estimate_manifest_memory(manifest, submission.manifest_text.size(), services_.membership.list_workers().size()));
   DatasetSnapshots snapshots = pin_manifest_snapshots(storage, manifest, submission.sequence);
   if (request.repaired_submission) {
     submission.instance_id = request.repaired_submission->instance_id;
@@ -250,9 +272,16 @@ std::shared_ptr<BatchRun> BatchService::get_batch(const std::string& id) {
   if (entry.run) return entry.run;
   const BatchSummary summary = entry.summary;
   const auto cached = entry.cached ? entry.cached : std::make_shared<CachedBatch>();
-  if (summary.stored_bytes >= kMinCachedBatchBytes) entry.cached = cached;
+  std::shared_ptr<CachedBatch> evicted_batch;
+  if (summary.stored_bytes >= kMinCachedBatchBytes && !entry.cached) {
+    for (auto& [other_id, other] : entries_) {
+      if (other.cached) evicted_batch = std::move(other.cached);
+    }
+    entry.cached = cached;
+  }
   entry.read_time = Clock::now();
   lock.unlock();
+  evicted_batch.reset();
   const std::scoped_lock load_lock(cached->mutex);
   if (!cached->run) cached->run = load_batch(summary);
   return cached->run;

@@ -68,10 +68,14 @@ class BatchService final : public JobGateway {
   // Deletes those batches. Throws kUnavailable while one is still ending.
   void delete_outdated_batches();
   bool owns_output(const std::string& id, JobIndex index);
+  // Throws MemoryLimitError, without having started anything, if the batch does not fit this leader.
+  void resume_batch(const BatchSummary& summary);
   void restore_batch(BatchSummary summary);
   std::shared_ptr<BatchRun> load_batch(const BatchSummary& summary);
   std::shared_ptr<BatchRun> create_batch(BatchRequest request);
   void start_batch(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots, bool is_resumed);
+  // The batch is stored, so a failure ends the process, and the next leader resumes or abandons the batch.
+  void start_supervisor(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots) noexcept;
   // Throws kResourceExhausted if the leader has no room for `summary`'s batch.
   void check_capacity(const BatchSummary& summary);
 

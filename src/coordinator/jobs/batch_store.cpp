@@ -1,5 +1,7 @@
 #include "coordinator/jobs/batch_store.h"
 
+#include <ranges>
+
 #include "base/number.h"
 
 namespace tercet {
@@ -15,7 +17,7 @@ std::string get_commit_prefix(const std::string& id) { return get_data_prefix(id
 std::vector<JobRecord> read_job_records(MetadataStore& store, const std::string& prefix) {
   std::vector<JobRecord> jobs;
   store.read_prefix(prefix, [&](const std::string&, const Bytes& value) {
-    jobs.append_range(decode_record<std::vector<JobRecord>>(value));
+    jobs.append_range(decode_record<std::vector<JobRecord>>(value) | std::views::as_rvalue);
   });
   return jobs;
 }
@@ -91,6 +93,11 @@ void BatchStore::write_jobs(const std::vector<JobRecord>& jobs, const BatchSumma
   }
   if (summary.end_unix_ms != 0) batch.deleted_prefixes = {get_ledger_prefix(summary.id), get_commit_prefix(summary.id)};
   store_.commit_writes(batch);
+}
+
+void BatchStore::abandon_batch(const BatchSummary& summary) {
+  store_.commit_writes({.puts = {{get_index_key(summary.id), encode_record(summary)}},
+                        .deleted_prefixes = {get_ledger_prefix(summary.id)}});
 }
 
 void BatchStore::write_export_commit(const std::string& id, const JobRecord& job) {

@@ -34,6 +34,8 @@ class BatchStore {
   void write_batch(const BatchSubmission& record, const BatchSummary& summary);
   // Stores `jobs` and `summary` together. A summary that has ended also deletes the ledger.
   void write_jobs(const std::vector<JobRecord>& jobs, const BatchSummary& summary);
+  // Ends a batch without records for its unfinished jobs. Its export commits remain, since those jobs have succeeded.
+  void abandon_batch(const BatchSummary& summary);
   void write_export_commit(const std::string& id, const JobRecord& job);
   void write_placement(const std::string& id, JobIndex job, const PartPlacement& placement);
   void delete_batch(const std::string& id);

@@ -11,6 +11,15 @@ constexpr Duration kRecheckInterval = 200ms;
 
 }  // namespace
 
+void JobEntry::set_report(Json final_report) {
+  if (const Json& result = final_report["result"]; !result.is_null()) {
+    result_text = format_json(result);
+    result_text.shrink_to_fit();
+  }
+  final_report.erase("result");
+  report = std::move(final_report);
+}
+
 void JobEntry::poll_shuffles(Scheduler& scheduler) {
   for (const auto& round : rounds) {
     if (!round->is_full_shuffle(spec.index)) continue;
@@ -35,11 +44,11 @@ JobTable::JobTable(BatchSubmission submission, const std::vector<JobRecord>& end
   }
   for (const JobRecord& record : ended_jobs) {
     JobEntry& job = get_job(record.index);
-    job.report = Json::parse(record.report_text);
-    job.lifecycle.end_job({.kind = parse_outcome_name(job.report.at("state").get<std::string>()),
-                           .result = job.report.value("result", Json())});
+    Json report = Json::parse(record.report_text);
+    job.lifecycle.end_job({.kind = parse_outcome_name(report.at("state").get<std::string>())});
     job.lifecycle.apply_event(JobEvent::kOutcomeStored);
-    if (record.output) job.parts.emplace(*record.output, job.lifecycle.get_outcome().result);
+    if (record.output) job.parts.emplace(*record.output, report.value("result", Json()));
+    job.set_report(std::move(report));
   }
 }
 

@@ -21,8 +21,12 @@ struct JobEntry {
   std::optional<JobOutputRecord> committed_output;
   bool has_selected_count = false;
   Json report_fields = Json::object();  // What the plan and the exporter add to the report.
-  Json report;                          // The final report. Clients see it once the job has ended.
+  Json report;                          // The final report without its result. Clients see it once the job has ended.
+  // The result as JSON text, which is far smaller than a tree. Empty without a success, and constant after the end.
+  std::string result_text;
 
+  // Sets `report`, and `result_text` if `final_report` has a result that is not null.
+  void set_report(Json final_report);
   // Brings the measurements of the full shuffles up to date.
   void poll_shuffles(Scheduler& scheduler);
   // Charges the retries that the rounds have measured to the round budget.
@@ -38,6 +42,7 @@ class JobTable {
   const BatchSubmission& get_submission() const { return submission_; }
   const Json& get_manifest_document() const { return manifest_document_; }
   const Manifest& get_manifest() const { return manifest_; }
+  double get_elapsed_seconds() const { return (get_unix_milliseconds() - submission_.submit_unix_ms) / 1e3; }
   // Absent if another version of the program planned the batch.
   const std::optional<PlanningInputs>& get_planning_inputs() const { return planning_inputs_; }
   // Notified when a job or one of its stages changes. Its version is unique across leaders, since clients wait on it.

@@ -327,14 +327,20 @@ void PlanRun::add_report_field(JobIndex job, const std::string& name, const Json
 void PlanRun::verify_completion(JobEntry& job) {
   check_invariant(job.spec.min_record_count == 0 || job.has_selected_count,
                   "the plan did not count the records for min_record_count={}", job.spec.min_record_count);
+  // The supervisor, which checks the deadline too, may be waiting for etcd.
+  job.lifecycle.check_timeouts({.elapsed_seconds = table_->get_elapsed_seconds()});
   job.poll_shuffles(scheduler_);
   job.charge_retries();
 }
 
 void PlanRun::finish_job(JobIndex job, Json result) {
+  std::string result_text = format_json(std::exchange(result, nullptr));
+  result_text.shrink_to_fit();
   update_job(job, [&](JobEntry& entry) {
     verify_completion(entry);
-    entry.lifecycle.end_job({.result = std::move(result)});
+    if (entry.lifecycle.has_outcome()) return;
+    entry.result_text = std::move(result_text);
+    entry.lifecycle.end_job({});
   });
 }
 

@@ -13,6 +13,7 @@ class PlanRun final : public PlanContext {
   // Adds the plan to the scheduler.
   PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
           std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed);
+  const std::string& get_id() const { return id_; }
   // Returns when the outcomes of the plan's jobs are durable, and the scheduler has forgotten the plan.
   void run_plan();
   // These three are for the batch's supervisor, which does not hold the table's lock.

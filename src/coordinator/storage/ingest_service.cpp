@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/failpoint.h"
+#include "base/memory_cap.h"
 #include "coordinator/storage/ingest_rules.h"
 
 namespace tercet {
@@ -11,6 +12,8 @@ namespace {
 constexpr Duration kReplicationTimeout = 60s;
 // An upload is given up once all holders of one of its segments have been down for this long.
 constexpr Duration kHolderTimeout = 5s;
+// A file's entry in the catalog, and its copies in the log, in a checkpoint and in the requests to etcd.
+constexpr uint64_t kCommitBytesPerFile = 1536;
 
 size_t get_acknowledged_copy_count() {
   return evaluate_failpoint("bug.acknowledge_one_copy") ? 1 : kAcknowledgedCopyCount;
@@ -263,6 +266,8 @@ void IngestService::append_ingest(CommitIngest change) {
                 "all {} records are below the watermark {} of dataset \"{}\", so nothing is stored",
                 ingest.input_record_count, format_json(format_time(watermark)), change.dataset);
   }
+  const size_t file_count = change.provenance.files.size();
+  check_free_memory(kCommitBytesPerFile * file_count, std::format("an ingest of {} files", file_count));
   evaluate_failpoint("commit.before_catalog");
   catalog_.append_change(SetRetentionTime{catalog_.get_log().get_retention_time()});
   catalog_.append_change(std::move(change));

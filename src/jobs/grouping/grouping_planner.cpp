@@ -5,6 +5,7 @@
 #include "jobs/grouping/grouping_plan.h"
 #include "jobs/grouping/top_rows.h"
 #include "jobs/word_bounds.h"
+#include "planning/result_table.h"
 #include "planning/time_estimate.h"
 #include "sort/external_sorter.h"
 #include "sort/row_layout.h"
@@ -51,6 +52,10 @@ class GroupingPlanner {
                          .scanned_bytes = kPassColumnShare * static_cast<double>(dataset_.stored_bytes),
                          .cpu_seconds = kScanSecondsPerRecord * record_count_,
                          .scan_count = 1};
+    if (!plan_.job.has_parts) {
+      const uint64_t row_count = spec_.limit ? std::min<uint64_t>(spec_.limit->row_count, dataset_.record_count) : 1;
+      estimate.result_bytes = row_count * estimate_row_text_bytes(plan_.job.output_schema.columns);
+    }
     add_stage(plan_.scan, estimate);
     if (plan_.sample) {
       add_stage(plan_.sample->scan, estimate);

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "jobs/quantiles/order_plan.h"
 #include "jobs/word_bounds.h"
+#include "planning/result_table.h"
 #include "planning/time_estimate.h"
 
 namespace tercet {
@@ -65,6 +66,9 @@ class OrderPlanner {
     try {
       PlannedSeries series = choose_method(job, parse_order_job(job, dataset_.schema));
       estimate_job(series, estimate);
+      estimate.result_bytes =
+          job.fields.at(job.kind == "ranks" ? "values" : "percentiles").size() *
+          estimate_row_text_bytes(std::array<Column, 3>{{{"value", series.type}, {"less"}, {"equal"}}});
       if (estimate.planned_rounds > job.round_budget) {
         estimate.refusal_reason = describe_round_refusal(job, estimate.planned_rounds);
       } else if (const double share = get_capacity(series) / get_demand(series, 0); share < 1) {

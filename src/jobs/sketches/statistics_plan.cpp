@@ -9,6 +9,7 @@
 #include "jobs/sketches/round_builder.h"
 #include "jobs/sketches/tasks.h"
 #include "jobs/word_bounds.h"
+#include "planning/result_table.h"
 #include "planning/time_estimate.h"
 
 namespace tercet {
@@ -113,6 +114,12 @@ JobEstimate estimate_query(const Query& query, const Resources& resources, std::
   }
   const auto algorithm = create_algorithm(query, resources);
   JobEstimate estimate = algorithm->estimate_job();
+  if (query.phi > 0) {
+    std::vector<Column> columns = {{"weight"}};
+    for (const ColumnTerm& term : query.key) columns.push_back(get_term_column(resources.schema, term));
+    const double item_count = std::min<double>({1 / query.phi, query.max_key_count, 1.0 * resources.record_count});
+    estimate.result_bytes = static_cast<uint64_t>(item_count) * estimate_row_text_bytes(columns);
+  }
   if (estimate.planned_rounds > query.job.round_budget) {
     estimate.refusal_reason = describe_round_refusal(query.job, estimate.planned_rounds);
   }

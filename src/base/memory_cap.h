@@ -1,0 +1,18 @@
+// Refuses work for which a coordinator's memory cap has no room, since a failed allocation can end the process.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "base/types.h"
+
+namespace tercet {
+
+// Returns the cap that limit_process_memory has set, less what the process needs for its threads and connections.
+std::optional<uint64_t> get_usable_memory_bytes();
+// Throws MemoryLimitError, naming the cap that would do, unless the usable memory is at least `required_bytes`.
+void check_memory_cap(uint64_t required_bytes, std::string_view description);
+// The same for `required_bytes` beside everything that is allocated now.
+void check_free_memory(uint64_t required_bytes, std::string_view description);
+
+}  // namespace tercet

@@ -1,0 +1,27 @@
+// The leader's memory for batches. Three quarters of what its cap leaves hold the running batches with one plan each,
+// and the rest holds the plans that run beside those. Thread-safe.
+#pragma once
+
+#include "base/memory.h"
+#include "coordinator/jobs/batch_records.h"
+
+namespace tercet {
+
+// Returns what a batch needs for its manifest, its plans and its reports, without results.
+uint64_t estimate_manifest_memory(const Manifest& manifest, size_t text_bytes, uint32_t worker_count);
+// Returns what `plan` needs while it runs.
+uint64_t estimate_plan_memory(const Plan& plan, const PlanningResult& planning);
+// Returns what a batch needs for all its results and its largest plan.
+uint64_t estimate_execution_memory(const PlanningResult& planning);
+
+// These three throw MemoryLimitError, naming the cap that would do.
+Reservation reserve_batch_memory(uint64_t size);
+// Checks that a batch of `size` bytes fits if no other runs.
+void check_batch_memory(uint64_t size);
+// Checks that a stored batch can be loaded.
+void check_load_memory(const BatchSummary& summary);
+
+// For a plan that would run beside another plan of its batch.
+std::optional<Reservation> try_reserve_plan_memory(uint64_t size);
+
+}  // namespace tercet

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <list>
+#include <thread>
+
+#include "base/memory.h"
+#include "coordinator/jobs/job_table.h"
+#include "coordinator/jobs/leader_services.h"
+
+namespace tercet {
+
+class PlanRun;
+
+struct QueuedPlan {
+  Plan plan;
+  uint32_t index = 0;
+  std::shared_ptr<const DatasetSnapshot> snapshot;
+  uint64_t memory_bytes = 0;
+  bool is_resumed = false;
+};
+
+// Runs a batch's plans in order, a bounded number at a time, each on its own thread. One plan can always run, so no
+// batch waits for another. Not thread-safe; the caller does not hold the table's lock.
+class PlanQueue {
+ public:
+  PlanQueue(const LeaderServices& services, std::shared_ptr<JobTable> table);
+  ~PlanQueue();
+
+  void add_plan(QueuedPlan plan) { queued_plans_.push_back(std::move(plan)); }
+  // Frees the plans that have finished, and starts those that fit. A plan that cannot start aborts its jobs.
+  void start_plans();
+  void visit_running_plans(void (PlanRun::*method)());
+  // Drops the queued plans, and waits for the running ones.
+  void join_plans();
+
+ private:
+  struct RunningPlan;
+
+  void start_plan(QueuedPlan queued, Reservation memory);
+
+  LeaderServices services_;
+  std::shared_ptr<JobTable> table_;
+  std::deque<QueuedPlan> queued_plans_;
+  std::list<RunningPlan> running_plans_;
+};
+
+}  // namespace tercet
