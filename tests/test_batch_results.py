@@ -34,7 +34,7 @@ def cluster(start_module_cluster):
 
 
 def test_results_are_one_table_in_each_format(cluster, tmp_path):
-    rows = json.loads(cluster.run_command("batch", "results", BATCH_ID, "--format", "json").stdout)
+    rows = json.loads(cluster.run_command("batch", "results", BATCH_ID, "--format", "json", expected_status=1).stdout)
     assert [
         (row["job"], row["percentile"], row["value"], row["less"], row["key"], row["estimate"]) for row in rows
     ] == [
@@ -48,12 +48,14 @@ def test_results_are_one_table_in_each_format(cluster, tmp_path):
     ]
     assert json.loads(rows[0]["parameters"]) == JOBS[0]
 
-    text = cluster.run_command("batch", "results", BATCH_ID, "--format", "csv").stdout
+    text = cluster.run_command("batch", "results", BATCH_ID, "--format", "csv", expected_status=1).stdout
     csv_rows = list(csv.DictReader(io.StringIO(text)))
     assert [row["value"] for row in csv_rows] == ["-5", "3", "'=1+1", 'a,"b\n', "", "", ""]
     assert [row["parameters"] for row in csv_rows] == [row["parameters"] for row in rows]
 
-    cluster.run_command("batch", "results", BATCH_ID, "--format", "parquet", "--output", tmp_path / "results.parquet")
+    cluster.run_command(
+        "batch", "results", BATCH_ID, "--format", "parquet", "--output", tmp_path / "results.parquet", expected_status=1
+    )
     table = pq.read_table(tmp_path / "results.parquet")
     assert table.column_names == list(rows[0]) == list(csv_rows[0])
     assert table["value"].to_pylist() == ["-5", "3", "=1+1", 'a,"b\n', None, None, None]
