@@ -204,6 +204,7 @@ def test_a_stalled_batch(start_cluster, start_browser):
     time.sleep(1)
     report = cluster.run_json("batch", "show", "night")
     assert report["jobs"][0]["round_details"][0]["duration_seconds"] >= 1
+    assert report["remaining_seconds"] is None
     browser.wait_for_text("#batch-title", "1 stalled")
     browser.wait_for_text("#batches", "1 stalled")
 
