@@ -4,9 +4,9 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from support.cluster import is_sanitized_build
-from support.data import generate_flows, generate_links
+from support.data import generate_flows
 
-from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA
+from bench.oracle import FLOW_SCHEMA
 
 HANG = "sleep 3600000"
 F2 = {"name": "skew", "kind": "f2", "dataset": "flows", "key": ["src_addr"], "epsilon": 0.05}
@@ -57,10 +57,13 @@ def test_job_aborts_with_the_reason_if_its_tasks_hang_on_every_worker(start_clus
 
 
 def test_resumed_round_runs_on_workers_with_fewer_threads(start_cluster):
-    cluster = start_cluster(memory="256MiB", thread_count=4)
-    cluster.ingest_table("links", generate_links(400_000), EDGE_SCHEMA)
+    cluster = start_cluster(memory="1GiB", thread_count=4)
+    # The number of devices determines the threads of the labelling task.
+    devices = np.arange(400_000, dtype=np.uint64).reshape(2, -1)
+    schema = dict.fromkeys(["device_a", "device_b"], "u64")
+    cluster.ingest_table("links", pa.table(dict(zip(schema, devices, strict=True))), schema)
     job = {"name": "topology", "kind": "components", "dataset": "links", "membership": True, "rounds": 2}
-    (actual,) = run_job_across_restart(cluster, job, "256MiB", 1)["jobs"]
+    (actual,) = run_job_across_restart(cluster, job, "1GiB", 1)["jobs"]
     assert actual["state"] == "succeeded", actual["error"]
     (expected,) = cluster.run_checked_batch([job])["jobs"]
     assert actual["result"]["component_count"] == expected["result"]["component_count"]
