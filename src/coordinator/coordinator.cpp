@@ -7,6 +7,7 @@
 #include "coordinator/api_fence.h"
 #include "coordinator/control_view.h"
 #include "coordinator/isolation_detector.h"
+#include "coordinator/leader_watchdog.h"
 #include "coordinator/status_routes.h"
 #include "coordinator/storage/catalog_history.h"
 #include "coordinator/storage_service.h"
@@ -50,6 +51,7 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   evaluate_failpoint("leader.before_load");
   StorageService storage(config, store, membership, rpc_server, http_server, follower.take_history());
   leader_storage = &storage;
+  start_leader_watchdog(config, store, storage);
   Scheduler scheduler(sessions, membership, storage);
   const LeaderServices services{
       store, membership, storage, scheduler, !config.credentials.certificate_path.empty(), config.rates};

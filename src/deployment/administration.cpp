@@ -34,12 +34,21 @@ void retry_members(ClusterClient& cluster) {
   }
 }
 
+std::string describe_missing_quorum(const ClusterStatus& status) {
+  std::string text = "the etcd members are trying to restore a quorum";
+  for (const ProcessStatus& member : list_members(status)) {
+    text += std::format("; {}: {}", member.process.id,
+                        member.is_answering ? member.detail : "it does not answer, so start it");
+  }
+  return text;
+}
+
 ClusterStatus wait_until_serving_or_blocked(ClusterClient& cluster, bool is_forced,
                                             const ProgressCallback& show_progress) {
   const ClusterLayout& layout = cluster.get_layout();
   const auto start_time = Clock::now();
   auto unblocked_time = start_time;
-  return wait_for_status(layout, kStepTimeout, show_progress, [&](const ClusterStatus& status) {
+  return wait_for_status(layout, kStepTimeout, show_progress, [&](const ClusterStatus& status) -> std::string {
     if (has_quorum(status)) return "";
     const size_t answer_count = std::ranges::count_if(list_members(status), &ProcessStatus::is_answering);
     if (answer_count <= layout.count_role(kMetadataRole) / 2) {
@@ -59,7 +68,7 @@ ClusterStatus wait_until_serving_or_blocked(ClusterClient& cluster, bool is_forc
       cluster.get_rpc_client().call_method(member.process.address, ForceMemberStartRequest{});
       unblocked_time = Clock::now();
     }
-    return Clock::now() - unblocked_time >= kBlockedDuration ? "" : "the etcd members are trying to restore a quorum";
+    return Clock::now() - unblocked_time >= kBlockedDuration ? "" : describe_missing_quorum(status);
   });
 }
 

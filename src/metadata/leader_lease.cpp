@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/scope/scope_exit.hpp>
 #include <cstdlib>
 
 #include "base/failpoint.h"
@@ -31,6 +32,8 @@ constexpr Duration kRetryDelay = 25ms;
 // A holder that reaches no majority of the members for this long, in this many probes, steps down.
 constexpr Duration kIsolationTimeout = 3s;
 constexpr int kIsolationProbeCount = 3;
+// An operation is stalled once it has outlasted this many renewals. An outage of etcd therefore does not count.
+constexpr uint64_t kStallRenewalCount = 60;
 
 bool is_fencing_disabled() { return evaluate_failpoint("bug.unfenced_leader"); }
 
@@ -205,7 +208,29 @@ void LeaderLease::check_epoch(uint64_t seen_epoch) {
   abandon_leadership("a worker has seen a higher epoch");
 }
 
+void LeaderLease::run_monitored_operation(const std::function<void()>& operation) {
+  std::unique_lock lock(operation_mutex_);
+  const auto iterator = operation_start_counts_.insert(renewal_count_);
+  lock.unlock();
+  const boost::scope::scope_exit unregister_operation([&] {
+    lock.lock();
+    operation_start_counts_.erase(iterator);
+  });
+  operation();
+}
+
+bool LeaderLease::has_stalled_operation() {
+  const std::scoped_lock lock(operation_mutex_);
+  return !operation_start_counts_.empty() && renewal_count_ - *operation_start_counts_.begin() >= kStallRenewalCount;
+}
+
 Json LeaderLease::call_until_answered(std::string_view method, Json request) {
+  Json response;
+  run_monitored_operation([&] { response = retry_call(method, std::move(request)); });
+  return response;
+}
+
+Json LeaderLease::retry_call(std::string_view method, Json request) {
   Duration timeout = kFirstTimeout;
   size_t timeout_count = 0;
   bool has_barrier = false;
@@ -293,16 +318,21 @@ void LeaderLease::confirm_on_request(const std::stop_token& stop_token) {
   while (wait_for_request()) run_fenced_transaction({}, {}, {});
 }
 
+// A stalled leader only checks its lease, so that a standby takes over. Without one, it keeps the lease.
 void LeaderLease::renew_periodically(const std::stop_token& stop_token) {
   size_t failure_count = 0;
+  bool was_stalled = false;
   while (sleep_unless_stopped(failure_count > 0 ? kRetryDelay : kRenewalInterval, stop_token)) {
-    const Json request = make_fenced_transaction({}, Json::array({make_renewal()}), {});
+    const bool is_stalled = has_stalled_operation();
+    if (!std::exchange(was_stalled, is_stalled) && is_stalled) spdlog::warn("leader_stalled epoch={}", epoch_);
+    const Json request = make_fenced_transaction({}, is_stalled ? Json::array() : Json::array({make_renewal()}), {});
     const auto send_time = Clock::now();
     try {
       // A renewal that times out still applies, so the timeout need not grow.
       const Json response = etcd_.call_cluster("kv/txn", format_json(request), kFirstTimeout);
       check_fence(response, renewal_revision_);
-      renewal_revision_ = get_revision(response);
+      if (!is_stalled) renewal_revision_ = get_revision(response);
+      ++renewal_count_;
       record_confirmation(send_time);
       failure_count = 0;
     } catch (const Error& error) {

@@ -5,6 +5,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "metadata/etcd_client.h"
@@ -35,6 +36,8 @@ class LeaderLease {
   Json run_fenced_transaction(Json conditions, Json operations, Json failure_operations);
   // Calls the cluster until it answers, with a growing timeout. Throws if a retry cannot succeed.
   Json call_until_answered(std::string_view method, Json request);
+  // See MetadataStore.
+  void run_monitored_operation(const std::function<void()>& operation);
   [[noreturn]] void abandon_leadership(std::string_view reason);
 
  private:
@@ -44,6 +47,8 @@ class LeaderLease {
   bool take_over(const ProcessConfig& config, const Json& leader_entry, const Json& renewal_entry);
   Json make_fenced_transaction(Json conditions, Json operations, Json failure_operations) const;
   void check_fence(const Json& response, uint64_t min_renewal_revision);
+  Json retry_call(std::string_view method, Json request);
+  bool has_stalled_operation();
   void renew_periodically(const std::stop_token& stop_token);
   void record_confirmation(Clock::time_point send_time);
   void confirm_on_request(const std::stop_token& stop_token);
@@ -58,9 +63,12 @@ class LeaderLease {
   std::atomic<uint64_t> renewal_revision_ = 0;
   std::atomic<Clock::time_point> contact_time_;  // When etcd last confirmed the leadership.
   std::recursive_mutex abandon_mutex_;
-  std::mutex confirmation_mutex_;     // Guards the next two times.
-  Clock::time_point confirmed_time_;  // When the latest request that passed the fence was sent.
-  Clock::time_point awaited_time_;    // A caller waits until `confirmed_time_` is after it.
+  std::atomic<uint64_t> renewal_count_ = 0;
+  std::mutex operation_mutex_;
+  std::multiset<uint64_t> operation_start_counts_;  // `renewal_count_` at the start of each monitored operation.
+  std::mutex confirmation_mutex_;                   // Guards the next two times.
+  Clock::time_point confirmed_time_;                // When the latest request that passed the fence was sent.
+  Clock::time_point awaited_time_;                  // A caller waits until `confirmed_time_` is after it.
   std::condition_variable_any request_condition_;
   std::condition_variable_any confirmation_condition_;
   std::jthread confirmation_thread_;

@@ -36,6 +36,13 @@ void append_deletion(KeyRange range, const std::map<std::string, const Bytes*>& 
   if (range.begin < range.end) operations.push_back(make_delete_operation(range));
 }
 
+// Makes a request and its response exceed a jumbo frame, so that the lease notices a link that drops large packets.
+Json make_padding_reads() {
+  Json operations(32, make_read_operation(kLeaderKey));
+  operations.push_back(make_read_operation(std::string(9 * kKiB, 'x')));
+  return operations;
+}
+
 using ScopeExit = boost::scope::scope_exit<std::function<void()>>;
 
 class StandbyReader final : public MetadataReader {
@@ -205,7 +212,7 @@ struct MetadataStore::State {
           sweep_chunks();
         }
         // A read that starts after this check uses `revision` or a later one.
-        const uint64_t revision = get_revision(lease.run_fenced_transaction({}, {}, {}));
+        const uint64_t revision = get_revision(lease.run_fenced_transaction({}, make_padding_reads(), {}));
         if (reader_count == 0) etcd.call_cluster("kv/compaction", format_json({{"revision", revision}}), 5s);
       } catch (const Error& error) {
         spdlog::debug("compaction_skipped error={:?}", std::string_view(error.what()));
@@ -241,6 +248,10 @@ void MetadataStore::confirm_leadership() { state_->lease.run_fenced_transaction(
 
 bool MetadataStore::wait_for_confirmation(Clock::time_point start_time, Duration timeout) {
   return state_->lease.wait_for_confirmation(start_time, timeout);
+}
+
+void MetadataStore::run_monitored_operation(const std::function<void()>& operation) {
+  state_->lease.run_monitored_operation(operation);
 }
 
 LogPosition MetadataStore::get_log_position() {

@@ -57,6 +57,9 @@ class MetadataStore final : public MetadataReader {
   // Returns whether etcd confirms, within `timeout`, that this process was the leader at some time after `start_time`.
   // Concurrent callers share one request, and a write that began after `start_time` makes it unnecessary.
   bool wait_for_confirmation(Clock::time_point start_time, Duration timeout);
+  // Runs `operation`. If it lasts about 15 s while etcd answers, the lease is not renewed until it ends, so a standby
+  // takes over. Every call to etcd is monitored in this way.
+  void run_monitored_operation(const std::function<void()>& operation);
   // Adds checksums to the entries that version 0.1.0 wrote. No other write may run meanwhile.
   void seal_old_entries();
   // Returns a position at or after every write that has completed.

@@ -119,7 +119,8 @@ Bytes ValueReader::read_whole_value(const std::string& stored_key, const Json& e
   Bytes value(reference->size);
   run_for_each_chunk(value.size(), [&](size_t index, size_t offset) {
     const std::string chunk_key = make_chunk_key(reference->blob_id, index, stored_key.substr(kValuePrefix.size()));
-    const Json page = read_range(make_range_request(make_key_range(chunk_key)));
+    const Json request = make_range_request(make_key_range(chunk_key));
+    const Json page = is_revision_fixed_ ? read_range(request) : send_request_(request);  // A chunk never changes.
     const std::string chunk = page.contains("kvs") ? get_bytes_field(page["kvs"].front(), "value") : "";
     std::memcpy(&value[offset], chunk.data(), std::min(chunk.size(), value.size() - offset));
   });
@@ -133,19 +134,29 @@ void ValueReader::visit_values(KeyRange& range, const ValueVisitor& visit) {
   });
 }
 
+void ValueReader::verify_entry(const std::string& stored_key, const Json& entry) {
+  try {
+    if (stored_key.starts_with(kValuePrefix)) {
+      read_whole_value(stored_key, entry);
+    } else if (get_bytes_field(entry, "value").starts_with(kSealTag)) {
+      unseal_entry(stored_key, entry);
+    }
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kCorrupt) throw;
+    unseal_entry(stored_key, entry);
+    // A value that was replaced or deleted after `entry` was read can have lost its chunks.
+    const Json page = send_request_(make_range_request(make_key_range(stored_key)));
+    if (page.contains("kvs") && page["kvs"].front() == entry) throw;
+  }
+}
+
 // A damaged key can be anywhere. The chunks are verified through the entries that refer to them.
 void ValueReader::verify_all_entries() {
   is_revision_fixed_ = false;
   const KeyRange chunks = make_prefix_range(kChunkPrefix);
   const KeyRange all = make_full_range();
   for (KeyRange range : {KeyRange{all.begin, chunks.begin}, KeyRange{chunks.end, all.end}}) {
-    scan_entries(range, false, [&](const std::string& stored_key, const Json& entry) {
-      if (stored_key.starts_with(kValuePrefix)) {
-        read_whole_value(stored_key, entry);
-      } else if (get_bytes_field(entry, "value").starts_with(kSealTag)) {
-        unseal_entry(stored_key, entry);
-      }
-    });
+    scan_entries(range, false, std::bind_front(&ValueReader::verify_entry, this));
   }
 }
 

@@ -51,11 +51,12 @@ class ValueReader {
   void visit_values(KeyRange& range, const ValueVisitor& visit);
   // Returns what follows the seal.
   std::string unseal_entry(const std::string& stored_key, const Json& entry);
-  // Verifies every entry of etcd. It moves to newer revisions, so that it can outlast a compaction.
+  // Verifies every entry of etcd. It reads each page and chunk at the latest revision, so no compaction interrupts it.
   void verify_all_entries();
 
  private:
   Json read_range(Json request);
+  void verify_entry(const std::string& stored_key, const Json& entry);
   Bytes read_whole_value(const std::string& stored_key, const Json& entry);
 
   std::function<Json(Json)> send_request_;

@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <ranges>
+#include <thread>
 
 #include "base/error.h"
 #include "base/failpoint.h"
@@ -38,9 +40,10 @@ std::vector<std::string> list_arguments(const ProcessConfig& config, const EtcdS
   const MetadataMember& member = config.metadata_members.at(config.index);
   const Credentials& credentials = config.metadata_credentials;
   std::string initial_cluster;
-  for (const size_t index : options.member_indexes) {
-    const MetadataMember& peer = config.metadata_members[index];
-    initial_cluster += std::format("{}{}={}", initial_cluster.empty() ? "" : ",", peer.id, get_peer_url(peer));
+  for (const auto& [index, url] : std::views::enumerate(options.peer_urls)) {
+    const auto peer = std::ranges::find(config.metadata_members, url, get_peer_url);
+    const std::string name = peer == config.metadata_members.end() ? std::format("moved-{}", index) : peer->id;
+    initial_cluster += std::format("{}{}={}", initial_cluster.empty() ? "" : ",", name, url);
   }
   // A single member has no rival, but waits for one election timeout when it starts.
   const int heartbeat_milliseconds = config.metadata_members.size() == 1 ? 20 : 70;
@@ -127,6 +130,14 @@ void EtcdProcess::exit_when_killed() {
 std::optional<int> EtcdProcess::poll_exit() {
   if (int status = 0; !exit_status_ && waitpid(pid_, &status, WNOHANG) == pid_) exit_status_ = status;
   return exit_status_;
+}
+
+void EtcdProcess::suspend_process(Duration duration) const {
+  siginfo_t child{};
+  if (waitid(P_PID, pid_, &child, WSTOPPED | WNOHANG | WNOWAIT) != 0 || child.si_pid != 0) return;
+  kill(pid_, SIGSTOP);
+  std::this_thread::sleep_for(duration);
+  kill(pid_, SIGCONT);
 }
 
 bool has_small_limits() { return evaluate_failpoint("metadata.small_limits"); }

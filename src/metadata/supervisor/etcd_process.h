@@ -10,7 +10,7 @@ struct EtcdStartOptions {
   Path directory;
   uint64_t generation = 0;
   bool is_new_cluster = false;
-  std::vector<size_t> member_indexes;  // The configuration that an empty member expects to join.
+  std::vector<std::string> peer_urls;  // The configuration that an empty member expects to join.
   bool is_sole_member_forced = false;  // Removes the other members from the stored configuration.
 };
 
@@ -26,6 +26,8 @@ class EtcdProcess {
   static void exit_when_killed();
   // Returns the status of waitpid(2) if the process has exited.
   std::optional<int> poll_exit();
+  // Suspends the process and the caller for `duration`. Does nothing if another process has suspended it.
+  void suspend_process(Duration duration) const;
 
  private:
   int pid_ = 0;

@@ -103,8 +103,9 @@ std::optional<size_t> audit_own_member(const ProcessConfig& config, bool is_rebu
   run_in_parallel(comparisons.size(), [&](size_t index) {
     if (index != config.index) comparisons[index] = compare_member(etcd, config.index, index, own);
   });
+  const auto is_voter = [](const Json& entry) { return !entry.value("isLearner", false); };
   if (!is_rebuilt && std::ranges::max(comparisons) == Comparison::kUnknown &&
-      etcd.read_local_membership(config.index, kKeyTimeout).size() > 1) {
+      std::ranges::count_if(etcd.read_local_membership(config.index, kKeyTimeout), is_voter) > 1) {
     throw Error(ErrorCode::kUnavailable, "no other member of the quorum has answered the audit");
   }
   const auto is_different = [](Comparison comparison) { return comparison > Comparison::kEqual; };

@@ -8,7 +8,7 @@ namespace tercet {
 //   etcd/         etcd's own directory
 //   generation    the generation that etcd/ belongs to
 //   bootstrap     exists from the creation of a generation until the member first serves
-//   relocated     exists from a change of every member's address until the member first serves
+//   relocated     the log's addresses are outdated, so it starts as the only member; exists until it serves
 //   replaced/     the previous etcd/, until the member serves again
 //   before-N/     the etcd/ that `cluster recover` set aside when it began generation N
 class MemberDirectory {

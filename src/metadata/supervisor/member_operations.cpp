@@ -34,12 +34,24 @@ std::vector<ConfiguredMember> read_configuration(const ProcessConfig& config, Et
   return members;
 }
 
-void remove_own_member(const ProcessConfig& config, EtcdClient& etcd, size_t source_index) {
+std::map<uint64_t, std::string> read_peer_urls(EtcdClient& etcd, size_t source_index) {
+  std::map<uint64_t, std::string> urls;
+  for (const Json& entry : etcd.read_local_membership(source_index, kReadTimeout)) {
+    urls[entry.at("id")] = entry.at("peerURLs").at(0);
+  }
+  return urls;
+}
+
+void remove_own_member(const ProcessConfig& config, EtcdClient& etcd, size_t source_index,
+                       const std::set<std::string>& reachable_peer_urls) {
   etcd.call_member(source_index, "kv/deleterange", format_json(make_barrier_request()), kWriteTimeout);
   // After `cluster init --move-control`, the previous member has this name but another address.
   const MetadataMember& own_member = config.metadata_members[config.index];
   for (const Json& entry : etcd.read_local_membership(source_index, kReadTimeout)) {
-    if (entry.at("peerURLs").at(0) != get_peer_url(own_member) && entry.value("name", "") != own_member.id) continue;
+    const std::string url = entry.at("peerURLs").at(0);
+    const std::string name = entry.value("name", "");  // Empty until the member has registered.
+    const bool is_abandoned = (name.empty() || entry.value("isLearner", false)) && !reachable_peer_urls.contains(url);
+    if (url != get_peer_url(own_member) && name != own_member.id && !is_abandoned) continue;
     etcd.call_member(source_index, "cluster/member/remove", format_member_request(entry.at("id")), kWriteTimeout);
   }
 }

@@ -1,6 +1,9 @@
 // Operations on etcd's membership and storage, on behalf of the member `config.index`. They throw on any failure.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "metadata/etcd_client.h"
 
 namespace tercet {
@@ -13,8 +16,13 @@ struct ConfiguredMember {
 // Returns the configuration that member `source_index` has applied, by member index. Needs no quorum.
 std::vector<ConfiguredMember> read_configuration(const ProcessConfig& config, EtcdClient& etcd, size_t source_index);
 
-// Commits a write, which proves a quorum without this stopped member, and then this member's removal.
-void remove_own_member(const ProcessConfig& config, EtcdClient& etcd, size_t source_index);
+// Returns the peer URLs of that configuration by member ID, including those that `config` no longer lists.
+std::map<uint64_t, std::string> read_peer_urls(EtcdClient& etcd, size_t source_index);
+
+// Commits a write, which proves a quorum without this stopped member, and then this member's removal. etcd allows only
+// one learner, so this also removes each member that has not finished joining, unless it is in `reachable_peer_urls`.
+void remove_own_member(const ProcessConfig& config, EtcdClient& etcd, size_t source_index,
+                       const std::set<std::string>& reachable_peer_urls);
 void add_own_learner(const ProcessConfig& config, EtcdClient& etcd, size_t source_index);
 // If this running member is a learner whose log has all that `source_index` had committed, makes it a voter and returns
 // true.

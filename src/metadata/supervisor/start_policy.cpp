@@ -75,6 +75,14 @@ std::optional<uint32_t> choose_next_voter(size_t own_index, std::span<const Memb
   return next == voters.end() ? std::optional<uint32_t>() : *next;
 }
 
+bool can_become_sole_member(size_t own_index, std::span<const MemberView> members) {
+  const std::vector<size_t> ranking = rank_members(members);
+  if (has_suspect(members) || ranking.empty() || ranking[0] != own_index) return false;
+  const auto others = ranking | std::views::drop(1);
+  return std::ranges::none_of(others, [&](size_t index) { return members[index].status.is_running; }) &&
+         std::ranges::any_of(others, [&](size_t index) { return !members[index].status.has_host_problem; });
+}
+
 StartDecision decide_start(size_t own_index, std::span<const MemberView> members,
                            const std::function<CommitEvidence(const LogPosition&)>& collect_evidence, bool is_forced) {
   const uint64_t generation =

@@ -3,6 +3,7 @@
 //  - With a quorum elsewhere, the member is replaced: it is removed, emptied, added as a learner and promoted.
 //  - Without one, the most recent log starts first, and names exactly one other voter, which can elect only that log.
 //    With at most one damaged directory of three, the most recent log holds every committed entry.
+//  - If that log's addresses allow no quorum, it restarts as the only member, and the others join it.
 //  - The log of a silent member can be the most recent, so the others wait for it, unless one has every commit.
 //  - If only one member has a log, the workers' commit records must confirm it.
 //  - Empty directories belong to a new cluster only if every worker answers, and none has a commit record.
@@ -51,6 +52,10 @@ struct StartDecision {
 // For a running member without a quorum: returns the stopped voter that should complete it. Returns nothing unless
 // this member has the most recent log and fewer than two voters run.
 std::optional<uint32_t> choose_next_voter(size_t own_index, std::span<const MemberView> members);
+
+// For a running member that has every commit, but no voter to name: returns whether it may drop the other members from
+// its configuration. They must be stopped, and one must be able to join it.
+bool can_become_sole_member(size_t own_index, std::span<const MemberView> members);
 
 // For a stopped member. With `is_forced`, a log needs no confirmation.
 StartDecision decide_start(size_t own_index, std::span<const MemberView> members,

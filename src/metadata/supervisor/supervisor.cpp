@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <thread>
 
 #include "base/failpoint.h"
@@ -16,6 +17,7 @@
 #include "metadata/supervisor/member_audit.h"
 #include "metadata/supervisor/member_directory.h"
 #include "metadata/supervisor/member_operations.h"
+#include "metadata/supervisor/raft_watchdog.h"
 #include "metadata/supervisor/start_policy.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
@@ -154,6 +156,15 @@ class Supervisor {
     return views;
   }
 
+  std::set<std::string> list_reachable_peer_urls(std::span<const MemberView> views) const {
+    std::set<std::string> urls;
+    for (const auto& [view, member] : std::views::zip(views, config_.metadata_members)) {
+      if (view.reachability != Reachability::kUnreachable && !view.status.has_host_problem)
+        urls.insert(get_peer_url(member));
+    }
+    return urls;
+  }
+
   void retry_hidden_log() {
     const bool is_due = is_retry_requested_.exchange(false) || Clock::now() - exit_time_ >= kDamageRetryDelay;
     if (!is_log_hidden_ || !damage_.empty()) return;
@@ -174,6 +185,11 @@ class Supervisor {
     StartDecision decision = decide_start(
         config_.index, views,
         [this](const LogPosition& end) { return collect_commit_evidence(config_, rpc_client_, end); }, is_forced);
+    // A relocated log would start without the more recent one.
+    if (decision.action == StartAction::kStartOwnLog && decision.source_index != config_.index &&
+        directory_.is_relocated()) {
+      decision.action = StartAction::kStartEmpty;
+    }
     // A member that cannot start keeps its log, which the others may yet need.
     const bool is_log_discarded =
         decision.action == StartAction::kRejoin || decision.action == StartAction::kStartEmpty;
@@ -205,7 +221,7 @@ class Supervisor {
         return;
       case StartAction::kRejoin:
         if (is_control_host_moved(config_, rpc_client_)) throw_error(ErrorCode::kConflict, "{} was moved", config_.id);
-        remove_own_member(config_, etcd_, source_index);
+        remove_own_member(config_, etcd_, source_index, list_reachable_peer_urls(views));
         evaluate_failpoint("metadata.after_remove");
         discard_log(views[source_index].status.generation);
         add_own_learner(config_, etcd_, source_index);
@@ -228,10 +244,10 @@ class Supervisor {
   // An empty member must name exactly the configuration of the member `source_index` that it joins.
   void start_etcd(bool is_new_cluster, std::optional<size_t> source_index) {
     EtcdStartOptions options{directory_.get_etcd_path(), directory_.read_generation(), is_new_cluster};
-    const auto configuration =
-        source_index ? read_configuration(config_, etcd_, *source_index) : std::vector<ConfiguredMember>();
-    for (size_t index = 0; index < config_.metadata_members.size(); ++index) {
-      if (!source_index || configuration[index].id != 0) options.member_indexes.push_back(index);
+    if (source_index) {
+      options.peer_urls.assign_range(read_peer_urls(etcd_, *source_index) | std::views::values);
+    } else {
+      options.peer_urls.assign_range(config_.metadata_members | std::views::transform(get_peer_url));
     }
     options.is_sole_member_forced = directory_.is_relocated() && config_.metadata_members.size() > 1;
     is_bootstrapping_ = is_new_cluster;
@@ -244,6 +260,8 @@ class Supervisor {
     degraded_voter_ids_.reset();
     probe_count_ = 0;
     promotion_time_.reset();
+    no_voter_time_.reset();
+    raft_watchdog_ = {};
     set_state({.is_running = true, .detail = state_.detail});
   }
 
@@ -327,6 +345,8 @@ class Supervisor {
   void monitor_serving_member(const Json& status) {
     const bool is_raft_leader =
         get_integer_field(status, "leader") == get_integer_field(status.at("header"), "member_id");
+    raft_watchdog_.record_status(is_raft_leader && config_.metadata_members.size() > 1,
+                                 get_integer_field(status, "raftIndex"));
     if (!verify_member()) return;
     if (!has_served_) {
       if (status.contains("errors")) clear_quota_alarms(config_, etcd_);
@@ -356,6 +376,7 @@ class Supervisor {
   }
 
   void monitor_member() {
+    raft_watchdog_.check_progress(etcd_, config_.index, *process_);
     const bool is_degraded = has_other_member_exited();
     if (const auto status = probe_own_member()) {
       is_first_voter_ = false;
@@ -380,10 +401,36 @@ class Supervisor {
     set_state(state);
     // The configuration changes while etcd replays its log. A choice stands until its member has had time to start.
     const bool is_settled = std::exchange(previous_voter_ids_, own_view.voter_ids) == own_view.voter_ids;
+    if (!is_settled) no_voter_time_.reset();
     if (!is_settled || (state.next_voter_index && Clock::now() - choice_time_ < kSuspectDuration)) return;
-    state.next_voter_index = choose_next_voter(config_.index, views);
+    state.next_voter_index =
+        has_foreign_address(own_view.status.log.member_id) ? std::nullopt : choose_next_voter(config_.index, views);
     choice_time_ = Clock::now();
     set_state(state);
+    if (state.next_voter_index || !is_first_voter_ || !can_become_sole_member(config_.index, views)) {
+      no_voter_time_.reset();
+    } else if (!no_voter_time_) {
+      no_voter_time_ = Clock::now();
+    } else if (Clock::now() - *no_voter_time_ >= kSuspectDuration) {
+      restart_as_sole_member();
+    }
+  }
+
+  // True for a directory that was copied from another member, or from this member's previous host.
+  bool has_foreign_address(uint64_t member_id) {
+    const auto urls = read_peer_urls(etcd_, config_.index);
+    return urls.contains(member_id) && urls.at(member_id) != get_peer_url(config_.metadata_members[config_.index]);
+  }
+
+  void restart_as_sole_member() {
+    spdlog::warn("member_relocated reason={:?}", "the addresses in the most recent log allow no quorum");
+    stop_etcd();
+    {
+      const std::scoped_lock lock(mutex_);
+      directory_.prepare_relocation();
+    }
+    start_etcd(false, {});
+    is_first_voter_ = true;
   }
 
   void finish_rejoin(size_t source_index) {
@@ -407,6 +454,8 @@ class Supervisor {
   std::optional<std::vector<uint64_t>> degraded_voter_ids_;
   int64_t probe_count_ = 0;  // Since etcd last started.
   std::optional<Clock::time_point> promotion_time_;
+  std::optional<Clock::time_point> no_voter_time_;  // Since when this first voter has had no other voter to name.
+  RaftWatchdog raft_watchdog_;
   int failure_count_ = 0;
   Clock::time_point choice_time_;  // When state_.next_voter_index was set.
   std::vector<uint64_t> previous_voter_ids_;

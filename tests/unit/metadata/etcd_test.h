@@ -39,7 +39,9 @@ class EtcdTest : public testing::Test {
     std::filesystem::remove_all(directory);
   }
 
-  void start_etcd() { etcd_process.emplace(config, EtcdStartOptions{etcd_directory, 1, true, {0}}); }
+  void start_etcd() {
+    etcd_process.emplace(config, EtcdStartOptions{etcd_directory, 1, true, {get_peer_url(config.metadata_members[0])}});
+  }
 
   Json call_etcd(std::string_view method, const Json& request) const {
     EtcdClient client(config);
