@@ -8,8 +8,13 @@
 
 namespace tercet {
 
+// Returns `fallback_ids` for the members whose supervisor does not answer.
+std::vector<uint64_t> read_run_ids(RpcClient& client, std::span<const MetadataMember> members,
+                                   std::vector<uint64_t> fallback_ids);
+
 // Tells a new leader whether etcd can have been rolled back. It cannot while a majority of the etcd processes that an
-// earlier leader verified are still running, since every committed write has reached one of them. Thread-safe.
+// earlier leader verified are still running, since every committed write has reached one of them. A process
+// that joined a majority of verified ones as a new member counts as verified. Thread-safe.
 class ContinuityMonitor {
  public:
   // While `is_history_trusted` returns true, the running processes are recorded as verified.
@@ -19,8 +24,6 @@ class ContinuityMonitor {
   bool is_continuous() const { return is_continuous_; }
 
  private:
-  // Returns `fallback_ids` for the members whose supervisor does not answer.
-  std::vector<uint64_t> read_run_ids(std::vector<uint64_t> fallback_ids);
   void run_monitor_loop(const std::stop_token& stop_token);
 
   std::vector<MetadataMember> members_;

@@ -46,6 +46,8 @@ struct ReadRunIdRequest {
   static constexpr std::string_view kMethod = "metadata.read_run_id";
   struct Response {
     uint64_t run_id = 0;
+    std::vector<uint64_t>
+        joined_run_ids;  // If this run joined a quorum as a new member: the others' runs at that time.
   };
 };
 

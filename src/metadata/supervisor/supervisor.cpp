@@ -1,4 +1,5 @@
 #include "metadata/supervisor/supervisor.h"
+#include "metadata/continuity_monitor.h"
 
 #include <spdlog/spdlog.h>
 
@@ -55,7 +56,8 @@ class Supervisor {
       responder.send_response(read_status());
     });
     server_.add_handler<ReadRunIdRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
-      responder.send_response(ReadRunIdRequest::Response{run_id_});
+      const std::scoped_lock lock(run_mutex_);
+      responder.send_response(run_);
     });
     server_.add_handler<ReadPeerAddressRequest>(
         HandlerKind::kInline, [this](auto request, ByteSpan, Responder responder) {
@@ -226,7 +228,8 @@ class Supervisor {
         discard_log(views[source_index].status.generation);
         add_own_learner(config_, etcd_, source_index);
         evaluate_failpoint("metadata.after_add");
-        start_etcd(false, source_index);
+        start_etcd(false, source_index,
+                   read_run_ids(rpc_client_, config_.metadata_members, std::vector<uint64_t>(views.size())));
         return;
       case StartAction::kStartEmpty:
         discard_log(views[source_index].status.generation);
@@ -242,7 +245,7 @@ class Supervisor {
   }
 
   // An empty member must name exactly the configuration of the member `source_index` that it joins.
-  void start_etcd(bool is_new_cluster, std::optional<size_t> source_index) {
+  void start_etcd(bool is_new_cluster, std::optional<size_t> source_index, std::vector<uint64_t> joined_run_ids = {}) {
     EtcdStartOptions options{directory_.get_etcd_path(), directory_.read_generation(), is_new_cluster};
     if (source_index) {
       options.peer_urls.assign_range(read_peer_urls(etcd_, *source_index) | std::views::values);
@@ -253,7 +256,7 @@ class Supervisor {
     is_bootstrapping_ = is_new_cluster;
     is_rebuilt_ = source_index.has_value();
     ++suspicion_count_;
-    run_id_ = generate_random_bits();
+    set_run({generate_random_bits(), std::move(joined_run_ids)});
     process_.emplace(config_, options);
     has_served_ = false;
     is_first_voter_ = false;
@@ -265,9 +268,14 @@ class Supervisor {
     set_state({.is_running = true, .detail = state_.detail});
   }
 
+  void set_run(ReadRunIdRequest::Response run) {
+    const std::scoped_lock lock(run_mutex_);
+    run_ = std::move(run);
+  }
+
   void stop_etcd() {
     process_.reset();
-    run_id_ = 0;
+    set_run({});
     previous_voter_ids_.clear();
     is_bootstrapping_ = false;
     exit_time_ = Clock::now();
@@ -473,7 +481,8 @@ class Supervisor {
   std::atomic<uint64_t> suspicion_count_ = 0;
   std::atomic<uint64_t> verified_suspicion_count_ = 0;
   std::atomic<uint64_t> requested_generation_ = 0;
-  std::atomic<uint64_t> run_id_ = 0;
+  std::mutex run_mutex_;
+  ReadRunIdRequest::Response run_;
   std::mutex mutex_;  // Held to change state_ or the directory, and to read them on another thread than the main one.
   MemberStatus state_{.detail = "starting"};
   RpcServer server_;
