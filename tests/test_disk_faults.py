@@ -108,12 +108,14 @@ def test_the_last_copy_survives_a_transient_failure(start_cluster, pattern):
     cluster = start_cluster(2)
     tables = {"t": ingest_grouped_rows(cluster), "single": [generate_rows(100, seed=1)]}
     ingest_rows(cluster, "single", tables["single"][0])
+    wait_for_copies(cluster, 2)  # The replaced groups count until they are deleted.
     cluster.kill_process("worker-1")
 
     def count_segments():
         return cluster.run_json("storage", "status")["workers"][0]["segment_count"]
 
-    segment_count = count_segments()
+    segment_count = len(list_segment_files(cluster, "worker-0"))
+    wait_until(lambda: count_segments() == segment_count, "the leader counts every file once")
     with make_files_inaccessible(cluster, pattern):
         configure_storage(cluster, scrub_interval_seconds=1)
         wait_until(lambda: count_segments() < segment_count, "a copy stops counting", REPAIR_TIMEOUT_SECONDS)
