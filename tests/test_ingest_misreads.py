@@ -5,6 +5,8 @@ import datetime
 import decimal
 import gzip
 import json
+import os
+import tempfile
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -92,6 +94,11 @@ CATEGORIES = pa.DictionaryArray.from_arrays(pa.array([1, 0], pa.uint32()), pa.ar
 
 # Contents, options, the columns to compare, the expected records, and the expected number of skipped rows.
 STORED_CASES = {
+    "quotes_in_comments": ('# rack "A\n1 2\n# width 19"\n3 4\n# "as-733", v2\n', [], "src_device", ["1", "3"], 3),
+    "comment_above_one_column": ("#hosts\nhost\nr1\n", ["--header"], "host", ["r1"], 0),
+    "prose_above_the_header": ("#exported by netbox, do not edit\nhost,site\nr1,a\n", ["--header"], "host", ["r1"], 0),
+    "value_like_the_header": ("user\nUSER\nbob\n", ["--header"], "user", ["USER", "bob"], 0),
+    "title_above_named_links": (f"Link inventory, March\n{NAMED_LINKS}r1,r2\n", [], "src_device", ["r1"], 1),
     "azure_category_without_tuples": (format_lines(make_flow(7, category="FlowLogFlowEvent")), [], "bytes", ["7"], 0),
     "sign_beside_csv_message": (
         "timestamp,message,sign\n" + "".join(f"1,{row},{sign}\n" for row, sign in SIGNED_ROWS),
@@ -329,3 +336,30 @@ def test_partitions_of_a_column_with_a_leading_underscore_are_visible(cluster):
     dataset, _ = ingest_contents(cluster, "_cell,size\n1,5\n2,7\n", [{"_cell": "u8", "size": "u64"}])
     directory = export_dataset(cluster, dataset, "--key", "size", "--partition-by", "_cell")
     assert pq.read_table(directory / "sort")["size"].to_pylist() == [5, 7]
+
+
+def test_sign_of_a_directory_applies_to_embedded_rows(cluster, tmp_path):
+    (tmp_path / "sign=-1").mkdir()
+    (tmp_path / "sign=-1/events").write_text(format_lines({"message": format_vpc_row(7)}))
+    cluster.ingest_files("signed", [tmp_path])
+    assert read_records(cluster, "signed", ["bytes", "sign"]) == ["7|-1"]
+
+
+def test_compressed_file_named_raw_is_decompressed(cluster, tmp_path):
+    (tmp_path / "keys.raw").write_bytes(gzip.compress(b"\xaa"))
+    cluster.ingest_files("keys", [tmp_path], "--schema", cluster.write_schema({"key": "bytes(1)"}))
+    assert read_records(cluster, "keys", ["key"]) == ["aa"]
+
+
+def test_unlinked_file_is_ingested(cluster):
+    with tempfile.TemporaryFile(buffering=0) as file:
+        file.write(b"x\n1\n")
+        cluster.ingest_files("unlinked", [f"/proc/{os.getpid()}/fd/{file.fileno()}"])
+    assert read_records(cluster, "unlinked", ["x"]) == ["1"]
+
+
+def test_export_that_has_lost_every_part_is_refused(cluster):
+    dataset, _ = ingest_contents(cluster, "x\n1\n", [])
+    directory = export_dataset(cluster, dataset, "--key", "x")
+    next(directory.rglob("part-*")).rename(directory / "other.parquet")
+    assert "missing" in cluster.run_command("ingest", f"{dataset}-copy", directory, expected_status=2).stderr

@@ -39,7 +39,7 @@ def _convert_numpy_value(value: Any) -> Any:
 
 def _format_option(name: str, value: object) -> list[str]:
     """Return the arguments for an option. A list repeats it, and a mapping repeats it with KEY=VALUE."""
-    if value is None or (value is False and name.startswith("no-")):
+    if value is None or (value is False and name.startswith(("no-", "keep-"))):
         return []
     if isinstance(value, bool):
         return [f"--{name}" if value else f"--{name}=false"]

@@ -51,6 +51,7 @@ std::map<uint32_t, StagedPart> list_staged_parts(const Path& staging) {
   for (const std::string& name : list_names(staging)) {
     if (std::smatch match; std::regex_match(name, match, pattern)) {
       const Path path = staging / name;
+      if (fs::is_directory(path) && !fs::exists(path / kPartitionListName)) continue;  // Its removal was interrupted.
       parts[std::stoul(match[1])] = {
           path, fs::is_directory(path)
                     ? decode_message<PartFiles>(view_bytes(read_file(path / kPartitionListName)))

@@ -39,18 +39,14 @@ bool has_obsolete_files(const PartListing& job, const std::vector<DirectorySite>
 }
 
 std::optional<std::string> find_replacing_job(const PartListing& job, const std::vector<DirectorySite>& sites) {
-  bool has_own_files = false;
   for (const DirectorySite& site : sites) {
     const PublishedExport& published = site.inventory.published;
     const bool is_own = published.export_id == job.export_id;
     if (!is_own && published.submit_unix_ms > job.provenance.at("submit_unix_ms").get<int64_t>() &&
         !site.inventory.has_assembly)
       return published.job_id;
-    has_own_files |= is_own || site.inventory.has_assembly;
   }
-  // An earlier job can be exported later. But on an exporter that was down, its export is merely left over.
-  const PublishedExport& published = sites[0].inventory.published;
-  return has_own_files || published.export_id.empty() ? std::nullopt : std::optional(published.job_id);
+  return std::nullopt;
 }
 
 }  // namespace tercet

@@ -30,7 +30,8 @@ void check_single_file(arrow::io::RandomAccessFile& file, int64_t begin, int64_t
   }
 }
 
-std::shared_ptr<ByteStream> ByteStream::open_path(const std::string& path, std::atomic<uint64_t>& progress_bytes) {
+std::shared_ptr<ByteStream> ByteStream::open_path(const std::string& path, std::atomic<uint64_t>& progress_bytes,
+                                                  bool may_be_compressed) {
   auto source = std::make_shared<ByteStream>();
   source->progress_bytes_ = &progress_bytes;
   if (path != "-") {
@@ -38,7 +39,7 @@ std::shared_ptr<ByteStream> ByteStream::open_path(const std::string& path, std::
     source->descriptor_ = source->file_.get_descriptor();
     source->is_regular_file_ = std::filesystem::is_regular_file(path);
   }
-  if (path.ends_with(".raw")) return source;  // Its records can start with any bytes.
+  if (!may_be_compressed) return source;
   const std::string_view magic = source->peek_bytes(4);
   const bool is_gzip = magic.starts_with("\x1f\x8b\x08");
   const bool is_skippable_frame = magic.size() == 4 && magic.ends_with("\x2a\x4d\x18") && (magic[0] & 0xF0) == 0x50;

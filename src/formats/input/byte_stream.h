@@ -27,7 +27,8 @@ void check_single_file(arrow::io::RandomAccessFile& file, int64_t begin, int64_t
 class ByteStream final : public arrow::io::InputStream {
  public:
   // Opens `path`, or stdin for "-". Adds the number of bytes read from it to `progress_bytes`.
-  static std::shared_ptr<ByteStream> open_path(const std::string& path, std::atomic<uint64_t>& progress_bytes);
+  static std::shared_ptr<ByteStream> open_path(const std::string& path, std::atomic<uint64_t>& progress_bytes,
+                                               bool may_be_compressed = true);
   // Takes an uncompressed file whose offset is 0.
   static std::shared_ptr<ByteStream> open_temporary(File file);
 

@@ -68,6 +68,9 @@ class DelimitedTable final : public TextTable {
       return equals_ignoring_case(left, right);
     };
     if (std::ranges::none_of(names, std::bind_front(is_same_name, values[0]))) return false;
+    // One name, or a short one, can also be a value.
+    if (names.size() == 1 || std::ranges::min(names, {}, &std::string::size).size() <= 2)
+      return std::ranges::equal(values, names);
     if (std::ranges::equal(values, names, is_same_name)) return true;
     check_input(!std::ranges::is_permutation(values, names, is_same_name),
                 "this header has the fields in another order than the first; ingest the parts as separate files");

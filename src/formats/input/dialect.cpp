@@ -12,7 +12,10 @@ constexpr char kQuote = '"';
 
 // Returns true if the quote at `offset` is the first character of its field. Elsewhere, a quote is text.
 bool is_opening_quote(const Dialect& dialect, std::string_view text, size_t offset) {
-  if (dialect.separator == ' ') return offset == 0 || trim_spaces(text.substr(offset - 1, 1)).empty();
+  if (dialect.separator == ' ') {
+    const bool is_comment = text[text.rfind(dialect.line_end, offset) + 1] == dialect.comment_prefix;
+    return !is_comment && (offset == 0 || trim_spaces(text.substr(offset - 1, 1)).empty());
+  }
   while (dialect.is_padded && offset > 0 && text[offset - 1] == ' ') --offset;
   return offset == 0 || text[offset - 1] == dialect.separator || text[offset - 1] == dialect.line_end;
 }
@@ -52,10 +55,11 @@ size_t split_at_spaces(const Dialect& dialect, std::string_view& text, std::vect
   const auto is_space = [&](char character) {
     return character == ' ' || character == '\t' || character == '\r' || character == dialect.line_end;
   };
+  const bool has_quotes = dialect.has_quotes && !text.starts_with(dialect.comment_prefix);
   size_t line_count = 1;
   while (!text.empty() && text[0] != dialect.line_end) {
     size_t size = 1;
-    if (dialect.has_quotes && text[0] == kQuote) {
+    if (has_quotes && text[0] == kQuote) {
       CharacterScanner scanner(text, {kQuote, dialect.line_end, dialect.line_end, dialect.line_end});
       scanner.find_next();
       const QuotedField quoted = scan_quoted_field(dialect, text, scanner);

@@ -52,7 +52,13 @@ std::string get_sign_field_name(const InputOptions& options) {
 // Writes each row after its sign.
 class RowSpool {
  public:
-  RowSpool(const RowContainer& container, const InputOptions& options) : container_(container), options_(options) {}
+  RowSpool(const RowContainer& container, const InputFile& file, const InputOptions& options)
+      : container_(container), options_(options) {
+    for (const auto& [name, value] : file.partition_fields) {
+      if (normalize_name(name) == normalize_name(sign_name_))
+        directory_sign_ = value ? std::string_view(*value) : kNullText;
+    }
+  }
 
   // `sign` has a null data pointer if the row has none.
   void append_row(std::string_view row, std::string_view sign) {
@@ -60,6 +66,7 @@ class RowSpool {
     if (row.starts_with(kControlMessage)) return;
     if (!row.empty()) {
       if (first_row_.empty()) first_row_ = row;
+      if (sign.data() == nullptr) sign = directory_sign_;
       check_input(sign.data() != nullptr || !options_.field_names.contains("sign"),
                   "a row in \"{}\" has no field \"{}\" beside it", container_.field_name, sign_name_);
       const bool is_positive = parse_sign(sign, options_) == parse_sign("1", options_);
@@ -91,6 +98,7 @@ class RowSpool {
   const RowContainer& container_;
   const InputOptions& options_;
   std::string sign_name_ = get_sign_field_name(options_);
+  std::string_view directory_sign_;
   std::string first_row_;
   File file_ = File::create_temporary(std::filesystem::temp_directory_path());
   uint64_t size_ = 0;
@@ -250,11 +258,11 @@ bool has_rows(const RowContainer& container, const InputOptions& options, std::s
 
 }  // namespace
 
-std::optional<EmbeddedRows> extract_json_rows(ByteStream& stream, const InputOptions& options) {
+std::optional<EmbeddedRows> extract_json_rows(ByteStream& stream, const InputFile& file, const InputOptions& options) {
   constexpr size_t kProbeSize = 16 * kKiB;
   for (const RowContainer* container : {&kAzureTuples, &kLogEvents}) {
     if (!expects_flows(options) || !has_rows(*container, options, stream.peek_bytes(kProbeSize))) continue;
-    RowSpool spool(*container, options);
+    RowSpool spool(*container, file, options);
     RowVisitor visitor(*container, options, std::bind_front(&RowSpool::append_row, &spool));
     StreamBuffer buffer(stream);
     std::istream input(&buffer);
@@ -273,7 +281,7 @@ std::optional<EmbeddedRows> extract_json_rows(ByteStream& stream, const InputOpt
   return std::nullopt;
 }
 
-std::optional<EmbeddedRows> extract_table_rows(Table& table, const InputOptions& options) {
+std::optional<EmbeddedRows> extract_table_rows(Table& table, const InputFile& file, const InputOptions& options) {
   const std::vector<size_t> indexes = match_field_name(table.field_names, kLogEvents.field_name);
   if (indexes.size() != 1 || !expects_flows(options)) return std::nullopt;
   const auto is_event_field = [](const std::string& name) {
@@ -290,7 +298,7 @@ std::optional<EmbeddedRows> extract_table_rows(Table& table, const InputOptions&
   }
   table.is_field_selected[indexes[0]] = true;
   const std::optional<size_t> sign_index = select_sign_field(table, options);
-  RowSpool spool(kLogEvents, options);
+  RowSpool spool(kLogEvents, file, options);
   ChunkContext context;
   context.consume_batch = [&] {
     for (const auto [index, row] : std::views::enumerate(context.batch.get_texts(indexes[0]))) {

@@ -4,6 +4,7 @@
 
 #include "formats/input/byte_stream.h"
 #include "formats/input/dialect.h"
+#include "formats/input/input_files.h"
 #include "formats/input/options.h"
 #include "formats/input/table.h"
 
@@ -16,7 +17,7 @@ struct EmbeddedRows {
 };
 
 // Each returns nothing, and consumes no input, unless the input wraps rows and `options` do not ask for them as text.
-std::optional<EmbeddedRows> extract_json_rows(ByteStream& stream, const InputOptions& options);
-std::optional<EmbeddedRows> extract_table_rows(Table& table, const InputOptions& options);
+std::optional<EmbeddedRows> extract_json_rows(ByteStream& stream, const InputFile& file, const InputOptions& options);
+std::optional<EmbeddedRows> extract_table_rows(Table& table, const InputFile& file, const InputOptions& options);
 
 }  // namespace tercet

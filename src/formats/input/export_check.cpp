@@ -61,6 +61,7 @@ void check_manifest(const Json& manifest, const Path& manifest_path, std::set<Pa
   }
   for (const Path& path : parts) check_part(false, path, "the part is not listed in");
   for (const auto& [machine, path] : missing_paths) {
+    if (present_machines.empty() && !machine.empty()) continue;
     check_part(present_machines.size() == 1 && !present_machines.contains(machine), path,
                "the part is missing, but listed in");
   }
@@ -71,6 +72,7 @@ void check_manifest(const Json& manifest, const Path& manifest_path, std::set<Pa
 std::map<Path, ExportedPart> read_exported_parts(const std::set<Path>& files, const std::set<Path>& directories) {
   std::map<Path, std::set<Path>> paths_by_manifest;
   for (const Path& file : files) {
+    if (file.filename() == kExportManifestName) paths_by_manifest.try_emplace(file);
     if (file.filename().native().starts_with("part-"))
       paths_by_manifest[find_manifest(file.parent_path())].insert(file);
   }

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "formats/export_layout.h"
 #include "formats/input/export_check.h"
 #include "formats/input/table.h"
 
@@ -23,7 +24,8 @@ bool is_temporary_file(const Path& path) {
          path.filename().native().starts_with("nfcapd.current") || path.filename() == "aws-logs-write-test";
 }
 
-std::vector<std::string> list_directory(const std::string& directory, std::vector<std::string>& temporary_paths) {
+std::vector<std::string> list_directory(const std::string& directory, std::vector<std::string>& temporary_paths,
+                                        std::set<Path>& manifest_paths) {
   std::vector<std::string> paths;
   for (filesystem::recursive_directory_iterator
            entry(directory, filesystem::directory_options::follow_directory_symlink),
@@ -32,6 +34,7 @@ std::vector<std::string> list_directory(const std::string& directory, std::vecto
     const std::string name = entry->path().filename();
     if (name.starts_with('.') || name.starts_with('_')) {
       entry.disable_recursion_pending();
+      if (name == kExportManifestName) manifest_paths.insert(filesystem::absolute(entry->path()).lexically_normal());
     } else if (!entry->is_directory()) {
       (is_temporary_file(entry->path()) ? temporary_paths : paths).push_back(entry->path());
     }
@@ -74,7 +77,7 @@ InputFiles list_input_files(const std::vector<std::string>& arguments) {
     const bool is_directory = argument != "-" && filesystem::is_directory(argument, error);
     if (is_directory) absolute_directories.insert(filesystem::absolute(argument).lexically_normal());
     for (const std::string& path :
-         is_directory ? list_directory(argument, input.temporary_paths) : std::vector{argument}) {
+         is_directory ? list_directory(argument, input.temporary_paths, absolute_paths) : std::vector{argument}) {
       struct stat status{};
       if (path != "-" && ::stat(path.c_str(), &status) != 0)
         throw_error(ErrorCode::kInvalidInput, "{}: {}", path, std::strerror(errno));
@@ -82,8 +85,8 @@ InputFiles list_input_files(const std::vector<std::string>& arguments) {
                                                                      : std::nullopt;
       const Path absolute_path = get_absolute_path(path);
       check_input(absolute_paths.insert(absolute_path).second, "{} is named twice", path == "-" ? "stdin" : path);
-      if (S_ISREG(status.st_mode)) {
-        const auto [entry, is_new] = file_indexes.try_emplace(filesystem::canonical(path), input.files.size());
+      if (const Path target = filesystem::canonical(path, error); S_ISREG(status.st_mode) && !error) {
+        const auto [entry, is_new] = file_indexes.try_emplace(target, input.files.size());
         if (!is_new) {
           throw_error(ErrorCode::kInvalidInput, "{} is named twice, since {} is the same file through a symbolic link",
                       input.files[entry->second].path, path);

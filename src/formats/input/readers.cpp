@@ -121,7 +121,7 @@ std::unique_ptr<Table> open_content(const std::shared_ptr<ByteStream>& stream, c
   if (format == "arrow") return open_ipc_table(stream);
   if (has_byte_order_mark) stream->skip_bytes(kByteOrderMark.size());
   if (format == "lldp") return open_lldp_table(*stream);
-  if (const auto rows = format == "json" ? extract_json_rows(*stream, options) : std::nullopt)
+  if (const auto rows = format == "json" ? extract_json_rows(*stream, file, options) : std::nullopt)
     return open_embedded_table(*rows);
   const auto detect_layout = [&](std::string_view text) { return detect_text_layout(text, options, is_known_header); };
   auto table =
@@ -140,10 +140,11 @@ std::unique_ptr<Table> open_table(const InputFile& file, const InputOptions& opt
     for (const PartitionField& field : file.partition_fields) names.push_back(field.name);
     return is_known_header(names);
   };
-  const auto stream = ByteStream::open_path(file.path, progress_bytes);
+  const bool is_raw_part = file.export_schema && file.path.ends_with(".raw");  // It can start with any bytes.
+  const auto stream = ByteStream::open_path(file.path, progress_bytes, !is_raw_part);
   std::unique_ptr<Table> table = open_content(stream, file, options, is_known_with_partitions, progress_bytes);
   table->decompressor_size = stream->get_decompressor_size();
-  if (const auto rows = file.export_schema ? std::nullopt : extract_table_rows(*table, options))
+  if (const auto rows = file.export_schema ? std::nullopt : extract_table_rows(*table, file, options))
     table = open_embedded_table(*rows);
   for (const PartitionField& field : file.partition_fields) table->add_constant_field(field.name, field.value);
   table->is_export_part = file.export_schema != nullptr;

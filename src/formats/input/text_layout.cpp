@@ -7,6 +7,7 @@
 #include "formats/input/field_parser.h"
 #include "formats/input/header_inference.h"
 #include "formats/input/headerless_layouts.h"
+#include "record/digit_scanner.h"
 
 namespace tercet {
 namespace {
@@ -61,6 +62,7 @@ Candidate split_head(std::string_view head, char separator, size_t row_count) {
       fields = {line};  // The quotes do not fit this separator.
       text = next_text;
     }
+    if (is_comment) text = next_text;  // Its quotes join no lines.
     Row row{{fields.begin(), fields.end()}, line, head.size() - text.size(), is_comment};
     if (row.count_values() == 0) continue;
     row_count -= row.is_comment ? 0 : 1;
@@ -70,6 +72,11 @@ Candidate split_head(std::string_view head, char separator, size_t row_count) {
 }
 
 bool is_typed_value(std::string_view text) { return classify_text(text) != TypeKind::kString; }
+
+auto get_value_traits(std::string_view text) {
+  return std::tuple(is_typed_value(text), text.contains(' '), std::ranges::any_of(text, is_digit),
+                    !text.empty() && text[0] != convert_to_lower(text[0]));
+}
 
 bool has_padding(const Row& row, const Dialect& dialect) {
   return row.line.contains(std::string{dialect.separator, ' '});
@@ -83,7 +90,7 @@ TextLayout build_header_layout(const Candidate& candidate, size_t header_index) 
   for (const Row& row : std::span(candidate.rows).first(header_index)) {
     if (row.is_comment) continue;
     const bool is_like_data = is_typed_value(row.fields[0]) ||
-                              std::ranges::equal(row.fields, last_row.fields, {}, is_typed_value, is_typed_value);
+                              std::ranges::equal(row.fields, last_row.fields, {}, get_value_traits, get_value_traits);
     check_input(row.count_values() < header.count_values() || !is_like_data,
                 "the data row \"{:.80}\" precedes the header", row.line);
     ++layout.title_line_count;
@@ -130,12 +137,16 @@ std::pair<size_t, std::pair<size_t, size_t>> score_rows(std::span<const Row> row
 }
 
 // `header` is the first row that is not a comment. Returns the index of the comment above it, if that is the header.
-std::optional<size_t> find_commented_header(std::span<const Row> rows, const Row& header) {
+std::optional<size_t> find_commented_header(const Candidate& candidate, const Row& header) {
+  const std::vector<Row>& rows = candidate.rows;
   const auto row = std::ranges::find(rows, header.end_offset, &Row::end_offset);
   if (row == rows.begin() || !row[-1].is_comment || row[-1].fields.size() != header.fields.size()) return std::nullopt;
+  if (std::ranges::any_of(row[-1].fields, [](const std::string& name) { return name.contains(' '); }))
+    return std::nullopt;
   const auto has_typed_value = [](const Row& other) { return std::ranges::any_of(other.fields, is_typed_value); };
   if (!has_typed_value(header)) {
-    if (has_typed_value(rows.back())) return std::nullopt;
+    if (has_typed_value(rows.back()) || header.fields.size() == 1 || candidate.dialect.separator == ' ')
+      return std::nullopt;
     check_input(row[-1].line[1] != ' ',
                 "cannot tell whether \"{:.80}\" is a comment or the header; remove the line, or its {}",
                 trim_spaces(row[-1].line), row[-1].line[0]);
@@ -180,7 +191,7 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, cons
               trim_spaces(first_row->line));
   if (has_header == true) {
     const Candidate with_comments = split_head(head, best.dialect.separator, kSampleRowCount);
-    if (const auto index = find_commented_header(with_comments.rows, *first_row))
+    if (const auto index = find_commented_header(with_comments, *first_row))
       return build_header_layout(with_comments, *index);
     return build_header_layout(best, first_row - best.rows.begin());
   }
