@@ -6,10 +6,12 @@
 #include <future>
 
 #include "base/directory.h"
+#include "base/file_system_id.h"
 #include "base/hash.h"
 #include "cli/batch_report.h"
 #include "cli/file_support.h"
 #include "cli/terminal.h"
+#include "client/export/service.h"
 #include "jobs/job_kinds.h"
 #include "rpc/http.h"
 
@@ -123,6 +125,24 @@ std::vector<std::string> list_output_errors(const Json& batch, const ExportProbl
   return errors;
 }
 
+// Returns 0 if it is unknown. One exporter stands for all machines.
+uint64_t find_export_file_system(ClusterClient& cluster, const ExportOptions& output) {
+  if (!output.is_distributed) return read_file_system_id(output.output_directory);
+  constexpr size_t kMaxPingCount = 3;
+  constexpr Duration kPingTimeout = 500ms;
+  const Json exporters = list_exporters(cluster);
+  for (size_t index = 0; index < std::min(kMaxPingCount, exporters.size()); ++index) {
+    try {
+      return cluster.get_rpc_client()
+          .call_method(exporters[index].at("address"), PingExporterRequest{}, {kPingTimeout})
+          .file_system_id;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kUnavailable) throw;
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
 void add_output_options(CLI::App& command, ExportOptions& options) {
@@ -158,7 +178,7 @@ void run_batch(CommandContext& context, Json request, RunOptions options) {
         "--output writes nothing, since no job has rows to export; `tercet batch results` writes the results");
   if (is_streaming && !options.output.is_distributed) create_directories_durably(options.output.output_directory);
   // Fails before a batch exists that nothing could export.
-  if (has_export && options.output.is_distributed) list_exporters(context.get_cluster());
+  if (has_export) request["export_file_system_id"] = find_export_file_system(context.get_cluster(), options.output);
   request["is_streaming"] = is_streaming;
   const int wait_milliseconds = options.is_detached || is_streaming ? 0 : kWaitMilliseconds;
   Json batch = context.get_cluster().call_api(

@@ -1,5 +1,6 @@
 #include "jobs/planner.h"
 
+#include "planning/disk_demand.h"
 #include "planning/time_pruning.h"
 #include "record/value.h"
 #include "task/worker_memory.h"
@@ -29,6 +30,46 @@ JobSpec resolve_job(JobSpec job, const DatasetProfile& dataset, TimePruner& prun
 }
 
 const JobFamily& get_family(const JobSpec& job) { return get_job_kind(job.kind).get_family(job.fields); }
+
+// Plans jobs of one family and dataset, refuses those that do not fit the disks, and subtracts the output of the others
+// from the free space of `cluster`.
+PlanningResult plan_within_free_space(std::vector<JobSpec> jobs, const DatasetProfile& dataset,
+                                      ClusterProfile& cluster) {
+  const ClusterProfile initial_cluster = cluster;
+  const JobFamily& family = get_family(jobs[0]);
+  PlanningResult refusals;
+  while (!jobs.empty()) {
+    cluster = initial_cluster;
+    PlanningResult result = family.plan_jobs(jobs, dataset, cluster);
+    for (const JobSpec& job : jobs) {
+      JobEstimate& estimate = result.estimates.at(job.index);
+      if (!estimate.invalid_reason.empty() || !estimate.refusal_reason.empty()) continue;
+      // A sort has fitted its key windows to the free space. The worst case of a filter says little about its size.
+      if (estimate.window_count == 0 && !job.has_filter() && (estimate.full_shuffle_count > 0 || job.has_parts)) {
+        estimate.refusal_reason = describe_disk_refusal(estimate, cluster);
+        if (!estimate.refusal_reason.empty()) {
+          refusals.estimates[job.index] = estimate;
+          continue;
+        }
+        estimate.retained_bytes = estimate_retained_bytes(estimate.output_bytes, cluster);
+      }
+      subtract_free_disk_bytes(cluster, estimate.retained_bytes);
+    }
+    if (std::erase_if(jobs, [&](const JobSpec& job) { return refusals.estimates.contains(job.index); }) > 0) continue;
+    result.estimates.merge(refusals.estimates);
+    return result;
+  }
+  return refusals;
+}
+
+void set_scratch_shares(PlanningResult& result, double free_bytes) {
+  for (Plan& plan : result.plans) {
+    if (plan.scratch_bytes == 0) {
+      for (const JobIndex index : plan.jobs) plan.scratch_bytes += result.estimates.at(index).disk_bytes;
+    }
+    plan.scratch_share = plan.scratch_bytes / (free_bytes + 1);
+  }
+}
 
 template <class Function>
 Function find_function(std::string_view name) {
@@ -67,11 +108,14 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
       result.estimates[job.index].invalid_reason = error.what();
     }
   }
-  for (const auto& [key, jobs] : groups) {
-    PlanningResult family_result = get_family(jobs[0]).plan_jobs(jobs, datasets.at(jobs[0].dataset), cluster);
+  ClusterProfile remaining_cluster = cluster;
+  for (auto& [key, jobs] : groups) {
+    const DatasetProfile& dataset = datasets.at(jobs[0].dataset);
+    PlanningResult family_result = plan_within_free_space(std::move(jobs), dataset, remaining_cluster);
     result.estimates.merge(family_result.estimates);
     std::ranges::move(family_result.plans, std::back_inserter(result.plans));
   }
+  set_scratch_shares(result, get_free_disk_bytes(remaining_cluster));
   for (auto& [index, estimate] : result.estimates) {
     for (std::string* reason : {&estimate.invalid_reason, &estimate.refusal_reason}) {
       if (!reason->empty()) *reason = std::format("job \"{}\": {}", manifest.jobs[index].name, *reason);

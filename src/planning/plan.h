@@ -38,6 +38,7 @@ struct ClusterProfile {
   uint64_t machine_memory_bytes = 0;
   bool has_tls = false;
   double disk_operations_per_second = 0;
+  bool holds_exports = false;  // Whether streamed parts are exported to the workers' file systems.
 };
 
 // The records of the segment groups with these bounds of the time column.
@@ -128,6 +129,8 @@ class PlanContext {
 struct Plan {
   std::vector<JobIndex> jobs;
   std::function<void(PlanContext&)> run;
+  double scratch_bytes = 0;  // The peak size of its temporary files. If 0, plan_batch adds up the jobs' disk_bytes.
+  double scratch_share = 0;  // Of the free space beside the batch's output; set by plan_batch.
 };
 
 // The worst case of one job, computed before any work.
@@ -155,6 +158,7 @@ struct JobEstimate {
   double disk_operation_count = 0;  // Reads and writes of temporary files.
   double scan_count = 0;            // The consecutive scans that the job takes part in, shared or not.
   uint64_t result_bytes = 0;        // The JSON text of the rows in the job's result.
+  double retained_bytes = 0;        // The disk space that is reserved for the output.
 };
 
 struct PlanningResult {

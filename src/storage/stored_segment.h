@@ -84,6 +84,7 @@ struct StoredSegment {
 struct SegmentPlacement {
   SegmentId id = 0;
   std::vector<std::string> peer_addresses;
+  bool may_use_reserve = false;  // For the output of a net sort, which frees more space than it takes.
 };
 
 // Streams a stored segment from a worker. The payload is the segment file.

@@ -63,7 +63,7 @@ void TaskAttempt::prepare_attempt() {
       std::make_unique<OutputWriter>(environment_.outputs.create_output(name.id, name.parameter_hash), budget_);
   for (const PartAssignment& part : task_.parts) {
     // A failure after the input is read would be charged to the round budget.
-    if (part.placement) environment_.storage.check_free_space();
+    if (part.placement && !part.placement->may_use_reserve) environment_.storage.check_free_space();
     parts_.push_back({.file = std::make_shared<PartBuffer>(environment_.parts, name.id, parts_.size(), part)});
   }
   environment_.parts.close_released_files();

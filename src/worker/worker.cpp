@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/failpoint.h"
+#include "base/file_system_id.h"
 #include "base/page_pool.h"
 #include "base/parallel.h"
 #include "base/write_pacing.h"
@@ -118,7 +119,7 @@ class LeaderSession {
   void measure_load() {
     struct statvfs status{};
     statvfs(request_.description.data_directory.c_str(), &status);
-    request_.description.file_system_id = status.f_fsid;
+    request_.description.file_system_id = read_file_system_id(request_.description.data_directory);
     request_.load = {read_peak_memory_bytes(getpid()), status.f_bavail * status.f_frsize,
                      status.f_blocks * status.f_frsize};
     if (has_foreign_directory_) {

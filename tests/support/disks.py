@@ -108,6 +108,18 @@ def fill_disk(cluster, process_id, free_bytes=0):
     return path
 
 
+def limit_free_space(cluster, free_bytes):
+    """Call fill_disk for every worker, and wait until the leader knows the result."""
+    for worker_id in cluster.list_process_ids("worker"):
+        fill_disk(cluster, worker_id, free_bytes)
+
+    def is_reported():
+        workers = cluster.run_json("storage", "status")["workers"]
+        return all(abs(worker["free_disk_bytes"] - free_bytes) <= 32 << 10 for worker in workers)
+
+    wait_until(is_reported, f"the workers report free_disk_bytes={free_bytes}")
+
+
 def unmount_disk(cluster, process_id):
     """Remove a disk from mount_small_disks under its running process."""
     command = ["nsenter", f"--target={cluster.get_pid(process_id)}", "--user", "--mount", "--preserve-credentials"]

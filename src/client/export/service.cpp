@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/directory.h"
+#include "base/file_system_id.h"
 #include "base/hash.h"
 #include "client/export/lock.h"
 #include "rpc/socket.h"
@@ -32,7 +33,7 @@ class ExportService {
                  .memory_bytes = get_memory_bytes(config) / 4,
                  .max_request_bytes = get_memory_bytes(config) / 8}) {
     server_.add_handler<PingExporterRequest>(HandlerKind::kInline, [this](auto, ByteSpan, Responder responder) {
-      responder.send_response(PingExporterRequest::Response{has_directory_request()});
+      responder.send_response(PingExporterRequest::Response{has_directory_request(), file_system_id_});
     });
     server_.add_handler<RenewExportLeasesRequest>(HandlerKind::kInline,
                                                   [this](auto request, ByteSpan, Responder responder) {
@@ -135,6 +136,7 @@ class ExportService {
   }
 
   Path root_;
+  uint64_t file_system_id_ = read_file_system_id(root_);
   ExportLeaseTable leases_;
   std::mutex mutex_;
   std::map<std::string, std::weak_ptr<std::mutex>> directory_mutexes_;  // Of the requests in progress.

@@ -10,6 +10,7 @@ struct PingExporterRequest {
   static constexpr std::string_view kMethod = "export.ping";
   struct Response {
     bool has_directory_request = false;  // An ExportDirectoryRequest is in progress.
+    uint64_t file_system_id = 0;         // Of the export root.
   };
 };
 

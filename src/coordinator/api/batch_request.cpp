@@ -64,7 +64,8 @@ BatchRequest parse_batch_request(BatchService& batches, const std::string& batch
   FieldReader reader(body);
   BatchRequest request{.id = batch_id,
                        .request_id = reader.read_string("request_id", ""),
-                       .is_streaming = reader.read_boolean("is_streaming", false)};
+                       .is_streaming = reader.read_boolean("is_streaming", false),
+                       .export_file_system_id = reader.read_unsigned("export_file_system_id", 0)};
   if (reader.has_field("rerun_of")) {
     read_rerun(*batches.get_batch(reader.read_string("rerun_of")), reader, request);
   } else if (reader.has_field("repair_of")) {

@@ -73,7 +73,7 @@ Json plan_manifest(const LeaderServices& services, const HttpRequest& request, c
     if (snapshots.contains(job.dataset)) continue;
     if (auto snapshot = services.storage.pin_snapshot(job.dataset, *sequence)) snapshots[job.dataset] = snapshot;
   }
-  return describe_plan(manifest, measure_dataset_profiles(snapshots), measure_cluster_profile(services, false, rates));
+  return describe_plan(manifest, measure_dataset_profiles(snapshots), measure_cluster_profile(services, {}, rates));
 }
 
 }  // namespace

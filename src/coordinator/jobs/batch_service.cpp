@@ -7,9 +7,11 @@
 #include "base/hash.h"
 #include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/batch_retention.h"
+#include "coordinator/jobs/job_report.h"
 #include "coordinator/jobs/profiles.h"
 #include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/storage_service.h"
+#include "planning/disk_demand.h"
 
 namespace tercet {
 namespace {
@@ -99,6 +101,8 @@ BatchService::BatchService(const LeaderServices& services) : services_(services)
     return std::make_unique<JobTable>(store_.read_batch(id), store_.read_jobs(id));
   });
   assign_retention_times(summaries);
+  // The batches that had scratch space get it again.
+  std::ranges::sort(summaries, {}, &BatchSummary::submit_unix_ms);
   for (BatchSummary& summary : summaries) restore_batch(std::move(summary));
   services_.storage.set_job_gateway(*this);
 }
@@ -206,6 +210,21 @@ void BatchService::check_capacity(const BatchSummary& summary) {
   }
 }
 
+double BatchService::estimate_pending_output_bytes() {
+  std::vector<std::shared_ptr<BatchRun>> runs;
+  for (const std::scoped_lock lock(mutex_); const auto& [id, entry] : entries_) {
+    if (entry.run) runs.push_back(entry.run);
+  }
+  double size = 0;
+  for (const auto& run : runs) {
+    for (const auto lock = run->get_table().lock_jobs(); JobEntry& job : run->get_table().list_jobs()) {
+      if (job.estimate.retained_bytes == 0 || job.lifecycle.has_outcome()) continue;
+      size += job.estimate.retained_bytes * (1 - measure_job_progress(job, services_.scheduler));
+    }
+  }
+  return size;
+}
+
 std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
   const Manifest manifest = parse_manifest(request.manifest);
   StorageService& storage = services_.storage;
@@ -221,13 +240,22 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
   check_batch_memory(
       estimate_manifest_memory(manifest, submission.manifest_text.size(), services_.membership.list_workers().size()));
   DatasetSnapshots snapshots = pin_manifest_snapshots(storage, manifest, submission.sequence);
+  std::unique_lock planning_lock(output_planning_mutex_, std::defer_lock);
   if (request.repaired_submission) {
     submission.instance_id = request.repaired_submission->instance_id;
     submission.planning_inputs = std::move(request.repaired_submission->planning_inputs);
     submission.repair = std::move(request.repaired_submission->repair);
   } else {
+    ClusterProfile cluster =
+        measure_cluster_profile(services_, {.is_stored = !request.is_streaming,
+                                            .may_use_reserve = request.id.starts_with(kNetSortBatchPrefix),
+                                            .export_file_system_id = request.export_file_system_id});
+    if ((cluster.stores_output || cluster.holds_exports) && std::ranges::any_of(manifest.jobs, &JobSpec::has_parts)) {
+      planning_lock.lock();
+      subtract_free_disk_bytes(cluster, estimate_pending_output_bytes());
+    }
     submission.planning_inputs = encode_planning_inputs(
-        {.cluster = measure_cluster_profile(services_, !request.is_streaming),
+        {.cluster = cluster,
          .datasets = measure_dataset_profiles(snapshots),
          .unreadable_datasets = list_unreadable_datasets(storage, manifest, snapshots, *latest_sequence)});
   }

@@ -18,6 +18,7 @@ struct BatchRequest {
   std::optional<uint64_t> sequence;
   std::optional<uint64_t> default_seed;
   std::optional<BatchSubmission> repaired_submission;  // With `repair` set.
+  uint64_t export_file_system_id = 0;                  // See read_file_system_id.
 };
 
 // The leader's batches: submission, lookup, resumption after a leader change, and expiry. Thread-safe; it lives as
@@ -77,9 +78,12 @@ class BatchService final : public JobGateway {
   // The batch is stored, so a failure ends the process, and the next leader resumes or abandons the batch.
   void start_supervisor(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots) noexcept;
   // Throws kResourceExhausted if the leader has no room for `summary`'s batch.
+  // Returns the disk space that the output of the running jobs has yet to take.
+  double estimate_pending_output_bytes();
   void check_capacity(const BatchSummary& summary);
 
   LeaderServices services_;
+  std::mutex output_planning_mutex_;  // Keeps two submissions from reserving the same disk space for output.
   BatchStore store_;
   std::atomic<uint64_t> generation_ = 0;  // As stored.
   std::mutex generation_mutex_;           // Serializes delete_outdated_batches. Taken first.

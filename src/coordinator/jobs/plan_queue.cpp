@@ -3,6 +3,7 @@
 #include "base/failpoint.h"
 #include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/plan_run.h"
+#include "coordinator/jobs/scratch_reservation.h"
 
 namespace tercet {
 namespace {
@@ -14,6 +15,7 @@ constexpr size_t kMaxRunningPlanCount = 128;
 
 struct PlanQueue::RunningPlan {
   Reservation memory;
+  std::unique_ptr<ScratchReservation> scratch;
   std::unique_ptr<PlanRun> run;
   std::atomic<bool> is_finished = false;
   std::jthread thread;
@@ -35,14 +37,17 @@ void PlanQueue::start_plans() {
     if (!has_active_job(queued.plan)) continue;
     std::optional<Reservation> memory = try_reserve_plan_memory(running_plans_.empty() ? 0 : queued.memory_bytes);
     if (!memory) return;
-    start_plan(std::move(queued), std::move(*memory));
+    auto scratch = ScratchReservation::try_reserve_share(queued.plan.scratch_share);
+    if (!scratch) return;
+    start_plan(std::move(queued), std::move(*memory), std::move(scratch));
   }
 }
 
-void PlanQueue::start_plan(QueuedPlan queued, Reservation memory) {
+void PlanQueue::start_plan(QueuedPlan queued, Reservation memory, std::unique_ptr<ScratchReservation> scratch) {
   const std::vector<JobIndex> jobs = queued.plan.jobs;
   RunningPlan& plan = running_plans_.emplace_back();
   plan.memory = std::move(memory);
+  plan.scratch = std::move(scratch);
   try {
     plan.run = std::make_unique<PlanRun>(services_, table_, std::move(queued.plan), queued.index,
                                          std::move(queued.snapshot), queued.is_resumed);

@@ -10,6 +10,7 @@
 namespace tercet {
 
 class PlanRun;
+class ScratchReservation;
 
 struct QueuedPlan {
   Plan plan;
@@ -19,8 +20,8 @@ struct QueuedPlan {
   bool is_resumed = false;
 };
 
-// Runs a batch's plans in order, a bounded number at a time, each on its own thread. One plan can always run, so no
-// batch waits for another. Not thread-safe; the caller does not hold the table's lock.
+// Runs a batch's plans in order, a bounded number at a time, each on its own thread. A batch waits for another only
+// for scratch space. Not thread-safe; the caller does not hold the table's lock.
 class PlanQueue {
  public:
   PlanQueue(const LeaderServices& services, std::shared_ptr<JobTable> table);
@@ -36,7 +37,7 @@ class PlanQueue {
  private:
   struct RunningPlan;
 
-  void start_plan(QueuedPlan queued, Reservation memory);
+  void start_plan(QueuedPlan queued, Reservation memory, std::unique_ptr<ScratchReservation> scratch);
 
   LeaderServices services_;
   std::shared_ptr<JobTable> table_;

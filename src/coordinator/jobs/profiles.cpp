@@ -50,7 +50,8 @@ void apply_declared_rate(std::optional<double>& rate, uint64_t declared_rate) {
 
 }  // namespace
 
-ClusterProfile measure_cluster_profile(const LeaderServices& services, bool stores_output, MachineRates rates) {
+ClusterProfile measure_cluster_profile(const LeaderServices& services, const OutputDestination& output,
+                                       MachineRates rates) {
   const bool has_tls = services.has_tls;
   const std::vector<WorkerInfo> workers = services.membership.list_workers();
   uint32_t thread_count = UINT32_MAX;
@@ -68,14 +69,19 @@ ClusterProfile measure_cluster_profile(const LeaderServices& services, bool stor
     if (host.starts_with("127.")) host = "localhost";
     hosts.insert(host);
     if (worker.load.total_disk_bytes == 0) continue;
-    const uint64_t reserve_bytes = stores_output ? get_disk_reserve_bytes(worker.load.total_disk_bytes) : 0;
+    const uint64_t reserve_bytes =
+        output.is_stored ? get_disk_reserve_bytes(worker.load.total_disk_bytes) / (output.may_use_reserve ? 2 : 1) : 0;
     free_bytes_by_file_system[{host, worker.description.file_system_id}].push_back(
         worker.load.free_disk_bytes - std::min(worker.load.free_disk_bytes, reserve_bytes));
   }
   if (free_bytes_by_file_system.empty()) throw Error(ErrorCode::kUnavailable, "no worker has joined the leader");
   ClusterProfile profile = build_cluster_profile(workers.size(), thread_count, memory_cap_bytes);
   profile.task_memory_bytes = divide_worker_memory(memory_cap_bytes, thread_count, has_tls).task_bytes;
-  profile.stores_output = stores_output;
+  profile.stores_output = output.is_stored;
+  profile.holds_exports =
+      output.export_file_system_id != 0 && std::ranges::any_of(workers, [&](const WorkerInfo& worker) {
+        return worker.description.file_system_id == output.export_file_system_id;
+      });
   profile.machine_count = hosts.size();
   profile.machine_core_count = core_count;
   profile.machine_memory_bytes = machine_memory_bytes;

@@ -6,9 +6,17 @@
 
 namespace tercet {
 
+// Where a batch's parts go.
+struct OutputDestination {
+  bool is_stored = false;
+  bool may_use_reserve = false;        // Half of each disk's reserve then counts as free.
+  uint64_t export_file_system_id = 0;  // 0 if unknown.
+};
+
 // Counts workers that are down too, since they may return. A rate that `rates` lacks is the one that the cluster's
 // configuration declares, or else the leader's own link rate. Throws kUnavailable if no worker has reported.
-ClusterProfile measure_cluster_profile(const LeaderServices& services, bool stores_output, MachineRates rates = {});
+ClusterProfile measure_cluster_profile(const LeaderServices& services, const OutputDestination& output,
+                                       MachineRates rates = {});
 
 DatasetProfiles measure_dataset_profiles(const DatasetSnapshots& snapshots);
 

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "coordinator/storage/job_gateway.h"
+
 namespace tercet {
 namespace {
 
@@ -28,7 +30,8 @@ SegmentPlacement JobOutputStore::place_segment(const std::string& output_id, Wor
   if (output.upload == 0) output.upload = kOutputUploadBit | generate_random_bits() % kOutputUploadBit;
   const SegmentId id = make_segment_id(output.upload, output.next_index++);
   check_invariant(get_upload_id(id) == output.upload, "output \"{}\" has too many segments", output_id);
-  return {id, placement_.list_peer_addresses(writer)};
+  const bool may_use_reserve = output_id.starts_with(kNetSortBatchPrefix);
+  return {id, placement_.list_peer_addresses(writer, may_use_reserve), may_use_reserve};
 }
 
 std::vector<size_t> JobOutputStore::stage_segments(const std::string& output_id,

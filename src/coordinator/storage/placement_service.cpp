@@ -78,9 +78,9 @@ GroupPlacement PlacementService::match_placement(const StoredSegment& segment) {
           .copyset_count = static_cast<uint32_t>(indexed_table_.copysets.size())};
 }
 
-bool PlacementService::can_take_file(const StorageWorker& worker) const {
+bool PlacementService::can_take_file(const StorageWorker& worker, bool may_use_reserve) const {
   const bool is_expected = !worker.has_reported() && replicas_.get_leader_age() < kFirstCallTimeout;
-  return worker.is_member && !worker.info.is_draining && worker.has_free_space() &&
+  return worker.is_member && !worker.info.is_draining && (may_use_reserve || worker.has_free_space()) &&
          (worker.info.state != WorkerState::kDown || is_expected);
 }
 
@@ -123,24 +123,27 @@ std::vector<PlacementOffer> PlacementService::offer_placements(size_t count) {
   std::vector<PlacementOffer> offers(std::min(count, kMaxPlacementCount));
   for (auto& [placement, addresses] : offers) {
     placement = choose_placement(0);
-    addresses = list_addresses(replicas_.choose_workers(placement.copyset_index, {}, kOfferedAddressCount,
-                                                        std::bind_front(&PlacementService::can_take_file, this)));
+    addresses =
+        list_addresses(replicas_.choose_workers(placement.copyset_index, {}, kOfferedAddressCount,
+                                                [this](const StorageWorker& worker) { return can_take_file(worker); }));
   }
   return offers;
 }
 
-std::vector<std::string> PlacementService::list_peer_addresses(uint32_t copyset_index, WorkerId writer) {
+std::vector<std::string> PlacementService::list_peer_addresses(uint32_t copyset_index, WorkerId writer,
+                                                               bool may_use_reserve) {
   const uint32_t writer_domain = replicas_.get_worker(writer).domain;
   const auto is_usable = [&](const StorageWorker& worker) {
-    return worker.domain != writer_domain && can_take_file(worker);
+    return worker.domain != writer_domain && can_take_file(worker, may_use_reserve);
   };
   const WorkerList workers = replicas_.choose_workers(copyset_index, {}, kOfferedAddressCount, is_usable, {writer});
   return list_addresses(std::span<const WorkerId>(workers).subspan(1));
 }
 
-std::vector<std::string> PlacementService::list_peer_addresses(WorkerId writer) {
+std::vector<std::string> PlacementService::list_peer_addresses(WorkerId writer, bool may_use_reserve) {
   const std::vector<uint32_t>& indexes = worker_copysets_[writer];
-  return list_peer_addresses(indexes.empty() ? writer : indexes[rotation_indexes_[writer]++ % indexes.size()], writer);
+  return list_peer_addresses(indexes.empty() ? writer : indexes[rotation_indexes_[writer]++ % indexes.size()], writer,
+                             may_use_reserve);
 }
 
 }  // namespace tercet

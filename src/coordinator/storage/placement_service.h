@@ -24,12 +24,12 @@ class PlacementService {
   // Offers `count` consecutive copysets to a client. Throws as check_capacity.
   std::vector<PlacementOffer> offer_placements(size_t count);
   // Returns the addresses that can take the second copy of a file on `writer`: in other domains, the copyset's first.
-  std::vector<std::string> list_peer_addresses(uint32_t copyset_index, WorkerId writer);
+  std::vector<std::string> list_peer_addresses(uint32_t copyset_index, WorkerId writer, bool may_use_reserve = false);
   // The same for each of the copysets of `writer` in turn.
-  std::vector<std::string> list_peer_addresses(WorkerId writer);
+  std::vector<std::string> list_peer_addresses(WorkerId writer, bool may_use_reserve);
 
  private:
-  bool can_take_file(const StorageWorker& worker) const;
+  bool can_take_file(const StorageWorker& worker, bool may_use_reserve = false) const;
   std::vector<std::string> list_addresses(std::span<const WorkerId> workers);
 
   CatalogService& catalog_;

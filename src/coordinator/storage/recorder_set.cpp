@@ -25,7 +25,7 @@ std::vector<WorkerId> choose_recorders(const std::vector<WorkerId>& current_ids,
   for (size_t domain_limit = 1; domain_limit <= kMaxRackRecorderCount; ++domain_limit) {
     for (const auto& [id, worker] : replicas.get_workers()) {
       if (ids.size() == kRecorderCount) break;
-      if (!replicas.is_down_for(worker, kRecorderTimeout)) add_candidate(id, worker, domain_limit);
+      if (worker.can_record && !replicas.is_down_for(worker, kRecorderTimeout)) add_candidate(id, worker, domain_limit);
     }
   }
   for (const WorkerId id : current_ids) add_candidate(id, replicas.get_worker(id), kMaxRackRecorderCount);

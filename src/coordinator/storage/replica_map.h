@@ -60,6 +60,7 @@ struct StorageWorker {
   HistoryPosition known_position;
   CommitLogStatus commit_log;
   bool has_matching_history = false;  // The catalog includes both.
+  bool can_record = true;             // See SyncStorageRequest.
 
   GroupSet groups;  // Complete or partial.
   uint64_t segment_count = 0;

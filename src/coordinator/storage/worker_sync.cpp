@@ -65,6 +65,7 @@ void WorkerSync::handle_request(const SyncStorageRequest& request, const Respond
 void WorkerSync::apply_reports(const SyncStorageRequest& request, StorageWorker& worker, Session& session) {
   worker.reported_change_count = request.reported_change_count;
   worker.task_progress_count = request.task_progress_count;
+  worker.can_record = request.can_record;
   for (const ReplicaReport& report : request.replicas) {
     replicas_.apply_report(request.worker, report);
     session.unconfirmed_groups.erase(report.id);

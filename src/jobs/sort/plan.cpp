@@ -4,20 +4,21 @@
 #include "base/message.h"
 #include "base/units.h"
 #include "jobs/sort/plan_run.h"
+#include "planning/disk_demand.h"
 #include "task/worker_memory.h"
 
 namespace tercet {
 namespace {
 
-double count_free_disk_bytes(const DatasetProfile& dataset, const ClusterProfile& cluster) {
+double get_max_scratch_bytes(const DatasetProfile& dataset, const ClusterProfile& cluster) {
   if (evaluate_failpoint("sort.limit_scratch")) return static_cast<double>(dataset.stored_bytes) / 5;
-  return static_cast<double>(cluster.free_disk_bytes) * cluster.worker_count;
+  return get_free_disk_bytes(cluster);
 }
 
 class SortPlanner {
  public:
   SortPlanner(const DatasetProfile& dataset, const ClusterProfile& cluster)
-      : dataset_(dataset), cluster_(cluster), disk_(count_free_disk_bytes(dataset, cluster), cluster.stores_output) {}
+      : dataset_(dataset), cluster_(cluster), disk_(cluster, get_max_scratch_bytes(dataset, cluster)) {}
 
   // Accepts the job unless the estimate has a refusal.
   JobEstimate add_job(const JobSpec& job) {
@@ -32,12 +33,14 @@ class SortPlanner {
     if (job.round_budget < kSortRoundCount) {
       refusal_reason = describe_round_refusal(job, kSortRoundCount);
     } else if (!sort.has_filter) {
-      refusal_reason = disk_.reserve_bytes(shuffle_bytes).error_or("");
+      refusal_reason = disk_.reserve_bytes(shuffle_bytes, sort.layout.has_rank).error_or("");
     }
     if (refusal_reason.empty()) sizing.limit_part_size(disk_.get_window_bytes());
     JobEstimate estimate = sizing.estimate_job(disk_.count_windows(shuffle_bytes));
     estimate.refusal_reason = refusal_reason;
     if (!refusal_reason.empty()) return estimate;
+    if (!sort.has_filter) estimate.retained_bytes = estimate_retained_bytes(shuffle_bytes, cluster_);
+    total_shuffle_bytes_ += shuffle_bytes;
     if (std::ranges::none_of(families_, [&](SortFamily& family) { return try_extend_family(family, sort, sizing); })) {
       families_.push_back({{std::move(sort)}, {std::move(sizing)}});
     }
@@ -50,7 +53,8 @@ class SortPlanner {
     return {{accepted_jobs_,
              [families = families_, dataset = dataset_, cluster = cluster_, disk = disk_](PlanContext& context) {
                run_sort_families(context, families, dataset, cluster, disk);
-             }}};
+             },
+             disk_.estimate_scratch_bytes(total_shuffle_bytes_)}};
   }
 
  private:
@@ -98,6 +102,7 @@ class SortPlanner {
   const DatasetProfile& dataset_;
   const ClusterProfile& cluster_;
   DiskBudget disk_;
+  double total_shuffle_bytes_ = 0;
   std::vector<SortFamily> families_;
   std::vector<JobIndex> accepted_jobs_;
 };

@@ -153,7 +153,8 @@ class SortPlanRun {
   // Only the sample shows how many records pass a filter.
   bool reserve_disk(const SortJob& job, const SortShape& shape) {
     if (!job.has_filter) return true;
-    const auto reservation = disk_.reserve_bytes(static_cast<double>(shape.row_count) * shape.mean_row_bytes);
+    const auto reservation =
+        disk_.reserve_bytes(static_cast<double>(shape.row_count) * shape.mean_row_bytes, job.layout.has_rank);
     if (!reservation) context_.fail_job(job.spec.get_first_job(), reservation.error());
     return reservation.has_value();
   }

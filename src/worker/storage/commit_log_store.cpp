@@ -14,6 +14,8 @@ namespace {
 // The file starts with one record that holds etcd's LogPosition and is overwritten in place.
 constexpr uint64_t kStreamOffset = 4096;
 constexpr Duration kVerificationInterval = 10min;
+// How long after a failed append the worker asks not to be a recorder.
+constexpr Duration kAppendFailureBackoff = 60s;
 
 template <class T>
 Bytes encode_record(const T& value) {
@@ -44,6 +46,7 @@ CommitLogStore::CommitLogStore(const Path& data_directory)
     : log_path_(data_directory / "commit_records"),
       partial_log_path_(data_directory / "commit_records.partial"),
       position_path_(data_directory / "catalog_position"),
+      reserved_space_(data_directory / "reserved_space"),
       log_position_(read_record<LogPosition>(log_path_)),
       known_position_(read_record<HistoryPosition>(position_path_)) {
   std::filesystem::remove(partial_log_path_);
@@ -113,6 +116,8 @@ void CommitLogStore::describe_history(SyncStorageRequest& request) {
   request.known_position = known_position_;
   request.commit_log = log_.status;
   request.partial_commit_log = partial_log_.status;
+  request.can_record = reserved_space_.try_reserve_bytes(log_.status.size) &&
+                       (!append_failure_time_ || Clock::now() - *append_failure_time_ > kAppendFailureBackoff);
 }
 
 LogPosition CommitLogStore::get_log_position() const {
@@ -134,7 +139,10 @@ FileExtent CommitLogStore::get_records() {
 
 void CommitLogStore::append_chunk(const CommitLogChunk& chunk) {
   const std::scoped_lock lock(mutex_);
+  append_failure_time_.reset();
+  const boost::scope::scope_fail record_failure([this] { append_failure_time_ = Clock::now(); });
   evaluate_failpoint("commit_record.before_write");
+  reserved_space_.release_bytes(chunk.bytes.size());
   const bool is_replacement = chunk.checkpoint_hash != log_.status.checkpoint_hash;
   Copy copy = is_replacement ? std::exchange(partial_log_, {}) : log_;
   if (is_replacement && chunk.offset == 0) {
@@ -176,6 +184,7 @@ void CommitLogStore::delete_records() {
 
 void CommitLogStore::store_known_position(const HistoryPosition& position) {
   const std::scoped_lock lock(mutex_);
+  reserved_space_.release_bytes(sizeof(position));
   write_file_durably(position_path_, encode_record(position));
   known_position_ = position;
 }

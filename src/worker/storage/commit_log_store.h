@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "catalog/dataset_replication.h"
+#include "worker/storage/reserved_space.h"
 
 namespace tercet {
 
@@ -13,8 +14,8 @@ class CommitLogStore {
   // Discards a torn or damaged end of the copy.
   explicit CommitLogStore(const Path& data_directory);
 
-  // Sets the request's `known_position`, `commit_log` and `partial_commit_log`. Verifies the copy every few minutes,
-  // so that the leader replaces a damaged one before it is needed.
+  // Sets the request's `known_position`, `commit_log`, `partial_commit_log` and `can_record`. Verifies the copy
+  // every few minutes, so that the leader replaces a damaged one before it is needed.
   void describe_history(SyncStorageRequest& request);
   LogPosition get_log_position() const;
   HistoryPosition get_known_position() const;
@@ -40,6 +41,9 @@ class CommitLogStore {
   Path partial_log_path_;
   Path position_path_;
   mutable std::mutex mutex_;
+  // Files are deleted only after a commit record, so a full disk must still take records, and a new checkpoint.
+  ReservedSpace reserved_space_;
+  std::optional<Clock::time_point> append_failure_time_;
   Copy log_;
   Copy partial_log_;
   LogPosition log_position_;

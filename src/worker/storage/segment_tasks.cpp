@@ -365,7 +365,9 @@ class TaskRunner {
 StoredSegment store_with_peer(const LocalStorage& local, const Path& path, const SegmentInfo& info,
                               const SegmentPlacement& placement, const std::stop_token& stop_token) {
   // The second pass allows for peers that are slow rather than paused.
-  return store_two_copies(local, path, info, placement, {.timeouts = {kPeerTimeout, 10 * kPeerTimeout}}, stop_token);
+  return store_two_copies(local, path, info, placement,
+                          {.may_use_reserve = placement.may_use_reserve, .timeouts = {kPeerTimeout, 10 * kPeerTimeout}},
+                          stop_token);
 }
 
 StorageTaskResult run_storage_task(const LocalStorage& local, const StorageTask& task, uint64_t task_id,

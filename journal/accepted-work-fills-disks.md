@@ -1,0 +1,17 @@
+# Work that could not fit was accepted (JB4=SC9=RV11, JB5=SC10, JB6, K14, K43's stored output)
+
+Found by the jobs, scheduling and review testers (models); K14 and K43 were recorded limits. Ranked sorts in key windows, sorts
+of several datasets, percentiles, grouped jobs and exports to the workers' disks ended with `No space left on device`.
+
+- Cause: only sorts had a disk budget, and each batch, priority and dataset had its own, with all the free space.
+- Fix, refusal: `plan_batch` carries one figure for the free space through all families, refuses a job whose shuffle and output
+  exceed it, and subtracts each accepted output. The output that running batches have yet to write is subtracted first. An export
+  counts if the client's `export_file_system_id` is a worker's. The ID includes the boot ID, since cloned machines share `f_fsid`.
+  A streamed sort with ranks reserves its whole shuffle and its parts.
+- Fix, waiting: a plan starts only when it gets a `ScratchReservation`, which the plans of all batches share.
+- Cost: plans whose shuffles together exceed 45% of the free space run one after another, whatever their priority. Estimates are
+  worst cases, so a grouped job with few distinct keys in a wide range, or an export that compresses well, can be refused although
+  it would fit.
+- Still open: the size of a filtered job is unknown up front. A filtered sort is checked after its sample, against its own plan's
+  budget only. Other filtered jobs are not refused. A failed batch still pins dropped data until it is deleted or expires.
+- Tests: tests/test_disk_budget.py. `test_a_filtered_job_that_cannot_fit_is_refused` is an expected failure.
