@@ -36,6 +36,15 @@ uint32_t GraphProfile::choose_group_count() const {
   // With a worker for each task of two groups, one loss repeats a share of the shuffle instead of a whole round.
   uint32_t group_count = cluster.worker_count >= get_pair_count(2) ? 2 : std::min(task_count, 2U);
   while (get_pair_count(group_count + 1) <= task_count) ++group_count;
+  // A task of two different groups receives 2 / g^2 of the links, and a worker may run only such tasks.
+  const double shuffled_bytes = get_routed_row_count() * get_link_bytes();
+  const auto can_exceed_load_bound = [&] {
+    const uint64_t worker_task_count = divide_rounding_up(get_pair_count(group_count), cluster.worker_count);
+    const uint64_t squared_count = uint64_t{group_count} * group_count;
+    return cluster.worker_count > 2 && worker_task_count * cluster.worker_count >= squared_count &&
+           2 * shuffled_bytes * worker_task_count / squared_count > cluster.memory_cap_bytes;
+  };
+  while (can_exceed_load_bound() && get_pair_count(group_count + 1) <= get_max_partition_count()) ++group_count;
   return group_count;
 }
 

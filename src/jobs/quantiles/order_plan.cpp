@@ -98,25 +98,29 @@ class OrderExecution {
   }
 
   // Divides the runs among tasks. Each task sends a request to every worker, which a task's share must justify.
-  std::vector<std::vector<BucketRun>> assign_runs(const RoundWork& work, double& max_row_count) const {
-    double total_row_count = 0;
-    for (const auto& [run, row_count] : work.runs) total_row_count += row_count;
+  // The load bound applies to each job, and a filter may leave the other series without rows, so a large series spreads
+  // over the tasks in rotation. Samples have one run per series, and keep their order.
+  std::vector<std::vector<BucketRun>> assign_runs(const RoundWork& work, bool is_sample, double& max_row_count) const {
+    std::vector<double> series_row_counts(states_.size());
+    for (const auto& [run, row_count] : work.runs) series_row_counts[run.series_index] += row_count;
+    const double total_row_count = std::reduce(series_row_counts.begin(), series_row_counts.end());
     const double worker_count = plan_.cluster.worker_count;
-    const double min_row_count = std::min(std::max(65536.0, 4096 * worker_count),
-                                          plan_.cluster.memory_cap_bytes / (2.0 * sizeof(Word) * word_count_));
+    const double cap_row_count = plan_.cluster.memory_cap_bytes / (2.0 * sizeof(Word) * word_count_);
+    const double min_row_count = std::min(std::max(65536.0, 4096 * worker_count), cap_row_count);
     const double task_row_count = std::max(min_row_count, total_row_count / worker_count);
-    std::vector<std::vector<BucketRun>> tasks;
-    double assigned_row_count = 0;
-    double row_count_sum = 0;
+    std::vector<std::vector<BucketRun>> tasks(plan_.cluster.worker_count);
+    std::vector<double> assigned_row_counts(tasks.size());
+    double position = 0;  // In tasks.
     for (const auto& [run, row_count] : work.runs) {
-      if (tasks.empty() || (row_count_sum > 0 && assigned_row_count + row_count / 2 > tasks.size() * task_row_count)) {
-        tasks.emplace_back();
-        row_count_sum = 0;
-      }
-      tasks.back().push_back(run);
-      assigned_row_count += row_count;
-      max_row_count = std::max(max_row_count, row_count_sum += row_count);
+      const double series_limit = std::max(cap_row_count, series_row_counts[run.series_index] / worker_count);
+      const double row_limit = is_sample ? task_row_count : std::min(task_row_count, series_limit);
+      const double task_share = std::min(1.0, row_count / row_limit);
+      const size_t index = static_cast<size_t>(position + task_share / 2) % tasks.size();
+      position += task_share;
+      tasks[index].push_back(run);
+      max_row_count = std::max(max_row_count, assigned_row_counts[index] += row_count);
     }
+    std::erase_if(tasks, [](const auto& runs) { return runs.empty(); });
     return tasks;
   }
 
@@ -140,7 +144,9 @@ class OrderExecution {
       if (!std::ranges::contains(round.inputs, run.stage)) round.inputs.push_back(run.stage);
     }
     double max_row_count = 0;
-    for (const auto& runs : assign_runs(work, max_row_count)) round.task_parameters.push_back(encode_message(runs));
+    for (const auto& runs : assign_runs(work, is_sample, max_row_count)) {
+      round.task_parameters.push_back(encode_message(runs));
+    }
     const uint64_t sorter_bytes = ExternalSorter::get_memory_bytes(
         get_sorter_bounds(parameters.series, work.runs.size()), static_cast<uint64_t>(1.1 * max_row_count) + 1024);
     round.stage = {is_sample ? "order.choose_buckets" : "order.select", encode_message(parameters),

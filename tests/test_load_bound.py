@@ -1,0 +1,158 @@
+"""In one round of a job, a worker receives at most its memory cap or twice the mean."""
+
+import itertools
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+CAP_BYTES = 32 << 20
+
+
+def generate_bytes(row_count, width, seed=1):
+    """Return distinct, incompressible values, so that few rows exceed CAP_BYTES."""
+    buffer = pa.py_buffer(np.random.default_rng(seed).bytes(row_count * width))
+    return pa.Array.from_buffers(pa.binary(width), row_count, [None, buffer])
+
+
+def ingest_columns(cluster, schema, *columns):
+    path = cluster.write_table(pa.table(list(columns), names=list(schema)))
+    cluster.ingest_files("records", [path], "--schema", cluster.write_schema(schema), "--replicas", "2")
+    path.unlink()
+
+
+def make_job(kind, name="job", **fields):
+    return {"name": name, "kind": kind, "dataset": "records"} | fields
+
+
+def get_round(report, round_name):
+    (details,) = (details for details in report["round_details"] if details["name"] == round_name)
+    return details
+
+
+def check_load_bound(details, worker_count):
+    assert 0 < details["busiest_worker_bytes"] <= max(CAP_BYTES, 2 * details["bytes_sent"] / worker_count)
+
+
+def test_routed_percentiles_beside_selective_jobs(start_cluster):
+    cluster = start_cluster(worker_count=8, memory="32MiB")
+    values = np.random.default_rng(1).integers(0, 2**64, 5_000_001, np.uint64)
+    ingest_columns(cluster, {"value": "u64"}, values)
+    job = make_job("percentiles", column="value", percentiles=[50], rounds=2)
+    jobs = [job | {"name": f"few-{index}", "where": f"value & 0xffff = {index}"} for index in range(7)]
+    reports = cluster.run_batch([*jobs, job])["jobs"]
+    selections = [values[values & 0xFFFF == index] for index in range(7)]
+    for report, selected in zip(reports, [*selections, values], strict=True):
+        assert report["result"]["count"] == len(selected)
+        assert int(report["result"]["values"][0]) == int(np.sort(selected)[(len(selected) - 1) // 2])
+    # The report divides a shared round's bytes evenly among its jobs. The selective jobs send 0.01% of them.
+    shares = [get_round(report, "histogram")["worker_bytes"] for report in reports]
+    worker_bytes = [sum(sizes) for sizes in itertools.zip_longest(*shares, fillvalue=0)]
+    check_load_bound({"busiest_worker_bytes": max(worker_bytes), "bytes_sent": sum(worker_bytes)}, 8)
+
+
+def test_components_netting_on_five_workers(start_cluster):
+    cluster = start_cluster(worker_count=5, memory="32MiB")
+    link_count = 1_250_000  # All disjoint.
+    devices = [generate_bytes(link_count, 32, seed) for seed in (1, 2)]
+    ingest_columns(cluster, {"src_device": "bytes(32)", "dst_device": "bytes(32)"}, *devices)
+    (report,) = cluster.run_batch([make_job("components")])["jobs"]
+    assert report["result"]["component_count"] == link_count
+    assert report["result"]["device_count"] == 2 * link_count
+    check_load_bound(get_round(report, "net"), 5)
+
+
+def test_last_components_merge_keeps_the_memory_cap(start_cluster):
+    cluster = start_cluster(worker_count=6, memory="32MiB")
+    path = generate_bytes(1_000_000, 32)
+    ingest_columns(cluster, {"src_device": "bytes(32)", "dst_device": "bytes(32)"}, path[:-1], path[1:])
+    (report,) = cluster.run_batch([make_job("components")])["jobs"]
+    assert (report["result"]["component_count"], report["result"]["device_count"]) == (1, len(path))
+    assert get_round(report, "merge")["busiest_worker_bytes"] > CAP_BYTES
+    cluster.check_peak_memory(CAP_BYTES)
+
+
+def test_grouped_jobs_with_two_rounds(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=6, memory="32MiB")
+    row_count = 700_000
+    schema = {"account": "u32", "item": "bytes(64)"}
+    ingest_columns(cluster, schema, np.full(row_count, 7, np.uint32), generate_bytes(row_count, 64))
+    for fields, expected_fields in [
+        ({"group_by": ["account"], "distinct": ["item"]}, {"record_count": 1}),
+        ({"group_by": ["account", "item"]}, {"record_count": row_count}),
+        ({"distinct": ["item"]}, {"rows": [{"count": row_count, "distinct_count": row_count}]}),
+    ]:
+        (report,) = cluster.run_batch([make_job("totals", rounds=2, **fields)])["jobs"]
+        assert report["result"].items() >= expected_fields.items()
+        check_load_bound(get_round(report, "groups"), 6)
+        if "distinct" in fields:
+            check_load_bound(get_round(report, "distinct"), 6)
+    cluster.check_peak_memory(CAP_BYTES)
+
+
+def run_dominant_percentiles_group(cluster, output_directory):
+    values = np.random.default_rng(1).integers(0, 2**64, 5_500_001, np.uint64)
+    ingest_columns(cluster, {"account": "u32", "value": "u64"}, np.full(len(values), 7, np.uint32), values)
+    job = make_job("percentiles", group_by=["account"], column="value", percentiles=[50])
+    (report,) = cluster.run_batch([job], output_directory)["jobs"]
+    expected = {"account": 7, "count": len(values), "p50": int(np.sort(values)[len(values) // 2])}
+    assert pq.read_table(output_directory / "job").to_pylist() == [expected]
+    return get_round(report, "groups")
+
+
+def run_dominant_limit_per_value(cluster, output_directory):
+    items = generate_bytes(700_000, 64)
+    schema = {"account": "u32", "item": "bytes(64)", "peer": "u32"}
+    ingest_columns(cluster, schema, np.full(len(items), 7, np.uint32), items, np.arange(len(items), dtype=np.uint32))
+    limit = {"order_by": "distinct_count", "limit": 3, "limit_per": ["account"]}
+    job = make_job("totals", group_by=["account", "item"], distinct=["peer"], **limit)
+    (report,) = cluster.run_batch([job], output_directory)["jobs"]
+    assert pq.read_table(output_directory / "job")["item"].to_pylist() == sorted(items.to_pylist())[:3]
+    return get_round(report, "groups")
+
+
+def run_large_limit(cluster, output_directory):
+    schema = {"id": "u32"} | {f"key_{index}": "bytes(64)" for index in range(4)}
+    row_count = 600_000
+    keys = [generate_bytes(row_count, 64, seed) for seed in range(4)]
+    ingest_columns(cluster, schema, np.arange(row_count, dtype=np.uint32), *keys)
+    job = make_job("totals", group_by=list(schema), order_by="count", limit=10_000)
+    (report,) = cluster.run_batch([job], output_directory)["jobs"]
+    assert [(row["id"], row["count"]) for row in report["result"]["rows"]] == [(index, 1) for index in range(10_000)]
+    return get_round(report, "groups")
+
+
+def run_dominant_device(cluster, output_directory):
+    leaves = generate_bytes(1_500_000, 64)
+    hub = pa.repeat(generate_bytes(1, 64, seed=2)[0], len(leaves))
+    ingest_columns(cluster, {"src_device": "bytes(64)", "dst_device": "bytes(64)"}, hub, leaves)
+    (report,) = cluster.run_batch([make_job("components")], output_directory)["jobs"]
+    assert (report["result"]["component_count"], report["result"]["device_count"]) == (1, len(leaves) + 1)
+    return get_round(report, "net")
+
+
+@pytest.fixture(
+    params=[
+        (run_dominant_percentiles_group, 4),
+        (run_dominant_limit_per_value, 4),
+        (run_large_limit, 16),
+        (run_dominant_device, 8),
+    ],
+    ids=lambda case: case[0].__name__.removeprefix("run_"),
+)
+def skewed_round(request, start_cluster, tmp_path):
+    """A round's details and the worker count, after checking the job's result and the memory cap."""
+    run_job, worker_count = request.param
+    try:
+        cluster = start_cluster(worker_count=worker_count, memory="32MiB")
+        details = run_job(cluster, tmp_path / "output")
+        cluster.check_peak_memory(CAP_BYTES)
+    except AssertionError as error:
+        pytest.fail(f"only the load bound is expected to fail: {error}")
+    return details, worker_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these plans send most of a round's rows to few tasks")
+def test_skewed_round(skewed_round):
+    check_load_bound(*skewed_round)
