@@ -31,6 +31,10 @@ def get_round(report, round_name):
     return details
 
 
+def get_busiest_round(report):
+    return max(report["round_details"], key=lambda details: details["busiest_worker_bytes"])
+
+
 def check_load_bound(details, worker_count):
     assert 0 < details["busiest_worker_bytes"] <= max(CAP_BYTES, 2 * details["bytes_sent"] / worker_count)
 
@@ -101,26 +105,32 @@ def run_dominant_percentiles_group(cluster, output_directory):
     return get_round(report, "groups")
 
 
-def run_dominant_limit_per_value(cluster, output_directory):
-    items = generate_bytes(700_000, 64)
+def run_dominant_limit_per_value(cluster, output_directory, other_account_count=50_000):
+    """Account 0 has 700,000 groups, and each other account has one."""
+    items = generate_bytes(700_000 + other_account_count, 64)
+    accounts = np.concatenate([np.zeros(700_000), np.arange(1, other_account_count + 1)]).astype(np.uint32)
     schema = {"account": "u32", "item": "bytes(64)", "peer": "u32"}
-    ingest_columns(cluster, schema, np.full(len(items), 7, np.uint32), items, np.arange(len(items), dtype=np.uint32))
-    limit = {"order_by": "distinct_count", "limit": 3, "limit_per": ["account"]}
+    indexes = np.append(np.arange(len(items)), 0)  # The first item has two peers.
+    ingest_columns(cluster, schema, accounts[indexes], items.take(indexes), np.arange(len(indexes), dtype=np.uint32))
+    limit = {"order_by": "distinct_count", "limit": 10, "limit_per": ["account"]}
     job = make_job("totals", group_by=["account", "item"], distinct=["peer"], **limit)
     (report,) = cluster.run_batch([job], output_directory)["jobs"]
-    assert pq.read_table(output_directory / "job")["item"].to_pylist() == sorted(items.to_pylist())[:3]
-    return get_round(report, "groups")
+    expected_items = [items[0].as_py()] + sorted(items[1:700_000].to_pylist())[:9] + items[700_000:].to_pylist()
+    assert pq.read_table(output_directory / "job")["item"].to_pylist() == expected_items
+    return get_busiest_round(report)
 
 
-def run_large_limit(cluster, output_directory):
+def run_large_limit(cluster, output_directory, round_budget=2):
     schema = {"id": "u32"} | {f"key_{index}": "bytes(64)" for index in range(4)}
     row_count = 600_000
     keys = [generate_bytes(row_count, 64, seed) for seed in range(4)]
-    ingest_columns(cluster, schema, np.arange(row_count, dtype=np.uint32), *keys)
-    job = make_job("totals", group_by=list(schema), order_by="count", limit=10_000)
+    ids = np.concatenate([np.arange(row_count), np.arange(100_000, row_count, 100)]).astype(np.uint32)
+    ingest_columns(cluster, schema, ids, *(key.take(ids) for key in keys))
+    expected_rows = [(index, 2) for index in range(100_000, row_count, 100)] + [(index, 1) for index in range(5000)]
+    job = make_job("totals", group_by=list(schema), order_by="count", limit=10_000, rounds=round_budget)
     (report,) = cluster.run_batch([job], output_directory)["jobs"]
-    assert [(row["id"], row["count"]) for row in report["result"]["rows"]] == [(index, 1) for index in range(10_000)]
-    return get_round(report, "groups")
+    assert [(row["id"], row["count"]) for row in report["result"]["rows"]] == expected_rows
+    return get_busiest_round(report)
 
 
 def run_dominant_device(cluster, output_directory):
@@ -130,6 +140,18 @@ def run_dominant_device(cluster, output_directory):
     (report,) = cluster.run_batch([make_job("components")], output_directory)["jobs"]
     assert (report["result"]["component_count"], report["result"]["device_count"]) == (1, len(leaves) + 1)
     return get_round(report, "net")
+
+
+def test_large_limit_with_a_spare_round(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=16, memory="32MiB")
+    check_load_bound(run_large_limit(cluster, tmp_path / "output", round_budget=3), 16)
+    cluster.check_peak_memory(CAP_BYTES)
+
+
+def test_dominant_limit_per_value_among_few(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=4, memory="32MiB")
+    check_load_bound(run_dominant_limit_per_value(cluster, tmp_path / "output", other_account_count=100), 4)
+    cluster.check_peak_memory(CAP_BYTES)
 
 
 @pytest.fixture(

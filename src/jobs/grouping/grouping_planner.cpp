@@ -131,6 +131,13 @@ class GroupingPlanner {
     return round;
   }
 
+  bool fits_one_worker(double row_count) const { return row_count * get_row_bytes(false) <= cluster_.memory_cap_bytes; }
+
+  // Returns whether `row_count` rows can exceed the load bound in the last round, and the budget allows one before it.
+  bool needs_spare_round(double row_count) const {
+    return !fits_one_worker(row_count) && plan_.rounds.size() + 2 <= job_.round_budget;
+  }
+
   void choose_rounds() {
     const GroupedJob& job = plan_.job;
     const double group_count = estimate_key_count(job.group_terms);
@@ -143,12 +150,25 @@ class GroupingPlanner {
       row_count = std::min(row_count, group_count * round.task_count);
     }
     double range_key_count = group_count;
-    const bool has_spare_round = plan_.rounds.empty() || !job.has_parts;  // Parts need one for the sample.
-    if (spec_.limit && has_spare_round && choose_task_count(row_count, group_count) > 1) {
-      const uint32_t task_count = add_round("top", row_count, group_count).task_count;
-      if (!job.has_parts && task_count * TopRows::get_memory_bytes(spec_) <= cluster_.max_parameter_bytes) return;
-      range_key_count = estimate_key_count(std::span(job.group_terms).first(job.prefix_term_count));
-      row_count = std::min(group_count, range_key_count * spec_.limit->row_count * task_count);
+    if (const uint32_t task_count = choose_task_count(row_count, group_count); spec_.limit && task_count > 1) {
+      const double prefix_count = estimate_key_count(std::span(job.group_terms).first(job.prefix_term_count));
+      const double top_row_count = std::min(group_count, prefix_count * spec_.limit->row_count * task_count);
+      if (plan_.rounds.empty() || !job.has_parts) {  // Several parts need a round for the sample.
+        add_round("top", row_count, group_count);
+        if (!job.has_parts && task_count * TopRows::get_memory_bytes(spec_) <= cluster_.max_parameter_bytes) return;
+        range_key_count = prefix_count;
+        row_count = top_row_count;
+        if (!job.has_parts && needs_spare_round(row_count)) {
+          GroupRound& round = add_round("merge", row_count, 1);
+          round.task_count = static_cast<uint32_t>(std::ceil(std::sqrt(task_count)));
+          round.is_full_shuffle = false;
+          row_count = static_cast<double>(spec_.limit->row_count) * round.task_count;
+        }
+      } else if (needs_spare_round(row_count) && fits_one_worker(top_row_count)) {
+        add_round("top", row_count, group_count);
+        range_key_count = 1;  // One part needs no sample.
+        row_count = top_row_count;
+      }
     }
     GroupRound& round = add_round("groups", row_count, job.has_parts ? range_key_count : 1);
     if (!job.has_parts) {
