@@ -1,5 +1,6 @@
 """A lost or rolled-back catalog is not served, and `cluster recover` restores it."""
 
+import base64
 import contextlib
 import signal
 import subprocess
@@ -7,6 +8,7 @@ import time
 
 import pytest
 from support.cluster import wait_until
+from support.etcd import EtcdHistory, encode_text
 from support.failpoint_gate import FailpointGate
 from support.http_api import send_request
 from support.storage import (
@@ -357,7 +359,11 @@ def test_stored_sort_aborts_when_a_rollback_is_detected(start_cluster):
     gate.release_thread()
     assert "cluster recover" in cluster.finish_batch(command, expected_status=1)["error"]["message"]
     log_path = cluster.cluster_directory / "logs/coordinator-0.log"
-    wait_until(lambda: "batch_ended" in log_path.read_text(), "the job aborts")
+    wait_until(lambda: "batch_ended" in log_path.read_text(), "the batch ends")
+    # The leader serves no report, so the job's error is read from etcd.
+    all_keys = {"key": encode_text("\0"), "range_end": encode_text("\0")}
+    entries = EtcdHistory(cluster).call_until_answered("metadata-0", "kv/range", all_keys)["kvs"]
+    assert any(b"cluster recover" in base64.b64decode(entry.get("value", "")) for entry in entries)
     assert cluster.run_json("storage", "status")["output_bytes"] == 0
     assert cluster.run_json("cluster", "recover")["sequence"] == 2
 
@@ -477,6 +483,7 @@ def test_cold_start_proceeds_without_other_workers_and_if_forced_without_a_recor
     cluster.stop_cluster()
     start_processes(cluster, CONTROL_PLANE + list_worker_ids(range(int(is_recorder_down), 5)))
     if is_recorder_down:
+        assert_leader_waits(cluster, "worker-0 must confirm")
         assert not cluster.run_json("cluster", "recover", "--force")["was_rebuilt"]
     table = generate_rows(2_000, 1)
     ingest_rows(cluster, "u", table)
@@ -497,3 +504,15 @@ def test_new_leader_needs_no_recorder_that_is_down_while_etcd_kept_running(start
     cluster.start_process("coordinator-0")
     ingest_rows(cluster, "t", tables[1])
     assert_dataset_equals(cluster, "t", tables)
+
+
+def test_jobs_run_after_a_recovery_while_a_worker_is_down(start_cluster):
+    cluster = start_cluster(worker_count=4)
+    ingest_rows(cluster, "t", table := generate_rows(2_000, 0))
+    wait_for_copies(cluster, 3)
+    cluster.stop_cluster()
+    restore_directories(cluster, dict.fromkeys(CONTROL_PLANE))
+    start_processes(cluster, list_worker_ids(range(3)) + CONTROL_PLANE)
+    assert cluster.run_json("cluster", "recover", "--force")["was_rebuilt"]
+    wait_until(lambda: len(cluster.run_json("storage", "status")["workers"]) == 4, "worker-3 is a member again")
+    assert_dataset_equals(cluster, "t", [table])

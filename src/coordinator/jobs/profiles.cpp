@@ -61,10 +61,13 @@ ClusterProfile measure_cluster_profile(const LeaderServices& services, const Out
   std::set<std::string> hosts;
   std::map<std::pair<std::string, uint64_t>, std::vector<uint64_t>> free_bytes_by_file_system;
   for (const WorkerInfo& worker : workers) {
-    thread_count = std::min(thread_count, worker.description.thread_count);
-    memory_cap_bytes = std::min(memory_cap_bytes, worker.description.memory_cap_bytes);
-    core_count = std::min(core_count, worker.description.machine_core_count);
-    machine_memory_bytes = std::min(machine_memory_bytes, worker.description.machine_memory_bytes);
+    // A member that was restored from the catalog has no known resources until its first heartbeat.
+    if (worker.description.thread_count > 0) {
+      thread_count = std::min(thread_count, worker.description.thread_count);
+      memory_cap_bytes = std::min(memory_cap_bytes, worker.description.memory_cap_bytes);
+      core_count = std::min(core_count, worker.description.machine_core_count);
+      machine_memory_bytes = std::min(machine_memory_bytes, worker.description.machine_memory_bytes);
+    }
     std::string host = get_address_host(worker.description.address);
     if (host.starts_with("127.")) host = "localhost";
     hosts.insert(host);
