@@ -68,18 +68,29 @@ def test_export_survives_a_process_fault(cluster, tmp_path, is_stored, fault, ro
     check_export(cluster, JOB, wait_for_report(), tmp_path / "sorted")
 
 
-def test_a_corrupt_streamed_part_is_recomputed(cluster, tmp_path):
-    job = JOB | {"rank_column": True}  # Its parts wait on disk.
+def corrupt_parts(worker, is_in_memory):
+    """Overwrite 8 bytes of each part that waits on `worker`, and return the number of those parts."""
+    paths = (
+        Path(f"/proc/{worker['pid']}/fd").iterdir() if is_in_memory else Path(worker["data_directory"]).rglob("*.part")
+    )
+    part_count = 0
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError):  # The worker closes other descriptors meanwhile.
+            if (not is_in_memory or path.readlink().name.startswith("memfd:part")) and path.stat().st_size > 2000:
+                with path.open("r+b") as file:
+                    file.seek(1000)
+                    file.write(b"corrupt!")
+                part_count += 1
+    return part_count
+
+
+@pytest.mark.parametrize("is_in_memory", [False, True])
+def test_a_corrupt_streamed_part_is_recomputed(cluster, tmp_path, is_in_memory):
+    job = JOB if is_in_memory else JOB | {"rank_column": True}
     cluster.set_failpoint("export.before_fetch", "once pause")
     process = cluster.start_batch([job], tmp_path)
     wait_until(lambda: read_process_state(process.pid) == "T", "the client pauses before its first fetch")
-    directories = [cluster.get_data_directory(worker_id) for worker_id in cluster.list_process_ids("worker")]
-    paths = [path for directory in directories for path in directory.rglob("*.part") if path.stat().st_size > 2000]
-    assert paths
-    for path in paths:
-        with path.open("r+b") as file:
-            file.seek(1000)
-            file.write(b"corrupt!")
+    assert sum(corrupt_parts(worker, is_in_memory) for worker in cluster.list_processes("worker")) > 0
     process.send_signal(signal.SIGCONT)
     report = cluster.finish_batch(process)["jobs"][0]
     check_export(cluster, job, report, tmp_path / "sorted")

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import signal
+import urllib.error
 
 from support.cluster import read_process_state, wait_until
 from support.etcd import MEMBER_IDS
@@ -43,8 +44,18 @@ def test_a_leader_without_etcd_acknowledges_no_repeated_ingest(start_cluster):
         pid = cluster.signal_process(member_id, signal.SIGSTOP)
         wait_until(lambda pid=pid: read_process_state(pid) == "T", "etcd pauses")
     ingest = cluster.start_command("ingest", "events", path, "--batch-id", "b", "--json")
-    with contextlib.suppress(ConnectionError):  # The leader steps down after a few seconds.
-        assert send_request(cluster, "get", "/v1/datasets/events", process_id=leader_id)[0] == 503
+
+    def has_lost_leadership():  # This happens after a few seconds, and closes the leader's connections.
+        log = (cluster.cluster_directory / f"logs/{leader_id}.log").read_text()
+        return log.rfind("leadership_lost") > log.rindex("leadership_acquired")
+
+    try:
+        status, body = send_request(cluster, "get", "/v1/datasets/events", process_id=leader_id)
+    except (ConnectionError, urllib.error.URLError):
+        assert has_lost_leadership()
+    else:
+        assert status == 503 and ("etcd does not confirm" in body or has_lost_leadership()), body
+    assert cluster.get_process(leader_id)["state"] == "recovering" or has_lost_leadership()
     assert ingest.poll() is None
     for member_id in MEMBER_IDS:
         cluster.resume_process(member_id)

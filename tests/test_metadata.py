@@ -65,7 +65,8 @@ def wait_for_detail(cluster, member_ids, text):
 
 def start_without_the_missing_member(cluster):
     wait_for_detail(cluster, MEMBER_IDS, "the missing member may have the most recent log")
-    assert not cluster.run_json("cluster", "recover", "--force")["is_metadata_replaced"]
+    report = cluster.run_json("cluster", "recover", "--force")
+    assert not report["is_metadata_replaced"] and not report["was_rebuilt"], report
 
 
 def assert_members_wait(cluster):
@@ -357,6 +358,22 @@ def test_recover_after_every_etcd_directory_is_deleted(start_cluster, coordinato
     assert cluster.get_status()["epoch"] > old_epoch
     cluster.run_checked_batch([SORT_JOB])
     assert ingest_batch(cluster)["sequence"] > last_sequence
+
+
+def test_a_restart_clears_a_stored_quota_alarm(start_cluster):
+    """Version 0.1.0 had a quota, and its alarm outlasts an upgrade."""
+    cluster = start_cluster()
+    history = EtcdHistory(cluster)
+    history.write_keys(FIRST)
+    (member,) = history.list_members(FIRST)
+    alarm = {"action": "ACTIVATE", "memberID": member["ID"], "alarm": "NOSPACE"}
+    history.call_until_answered(FIRST, "maintenance/alarm", alarm)
+    assert history.call_member(FIRST, "kv/put", {"key": encode_text("refused")}) is None
+    cluster.stop_cluster()
+    cluster.run_command("cluster", "up")
+    history.write_keys(FIRST)
+    history.check_member(FIRST)
+    ingest_batch(cluster)
 
 
 def test_the_database_reuses_its_space_without_defragmentation(tmp_path):

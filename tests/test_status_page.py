@@ -173,6 +173,27 @@ def test_a_leader_that_refuses_to_serve_over_tls(start_cluster, start_browser):
     wait_until(lambda: browser.list_texts("#error") == [""], "the warning ends")
 
 
+def test_a_rollback_that_the_supervisor_detects(start_cluster, start_browser):
+    cluster = start_cluster()
+    ingest_rows(cluster, "events", generate_rows(1000, seed=1))
+    cluster.stop_cluster()
+    backup_directory = cluster.copy_data_directory("metadata-0")
+    cluster.run_command("cluster", "up")
+    ingest_rows(cluster, "events", generate_rows(1000, seed=2))
+    cluster.stop_cluster()
+    cluster.replace_data_directory("metadata-0", backup_directory)
+    for worker_id in cluster.list_process_ids("worker"):
+        cluster.run_command("cluster", "start", worker_id)
+    cluster.run_command("cluster", "up", expected_status=1)
+    assert "acknowledged batch" in cluster.get_process("metadata-0")["detail"]
+    browser = start_browser(cluster)
+    browser.wait_for_text("#error", "No coordinator leads")
+    browser.wait_for_text("#control", "tercet cluster recover")
+    cluster.run_command("cluster", "recover")
+    browser.wait_for_text("#datasets", "2,000")
+    wait_until(lambda: browser.list_texts("#error") == [""], "the warning ends")
+
+
 def test_failure_counts_and_percentiles_are_visible(start_cluster, start_browser):
     cluster = start_cluster()
     table = generate_rows(100, seed=1)

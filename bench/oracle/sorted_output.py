@@ -1,6 +1,7 @@
 """Checks that exported parts are the ordered permutation that a sort job specifies."""
 
 import itertools
+import re
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -160,8 +161,9 @@ def check_parts(dataset: Dataset, job: Document, paths: list[Path]) -> tuple[int
 
 
 def check_part_names(names: list[str], part_count: int) -> None:
-    suffix = names[0][len("part-000000") :] if names else ""  # The export's key and the extension.
-    check_equal("the part names", names, [f"part-{index:06d}{suffix}" for index in range(part_count)])
+    key_match = re.search(r"-[0-9a-f]{16}", names[0]) if names else None  # Exports before 0.3.0 have no key.
+    suffix = key_match[0] if key_match else ""
+    check_equal("the part names", names, [f"part-{index:06d}{suffix}.parquet" for index in range(part_count)])
 
 
 def check_fingerprint(record_count: int, fingerprint: int, expected: Document) -> None:

@@ -161,6 +161,31 @@ TEST_F(RecoveryPlacementTest, InputThatCompletedUnderAnEarlierLeaderIsARecovery)
   lose_worker_and_expect_recovery(0);
 }
 
+TEST_F(RecoveryPlacementTest, ReplacedSourceIsNotAdoptedAfterItsReplacementIsLost) {
+  add_stage(0, kWorkerCount);
+  const std::vector<AddressedCommand> producers = run_pass();
+  finish_tasks(producers);
+  add_stage(1, kWorkerCount, {0});
+  ASSERT_THAT(run_pass(), SizeIs(kWorkerCount));
+  const auto producer = std::ranges::find(producers, kLostWorker, &AddressedCommand::worker);
+  const AttemptName source = std::get<TaskAssignment>(producer->command).attempts[0].name;
+  const auto get_output = [&] {
+    return core_.get_graph().get_stage("plan", 0).get_units().get_output(source.units.at(0));
+  };
+  ASSERT_EQ(get_output(), source.id);
+
+  core_.set_responsive_workers(std::vector<WorkerId>{2, 3}, kWorkerCount);
+  finish_tasks(run_pass());
+  ASSERT_NE(get_output(), source.id);
+  core_.get_graph().abandon_attempt(get_output());
+  core_.set_responsive_workers(std::vector<WorkerId>{1, 2, 3}, kWorkerCount);
+  start_session(kLostWorker, {{.name = source, .state = AttemptState::kSucceeded}});
+  EXPECT_TRUE(std::ranges::any_of(run_pass(), [](const AddressedCommand& command) {
+    const auto* task = std::get_if<TaskAssignment>(&command.command);
+    return task != nullptr && task->attempts[0].name.stage == 0;
+  })) << "the output is computed again";
+}
+
 TEST_F(RecoveryPlacementTest, ReaderThatCannotReadAnyReplacementAborts) {
   start_readers();
   const Stage& scan = core_.get_graph().get_stage("plan", 0);

@@ -201,6 +201,30 @@ TEST_F(OutputStoreTest, OutputStaysInMemoryOnlyWhileThatIsIdle) {
   }
 }
 
+TEST_F(OutputStoreTest, OutputsBecomeResidentDuringAnEviction) {
+  // These empty outputs prolong each traversal of the store.
+  for (AttemptId id = 1000; id < 3000; ++id) local_.store->create_output(id, kParameterHash);
+  for (uint32_t unit = 0; unit < 100; ++unit) {
+    MemoryBudget budget(ChunkWriter::kMemoryBytes);
+    OutputWriter output(local_.store->create_output(++last_id_, kParameterHash), budget);
+    ChunkWriter& writer = output.open_writer();
+    writer.use_run_buffer(build_buffer(kMiB));
+    for (const auto& [partition, bytes] : generate_chunks(unit, 10)) writer.write_chunk(partition, bytes);
+    std::atomic<bool> is_evicting = false;
+    const std::jthread eviction_thread([&](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) {
+        EXPECT_EQ(local_.store->evict_outputs(), 0);
+        is_evicting = true;
+      }
+    });
+    while (!is_evicting) std::this_thread::yield();
+    output.finish_output({});
+  }
+  local_.idle_bytes = 0;
+  EXPECT_GT(local_.store->evict_outputs(), 0);
+  for (AttemptId id = 1; id <= last_id_; ++id) EXPECT_EQ(local_.store->find_output(id)->get_resident_bytes(), 0);
+}
+
 TEST_F(OutputStoreTest, ReaderKeepsFinishedSourcesAndReadsOnlyTheReplacementsOfOthers) {
   const AttemptId finished_id = add_source(remote_, {1, 2}, 100);
   const AttemptId lost_id = add_source(remote_, {3, 4, 5}, 100);

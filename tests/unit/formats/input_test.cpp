@@ -210,10 +210,10 @@ TEST_F(InputTest, StringsKeepSpacesEmptyValuesAndHeaderText) {
   EXPECT_THAT(read_text("a,b\n x ,5\" \n\"\",\n\"a\",b\n#c,null\n'=1,'x\n"),
               ElementsAre(" x |5\" |+", "||+", "a|b|+", "#c|null|+", "'=1|'x|+"));
   write_input(format_json({{"schema", format_schema(*options.schema)}}), "export/_manifest.json");
-  const std::string part = write_input("a,b\n'=1,'x\n", "export/day=1/part-000000.csv");
-  EXPECT_THAT(read_paths({part}), ElementsAre("=1|'x|+"));
+  const std::string part = write_input("a,b\n'=1,'x\n,\na,b\n", "export/day=1/part-000000.csv");
+  EXPECT_THAT(read_paths({part}), ElementsAre("=1|'x|+", "||+", "a|b|+"));
   options.removes_formula_guards = false;
-  EXPECT_THAT(read_paths({part}), ElementsAre("'=1|'x|+"));
+  EXPECT_THAT(read_paths({part}), ElementsAre("'=1|'x|+", "||+", "a|b|+"));
 }
 
 TEST_F(InputTest, InfersSchemas) {
