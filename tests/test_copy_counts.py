@@ -1,9 +1,11 @@
 """No receipt and no replacement of data rests on a copy that is missing."""
 
+import contextlib
 import json
 import subprocess
 
 import pytest
+from faults.network import IsolatedCluster, has_network_namespaces
 from support.cluster import wait_until
 from support.disks import fill_disk, mount_small_disks
 from support.failpoint_gate import FailpointGate
@@ -76,6 +78,31 @@ def test_an_expiry_does_not_need_a_faulty_third_machine(start_cluster, fault):
     expire_before(cluster, "t", 1)
     cluster.clear_failpoints()
     assert_dataset_equals(cluster, "t", [select_from(table, 1)])
+
+
+@pytest.mark.skipif(not has_network_namespaces(), reason="needs user namespaces and nft")
+def test_an_expiry_does_not_need_a_rack_that_is_cut_off(tmp_path):
+    cluster = IsolatedCluster(tmp_path)
+    with contextlib.ExitStack() as stack:
+        stack.callback(cluster.close_cluster)
+        cluster.start_cluster(12, "64MiB", 1, "--coordinators", 1, "--racks", 3)
+        racks = {worker["id"]: worker["rack"] for worker in cluster.list_processes("worker")}
+        table = generate_rows(1000, seed=1, day_count=2)
+        ingest_rows(cluster, "t", table)
+        wait_for_copies(cluster, 3)
+        old_names = set(count_copies(cluster))
+        other_ids = [worker_id for worker_id, rack in racks.items() if rack != "rack-2"]
+        with contextlib.ExitStack() as partitions:
+            for worker_id in racks.keys() - other_ids:
+                partitions.enter_context(cluster.partition_process(worker_id, other_ids, "both"))
+            gate = FailpointGate(cluster, "rewrite.before_commit")
+            expiry = cluster.start_command("dataset", *REWRITES["expire"])
+            gate.wait_for_thread()
+            counts = [count for name, count in count_copies(cluster, other_ids).items() if name not in old_names]
+            gate.release_thread()
+            cluster.finish_command(expiry)
+        assert max(counts) >= 3
+        assert_dataset_equals(cluster, "t", [select_from(table, 1)])
 
 
 @pytest.mark.parametrize("free_percent", [1.8, 0.8])

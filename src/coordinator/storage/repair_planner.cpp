@@ -102,12 +102,22 @@ bool RepairPlanner::add_staged_copy(GroupId id, GroupState& group) {
                        [&](WorkerId holder) { return replicas_.get_worker(holder).is_up; });
   for (const bool may_use_reserve : {false, true}) {
     const auto is_usable = [&](const StorageWorker& worker) {
-      return can_receive(worker, id, may_use_reserve) && replicas_.is_copy_useful(group, worker);
+      return can_receive(worker, id, may_use_reserve) && replicas_.is_copy_useful(group, worker) &&
+             !replicas_.is_domain_failing(worker.domain);
     };
     const WorkerList chosen =
         replicas_.choose_workers(replicas_.get_copyset_index(id, group.placement), group.partial_holders,
                                  up_holders.size() + 1, is_usable, up_holders);
-    if (chosen.size() > up_holders.size()) return queue_copy(id, group, chosen.back(), CopyPriority::kReplacement);
+    if (chosen.size() == up_holders.size()) continue;
+    // A timeout can outlast a backoff, so two failing workers would otherwise take turns.
+    const StorageWorker* target = &replicas_.get_worker(chosen.back());
+    for (const StorageWorker& worker : replicas_.get_workers() | std::views::values) {
+      if (target->failure_count == 0) break;
+      if (worker.domain == target->domain && worker.failure_count < target->failure_count && is_usable(worker)) {
+        target = &worker;
+      }
+    }
+    return queue_copy(id, group, target->id, CopyPriority::kReplacement);
   }
   return false;
 }

@@ -11,6 +11,13 @@ constexpr Duration kFirstBackoff = 1s;
 constexpr uint32_t kMaxBackoffDoublingCount = 3;
 // After this many consecutive failed tasks, a commit no longer waits for the worker's copy.
 constexpr uint32_t kPersistentFailureCount = 3;
+// The same for a whole domain, once tasks have failed on this many of its workers and for this long. The duration lets
+// copies that fail at once reach the domain's healthy workers.
+constexpr size_t kFailingDomainWorkerCount = 3;
+constexpr Duration kDomainFailureDuration = 10s;
+constexpr Duration kDomainBackoff = kFirstBackoff * (1 << kMaxBackoffDoublingCount);
+// Failures that are further apart are unrelated.
+constexpr Duration kMaxFailureInterval = 40s;
 constexpr Duration kInventoryTimeout = 10s;
 
 }  // namespace
@@ -116,9 +123,28 @@ bool ReplicaMap::is_inventory_pending() const {
              [](const StorageWorker& worker) { return worker.is_member && !worker.is_up; });
 }
 
-void ReplicaMap::record_task_outcome(StorageWorker& worker, bool has_failed) const {
+void ReplicaMap::record_task_outcome(StorageWorker& worker, bool has_failed) {
   worker.failure_count = has_failed ? worker.failure_count + 1 : 0;
-  if (has_failed) worker.failure_time = get_time();
+  if (!has_failed) {
+    domain_failures_.erase(worker.domain);
+    return;
+  }
+  worker.failure_time = get_time();
+  DomainFailures& failures = domain_failures_[worker.domain];
+  if (failures.workers.empty() || worker.failure_time - failures.last_time > kMaxFailureInterval) {
+    failures = {.first_time = worker.failure_time};
+  }
+  failures.last_time = worker.failure_time;
+  failures.workers.insert(worker.id);
+}
+
+bool ReplicaMap::is_domain_failing(uint32_t domain) const {
+  const auto entry = domain_failures_.find(domain);
+  if (entry == domain_failures_.end() || !up_worker_counts_.contains(domain)) return false;
+  const DomainFailures& failures = entry->second;
+  return failures.workers.size() >= std::clamp<size_t>(up_worker_counts_.at(domain), 2, kFailingDomainWorkerCount) &&
+         failures.last_time - failures.first_time >= kDomainFailureDuration &&
+         get_time() - failures.last_time < kDomainBackoff;
 }
 
 bool ReplicaMap::is_backing_off(const StorageWorker& worker) const {
@@ -293,8 +319,8 @@ bool ReplicaMap::replicate_staged_group(GroupId id, uint32_t replica_count) {
   std::set<uint32_t> failing_domains;
   for (const StorageWorker& worker : workers_ | std::views::values) {
     if (!is_copy_useful(group, worker)) continue;
-    const bool is_failing =
-        worker.is_stalled || (worker.failure_count >= kPersistentFailureCount && is_backing_off(worker));
+    const bool is_failing = worker.is_stalled || is_domain_failing(worker.domain) ||
+                            (worker.failure_count >= kPersistentFailureCount && is_backing_off(worker));
     if (!is_failing) return false;
     if (worker.has_free_space()) failing_domains.insert(worker.domain);
   }
@@ -383,6 +409,7 @@ void ReplicaMap::reset_groups() {
   segment_counts_ = {};
   changed_groups_.clear();
   unreferenced_groups_.clear();
+  domain_failures_.clear();
   up_worker_counts_.clear();
   for (auto& [id, worker] : workers_) {
     worker = {.id = id,

@@ -109,9 +109,11 @@ class ReplicaMap {
   size_t get_machine_count() const { return machine_count_; }
   // Counts the failure domains with a worker that is up and not draining.
   size_t get_up_domain_count() const { return up_worker_counts_.size(); }
-  void record_task_outcome(StorageWorker& worker, bool has_failed) const;
+  void record_task_outcome(StorageWorker& worker, bool has_failed);
   // Returns whether `worker` is to get no task now, because its last ones failed or stalled.
   bool is_backing_off(const StorageWorker& worker) const;
+  // Returns whether tasks keep failing on several workers of `domain`, and none succeeds there, as in a cut-off rack.
+  bool is_domain_failing(uint32_t domain) const;
 
   std::vector<CopysetMember> list_copyset_members(Duration repair_grace) const;
   void set_copyset_table(const CopysetTable& table);
@@ -178,6 +180,13 @@ class ReplicaMap {
   const auto& get_unreferenced_groups() const { return unreferenced_groups_; }
 
  private:
+  // The consecutive failed tasks of one domain.
+  struct DomainFailures {
+    Clock::time_point first_time;
+    Clock::time_point last_time;
+    boost::unordered_flat_set<WorkerId> workers;
+  };
+
   // Call these after each change of a group's or a worker's state.
   void update_group(GroupId id, GroupState& group);
   void update_worker(StorageWorker& worker, bool was_keeping_copies);
@@ -195,6 +204,7 @@ class ReplicaMap {
   std::vector<WorkerId> fallback_order_;
   size_t machine_count_ = 0;
   std::map<uint32_t, size_t> up_worker_counts_;  // By domain.
+  std::map<uint32_t, DomainFailures> domain_failures_;
   CopysetTable copyset_table_;
   boost::unordered_flat_map<GroupId, GroupState> groups_;
   std::array<uint64_t, std::to_underlying(GroupHealth::kLost) + 1> segment_counts_{};  // By health.
