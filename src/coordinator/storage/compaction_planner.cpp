@@ -108,16 +108,24 @@ class CompactionPlanner {
     for (Merge& merge : merges | std::views::values) merge.finish_merge(plan.group_merges);
   }
 
-  // Defers the group unless it has exactly its copies, all up. Another holder would have to copy the merged group.
+  // Hashes the holders that keep the group; surplus copies, up or down, do not count. Defers a group that lacks a copy
+  // or is being copied, since another holder would have to copy the merged group.
   std::optional<uint64_t> hash_settled_holders(GroupId id, CompactionPlan& plan) const {
     const GroupState* group = replicas_.find_group(id);
-    if (group == nullptr || group->health != GroupHealth::kHealthy || group->copy_target ||
-        group->holders.size() != replicas_.get_required_copy_count(*group)) {
+    if (group == nullptr || group->health != GroupHealth::kHealthy || group->copy_target) {
       ++plan.deferred_group_count;
       return std::nullopt;
     }
+    const auto is_up_holder = [&](const StorageWorker& worker) {
+      return worker.is_up && std::ranges::contains(group->holders, worker.id);
+    };
+    const size_t required_count = replicas_.get_required_copy_count(*group);
+    const WorkerList holders = group->holders.size() == required_count
+                                   ? group->holders
+                                   : replicas_.choose_workers(replicas_.get_copyset_index(id, group->placement),
+                                                              group->holders, required_count, is_up_holder);
     uint64_t hash = 0;
-    for (const WorkerId holder : group->holders) hash += mix_bits(~uint64_t{holder});
+    for (const WorkerId holder : holders) hash += mix_bits(~uint64_t{holder});
     return hash;
   }
 

@@ -11,7 +11,7 @@ struct CompactionPlan {
   std::vector<std::vector<DatasetGroup>> segment_merges;  // Each is rewritten as one segment.
   std::vector<std::vector<DatasetGroup>> group_merges;    // Each becomes one group, on the workers that hold it.
   std::vector<std::pair<DatasetGroup, uint32_t>> splits;  // With the number of slices.
-  size_t deferred_group_count = 0;  // Candidates that lack a copy, or have a holder that is not up.
+  size_t deferred_group_count = 0;  // Candidates that lack a copy that is up, or are being copied.
 
   bool is_empty() const { return segment_merges.empty() && group_merges.empty() && splits.empty(); }
 };

@@ -255,6 +255,8 @@ Json DatasetOperations::compact_groups(const OperationScope& scope) {
       continue;
     }
     if (deferred_count == 0) return describe_no_change();
+    if (min_deferred_count == SIZE_MAX)
+      spdlog::info("compaction_deferred dataset={} group_count={}", scope.dataset, deferred_count);
     if (deferred_count < min_deferred_count)
       std::tie(min_deferred_count, progress_time) = std::pair(deferred_count, Clock::now());
     if (Clock::now() - progress_time > kDeferralTimeout) {
@@ -264,8 +266,10 @@ Json DatasetOperations::compact_groups(const OperationScope& scope) {
           "the command after `tercet cluster wait`",
           scope.dataset, deferred_count);
     }
-    const ScopedUnlock unlock(scope.lock);
-    sleep_unless_stopped(kDeferralInterval, scope.stop_token);
+    runner_.yield_dataset(scope.lock, scope.dataset, kDeferralInterval, scope.stop_token);
+    if (get_dataset(scope).created_sequence > last_sequence) {
+      throw_error(ErrorCode::kNotFound, "dataset \"{}\" was dropped during its compaction", scope.dataset);
+    }
   }
   throw Error(ErrorCode::kCancelled, "the compaction was cancelled");
 }

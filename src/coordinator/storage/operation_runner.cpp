@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/parallel.h"
+
 namespace tercet {
 namespace {
 
@@ -9,9 +11,23 @@ constexpr Duration kPollInterval = 20ms;
 
 }  // namespace
 
-bool OperationRunner::is_dataset_busy(const std::string& dataset) const {
-  return std::ranges::any_of(executions_,
-                             [&](const auto& entry) { return entry.first.first == dataset && !entry.second.result; });
+OperationRunner::Execution* OperationRunner::find_active_execution(const std::string& dataset) {
+  for (auto& [key, execution] : executions_) {
+    if (key.first == dataset && !execution.result && !execution.is_yielding) return &execution;
+  }
+  return nullptr;
+}
+
+void OperationRunner::yield_dataset(Lock& lock, const std::string& dataset, Duration duration,
+                                    const std::stop_token& stop_token) {
+  Execution* execution = find_active_execution(dataset);
+  if (execution == nullptr) throw_error(ErrorCode::kInternal, "dataset \"{}\" has no running operation", dataset);
+  execution->is_yielding = true;
+  do {
+    const ScopedUnlock unlock(lock);
+    sleep_unless_stopped(duration, stop_token);
+  } while (!stop_token.stop_requested() && find_active_execution(dataset) != nullptr);
+  execution->is_yielding = false;
 }
 
 OperationRunner::DatasetVersion OperationRunner::get_version(const std::string& dataset) const {
@@ -72,7 +88,7 @@ std::optional<Json> OperationRunner::poll_operation(Lock& lock, const std::strin
     if (const auto background = executions_.find({dataset, ""}); background != executions_.end()) {
       background->second.thread.request_stop();
     }
-    if (!executions_.contains(execution_key) && !is_dataset_busy(dataset))
+    if (!executions_.contains(execution_key) && find_active_execution(dataset) == nullptr)
       start_operation(execution_key, operation, dependencies);
   }
   Execution& execution = executions_.at(execution_key);
@@ -85,7 +101,9 @@ std::optional<Json> OperationRunner::poll_operation(Lock& lock, const std::strin
 }
 
 bool OperationRunner::can_start_in_background(const std::string& dataset) const {
-  return !executions_.contains({dataset, ""}) && !is_dataset_busy(dataset);
+  return !executions_.contains({dataset, ""}) && std::ranges::none_of(executions_, [&](const auto& entry) {
+    return entry.first.first == dataset && !entry.second.result;
+  });
 }
 
 void OperationRunner::start_in_background(const std::string& dataset, Operation operation) {

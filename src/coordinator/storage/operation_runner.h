@@ -30,6 +30,9 @@ class OperationRunner {
   bool can_start_in_background(const std::string& dataset) const;
   // A background operation is cancelled when a request needs its dataset.
   void start_in_background(const std::string& dataset, Operation operation);
+  // For the running operation of `dataset`, while it has no change in progress: lets other requests run for `duration`,
+  // and returns once they have finished or `stop_token` is stopped.
+  void yield_dataset(Lock& lock, const std::string& dataset, Duration duration, const std::stop_token& stop_token);
   void discard_old_results();
 
  private:
@@ -40,6 +43,7 @@ class OperationRunner {
   struct Execution {
     ResultDependencies dependencies;
     std::optional<std::expected<Json, Error>> result;
+    bool is_yielding = false;
     uint64_t last_index = 0;  // Of the catalog, when it finished.
     DatasetVersion version;   // When it finished.
     Clock::time_point finish_time;
@@ -47,7 +51,8 @@ class OperationRunner {
   };
   using ExecutionKey = std::pair<std::string, std::string>;  // The dataset, and the key; "" in the background.
 
-  bool is_dataset_busy(const std::string& dataset) const;
+  // Returns the execution that has exclusive use of `dataset`, or null.
+  Execution* find_active_execution(const std::string& dataset);
   DatasetVersion get_version(const std::string& dataset) const;
   void start_operation(const ExecutionKey& key, Operation operation, ResultDependencies dependencies = {});
   // Returns whether it has discarded one. Throws kConflict if the result's dataset was dropped.
