@@ -159,3 +159,13 @@ def test_standby_replaces_a_leader_that_most_remaining_workers_cannot_reach(tmp_
             wait_until(lambda: cluster.wait_for_leader() != leader_id, "a standby takes over", 60)
             ingest_rows(cluster, "t", tables[1])
         assert_dataset_equals(cluster, "t", tables)
+
+
+@pytest.mark.parametrize("is_configured", [False, True])
+def test_removing_an_unused_index_bans_it_only_on_request(start_cluster, is_configured):
+    cluster = start_cluster(3)
+    body = {"is_configured": True} if is_configured else None
+    assert send_request(cluster, "delete", get_route("worker-3"), body)[0] == 200
+    cluster.run_command("cluster", "up", "--workers", 4)
+    worker = cluster.get_process("worker-3")
+    assert (worker["state"] == "up", "decommissioned" in worker["detail"]) == (not is_configured, is_configured)

@@ -121,14 +121,15 @@ std::vector<ProcessEntry> remove_workers(ClusterLayout& layout, std::span<const 
 }
 
 Json call_worker_route(ClusterClient& cluster, std::string_view method, const ProcessEntry& worker,
-                       std::string_view suffix) {
-  return cluster.call_api(method, std::format("/v1/workers/{}{}", worker.index, suffix), Json::object());
+                       std::string_view suffix, const Json& body = Json::object()) {
+  return cluster.call_api(method, std::format("/v1/workers/{}{}", worker.index, suffix), body);
 }
 
 // Returns false if a failure since the drain has made segments depend on a worker again.
 bool try_remove_members(ClusterClient& cluster, std::span<const ProcessEntry> workers) {
   try {
-    for (const ProcessEntry& worker : workers) call_worker_route(cluster, "DELETE", worker, "");
+    for (const ProcessEntry& worker : workers)
+      call_worker_route(cluster, "DELETE", worker, "", {{"is_configured", true}});
     return true;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kConflict) throw;

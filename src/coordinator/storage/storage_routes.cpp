@@ -111,8 +111,9 @@ StorageRoutes::StorageRoutes(HttpServer& server, CatalogService& catalog, Replic
     membership.set_draining(parse_worker_index(request), false);
     return Json::object();
   });
-  server.add_json_route("DELETE", "/v1/workers/{index}", [&](const HttpRequest& request, const Json&) {
-    registry.remove_worker(parse_worker_index(request));
+  server.add_json_route("DELETE", "/v1/workers/{index}", [&](const HttpRequest& request, const Json& body) {
+    registry.remove_worker(parse_worker_index(request),
+                           body.is_object() && body.value("is_configured", Json()) == true);
     return Json::object();
   });
 }

@@ -108,9 +108,10 @@ DrainProgress WorkerRegistry::drain_worker(WorkerId id) {
   return {segment_count == 0 && are_records_moved, segment_count};
 }
 
-void WorkerRegistry::remove_worker(WorkerId id) {
+void WorkerRegistry::remove_worker(WorkerId id, bool is_configured) {
   Lock lock = catalog_.lock_for_serving();
   if (!catalog_.get_catalog().removed_workers.contains(id)) {
+    if (!is_configured && !membership_.find_worker(id) && !catalog_.get_catalog().members.contains(id)) return;
     const DependentSegments segments = count_dependent_segments(id);
     const StorageWorker& worker = replicas_.get_worker(id);
     if (!replicas_.is_down_for(worker, 0s) && !worker.info.is_draining) {

@@ -27,7 +27,8 @@ class WorkerRegistry {
   // These two take the lock, and are idempotent.
   DrainProgress drain_worker(WorkerId id);
   // Throws kConflict if segments depend on the worker, and kUnavailable until the removal is recorded.
-  void remove_worker(WorkerId id);
+  // An `id` that is no member stays available to a future worker, unless the caller states that it `is_configured`.
+  void remove_worker(WorkerId id, bool is_configured);
 
  private:
   struct DependentSegments {
