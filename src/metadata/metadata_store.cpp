@@ -131,10 +131,22 @@ struct MetadataStore::State {
     });
   }
 
-  // Keeps the history from being compacted while the returned object exists.
+  // Keeps the revisions that a read can use from now on from being compacted, while the returned object exists.
   ScopeExit hold_history() {
-    ++reader_count;
-    return ScopeExit([this] { --reader_count; });
+    const std::scoped_lock lock(mutex);
+    return ScopeExit([this, entry = held_revisions.insert(min_read_revision)] {
+      const std::scoped_lock release_lock(mutex);
+      held_revisions.erase(entry);
+    });
+  }
+
+  void compact_history() {
+    const uint64_t current_revision = get_revision(lease.run_fenced_transaction({}, make_padding_reads(), {}));
+    std::unique_lock lock(mutex);
+    min_read_revision = current_revision;
+    const uint64_t revision = held_revisions.empty() ? current_revision : *held_revisions.begin();
+    lock.unlock();
+    etcd.call_cluster("kv/compaction", format_json({{"revision", revision}}), 5s);
   }
 
   void visit_values(KeyRange range, const Visitor& visit) {
@@ -211,9 +223,7 @@ struct MetadataStore::State {
           unswept_bytes = 0;
           sweep_chunks();
         }
-        // A read that starts after this check uses `revision` or a later one.
-        const uint64_t revision = get_revision(lease.run_fenced_transaction({}, make_padding_reads(), {}));
-        if (reader_count == 0) etcd.call_cluster("kv/compaction", format_json({{"revision", revision}}), 5s);
+        compact_history();
       } catch (const Error& error) {
         spdlog::debug("compaction_skipped error={:?}", std::string_view(error.what()));
       }
@@ -222,14 +232,15 @@ struct MetadataStore::State {
 
   EtcdClient etcd;
   LeaderLease lease;
-  std::mutex mutex;  // Guards written_revision, idle_lanes and staged_blob_ids.
+  std::mutex mutex;  // Guards the revisions, idle_lanes and staged_blob_ids.
   // At or after every completed write, also of earlier leaders.
   uint64_t written_revision = get_revision(lease.run_fenced_transaction({}, {}, {}));
   std::condition_variable lane_condition;
   std::vector<size_t> idle_lanes = std::vector<size_t>(kLaneCount);
   std::array<uint64_t, kLaneCount> lane_versions{};
   std::set<std::string> staged_blob_ids;
-  std::atomic<size_t> reader_count = 0;
+  uint64_t min_read_revision = written_revision;  // A read that starts now uses this revision or a later one.
+  std::multiset<uint64_t> held_revisions;         // min_read_revision at the start of each running read.
   std::atomic<size_t> unswept_bytes = kSweepThresholdBytes;  // The first sweep covers earlier leaders.
   std::jthread maintenance_thread;
 };

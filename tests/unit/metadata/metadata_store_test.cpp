@@ -1,5 +1,6 @@
 #include "metadata/metadata_store.h"
 
+#include <future>
 #include <random>
 
 #include "base/parallel.h"
@@ -135,6 +136,39 @@ TEST_F(MetadataStoreTest, DeletesReplacedChunksAndCompactsHistory) {
   EXPECT_THROW(while (Clock::now() < deadline) call_etcd("kv/range", old_request), Error);
   EXPECT_EQ(count_keys("chunk/"), 2U);
   EXPECT_TRUE(store.read_value("kept") == value);
+}
+
+// Returns a thread that is inside a read of `key`, and stays there until it is stopped.
+std::jthread start_blocked_read(MetadataStore& store, const std::string& key) {
+  std::promise<void> promise;
+  const std::future<void> has_started = promise.get_future();
+  std::jthread thread([&store, key, promise = std::move(promise)](const std::stop_token& stop_token) mutable {
+    store.read_prefix(key, [&](const std::string&, const Bytes&) {
+      promise.set_value();
+      sleep_unless_stopped(1h, stop_token);
+    });
+  });
+  has_started.wait();
+  return thread;
+}
+
+TEST_F(MetadataStoreTest, CompactsHistoryDuringOverlappingReads) {
+  arm_failpoint("metadata.maintain_often", "enable");
+  MetadataStore store = open_store();
+  store.commit_writes({.puts = {{"key", {1}}}});
+  std::jthread reader = start_blocked_read(store, "key");
+  Json old_request = make_range_request(make_key_range("leader"));
+  old_request["revision"] = get_revision(call_etcd("kv/range", old_request));
+  store.commit_writes({.puts = {{"key", {2}}}});
+  std::this_thread::sleep_for(500ms);  // Several compactions, which must spare the revision of the first read.
+  EXPECT_NO_THROW(call_etcd("kv/range", old_request));
+  const auto read_until_compacted = [&] {
+    for (const auto deadline = Clock::now() + 60s; Clock::now() < deadline;) {
+      reader = start_blocked_read(store, "key");  // The previous read ends after this one has started.
+      call_etcd("kv/range", old_request);
+    }
+  };
+  EXPECT_THROW(read_until_compacted(), Error);
 }
 
 TEST_F(MetadataStoreTest, EpochsIncreaseAlsoWhenEtcdIsReplaced) {
