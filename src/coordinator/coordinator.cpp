@@ -34,7 +34,9 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
                         .max_request_bytes = server_memory_bytes / 4,
                         .unknown_method_code = ErrorCode::kNotLeader});
   add_process_probes(rpc_server, config);
-  HttpServer http_server(config.http_address, config.credentials, {.unknown_route_code = ErrorCode::kNotLeader});
+  HttpServer http_server(
+      config.http_address, config.credentials,
+      {.connection_memory_bytes = server_memory_bytes / 4, .unknown_route_code = ErrorCode::kNotLeader});
   std::atomic<BatchService*> leader_batches = nullptr;
   add_standby_routes(http_server, leader_batches);
   ControlView control_view(config, rpc_server, http_server);

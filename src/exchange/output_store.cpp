@@ -50,7 +50,7 @@ void OutputStore::load_outputs() {
     try {
       // Only a writer needs the parameter hash.
       loaded_statuses_.push_back(create_output(parse_attempt_id(path), 0)->load_manifest());
-    } catch (const Error& error) {
+    } catch (const std::exception& error) {
       spdlog::warn("saved_output_rejected path={} error={:?}", path.string(), std::string_view(error.what()));
       outputs_.erase(parse_attempt_id(path));
     }
@@ -95,7 +95,7 @@ void OutputStore::discard_output(uint64_t attempt_id) {
 void OutputStore::save_output(uint64_t attempt_id, Bytes status) const {
   try {
     if (const auto output = find_output(attempt_id)) output->save_manifest(std::move(status));
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     spdlog::warn("output_not_saved id={:016x} error={:?}", attempt_id, std::string_view(error.what()));
   }
 }

@@ -1,7 +1,10 @@
 #include "jobs/planner.h"
 
+#include "base/units.h"
 #include "planning/disk_demand.h"
+#include "planning/memory_cap.h"
 #include "planning/time_pruning.h"
+#include "record/filter.h"
 #include "record/value.h"
 #include "task/worker_memory.h"
 
@@ -71,6 +74,47 @@ void set_scratch_shares(PlanningResult& result, double free_bytes) {
   }
 }
 
+// Returns why the workers cannot hold the job's filter or the batch's, or an empty string.
+std::string describe_filter_refusal(const JobSpec& job, uint64_t batch_filter_bytes, const ClusterProfile& cluster) {
+  // A tenth of the parameters and half of the task memory are left to the rest of the job.
+  const uint64_t parameter_bytes = divide_rounding_up(job.where.size(), 9) * 10;
+  const uint64_t task_bytes = 2 * batch_filter_bytes;
+  const bool has_task_memory = task_bytes <= cluster.task_memory_bytes;
+  if (has_task_memory && parameter_bytes <= cluster.max_parameter_bytes) return {};
+  return std::format(
+      "the {}'s filter takes {}, too much for the workers' memory cap of {}; a memory cap of {} MiB would do",
+      has_task_memory ? "job" : "batch", format_byte_size(has_task_memory ? job.where.size() : batch_filter_bytes),
+      format_byte_size(cluster.memory_cap_bytes), find_sufficient_cap(cluster, task_bytes, parameter_bytes) / kMiB);
+}
+
+// Plans jobs of one family and dataset within the memory that the batch's filter leaves.
+PlanningResult plan_family(std::vector<JobSpec> jobs, const DatasetProfile& dataset, ClusterProfile& cluster) {
+  const auto get_filter_bytes = [&](const std::string& where) {
+    return FilterSet::get_memory_bytes(dataset.schema, {&where, 1});
+  };
+  uint64_t batch_filter_bytes = get_filter_bytes(jobs[0].batch_where);
+  // The worker's allowance for each thread covers an empty filter.
+  batch_filter_bytes -= std::min(batch_filter_bytes, get_filter_bytes(""));
+  std::map<JobIndex, JobEstimate> refusals;
+  std::erase_if(jobs, [&](const JobSpec& job) {
+    const std::string reason = describe_filter_refusal(job, batch_filter_bytes, cluster);
+    if (!reason.empty()) refusals[job.index].refusal_reason = reason;
+    return !reason.empty();
+  });
+  PlanningResult result;
+  if (!jobs.empty()) {
+    const uint64_t interactive_filter_bytes = std::min(cluster.interactive_memory_bytes, batch_filter_bytes);
+    cluster.task_memory_bytes -= batch_filter_bytes;
+    cluster.interactive_memory_bytes -= interactive_filter_bytes;
+    result = plan_within_free_space(std::move(jobs), dataset, cluster);
+    cluster.task_memory_bytes += batch_filter_bytes;
+    cluster.interactive_memory_bytes += interactive_filter_bytes;
+  }
+  for (Plan& plan : result.plans) plan.batch_filter_bytes = batch_filter_bytes;
+  result.estimates.merge(refusals);
+  return result;
+}
+
 template <class Function>
 Function find_function(std::string_view name) {
   for (const JobKind& kind : list_job_kinds()) {
@@ -111,7 +155,7 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
   ClusterProfile remaining_cluster = cluster;
   for (auto& [key, jobs] : groups) {
     const DatasetProfile& dataset = datasets.at(jobs[0].dataset);
-    PlanningResult family_result = plan_within_free_space(std::move(jobs), dataset, remaining_cluster);
+    PlanningResult family_result = plan_family(std::move(jobs), dataset, remaining_cluster);
     result.estimates.merge(family_result.estimates);
     std::ranges::move(family_result.plans, std::back_inserter(result.plans));
   }

@@ -131,6 +131,7 @@ struct Plan {
   std::function<void(PlanContext&)> run;
   double scratch_bytes = 0;  // The peak size of its temporary files. If 0, plan_batch adds up the jobs' disk_bytes.
   double scratch_share = 0;  // Of the free space beside the batch's output; set by plan_batch.
+  uint64_t batch_filter_bytes = 0;  // What each scan needs beyond its stage's memory_bytes. plan_batch sets it.
 };
 
 // The worst case of one job, computed before any work.

@@ -15,6 +15,8 @@ using enum FilterNode::Operation;
 // Above this many words in its boundaries, a table lookup per row is faster than vector passes over the block.
 constexpr size_t kMaxScannedWordCount = 48;
 constexpr size_t kNodeOverheadBytes = 320;
+// A scan holds an expression's text in its decoded parameters, its declaration, its driver and the parser's token.
+constexpr size_t kTextCopyCount = 4;
 // A word that spans fewer than 2^8 or 2^16 values in a block is narrowed once for all its sets; 16-bit offsets serve
 // only sets of up to this size.
 constexpr size_t kMaxShortBoundaryCount = 24;
@@ -292,8 +294,12 @@ FilterSet::~FilterSet() = default;
 
 size_t FilterSet::get_memory_bytes(const Schema& schema, std::span<const std::string> expressions) {
   const CompiledFilters filters(schema, expressions);
-  return filters.get_graph_bytes() + filters.graph.get_node_count() * sizeof(RowBitmap) +
-         kMaxBlockRowCount * sizeof(uint16_t) + kNarrowColumnCount * sizeof(NarrowColumn);
+  const size_t state_bytes = filters.graph.get_node_count() * sizeof(RowBitmap) + kMaxBlockRowCount * sizeof(uint16_t) +
+                             kNarrowColumnCount * sizeof(NarrowColumn);
+  // The parser's temporary memory is freed before the state is allocated.
+  size_t size = filters.get_graph_bytes() + std::max(filters.graph.get_peak_temporary_bytes(), state_bytes);
+  for (const std::string& expression : expressions) size += kTextCopyCount * expression.size();
+  return size;
 }
 
 void FilterSet::start_block(BlockView& block) {

@@ -10,19 +10,25 @@ using enum FilterNode::Operation;
 
 // A set of two-word values with at most this many distinct high words is evaluated as sets of single words.
 constexpr size_t kMaxSplitHighWordCount = 16;
+constexpr size_t kAllocationOverheadBytes = 24;
 
 bool is_before(const Boundary& left, const Boundary& right) { return left && (!right || *left < *right); }
 
 // Returns the boundaries of the union of `ranges`.
-std::vector<Word> merge_ranges(std::vector<ValueRange> ranges) {
+std::vector<Word> merge_ranges(std::vector<ValueRange> ranges, size_t word_count) {
   std::erase_if(ranges, [](const ValueRange& range) { return !is_before(range.begin, range.end); });
   std::ranges::sort(ranges, is_before, &ValueRange::begin);
-  std::vector<Word> boundaries;
+  size_t merged_count = 0;
   for (size_t index = 0; index < ranges.size();) {
-    auto [begin, end] = ranges[index];
+    auto [begin, end] = std::exchange(ranges[index], {});
     for (++index; index < ranges.size() && !is_before(end, ranges[index].begin); ++index) {
       if (is_before(end, ranges[index].end)) end = ranges[index].end;
     }
+    ranges[merged_count++] = {std::move(begin), std::move(end)};
+  }
+  std::vector<Word> boundaries;
+  boundaries.reserve(2 * merged_count * word_count);
+  for (const auto& [begin, end] : std::span(ranges).first(merged_count)) {
     boundaries.insert(boundaries.end(), begin->begin(), begin->end());
     if (end) boundaries.insert(boundaries.end(), end->begin(), end->end());
   }
@@ -67,10 +73,14 @@ FilterNodeIndex FilterGraph::add_mask(uint32_t word, Word mask, Word value) {
 }
 
 FilterNodeIndex FilterGraph::add_ranges(uint32_t word, uint32_t word_count, std::vector<ValueRange> ranges) {
-  return add_set(word, word_count, merge_ranges(std::move(ranges)));
+  const size_t range_bytes = 2 * (sizeof(ValueRange) + word_count * sizeof(Word) + kAllocationOverheadBytes);
+  peak_temporary_bytes_ = std::max(peak_temporary_bytes_, ranges.size() * range_bytes);
+  std::vector<Word> boundaries = merge_ranges(std::move(ranges), word_count);
+  return add_set(word, word_count, std::move(boundaries));
 }
 
 FilterNodeIndex FilterGraph::add_set(uint32_t word, uint32_t word_count, std::vector<Word> boundaries) {
+  peak_temporary_bytes_ = std::max(peak_temporary_bytes_, boundaries.size() * sizeof(Word));
   if (word_count == 1 || boundaries.empty()) return add_word_set(word, std::move(boundaries));
   if (word_count == 2) {
     std::set<Word> split_high_words;

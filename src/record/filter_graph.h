@@ -41,6 +41,8 @@ class FilterGraph {
 
   size_t get_node_count() const { return nodes_.size(); }
   const FilterNode& get_node(FilterNodeIndex index) const { return *nodes_[index]; }
+  // Returns the most memory that the arguments and copies of one set took while it was added.
+  size_t get_peak_temporary_bytes() const { return peak_temporary_bytes_; }
 
  private:
   FilterNodeIndex add_node(FilterNode node);
@@ -49,6 +51,7 @@ class FilterGraph {
 
   std::map<FilterNode, FilterNodeIndex> indexes_;
   std::vector<const FilterNode*> nodes_;  // The keys of indexes_.
+  size_t peak_temporary_bytes_ = 0;
 };
 
 // Adds the expression `where` to `graph` and returns its node. Throws kInvalidInput with the position and cause.

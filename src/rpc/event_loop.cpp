@@ -56,14 +56,19 @@ void LoopHandle::dispatch_function(std::move_only_function<void()> function) {
 ServerConnection::ServerConnection(EventLoop& loop, Socket socket)
     : loop_(loop), socket_(std::move(socket)), descriptor_(loop.get_context(), socket_.get_descriptor()) {
   loop_.connections_.push_back(*this);
+  ++loop_.unauthenticated_count_;
 }
 
 ServerConnection::~ServerConnection() {
-  if (is_linked()) loop_.connections_.erase(loop_.connections_.iterator_to(*this));
+  if (is_linked()) loop_.remove_connection(*this);
   descriptor_.release();  // socket_ owns it.
 }
 
 void ServerConnection::set_phase(ConnectionPhase phase) {
+  if (is_linked()) {
+    loop_.unauthenticated_count_ += phase == ConnectionPhase::kAuthenticating;
+    loop_.unauthenticated_count_ -= phase_ == ConnectionPhase::kAuthenticating;
+  }
   phase_ = phase;
   progress_time_ = Clock::now();
   auto& connections = loop_.connections_;
@@ -110,8 +115,8 @@ Awaitable<> ServerConnection::send_refusal(ByteSpan bytes) {
   }
 }
 
-EventLoop::EventLoop(size_t max_connection_count, ConnectionHandler handler)
-    : max_connection_count_(max_connection_count), handler_(std::move(handler)) {
+EventLoop::EventLoop(ConnectionLimits limits, ConnectionHandler handler)
+    : limits_(limits), handler_(std::move(handler)) {
   handle_->context_ = context_.get();
   asio::co_spawn(*context_, close_expired_connections(), asio::detached);
   thread_ = std::jthread([this] {
@@ -139,9 +144,11 @@ void EventLoop::stop_thread() {
 }
 
 bool EventLoop::admit_connection(Socket& socket) {
-  if (connections_.size() >= max_connection_count_) {
+  const bool is_authentication_limited = unauthenticated_count_ >= limits_.max_unauthenticated_count;
+  if (is_authentication_limited || connections_.size() >= limits_.max_count) {
     const auto idle_connection =
-        std::ranges::find_if(connections_, [now = Clock::now()](const ServerConnection& connection) {
+        std::ranges::find_if(connections_, [&, now = Clock::now()](const ServerConnection& connection) {
+          if (is_authentication_limited && connection.phase_ != ConnectionPhase::kAuthenticating) return false;
           return now - connection.progress_time_ >= get_phase_limits(connection.phase_).eviction_delay;
         });
     if (idle_connection == connections_.end()) return false;
@@ -176,8 +183,13 @@ Awaitable<> EventLoop::close_expired_connections() {
   }
 }
 
-void EventLoop::close_connection(ServerConnection& connection) {
+void EventLoop::remove_connection(ServerConnection& connection) {
   connections_.erase(connections_.iterator_to(connection));
+  unauthenticated_count_ -= connection.phase_ == ConnectionPhase::kAuthenticating;
+}
+
+void EventLoop::close_connection(ServerConnection& connection) {
+  remove_connection(connection);
   connection.interrupt_wait();
 }
 

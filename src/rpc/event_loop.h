@@ -71,16 +71,21 @@ class ServerConnection : public boost::intrusive::list_base_hook<> {
 
 using ConnectionHandler = std::function<Awaitable<>(ServerConnection&)>;
 
+struct ConnectionLimits {
+  size_t max_count = 0;
+  size_t max_unauthenticated_count = 0;
+};
+
 class EventLoop {
  public:
   static constexpr size_t kScratchBytes = 64 * kKiB;
 
-  EventLoop(size_t max_connection_count, ConnectionHandler handler);
+  EventLoop(ConnectionLimits limits, ConnectionHandler handler);
   ~EventLoop();
   // Joins the thread. Connections stay open until the loop is destroyed.
   void stop_thread();
 
-  // Takes `socket` and serves it, unless the loop is at its limit and no connection can be closed yet.
+  // Takes `socket` and serves it, unless the loop is at a limit and no connection can be closed yet.
   bool admit_connection(Socket& socket);
   asio::io_context& get_context() { return *context_; }
   const std::shared_ptr<LoopHandle>& get_handle() const { return handle_; }
@@ -91,9 +96,11 @@ class EventLoop {
   friend class ServerConnection;
   Awaitable<> serve_connection(std::unique_ptr<ServerConnection> connection);
   Awaitable<> close_expired_connections();
+  void remove_connection(ServerConnection& connection);
   void close_connection(ServerConnection& connection);
 
-  size_t max_connection_count_;
+  ConnectionLimits limits_;
+  size_t unauthenticated_count_ = 0;  // Of `connections_`.
   ConnectionHandler handler_;
   std::unique_ptr<uint8_t[]> scratch_ = std::make_unique_for_overwrite<uint8_t[]>(kScratchBytes);
   std::shared_ptr<LoopHandle> handle_ = std::make_shared<LoopHandle>();

@@ -29,7 +29,8 @@ using HttpInterceptor =
     std::function<HttpResponse(std::string_view path, const std::function<HttpResponse()>& run_handler)>;
 
 struct HttpServerOptions {
-  size_t max_thread_count = 512;  // Handlers may block; threads start on demand.
+  size_t max_thread_count = 512;                // Handlers may block; threads start on demand.
+  size_t connection_memory_bytes = 128 * kMiB;  // Limits the connections. Only the open ones use memory.
   size_t max_body_bytes = 64 * kMiB;
   ErrorCode unknown_route_code = ErrorCode::kNotFound;
 };

@@ -17,8 +17,10 @@ namespace tercet {
 namespace {
 
 constexpr size_t kMaxHeaderBytes = 16 * kKiB;
-// Allows about 8,000 plaintext or 2,000 TLS connections. Only the open ones use memory.
-constexpr ListenerOptions kListenerOptions{.memory_bytes = 128 * kMiB, .connection_bytes = kMaxHeaderBytes};
+// Each parsed field is an allocation, so a header of short fields would take 20 times its size.
+constexpr ptrdiff_t kMaxFieldCount = 100;
+// An incomplete header's parsed fields, and the spare capacity of its buffer.
+constexpr size_t kAuthenticationBytes = 3 * kMaxHeaderBytes;
 constexpr size_t kMaxBufferedBodyCount = 4;  // At max_body_bytes each.
 // The body, the JSON parser's two growing buffers, and the tree.
 constexpr uint64_t kBodyMemoryFactor = 10;
@@ -78,7 +80,10 @@ struct HttpServer::State {
         router(options.unknown_route_code),
         body_budget(kMaxBufferedBodyCount * options.max_body_bytes),
         pool(1, options.max_thread_count),
-        listener(address, credentials, kListenerOptions,
+        listener(address, credentials,
+                 {.memory_bytes = options.connection_memory_bytes,
+                  .connection_bytes = kMaxHeaderBytes,
+                  .authentication_bytes = kAuthenticationBytes},
                  [this](ServerConnection& connection) { return serve_requests(connection); }) {}
 
   Awaitable<> serve_requests(ServerConnection& connection) {
@@ -123,7 +128,10 @@ struct HttpServer::State {
   // Reads the header, or the body too if `parser` is eager. Returns false if the connection must be closed.
   Awaitable<bool> read_message(ServerConnection& connection, Parser& parser, std::string& input) const {
     while (true) {
-      if (const auto error = feed_parser(parser, input)) {
+      auto error = feed_parser(parser, input);
+      if (std::distance(parser.get().begin(), parser.get().end()) > kMaxFieldCount) error = http::error::header_limit;
+      if (error) {
+        parser.get().clear();
         const bool is_too_large = error == http::error::body_limit;
         HttpResponse response = create_error_response(
             {ErrorCode::kInvalidInput, is_too_large ? std::format("the body exceeds max_body_bytes={}", max_body_bytes)

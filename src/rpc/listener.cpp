@@ -34,11 +34,14 @@ Listener::Listener(const std::string& address, const Credentials& credentials, c
   check_input(!credentials.token.empty(), "the listener on {} needs a non-empty token", address);
   std::signal(SIGPIPE, SIG_IGN);  // sendfile has no MSG_NOSIGNAL.
   const size_t thread_count = std::max<size_t>(options.thread_count, 1);
-  const size_t connection_count = options.memory_bytes / (options.connection_bytes + (tls_ ? kTlsSessionBytes : 0));
-  while (loops_.size() < thread_count) {
-    loops_.push_back(
-        std::make_unique<EventLoop>(std::max(connection_count, kMinConnectionCount) / thread_count + 1, handler));
-  }
+  const auto count_connections = [&](size_t connection_bytes) {
+    return std::max(options.memory_bytes / connection_bytes, kMinConnectionCount) / thread_count + 1;
+  };
+  const size_t connection_bytes = options.connection_bytes + (tls_ ? kTlsSessionBytes : 0);
+  const size_t authentication_bytes = options.authentication_bytes + (tls_ ? kMaxTlsHandshakeBytes : 0);
+  const ConnectionLimits limits{count_connections(connection_bytes),
+                                count_connections(connection_bytes + authentication_bytes)};
+  while (loops_.size() < thread_count) loops_.push_back(std::make_unique<EventLoop>(limits, handler));
   asio::co_spawn(loops_[0]->get_context(), accept_connections(), asio::detached);
 }
 

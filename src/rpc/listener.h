@@ -8,8 +8,9 @@ namespace tercet {
 
 struct ListenerOptions {
   size_t thread_count = 1;
-  size_t memory_bytes = 0;      // For all connections; it determines their maximum number.
-  size_t connection_bytes = 0;  // The memory of one connection, without TLS.
+  size_t memory_bytes = 0;          // For all connections; it determines their maximum number.
+  size_t connection_bytes = 0;      // The memory of one connection, without TLS.
+  size_t authentication_bytes = 0;  // The most that a peer without the token can add to it.
 };
 
 // Accepts connections and distributes them over event loops. At the connection limit, new ones wait in the

@@ -19,6 +19,8 @@ namespace tercet {
 
 // The heap of one endpoint at its peak, with both record buffers allocated.
 inline constexpr size_t kTlsSessionBytes = 56 * kKiB;
+// What a peer without a certificate can add to that: OpenSSL's buffer for the largest ClientHello that it accepts.
+inline constexpr size_t kMaxTlsHandshakeBytes = 176 * kKiB;
 
 enum class TlsRole : uint8_t {
   kServer,

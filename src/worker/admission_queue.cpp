@@ -42,8 +42,8 @@ void AdmissionQueue::add_task(const TaskAssignment& assignment, Clock::time_poin
   }
   // Parts that can never fit beside their task go to the disk.
   if (entry.memory_bytes + entry.part_bytes > task_bytes_) entry.part_bytes = 0;
-  entries_.push_back(std::move(entry));
   batches_.try_emplace(assignment.batch_id, now);
+  entries_.push_back(std::move(entry));
 }
 
 // A recovery precedes every priority, because the tasks that wait for it hold memory.

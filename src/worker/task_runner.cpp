@@ -5,6 +5,7 @@
 #include <ranges>
 #include <thread>
 
+#include "base/failpoint.h"
 #include "base/parallel.h"
 #include "worker/resident_memory.h"
 
@@ -19,6 +20,8 @@ constexpr Duration kSaveDelay = 50ms;
 constexpr size_t kRequestBytes = 40 * kKiB;
 constexpr size_t kMinRequestCount = 4;
 constexpr size_t kMaxRequestCount = 16;
+// Half of the request limit of a coordinator with the smallest cap.
+constexpr size_t kMaxSessionReportBytes = 2 * kMiB;
 
 // A running attempt reports its input whenever that has grown by this fraction, so it sends few reports.
 constexpr uint64_t kInterimGrowthDivisor = 8;
@@ -29,6 +32,8 @@ bool can_survive_restart(const AttemptStatus& status) {
   return std::ranges::all_of(status.parts,
                              [](const AttemptPart& part) { return part.is_delivered() || part.is_on_disk; });
 }
+
+bool has_large_report(const AttemptStatus& status) { return status.report.size() > kMaxBatchedReportBytes; }
 
 }  // namespace
 
@@ -122,9 +127,13 @@ void TaskRunner::execute_commands(std::vector<WorkerCommand> commands) {
 
 void TaskRunner::execute_command(WorkerCommand command) {
   if (auto* assignment = std::get_if<TaskAssignment>(&command)) {
-    queue_.add_task(*assignment, Clock::now());
+    // The merge does not allocate, so an exception leaves the task in neither `queue_` nor `tasks_`.
     const TaskId id = assignment->get_id();
-    tasks_[id].task = std::make_unique<WorkerTask>(environment_, std::move(*assignment));
+    std::map<TaskId, TaskEntry> new_tasks;
+    evaluate_failpoint("task.before_create");
+    new_tasks[id].task = std::make_unique<WorkerTask>(environment_, std::move(*assignment));
+    queue_.add_task(new_tasks[id].task->get_assignment(), Clock::now());
+    tasks_.merge(new_tasks);
   } else if (const auto* action = std::get_if<AttemptCommand>(&command)) {
     apply_action(*action);
   } else if (const auto* update = std::get_if<ScanUpdate>(&command)) {
@@ -165,7 +174,7 @@ void TaskRunner::discard_outputs(AttemptId id) {
 }
 
 void TaskRunner::schedule_save(const AttemptStatus& status) {
-  if (!can_survive_restart(status)) return;
+  if (!can_survive_restart(status) || has_large_report(status)) return;
   unsaved_ids_.push_back(status.name.id);
   maintenance_condition_.notify_one();
 }
@@ -221,7 +230,7 @@ void TaskRunner::run_task(WorkerTask& task) {
                 "attempt_ended id={:016x} task={:016x} plan={} stage={} function={} seconds={:.3f} error={:?}",
                 status.name.id, status.task_id, status.name.plan_id, status.name.stage, attempt.function,
                 status.run_seconds, status.error_message);
-    if (task.get_assignment().must_save_output && status.state == AttemptState::kSucceeded)
+    if (task.get_assignment().must_save_output && !has_large_report(status) && status.state == AttemptState::kSucceeded)
       outputs_.save_output(status.name.id, encode_message(status));
   }
   const std::scoped_lock lock(mutex_);
@@ -231,6 +240,11 @@ void TaskRunner::run_task(WorkerTask& task) {
 }
 
 void TaskRunner::end_task(TaskId id, std::vector<AttemptStatus> statuses) {
+  if (has_large_report(statuses[0])) {
+    reporting_task_ids_.insert(id);
+  } else {
+    queue_.remove_task(id, Clock::now());
+  }
   for (AttemptStatus& status : statuses) {
     if (tasks_.at(id).task->find_attempt(status.name.id)->is_cancelled()) status.state = AttemptState::kCancelled;
     for (const auto& [job, traffic] : status.traffic) total_traffic_.add_traffic(traffic);
@@ -244,19 +258,58 @@ void TaskRunner::end_task(TaskId id, std::vector<AttemptStatus> statuses) {
     }
     ended_attempts_.push_back(std::move(status));
   }
-  queue_.remove_task(id, Clock::now());
   tasks_.erase(id);
   ended_condition_.notify_one();
 }
 
 std::vector<AttemptStatus> TaskRunner::list_attempts() {
   const std::scoped_lock lock(mutex_);
-  auto statuses = std::ranges::to<std::vector>(succeeded_attempts_ | std::views::values);
+  std::vector<AttemptStatus> statuses;
+  size_t report_bytes = 0;
+  for (const auto& [id, status] : succeeded_attempts_) {
+    if (!has_large_report(status) && report_bytes + status.report.size() <= kMaxSessionReportBytes) {
+      report_bytes += status.report.size();
+      statuses.push_back(status);
+    } else {
+      statuses.push_back({.name = status.name, .task_id = status.task_id});
+      deferred_report_ids_.insert(id);
+    }
+  }
   for (auto& [id, entry] : tasks_) {
     for (AttemptStatus& status : entry.task->describe_attempts(AttemptState::kRunning)) {
       if (!entry.task->find_attempt(status.name.id)->is_cancelled()) statuses.push_back(std::move(status));
     }
   }
+  return statuses;
+}
+
+void TaskRunner::queue_deferred_reports() {
+  const std::scoped_lock lock(mutex_);
+  for (const AttemptId id : std::exchange(deferred_report_ids_, {})) {
+    if (succeeded_attempts_.contains(id) && !std::ranges::contains(ended_attempts_, id, &AttemptStatus::task_id)) {
+      ended_attempts_.push_back(succeeded_attempts_.at(id));
+    }
+  }
+  ended_condition_.notify_one();
+}
+
+void TaskRunner::release_report_memory(std::span<const AttemptStatus> statuses) {
+  const std::scoped_lock lock(mutex_);
+  for (const AttemptStatus& status : statuses) {
+    if (status.state == AttemptState::kRunning || reporting_task_ids_.erase(status.task_id) == 0) continue;
+    queue_.remove_task(status.task_id, Clock::now());
+    admission_condition_.notify_one();
+  }
+}
+
+std::vector<AttemptStatus> TaskRunner::take_ended_batch() {
+  std::vector<AttemptStatus> statuses;
+  for (size_t report_bytes = 0; AttemptStatus& status : ended_attempts_) {
+    report_bytes += status.report.size();
+    if (!statuses.empty() && report_bytes > kMaxBatchedReportBytes) break;
+    statuses.push_back(std::move(status));
+  }
+  ended_attempts_.erase(ended_attempts_.begin(), ended_attempts_.begin() + std::ssize(statuses));
   return statuses;
 }
 
@@ -286,7 +339,7 @@ std::vector<AttemptStatus> TaskRunner::take_reports() {
   while (reports.empty()) {
     ended_condition_.wait(lock, [&] { return !ended_attempts_.empty() || !tasks_.empty(); });
     ended_condition_.wait_for(lock, kInterimCheckInterval, [&] { return !ended_attempts_.empty(); });
-    reports.swap(ended_attempts_);
+    reports = take_ended_batch();
     append_interim_reports(reports);
   }
   return reports;
@@ -303,6 +356,19 @@ void TaskRunner::collect_metrics(MetricsPage& page) {
   page.add_metric("spilled_bytes_total", "Bytes written to spill files.", total_traffic_.spilled_bytes);
 }
 
+void TaskRunner::save_output(AttemptId id) {
+  try {
+    std::unique_lock lock(mutex_);
+    if (!succeeded_attempts_.contains(id)) return;
+    evaluate_failpoint("task.before_save");
+    Bytes status = encode_message(succeeded_attempts_.at(id));
+    lock.unlock();
+    outputs_.save_output(id, std::move(status));
+  } catch (const std::bad_alloc&) {
+    spdlog::warn("output_not_saved id={:016x} error=\"out of memory\"", id);
+  }
+}
+
 void TaskRunner::maintain_files() {
   lower_thread_priority();
   while (true) {
@@ -310,21 +376,18 @@ void TaskRunner::maintain_files() {
     maintenance_condition_.wait_for(lock, kMaintenanceInterval,
                                     [&] { return must_evict_outputs_ || !unsaved_ids_.empty(); });
     if (!unsaved_ids_.empty()) maintenance_condition_.wait_for(lock, kSaveDelay, [&] { return must_evict_outputs_; });
-    std::map<AttemptId, Bytes> statuses;
-    for (const AttemptId id : std::exchange(unsaved_ids_, {})) {
-      if (succeeded_attempts_.contains(id)) statuses[id] = encode_message(succeeded_attempts_.at(id));
-    }
+    const std::vector<AttemptId> unsaved_ids = std::exchange(unsaved_ids_, {});
     const std::vector<AttemptId> discarded_ids = std::exchange(discarded_ids_, {});
     const bool must_spill_parts = must_spill_parts_;
     const bool must_evict_outputs = std::exchange(must_evict_outputs_, false);
     lock.unlock();
-    for (auto& [id, status] : statuses) outputs_.save_output(id, std::move(status));
+    for (const AttemptId id : unsaved_ids) save_output(id);
     for (const AttemptId id : discarded_ids) parts_.delete_parts(id);
     try {
       if (must_evict_outputs) outputs_.evict_outputs();
       if (must_spill_parts) parts_.move_parts_to_disk();
       parts_.close_released_files();
-    } catch (const Error& error) {
+    } catch (const std::exception& error) {
       spdlog::warn("memory_not_released error={:?}", std::string_view(error.what()));
     }
   }

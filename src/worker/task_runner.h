@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <set>
 
 #include "rpc/monitoring.h"
 #include "worker/admission_queue.h"
@@ -19,7 +20,12 @@ class TaskRunner {
   // Does not block. Tasks are admitted after the last command, so their order does not depend on that of `commands`.
   void execute_commands(std::vector<WorkerCommand> commands);
   // Returns the status of every attempt that is running or has an output, for the start of a session.
+  // Attempts whose reports do not fit the request are listed as running.
   std::vector<AttemptStatus> list_attempts();
+  // Reports those attempts again. Call it once the session has started.
+  void queue_deferred_reports();
+  // Call it once the leader has `statuses`.
+  void release_report_memory(std::span<const AttemptStatus> statuses);
   std::vector<TaskProgress> list_progress();
   // Waits for attempts to end or to receive much input, and returns each status once.
   std::vector<AttemptStatus> take_reports();
@@ -43,8 +49,11 @@ class TaskRunner {
   // Returns whether the waiting parts must move to the disk.
   bool preempt_tasks();
   void end_task(TaskId id, std::vector<AttemptStatus> statuses);
+  // Returns the oldest ended attempts that fit one request.
+  std::vector<AttemptStatus> take_ended_batch();
 
   void run_task(WorkerTask& task);
+  void save_output(AttemptId id);
   PartMemory build_part_memory();
   int64_t get_idle_bytes();
   std::shared_ptr<const Bytes> fetch_parameters(const AttemptName& name, const std::stop_token& stop_token);
@@ -62,6 +71,8 @@ class TaskRunner {
   std::vector<AttemptStatus> ended_attempts_;  // Not yet reported.
   std::vector<AttemptId> unsaved_ids_;         // Their outputs are to survive a restart.
   std::vector<AttemptId> discarded_ids_;       // They may have added parts after the command that deletes those.
+  std::set<TaskId> reporting_task_ids_;        // Ended, and still admitted for the memory of their large reports.
+  std::set<AttemptId> deferred_report_ids_;
   bool must_spill_parts_ = false;
   bool must_evict_outputs_ = false;
   std::condition_variable ended_condition_;

@@ -10,6 +10,7 @@
 #include "base/file_system_id.h"
 #include "base/page_pool.h"
 #include "base/parallel.h"
+#include "base/units.h"
 #include "base/write_pacing.h"
 #include "catalog/dataset_replication.h"
 #include "metadata/data_directory.h"
@@ -23,6 +24,21 @@ namespace tercet {
 namespace {
 
 constexpr Duration kRetryDelay = 50ms;
+// The metrics port's share of the cap is within the allowance for overhead.
+constexpr size_t kHttpMemoryDivisor = 64;
+// A coordinator accepts requests up to this fraction of its cap.
+constexpr size_t kCoordinatorRequestDivisor = 8;
+
+// Turns a status whose large report the leader has refused into a failure, since the leader would refuse it again.
+void fail_large_report(AttemptStatus& status) {
+  const size_t size = status.report.size();
+  if (size <= kMaxBatchedReportBytes) return;
+  status.state = AttemptState::kFailed;
+  status.error_message =
+      std::format("a report of {} is too large for the coordinators' memory cap; it needs a cap of at least {} MiB",
+                  format_byte_size(static_cast<double>(size)), kCoordinatorRequestDivisor * (size / kMiB + 1));
+  status.report = Bytes();
+}
 
 // Sends heartbeats, receives commands and reports ended attempts.
 class LeaderSession {
@@ -60,6 +76,7 @@ class LeaderSession {
     while (true) {
       ReportAttemptsRequest request{.worker = request_.description.id, .attempts = runner_.take_reports()};
       while (!send_report(request)) std::this_thread::sleep_for(kRetryDelay);
+      runner_.release_report_memory(request.attempts);
       if (request.attempts.back().state == AttemptState::kRunning) evaluate_failpoint("task.after_interim_report");
     }
   }
@@ -80,6 +97,9 @@ class LeaderSession {
     try {
       if (request.session_id != 0) leader_.call_leader(request, get_call_options());
       return request.session_id != 0;
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::kResourceExhausted) fail_large_report(request.attempts.front());
+      return false;
     } catch (const std::exception&) {
       return false;
     }
@@ -113,7 +133,15 @@ class LeaderSession {
       return std::holds_alternative<SessionRestart>(command);
     };
     if (std::ranges::any_of(response.commands, is_restart)) session_id_ = 0;
-    runner_.execute_commands(std::move(response.commands));
+    try {
+      if (request_.session_id == 0) runner_.queue_deferred_reports();
+      runner_.execute_commands(std::move(response.commands));
+    } catch (const std::exception& exception) {
+      // The remaining commands are lost. A new session tells the leader which attempts this worker holds.
+      session_id_ = 0;
+      spdlog::warn("commands_failed error={:?}", std::string_view(exception.what()));
+      throw;
+    }
   }
 
   void measure_load() {
@@ -181,7 +209,10 @@ void run_worker(const ProcessConfig& config) {
   TaskRunner runner(config, memory, server, client, leader, storage);
   const DiskMonitor disk_monitor(config.data_directory, [&] { storage.rescan_files(); });
   LeaderSession session(config, incarnation, leader, runner, disk_monitor);
-  HttpServer http_server(config.http_address, config.credentials, {.max_thread_count = 2, .max_body_bytes = kKiB});
+  HttpServer http_server(config.http_address, config.credentials,
+                         {.max_thread_count = 2,
+                          .connection_memory_bytes = config.memory_bytes / kHttpMemoryDivisor,
+                          .max_body_bytes = kKiB});
   const auto collect_metrics = [&](MetricsPage& page) {
     page.add_metric("memory_cap_bytes", "The worker's memory cap.", config.memory_bytes);
     page.add_metric("free_disk_bytes", "Free space for the data directory.",

@@ -139,6 +139,7 @@ StageDefinition PlanRun::define_stage(StageSpec stage) const {
 StageId PlanRun::define_scan(StageSpec stage) {
   std::vector<WordBounds> job_bounds;
   for (const JobIndex job : stage.jobs.empty() ? plan_.jobs : stage.jobs) job_bounds.push_back(time_bounds_.at(job));
+  stage.memory_bytes += plan_.batch_filter_bytes;
   StageDefinition definition = define_stage(std::move(stage));
   definition.is_scan = true;
   for (const WordBounds bounds : merge_time_bounds(std::move(job_bounds)))

@@ -3,8 +3,6 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kMaxInlineParameterBytes = 16 * kKiB;
-
 // Short stages for which a plan waits run first. A scan of the records precedes the tasks that write parts, which then
 // use the remaining memory and threads, so that the scan's reads overlap their transfers and writes.
 uint64_t compute_order(const Stage& stage) {

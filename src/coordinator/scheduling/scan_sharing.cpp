@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "coordinator/scheduling/scan_estimate.h"
+#include "coordinator/scheduling/scan_limiter.h"
 
 namespace tercet {
 namespace {
@@ -146,13 +147,17 @@ std::vector<SharedScan> ScanSharing::select_scans(std::span<const Stage* const> 
   std::vector<SharedScan> selected_scans;
   std::map<SharingKey, Hold> holds;
   std::set<SharingKey> decided_keys;
+  ScanLimiter limiter(graph_, active_stages);
   for (SharedScan& scan : scans) {
     const Stage& first = *scan.stages[0];
     if (!first.has_started()) {
-      if (is_shareable(first) && std::ranges::none_of(scan.stages, &Stage::is_recovery)) {
+      const bool is_recovery = std::ranges::any_of(scan.stages, &Stage::is_recovery);
+      if (!is_recovery && !limiter.can_start_scan(first.get_plan())) continue;
+      if (is_shareable(first) && !is_recovery) {
         const bool is_next = decided_keys.insert(get_key(first.get_plan())).second;
         if (!is_next || should_hold(scan, active_stages, holds)) continue;
       }
+      limiter.add_scan(scan.stages);
       scan.units.assign_range(first.get_units().get_pending_units().at(0));
       for (const Stage* stage : scan.stages) {
         const StageDefinition& definition = stage->get_definition();

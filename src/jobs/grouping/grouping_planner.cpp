@@ -5,10 +5,12 @@
 #include "jobs/grouping/grouping_plan.h"
 #include "jobs/grouping/top_rows.h"
 #include "jobs/word_bounds.h"
+#include "planning/memory_cap.h"
 #include "planning/result_table.h"
 #include "planning/time_estimate.h"
 #include "sort/external_sorter.h"
 #include "sort/row_layout.h"
+#include "task/worker_memory.h"
 
 namespace tercet {
 namespace {
@@ -56,13 +58,18 @@ class GroupingPlanner {
       const uint64_t row_count = spec_.limit ? std::min<uint64_t>(spec_.limit->row_count, dataset_.record_count) : 1;
       estimate.result_bytes = row_count * estimate_row_text_bytes(plan_.job.output_schema.columns);
     }
-    add_stage(plan_.scan, estimate);
+    uint64_t parameter_bytes = 0;
+    const auto add_stage = [&](const auto& planned) {
+      estimate.memory_bytes = std::max(estimate.memory_bytes, planned.stage.memory_bytes);
+      parameter_bytes = std::max(parameter_bytes, encode_message(planned.parameters).size() + get_max_splitter_bytes());
+    };
+    add_stage(plan_.scan);
     if (plan_.sample) {
-      add_stage(plan_.sample->scan, estimate);
-      add_stage(plan_.sample->round, estimate);
+      add_stage(plan_.sample->scan);
+      add_stage(plan_.sample->round);
     }
     for (const GroupRound& round : plan_.rounds) {
-      add_stage(round, estimate);
+      add_stage(round);
       const double input_bytes = round.input_row_count * get_row_bytes(round.parameters.has_items);
       estimate.plan_name += round.name + (&round == &plan_.rounds.back() ? "" : ", ");
       estimate.full_shuffle_count += round.is_full_shuffle;
@@ -72,6 +79,7 @@ class GroupingPlanner {
       if (round.parameters.part_layout) estimate.output_bytes = input_bytes;
     }
     estimate.temporary_bytes = estimate.disk_bytes = estimate.network_bytes;
+    estimate.refusal_reason = describe_memory_refusal(estimate.memory_bytes, parameter_bytes);
     if (estimate.planned_rounds > job_.round_budget)
       estimate.refusal_reason = describe_round_refusal(job_, estimate.planned_rounds);
     return estimate;
@@ -264,7 +272,9 @@ class GroupingPlanner {
         spec_.limit ? get_splitter_word_count() : spec_.get_key_word_count(round.parameters.has_items);
     const double source_row_count = record_count_ / kSampleInterval;
     const double row_count =
-        std::min(source_row_count, std::max(kMinSampledRowCount, kSampledRowsPerPart * round.task_count));
+        std::min({source_row_count, std::max(kMinSampledRowCount, kSampledRowsPerPart * round.task_count),
+                  static_cast<double>(kMaxSampleBytes) /
+                      static_cast<double>(std::max<size_t>(key_word_count, 1) * sizeof(Word))});
     const double rate = row_count / source_row_count;
     RecordMapping source = plan_.job.source;
     source.key_words.resize(key_word_count);
@@ -293,19 +303,21 @@ class GroupingPlanner {
     return sample;
   }
 
-  template <class Parameters>
-  void add_stage(const PlannedStage<Parameters>& planned, JobEstimate& estimate) const {
-    const auto check_size = [&](std::string_view description, size_t size, size_t max_size) {
-      if (size <= max_size) return;
-      estimate.refusal_reason = std::format(
-          "a task needs {} of {}, but workers with a memory cap of {} allow {}; use larger workers, or smaller tables "
-          "and rows",
-          format_byte_size(size), description, format_byte_size(cluster_.memory_cap_bytes), format_byte_size(max_size));
-    };
-    estimate.memory_bytes = std::max(estimate.memory_bytes, planned.stage.memory_bytes);
-    check_size("memory", estimate.memory_bytes, cluster_.task_memory_bytes);
-    check_size("tables and other parameters", encode_message(planned.parameters).size() + get_max_splitter_bytes(),
-               cluster_.max_parameter_bytes);
+  // Returns why the workers cannot hold the largest task and parameters, or an empty string.
+  std::string describe_memory_refusal(uint64_t task_bytes, uint64_t parameter_bytes) const {
+    const bool has_parameter_memory = parameter_bytes <= cluster_.max_parameter_bytes;
+    if (has_parameter_memory && task_bytes <= cluster_.task_memory_bytes) return {};
+    std::string reason = std::format(
+        "a task needs {} of {}, but workers with a memory cap of {} allow {}; use larger workers, or smaller tables "
+        "and rows",
+        format_byte_size(has_parameter_memory ? task_bytes : parameter_bytes),
+        has_parameter_memory ? "memory" : "tables and other parameters", format_byte_size(cluster_.memory_cap_bytes),
+        format_byte_size(has_parameter_memory ? cluster_.task_memory_bytes : cluster_.max_parameter_bytes));
+    // The margins are for the scan's buffers and the splitters, which grow with the cap.
+    parameter_bytes += parameter_bytes / (kSplitterParameterDivisor - 1);
+    if (parameter_bytes > kMaxParameterBytes) return reason;
+    return std::format("{}; a memory cap of {} MiB would do", reason,
+                       find_sufficient_cap(cluster_, task_bytes + task_bytes / 4, parameter_bytes) / kMiB);
   }
 
   std::string explain_plan() const {

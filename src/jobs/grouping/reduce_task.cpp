@@ -268,8 +268,8 @@ size_t get_group_reduce_bytes(const GroupReduceParameters& parameters) {
   if (spec.limit && parameters.has_whole_groups) size += TopRows::get_memory_bytes(spec);
   if (!spec.percentiles.empty()) size += get_block_bytes(get_ranked_word_count(spec) + 1);
   if (parameters.part_layout) size += GroupWriter::get_memory_bytes(*parameters.part_layout);
-  // The report, and its encoding.
-  if (spec.limit && !parameters.part_layout && !parameters.output) size += 2 * TopRows::get_memory_bytes(spec);
+  if (spec.limit && !parameters.part_layout && !parameters.output)
+    size += kReportCopyCount * TopRows::get_memory_bytes(spec);
   return size;
 }
 

@@ -7,6 +7,7 @@
 #include "base/message.h"
 #include "jobs/sketches/partial_log.h"
 #include "jobs/sketches/tasks.h"
+#include "task/output_limit.h"
 
 namespace tercet::statistics {
 namespace {
@@ -71,6 +72,18 @@ double add_reducers(const PackedScan& scan, StageId scan_id, double max_buffer_b
     max_input_bytes = std::max(max_input_bytes, input_bytes);
   }
   return max_input_bytes;
+}
+
+// Appends `steps` to `groups`, divided until the workers can hold the outputs of each group's scans.
+void divide_by_scan_count(std::span<const Step> steps, const Resources& resources,
+                          std::vector<std::span<const Step>>& groups) {
+  const size_t group_count = std::min<size_t>(
+      steps.size(), divide_rounding_up(pack_scans(steps, resources).size(),
+                                       get_max_scan_output_count(resources.cluster.task_memory_bytes)));
+  if (group_count == 1) return groups.push_back(steps);
+  for (const std::span<const Step> group : steps | std::views::chunk(divide_rounding_up(steps.size(), group_count))) {
+    divide_by_scan_count(group, resources, groups);
+  }
 }
 
 }  // namespace
@@ -142,6 +155,7 @@ std::vector<std::span<const Step>> divide_steps(std::span<const Step> steps, con
     for (const ColumnTerm& term : step.query->key) table_names.insert(term.table_name);
     report_bytes += step_report_bytes;
   }
+  for (const std::span<const Step> group : std::exchange(groups, {})) divide_by_scan_count(group, resources, groups);
   return groups;
 }
 

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "jobs/sort/plan_run.h"
 #include "planning/disk_demand.h"
+#include "planning/memory_cap.h"
 #include "task/worker_memory.h"
 
 namespace tercet {
@@ -60,7 +61,8 @@ class SortPlanner {
  private:
   // Returns an empty string if the sort fits the workers.
   std::string describe_memory_refusal(const SortSpec& spec) const {
-    const size_t min_task_bytes = SortSizing::get_min_task_bytes(spec, dataset_.schema);
+    // A third of that size is spare, and a sort that shares no task can do with a quarter.
+    const size_t min_task_bytes = SortSizing::get_min_task_bytes(spec, dataset_.schema) / 9 * 8;
     // A quarter of the parameters is left to the splitters.
     const size_t min_parameter_bytes = encode_message(spec).size() * 4 / 3;
     if (min_task_bytes <= cluster_.task_memory_bytes && min_parameter_bytes <= cluster_.max_parameter_bytes) return {};
@@ -68,12 +70,7 @@ class SortPlanner {
       return std::format("the tables of \"partition_by\" take {}, above the limit of {}",
                          format_byte_size(0.75 * min_parameter_bytes), format_byte_size(0.75 * kMaxParameterBytes));
     }
-    const auto is_sufficient = [&](uint64_t cap_bytes) {
-      const WorkerMemory memory = divide_worker_memory(cap_bytes, cluster_.thread_count, cluster_.has_tls);
-      return memory.task_bytes >= min_task_bytes && memory.parameter_bytes >= min_parameter_bytes;
-    };
-    uint64_t cap_bytes = cluster_.memory_cap_bytes / kMiB * kMiB;
-    while (!is_sufficient(cap_bytes)) cap_bytes += kMiB;
+    const uint64_t cap_bytes = find_sufficient_cap(cluster_, min_task_bytes, min_parameter_bytes);
     return std::format("the workers' memory cap of {} is too small; the sort needs {} MiB",
                        format_byte_size(static_cast<double>(cluster_.memory_cap_bytes)), cap_bytes / kMiB);
   }

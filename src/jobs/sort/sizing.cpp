@@ -7,6 +7,7 @@
 #include "base/message.h"
 #include "base/units.h"
 #include "exchange/run_buffer.h"
+#include "planning/memory_cap.h"
 #include "planning/time_estimate.h"
 #include "sort/partition_buffer.h"
 #include "sort/slice_store.h"
@@ -36,7 +37,6 @@ constexpr double kMaxSorterShare = 0.33;
 constexpr uint32_t kMinNetRangesPerWorker = 8;
 // A request with a TLS handshake takes as much CPU as sorting and exporting about 5,000 rows.
 constexpr uint64_t kMinRowsPerHandshake = 8192;
-constexpr size_t kMaxSampleBytes = 512 * kMiB;  // In packed rows.
 // The splitters of one sort take at most this fraction of a worker's task memory, and their tree the second.
 constexpr size_t kSplitterMemoryDivisor = 12;
 constexpr size_t kTreeMemoryDivisor = 8;
@@ -139,7 +139,7 @@ size_t SortSizing::get_part_share_bytes(size_t thread_count) const {
   const size_t task_bytes = cluster_.task_memory_bytes;
   return std::max({task_bytes * thread_count / std::max(cluster_.thread_count + 1, kMinPartShareCount),
                    std::min(task_bytes * 3 / 4, kMinPartShareBytes),
-                   get_min_part_bytes(dataset_.schema, spec_) * 3 / 2});
+                   std::min(task_bytes, get_min_part_bytes(dataset_.schema, spec_) * 3 / 2)});
 }
 
 uint64_t SortSizing::count_max_sorter_rows() const {
