@@ -14,6 +14,7 @@ from support.http_api import get_http_address
 from bench.oracle import FLOW_SCHEMA
 
 REFUSED_STATUS = 3
+EXHAUSTION_PATTERN = "out of memory|bad_alloc|Too many open files"
 COUNT_JOB = {"name": "count", "kind": "totals", "dataset": "urls"}
 TOP_JOB = COUNT_JOB | {"name": "top", "group_by": ["url"], "order_by": "count", "limit": 10_000}
 URLS = [f"h{index:05}" for index in range(12_000)]
@@ -39,6 +40,17 @@ def search_logs(cluster, pattern):
 def run_manifest(cluster, jobs, expected_status=0, **fields):
     path = cluster.write_json({"jobs": jobs, **fields})
     return cluster.run_json("run", path, expected_status=expected_status)["jobs"]
+
+
+def finish_without_exhaustion(cluster, process):
+    """Return the report of the batch that `process` runs. Fail as soon as memory or descriptors are exhausted."""
+    wait_until(
+        lambda: process.poll() is not None or search_logs(cluster, f"{EXHAUSTION_PATTERN}|batch_ended"),
+        "the batch to end",
+        cluster.timeout_seconds,
+    )
+    assert not search_logs(cluster, EXHAUSTION_PATTERN)
+    return cluster.finish_batch(process)
 
 
 def get_named_cap(job):
@@ -85,7 +97,6 @@ def test_connections_without_a_token_stay_within_the_cap(start_cluster, role, re
     assert is_sanitized_build() or max(sizes) - sizes[0] < 10 * 2**20
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="scan outputs exhaust the cap, unless sanitized")
 def test_thousands_of_statistics_jobs_fit_the_smallest_workers(start_cluster):
     cluster = start_cluster(memory="32MiB")
     cluster.ingest_table("flows", generate_flows(300_000), FLOW_SCHEMA)
@@ -94,11 +105,24 @@ def test_thousands_of_statistics_jobs_fit_the_smallest_workers(start_cluster):
         job | {"name": f"f2-{port}", "where": f"src_port between {port} and {port + 600}"}
         for port in range(33_000, 48_000, 30 if is_sanitized_build() else 3)
     ]
-    process = cluster.start_batch(jobs)
-    wait_until(lambda: process.poll() is not None or search_logs(cluster, "out of memory|batch_ended"), "the batch")
-    assert not search_logs(cluster, "out of memory")
-    report = cluster.finish_batch(process)
+    report = finish_without_exhaustion(cluster, cluster.start_batch(jobs))
     cluster.oracle.check_batch(jobs[::250], report | {"jobs": report["jobs"][::250]}, None)
+
+
+def test_queued_scans_fit_the_smallest_workers(start_cluster):
+    cluster = start_cluster(worker_count=2, memory="32MiB")
+    cluster.ingest_table("values", pa.table({"value": pa.array(range(200_000), pa.uint64())}), {"value": "u64"})
+    # Each assigned scan holds a copy of the batch's filter, which is padded to 120 KB.
+    where = "value <" + "100".rjust(120_000)
+    job = {"kind": "totals", "dataset": "values"}
+    jobs = [job | {"name": f"job-{index}", "where": f"value <= {index}"} for index in range(400)]
+    cluster.set_failpoint("task.scan.before_start", "sleep 30")
+    report = finish_without_exhaustion(
+        cluster, cluster.start_command("run", cluster.write_json({"where": where, "jobs": jobs}), "--json")
+    )
+    assert [job["result"]["rows"] for job in report["jobs"]] == [
+        [{"count": min(index + 1, 100)}] for index in range(len(jobs))
+    ]
 
 
 def test_scan_outputs_stay_within_the_descriptor_limit(start_cluster):
@@ -109,11 +133,9 @@ def test_scan_outputs_stay_within_the_descriptor_limit(start_cluster):
     for worker_id in cluster.list_process_ids("worker"):
         resource.prlimit(cluster.get_pid(worker_id), resource.RLIMIT_NOFILE, (256, 256))
     job = {"kind": "totals", "dataset": "values", "group_by": ["value"]}
-    report = cluster.run_batch(
-        [job | {"name": f"job-{index}", "where": f"value = {index}"} for index in range(250)], cluster.create_path()
-    )
+    jobs = [job | {"name": f"job-{index}", "where": f"value = {index}"} for index in range(250)]
+    report = finish_without_exhaustion(cluster, cluster.start_batch(jobs, cluster.create_path()))
     assert [job["result"]["record_count"] for job in report["jobs"]] == [int(index % 7 < 4) for index in range(250)]
-    assert not search_logs(cluster, "Too many open files")
 
 
 @pytest.mark.parametrize("failpoint", ["task.before_create", "task.before_save"])
@@ -147,6 +169,14 @@ def test_a_report_above_the_request_limit_fails_only_its_job(start_cluster):
     (job,) = run_manifest(cluster, [TOP_JOB], expected_status=1)
     assert "too large for the coordinators' memory cap" in job["error"]
     assert run_manifest(cluster, [COUNT_JOB])[0]["result"]["rows"] == [{"count": len(URLS)}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner does not know the leader's request limit")
+def test_a_report_above_the_request_limit_is_refused(start_cluster):
+    cluster = start_cluster(worker_count=2, memory="256MiB", options=["--coordinator-memory", "64MiB"])
+    ingest_urls(cluster)
+    result = cluster.run_command("run", cluster.write_json({"jobs": [TOP_JOB]}), expected_status=None)
+    assert result.returncode == REFUSED_STATUS
 
 
 @pytest.mark.parametrize("scope", ["job", "batch"])

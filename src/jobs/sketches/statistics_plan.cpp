@@ -21,6 +21,8 @@ constexpr double kMinDelta = 1e-18;
 constexpr double kMinPhi = 1e-6;
 // Over 10 standard errors of the summary's estimate.
 constexpr double kValueCountMargin = 2;
+// The workers keep a round's reports, outside every task's budget, until the plan releases the round.
+constexpr size_t kMaxOpenRoundCount = 2;
 
 // Returns the product of the terms' value counts, each the lesser of the column's range and its HyperLogLog estimate.
 double estimate_max_key_count(const DatasetProfile& dataset, const PrefixTables& tables,
@@ -189,19 +191,17 @@ class BatchRunner {
       // If the steps need several rounds, those with the same key stay together and share its hashes.
       std::ranges::stable_sort(steps, {},
                                [](const Step& step) -> const KeySpec& { return step.aggregations[0].first; });
-      std::vector<std::pair<StageId, std::vector<std::vector<Partition>>>> rounds;
       for (const std::span<const Step> group : divide_steps(steps, resources_)) {
         const std::vector<PackedScan> scans = pack_scans(group, resources_);
+        if (open_rounds_.size() == kMaxOpenRoundCount) finish_oldest_round();
         const auto scan_ids =
             scans | std::views::transform([&](const PackedScan& scan) { return context_.define_scan(scan.stage); }) |
             std::ranges::to<std::vector>();
         PackedRound packed = pack_round(group, scans, scan_ids, resources_);
-        rounds.emplace_back(context_.start_round(std::move(packed.round)), std::move(packed.task_partitions));
+        open_rounds_.push_back({context_.start_round(std::move(packed.round)), std::move(packed.task_partitions)});
         for (const StageId scan : scan_ids) context_.release_stage(scan);
       }
-      for (const auto& [round, task_partitions] : rounds) {
-        if (const auto reports = context_.wait_for_round(round)) process_round(task_partitions, *reports);
-      }
+      while (!open_rounds_.empty()) finish_oldest_round();
     }
   }
 
@@ -212,6 +212,18 @@ class BatchRunner {
     bool nets_all_keys = false;  // In the current step.
     std::optional<bool> has_negative_keys;
   };
+
+  struct OpenRound {
+    StageId id;
+    std::vector<std::vector<Partition>> task_partitions;
+  };
+
+  void finish_oldest_round() {
+    const OpenRound& round = open_rounds_.front();
+    if (const auto reports = context_.wait_for_round(round.id)) process_round(round.task_partitions, *reports);
+    context_.release_stage(round.id);
+    open_rounds_.pop_front();
+  }
 
   void queue_step(JobState& job, Step step) {
     job.nets_all_keys = step.nets_all_keys;
@@ -253,6 +265,7 @@ class BatchRunner {
   const Resources& resources_;
   std::map<JobIndex, JobState> jobs_;
   std::vector<Step> next_steps_;
+  std::deque<OpenRound> open_rounds_;
 };
 
 }  // namespace

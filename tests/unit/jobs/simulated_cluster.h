@@ -152,7 +152,9 @@ class SimulatedCluster final : public PlanContext {
     check_stage(round.stage);
     for (const JobIndex job : round.jobs) ++jobs_[job].used_rounds;
     for (const JobIndex job : round.full_shuffle_jobs) ++jobs_[job].full_shuffle_count;
-    std::vector<Bytes>& reports = round_reports_.emplace_back();
+    const StageId id = scans_.size();
+    scans_.emplace_back();  // Scans and rounds share one range of IDs.
+    std::vector<Bytes>& reports = round_reports_[id];
     size_t report_bytes = 0;
     for (const Bytes& parameters : round.task_parameters) {
       std::map<StageId, const SimulatedOutput*> inputs;
@@ -161,7 +163,7 @@ class SimulatedCluster final : public PlanContext {
       report_bytes += reports.back().size();
     }
     EXPECT_LE(report_bytes, cluster_.max_parameter_bytes);
-    return round_reports_.size() - 1;
+    return id;
   }
 
   std::optional<std::vector<Bytes>> wait_for_round(StageId round) override { return round_reports_.at(round); }
@@ -186,7 +188,7 @@ class SimulatedCluster final : public PlanContext {
   const Schema& schema_;
   std::span<Block> blocks_;
   std::vector<std::array<SimulatedOutput, 2>> scans_;
-  std::vector<std::vector<Bytes>> round_reports_;
+  std::map<StageId, std::vector<Bytes>> round_reports_;
   std::map<JobIndex, SimulatedJob> jobs_;
 };
 
