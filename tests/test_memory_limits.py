@@ -163,20 +163,27 @@ def test_a_large_report_is_refused_with_a_cap_that_suffices(start_cluster):
     assert not search_logs(cluster, "out of memory")
 
 
-def test_a_report_above_the_request_limit_fails_only_its_job(start_cluster):
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitized build enforces no cap")
+def test_a_report_above_the_request_limit_is_refused_with_a_cap_that_suffices(start_cluster):
     cluster = start_cluster(worker_count=2, memory="256MiB", options=["--coordinator-memory", "64MiB"])
     ingest_urls(cluster)
+    result = cluster.run_command("run", cluster.write_json({"jobs": [TOP_JOB]}), expected_status=1)
+    cap = re.search(r"--coordinator-memory (\d+MiB)", result.stderr)[1]
+    assert not search_logs(cluster, "attempt_failed")
+    assert run_manifest(cluster, [COUNT_JOB])[0]["result"]["rows"] == [{"count": len(URLS)}]
+    cluster = start_cluster(worker_count=2, memory="256MiB", options=["--coordinator-memory", cap])
+    ingest_urls(cluster)
+    assert run_manifest(cluster, [TOP_JOB])[0]["result"]["rows"] == [{"url": url, "count": 1} for url in URLS[:10_000]]
+
+
+def test_a_refused_report_fails_only_its_job(start_cluster):
+    cluster = start_cluster(worker_count=2, memory="256MiB")
+    ingest_urls(cluster)
+    # This action throws the error code with which the leader refuses a request above its limit.
+    cluster.set_failpoint("task.send_large_report", "disk_full")
     (job,) = run_manifest(cluster, [TOP_JOB], expected_status=1)
     assert "too large for the coordinators' memory cap" in job["error"]
     assert run_manifest(cluster, [COUNT_JOB])[0]["result"]["rows"] == [{"count": len(URLS)}]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner does not know the leader's request limit")
-def test_a_report_above_the_request_limit_is_refused(start_cluster):
-    cluster = start_cluster(worker_count=2, memory="256MiB", options=["--coordinator-memory", "64MiB"])
-    ingest_urls(cluster)
-    result = cluster.run_command("run", cluster.write_json({"jobs": [TOP_JOB]}), expected_status=None)
-    assert result.returncode == REFUSED_STATUS
 
 
 @pytest.mark.parametrize("scope", ["job", "batch"])

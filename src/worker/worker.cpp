@@ -95,6 +95,7 @@ class LeaderSession {
     evaluate_failpoint("task.before_send_report");
     request.session_id = session_id_;
     try {
+      if (request.attempts.front().report.size() > kMaxBatchedReportBytes) evaluate_failpoint("task.send_large_report");
       if (request.session_id != 0) leader_.call_leader(request, get_call_options());
       return request.session_id != 0;
     } catch (const Error& error) {
