@@ -1,9 +1,17 @@
 """A leader waits for every recorder only if etcd can have been rolled back."""
 
+import json
 import time
 
+import pytest
 from support.cluster import wait_until
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
+
+
+def assert_leader_serves(cluster):
+    command = cluster.start_command("dataset", "list")
+    command.wait(timeout=90)
+    cluster.finish_command(command)
 
 
 def test_a_member_that_rejoined_without_a_leader_proves_continuity(start_cluster):
@@ -21,3 +29,87 @@ def test_a_member_that_rejoined_without_a_leader_proves_continuity(start_cluster
     cluster.start_process("coordinator-1")
     ingest_rows(cluster, "t", tables[1])
     assert_dataset_equals(cluster, "t", tables)
+
+
+@pytest.mark.parametrize("is_disk_replaced", [False, True])
+def test_a_member_with_every_commit_proves_continuity(start_cluster, is_disk_replaced):
+    cluster = start_cluster(coordinator_count=3)
+    tables = [generate_rows(100, seed) for seed in range(2)]
+    ingest_rows(cluster, "t", tables[0])
+    cluster.wait_until_healthy()
+    time.sleep(2)  # The leader records the running members twice a second.
+    for process_id in [*cluster.list_process_ids("coordinator"), "worker-0", "metadata-2"]:
+        cluster.run_command("cluster", "stop", process_id)
+    supervisor_pid = cluster.get_process("metadata-0")["supervisor_pid"]
+    for _ in range(2):  # The second probe starts after the exit.
+        cluster.wait_for_failpoint(cluster.set_failpoint(f"metadata.after_probe@{supervisor_pid}", "once enable"))
+    cluster.run_command("cluster", "stop", "metadata-1")
+    if is_disk_replaced:
+        cluster.replace_data_directory("metadata-1")
+    for process_id in ("metadata-1", "coordinator-1"):
+        cluster.start_process(process_id)
+    assert_leader_serves(cluster)
+    ingest_rows(cluster, "t", tables[1])
+    assert_dataset_equals(cluster, "t", tables)
+
+
+def test_a_restart_of_etcd_needs_no_recorder_that_failed_long_before(start_cluster):
+    cluster = start_cluster(worker_count=3)
+    tables = [generate_rows(100, seed) for seed in range(2)]
+    ingest_rows(cluster, "t", tables[0])
+    log_path = cluster.cluster_directory / "logs/coordinator-0.log"
+    log_offset = log_path.stat().st_size
+    cluster.kill_process("worker-0")
+    wait_until(lambda: b"recorder_count=2" in log_path.read_bytes()[log_offset:], "worker-0 is no longer a recorder")
+    ingest_rows(cluster, "t", tables[1])
+    cluster.stop_cluster()
+    for process_id in ("metadata-0", "coordinator-0", "worker-1", "worker-2"):
+        cluster.start_process(process_id)
+    assert_dataset_equals(cluster, "t", tables)
+
+
+def test_cluster_up_waits_for_the_recorder_that_it_starts(start_cluster):
+    cluster = start_cluster(worker_count=3)
+    ingest_rows(cluster, "t", table := generate_rows(100, 0))
+    cluster.stop_cluster()
+    for process_id in ("metadata-0", "coordinator-0", "worker-1", "worker-2"):
+        cluster.start_process(process_id)
+    wait_until(lambda: cluster.get_status()["refusal"], "the leader reports the missing recorder")
+    cluster.run_command("cluster", "up")
+    assert_dataset_equals(cluster, "t", [table])
+
+
+def restart_with_worker_list(cluster, transform_workers):
+    """Restart the control plane with an edited configuration, which `cluster start` does not rewrite."""
+    for process_id in ("coordinator-0", "metadata-0"):
+        cluster.run_command("cluster", "stop", process_id)
+    path = cluster.cluster_directory / "config/coordinator-0.json"
+    config = json.loads(path.read_text())
+    config["workers"] = transform_workers(config["workers"])
+    path.write_text(json.dumps(config))
+    for process_id in ("metadata-0", "coordinator-0"):
+        cluster.start_process(process_id)
+    assert json.loads(path.read_text()) == config
+
+
+@pytest.mark.parametrize("is_etcd_lost", [False, True])
+def test_workers_confirm_the_history_under_a_configuration_of_version_0_1_0(start_cluster, is_etcd_lost):
+    cluster = start_cluster(worker_count=3)
+    ingest_rows(cluster, "t", table := generate_rows(100, 0))
+    if is_etcd_lost:
+        cluster.run_command("cluster", "stop", "metadata-0")
+        cluster.replace_data_directory("metadata-0")
+    restart_with_worker_list(
+        cluster, lambda workers: [{field: worker[field] for field in ("machine", "address")} for worker in workers]
+    )
+    if is_etcd_lost:
+        assert cluster.run_json("cluster", "recover")["was_rebuilt"]
+    assert_leader_serves(cluster)
+    assert_dataset_equals(cluster, "t", [table])
+
+
+def test_cluster_wait_fails_while_the_history_is_unconfirmed(start_cluster):
+    cluster = start_cluster(worker_count=2)
+    restart_with_worker_list(cluster, lambda workers: [*workers, workers[0] | {"id": "worker-2"}])
+    wait_until(lambda: all(process["state"] == "up" for process in cluster.list_processes()), "every process is up")
+    cluster.run_command("cluster", "wait", "--timeout", 1, expected_status=1)

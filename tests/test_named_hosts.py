@@ -118,3 +118,17 @@ def test_a_replaced_host_that_returns_stops(start_machines, is_rebooted):
     assert any("has been replaced" in path.read_text() for path in replaced.cluster_directory.glob("logs/*.log"))
     administrator.wait_until_healthy()
     assert_dataset_equals(administrator, "events", [TABLE])
+
+
+def test_a_name_that_leads_to_another_host_stops_no_process(start_machines):
+    administrator, hosts, _ = start_machines(is_ipv6=False)
+    hosts[2].run_command("cluster", "stop", "worker-2")
+    for host in hosts[:2]:
+        path = host.directory / "hosts"
+        path.write_text(path.read_text().replace(hosts[2].ip_address, hosts[1].ip_address))
+    hosts[2].run_command("cluster", "start", "worker-2")  # A starting process checks its address.
+    for host in hosts:
+        host.write_hosts(hosts)
+    administrator.wait_until_healthy()
+    assert "has been replaced" not in (hosts[2].cluster_directory / "logs/worker-2.log").read_text()
+    assert_dataset_equals(administrator, "events", [TABLE])

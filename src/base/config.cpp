@@ -54,7 +54,7 @@ ProcessConfig parse_process_config(const Json& document, const Path& directory) 
       endpoints->push_back({.machine = entry.at("machine"),
                             .address = entry.at("address"),
                             .rack = entry.value("rack", ""),
-                            .id = entry.value("id", entry.at("address"))});
+                            .id = entry.value("id", "")});
     }
   }
   return config;

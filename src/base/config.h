@@ -38,7 +38,7 @@ struct WorkerEndpoint {
   std::string machine;
   std::string address;
   std::string rack;  // Empty if the cluster declares no racks.
-  std::string id;    // Such as "worker-3".
+  std::string id;    // Such as "worker-3". Empty in a configuration that version 0.1.0 wrote.
 };
 
 // What the operator declared about one machine, in bytes per second. A rate that is not declared is 0.

@@ -44,11 +44,13 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
   for (const WorkerEndpoint& exporter : config.exporters) {
     exporters.push_back({{"machine", exporter.machine}, {"address", exporter.address}});
   }
+  const bool is_confirmation_pending = services.storage.is_confirmation_pending();  // It can end in a refusal.
   const std::optional<std::string> refusal = services.storage.get_refusal();
   return {{"leader_id", config.id},
           {"cluster_id", config.cluster_id},
           {"is_lease_confirmed", services.store.wait_for_confirmation(start_time, kConfirmationTimeout)},
           {"refusal", refusal ? Json(*refusal) : Json()},
+          {"is_confirmation_pending", is_confirmation_pending},
           {"epoch", services.store.get_epoch()},
           {"is_inventory_pending", is_inventory_pending},
           {"under_replicated_segment_count", services.storage.count_under_replicated_segments()},

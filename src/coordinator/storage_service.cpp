@@ -242,6 +242,11 @@ bool StorageService::is_serving() const {
   return state_->catalog.is_serving();
 }
 
+bool StorageService::is_confirmation_pending() const {
+  const Lock lock = state_->catalog.acquire_lock();
+  return !state_->catalog.is_serving() && !state_->catalog.get_divergence();
+}
+
 void StorageService::wait_until_serving() const { const Lock lock = state_->catalog.lock_for_serving(); }
 
 std::optional<std::string> StorageService::get_refusal() const {

@@ -67,6 +67,8 @@ class StorageService {
   std::map<std::string, int64_t> list_last_ingest_times() const;
   // Returns whether the workers have confirmed that etcd was not lost or rolled back.
   bool is_serving() const;
+  // Returns whether the workers have neither confirmed nor contradicted that yet.
+  bool is_confirmation_pending() const;
   // Waits briefly for that, and throws kUnavailable or kConflict without it.
   void wait_until_serving() const;
   // Returns why the leader refuses to serve, if its catalog disagrees with the workers' commit records.

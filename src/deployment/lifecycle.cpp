@@ -45,11 +45,17 @@ bool is_running(const ClusterLayout& layout, const ProcessEntry& process) {
   }
 }
 
+bool is_confirmation_pending(const ClusterStatus& cluster) {
+  return !cluster.leader_view.is_null() && cluster.leader_view.value("is_confirmation_pending", false);
+}
+
 std::string describe_unavailable_processes(const ClusterStatus& cluster) {
   auto pending = cluster.processes | std::views::filter([](const ProcessStatus& status) {
                    return status.state != ProcessState::kUp && !status.is_removed;
                  });
   if (!cluster.refusal.empty()) return cluster.refusal;
+  if (pending.empty() && is_confirmation_pending(cluster))
+    return "the workers have not confirmed the catalog's history";
   if (pending.empty()) return cluster.leader_view.is_null() ? "no coordinator leads" : "";
   const ProcessStatus& first = pending.front();
   return std::format("{} of {} processes are not up; {} is {}{}{}", std::ranges::distance(pending),
@@ -114,7 +120,12 @@ ClusterStatus start_cluster(const ClusterLayout& layout, const ProgressCallback&
           if (layout.is_local && elapsed >= kBlockedTimeout && blocked != cluster.processes.end()) {
             blocked_reason = std::format("{} cannot start: {}", blocked->process.id, blocked->detail);
           }
-          if (!cluster.refusal.empty()) blocked_reason = cluster.refusal;
+          if (!cluster.refusal.empty()) {
+            // The leader may be waiting for the workers in `started`.
+            if (is_confirmation_pending(cluster) && !started.empty() && elapsed < kBlockedTimeout)
+              return cluster.refusal;
+            blocked_reason = cluster.refusal;
+          }
           const bool is_final = layout.is_local ? !blocked_reason.empty() : elapsed >= kDependencyTimeout;
           return is_final ? "" : describe_unavailable_processes(cluster);
         });

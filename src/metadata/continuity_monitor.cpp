@@ -48,7 +48,7 @@ std::vector<uint64_t> read_run_ids(RpcClient& client, std::span<const MetadataMe
                                    std::vector<uint64_t> fallback_ids) {
   const Runs runs = read_runs(client, members);
   for (size_t index = 0; index < runs.size(); ++index) {
-    if (runs[index]) fallback_ids[index] = runs[index]->run_id;
+    if (runs[index] && runs[index]->run_id != 0) fallback_ids[index] = runs[index]->run_id;
   }
   return fallback_ids;
 }

@@ -37,13 +37,14 @@ std::optional<uint64_t> send_probe(const ProcessConfig& config, const std::strin
 // /etc/hosts may map the name to this machine, so only a coordinator on another host can confirm it. One confirmation
 // suffices: while the coordinators' lookups disagree, neither machine is known to be the replacement.
 void check_own_address(const ProcessConfig& config) {
-  const uint64_t direct_id = send_probe(config, config.address, ProbeProcessRequest{}).value_or(0);
+  const uint64_t direct_id = send_probe(config, config.address, ProbeProcessRequest{config.id}).value_or(0);
   bool is_replaced = direct_id != 0 && direct_id != get_instance_id();
   const std::vector<std::string>& coordinators = config.coordinator_addresses;
   for (size_t count = 0; count < coordinators.size(); ++count) {
     const std::string& address = coordinators[(config.index + count) % coordinators.size()];
     if (get_address_host(address) == get_address_host(config.address)) continue;
-    const uint64_t instance_id = send_probe(config, address, ProbeAddressRequest{config.address}).value_or(0);
+    const uint64_t instance_id =
+        send_probe(config, address, ProbeAddressRequest{config.address, config.id}).value_or(0);
     if (instance_id == get_instance_id()) return;
     is_replaced |= instance_id != 0;
   }
@@ -56,16 +57,16 @@ void check_own_address(const ProcessConfig& config) {
 }  // namespace
 
 void add_process_probes(RpcServer& server, const ProcessConfig& config) {
-  server.add_handler<ProbeProcessRequest>(HandlerKind::kInline, [](auto, ByteSpan, Responder responder) {
-    responder.send_response(ProbeProcessRequest::Response{get_instance_id()});
+  server.add_handler<ProbeProcessRequest>(HandlerKind::kInline, [&config](auto request, ByteSpan, Responder responder) {
+    responder.send_response(ProbeProcessRequest::Response{request.process_id == config.id ? get_instance_id() : 0});
   });
   server.add_handler<ProbeAddressRequest>(
       HandlerKind::kBlocking, [&config](auto request, ByteSpan, Responder responder) {
         static std::mutex mutex;  // Probes of unreachable addresses occupy one thread of the pool at most.
         const std::unique_lock lock(mutex, std::try_to_lock);
         if (!lock) throw Error(ErrorCode::kUnavailable, "another address is being probed");
-        responder.send_response(
-            ProbeAddressRequest::Response{send_probe(config, request.address, ProbeProcessRequest{}).value_or(0)});
+        responder.send_response(ProbeAddressRequest::Response{
+            send_probe(config, request.address, ProbeProcessRequest{request.process_id}).value_or(0)});
       });
   server.add_handler<FindForeignDirectoryRequest>(
       HandlerKind::kBlocking, [&config](auto, ByteSpan, Responder responder) {

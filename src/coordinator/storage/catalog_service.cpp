@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "base/json.h"
 #include "coordinator/storage/recorder_set.h"
 
 namespace tercet {
@@ -35,7 +36,16 @@ CatalogService::CatalogService(const ProcessConfig& config, MetadataStore& store
 }
 
 std::set<std::string> CatalogService::read_configured_names() const {
-  return {std::from_range, read_process_config(config_path_).workers | std::views::transform(&WorkerEndpoint::id)};
+  std::set names(std::from_range,
+                 read_process_config(config_path_).workers | std::views::transform(&WorkerEndpoint::id));
+  if (names.erase("") == 0) return names;
+  // Version 0.1.0 wrote the workers' IDs only to the layout, from which it derived the configuration.
+  const Path layout_path = std::filesystem::canonical(config_path_).parent_path().parent_path() / "cluster.json";
+  const Json layout = parse_json(read_file(layout_path), layout_path.string());
+  for (const Json& process : layout.at("processes")) {
+    if (process.at("role") == "worker") names.insert(process.at("id").get<std::string>());
+  }
+  return names;
 }
 
 void CatalogService::start_catalog() {
@@ -169,6 +179,7 @@ void CatalogService::update_witnesses() {
   }
   const std::optional<SetRecorders> change = plan_recorder_change(get_catalog(), replicas_);
   if (!change) return;
+  spdlog::info("recorders_changed recorder_count={}", change->ids.size());
   append_change(*change);
   awaited_index_ = get_catalog().position.index;
   advance_recorded_position();

@@ -8,30 +8,7 @@ namespace {
 
 constexpr size_t kRecorderCount = 5;
 constexpr size_t kMaxRackRecorderCount = 2;
-
-// Takes the first available worker of each failure domain, then second ones. A recorder without a replacement stays, so
-// that a small cluster keeps its set.
-std::vector<WorkerId> choose_recorders(const std::vector<WorkerId>& current_ids, ReplicaMap& replicas) {
-  std::vector<WorkerId> ids;
-  std::set<uint32_t> machines;
-  std::multiset<uint32_t> domains;
-  const auto add_candidate = [&](WorkerId id, const StorageWorker& worker, size_t domain_limit) {
-    if (ids.size() == kRecorderCount || !worker.is_member || worker.info.is_draining) return;
-    if (domains.count(worker.domain) >= domain_limit) return;
-    if (!machines.insert(worker.machine).second) return;
-    ids.push_back(id);
-    domains.insert(worker.domain);
-  };
-  for (size_t domain_limit = 1; domain_limit <= kMaxRackRecorderCount; ++domain_limit) {
-    for (const auto& [id, worker] : replicas.get_workers()) {
-      if (ids.size() == kRecorderCount) break;
-      if (worker.can_record && !replicas.is_down_for(worker, kRecorderTimeout)) add_candidate(id, worker, domain_limit);
-    }
-  }
-  for (const WorkerId id : current_ids) add_candidate(id, replicas.get_worker(id), kMaxRackRecorderCount);
-  std::ranges::sort(ids);
-  return ids;
-}
+constexpr Duration kRecorderRemovalTimeout = 15s;  // Longer than a restart.
 
 size_t count_domains(const std::vector<WorkerId>& ids, ReplicaMap& replicas, auto predicate) {
   std::set<uint32_t> domains;
@@ -49,6 +26,41 @@ size_t count_members(ReplicaMap& replicas, auto predicate) {
 
 size_t count_members(ReplicaMap& replicas) {
   return count_members(replicas, [](const StorageWorker&) { return true; });
+}
+
+// Takes the first available worker of each failure domain, then second ones. A recorder without a replacement stays
+// for kRecorderRemovalTimeout, and for as long as the available workers are a minority or in one domain. Then it is
+// removed, since a restart of etcd would wait for it.
+std::vector<WorkerId> choose_recorders(const std::vector<WorkerId>& current_ids, ReplicaMap& replicas) {
+  std::vector<WorkerId> ids;
+  std::set<uint32_t> machines;
+  std::multiset<uint32_t> domains;
+  const auto is_available = [&](const StorageWorker& worker) {
+    return !replicas.is_down_for(worker, kRecorderTimeout);
+  };
+  const auto add_candidate = [&](WorkerId id, const StorageWorker& worker, size_t domain_limit) {
+    if (ids.size() == kRecorderCount || !worker.is_member || worker.info.is_draining) return;
+    if (domains.count(worker.domain) >= domain_limit) return;
+    if (!machines.insert(worker.machine).second) return;
+    ids.push_back(id);
+    domains.insert(worker.domain);
+  };
+  for (size_t domain_limit = 1; domain_limit <= kMaxRackRecorderCount; ++domain_limit) {
+    for (const auto& [id, worker] : replicas.get_workers()) {
+      if (ids.size() == kRecorderCount) break;
+      if (!worker.has_reported() && !std::ranges::contains(current_ids, id)) continue;
+      if (worker.can_record && is_available(worker)) add_candidate(id, worker, domain_limit);
+    }
+  }
+  const bool can_shrink = count_domains(ids, replicas, is_available) >= kAcknowledgedCopyCount &&
+                          2 * count_members(replicas, is_available) > count_members(replicas);
+  for (const WorkerId id : current_ids) {
+    const StorageWorker& worker = replicas.get_worker(id);
+    if (can_shrink && replicas.is_down_for(worker, kRecorderRemovalTimeout)) continue;
+    add_candidate(id, worker, kMaxRackRecorderCount);
+  }
+  std::ranges::sort(ids);
+  return ids;
 }
 
 bool is_change_witnessed(const DatasetCatalog& catalog, ReplicaMap& replicas) {

@@ -49,6 +49,11 @@ void MemberDirectory::prepare_relocation() const {
 
 bool MemberDirectory::is_relocated() const { return std::filesystem::exists(path_ / kRelocatedName); }
 
+void MemberDirectory::remove_preallocated_logs() const {
+  std::error_code error;  // describe_host_problem reports a disk that is not writable.
+  for (const char* name : {"0.tmp", "1.tmp"}) std::filesystem::remove(get_etcd_path() / "member/wal" / name, error);
+}
+
 void MemberDirectory::prepare_bootstrap(uint64_t generation) const {
   replace_state(std::format("before-{}", generation), generation);
   write_file_durably(path_ / kBootstrapName, {});

@@ -21,6 +21,8 @@ class MemberDirectory {
   void prepare_first_bootstrap() const;
   void prepare_relocation() const;
   bool is_relocated() const;
+  // Frees the empty log file of 64 MB that etcd allocates in advance. etcd must be stopped.
+  void remove_preallocated_logs() const;
   // These two leave no etcd/. etcd must be stopped.
   void prepare_bootstrap(uint64_t generation) const;
   void prepare_join(uint64_t generation) const;

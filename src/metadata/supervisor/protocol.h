@@ -29,7 +29,8 @@ struct MemberStatus {
   BlockCause block_cause = BlockCause::kNone;
   // The member runs without a quorum, and the other two cannot have formed one since its log was last complete.
   bool has_every_commit = false;
-  bool has_host_problem = false;  // etcd cannot start for a cause other than its directory, such as a full disk.
+  std::vector<uint64_t> quorum_run_ids;  // If `has_every_commit`: the runs of this run's last quorum, if it had one.
+  bool has_host_problem = false;         // etcd cannot start for a cause other than its directory, such as a full disk.
   // Without a quorum, the running member with the most recent log names the one member that may start.
   std::optional<uint32_t> next_voter_index;
   RaftLogSummary log;  // Empty while the member serves, and for a directory on which etcd cannot start.
@@ -46,8 +47,8 @@ struct ReadRunIdRequest {
   static constexpr std::string_view kMethod = "metadata.read_run_id";
   struct Response {
     uint64_t run_id = 0;
-    std::vector<uint64_t>
-        joined_run_ids;  // If this run joined a quorum as a new member: the others' runs at that time.
+    // The runs of the quorum that this run joined as a new member, or restored with a member that had every commit.
+    std::vector<uint64_t> joined_run_ids;
   };
 };
 

@@ -41,6 +41,14 @@ constexpr Duration kDamageRetryDelay = 30s;
 constexpr Duration kAuditInterval = 10min;
 constexpr Duration kRevisionCheckInterval = 1s;
 
+// Returns the runs of the last quorum if one of them still runs and has every commit.
+std::vector<uint64_t> find_quorum_run_ids(std::span<const MemberView> views) {
+  const auto survivor = std::ranges::find_if(views, [](const MemberView& view) {
+    return view.reachability == Reachability::kAvailable && view.status.has_every_commit;
+  });
+  return survivor == views.end() ? std::vector<uint64_t>() : survivor->status.quorum_run_ids;
+}
+
 class Supervisor {
  public:
   explicit Supervisor(const ProcessConfig& config)
@@ -195,6 +203,7 @@ class Supervisor {
     // A member that cannot start keeps its log, which the others may yet need.
     const bool is_log_discarded =
         decision.action == StartAction::kRejoin || decision.action == StartAction::kStartEmpty;
+    if (is_log_discarded) directory_.remove_preallocated_logs();
     if (is_log_discarded || !host_problem_.empty()) host_problem_ = describe_host_problem(config_);
     if (is_log_discarded && !host_problem_.empty()) {
       decision = {.action = StartAction::kBlock, .block_cause = BlockCause::kMissingProcess};
@@ -218,7 +227,7 @@ class Supervisor {
       case StartAction::kBootstrap:
       case StartAction::kStartOwnLog:
         evaluate_failpoint("metadata.before_cold_start");
-        start_etcd(decision.action == StartAction::kBootstrap, {});
+        start_etcd(decision.action == StartAction::kBootstrap, {}, find_quorum_run_ids(views));
         is_first_voter_ = decision.action == StartAction::kStartOwnLog && source_index == config_.index;
         return;
       case StartAction::kRejoin:
@@ -233,7 +242,7 @@ class Supervisor {
         return;
       case StartAction::kStartEmpty:
         discard_log(views[source_index].status.generation);
-        start_etcd(false, source_index);
+        start_etcd(false, source_index, find_quorum_run_ids(views));
         return;
     }
   }
@@ -389,11 +398,15 @@ class Supervisor {
     if (const auto status = probe_own_member()) {
       is_first_voter_ = false;
       degraded_voter_ids_ = is_degraded ? std::optional(read_voter_ids(config_.index)) : std::nullopt;
+      // While this member serves, another one can only rejoin, so the previous IDs remain valid as a fallback.
+      if (!is_degraded || !state_.is_serving) degraded_run_ids_.assign(config_.metadata_members.size(), 0);
+      if (is_degraded) degraded_run_ids_ = read_run_ids(rpc_client_, config_.metadata_members, degraded_run_ids_);
       evaluate_failpoint("metadata.after_probe");
       return monitor_serving_member(*status);
     }
     MemberStatus state{.is_running = true,
                        .has_every_commit = state_.has_every_commit,
+                       .quorum_run_ids = state_.quorum_run_ids,
                        .next_voter_index = state_.next_voter_index,
                        .detail = has_served_ ? "etcd has no quorum or does not answer" : state_.detail};
     set_state(state);
@@ -406,6 +419,7 @@ class Supervisor {
       }
     }
     state.has_every_commit = has_every_commit(views);
+    state.quorum_run_ids = state.has_every_commit && degraded_voter_ids_ ? degraded_run_ids_ : std::vector<uint64_t>();
     set_state(state);
     // The configuration changes while etcd replays its log. A choice stands until its member has had time to start.
     const bool is_settled = std::exchange(previous_voter_ids_, own_view.voter_ids) == own_view.voter_ids;
@@ -444,7 +458,8 @@ class Supervisor {
   void finish_rejoin(size_t source_index) {
     if (promote_own_learner(config_, etcd_, source_index)) promotion_time_ = Clock::now();
     if (has_served_ || !promotion_time_ || Clock::now() - *promotion_time_ < kRegistrationTimeout) return;
-    start_etcd(false, source_index);  // This process has seen all of the directory's history, so it is not old.
+    // This process has seen all of the directory's history, so it is not old.
+    start_etcd(false, source_index, run_.joined_run_ids);
   }
 
   const ProcessConfig& config_;
@@ -460,7 +475,8 @@ class Supervisor {
   bool is_first_voter_ = false;  // etcd started on the most recent log, and has had no quorum since.
   // The configuration at the last probe that found a quorum, if another member had exited before that probe.
   std::optional<std::vector<uint64_t>> degraded_voter_ids_;
-  int64_t probe_count_ = 0;  // Since etcd last started.
+  std::vector<uint64_t> degraded_run_ids_;  // The members' runs after that probe.
+  int64_t probe_count_ = 0;                 // Since etcd last started.
   std::optional<Clock::time_point> promotion_time_;
   std::optional<Clock::time_point> no_voter_time_;  // Since when this first voter has had no other voter to name.
   RaftWatchdog raft_watchdog_;
