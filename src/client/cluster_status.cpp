@@ -102,6 +102,7 @@ void apply_leader_view(const Json& worker, ProcessStatus& status) {
     report_foreign_directory(path, status);
   }
   if (const Json error = worker.value("disk_error", Json()); error.is_string()) {
+    status.has_failed_disk = true;
     status.detail = "its disk has failed: " + error.get<std::string>();
   }
   const Json rack = worker.value("rack", Json());

@@ -18,6 +18,7 @@ struct ProcessStatus {
   bool is_leader = false;  // Among the coordinators, or among the etcd members.
   bool is_paused = false;
   bool is_draining = false;
+  bool has_failed_disk = false;
   bool is_removed = false;  // A decommissioned worker that the layout still lists.
   uint64_t generation = 0;  // Of an etcd member's state.
   bool is_answering = false;

@@ -75,6 +75,21 @@ std::vector<ProcessEntry> list_obsolete_processes(const ClusterLayout& layout) {
   return layout.list_obsolete_processes(layout.get_run_directory(), ".pid");
 }
 
+// A running worker does not adopt a replaced disk, so starting it means restarting it. Returns the stopped workers.
+std::vector<ProcessEntry> stop_workers_with_failed_disks(const ClusterLayout& layout,
+                                                         std::vector<ProcessEntry> processes) {
+  std::erase_if(processes, [&](const ProcessEntry& process) {
+    return process.role != kWorkerRole || !is_running(layout, process);
+  });
+  if (processes.empty()) return {};
+  const ClusterStatus cluster =
+      read_cluster_status(layout, read_credentials(layout.get_credentials_directory(), layout.is_tls));
+  std::erase_if(processes,
+                [&](const ProcessEntry& process) { return !cluster.get_process(process.id).has_failed_disk; });
+  stop_processes(layout, processes);
+  return processes;
+}
+
 }  // namespace
 
 ClusterStatus wait_for_status(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress,
@@ -108,6 +123,7 @@ std::vector<ProcessEntry> spawn_stopped_processes(const ClusterLayout& layout) {
 }
 
 ClusterStatus start_cluster(const ClusterLayout& layout, const ProgressCallback& show_progress) {
+  stop_workers_with_failed_disks(layout, list_managed_processes(layout));
   const std::vector<ProcessEntry> started = spawn_stopped_processes(layout);
   std::string blocked_reason;
   try {
@@ -144,8 +160,10 @@ ProcessStatus start_process(const ClusterLayout& layout, const ProcessEntry& pro
   check_input(!layout.is_stopped() || is_at_home(layout),
               "{} was moved, copied or written by an older version: run `tercet cluster up` first",
               layout.directory.string());
-  if (const File lock = lock_cluster_directory(layout.directory); !is_running(layout, process)) {
-    spawn_processes(layout, {&process, 1});
+  {
+    const File lock = lock_cluster_directory(layout.directory);
+    stop_workers_with_failed_disks(layout, {process});
+    if (!is_running(layout, process)) spawn_processes(layout, {&process, 1});
   }
   const auto start_time = Clock::now();
   const auto get_unready_reason = [&](const ClusterStatus& cluster) {
@@ -175,6 +193,10 @@ void restart_cluster(const ClusterLayout& layout, Duration timeout, const Progre
   for (const ProcessEntry& process : list_managed_processes(layout)) {
     check_input(has_pid_file(layout, process), "{} was not started by `tercet cluster up`", process.id);
     processes_by_machine[process.machine].push_back(process);
+  }
+  {
+    const File lock = lock_cluster_directory(layout.directory);
+    spawn_processes(layout, stop_workers_with_failed_disks(layout, list_managed_processes(layout)));
   }
   for (const auto& [machine, processes] : processes_by_machine) {
     wait_until_healthy(layout, timeout, show_progress);
