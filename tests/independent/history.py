@@ -33,6 +33,8 @@ GROUPED_JOBS = [
         ]
     )
 ]
+# The dataset is no link log, so `components` must accept that its expired events are gone.
+ALL_JOBS = [job | {"allow_expired": True} if job["kind"] == "components" else job for job in JOBS + GROUPED_JOBS]
 
 EXIT_STATUSES = {"succeeded": 0, "failed": 1, "refused": 3, "aborted": 4}
 

@@ -19,7 +19,7 @@ from random import Random
 from independent import bulk, model
 from independent.driver import TIMEOUT_SECONDS, Driver
 from independent.exports import MANIFEST_NAME, ExportRoot
-from independent.history import EXIT_STATUSES, GROUPED_JOBS, JOBS, SCHEMA, Batch, Call, History, Ingest
+from independent.history import ALL_JOBS, EXIT_STATUSES, JOBS, SCHEMA, Batch, Call, History, Ingest
 
 START_TIME_MS = 1_700_000_000_000
 HOUR_MS = 3_600_000
@@ -39,7 +39,7 @@ class Workload:
         self.driver, self.export_root, self.seed, self.random = driver, export_root, seed, Random(seed)
         self.schema_path = driver.write_schema(SCHEMA)
         self.history = History()
-        self.jobs = JOBS + GROUPED_JOBS
+        self.jobs = ALL_JOBS
         self.is_abandoned = False  # Set when the fault injection has failed, so that no client waits for the cluster.
         self.undone_ids, self.watermark = frozenset(), START_TIME_MS
         self.input_directory = input_directory = driver.create_path()
@@ -208,9 +208,9 @@ def main():
     export_root = ExportRoot(options.export_root, options.export_url or options.export_root.as_uri())
     workload = Workload(Driver(options.directory, options.cluster), export_root, options.seed, options.flows)
     if options.upgrade:
-        workload.jobs = JOBS  # Version 0.1.0 has no grouped jobs.
+        workload.jobs = JOBS  # Version 0.1.0 has no grouped jobs and no allow_expired.
         load_and_check(workload)
-        workload.jobs = JOBS + GROUPED_JOBS
+        workload.jobs = ALL_JOBS
         consume_marker_file(options.directory / "upgraded")
         # Another version can compute other estimates, so its first bulk batch becomes the reference.
         workload.history.batches, workload.history.bulk_batches = [], []
