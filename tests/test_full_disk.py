@@ -1,14 +1,17 @@
 """Workers on small file systems, mounted in a private namespace."""
 
+import itertools
 import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 from support.cluster import wait_until
+from support.data import generate_flows
+from support.disks import fill_disk, mount_small_disks
 from support.storage import assert_dataset_equals, build_sort_job, generate_rows, ingest_rows
 
-from bench.oracle import read_sorted_output
+from bench.oracle import FLOW_SCHEMA, read_sorted_output
 
 UNSHARE = ["unshare", "--map-root-user", "--mount"]
 MOUNT_AND_START = """
@@ -87,3 +90,19 @@ def test_work_that_would_fill_the_disks_is_refused(cluster):
     wait_until(lambda: min(list_free_bytes(cluster)) > 11 << 20, "the dropped segments are deleted")
     ingest_rows(cluster, "t", table[:1000])
     assert_dataset_equals(cluster, "t", [table[:1000]])
+
+
+def test_a_small_export_without_a_spare_round_needs_no_disk(start_cluster):
+    cluster = start_cluster(4, "128MiB")
+    worker_ids = cluster.list_process_ids("worker")
+    mount_small_disks(cluster, worker_ids, "40m")
+    cluster.ingest_table("flows", generate_flows(200_000), FLOW_SCHEMA)
+    cluster.wait_until_healthy()
+    for worker_id in worker_ids[2:]:
+        fill_disk(cluster, worker_id)
+    wait_until(lambda: sum(size < 64 << 10 for size in list_free_bytes(cluster)) == 4, "two full disks are reported")
+    job = {"name": "totals", "dataset": "flows", "kind": "totals", "group_by": ["dst_port"], "rounds": 2}
+    # The columns vary the placement of the task.
+    for columns in itertools.permutations(["bytes", "packets", "src_port", "protocol"], 2):
+        (report,) = cluster.run_batch([job | {"sum": list(columns)}], cluster.create_path())["jobs"]
+        assert report["state"] == "succeeded"

@@ -5,6 +5,7 @@ import re
 import socket
 from pathlib import Path
 
+import numpy as np
 import pytest
 from support.cluster import is_sanitized_build
 from support.data import build_table
@@ -46,6 +47,18 @@ def test_a_refused_batch_runs_under_the_cap_that_the_refusal_names(start_cluster
     restart_with_cap(cluster, cap)
     counts = [sum(row["count"] for row in job["result"]["rows"]) for job in cluster.run_json(*arguments)["jobs"]]
     assert counts == [10_000 - index for index in range(len(jobs))]
+
+
+@requires_memory_cap
+def test_a_small_result_with_a_large_limit_is_not_refused(start_cluster):
+    cluster = start_cluster(2, "256MiB", options=["--coordinator-memory", "128MiB"])
+    schema = {"key": "u64", "protocol": "u8"}
+    indexes = np.arange(1_000_000)
+    cluster.ingest_table("keys", build_table(schema, {"key": indexes % 1000 << 32, "protocol": indexes % 7}), schema)
+    heavy_hitters = {"name": "heavy", "kind": "heavy_hitters", "dataset": "keys", "key": ["key"], "phi": 1e-6}
+    cluster.run_checked_batch([heavy_hitters])
+    jobs = cluster.run_batch(build_jobs(40, **TOP_ROWS | {"group_by": ["protocol"]}))["jobs"]
+    assert [len(job["result"]["rows"]) for job in jobs] == [7] * 40
 
 
 def test_many_plans_run_on_few_threads_and_survive_a_restart(start_cluster):

@@ -297,8 +297,9 @@ void StorageNode::rescan_files() {
 void StorageNode::check_free_space() const { state_->local.store.check_free_space(0); }
 
 StoredSegment StorageNode::store_segment(const Path& path, const SegmentInfo& info, const SegmentPlacement& placement,
+                                         const std::function<void()>& report_progress,
                                          const std::stop_token& stop_token) {
-  return store_with_peer(state_->local, path, info, placement, stop_token);
+  return store_with_peer(state_->local, path, info, placement, report_progress, stop_token);
 }
 
 }  // namespace tercet

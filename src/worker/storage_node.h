@@ -24,7 +24,7 @@ class StorageNode {
   // Moves the finished segment file at `path` into the store and copies it to one peer. Both copies are durable
   // on return.
   StoredSegment store_segment(const Path& path, const SegmentInfo& info, const SegmentPlacement& placement,
-                              const std::stop_token& stop_token);
+                              const std::function<void()>& report_progress, const std::stop_token& stop_token);
   // Reports every copy on the disk again, since those that were looked for while it was missing count as absent.
   void rescan_files();
 

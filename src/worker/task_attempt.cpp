@@ -83,8 +83,8 @@ AttemptPart TaskAttempt::finish_part(uint32_t output_index) {
   part.writer.reset();
   part.file->finish_file();
   if (const auto& placement = task_.parts[output_index].placement) {
-    return {environment_.storage.store_segment(part.file->get_file()->get_path(), info, *placement,
-                                               stop_source_.get_token())};
+    return {environment_.storage.store_segment(
+        part.file->get_file()->get_path(), info, *placement, [this] { ++work_count_; }, stop_source_.get_token())};
   }
   status_.io.scratch_written_bytes += part.file->get_disk_bytes();
   status_.io.scratch_read_bytes += part.file->get_disk_bytes();

@@ -10,6 +10,8 @@ namespace {
 
 // Every change of a batch wakes all its running plans.
 constexpr size_t kMaxRunningPlanCount = 128;
+// A plan that has been stalled for this share of the stall timeout does not count as running.
+constexpr double kMaxStallTimeoutShare = 0.1;
 
 }  // namespace
 
@@ -32,7 +34,12 @@ void PlanQueue::start_plans() {
     const auto lock = table_->lock_jobs();
     return std::ranges::any_of(plan.jobs, [&](JobIndex index) { return table_->find_active_job(index) != nullptr; });
   };
-  for (; !queued_plans_.empty() && running_plans_.size() < kMaxRunningPlanCount; queued_plans_.pop_front()) {
+  const double max_stall_seconds = kMaxStallTimeoutShare * table_->get_manifest().stall_timeout_seconds;
+  const size_t max_plan_count =
+      kMaxRunningPlanCount + std::ranges::count_if(running_plans_, [&](const RunningPlan& plan) {
+        return plan.run->get_stall_seconds() > max_stall_seconds;
+      });
+  for (; !queued_plans_.empty() && running_plans_.size() < max_plan_count; queued_plans_.pop_front()) {
     QueuedPlan& queued = queued_plans_.front();
     if (!has_active_job(queued.plan)) continue;
     std::optional<Reservation> memory = try_reserve_plan_memory(running_plans_.empty() ? 0 : queued.memory_bytes);

@@ -85,11 +85,13 @@ void PlanRun::check_stages() {
     const JobEntry* job = table_->find_job(index);
     return job != nullptr && job->lifecycle.has_succeeded() && !job->lifecycle.has_ended();
   };
+  bool is_stalled = false;
   for (const auto& [id, stage] : stages_) {
     if (stage->get_status().is_cancelled) continue;
     if (!is_stage_needed(*stage) && std::ranges::none_of(stage->get_jobs(), is_success_pending))
       scheduler_.cancel_stage(id_, id);
     stage->poll_status(scheduler_);
+    is_stalled |= !stage->get_status().stall_reason.empty();
     const std::optional<StageFailure>& failure = stage->get_status().failure;
     if (!failure) continue;
     for (const JobIndex index : stage->get_jobs()) {
@@ -98,6 +100,7 @@ void PlanRun::check_stages() {
                                       failure->message);
     }
   }
+  stall_time_ = is_stalled ? std::optional(stall_time_.value_or(Clock::now())) : std::nullopt;
   // A stage that goes on for other jobs must not wait for the export of a job that has an outcome.
   for (auto& [id, outputs] : part_stages_) {
     for (auto output = outputs.begin(); output != outputs.end() && !stages_.at(id)->get_status().is_cancelled;) {

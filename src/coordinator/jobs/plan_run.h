@@ -16,11 +16,13 @@ class PlanRun final : public PlanContext {
   const std::string& get_id() const { return id_; }
   // Returns when the outcomes of the plan's jobs are durable, and the scheduler has forgotten the plan.
   void run_plan();
-  // These three are for the batch's supervisor, which does not hold the table's lock.
+  // These four are for the batch's supervisor, which does not hold the table's lock.
   // Ends the jobs of failed stages, and cancels the work that only jobs with an outcome need.
   void check_stages();
   void write_checkpoints();
   void close_ledger() { ledger_.close_ledger(); }
+  // Returns for how long check_stages has found a stalled stage.
+  double get_stall_seconds() const { return stall_time_ ? convert_to_seconds(Clock::now() - *stall_time_) : 0; }
 
   StageId define_scan(StageSpec stage) override;
   StageId start_round(RoundSpec round) override;
@@ -62,6 +64,7 @@ class PlanRun final : public PlanContext {
   std::vector<uint64_t> parameter_hashes_;  // By StageId.
   std::map<StageId, std::vector<StageId>> consumers_;
   bool is_opening_extra_round_ = false;
+  std::optional<Clock::time_point> stall_time_;
   // The table's lock guards the remaining members.
   std::vector<std::shared_ptr<BudgetRound>> rounds_;
   std::map<StageId, RoundStage*> stages_;

@@ -25,7 +25,7 @@ AttemptAssignment build_attempt(AttemptId id, const Stage& stage) {
 
 }  // namespace
 
-TaskAssignment build_assignment(TaskId id, std::span<const Stage* const> stages, WorkerId worker,
+TaskAssignment build_assignment(TaskId id, std::span<const Stage* const> stages, const ScheduledWorker& worker,
                                 const std::vector<uint32_t>& units, ReplicaDirectory& replicas) {
   const Stage& first_stage = *stages[0];
   const PlanDefinition& plan = first_stage.get_plan();
@@ -47,7 +47,7 @@ TaskAssignment build_assignment(TaskId id, std::span<const Stage* const> stages,
   }
   task.attempts[0].name.units = units;
   task.task_parameters = definition.task_parameters[units[0]];
-  task.must_save_output = first_stage.needs_saved_outputs();
+  task.must_save_output = first_stage.needs_saved_outputs() && !worker.is_disk_full;
   task.ledger_jobs = definition.jobs;
   for (const PartDefinition& part : definition.parts) {
     const bool is_stored = !part.stored_job_id.empty();
@@ -55,7 +55,8 @@ TaskAssignment build_assignment(TaskId id, std::span<const Stage* const> stages,
                           .expected_bytes = part.expected_bytes,
                           .is_in_memory = !is_stored && !part.is_export_deferred && !task.must_save_output,
                           .layout = part.layout});
-    if (is_stored) task.parts.back().placement = replicas.place_output_segment(part.stored_job_id, worker);
+    if (is_stored)
+      task.parts.back().placement = replicas.place_output_segment(part.stored_job_id, worker.description.id);
   }
   return task;
 }

@@ -11,7 +11,7 @@ namespace tercet {
 inline constexpr size_t kMaxInlineParameterBytes = 16 * kKiB;
 
 // Returns a task with one attempt of each of `stages`, whose IDs count up from `id`. The caller adds a round's inputs.
-TaskAssignment build_assignment(TaskId id, std::span<const Stage* const> stages, WorkerId worker,
+TaskAssignment build_assignment(TaskId id, std::span<const Stage* const> stages, const ScheduledWorker& worker,
                                 const std::vector<uint32_t>& units, ReplicaDirectory& replicas);
 
 // Lists the sources of a round whose inputs are complete.

@@ -21,6 +21,8 @@ constexpr double kStragglerDurationFactor = 2;
 constexpr double kStragglerRateShare = 0.25;
 // Until most tasks have ended, only one that has neither advanced nor awaited input for this time is a straggler.
 constexpr Duration kStoppedTaskBackupDelay = 10s;
+// Until then, a stall of shared disks can still lose both a stopped task and its backup.
+constexpr Duration kMaxDiskStallDetectionTime = 45s;
 // Backups repeat traffic that is charged to the round budget, so a round has at most one per this many tasks.
 constexpr size_t kTasksPerBackup = 4;
 
@@ -179,8 +181,12 @@ AttemptSample compute_median_sample(const Stage& stage) {
   return {.run_seconds = compute(&AttemptSample::run_seconds), .work_count = compute(&AttemptSample::work_count)};
 }
 
-bool is_task_stopped(const ScheduledTask& task, TimePoint now) {
-  return task.progress.input.awaited_source == 0 && now - task.advance_time > kStoppedTaskBackupDelay;
+// The input of every attempt but one is charged, so a backup beyond the round budget can only abort the job.
+bool needs_backup_after_stop(const TaskGraph& graph, const ScheduledTask& task) {
+  const auto stop_duration = graph.get_time().now - task.advance_time;
+  if (task.progress.input.awaited_source != 0 || stop_duration <= kStoppedTaskBackupDelay) return false;
+  return graph.find_attempt(task.id)->interim_traffic.empty() ||
+         task.get_first_stage().can_repeat_tasks(stop_duration > kMaxDiskStallDetectionTime ? 1 : 2);
 }
 
 // A task that is merely large, or that waits for a lost source, would not end sooner on another worker.
@@ -226,7 +232,7 @@ void rebalance_round(TaskGraph& graph, const Stage& stage) {
         continue;
       graph.recall_task(*task);
       ++recall_count;
-    } else if (((is_median_reliable && !stage.is_retry_budget_low()) || is_task_stopped(*task, graph.get_time().now)) &&
+    } else if (((is_median_reliable && !stage.is_retry_budget_low()) || needs_backup_after_stop(graph, *task)) &&
                is_straggler(graph, *task, median) &&
                kTasksPerBackup * stage.get_backup_count() <= stage.get_units().get_unit_count()) {
       targets.remove_worker(task->worker);

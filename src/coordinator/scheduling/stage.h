@@ -84,9 +84,9 @@ class Stage {
     return definition_.spare_round_count && (definition_.spare_round_count == 0 || repeated_task_count_ > 0);
   }
   // Returns whether repeating one more task would take over half of the retries that the round budget allows.
-  bool is_retry_budget_low() const {
-    return definition_.spare_round_count &&
-           2 * (repeated_task_count_ + 1) > (size_t{*definition_.spare_round_count} + 1) * units_.get_unit_count();
+  bool is_retry_budget_low() const { return 2 * (repeated_task_count_ + 1) > get_repetition_limit(); }
+  bool can_repeat_tasks(size_t task_count) const {
+    return repeated_task_count_ + backup_count_ + task_count < get_repetition_limit();
   }
   bool has_pending_units() const { return !is_stopped() && !units_.get_pending_units().empty(); }
   bool has_running_attempts() const { return !units_.get_running_attempts().empty(); }
@@ -97,6 +97,11 @@ class Stage {
   bool is_settled() const { return is_cancelled_ || is_scan() || (has_all_reports() && parts_.are_all_delivered()); }
 
  private:
+  // Returns the number of repeated tasks that exceeds the round budget.
+  size_t get_repetition_limit() const {
+    if (!definition_.spare_round_count) return SIZE_MAX;
+    return (size_t{*definition_.spare_round_count} + 1) * units_.get_unit_count();
+  }
   void record_result(WorkerId worker, const AttemptStatus& status, bool is_adopted, int64_t unix_ms);
   void update_requirement(uint32_t task_index);
 

@@ -40,7 +40,7 @@ std::vector<AttemptId> TaskGraph::list_worker_attempts(WorkerId worker) const {
 void TaskGraph::start_task(std::span<const Stage* const> stages, WorkerId worker, const std::vector<uint32_t>& units,
                            TaskRole role, std::shared_ptr<const std::vector<StageInput>> inputs) {
   const TaskId id = last_id_ + 1;
-  TaskAssignment assignment = build_assignment(id, stages, worker, units, replicas_);
+  TaskAssignment assignment = build_assignment(id, stages, workers_.get_worker(worker), units, replicas_);
   assignment.inputs = std::move(inputs);
   assignment.fetch_timeout_ms = time_.get_fetch_timeout().count();
   for (const Stage* stage : stages) add_attempt(*stage, worker, id, {.id = ++last_id_, .units = units}).role = role;
@@ -68,6 +68,7 @@ void TaskGraph::request_unit_removal(const ScheduledTask& task, std::vector<uint
 }
 
 void TaskGraph::mark_straggler(const ScheduledTask& task) {
+  spdlog::info("backup_started worker={} task={:016x}", workers_.get_worker(task.worker).description.name, task.id);
   get_mutable(task.get_first_stage()).record_backup();
   tasks_.find_task(task.id)->role = TaskRole::kStraggler;
 }

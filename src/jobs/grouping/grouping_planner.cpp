@@ -55,7 +55,8 @@ class GroupingPlanner {
                          .cpu_seconds = kScanSecondsPerRecord * record_count_,
                          .scan_count = 1};
     if (!plan_.job.has_parts) {
-      const uint64_t row_count = spec_.limit ? std::min<uint64_t>(spec_.limit->row_count, dataset_.record_count) : 1;
+      const auto key_count = static_cast<uint64_t>(estimate_key_count(plan_.job.group_terms));
+      const uint64_t row_count = spec_.limit ? std::min<uint64_t>(spec_.limit->row_count, key_count) : 1;
       estimate.result_bytes = row_count * estimate_row_text_bytes(plan_.job.output_schema.columns);
     }
     uint64_t parameter_bytes = 0;

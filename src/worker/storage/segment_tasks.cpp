@@ -36,6 +36,7 @@ ReplicaReceipt copy_to_peer(const LocalStorage& local, const File& file, const S
   Bytes buffer(kSegmentChunkBytes);
   const auto read_chunk = [&](uint64_t offset) {
     const auto chunk = MutableByteSpan(buffer).first(std::min<uint64_t>(buffer.size(), info.size - offset));
+    evaluate_failpoint("segment.before_copy_chunk");
     file.read_at(offset, chunk);
     policy.report_progress();
     return chunk;
@@ -363,10 +364,13 @@ class TaskRunner {
 }  // namespace
 
 StoredSegment store_with_peer(const LocalStorage& local, const Path& path, const SegmentInfo& info,
-                              const SegmentPlacement& placement, const std::stop_token& stop_token) {
+                              const SegmentPlacement& placement, const std::function<void()>& report_progress,
+                              const std::stop_token& stop_token) {
   // The second pass allows for peers that are slow rather than paused.
   return store_two_copies(local, path, info, placement,
-                          {.may_use_reserve = placement.may_use_reserve, .timeouts = {kPeerTimeout, 10 * kPeerTimeout}},
+                          {.may_use_reserve = placement.may_use_reserve,
+                           .timeouts = {kPeerTimeout, 10 * kPeerTimeout},
+                           .report_progress = report_progress},
                           stop_token);
 }
 

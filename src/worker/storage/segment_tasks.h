@@ -27,7 +27,8 @@ struct LocalStorage {
 
 // Publishes the finished file at `path`, and copies it to the first peer of `placement` that accepts it.
 StoredSegment store_with_peer(const LocalStorage& local, const Path& path, const SegmentInfo& info,
-                              const SegmentPlacement& placement, const std::stop_token& stop_token);
+                              const SegmentPlacement& placement, const std::function<void()>& report_progress,
+                              const std::stop_token& stop_token);
 
 // Reports a failure in the result.
 StorageTaskResult run_storage_task(const LocalStorage& local, const StorageTask& task, uint64_t task_id,
