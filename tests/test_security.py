@@ -106,6 +106,15 @@ def test_no_port_serves_http_without_credentials(cluster, foreign_credentials):
     assert send_request(cluster.get_process("coordinator-0")["address"], context, token, *REQUESTS[1]) == 200
 
 
+def test_an_invalid_request_ends_its_connection(cluster):
+    host, port = cluster.get_process("coordinator-0")["address"].split(":")
+    # The server's own timeout for an unauthenticated connection is 10 s.
+    with socket.create_connection((host, int(port)), timeout=8) as connection:
+        connection.sendall(b"GET / HTTP/9\r\n\r\n")
+        with contextlib.suppress(ConnectionResetError):
+            assert connection.makefile("rb").read().count(b"HTTP/1.1 4") == (0 if cluster.is_tls else 1)
+
+
 @pytest.mark.parametrize("target_id", ["worker-0", "coordinator-0", "metadata-0", "exporter-0"])
 def test_no_rpc_listener_accepts_a_wrong_token(cluster, tmp_path, target_id):
     """`cluster status` calls a supervisor's RPC address, which here is that of `target_id`."""

@@ -92,11 +92,10 @@ struct HttpServer::State {
       Parser parser;
       parser.header_limit(kMaxHeaderBytes);
       parser.body_limit(max_body_bytes);
-      if (!co_await read_message(connection, parser, input) ||
-          !co_await authenticate_request(connection, parser.get()) ||
-          !co_await admit_body(connection, parser.content_length().value_or(0))) {
-        co_return;
-      }
+      // With GCC 15, joining these three by || keeps a failed connection open.
+      if (!co_await read_message(connection, parser, input)) co_return;
+      if (!co_await authenticate_request(connection, parser.get())) co_return;
+      if (!co_await admit_body(connection, parser.content_length().value_or(0))) co_return;
       connection.set_phase(ConnectionPhase::kHandling);
       auto lease = co_await body_budget.acquire_lease(
           connection.get_loop(), parser.chunked() ? max_body_bytes : parser.content_length().value_or(0));

@@ -27,6 +27,8 @@ class Algorithm {
   // Sets the plan's name, explanation, rounds and shuffles, or a refusal. Sets network_bytes to the expected traffic
   // after the first step.
   virtual JobEstimate estimate_job() const = 0;
+  // Returns the most items that a successful result can list.
+  virtual uint64_t get_max_item_count() const { return 0; }
   virtual Step build_first_step() = 0;
   // `reports` has one element per reduction of the last step.
   virtual Outcome process_reports(std::span<const Report> reports) = 0;

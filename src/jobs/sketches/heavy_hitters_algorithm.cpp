@@ -49,6 +49,8 @@ class HeavyHittersAlgorithm final : public Algorithm {
         .network_bytes = entry_count * get_net_layout().get_min_entry_bytes()};
   }
 
+  uint64_t get_max_item_count() const override { return max_item_count_; }
+
   Step build_first_step() override {
     const uint64_t record_count = get_resources().record_count;
     if (!has_sketch()) {

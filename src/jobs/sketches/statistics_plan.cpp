@@ -120,7 +120,8 @@ JobEstimate estimate_query(const Query& query, const Resources& resources, std::
     std::vector<Column> columns = {{"weight"}};
     for (const ColumnTerm& term : query.key) columns.push_back(get_term_column(resources.schema, term));
     const double item_count = std::min<double>({1 / query.phi, query.max_key_count, 1.0 * resources.record_count});
-    estimate.result_bytes = static_cast<uint64_t>(item_count) * estimate_row_text_bytes(columns);
+    estimate.result_bytes =
+        std::min(static_cast<uint64_t>(item_count), algorithm->get_max_item_count()) * estimate_row_text_bytes(columns);
   }
   if (estimate.planned_rounds > query.job.round_budget) {
     estimate.refusal_reason = describe_round_refusal(query.job, estimate.planned_rounds);
