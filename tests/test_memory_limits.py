@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 from support.cluster import is_sanitized_build, wait_until
 from support.data import generate_flows, generate_table
-from support.http_api import get_http_address
+from support.http_api import get_http_address, send_request
 
 from bench.oracle import FLOW_SCHEMA
 
@@ -51,6 +51,21 @@ def finish_without_exhaustion(cluster, process):
     )
     assert not search_logs(cluster, EXHAUSTION_PATTERN)
     return cluster.finish_batch(process)
+
+
+def start_cluster_with_few_descriptors(start_cluster):
+    cluster = start_cluster(worker_count=2, memory="32MiB")
+    for remainder in range(4):
+        values = pa.array(range(remainder, 2_100_000, 7), pa.uint64())
+        cluster.ingest_table("values", pa.table({"value": values}), {"value": "u64"})
+    for worker_id in cluster.list_process_ids("worker"):
+        resource.prlimit(cluster.get_pid(worker_id), resource.RLIMIT_NOFILE, (256, 256))
+    return cluster
+
+
+def list_grouped_jobs(job_count):
+    job = {"kind": "totals", "dataset": "values", "group_by": ["value"]}
+    return [job | {"name": f"job-{index}", "where": f"value = {index}"} for index in range(job_count)]
 
 
 def get_named_cap(job):
@@ -126,14 +141,8 @@ def test_queued_scans_fit_the_smallest_workers(start_cluster):
 
 
 def test_scan_outputs_stay_within_the_descriptor_limit(start_cluster):
-    cluster = start_cluster(worker_count=2, memory="32MiB")
-    for remainder in range(4):
-        values = pa.array(range(remainder, 2_100_000, 7), pa.uint64())
-        cluster.ingest_table("values", pa.table({"value": values}), {"value": "u64"})
-    for worker_id in cluster.list_process_ids("worker"):
-        resource.prlimit(cluster.get_pid(worker_id), resource.RLIMIT_NOFILE, (256, 256))
-    job = {"kind": "totals", "dataset": "values", "group_by": ["value"]}
-    jobs = [job | {"name": f"job-{index}", "where": f"value = {index}"} for index in range(250)]
+    cluster = start_cluster_with_few_descriptors(start_cluster)
+    jobs = list_grouped_jobs(250)
     report = finish_without_exhaustion(cluster, cluster.start_batch(jobs, cluster.create_path()))
     assert [job["result"]["record_count"] for job in report["jobs"]] == [int(index % 7 < 4) for index in range(250)]
 
@@ -218,3 +227,17 @@ def test_the_widest_net_sort_fits_the_smallest_workers_with_tls(start_cluster):
     cluster.ingest_table("wide", generate_table(schema, 10_000, distinct_count=5000), schema)
     cluster.run_checked_batch([{"name": "net", "kind": "sort", "dataset": "wide", "key": ["text0"], "net": True}])
     cluster.check_peak_memory(32 * 2**20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting scan outputs are limited only per batch")
+def test_batches_without_an_exporter_stay_within_the_descriptor_limit(start_cluster):
+    cluster = start_cluster_with_few_descriptors(start_cluster)
+    for index in range(30):
+        body = {"manifest": {"jobs": list_grouped_jobs(15)}, "is_streaming": True}
+        status, text = send_request(cluster, "put", f"/v1/batches/batch-{index}", body)
+        if status >= 300:
+            pytest.fail(text)
+    # A lower priority makes this job's scan the last to start.
+    job = {"name": "count", "kind": "totals", "dataset": "values", "priority": -1}
+    report = finish_without_exhaustion(cluster, cluster.start_batch([job]))
+    assert report["jobs"][0]["result"]["rows"] == [{"count": 1_200_000}]
