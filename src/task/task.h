@@ -57,8 +57,6 @@ inline size_t get_part_writer_bytes(size_t word_count) {
 
 // A larger report is sent alone and is not saved, and its task keeps its memory until the leader has it.
 inline constexpr size_t kMaxBatchedReportBytes = kMiB;
-// A task that can return such a report asks for this multiple of its size, for the worker's copies and encodings.
-inline constexpr size_t kReportCopyCount = 6;
 
 // Returns the task's report for the plan. A scan's report must be empty: its data moves only in a round.
 using TaskFunction = Bytes (*)(TaskContext&);

@@ -268,9 +268,15 @@ size_t get_group_reduce_bytes(const GroupReduceParameters& parameters) {
   if (spec.limit && parameters.has_whole_groups) size += TopRows::get_memory_bytes(spec);
   if (!spec.percentiles.empty()) size += get_block_bytes(get_ranked_word_count(spec) + 1);
   if (parameters.part_layout) size += GroupWriter::get_memory_bytes(*parameters.part_layout);
-  if (spec.limit && !parameters.part_layout && !parameters.output)
-    size += kReportCopyCount * TopRows::get_memory_bytes(spec);
-  return size;
+  if (!spec.limit || parameters.part_layout || parameters.output) return size;
+  // The report, and its encoding.
+  size += 2 * TopRows::get_memory_bytes(spec);
+  // The worker's copies reuse the ended task's memory, the sorter's included, and the allowance for small reports.
+  constexpr size_t kWorkerCopyCount = 5;
+  const size_t word_count = spec.list_row_bounds(false).size();
+  const size_t copy_bytes = kWorkerCopyCount * spec.limit->row_count * word_count * sizeof(Word);
+  const size_t reused_bytes = ExternalSorter::get_min_memory_bytes(word_count) + kMaxBatchedReportBytes;
+  return std::max(size, copy_bytes - std::min(copy_bytes, reused_bytes));
 }
 
 TaskFunctionTable list_grouping_task_functions() {
