@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/failpoint.h"
 #include "base/hash.h"
 #include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/batch_retention.h"
@@ -174,28 +175,53 @@ void BatchService::restore_batch(BatchSummary summary) {
 }
 
 void BatchService::start_batch(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots, bool is_resumed) {
-  run->add_plans(snapshots, is_resumed);
-  start_supervisor(run, std::move(snapshots));
+  std::promise<std::shared_ptr<BatchRun>> supervised_run = start_supervisor();
+  try {
+    run->add_plans(snapshots, is_resumed);
+  } catch (...) {
+    supervised_run.set_value(nullptr);
+    throw;
+  }
+  register_batch(run, std::move(snapshots));
+  supervised_run.set_value(run);
 }
 
-void BatchService::start_supervisor(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots) noexcept {
+std::promise<std::shared_ptr<BatchRun>> BatchService::start_supervisor() {
+  std::promise<std::shared_ptr<BatchRun>> supervised_run;
+  try {
+    evaluate_failpoint("batch.before_start_supervisor");
+    std::thread([this, future = supervised_run.get_future()]() mutable {
+      if (const std::shared_ptr<BatchRun> run = future.get()) supervise_batch(run);
+    }).detach();
+  } catch (const std::exception& exception) {
+    throw MemoryLimitError(
+        std::format("the leader cannot start a thread for this batch: {}; submit it after other batches have ended, or "
+                    "raise --coordinator-memory or the thread limit",
+                    convert_exception(exception).what()));
+  }
+  return supervised_run;
+}
+
+void BatchService::register_batch(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots) noexcept {
   const std::string& id = run->get_table().get_submission().id;
   const std::scoped_lock lock(mutex_);
   entries_[id] = {.summary = run->get_summary(), .run = run, .snapshots = std::move(snapshots)};
   ++running_count_;
-  run->start_plans();  // On this thread, so that the plans do not wait for the supervisor's thread to start.
-  std::thread([this, run, id] {
-    run->supervise_jobs();
-    DatasetSnapshots released_snapshots;  // Destroyed after the lock is released.
-    const std::scoped_lock end_lock(mutex_);
-    --running_count_;
-    if (!entries_.contains(id) || entries_.at(id).run != run) return;
-    Entry& entry = entries_.at(id);
-    released_snapshots = std::move(entry.snapshots);
-    entry = {.summary = run->get_summary()};
-    for (const std::string& dataset : entry.summary.held_datasets)
-      entry.snapshots.insert(released_snapshots.extract(dataset));
-  }).detach();
+  run->start_plans();  // On this thread, so that the plans do not wait for the supervisor's thread to wake.
+}
+
+void BatchService::supervise_batch(const std::shared_ptr<BatchRun>& run) {
+  run->supervise_jobs();
+  const std::string& id = run->get_table().get_submission().id;
+  DatasetSnapshots released_snapshots;  // Destroyed after the lock is released.
+  const std::scoped_lock lock(mutex_);
+  --running_count_;
+  if (!entries_.contains(id) || entries_.at(id).run != run) return;
+  Entry& entry = entries_.at(id);
+  released_snapshots = std::move(entry.snapshots);
+  entry = {.summary = run->get_summary()};
+  for (const std::string& dataset : entry.summary.held_datasets)
+    entry.snapshots.insert(released_snapshots.extract(dataset));
 }
 
 void BatchService::check_capacity(const BatchSummary& summary) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <future>
 
 #include "coordinator/jobs/batch_run.h"
 #include "coordinator/storage/job_gateway.h"
@@ -75,8 +76,11 @@ class BatchService final : public JobGateway {
   std::shared_ptr<BatchRun> load_batch(const BatchSummary& summary);
   std::shared_ptr<BatchRun> create_batch(BatchRequest request);
   void start_batch(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots, bool is_resumed);
+  // Starts a thread that supervises the promised batch, or exits if that is null. Throws MemoryLimitError.
+  std::promise<std::shared_ptr<BatchRun>> start_supervisor();
   // The batch is stored, so a failure ends the process, and the next leader resumes or abandons the batch.
-  void start_supervisor(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots) noexcept;
+  void register_batch(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots) noexcept;
+  void supervise_batch(const std::shared_ptr<BatchRun>& run);
   // Throws kResourceExhausted if the leader has no room for `summary`'s batch.
   // Returns the disk space that the output of the running jobs has yet to take.
   double estimate_pending_output_bytes();
