@@ -1,9 +1,10 @@
 """A batch that the leader has admitted does not end it or its successors."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support.cluster import read_process_state, wait_until
+from support.cluster import is_sanitized_build, read_process_state, wait_until
 from support.data import build_table
 
 SCHEMA = {"key": "u64"}
@@ -41,6 +42,24 @@ def test_a_batch_whose_supervisor_cannot_start_is_refused(start_cluster):
     assert cluster.run_json("batch", "list")["batches"] == []
     cluster.clear_failpoints()
     assert cluster.run_json(*arguments)["jobs"][0]["result"]["rows"] == [{"count": 1000}]
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitized build has no memory cap")
+@pytest.mark.parametrize("is_resumed", [False, True], ids=["first_leader", "successor"])
+def test_the_reports_of_many_rounds_fit_the_cap(start_cluster, is_resumed):
+    cluster = start_cluster(2, coordinator_count=3, options=["--coordinator-memory", "64MiB"])
+    counts = [1] * 100_000 + [10_000] * 5
+    ingest_keys(cluster, [key for key, count in enumerate(counts) for _ in range(count)])
+    job = {"kind": "f2", "dataset": "keys", "key": ["key"], "epsilon": 0.005}
+    jobs = [job | {"name": f"job-{index}", "where": f"key >= {index}"} for index in range(1500)]
+    if is_resumed:
+        cluster.set_failpoint("job.before_store_outcome", "once crash")
+    arguments = ["run", cluster.write_json({"seed": 0, "jobs": jobs}), "--json"]
+    report = json.loads(run_and_check_exits(cluster, arguments, expected_exit_count=int(is_resumed)).stdout)
+    expected = sum(count**2 for count in counts)
+    for index, job in enumerate(report["jobs"]):
+        assert int(job["result"]["lower_bound"]) <= expected <= int(job["result"]["upper_bound"])
+        expected -= counts[index] ** 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each successor resumes the batch and runs out of memory")

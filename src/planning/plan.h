@@ -104,6 +104,7 @@ class PlanContext {
   // Rounds that are open together are scheduled in the order of their start.
   virtual StageId start_round(RoundSpec round) = 0;
   // Returns the reports in task order, or nullopt if all the round's jobs have ended (cancelled or aborted).
+  // Call it once per round, since the leader does not keep the reports in memory.
   virtual std::optional<std::vector<Bytes>> wait_for_round(StageId round) = 0;
   // Lets the workers delete the chunks of `stage` once the rounds started so far no longer need them.
   virtual void release_stage(StageId stage) = 0;

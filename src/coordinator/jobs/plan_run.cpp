@@ -268,14 +268,14 @@ void PlanRun::track_stage(const RoundSpec& round, const StageDefinition& definit
 }
 
 std::optional<std::vector<Bytes>> PlanRun::wait_for_round(StageId round) {
-  if (const StageResult* result = ledger_.find_result(round)) return result->reports;
+  if (ledger_.find_result(round) != nullptr) return ledger_.read_reports(round);
   if (const auto lock = table_->lock_jobs(); submission_.repair && part_stages_.contains(round)) return std::nullopt;
   table_->wait_until(
       [&] { return !is_stage_needed(*stages_.at(round)) || scheduler_.get_stage_status(id_, round).has_all_reports; });
   StageResult result;
   if (const auto lock = table_->lock_jobs(); is_stage_needed(*stages_.at(round))) {
     stages_.at(round)->poll_usage(scheduler_);
-    result = {.reports = scheduler_.list_reports(id_, round),
+    result = {.reports = scheduler_.take_reports(id_, round),
               .measurement = stages_.at(round)->get_meter().get_measurement()};
   }
   const StageMeasurement& measurement = result.measurement;

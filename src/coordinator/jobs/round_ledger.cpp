@@ -20,6 +20,10 @@ RoundLedger::RoundLedger(MetadataStore& store, std::string key_prefix, bool is_r
     } else {
       auto entry = decode_record<LedgerEntry>(value);
       parameter_hashes_[entry.stage] = entry.parameter_hash;
+      for (auto& [stage, result] : entry.earlier_results) {
+        result.reports.reset();
+        result_keys_.emplace(stage, key);
+      }
       stored_results_.merge(entry.earlier_results);
     }
   });
@@ -35,6 +39,13 @@ void RoundLedger::open_stage(StageId stage, uint64_t parameter_hash) {
   if (is_closed_) throw Error(ErrorCode::kCancelled, "the batch has ended");
   const LedgerEntry entry{stage, parameter_hash, std::exchange(unwritten_results_, {})};
   store_.commit_writes({.puts = {{std::format("{}{}", key_prefix_, stage), encode_record(entry)}}});
+}
+
+std::optional<std::vector<Bytes>> RoundLedger::read_reports(StageId stage) const {
+  const std::optional<Bytes> value = store_.read_value(result_keys_.at(stage));
+  if (!value) throw Error(ErrorCode::kCancelled, "the batch has ended");
+  auto entry = decode_record<LedgerEntry>(*value);
+  return std::move(entry.earlier_results.at(stage).reports);
 }
 
 void RoundLedger::close_ledger() {

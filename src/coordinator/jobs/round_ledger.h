@@ -27,8 +27,10 @@ class RoundLedger {
   void close_ledger();
   // Stores what stages have transferred so far, so that no restart resets a retry charge.
   void write_checkpoints(std::span<const LedgerCheckpoint> checkpoints) const;
-  // These two return what earlier leaders stored.
+  // These three return what earlier leaders stored. A plan's reports can exceed the memory cap together, so find_result
+  // omits them, and read_reports reads those of one stage that has a result.
   const StageResult* find_result(StageId stage) const;
+  std::optional<std::vector<Bytes>> read_reports(StageId stage) const;
   StageMeasurement get_checkpoint(StageId stage) const;
 
  private:
@@ -36,6 +38,7 @@ class RoundLedger {
   std::string key_prefix_;
   std::map<StageId, uint64_t> parameter_hashes_;
   std::map<StageId, StageResult> stored_results_;
+  std::map<StageId, std::string> result_keys_;  // Of the entries that hold `stored_results_`.
   std::map<StageId, StageMeasurement> stored_checkpoints_;
   std::map<StageId, StageResult> unwritten_results_;
   std::mutex write_mutex_;

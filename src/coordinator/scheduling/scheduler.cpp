@@ -104,9 +104,10 @@ RoundUsage Scheduler::get_stage_usage(const std::string& plan_id, StageId id) {
   return core_->get_graph().get_stage(plan_id, id).get_usage();
 }
 
-std::vector<Bytes> Scheduler::list_reports(const std::string& plan_id, StageId id) {
+std::vector<Bytes> Scheduler::take_reports(const std::string& plan_id, StageId id) {
   const std::scoped_lock lock(mutex_);
-  return core_->get_graph().get_stage(plan_id, id).get_reports();
+  TaskGraph& graph = core_->get_graph();
+  return graph.take_reports(graph.get_stage(plan_id, id));
 }
 
 std::vector<ScheduledPart> Scheduler::list_parts(const std::string& plan_id, StageId id, uint32_t output_index) {

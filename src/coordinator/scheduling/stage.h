@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "coordinator/scheduling/retry_policy.h"
 #include "coordinator/scheduling/scan_input.h"
@@ -45,6 +46,7 @@ class Stage {
   // Measures the round's input, once that or the round is complete. Charges the usage of its scans only once.
   void meter_inputs();
   void release_outputs() { is_released_ = true; }
+  std::vector<Bytes> take_reports() { return std::exchange(reports_, std::vector<Bytes>(reports_.size())); }
   void cancel_stage() { is_cancelled_ = true; }
   RetryPolicy& get_retry_policy() { return retry_policy_; }
 
@@ -57,7 +59,6 @@ class Stage {
   const StageParts& get_parts() const { return parts_; }
   const RetryPolicy& get_retry_policy() const { return retry_policy_; }
   const RoundUsage& get_usage() const { return meter_.get_usage(); }
-  const std::vector<Bytes>& get_reports() const { return reports_; }
   const std::deque<AttemptSample>& get_recent_samples() const { return samples_; }
   // Counts running attempts and outputs.
   size_t count_attempts(WorkerId worker) const;

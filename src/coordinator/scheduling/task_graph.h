@@ -47,6 +47,7 @@ class TaskGraph {
   void remove_batch(const std::string& batch_id) { batch_usages_.erase(batch_id); }
   void add_stage(const std::string& plan_id, StageDefinition definition);
   void release_stage(const Stage& stage) { get_mutable(stage).release_outputs(); }
+  std::vector<Bytes> take_reports(const Stage& stage) { return get_mutable(stage).take_reports(); }
   void cancel_stage(const Stage& stage);
   void acknowledge_part(const Stage& stage, StagePartIndex index);
   void invalidate_part(const Stage& stage, StagePartIndex index, AttemptId attempt_id);
