@@ -1,6 +1,7 @@
 """All running jobs share the workers' free disk space: work that does not fit waits or is refused."""
 
 import json
+import signal
 import subprocess
 
 import numpy as np
@@ -42,20 +43,19 @@ def cluster(start_cluster):
 
 
 @pytest.mark.parametrize(
-    ("fields", "is_streamed", "shuffle_count"),
+    "fields",
     [
-        (build_sort("a") | {"rank_column": True}, True, 0.5),
-        ({"kind": "percentiles", "column": "value", "percentiles": [50], "rounds": 2}, True, 0.5),
-        ({"kind": "totals", "group_by": ["value"]}, True, 0.5),
-        ({"kind": "totals", "group_by": ["value"]}, False, 3.2),
+        build_sort("a") | {"rank_column": True},
+        {"kind": "percentiles", "column": "value", "percentiles": [50], "rounds": 2},
+        {"kind": "totals", "group_by": ["value"]},
     ],
-    ids=["ranked_sort", "percentiles", "grouped_shuffle", "grouped_output"],
+    ids=["ranked_sort", "percentiles", "grouped_shuffle"],
 )
-def test_a_job_that_cannot_fit_is_refused_alone(cluster, fields, is_streamed, shuffle_count):
-    leave_space_for_shuffles(cluster, shuffle_count)
+def test_a_job_that_cannot_fit_is_refused_alone(cluster, fields):
+    leave_space_for_shuffles(cluster, 0.5)
     job = fields | {"name": "large", "dataset": "a"}
     jobs = [job, job | {"name": "small", "where": f"value < {2**53}"}]
-    report = cluster.run_batch(jobs, cluster.create_path() if is_streamed else None, expected_status=3)
+    report = cluster.run_batch(jobs, cluster.create_path(), expected_status=3)
     assert list_outcomes(report) == [("refused", True), ("succeeded", False)]
 
 
@@ -108,11 +108,53 @@ def test_an_export_to_a_disk_of_the_workers_is_counted(cluster):
     assert not list(output_directory.rglob("part-*"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner does not know what a filter selects")
-def test_a_filtered_job_that_cannot_fit_is_refused(cluster):
-    leave_space_for_shuffles(cluster, 0.1)
-    job = {"name": "median", "kind": "percentiles", "dataset": "a", "column": "value", "percentiles": [50]}
-    manifest = {"stall_timeout_seconds": 5, "jobs": [job | {"rounds": 2, "where": "value > 1000"}]}
+def test_small_grouped_outputs_are_not_refused(cluster):
+    leave_space_for_shuffles(cluster, 3)
+    cluster.ingest_table("few", build_table(SCHEMA, {"value": VALUES[np.arange(1_000_000) % 20]}), SCHEMA)
+    job = {"kind": "totals", "dataset": "few", "group_by": ["value"]}
+    report = cluster.run_batch([job | {"name": f"job-{index}"} for index in range(6)], expected_status=None)
+    assert list_outcomes(report) == [("succeeded", False)] * 6
+
+
+@pytest.mark.parametrize("priority", [0, 10])
+def test_a_paused_client_does_not_block_other_batches(cluster, priority):
+    leave_space_for_shuffles(cluster, 2.5)
+    failpoint_path = cluster.set_failpoint("task.round.before_start", "once sleep 1000")
+    client = cluster.start_batch([build_sort("a")], cluster.create_path())
+    cluster.wait_for_failpoint(failpoint_path)
+    client.send_signal(signal.SIGSTOP)
+    try:
+        job = build_sort("b") | {"priority": priority, "deadline_seconds": 60}
+        report = cluster.run_batch([job], cluster.create_path(), expected_status=None)
+    finally:
+        client.send_signal(signal.SIGCONT)
+    assert list_outcomes(report) == list_outcomes(cluster.finish_batch(client)) == [("succeeded", False)]
+
+
+@pytest.mark.parametrize("priority", [0, 10])
+def test_a_long_batch_does_not_keep_the_scratch_space(cluster, priority):
+    leave_space_for_shuffles(cluster, 2)
+    cluster.set_failpoint("task.round.before_start", "sleep 500")
+    job = {"name": "late", "kind": "totals", "dataset": "a", "group_by": ["value"], "where": f"value < {2**50}"}
+    manifest_path = cluster.write_json({"jobs": [job | {"name": f"job-{index}"} for index in range(40)]})
+    cluster.run_command("run", manifest_path, "--run-id", "long", "--no-wait")
+    cluster.run_batch([job | {"priority": priority}])
+    states = [job["state"] for job in cluster.run_json("batch", "show", "long", expected_status=None)["jobs"]]
+    assert states.count("succeeded") < 30
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner knows neither selectivity nor group counts")
+@pytest.mark.parametrize(
+    ("fields", "shuffle_count"),
+    [
+        ({"kind": "percentiles", "column": "value", "percentiles": [50], "rounds": 2, "where": "value > 1000"}, 0.1),
+        ({"kind": "totals", "group_by": ["value"]}, 2.1),
+    ],
+    ids=["filtered_shuffle", "grouped_output"],
+)
+def test_a_job_of_unknown_size_is_refused_if_it_cannot_fit(cluster, fields, shuffle_count):
+    leave_space_for_shuffles(cluster, shuffle_count)
+    manifest = {"stall_timeout_seconds": 5, "jobs": [fields | {"name": "large", "dataset": "a"}]}
     process = cluster.start_command("run", cluster.write_json(manifest), "--json")
     report = json.loads(process.communicate(timeout=120)[0])
     assert report["jobs"][0]["state"] != "aborted"

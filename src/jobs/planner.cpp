@@ -48,13 +48,13 @@ PlanningResult plan_within_free_space(std::vector<JobSpec> jobs, const DatasetPr
       JobEstimate& estimate = result.estimates.at(job.index);
       if (!estimate.invalid_reason.empty() || !estimate.refusal_reason.empty()) continue;
       // A sort has fitted its key windows to the free space. The worst case of a filter says little about its size.
-      if (estimate.window_count == 0 && !job.has_filter() && (estimate.full_shuffle_count > 0 || job.has_parts)) {
+      if (estimate.window_count == 0 && !family.has_own_disk_check && !job.has_filter() &&
+          (estimate.full_shuffle_count > 0 || job.has_parts)) {
         estimate.refusal_reason = describe_disk_refusal(estimate, cluster);
         if (!estimate.refusal_reason.empty()) {
           refusals.estimates[job.index] = estimate;
           continue;
         }
-        estimate.retained_bytes = estimate_retained_bytes(estimate.output_bytes, cluster);
       }
       subtract_free_disk_bytes(cluster, estimate.retained_bytes);
     }

@@ -28,11 +28,9 @@ double estimate_retained_bytes(double output_bytes, const ClusterProfile& cluste
 }
 
 std::string describe_disk_refusal(const JobEstimate& estimate, const ClusterProfile& cluster) {
-  const double retained_bytes = estimate_retained_bytes(estimate.output_bytes, cluster);
-  if (estimate.disk_bytes + retained_bytes <= get_free_disk_bytes(cluster)) return {};
-  return std::format("the shuffle needs {} of disk and the output {}, but the workers have {} free beside other output",
-                     format_byte_size(estimate.disk_bytes), format_byte_size(retained_bytes),
-                     format_byte_size(get_free_disk_bytes(cluster)));
+  if (estimate.disk_bytes <= get_free_disk_bytes(cluster)) return {};
+  return std::format("the shuffle needs {} of disk, but the workers have {} free beside other jobs' output",
+                     format_byte_size(estimate.disk_bytes), format_byte_size(get_free_disk_bytes(cluster)));
 }
 
 }  // namespace tercet

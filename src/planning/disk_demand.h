@@ -11,7 +11,7 @@ void subtract_free_disk_bytes(ClusterProfile& cluster, double size);
 // Returns what an output of `output_bytes` occupies when its job succeeds.
 double estimate_retained_bytes(double output_bytes, const ClusterProfile& cluster);
 
-// Returns the refusal_reason of a job whose scratch files and output exceed the free space, or an empty string.
+// Returns the refusal_reason of a job whose scratch files exceed the free space, or an empty string.
 std::string describe_disk_refusal(const JobEstimate& estimate, const ClusterProfile& cluster);
 
 }  // namespace tercet

@@ -23,7 +23,8 @@ struct JobFamily {
   TaskFunctionTable task_functions;
   // Whether the cost is proportional to the selected records. Estimates assume that a filter selects all of them.
   bool is_cost_proportional = false;
-  double expected_byte_share = 1;  // Of the worst-case bytes that a job sends.
+  double expected_byte_share = 1;   // Of the worst-case bytes that a job sends.
+  bool has_own_disk_check = false;  // Whether only plan_jobs refuses a job for lack of disk space.
 };
 
 struct JobKind {

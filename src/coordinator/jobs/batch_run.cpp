@@ -171,6 +171,9 @@ JobTimes BatchRun::measure_times(const JobEntry& job) const {
 }
 
 void BatchRun::check_jobs() {
+  constexpr double kMaxClientSilenceSeconds = 10;
+  plans_.set_scratch_suspended(table_->get_submission().is_streaming &&
+                               export_session_.get_silence_seconds() > kMaxClientSilenceSeconds);
   for (const auto lock = table_->lock_jobs(); JobEntry& job : table_->list_jobs()) {
     if (job.lifecycle.has_outcome()) continue;
     job.lifecycle.check_timeouts(measure_times(job));

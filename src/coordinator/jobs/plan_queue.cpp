@@ -3,7 +3,6 @@
 #include "base/failpoint.h"
 #include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/plan_run.h"
-#include "coordinator/jobs/scratch_reservation.h"
 
 namespace tercet {
 namespace {
@@ -44,17 +43,21 @@ void PlanQueue::start_plans() {
     if (!has_active_job(queued.plan)) continue;
     std::optional<Reservation> memory = try_reserve_plan_memory(running_plans_.empty() ? 0 : queued.memory_bytes);
     if (!memory) return;
-    auto scratch = ScratchReservation::try_reserve_share(queued.plan.scratch_share);
-    if (!scratch) return;
-    start_plan(std::move(queued), std::move(*memory), std::move(scratch));
+    if (!queued.scratch) {
+      const JobSpec& first_job = table_->get_manifest().jobs[queued.plan.jobs[0]];
+      queued.scratch =
+          std::make_unique<ScratchReservation>(scratch_owner_, first_job.priority, queued.plan.scratch_share);
+    }
+    if (!queued.scratch->try_acquire_share()) return;
+    start_plan(std::move(queued), std::move(*memory));
   }
 }
 
-void PlanQueue::start_plan(QueuedPlan queued, Reservation memory, std::unique_ptr<ScratchReservation> scratch) {
+void PlanQueue::start_plan(QueuedPlan queued, Reservation memory) {
   const std::vector<JobIndex> jobs = queued.plan.jobs;
   RunningPlan& plan = running_plans_.emplace_back();
   plan.memory = std::move(memory);
-  plan.scratch = std::move(scratch);
+  plan.scratch = std::move(queued.scratch);
   try {
     plan.run = std::make_unique<PlanRun>(services_, table_, std::move(queued.plan), queued.index,
                                          std::move(queued.snapshot), queued.is_resumed);

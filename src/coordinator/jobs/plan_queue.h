@@ -6,11 +6,11 @@
 #include "base/memory.h"
 #include "coordinator/jobs/job_table.h"
 #include "coordinator/jobs/leader_services.h"
+#include "coordinator/jobs/scratch_reservation.h"
 
 namespace tercet {
 
 class PlanRun;
-class ScratchReservation;
 
 struct QueuedPlan {
   Plan plan;
@@ -18,6 +18,7 @@ struct QueuedPlan {
   std::shared_ptr<const DatasetSnapshot> snapshot;
   uint64_t memory_bytes = 0;
   bool is_resumed = false;
+  std::unique_ptr<ScratchReservation> scratch;  // Requested when the plan is next.
 };
 
 // Runs a batch's plans in order, a bounded number at a time, each on its own thread. A batch waits for another only
@@ -30,6 +31,7 @@ class PlanQueue {
   void add_plan(QueuedPlan plan) { queued_plans_.push_back(std::move(plan)); }
   // Frees the plans that have finished, and starts those that fit. A plan that cannot start aborts its jobs.
   void start_plans();
+  void set_scratch_suspended(bool is_suspended) { scratch_owner_.is_suspended = is_suspended; }
   void visit_running_plans(void (PlanRun::*method)());
   // Drops the queued plans, and waits for the running ones.
   void join_plans();
@@ -37,10 +39,11 @@ class PlanQueue {
  private:
   struct RunningPlan;
 
-  void start_plan(QueuedPlan queued, Reservation memory, std::unique_ptr<ScratchReservation> scratch);
+  void start_plan(QueuedPlan queued, Reservation memory);
 
   LeaderServices services_;
   std::shared_ptr<JobTable> table_;
+  ScratchOwner scratch_owner_;
   std::deque<QueuedPlan> queued_plans_;
   std::list<RunningPlan> running_plans_;
 };

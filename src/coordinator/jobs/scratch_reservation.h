@@ -1,23 +1,33 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
-#include <memory>
 
 namespace tercet {
 
-// A running plan's share of the workers' free disk space. The plans of all batches divide that space, because plans
-// that overcommit it each keep a partial shuffle, and none finishes. Thread-safe.
+// The reservations of one batch.
+struct ScratchOwner {
+  // While it is set, other batches ignore the reservations, because nothing releases them.
+  std::atomic<bool> is_suspended = false;
+};
+
+// A plan's request for a share of the workers' free disk space. The plans of all batches divide that space, because
+// plans that overcommit it each keep a partial shuffle, and none finishes. Requests are granted by priority and then
+// by age, and none waits for another batch's plan of a lower priority. Thread-safe.
 class ScratchReservation {
  public:
-  // Returns nullptr if a plan with this Plan::scratch_share must wait for running plans. A single plan always fits.
-  static std::unique_ptr<ScratchReservation> try_reserve_share(double scratch_share);
+  ScratchReservation(const ScratchOwner& owner, int64_t priority, double scratch_share);
   ScratchReservation(const ScratchReservation&) = delete;
   ~ScratchReservation();
 
- private:
-  explicit ScratchReservation(uint64_t units) : units_(units) {}
+  // Returns false if the plan must wait for others. A single plan always fits.
+  bool try_acquire_share();
 
+ private:
+  const ScratchOwner& owner_;
+  int64_t priority_;
   uint64_t units_;
+  bool is_granted_ = false;
 };
 
 }  // namespace tercet
