@@ -4,14 +4,14 @@ Found by the jobs, scheduling and review testers (models); K14 and K43 were reco
 of several datasets, percentiles, grouped jobs and exports to the workers' disks ended with `No space left on device`.
 
 - Cause: only sorts had a disk budget, and each batch, priority and dataset had its own, with all the free space.
-- Fix, refusal: `plan_batch` carries one figure for the free space through all families, refuses a job whose shuffle and output
-  exceed it, and subtracts each accepted output. The output that running batches have yet to write is subtracted first. An export
+- Fix, refusal: `plan_batch` carries one figure for the free space through all families, refuses a job whose shuffle (and a sort's
+  output) exceeds it, and subtracts each accepted sort's output. The output that running batches have yet to write is subtracted first. An export
   counts if the client's `export_file_system_id` is a worker's. The ID includes the boot ID, since cloned machines share `f_fsid`.
   A streamed sort with ranks reserves its whole shuffle and its parts.
 - Fix, waiting: a plan starts only when it gets a `ScratchReservation`, which the plans of all batches share.
-- Cost: plans whose shuffles together exceed 45% of the free space run one after another, whatever their priority. Estimates are
+- Cost: plans whose shuffles together exceed 45% of the free space run one after another. Estimates are
   worst cases, so a grouped job with few distinct keys in a wide range, or an export that compresses well, can be refused although
   it would fit.
-- Still open: the size of a filtered job is unknown up front. A filtered sort is checked after its sample, against its own plan's
+- Still open: the size of a filtered job, and of a grouped job's output, is unknown up front. A filtered sort is checked after its sample, against its own plan's
   budget only. Other filtered jobs are not refused. A failed batch still pins dropped data until it is deleted or expires.
-- Tests: tests/test_disk_budget.py. `test_a_filtered_job_that_cannot_fit_is_refused` is an expected failure.
+- Tests: tests/test_disk_budget.py. `test_a_job_of_unknown_size_is_refused_if_it_cannot_fit` is an expected failure.

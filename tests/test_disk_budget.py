@@ -16,6 +16,7 @@ VALUES = np.random.default_rng(1).integers(0, 2**63, 1_500_000)
 SHUFFLE_BYTES = VALUES.nbytes
 WORKER_COUNT = 2
 DATASETS = ["a", "b", "c", "d"]
+SELECTIVE_TOTALS = {"name": "few", "kind": "totals", "dataset": "a", "group_by": ["value"], "where": f"value < {2**50}"}
 
 
 def build_sort(dataset):
@@ -109,9 +110,12 @@ def test_an_export_to_a_disk_of_the_workers_is_counted(cluster):
 
 
 def test_small_grouped_outputs_are_not_refused(cluster):
+    # The columns are equal, so 1,000 of the million possible groups exist.
+    schema = {"first": "u64", "second": "u64"}
+    cluster.ingest_table("pairs", build_table(schema, dict.fromkeys(schema, np.tile(VALUES[:1000], 500))), schema)
+    cluster.wait_until_healthy()
     leave_space_for_shuffles(cluster, 3)
-    cluster.ingest_table("few", build_table(SCHEMA, {"value": VALUES[np.arange(1_000_000) % 20]}), SCHEMA)
-    job = {"kind": "totals", "dataset": "few", "group_by": ["value"]}
+    job = {"kind": "totals", "dataset": "pairs", "group_by": list(schema)}
     report = cluster.run_batch([job | {"name": f"job-{index}"} for index in range(6)], expected_status=None)
     assert list_outcomes(report) == [("succeeded", False)] * 6
 
@@ -124,7 +128,7 @@ def test_a_paused_client_does_not_block_other_batches(cluster, priority):
     cluster.wait_for_failpoint(failpoint_path)
     client.send_signal(signal.SIGSTOP)
     try:
-        job = build_sort("b") | {"priority": priority, "deadline_seconds": 60}
+        job = SELECTIVE_TOTALS | {"priority": priority, "deadline_seconds": 60}
         report = cluster.run_batch([job], cluster.create_path(), expected_status=None)
     finally:
         client.send_signal(signal.SIGCONT)
@@ -135,10 +139,9 @@ def test_a_paused_client_does_not_block_other_batches(cluster, priority):
 def test_a_long_batch_does_not_keep_the_scratch_space(cluster, priority):
     leave_space_for_shuffles(cluster, 2)
     cluster.set_failpoint("task.round.before_start", "sleep 500")
-    job = {"name": "late", "kind": "totals", "dataset": "a", "group_by": ["value"], "where": f"value < {2**50}"}
-    manifest_path = cluster.write_json({"jobs": [job | {"name": f"job-{index}"} for index in range(40)]})
+    manifest_path = cluster.write_json({"jobs": [SELECTIVE_TOTALS | {"name": f"job-{index}"} for index in range(40)]})
     cluster.run_command("run", manifest_path, "--run-id", "long", "--no-wait")
-    cluster.run_batch([job | {"priority": priority}])
+    cluster.run_batch([SELECTIVE_TOTALS | {"priority": priority}])
     states = [job["state"] for job in cluster.run_json("batch", "show", "long", expected_status=None)["jobs"]]
     assert states.count("succeeded") < 30
 
@@ -148,7 +151,7 @@ def test_a_long_batch_does_not_keep_the_scratch_space(cluster, priority):
     ("fields", "shuffle_count"),
     [
         ({"kind": "percentiles", "column": "value", "percentiles": [50], "rounds": 2, "where": "value > 1000"}, 0.1),
-        ({"kind": "totals", "group_by": ["value"]}, 2.1),
+        ({"kind": "totals", "group_by": ["value"]}, 3.2),
     ],
     ids=["filtered_shuffle", "grouped_output"],
 )

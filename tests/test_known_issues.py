@@ -76,13 +76,3 @@ def test_unreported_input_is_charged_after_its_worker_dies(start_cluster):
     cluster.kill_process(worker_id)
     (report,) = cluster.finish_batch(process)["jobs"]
     assert report["retry_bytes"] > 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner reserves six copies of a task's report")
-def test_the_largest_limit_of_long_strings_fits_the_smallest_workers(start_cluster):
-    cluster = start_cluster(memory="32MiB")
-    schema = {"url": "string(128)"}
-    cluster.ingest_table("urls", pa.table({"url": [f"{index:08}" * 16 for index in range(30_000)]}), schema)
-    job = {"name": "top", "dataset": "urls", "kind": "totals", "group_by": ["url"], "order_by": "count"}
-    (report,) = cluster.run_batch([job | {"limit": 10_000}], expected_status=None)["jobs"]
-    assert report["state"] == "succeeded", report["error"]

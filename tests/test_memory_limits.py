@@ -241,3 +241,12 @@ def test_batches_without_an_exporter_stay_within_the_descriptor_limit(start_clus
     job = {"name": "count", "kind": "totals", "dataset": "values", "priority": -1}
     report = finish_without_exhaustion(cluster, cluster.start_batch([job]))
     assert report["jobs"][0]["result"]["rows"] == [{"count": 1_200_000}]
+
+
+def test_the_largest_limit_of_long_strings_fits_the_smallest_workers(start_cluster):
+    cluster = start_cluster(memory="32MiB")
+    schema = {"url": "string(128)"}
+    cluster.ingest_table("urls", pa.table({"url": [f"{index:08}" * 16 for index in range(30_000)]}), schema)
+    job = {"name": "top", "dataset": "urls", "kind": "totals", "group_by": ["url"], "order_by": "count"}
+    (report,) = cluster.run_batch([job | {"limit": 10_000}], expected_status=None)["jobs"]
+    assert report["state"] == "succeeded", report["error"]

@@ -110,7 +110,8 @@ std::vector<JobKind> list_sketch_kinds() {
   static const JobFamily family{.schedule_rank = kSketchesRank,
                                 .plan_jobs = plan_statistics_jobs,
                                 .task_functions = list_statistics_task_functions(),
-                                .expected_byte_share = kPartialFillShare};
+                                .expected_byte_share = kPartialFillShare,
+                                .has_own_disk_check = true};
   const JobField key{"key", kTextList, "Key columns; an address may be masked, as in src_addr/24/48"};
   const JobField weight{"weight", kText, "An unsigned column; by default each record weighs 1"};
   const JobField epsilon{"epsilon", kNumber, "Error bound"};

@@ -124,7 +124,12 @@ void StallDetector::check_stage(const Stage& stage) {
   const std::vector<const ScheduledTask*> tasks = graph_.get_tasks().list_stage_tasks(stage);
   if (!tasks.empty() && std::ranges::all_of(tasks, [&](const ScheduledTask* task) { return has_stopped(*task); })) {
     const std::string& name = workers_.get_worker(tasks[0]->worker).description.name;
-    return graph_.record_blockage(stage, std::format("{}: a running task does not advance", name));
+    // The failure of a reader's source is the more specific cause.
+    const InputProgress& input = tasks[0]->progress.input;
+    std::string cause = stage.get_retry_policy().get_blockage_cause();
+    if (cause.empty() || (input.awaited_source == 0 && !input.has_failed_source()))
+      cause = std::format("{}: a running task does not advance", name);
+    return graph_.record_blockage(stage, cause);
   }
   // A blockage has ended if it no longer recurs, and the stage waits behind work that advances.
   const std::optional<TimePoint> blockage_time = stage.get_retry_policy().get_last_blockage_time();
