@@ -1,6 +1,7 @@
 """Memory and descriptors outside the tasks' budgets: connections, queued scans, reports and filters."""
 
 import contextlib
+import hashlib
 import re
 import resource
 import socket
@@ -245,8 +246,9 @@ def test_batches_without_an_exporter_stay_within_the_descriptor_limit(start_clus
 
 def test_the_largest_limit_of_long_strings_fits_the_smallest_workers(start_cluster):
     cluster = start_cluster(memory="32MiB")
-    schema = {"url": "string(128)"}
-    cluster.ingest_table("urls", pa.table({"url": [f"{index:08}" * 16 for index in range(30_000)]}), schema)
-    job = {"name": "top", "dataset": "urls", "kind": "totals", "group_by": ["url"], "order_by": "count"}
-    (report,) = cluster.run_batch([job | {"limit": 10_000}], expected_status=None)["jobs"]
+    schema = {"url": "string(128)", "bytes": "u64"}
+    urls = [hashlib.sha512(str(index).encode()).hexdigest() for index in range(30_000)]
+    cluster.ingest_table("urls", pa.table({"url": urls, "bytes": pa.array(range(30_000), pa.uint64())}), schema)
+    job = {"name": "top", "dataset": "urls", "kind": "totals", "group_by": ["url"], "sum": ["bytes"]}
+    (report,) = cluster.run_batch([job | {"order_by": "sum_bytes", "limit": 10_000}], expected_status=None)["jobs"]
     assert report["state"] == "succeeded", report["error"]
