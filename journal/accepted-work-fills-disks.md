@@ -13,5 +13,7 @@ of several datasets, percentiles, grouped jobs and exports to the workers' disks
   worst cases, so a grouped job with few distinct keys in a wide range, or an export that compresses well, can be refused although
   it would fit.
 - Still open: the size of a filtered job, and of a grouped job's output, is unknown up front. A filtered sort is checked after its sample, against its own plan's
-  budget only. Other filtered jobs are not refused. A failed batch still pins dropped data until it is deleted or expires.
+  budget only. Other filtered jobs are not refused.
+- Not a bug: a failed batch pins dropped data for 24 hours, or until `batch delete`. `batch rerun` needs that snapshot, and
+  [the manual](../docs/batches.md#retention) says that the removed records take disk space until then.
 - Tests: tests/test_disk_budget.py. `test_a_job_of_unknown_size_is_refused_if_it_cannot_fit` is an expected failure.

@@ -24,3 +24,6 @@ directory stays shared; exporters write only where `--output` says.
 
 **Tests.** `tests/test_directory_copies.py`. `test_a_backup_replaces_a_lost_cluster` now restores at the original's
 path.
+
+Expected failure: `test_a_copy_with_links_does_not_take_the_identity_of_a_renamed_original`. The documented `cp -aL` is not
+affected. The other cases that are not covered have no test.

@@ -1,8 +1,15 @@
 # Memory can grow in the control plane (open)
 
-K21, recorded from earlier trials by a model. Neither case was reproduced or fixed for this release, and
-neither has a test.
+K21, recorded from earlier trials by a model. Neither case was fixed for this release.
 
-- etcd's leader keeps all raft entries while members rejoin less than 30 s apart, and frees them afterwards
-  ([nights.md](nights.md)).
-- An uncapped coordinator once grew from 34 to 54 MiB in seven batches. That was not measured again.
+**etcd's leader** keeps all raft entries until 30 s after it has sent a snapshot, so it grows while members rejoin less than
+30 s apart ([nights.md](nights.md)). After 5,760 puts, a follower's restart, 64 MiB of puts and 6,400 empty ones, its heap was
+107 to 134 MB in five runs, against 33 MB in one run without the restart. Without the first 5,760 puts it stayed under 64 MiB
+in five runs, presumably because the follower then needs no snapshot.
+
+Expected failure: `test_etcds_leader_frees_old_raft_entries_after_a_member_rejoins`. It is not strict, since the puts can take
+more than 30 s on a slow host.
+
+**An uncapped coordinator** once grew from 34 to 54 MiB in seven nightly batches. That rate was not reproduced, so it has no test.
+With 30 workers and 300,000 flows, 20 batches of 10 sorts took its anonymous resident memory from 4 to 10 MiB, with a peak of 12
+and 6 after seven batches. That one run was smaller than a nightly batch, and too short to show whether the growth ends.

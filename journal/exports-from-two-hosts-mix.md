@@ -16,3 +16,5 @@ exporter's host still ignores the lease; the two share no file name.
 
 **Test.** `test_export_commit.py`: `an_export_from_another_host_is_refused`,
 `a_paused_client_loses_its_directories_to_another_host`.
+
+Expected failure: `test_a_client_export_is_refused_in_a_directory_that_another_host_has_leased`.

@@ -1,6 +1,6 @@
 # `ingest` stores an incomplete export
 
-CL9, and a lead of the same report. Found by the client tester (a model).
+CL9, a lead of the same report, and NL2. Found by the client testers (models).
 
 **Symptom.** After an interrupted replacement in place, `ingest` stored old and new records. A missing part or a CSV part cut
 between rows also passed.
@@ -14,3 +14,7 @@ machine's directory, named files and compressed parts are still accepted.
 
 **Test.** `test_export_directory.py`: `ingest_refuses_a_half_replaced_export`,
 `ingest_refuses_parts_that_differ_from_their_manifest`.
+
+**Open: NL2's first case.** Given one machine's directory of a machine-local export, `ingest` stores only that machine's parts, with
+exit status 0 and no note: about 200,000 of 602,000 records. The original script now stops at a precondition. The expected failure
+`test_one_machines_directory_is_not_ingested_as_the_whole_export` replaces it.

@@ -1,6 +1,6 @@
 # An interrupted replacement leaves stale partitions
 
-A lead of the client report. Found by the client tester (a model).
+NL12, first a lead of the client report. Found by the client tester (a model).
 
 **Symptom.** After a replacement in place was killed, the next export kept the old partitions beside its own files.
 

@@ -20,3 +20,5 @@ replacement is down, the old machine's processes run.
 
 **Test.** `test_a_replaced_host_that_returns_stops`. It replaces the original script, which expects `cluster up` to
 succeed on the old machine.
+
+Expected failure: `test_a_replaced_host_stops_while_its_replacement_is_down`. The displacement between two checks has no test.

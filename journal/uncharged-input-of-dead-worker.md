@@ -18,3 +18,5 @@ counter per pair of producer and reader.
 **Cost.** The number of reports grows with the logarithm of a task's input. A task under 50 ms usually sends none.
 
 **Test.** `retry_charges: the_input_of_a_task_is_charged_after_its_worker_dies`.
+
+Expected failure: `test_unreported_input_is_charged_after_its_worker_dies`.

@@ -1,12 +1,19 @@
 """Open bugs. Each test fails on its last assertion, and the cluster's timeouts bound every wait."""
 
+import concurrent.futures
 import contextlib
+import http.client
+import json
+import re
+import subprocess
 
 import pytest
-from support.cluster import wait_until
+from support.cluster import Cluster, wait_until
 from support.data import generate_flows
+from support.etcd import MEMBER_IDS, EtcdHistory, encode_text
 from support.exports import make_sort_job, read_manifest
 from support.failpoint_gate import FailpointGate
+from test_directory_copies import read_identity
 from test_export_faults import MACHINE_LOCAL_PATH, run_exporters_in
 from test_retry_charges import CONTRACTION, start_loaded_cluster
 
@@ -76,3 +83,62 @@ def test_unreported_input_is_charged_after_its_worker_dies(start_cluster):
     cluster.kill_process(worker_id)
     (report,) = cluster.finish_batch(process)["jobs"]
     assert report["retry_bytes"] > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ingest ignores the parts that other machines hold")
+def test_one_machines_directory_is_not_ingested_as_the_whole_export(cluster, tmp_path):
+    cluster.ingest_table("flows", generate_flows(600_000), FLOW_SCHEMA)
+    with run_exporters_in(cluster, tmp_path / "machines"), contextlib.chdir(tmp_path):
+        cluster.run_command(*make_run_command(cluster, "remote", MACHINE_LOCAL_PATH), "--distributed")
+    directory = min(tmp_path.glob("machines/*/output/sorted/part-*")).parent
+    result = cluster.run_command("ingest", "copy", directory, "--json", expected_status=None)
+    receipt = json.loads(result.stdout) if result.returncode == 0 else None
+    assert receipt is None or receipt["notes"] or receipt["record_count"] == len(cluster.tables["flows"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy with links to the same data counts as moved")
+def test_a_copy_with_links_does_not_take_the_identity_of_a_renamed_original(cluster, tmp_path):
+    cluster.stop_cluster()
+    for path in list(cluster.cluster_directory.glob("data/*")):
+        path.symlink_to(path.rename(tmp_path / path.name))
+    identity = read_identity(cluster)
+    backup = Cluster(tmp_path / "backup")
+    subprocess.run(["cp", "-a", cluster.cluster_directory, backup.cluster_directory], check=True, timeout=120)
+    cluster.cluster_directory.rename(tmp_path / "renamed")
+    try:
+        result = backup.run_command("cluster", "up", expected_status=None)
+        assert result.returncode != 0 or read_identity(backup).isdisjoint(identity)
+    finally:
+        backup.close_cluster()
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="etcd compacts no raft entry for 30 s after a rejoin")
+def test_etcds_leader_frees_old_raft_entries_after_a_member_rejoins(start_cluster):
+    """The bug does not show if the puts take more than 30 s."""
+    cluster = start_cluster(1, coordinator_count=3)
+    cluster.wait_until_healthy()
+    history, leader_id = EtcdHistory(cluster), cluster.wait_for_leader("metadata")
+    follower_id = min(set(MEMBER_IDS) - {leader_id})
+
+    def send_requests(count, method, path, body=None):
+        connection = http.client.HTTPSConnection(history.addresses[leader_id], timeout=120, context=history.context)
+        with contextlib.closing(connection):
+            for _ in range(count):
+                connection.request(method, path, body)
+                response_text = connection.getresponse().read().decode()
+        return response_text
+
+    def put_values(count, value_bytes=0):
+        body = json.dumps({"key": encode_text("padding"), "value": encode_text("x" * value_bytes)})
+        with concurrent.futures.ThreadPoolExecutor(32) as pool:
+            list(pool.map(lambda _: send_requests(count // 32, "POST", "/v3/kv/put", body), range(32)))
+
+    put_values(5_760)  # The leader compacts its log, so the follower rejoins from a snapshot.
+    cluster.kill_process(follower_id)
+    cluster.start_process(follower_id)
+    history.check_member(follower_id)
+    put_values(512, 2**17)
+    put_values(6_400)  # Those 64 MiB are now older than the 5,500 entries that a member keeps.
+    metrics = send_requests(1, "GET", "/metrics")
+    heap_bytes = float(re.search(r"^go_memstats_heap_alloc_bytes (.+)", metrics, re.MULTILINE)[1])
+    assert heap_bytes < 64 * 2**20

@@ -132,3 +132,20 @@ def test_a_name_that_leads_to_another_host_stops_no_process(start_machines):
     administrator.wait_until_healthy()
     assert "has been replaced" not in (hosts[2].cluster_directory / "logs/worker-2.log").read_text()
     assert_dataset_equals(administrator, "events", [TABLE])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a running replacement reveals a replaced host")
+def test_a_replaced_host_stops_while_its_replacement_is_down(start_machines):
+    administrator, hosts, replacement = start_machines(is_ipv6=False)
+    replaced, hosts[1] = hosts[1], replacement
+    replaced.stop_cluster()
+    for machine in [administrator, *hosts]:
+        machine.write_hosts(hosts)
+    replacement.install_host(administrator)
+    administrator.wait_until_healthy()
+    replacement.stop_cluster()
+    replaced.run_command("cluster", "up", expected_status=None)
+    pids = [int(path.read_text().split()[0]) for path in replaced.cluster_directory.glob("run/worker-*.pid")]
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: not any(map(read_process_state, pids)), "the replaced machine's worker exits", 5)
+    assert not any(map(read_process_state, pids))
