@@ -1,4 +1,4 @@
-# With a rack down, one restart of a control host stopped all service (XS2)
+# With a rack down, one restart of a control host stopped all service (XS2, partly open)
 
 **Found by** the storage tester (a model). The fix of K8 caused it.
 
@@ -7,8 +7,7 @@
 **Cause.** A dead recorder without a replacement stayed a recorder forever. The leader also ignored that the surviving etcd member provably
 had every commit. `cluster up` took the first refusal for final.
 
-**Fix.** Such a recorder is removed after 15 s, by the same witnessed change that replaces one, so the timeout proves nothing. It stays
-while the live workers are a minority or in one failure domain. A member that restores the quorum with such a survivor counts as verified
+**Fix.** A member that restores the quorum with such a survivor counts as verified
 if both processes of the survivor's last quorum were. `cluster up` gives the processes that it started 10 s to end a wait for confirmation.
 
 **Rejected on paper.** Trusting a verified survivor alone: it can have lagged, and then formed a quorum with a rolled-back member.
@@ -16,9 +15,9 @@ if both processes of the survivor's last quorum were. `cluster up` gives the pro
 **Also changed,** without a test: a rejoined member keeps its evidence when it restarts to register, and the leader keeps a stopped
 member's verified run ID.
 
-**Cost.** While a recorder is removed, the set can have two members. If one of them fails before the removed worker returns, ingest needs
-most workers to be up. A rollback of both and of etcd to that period is noticed only when a worker with a newer position reports, as in a
-large cluster. A cold start still waits for a recorder that failed less than 15 s before it.
+**Failed attempt.** Removing the dead recorder after 15 s [let a rollback be served](smaller-recorder-set-misses-rollback.md), and was undone.
 
-**Tests.** `test_a_member_with_every_commit_proves_continuity`, `test_a_restart_of_etcd_needs_no_recorder_that_failed_long_before` and
-`test_cluster_up_waits_for_the_recorder_that_it_starts`.
+**Open.** If etcd cannot prove its continuity, the leader waits for a dead recorder that had no replacement, or for `cluster recover --force`.
+
+**Tests.** `test_a_member_with_every_commit_proves_continuity` and `test_cluster_up_waits_for_the_recorder_that_it_starts`.
+`test_a_restart_of_etcd_needs_no_recorder_that_failed_long_before` is an expected failure.

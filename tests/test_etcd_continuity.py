@@ -6,6 +6,14 @@ import time
 import pytest
 from support.cluster import wait_until
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
+from test_catalog_recovery import (
+    CONTROL_PLANE,
+    back_up_processes,
+    roll_back_processes,
+    start_processes,
+)
+
+LONG_OUTAGE_SECONDS = 19
 
 
 def assert_leader_serves(cluster):
@@ -53,19 +61,40 @@ def test_a_member_with_every_commit_proves_continuity(start_cluster, is_disk_rep
     assert_dataset_equals(cluster, "t", tables)
 
 
+def test_a_recorder_that_was_down_for_long_still_witnesses_a_rollback(start_cluster):
+    cluster = start_cluster(worker_count=3)
+    tables = [generate_rows(100, seed) for seed in range(2)]
+    ingest_rows(cluster, "t", tables[0])
+    cluster.wait_until_healthy()
+    cluster.kill_process("worker-2")
+    time.sleep(LONG_OUTAGE_SECONDS)
+    # The backup of worker-1 stands for a worker that is down from now on.
+    backups = back_up_processes(cluster, [*CONTROL_PLANE, "worker-1"])
+    cluster.run_command("cluster", "up")
+    ingest_rows(cluster, "t", tables[1])
+    roll_back_processes(cluster, backups)
+    cluster.replace_data_directory("worker-0")
+    start_processes(cluster, [*CONTROL_PLANE, "worker-0", "worker-1"])
+    wait_until(lambda: cluster.get_status()["refusal"], "the leader waits for worker-2", 60)
+    cluster.start_process("worker-2")
+    assert cluster.run_json("cluster", "recover")["was_rebuilt"]
+    assert_dataset_equals(cluster, "t", tables)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only every recorder can rule out a rollback of etcd")
 def test_a_restart_of_etcd_needs_no_recorder_that_failed_long_before(start_cluster):
     cluster = start_cluster(worker_count=3)
     tables = [generate_rows(100, seed) for seed in range(2)]
     ingest_rows(cluster, "t", tables[0])
-    log_path = cluster.cluster_directory / "logs/coordinator-0.log"
-    log_offset = log_path.stat().st_size
     cluster.kill_process("worker-0")
-    wait_until(lambda: b"recorder_count=2" in log_path.read_bytes()[log_offset:], "worker-0 is no longer a recorder")
+    time.sleep(LONG_OUTAGE_SECONDS)
     ingest_rows(cluster, "t", tables[1])
     cluster.stop_cluster()
     for process_id in ("metadata-0", "coordinator-0", "worker-1", "worker-2"):
         cluster.start_process(process_id)
-    assert_dataset_equals(cluster, "t", tables)
+    command = cluster.start_command("dataset", "list")
+    command.communicate(timeout=120)
+    assert command.returncode == 0
 
 
 def test_cluster_up_waits_for_the_recorder_that_it_starts(start_cluster):

@@ -8,7 +8,6 @@ namespace {
 
 constexpr size_t kRecorderCount = 5;
 constexpr size_t kMaxRackRecorderCount = 2;
-constexpr Duration kRecorderRemovalTimeout = 15s;  // Longer than a restart.
 
 size_t count_domains(const std::vector<WorkerId>& ids, ReplicaMap& replicas, auto predicate) {
   std::set<uint32_t> domains;
@@ -28,9 +27,8 @@ size_t count_members(ReplicaMap& replicas) {
   return count_members(replicas, [](const StorageWorker&) { return true; });
 }
 
-// Takes the first available worker of each failure domain, then second ones. A recorder without a replacement stays
-// for kRecorderRemovalTimeout, and for as long as the available workers are a minority or in one domain. Then it is
-// removed, since a restart of etcd would wait for it.
+// Takes the first available worker of each failure domain, then second ones. A recorder without a replacement stays,
+// because a smaller set can miss a rollback.
 std::vector<WorkerId> choose_recorders(const std::vector<WorkerId>& current_ids, ReplicaMap& replicas) {
   std::vector<WorkerId> ids;
   std::set<uint32_t> machines;
@@ -52,13 +50,7 @@ std::vector<WorkerId> choose_recorders(const std::vector<WorkerId>& current_ids,
       if (worker.can_record && is_available(worker)) add_candidate(id, worker, domain_limit);
     }
   }
-  const bool can_shrink = count_domains(ids, replicas, is_available) >= kAcknowledgedCopyCount &&
-                          2 * count_members(replicas, is_available) > count_members(replicas);
-  for (const WorkerId id : current_ids) {
-    const StorageWorker& worker = replicas.get_worker(id);
-    if (can_shrink && replicas.is_down_for(worker, kRecorderRemovalTimeout)) continue;
-    add_candidate(id, worker, kMaxRackRecorderCount);
-  }
+  for (const WorkerId id : current_ids) add_candidate(id, replicas.get_worker(id), kMaxRackRecorderCount);
   std::ranges::sort(ids);
   return ids;
 }
