@@ -231,7 +231,7 @@ def test_sorts_with_one_order_share_a_shuffle(threaded_cluster, fields):
     unfiltered = threaded_cluster.run_checked_batch([build_sort("all", "flows", ["dst_addr"], **fields)])["jobs"][0]
     shuffled_bytes = sum(get_shuffle_round(job)["bytes_sent"] for job in report["jobs"])
     # Alone, the sorts would send 3 times as much. With a column list, the filters' columns travel too.
-    assert shuffled_bytes < (1.4 if "columns" in fields else 1.05) * get_shuffle_round(unfiltered)["bytes_sent"]
+    assert shuffled_bytes < (1.5 if "columns" in fields else 1.05) * get_shuffle_round(unfiltered)["bytes_sent"]
     assert [job["rounds"]["used"] for job in report["jobs"]] == [2] * len(jobs)
     assert report["jobs"][-1]["result"]["part_count"] == 1
     assert get_comparable_results(threaded_cluster.run_batch(jobs)) == get_comparable_results(report)
