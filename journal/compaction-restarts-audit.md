@@ -7,3 +7,5 @@
   them is unchanged. Reads of the leader suspend compaction already. The comparison of keys between members still needs one revision.
 - **Cost.** None.
 - **Test.** `ValueAuditTest` in `unit/metadata/value_audit_test.cpp`.
+- **Script.** It now stops with HTTP 507, because hexadecimal IDs count toward the quota of named batches. It passes if it sends them
+  as `request_id` too.
