@@ -1,6 +1,6 @@
 # A retry loop keeps a client waiting for a lost etcd (open)
 
-**Found by** lead developer (a model). Under AddressSanitizer, a job command waited for over 300 s instead of naming `cluster
+**Found by** lead developer (a model). Under either sanitizer, a job command waited for over 300 s instead of naming `cluster
 recover`. Plain builds pass the test.
 
 **Cause.** The server sends `102 Processing` while a handler uses over 3% of a core. A handler that retries etcd every 25 ms used
