@@ -29,6 +29,8 @@ constexpr Duration kFirstTimeout = 700ms;
 constexpr Duration kMaxTimeout = 10s;
 constexpr size_t kMinBytesPerMillisecond = kKiB;  // Extends the timeout of a large request.
 constexpr Duration kRetryDelay = 25ms;
+// A retry loop that uses much CPU time looks like a computing handler, whose client keeps waiting.
+constexpr Duration kMaxRetryDelay = 200ms;
 // A holder that reaches no majority of the members for this long, in this many probes, steps down.
 constexpr Duration kIsolationTimeout = 3s;
 constexpr int kIsolationProbeCount = 3;
@@ -234,7 +236,9 @@ Json LeaderLease::retry_call(std::string_view method, Json request) {
   Duration timeout = kFirstTimeout;
   size_t timeout_count = 0;
   bool has_barrier = false;
-  for (auto log_time = Clock::now();; std::this_thread::sleep_for(kRetryDelay)) {
+  Duration delay{};
+  for (auto log_time = Clock::now();; std::this_thread::sleep_for(delay)) {
+    delay = std::min(delay + kRetryDelay, kMaxRetryDelay);
     const auto start_time = Clock::now();
     try {
       if (method == "kv/txn" && !has_barrier && etcd_.are_reads_suspect()) {
