@@ -7,6 +7,7 @@
 #include <array>
 #include <system_error>
 
+#include "base/disk_full_error.h"
 #include "base/error.h"
 #include "base/failpoint.h"
 #include "base/write_pacing.h"
@@ -22,10 +23,10 @@ size_t call_system(std::string_view operation, const Path& path, auto system_cal
   } while (result < 0 && errno == EINTR);
   if (result >= 0) return result;
   const int number = errno;
-  const ErrorCode code = number == ENOENT                       ? ErrorCode::kNotFound
-                         : number == ENOSPC || number == EDQUOT ? ErrorCode::kResourceExhausted
-                                                                : ErrorCode::kIo;
-  throw_error(code, "cannot {} {}: {}", operation, path.string(), std::generic_category().message(number));
+  const std::string message =
+      std::format("cannot {} {}: {}", operation, path.string(), std::generic_category().message(number));
+  if (number == ENOSPC || number == EDQUOT) throw DiskFullError(message);
+  throw Error(number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIo, message);
 }
 
 }  // namespace

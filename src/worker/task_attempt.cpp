@@ -1,9 +1,23 @@
 #include "worker/task_attempt.h"
 
+#include "base/disk_full_error.h"
 #include "base/failpoint.h"
 
 namespace tercet {
 namespace {
+
+// No plan reserves disk space for saved parts, so one takes at most this fraction of the free space.
+constexpr uint64_t kSavedPartSpaceDivisor = 32;
+
+// Moves a finished part of `size` bytes to the disk, or returns false if the space is too scarce.
+bool try_save_part(PartBuffer& part, uint64_t size, const Path& scratch_directory) try {
+  if (size > std::filesystem::space(scratch_directory).available / kSavedPartSpaceDivisor)
+    return part.get_disk_bytes() > 0;
+  part.move_to_disk();
+  return true;
+} catch (const DiskFullError&) {
+  return false;
+}
 
 void describe_failure(const std::exception_ptr& failure, AttemptStatus& status) {
   try {
@@ -86,10 +100,13 @@ AttemptPart TaskAttempt::finish_part(uint32_t output_index) {
     return {environment_.storage.store_segment(
         part.file->get_file()->get_path(), info, *placement, [this] { ++work_count_; }, stop_source_.get_token())};
   }
+  const bool is_on_disk =
+      !task_.parts[output_index].is_in_memory ||
+      (task_.must_save_output && try_save_part(*part.file, info.size, environment_.scratch_directory));
   status_.io.scratch_written_bytes += part.file->get_disk_bytes();
   status_.io.scratch_read_bytes += part.file->get_disk_bytes();
   environment_.parts.add_part(assignment_.name.id, output_index, part.file);
-  return {.segment = {.info = info}, .is_on_disk = !task_.parts[output_index].is_in_memory};
+  return {.segment = {.info = info}, .is_on_disk = is_on_disk};
 }
 
 AttemptStatus TaskAttempt::end_attempt(const std::exception_ptr& error) {

@@ -47,13 +47,13 @@ TaskAssignment build_assignment(TaskId id, std::span<const Stage* const> stages,
   }
   task.attempts[0].name.units = units;
   task.task_parameters = definition.task_parameters[units[0]];
-  task.must_save_output = first_stage.needs_saved_outputs() && !worker.is_disk_full;
+  task.must_save_output = first_stage.needs_saved_outputs();
   task.ledger_jobs = definition.jobs;
   for (const PartDefinition& part : definition.parts) {
     const bool is_stored = !part.stored_job_id.empty();
     task.parts.push_back({.word_count = part.word_count,
                           .expected_bytes = part.expected_bytes,
-                          .is_in_memory = !is_stored && !part.is_export_deferred && !task.must_save_output,
+                          .is_in_memory = !is_stored && !part.is_export_deferred,
                           .layout = part.layout});
     if (is_stored)
       task.parts.back().placement = replicas.place_output_segment(part.stored_job_id, worker.description.id);

@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kSplitterReportOverheadBytes = 64;
 // One group's scan fills the idle time of another's reducers. More groups would only keep more shuffle files.
 constexpr size_t kMaxOpenGroupCount = 2;
+// Of a key window's size. A sample can be on disk beside the previous wave's shuffles.
+constexpr double kMaxSampleWindowShare = 0.5;
 
 // One shuffle, after its sample.
 struct SampledShuffle {
@@ -88,6 +90,7 @@ class SortPlanRun {
 
   Shuffles sample_wave(std::span<const SortFamily> families) {
     SampleParameters sample = plan_shared_sample(families);
+    limit_sample_size(sample, kMaxSampleWindowShare * disk_.get_window_bytes(), dataset_, cluster_);
     StageSpec scan_stage = plan_sample_stage(sample, dataset_, cluster_).value();
     for (SampledSort& sort : sample.sorts) sort.spec.terms = {};
     const size_t max_splitter_bytes =

@@ -63,7 +63,28 @@ RunBufferOptions describe_output(std::span<const RoutedSort> sorts, const Cluste
   return options;
 }
 
+// Assumes that the filters select every record.
+uint64_t estimate_worker_sample_bytes(const SampleParameters& parameters, const DatasetProfile& dataset,
+                                      const ClusterProfile& cluster) {
+  const uint64_t source_row_count = dataset.record_count / get_records_per_source_row(parameters.source);
+  uint64_t size = 0;
+  for (const SampledSort& sort : parameters.sorts) {
+    size += scale_bytes(sort.tier_rates.back() / cluster.worker_count, source_row_count) *
+            get_routing_stride(sort.spec) * sizeof(Word);
+  }
+  return size;
+}
+
 }  // namespace
+
+void limit_sample_size(SampleParameters& parameters, double max_bytes, const DatasetProfile& dataset,
+                       const ClusterProfile& cluster) {
+  for (size_t tier_count = kMaxSampleTierCount - 1; tier_count > 0; --tier_count) {
+    const uint64_t sample_bytes = estimate_worker_sample_bytes(parameters, dataset, cluster) * cluster.worker_count;
+    if (static_cast<double>(sample_bytes) <= max_bytes) return;
+    for (SampledSort& sort : parameters.sorts) sort.tier_rates.resize(std::min(sort.tier_rates.size(), tier_count));
+  }
+}
 
 RouteBuffers choose_route_buffers(size_t fixed_bytes, const ClusterProfile& cluster) {
   const size_t route_bytes = scale_bytes(kRouteShare, cluster.task_memory_bytes);
@@ -79,13 +100,12 @@ std::optional<StageSpec> plan_sample_stage(SampleParameters parameters, const Da
                                            const ClusterProfile& cluster) {
   const uint64_t source_row_count = dataset.record_count / get_records_per_source_row(parameters.source);
   RunBufferOptions& output = parameters.run_buffer;
+  output.expected_bytes = estimate_worker_sample_bytes(parameters, dataset, cluster);
   std::set<JobIndex> jobs;
   size_t shared_bytes = 0;
   for (const SampledSort& sort : parameters.sorts) {
     shared_bytes += TermEvaluator::get_memory_bytes(sort.spec.terms);
     jobs.insert_range(sort.spec.list_jobs());
-    output.expected_bytes += scale_bytes(sort.tier_rates.back() / cluster.worker_count, source_row_count) *
-                             get_routing_stride(sort.spec) * sizeof(Word);
   }
   for (const JobIndex job : jobs) output.partitions.push_back({job, 0, kSamplePartitionsPerJob});
   output.memory_bytes = RunBuffer::get_min_memory_bytes(jobs.size() * kSamplePartitionsPerJob) +

@@ -29,4 +29,8 @@ std::optional<StageSpec> plan_sample_stage(SampleParameters parameters, const Da
 std::optional<StageSpec> plan_route_stage(std::vector<RoutedSort> sorts, bool may_stay_in_memory,
                                           const DatasetProfile& dataset, const ClusterProfile& cluster);
 
+// Removes the last tiers of filtered sorts until all workers' samples fit `max_bytes`. The first tier always stays.
+void limit_sample_size(SampleParameters& parameters, double max_bytes, const DatasetProfile& dataset,
+                       const ClusterProfile& cluster);
+
 }  // namespace tercet
