@@ -230,18 +230,29 @@ def test_the_widest_net_sort_fits_the_smallest_workers_with_tls(start_cluster):
     cluster.check_peak_memory(32 * 2**20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting scan outputs are limited only per batch")
-def test_batches_without_an_exporter_stay_within_the_descriptor_limit(start_cluster):
-    cluster = start_cluster_with_few_descriptors(start_cluster)
-    for index in range(30):
-        body = {"manifest": {"jobs": list_grouped_jobs(15)}, "is_streaming": True}
+def count_behind_waiting_batches(cluster, batch_count, job_count):
+    """Submit batches without an exporter, and return the rows of a count that follows their scans."""
+    for index in range(batch_count):
+        body = {"manifest": {"jobs": list_grouped_jobs(job_count)}, "is_streaming": True}
         status, text = send_request(cluster, "put", f"/v1/batches/batch-{index}", body)
         if status >= 300:
             pytest.fail(text)
     # A lower priority makes this job's scan the last to start.
     job = {"name": "count", "kind": "totals", "dataset": "values", "priority": -1}
     report = finish_without_exhaustion(cluster, cluster.start_batch([job]))
-    assert report["jobs"][0]["result"]["rows"] == [{"count": 1_200_000}]
+    return report["jobs"][0]["result"]["rows"]
+
+
+def test_batches_without_an_exporter_stay_within_the_descriptor_limit(start_cluster):
+    cluster = start_cluster_with_few_descriptors(start_cluster)
+    assert count_behind_waiting_batches(cluster, 30, 15) == [{"count": 1_200_000}]
+
+
+def test_hundreds_of_waiting_outputs_and_parts_fit_the_smallest_workers(start_cluster):
+    cluster = start_cluster(worker_count=2, memory="32MiB")
+    cluster.ingest_table("values", pa.table({"value": pa.array(range(1000), pa.uint64())}), {"value": "u64"})
+    resource.prlimit(cluster.get_pid("worker-0"), resource.RLIMIT_NOFILE, (256, 256))
+    assert count_behind_waiting_batches(cluster, 70, 15) == [{"count": 1000}]
 
 
 def test_the_largest_limit_of_long_strings_fits_the_smallest_workers(start_cluster):

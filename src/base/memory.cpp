@@ -35,6 +35,26 @@ size_t get_allocation_size(size_t size) {
   return divide_rounding_up(size + kArrayPaddingBytes, unit) * unit;
 }
 
+#ifdef __SANITIZE_ADDRESS__
+void* allocate_aligned(size_t size) { return std::aligned_alloc(kAlignment, size); }
+void free_aligned(void* data) { std::free(data); }
+#else
+// Before glibc 2.38, aligned_alloc cannot reuse a freed block of the same size between two live ones, so the heap grows
+// until it reaches the cap. Here the byte before the data holds its offset in a block from malloc.
+void* allocate_aligned(size_t size) {
+  auto* block = static_cast<uint8_t*>(std::malloc(size + kAlignment));
+  if (block == nullptr) return nullptr;
+  const size_t offset = kAlignment - reinterpret_cast<uintptr_t>(block) % kAlignment;
+  block[offset - 1] = offset;
+  return block + offset;
+}
+
+void free_aligned(void* data) {
+  auto* bytes = static_cast<uint8_t*>(data);
+  std::free(bytes - bytes[-1]);
+}
+#endif
+
 }  // namespace
 
 void MemoryBudget::reserve_bytes(size_t size) {
@@ -61,7 +81,7 @@ MemoryBudget& get_unlimited_budget() {
 void* allocate_zeroed(size_t size) {
   size = get_allocation_size(size);
   if (size < kMinMappedBytes) {
-    void* data = std::aligned_alloc(kAlignment, size);
+    void* data = allocate_aligned(size);
     if (data == nullptr) throw std::bad_alloc();
     return std::memset(data, 0, size);
   }
@@ -75,7 +95,7 @@ void* allocate_zeroed(size_t size) {
 void free_allocation(void* data, size_t size) {
   size = get_allocation_size(size);
   if (size < kMinMappedBytes) {
-    std::free(data);
+    free_aligned(data);
   } else {
     release_mapping(data, size);
   }

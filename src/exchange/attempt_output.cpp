@@ -1,7 +1,5 @@
 #include "exchange/attempt_output.h"
 
-#include <fcntl.h>
-
 #include <map>
 
 #include "exchange/scratch_file.h"
@@ -96,8 +94,8 @@ LoadedChunks AttemptOutput::load_chunks(const ReadChunksRequest& request,
   const std::optional<FetchPosition> end = visit_extents(request, [&](const StoredRun& run, const FileExtent& extent) {
     if (payload_size >= kMaxResponseBytes || (payload_size > 0 && !should_continue())) return false;
     payload_size += extent.size;
-    const File* direct_file = chunks.payload.extents.empty() ? run.get_direct_file() : nullptr;
-    if (direct_file != nullptr && reads->try_add_read(*direct_file, extent.offset, extent.size)) return true;
+    const auto direct_file = chunks.payload.extents.empty() ? run.open_direct_file() : nullptr;
+    if (direct_file != nullptr && reads->try_add_read(direct_file, extent.offset, extent.size)) return true;
     if (reads->has_reads()) return false;
     load_into_page_cache(*extent.file, extent.offset, extent.size);
     chunks.payload.extents.push_back(extent);
@@ -136,7 +134,7 @@ std::optional<FetchPosition> AttemptOutput::visit_extents(
 uint64_t AttemptOutput::evict_resident_run() {
   if (resident_bytes_ == 0) return 0;
   std::vector<StoredRun> runs = buffer_->write_remaining_runs();
-  const uint64_t size = runs.empty() ? 0 : runs.front().get_file().get_size();
+  const uint64_t size = runs.empty() ? 0 : std::filesystem::file_size(runs.front().get_path());
   publish_output(coverage_.value(), std::move(runs), nullptr);
   return size;
 }
@@ -155,30 +153,27 @@ void AttemptOutput::save_manifest(Bytes status) {
     const std::shared_lock lock(mutex_);
     if (buffer_ || !coverage_) return;
     manifest.coverage = *coverage_;
-    for (const StoredRun& run : runs_) manifest.runs.push_back({run.get_file().get_path().filename(), run.get_pages()});
+    for (const StoredRun& run : runs_) manifest.runs.push_back({run.get_path().filename(), run.get_pages()});
   }
   Bytes bytes = encode_message(manifest);
   const uint64_t checksum = compute_manifest_checksum(bytes);
-  if (!manifest_file_) manifest_file_ = share_scratch_file(File::create_file(get_manifest_path()));
+  if (!manifest_file_) manifest_file_ = std::make_shared<ScratchFile>(get_manifest_path());
   bytes = encode_message(ManifestFile{checksum, std::move(bytes)});
-  manifest_file_->write_at(0, bytes);
+  manifest_file_->create_file()->write_at(0, bytes);
 }
 
 Bytes AttemptOutput::load_manifest() {
-  manifest_file_ = share_scratch_file(File(get_manifest_path(), O_RDWR));
+  manifest_file_ = std::make_shared<ScratchFile>(get_manifest_path());
   const auto [checksum, bytes] = decode_message<ManifestFile>(view_bytes(read_file(get_manifest_path())));
   if (checksum != compute_manifest_checksum(bytes)) {
     throw_error(ErrorCode::kCorrupt, "{} has a wrong checksum", get_manifest_path().string());
   }
   auto manifest = decode_message<OutputManifest>(bytes);
-  std::map<std::string, std::shared_ptr<const File>> files;
+  std::map<std::string, std::shared_ptr<ScratchFile>> files;
   std::vector<StoredRun> runs;
   for (auto& [file_name, pages] : manifest.runs) {
-    std::shared_ptr<const File>& file = files[file_name];
-    if (!file) {
-      file = share_scratch_file(File(path_prefix_.parent_path() / file_name, O_RDWR));
-      disable_read_ahead(*file);
-    }
+    std::shared_ptr<ScratchFile>& file = files[file_name];
+    if (!file) file = std::make_shared<ScratchFile>(path_prefix_.parent_path() / file_name);
     StoredRun& run = runs.emplace_back(file, std::move(pages));
     run.cache_index(resources_.index_budget, run.read_index());
   }

@@ -60,7 +60,7 @@ class AttemptOutput : public std::enable_shared_from_this<AttemptOutput> {
   std::optional<Coverage> coverage_;  // Set while the output is readable.
   std::vector<StoredRun> runs_;
   std::unique_ptr<RunBuffer> buffer_;
-  std::shared_ptr<File> manifest_file_;
+  std::shared_ptr<ScratchFile> manifest_file_;
 };
 
 }  // namespace tercet

@@ -32,7 +32,7 @@ DirectReads::~DirectReads() {
   pool_->released_condition_.notify_all();
 }
 
-bool DirectReads::try_add_read(const File& file, uint64_t offset, uint64_t size) {
+bool DirectReads::try_add_read(std::shared_ptr<const File> file, uint64_t offset, uint64_t size) {
   constexpr size_t kBlockBytes = DirectReadPool::kBlockBytes;
   DirectReadPool& pool = *pool_;
   const uint64_t aligned_size =
@@ -50,7 +50,7 @@ bool DirectReads::try_add_read(const File& file, uint64_t offset, uint64_t size)
   }
   const auto has_blocks = [&] { return pool.free_blocks_.size() >= block_count; };
   if (has_reads() ? !has_blocks() : !pool.released_condition_.wait_for(lock, kMaxBufferWait, has_blocks)) return false;
-  Read& read = reads_.emplace_back(&file, offset, size);
+  Read& read = reads_.emplace_back(std::move(file), offset, size);
   for (uint64_t block_offset = 0; block_offset < aligned_size; block_offset += kBlockBytes) {
     read.blocks.push_back({pool.free_blocks_.back(), std::min(aligned_size - block_offset, kBlockBytes)});
     pool.free_blocks_.pop_back();

@@ -40,7 +40,7 @@ class DirectReads {
 
   // `file` is open for direct I/O. Returns false if this object has its share of the pool, or if the pool is empty.
   // Only the first read waits for buffers, and briefly, since a stalled client can hold them.
-  bool try_add_read(const File& file, uint64_t offset, uint64_t size);
+  bool try_add_read(std::shared_ptr<const File> file, uint64_t offset, uint64_t size);
   size_t get_read_count() const { return reads_.size(); }
   bool has_reads() const { return !reads_.empty(); }
   // Returns the bytes of all reads, in order. Throws kIo, or kCorrupt if a file is too short.
@@ -48,7 +48,7 @@ class DirectReads {
 
  private:
   struct Read {
-    const File* file = nullptr;
+    std::shared_ptr<const File> file;
     uint64_t offset = 0;
     uint64_t size = 0;
     std::vector<iovec> blocks;  // Hold the aligned range around the requested one.

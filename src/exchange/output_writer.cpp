@@ -13,10 +13,10 @@ static_assert(kFileOptions.get_memory_bytes() <= ChunkWriter::kMemoryBytes);
 constexpr size_t kFrameBatchBytes = 64 * kKiB;
 
 uint64_t sum_file_sizes(std::span<const StoredRun> runs) {
-  std::set<const File*> files;
+  std::set<Path> paths;
   uint64_t size = 0;
   for (const StoredRun& run : runs) {
-    if (files.insert(&run.get_file()).second) size += run.get_file().get_size();
+    if (paths.insert(run.get_path()).second) size += std::filesystem::file_size(run.get_path());
   }
   return size;
 }

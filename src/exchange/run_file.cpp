@@ -15,6 +15,13 @@ std::span<const RunIndexEntry> select_entries(std::span<const RunIndexEntry> ent
           std::ranges::lower_bound(entries, std::max(begin, end), {}, &RunIndexEntry::partition)};
 }
 
+void read_page(const File& file, const RunIndexPage& page, std::span<RunIndexEntry> entries) {
+  file.read_at(page.offset, view_mutable_bytes(entries));
+  if (compute_page_checksum(entries) != page.checksum) {
+    throw_error(ErrorCode::kCorrupt, "{} has a corrupt index page at offset={}", file.get_path().string(), page.offset);
+  }
+}
+
 }  // namespace
 
 void StoredRun::cache_index(MemoryBudget& budget, std::span<const RunIndexEntry> entries) {
@@ -26,28 +33,28 @@ void StoredRun::cache_index(MemoryBudget& budget, std::span<const RunIndexEntry>
   cached_entries_.assign_range(entries);
 }
 
-void StoredRun::read_page(const RunIndexPage& page, std::span<RunIndexEntry> entries) const {
-  file_->read_at(page.offset, view_mutable_bytes(entries));
-  if (compute_page_checksum(entries) != page.checksum) {
-    throw_error(ErrorCode::kCorrupt, "{} has a corrupt index page at offset={}", file_->get_path().string(),
-                page.offset);
-  }
+std::shared_ptr<const File> StoredRun::open_file() const {
+  std::shared_ptr<const File> file = file_->open_file();
+  disable_read_ahead(*file);
+  return file;
 }
 
 std::vector<RunIndexEntry> StoredRun::read_index() const {
   size_t entry_count = 0;
   for (const RunIndexPage& page : pages_) entry_count += page.entry_count;
   std::vector<RunIndexEntry> entries(entry_count);
-  load_into_page_cache(*file_, pages_.at(0).offset, view_bytes(entries).size());
+  const std::shared_ptr<const File> file = open_file();
+  load_into_page_cache(*file, pages_.at(0).offset, view_bytes(entries).size());
   std::span<RunIndexEntry> unread = entries;
   for (const RunIndexPage& page : pages_) {
-    read_page(page, unread.first(page.entry_count));
+    read_page(*file, page, unread.first(page.entry_count));
     unread = unread.subspan(page.entry_count);
   }
   return entries;
 }
 
 std::vector<FileExtent> StoredRun::find_extents(std::span<const PartitionRange> ranges) const {
+  const std::shared_ptr<const File> file = open_file();
   std::vector<RunIndexEntry> matches;
   std::array<RunIndexEntry, RunIndexPage::kMaxEntryCount> page_buffer;
   const RunIndexPage* buffered_page = nullptr;
@@ -61,7 +68,7 @@ std::vector<FileExtent> StoredRun::find_extents(std::span<const PartitionRange> 
     for (auto page = std::ranges::lower_bound(pages_, begin, {}, &RunIndexPage::last_partition);
          page != pages_.end() && page->first_partition < end; ++page) {
       const std::span entries(page_buffer.data(), page->entry_count);
-      if (buffered_page != &*page) read_page(*page, entries);
+      if (buffered_page != &*page) read_page(*file, *page, entries);
       buffered_page = &*page;
       matches.append_range(select_entries(entries, begin, end));
     }
@@ -70,7 +77,7 @@ std::vector<FileExtent> StoredRun::find_extents(std::span<const PartitionRange> 
   std::vector<FileExtent> extents;
   for (const RunIndexEntry& entry : matches) {
     if (extents.empty() || extents.back().offset + extents.back().size != entry.offset) {
-      extents.push_back({.file = file_, .offset = entry.offset});
+      extents.push_back({.file = file, .offset = entry.offset});
     }
     extents.back().size += entry.size;
   }
@@ -87,14 +94,11 @@ RunFileWriter::RunFileWriter(MemoryBudget& budget, OutputResources& resources, P
 
 File& RunFileWriter::open_file() {
   if (!file_) {
-    file_ = options_.uses_spare_file ? resources_.spare_file.create_file(path_)
-                                     : share_scratch_file(File::create_file(path_));
+    scratch_file_ =
+        options_.uses_spare_file ? resources_.spare_file.create_file(path_) : std::make_shared<ScratchFile>(path_);
+    file_ = scratch_file_->create_file();
     disable_read_ahead(*file_);
-    if (options_.is_direct) {
-      direct_file_ = std::make_shared<File>(File::open_for_reading(path_));
-      set_direct_io(*direct_file_, true);
-      set_direct_io(*file_, true);
-    }
+    if (options_.is_direct) set_direct_io(*file_, true);
   }
   return *file_;
 }
@@ -132,7 +136,7 @@ void RunFileWriter::finish_run() {
     buffer_.finish_append(page.size_bytes());
   }
   open_file();
-  runs_.emplace_back(file_, std::move(pages), direct_file_).cache_index(resources_.index_budget, entries);
+  runs_.emplace_back(scratch_file_, std::move(pages), options_.is_direct).cache_index(resources_.index_budget, entries);
 }
 
 std::vector<StoredRun> RunFileWriter::finish_file() {
@@ -141,6 +145,7 @@ std::vector<StoredRun> RunFileWriter::finish_file() {
   if (options_.is_direct && file_) set_direct_io(*file_, false);
   if (options_.uses_spare_file && file_) file_->set_size(buffer_.get_file_size());
   file_.reset();
+  scratch_file_.reset();
   return std::move(runs_);
 }
 

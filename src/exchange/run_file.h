@@ -34,13 +34,12 @@ struct RunIndexPage {
 
 class StoredRun {
  public:
-  StoredRun(std::shared_ptr<const File> file, std::vector<RunIndexPage> pages,
-            std::shared_ptr<const File> direct_file = nullptr)
-      : file_(std::move(file)), direct_file_(std::move(direct_file)), pages_(std::move(pages)) {}
+  StoredRun(std::shared_ptr<ScratchFile> file, std::vector<RunIndexPage> pages, bool is_direct = false)
+      : file_(std::move(file)), is_direct_(is_direct), pages_(std::move(pages)) {}
 
-  const File& get_file() const { return *file_; }
+  const Path& get_path() const { return file_->get_path(); }
   // Returns the file opened for direct I/O if it was written so, and otherwise null.
-  const File* get_direct_file() const { return direct_file_.get(); }
+  std::shared_ptr<const File> open_direct_file() const { return is_direct_ ? file_->open_direct_file() : nullptr; }
   const std::vector<RunIndexPage>& get_pages() const { return pages_; }
   // Keeps `entries`, the whole index, in memory if `budget` has room. Otherwise every lookup reads an index page.
   void cache_index(MemoryBudget& budget, std::span<const RunIndexEntry> entries);
@@ -50,10 +49,10 @@ class StoredRun {
   std::vector<FileExtent> find_extents(std::span<const PartitionRange> ranges) const;
 
  private:
-  void read_page(const RunIndexPage& page, std::span<RunIndexEntry> entries) const;
+  std::shared_ptr<const File> open_file() const;
 
-  std::shared_ptr<const File> file_;
-  std::shared_ptr<const File> direct_file_;
+  std::shared_ptr<ScratchFile> file_;
+  bool is_direct_;
   std::vector<RunIndexPage> pages_;
   Reservation reservation_;
   std::vector<RunIndexEntry> cached_entries_;
@@ -92,8 +91,8 @@ class RunFileWriter {
   OutputResources& resources_;
   Path path_;
   RunFileOptions options_;
+  std::shared_ptr<ScratchFile> scratch_file_;
   std::shared_ptr<File> file_;
-  std::shared_ptr<File> direct_file_;
   WriteBuffer buffer_;
   Array<RunIndexEntry> entries_;  // Of the open run.
   size_t entry_count_ = 0;

@@ -26,11 +26,40 @@ bool is_cached(const File& file, uint64_t offset, uint64_t size) {
 
 }  // namespace
 
-std::shared_ptr<File> share_scratch_file(File file) {
-  return {new File(std::move(file)), [](File* shared_file) {
-            if (unlink(shared_file->get_path().c_str()) == 0) truncate_in_steps(shared_file->get_descriptor());
-            delete shared_file;
-          }};
+void delete_scratch_file(File& file) {
+  if (unlink(file.get_path().c_str()) == 0) truncate_in_steps(file.get_descriptor());
+}
+
+ScratchFile::~ScratchFile() {
+  try {
+    File file(path_, O_RDWR);
+    delete_file_(file);
+  } catch (const std::exception&) {
+    unlink(path_.c_str());
+  }
+}
+
+std::shared_ptr<File> ScratchFile::share_descriptor(std::weak_ptr<File>& shared_file, int flags) {
+  struct OpenFile {
+    std::shared_ptr<ScratchFile> owner;
+    File file;
+  };
+  const std::scoped_lock lock(mutex_);
+  if (std::shared_ptr<File> file = shared_file.lock()) return file;
+  const auto opened = std::make_shared<OpenFile>(shared_from_this(), File(path_, flags));
+  std::shared_ptr<File> file(opened, &opened->file);
+  shared_file = file;
+  return file;
+}
+
+std::shared_ptr<File> ScratchFile::create_file() { return share_descriptor(file_, O_RDWR | O_CREAT); }
+
+std::shared_ptr<File> ScratchFile::open_file() { return share_descriptor(file_, O_RDWR); }
+
+std::shared_ptr<File> ScratchFile::open_direct_file() {
+  std::shared_ptr<File> file = share_descriptor(direct_file_, O_RDONLY);
+  set_direct_io(*file, true);
+  return file;
 }
 
 // One call covers up to 2 MiB, so that the disk gets large requests. All its vectors name one small buffer.

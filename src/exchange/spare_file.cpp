@@ -1,10 +1,7 @@
 #include "exchange/spare_file.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
-
-#include "exchange/scratch_file.h"
 
 namespace tercet {
 namespace {
@@ -16,16 +13,15 @@ constexpr uint64_t kFreeSpaceDivisor = 16;
 
 }  // namespace
 
-std::shared_ptr<File> SpareFile::create_file(const Path& path) {
+std::shared_ptr<ScratchFile> SpareFile::create_file(const Path& path) {
   {
     const std::scoped_lock lock(mutex_);
     if (expiry_time_ && rename(path_.c_str(), path.c_str()) == 0) expiry_time_.reset();
   }
-  std::shared_ptr<File> file = share_scratch_file(File(path, O_RDWR | O_CREAT));
-  return {file.get(), [this, file](File*) mutable {
-            try_keep_file(*file);
-            file.reset();
-          }};
+  return std::make_shared<ScratchFile>(path, [this](File& file) {
+    try_keep_file(file);
+    delete_scratch_file(file);
+  });
 }
 
 void SpareFile::try_keep_file(const File& file) noexcept try {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <thread>
 
-#include "base/file.h"
+#include "exchange/scratch_file.h"
 
 namespace tercet {
 
@@ -20,7 +20,7 @@ class SpareFile {
 
   // Returns a file that leaves `path` with its last reference. It can hold the bytes of an earlier file, so its writer
   // must end with File::set_size.
-  std::shared_ptr<File> create_file(const Path& path);
+  std::shared_ptr<ScratchFile> create_file(const Path& path);
 
  private:
   void try_keep_file(const File& file) noexcept;

@@ -16,19 +16,25 @@ namespace tercet {
 namespace {
 
 constexpr Duration kSpareFileLifetime = 2s;
+// Memory files, and released files that are still open, each take at most this fraction of the descriptor limit.
+constexpr int kDescriptorLimitDivisor = 8;
 constexpr size_t kCopyBufferBytes = 64 * kKiB;
+constexpr std::string_view kMemoryFilePrefix = "/proc/self/fd/";
+
+int get_max_open_file_count() { return getdtablesize() / kDescriptorLimitDivisor; }
 
 File open_memory_file() {
   const int descriptor = memfd_create("part", MFD_CLOEXEC);
   if (descriptor < 0) throw_error(ErrorCode::kIo, "memfd_create failed: {}", std::generic_category().message(errno));
   const std::unique_ptr<const int, void (*)(const int*)> closer(&descriptor, [](const int* value) { close(*value); });
-  return {std::format("/proc/self/fd/{}", descriptor), O_RDWR};
+  return {std::format("{}{}", kMemoryFilePrefix, descriptor), O_RDWR};
 }
 
 // Other processes of this user can open the returned path, although a memory file has no name.
 FileLocation locate_part_file(const File& file) {
   FileLocation location = get_file_location(file);
-  location.path = std::format("/proc/{}/fd/{}", getpid(), file.get_descriptor());
+  if (file.get_path().native().starts_with(kMemoryFilePrefix))
+    location.path = std::format("/proc/{}/fd/{}", getpid(), file.get_descriptor());
   return location;
 }
 
@@ -39,9 +45,10 @@ PartBuffer::PartBuffer(PartStore& store, AttemptId attempt_id, uint32_t output_i
       attempt_id_(attempt_id),
       disk_path_(store.get_disk_path(attempt_id, output_index)),
       is_stored_(assignment.placement.has_value()),
-      is_in_memory_(assignment.is_in_memory),
-      file_(assignment.is_in_memory ? store.create_memory_file()
-                                    : store.share_disk_file(File::create_file(disk_path_))) {}
+      is_in_memory_(assignment.is_in_memory && store.can_create_memory_file()) {
+  if (!is_in_memory_) disk_file_ = store.share_disk_file(disk_path_);
+  file_ = is_in_memory_ ? store.create_memory_file() : disk_file_->create_file();
+}
 
 PartBuffer::PartBuffer(PartStore& store, AttemptId attempt_id, uint32_t output_index)
     : store_(store),
@@ -49,15 +56,18 @@ PartBuffer::PartBuffer(PartStore& store, AttemptId attempt_id, uint32_t output_i
       disk_path_(store.get_disk_path(attempt_id, output_index)),
       is_stored_(false),
       is_in_memory_(false),
-      file_(store.share_disk_file(File::open_for_reading(disk_path_))),
-      size_(file_->get_size()) {}
+      disk_file_(store.share_disk_file(disk_path_)),
+      size_(disk_file_->open_file()->get_size()) {}
 
 PartBuffer::~PartBuffer() {
   if (is_in_memory_) store_.release_memory(size_);
 }
 
 void PartBuffer::append_bytes(ByteSpan bytes) {
-  if (is_in_memory_ && !store_.try_reserve_memory(attempt_id_, bytes.size())) move_to_disk();
+  if (is_in_memory_ && !store_.try_reserve_memory(attempt_id_, bytes.size())) {
+    move_to_disk();
+    file_ = disk_file_->open_file();
+  }
   // The destructor releases only `size_`.
   const boost::scope::scope_fail release_reservation([&] {
     if (is_in_memory_) store_.release_memory(bytes.size());
@@ -69,13 +79,19 @@ void PartBuffer::append_bytes(ByteSpan bytes) {
 
 std::shared_ptr<File> PartBuffer::get_file() const {
   const std::scoped_lock lock(file_mutex_);
-  return file_;
+  return file_ ? file_ : disk_file_->open_file();
+}
+
+void PartBuffer::finish_file() {
+  file_->set_size(size_);
+  if (!is_in_memory_) file_.reset();
 }
 
 void PartBuffer::move_to_disk() {
   if (!is_in_memory_) return;
   const std::shared_ptr<File> source = get_file();
-  std::shared_ptr<File> target = store_.share_disk_file(File::create_file(disk_path_));
+  std::shared_ptr<ScratchFile> disk_file = store_.share_disk_file(disk_path_);
+  const std::shared_ptr<File> target = disk_file->create_file();
   Bytes buffer(kCopyBufferBytes);
   for (uint64_t offset = 0; offset < size_; offset += buffer.size()) {
     const auto piece = MutableByteSpan(buffer).first(std::min(buffer.size(), size_ - offset));
@@ -84,7 +100,8 @@ void PartBuffer::move_to_disk() {
   }
   {
     const std::scoped_lock lock(file_mutex_);
-    file_ = std::move(target);
+    disk_file_ = std::move(disk_file);
+    file_.reset();
   }
   is_in_memory_ = false;
   store_.release_memory(size_);
@@ -121,8 +138,10 @@ std::shared_ptr<File> PartStore::create_memory_file() {
     spare_files_.pop_front();
   }
   if (file.get_descriptor() < 0) file = open_memory_file();
+  ++memory_file_count_;
   return {new File(std::move(file)), [this](File* released_file) {
             const std::unique_ptr<File> owner(released_file);
+            --memory_file_count_;
             const std::scoped_lock lock(mutex_);
             spare_files_.push_front({std::move(*owner), Clock::now() + kSpareFileLifetime});
           }};
@@ -132,19 +151,23 @@ Path PartStore::get_disk_path(AttemptId id, uint32_t output_index) const {
   return directory_ / std::format("{:016x}-{}.part", id, output_index);
 }
 
-std::shared_ptr<File> PartStore::share_disk_file(File file) {
-  return {new File(std::move(file)), [this](File* released_file) {
-            const std::unique_ptr<File> owner(released_file);
-            unlink(owner->get_path().c_str());
-            const std::scoped_lock lock(mutex_);
-            released_disk_files_.push_back(std::move(*owner));
-          }};
+bool PartStore::can_create_memory_file() const { return memory_file_count_ < get_max_open_file_count(); }
+
+std::shared_ptr<ScratchFile> PartStore::share_disk_file(const Path& path) {
+  return std::make_shared<ScratchFile>(path, [this](File& file) {
+    unlink(file.get_path().c_str());
+    const std::scoped_lock lock(mutex_);
+    if (std::ssize(released_disk_files_) < get_max_open_file_count()) released_disk_files_.push_back(std::move(file));
+  });
 }
 
 std::shared_ptr<File> PartStore::find_file(AttemptId id, uint32_t output_index) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   const auto entry = parts_.find({id, output_index});
-  return entry == parts_.end() ? nullptr : entry->second->get_file();
+  if (entry == parts_.end()) return nullptr;
+  const std::shared_ptr<PartBuffer> part = entry->second;
+  lock.unlock();
+  return part->get_file();
 }
 
 void PartStore::add_part(AttemptId id, uint32_t output_index, std::shared_ptr<PartBuffer> part) {

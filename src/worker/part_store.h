@@ -2,10 +2,12 @@
 // socket sends them without a copy and an exporter on the same machine reads them directly.
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <map>
 #include <mutex>
 
+#include "exchange/scratch_file.h"
 #include "protocol/worker_protocol.h"
 #include "rpc/server.h"
 
@@ -25,7 +27,7 @@ class PartBuffer {
 
   // These two are for the part's writer.
   void append_bytes(ByteSpan bytes);
-  void finish_file() { get_file()->set_size(size_); }
+  void finish_file();
   // Called by the writer, and later by one other thread.
   void move_to_disk();
   // Thread-safe.
@@ -39,7 +41,8 @@ class PartBuffer {
   const bool is_stored_;
   bool is_in_memory_;
   mutable std::mutex file_mutex_;
-  std::shared_ptr<File> file_;
+  std::shared_ptr<File> file_;  // Null once the part is finished and on the disk.
+  std::shared_ptr<ScratchFile> disk_file_;
   uint64_t size_ = 0;
 };
 
@@ -78,12 +81,14 @@ class PartStore {
   // socket can still refer to its old pages; the reader of a segment detects another part's bytes.
   std::shared_ptr<File> create_memory_file();
   Path get_disk_path(AttemptId id, uint32_t output_index) const;
-  // The file is deleted with its last owner.
-  std::shared_ptr<File> share_disk_file(File file);
+  // Each memory file takes a descriptor for as long as its part waits.
+  bool can_create_memory_file() const;
+  std::shared_ptr<ScratchFile> share_disk_file(const Path& path);
   std::shared_ptr<File> find_file(AttemptId id, uint32_t output_index);
 
   const Path directory_;
   const PartMemory memory_;
+  std::atomic<int> memory_file_count_ = 0;
   std::mutex mutex_;
   std::map<std::pair<AttemptId, uint32_t>, std::shared_ptr<PartBuffer>> parts_;
   std::list<SpareFile> spare_files_;  // The most recently released first.

@@ -342,7 +342,7 @@ TEST_F(OutputStoreTest, NextOutputOverwritesTheSpareFile) {
 // A stored part is published by a rename.
 TEST_F(OutputStoreTest, RenamedScratchFileStaysWholeWhileWritesArePaced) {
   constexpr uint64_t kSize = 9 * kMiB;
-  auto file = share_scratch_file(File::create_file(directory_ / "part"));
+  auto file = std::make_shared<ScratchFile>(directory_ / "part")->create_file();
   file->set_size(kSize);
   std::filesystem::rename(file->get_path(), directory_ / "segment");
   set_write_pacing(true);
