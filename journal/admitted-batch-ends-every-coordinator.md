@@ -13,11 +13,16 @@ successor reads them one round at a time. The estimate is unchanged, so no furth
 
 **Test.** `test_the_reports_of_many_rounds_fit_the_cap` in `tests/test_batch_admission.py`.
 
-**Still open.** The estimate omits the catalog, the reports of open rounds and what a plan derives from reports. A batch
-that exhausts the cap still ends each leader that resumes it, until the cap is raised.
-`test_a_batch_that_exhausts_a_leaders_memory_does_not_end_its_successor` in `tests/test_batch_admission.py` is expected
-to fail; it injects the failed allocation.
+**The general case.** The estimate still omits the catalog, the reports of open rounds and what a plan derives from them.
+A leader with an uncaught failed allocation, or one during a write to etcd, now executes itself again instead of exiting.
+It passes the name of its largest batch, by the admission estimate, in its environment, which needs no allocation, disk
+or etcd. As the leader, the new process abandons that batch. If a standby takes over first, it can fail once too. A kill
+leaves no such record, so it aborts nothing. Without a running batch the process exits as before.
 
-**Considered, not implemented.** The reports' bound ignores filters, so adding it would refuse selective batches that
-fit. A count of resumptions cannot tell a failed allocation from a kill. A failing leader cannot safely write to etcd,
-and the thread that fails need not belong to the batch that took the memory.
+**Cost.** The largest batch need not be the one that took the memory. Each further failure then abandons the next.
+
+**Tests.** `test_a_batch_that_exhausts_a_leaders_memory_ends_no_coordinator`, which injects the failed allocation, and
+`test_repeated_kills_of_the_leader_abort_no_batch`.
+
+**Rejected.** The reports' bound ignores filters, so adding it would refuse selective batches that fit. A count of
+resumptions cannot tell a failed allocation from a kill.

@@ -1,11 +1,13 @@
 """A batch that the leader has admitted does not end it or its successors."""
 
 import json
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.cluster import is_sanitized_build, read_process_state, wait_until
 from support.data import build_table
+from support.http_api import send_request
 
 SCHEMA = {"key": "u64"}
 COUNT_JOB = {"name": "count", "kind": "totals", "dataset": "keys"}
@@ -62,10 +64,51 @@ def test_the_reports_of_many_rounds_fit_the_cap(start_cluster, is_resumed):
         expected -= counts[index] ** 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each successor resumes the batch and runs out of memory")
-def test_a_batch_that_exhausts_a_leaders_memory_does_not_end_its_successor(start_cluster):
-    cluster = start_cluster(2, coordinator_count=3)
+def submit_waiting_batch(cluster, batch_id, job_count):
+    """Submit a batch that runs until it is cancelled, since it has no exporter."""
+    jobs = [COUNT_JOB | {"name": f"job-{index}", "group_by": ["key"]} for index in range(job_count)]
+    body = {"manifest": {"jobs": jobs}, "is_streaming": True}
+    status, text = send_request(cluster, "put", f"/v1/batches/{batch_id}", body, process_id=cluster.wait_for_leader())
+    assert status == 200, text
+
+
+def assert_batch_is_running(cluster, batch_id):
+    report = cluster.run_json("batch", "show", batch_id, expected_status=None)
+    assert {job["state"] for job in report["jobs"]} == {"running"}
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_a_batch_that_exhausts_a_leaders_memory_ends_no_coordinator(start_cluster, coordinator_count):
+    cluster = start_cluster(2, coordinator_count=coordinator_count)
     ingest_keys(cluster, list(range(1000)))
+    submit_waiting_batch(cluster, "small", 1)
     cluster.set_failpoint("job.before_store_outcome", "bad_alloc")
-    arguments = ["run", cluster.write_json({"jobs": [COUNT_JOB]})]
-    run_and_check_exits(cluster, arguments, expected_status=4, expected_exit_count=1)
+    jobs = [COUNT_JOB | {"name": f"job-{index}"} for index in range(20)]
+    arguments = ["run", cluster.write_json({"jobs": jobs}), "--run-id", "large", "--json"]
+    report = json.loads(run_and_check_exits(cluster, arguments, expected_status=4).stdout)
+    assert ["--coordinator-memory" in job["error"] for job in report["jobs"]] == [True] * 20
+    cluster.clear_failpoints()
+    assert_batch_is_running(cluster, "small")
+    report = cluster.run_json("batch", "rerun", "large")
+    assert [job["result"]["rows"] for job in report["jobs"]] == [[{"count": 1000}]] * 20
+
+
+def test_repeated_kills_of_the_leader_abort_no_batch(start_cluster):
+    cluster = start_cluster(2)
+    ingest_keys(cluster, list(range(1000)))
+    submit_waiting_batch(cluster, "waiting", 1)
+    for _ in range(4):
+        cluster.kill_process("coordinator-0")
+        cluster.start_process("coordinator-0")
+        assert_batch_is_running(cluster, "waiting")
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitized build has no memory cap")
+def test_the_smallest_leader_names_a_cap_for_the_largest_batch(start_cluster):
+    cluster = start_cluster(2, options=["--coordinator-memory", "32MiB"])
+    ingest_keys(cluster, list(range(1000)))
+    job = {"kind": "ranks", "dataset": "keys", "column": "key", "values": [1, 500]}
+    jobs = [job | {"name": f"job-{index}", "where": f"key >= {index}"} for index in range(10_000)]
+    result = cluster.run_command("run", cluster.write_json({"jobs": jobs}), expected_status=1)
+    cap = re.search(r"--coordinator-memory (\d+)MiB", result.stderr)
+    assert cap and int(cap[1]) * 1024 >= 32 * len(jobs), result.stderr

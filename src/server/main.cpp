@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/memory.h"
 #include "coordinator/coordinator.h"
+#include "coordinator/jobs/memory_failure.h"
 #include "metadata/data_directory.h"
 #include "metadata/process_probe.h"
 #include "metadata/supervisor/control_move.h"
@@ -23,6 +24,8 @@ namespace tercet {
 namespace {
 
 constexpr int kUsageExitStatus = 2;
+
+std::function<void()> restart_coordinator;  // Set before any batch runs.
 
 void configure_logging(const std::string& process_id) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(process_id));
@@ -48,6 +51,10 @@ void configure_logging(const std::string& process_id) {
 
 // No handler unwinds the stack first: a destructor could wait for a thread forever, while another renews the lease.
 [[noreturn]] void exit_on_exception() {
+  if (try_record_memory_failure()) {
+    spdlog::error("leader_restarted error=\"out of memory\"");
+    restart_coordinator();
+  }
   try {
     if (const std::exception_ptr exception = std::current_exception()) std::rethrow_exception(exception);
   } catch (const std::exception& exception) {
@@ -62,6 +69,7 @@ void configure_logging(const std::string& process_id) {
 [[noreturn]] void run_server(char** arguments) {
   const ProcessConfig config = read_process_config(arguments[1]);
   configure_logging(config.id);
+  load_memory_failure();
   umask(S_IRWXG | S_IRWXO);
   const File lock = lock_data_directory(config.data_directory);
   claim_data_directory(config.data_directory, config.cluster_id);
@@ -73,8 +81,11 @@ void configure_logging(const std::string& process_id) {
   monitor_control_move(config);
   if (config.role == "worker") run_worker(config);
   if (config.role == "coordinator") {
-    const Path program = std::filesystem::read_symlink("/proc/self/exe");
-    run_coordinator(config, [&] { restart_process(program, arguments); });
+    restart_coordinator = [program = std::filesystem::read_symlink("/proc/self/exe"), arguments] {
+      try_record_memory_failure();  // An allocation that fails during a write to etcd ends the leadership.
+      restart_process(program, arguments);
+    };
+    run_coordinator(config, restart_coordinator);
   }
   check_input(config.role == "metadata", "role={:?} is not worker, coordinator or metadata", config.role);
   run_metadata_supervisor(config);

@@ -30,6 +30,8 @@ std::string wait_and_describe(BatchRun& batch, const HttpRequest& request, bool 
 }
 
 std::string submit_batch(BatchService& batches, const HttpRequest& request, const Json& body) {
+  if (body.contains("manifest") && !batches.has_batch(request.parameters.at("batch_id")))
+    check_manifest_memory(body["manifest"]);
   const auto [batch, is_replayed] =
       batches.submit_batch(parse_batch_request(batches, request.parameters.at("batch_id"), body));
   return wait_and_describe(*batch, request, is_replayed);
@@ -52,6 +54,7 @@ Json list_batches(BatchService& batches, const HttpRequest& request) {
 
 Json plan_manifest(const LeaderServices& services, const HttpRequest& request, const Json& body) {
   check_input(body.contains("manifest"), "field \"manifest\" is required");
+  check_manifest_memory(body["manifest"]);
   const Manifest manifest = parse_manifest(body["manifest"]);
   const Reservation memory = reserve_batch_memory(
       estimate_manifest_memory(manifest, request.body.size(), services.membership.list_workers().size()));

@@ -70,6 +70,11 @@ Reservation reserve_batch_memory(uint64_t size) {
 
 void check_batch_memory(uint64_t size) { check_memory_cap(size + size / 3, "this batch"); }
 
+void check_manifest_memory(const Json& document) {
+  const size_t job_count = document.contains("jobs") ? document["jobs"].size() : 0;
+  check_batch_memory(2 * kTreeFactor * format_json(document).size() + kRunningJobBytes * job_count);
+}
+
 void check_load_memory(const BatchSummary& summary) {
   uint64_t size = kResultFactor * summary.stored_bytes;
   for (const auto& [state, job_count] : summary.state_counts) size += kLoadedJobBytes * job_count;

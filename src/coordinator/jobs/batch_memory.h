@@ -14,10 +14,12 @@ uint64_t estimate_plan_memory(const Plan& plan, const PlanningResult& planning);
 // Returns what a batch needs for all its results and its largest plan.
 uint64_t estimate_execution_memory(const PlanningResult& planning);
 
-// These three throw MemoryLimitError, naming the cap that would do.
+// These four throw MemoryLimitError, naming the cap that would do.
 Reservation reserve_batch_memory(uint64_t size);
 // Checks that a batch of `size` bytes fits if no other runs.
 void check_batch_memory(uint64_t size);
+// The same from a lower bound, for a manifest that may not even fit while it is parsed.
+void check_manifest_memory(const Json& document);
 // Checks that a stored batch can be loaded.
 void check_load_memory(const BatchSummary& summary);
 

@@ -102,7 +102,9 @@ void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
   memory_ = reserve_batch_memory(manifest_bytes);
   PlanningResult planning = plan_batch(manifest, inputs->datasets, inputs->cluster);
   memory_ = {};
-  memory_ = reserve_batch_memory(manifest_bytes + estimate_execution_memory(planning));
+  const uint64_t batch_bytes = manifest_bytes + estimate_execution_memory(planning);
+  memory_ = reserve_batch_memory(batch_bytes);
+  footprint_.emplace(get_summary(), batch_bytes);
   if (!is_resumed) BatchStore(services_.store).write_batch(table_->get_submission(), get_summary());
   evaluate_failpoint("batch.after_submit");
   {
@@ -160,6 +162,7 @@ void BatchRun::supervise_jobs() {
     signal.wait_for_change(version, kSupervisionInterval);
   }
   plans_.join_plans();
+  footprint_.reset();
   services_.scheduler.remove_batch(get_instance_name(table_->get_submission()));
 }
 

@@ -2,6 +2,7 @@
 
 #include "coordinator/jobs/job_table.h"
 #include "coordinator/jobs/leader_services.h"
+#include "coordinator/jobs/memory_failure.h"
 #include "coordinator/jobs/plan_queue.h"
 #include "coordinator/output/export_session.h"
 
@@ -57,6 +58,7 @@ class BatchRun {
   ExportSession export_session_;
   BatchSummary inherited_summary_;  // As an earlier leader stored it.
   Reservation memory_;
+  std::optional<BatchFootprint> footprint_;  // While the batch runs.
   PlanQueue plans_;
   // The table's lock guards the remaining members.
   BatchSummary durable_summary_;

@@ -104,6 +104,8 @@ BatchService::BatchService(const LeaderServices& services) : services_(services)
   assign_retention_times(summaries);
   // The batches that had scratch space get it again.
   std::ranges::sort(summaries, {}, &BatchSummary::submit_unix_ms);
+  // Another failure would replace the record of the last one.
+  std::ranges::stable_partition(summaries, has_caused_memory_failure);
   for (BatchSummary& summary : summaries) restore_batch(std::move(summary));
   services_.storage.set_job_gateway(*this);
 }
@@ -140,6 +142,8 @@ std::shared_ptr<BatchRun> BatchService::load_batch(const BatchSummary& summary) 
 }
 
 void BatchService::resume_batch(const BatchSummary& summary) {
+  if (has_caused_memory_failure(summary))
+    throw MemoryLimitError("it was the largest batch when the leader ran out of memory");
   spdlog::info("batch_resumed batch={}", summary.id);
   const auto run = load_batch(summary);
   // Without a snapshot, its jobs abort.

@@ -1,0 +1,73 @@
+#include "coordinator/jobs/memory_failure.h"
+
+#include <cstdlib>
+#include <mutex>
+
+namespace tercet {
+namespace {
+
+constexpr const char* kVariableName = "TERCET_OUT_OF_MEMORY_BATCH";
+
+std::mutex footprint_mutex;                   // Guards the next two variables.
+std::list<BatchFootprint::Entry> footprints;  // The newest first.
+std::array<char, 256> environment_entry;      // The environment refers to it, so that execv passes on its content.
+
+std::string format_batch_name(const BatchSummary& summary) {
+  return std::format("{}/{}", summary.id, summary.submit_unix_ms);
+}
+
+// Leaves the variable's name untouched, since getenv compares it without the lock.
+void write_variable_value(std::string_view value) {
+  const std::span output = std::span(environment_entry).subspan(std::string_view(kVariableName).size() + 1);
+  output[value.copy(output.data(), output.size() - 1)] = '\0';
+}
+
+bool is_memory_failure(const std::exception_ptr& exception) {
+  if (!exception) return false;
+  try {
+    std::rethrow_exception(exception);
+  } catch (const std::bad_alloc&) {
+    return true;
+  } catch (const std::system_error& error) {  // A thread's stack could not be mapped.
+    return error.code() == std::errc::resource_unavailable_try_again;
+  } catch (const std::exception& error) {
+    return std::string_view(error.what()).contains("out of memory");  // See convert_exception.
+  }
+}
+
+}  // namespace
+
+BatchFootprint::BatchFootprint(const BatchSummary& summary, uint64_t size) {
+  // An uncaught exception does not unwind the stack, so nothing may allocate under the lock.
+  std::list<Entry> entries = {{.name = format_batch_name(summary), .size = size}};
+  entry_ = entries.begin();
+  const std::scoped_lock lock(footprint_mutex);
+  footprints.splice(footprints.begin(), entries);
+}
+
+BatchFootprint::~BatchFootprint() {
+  const std::scoped_lock lock(footprint_mutex);
+  footprints.erase(entry_);
+}
+
+void load_memory_failure() {
+  std::format_to(environment_entry.data(), "{}=", kVariableName);
+  if (const char* value = std::getenv(kVariableName)) write_variable_value(value);
+  if (putenv(environment_entry.data()) != 0) throw std::bad_alloc();
+}
+
+bool try_record_memory_failure() {
+  if (!is_memory_failure(std::current_exception())) return false;
+  const std::scoped_lock lock(footprint_mutex);
+  if (footprints.empty()) return false;
+  write_variable_value(std::ranges::max_element(footprints, {}, &BatchFootprint::Entry::size)->name);
+  return true;
+}
+
+bool has_caused_memory_failure(const BatchSummary& summary) {
+  const std::string entry = std::format("{}={}", kVariableName, format_batch_name(summary));
+  const std::scoped_lock lock(footprint_mutex);
+  return entry == environment_entry.data();
+}
+
+}  // namespace tercet

@@ -1,0 +1,35 @@
+// Remembers, across a restart of the process, which batch was the largest when the leader ran out of memory. Resuming
+// that batch would repeat the failure. Thread-safe.
+#pragma once
+
+#include <list>
+
+#include "coordinator/jobs/batch_records.h"
+
+namespace tercet {
+
+// Makes a running batch a candidate for try_record_memory_failure while this object exists.
+class BatchFootprint {
+ public:
+  struct Entry {
+    std::string name;
+    uint64_t size = 0;
+  };
+
+  BatchFootprint(const BatchSummary& summary, uint64_t size);
+  BatchFootprint(const BatchFootprint&) = delete;
+  BatchFootprint& operator=(const BatchFootprint&) = delete;
+  ~BatchFootprint();
+
+ private:
+  std::list<Entry>::iterator entry_;
+};
+
+// Takes over the record from before a restart. Must precede the creation of threads.
+void load_memory_failure();
+// Records the largest batch in the environment if the current exception is a lack of memory or threads. Returns false
+// if it is not, or if no batch runs. Allocates no memory.
+bool try_record_memory_failure();
+bool has_caused_memory_failure(const BatchSummary& summary);
+
+}  // namespace tercet
