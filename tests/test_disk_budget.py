@@ -95,6 +95,18 @@ def test_sorts_in_key_windows_do_not_overcommit_the_disks(cluster, batch_count):
     assert "No space left" not in (cluster.cluster_directory / "logs/coordinator-0.log").read_text()
 
 
+def test_ranked_sorts_that_fit_one_at_a_time_are_accepted(cluster):
+    leave_space_for_shuffles(cluster, 3.2)
+    jobs = [build_sort("a") | {"name": f"sort-{index}", "rank_column": True} for index in range(3)]
+    output_directory = cluster.create_path()
+    report = cluster.run_batch(jobs, output_directory, expected_status=None)
+    assert list_outcomes(report) == [("succeeded", False)] * 3
+    for job in jobs:
+        values = np.concatenate([part["value"].to_numpy() for part in read_parts(output_directory / job["name"])])
+        assert np.array_equal(values.astype(np.int64), np.sort(VALUES))
+    assert "No space left" not in (cluster.cluster_directory / "logs/coordinator-0.log").read_text()
+
+
 def test_an_export_to_a_disk_of_the_workers_is_counted(cluster):
     leave_space_for_shuffles(cluster, 0.5)
     output_directory = get_mounted_directory(cluster, "worker-0") / "exports"
@@ -157,7 +169,8 @@ def test_a_long_batch_does_not_keep_the_scratch_space(cluster, priority):
 )
 def test_a_job_of_unknown_size_is_refused_if_it_cannot_fit(cluster, fields, shuffle_count):
     leave_space_for_shuffles(cluster, shuffle_count)
-    manifest = {"stall_timeout_seconds": 5, "jobs": [fields | {"name": "large", "dataset": "a"}]}
-    process = cluster.start_command("run", cluster.write_json(manifest), "--json")
-    report = json.loads(process.communicate(timeout=120)[0])
-    assert report["jobs"][0]["state"] != "aborted"
+    job = fields | {"name": "large", "dataset": "a"}
+    manifest = {"stall_timeout_seconds": 5, "jobs": [job, job | {"name": "small", "where": f"value < {2**53}"}]}
+    result = cluster.run_command("run", cluster.write_json(manifest), "--json", expected_status=None)
+    assert list_outcomes(json.loads(result.stdout)) == [("refused", True), ("succeeded", False)]
+    assert result.returncode == 3

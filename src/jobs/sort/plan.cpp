@@ -97,7 +97,7 @@ class SortPlanner {
   }
 
   const DatasetProfile& dataset_;
-  const ClusterProfile& cluster_;
+  ClusterProfile cluster_;
   DiskBudget disk_;
   double total_shuffle_bytes_ = 0;
   std::vector<SortFamily> families_;
@@ -109,16 +109,27 @@ class SortPlanner {
 PlanningResult plan_sort_jobs(std::span<const JobSpec> jobs, const DatasetProfile& dataset,
                               const ClusterProfile& cluster) {
   PlanningResult result;
-  SortPlanner planner(dataset, cluster);
+  ClusterProfile remaining_cluster = cluster;
+  auto planner = std::make_unique<SortPlanner>(dataset, cluster);
   for (const JobSpec& job : jobs) {
     try {
-      result.estimates[job.index] = planner.add_job(job);
+      JobEstimate& estimate = result.estimates[job.index] = planner->add_job(job);
+      // A later plan gets the disk space that earlier sorts with ranks hold until their export.
+      if (!estimate.refusal_reason.empty()) {
+        auto next_planner = std::make_unique<SortPlanner>(dataset, remaining_cluster);
+        if (JobEstimate next_estimate = next_planner->add_job(job); next_estimate.refusal_reason.empty()) {
+          estimate = std::move(next_estimate);
+          result.plans.append_range(planner->list_plans());
+          planner = std::move(next_planner);
+        }
+      }
+      subtract_free_disk_bytes(remaining_cluster, estimate.retained_bytes);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kInvalidInput) throw;
       result.estimates[job.index].invalid_reason = error.what();
     }
   }
-  result.plans = planner.list_plans();
+  result.plans.append_range(planner->list_plans());
   return result;
 }
 
