@@ -2,7 +2,8 @@
 
 import numpy as np
 import pytest
-from support.disks import limit_free_space, mount_small_disks
+from support.cluster import wait_until
+from support.disks import fill_disk, limit_free_space, mount_small_disks
 from support.storage import build_sort_job, generate_rows, ingest_rows, read_parts
 
 TABLE = generate_rows(1_000_000, seed=2)
@@ -16,6 +17,10 @@ def cluster(start_cluster):
     ingest_rows(cluster, "t", TABLE)
     cluster.wait_until_healthy()
     return cluster
+
+
+def read_leader_log(cluster):
+    return (cluster.cluster_directory / "logs/coordinator-0.log").read_text()
 
 
 def assert_exported_values(directory, expected_values):
@@ -33,6 +38,28 @@ def test_accepted_sorts_never_fill_a_disk(cluster, has_filters):
     output_directory = cluster.create_path()
     manifest_path = cluster.write_json({"stall_timeout_seconds": 20, "jobs": jobs})
     cluster.run_command("run", manifest_path, "--output", output_directory, expected_status=None)
-    assert "No space left" not in (cluster.cluster_directory / "logs/coordinator-0.log").read_text()
+    assert "No space left" not in read_leader_log(cluster)
     for job in jobs:
         assert_exported_values(output_directory / job["name"], VALUES)
+
+
+def test_retries_on_full_disks_do_not_use_up_the_round_budget(cluster):
+    # The shuffle stays in memory, and its one task writes a part to disk because of the ranks.
+    job = build_sort_job("t") | {"where": f"value < {2**53}", "rank_column": True, "rounds": 3}
+    output_directory = cluster.create_path()
+    cluster.set_failpoint("task.round.before_start", "error")
+    process = cluster.start_batch([job], output_directory)
+    wait_until(lambda: "attempt_failed" in read_leader_log(cluster), "the batch is planned")
+    filler_paths = [fill_disk(cluster, worker_id) for worker_id in cluster.list_process_ids("worker")]
+    cluster.clear_failpoints()
+    wait_until(
+        lambda: process.poll() is not None or read_leader_log(cluster).count("No space left") >= 5,
+        "five attempts find a full disk",
+    )
+    for path in filler_paths:
+        path.unlink()
+    (report,) = cluster.finish_batch(process, expected_status=None)["jobs"]
+    assert report["state"] == "succeeded", report["error"]
+    assert report["retry_bytes"] == report["round_details"][-1]["bytes_sent"]
+    assert report["rounds"]["used"] == 3
+    assert_exported_values(output_directory / "all", VALUES[VALUES < 2**53])

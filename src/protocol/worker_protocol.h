@@ -107,7 +107,8 @@ struct TaskAssignment {
   std::shared_ptr<const std::vector<StageInput>> inputs;
   uint32_t fetch_timeout_ms = 0;
   std::vector<PartAssignment> parts;
-  bool must_save_output = false;  // Its output survives a restart from the moment of its report.
+  bool must_save_output = false;     // Its output survives a restart from the moment of its report.
+  uint64_t min_free_disk_bytes = 0;  // With less, its attempts fail before they read their input.
 
   TaskId get_id() const { return attempts.at(0).name.id; }
   bool is_scan() const { return !scan_units.empty(); }
@@ -182,6 +183,8 @@ struct AttemptStatus {
   double run_seconds = 0;
   uint64_t work_count = 0;  // The final value of TaskProgress::work_count.
   std::vector<AttemptPart> parts;
+  // Set if it failed on a full disk: the free space after the deletion of its files.
+  std::optional<uint64_t> insufficient_disk_bytes;
 };
 
 // Describes a queued or running task. Every counter is cumulative, so a lost heartbeat loses nothing.

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <fstream>
 
+#include "base/disk_full_error.h"
 #include "base/error.h"
 #include "base/units.h"
 
@@ -98,9 +99,9 @@ void SegmentStore::check_free_space(uint64_t size, bool may_use_reserve) const {
   const fs::space_info space = fs::space(segment_directory_);
   const uint64_t reserve_bytes = get_disk_reserve_bytes(space.capacity) / (may_use_reserve ? 2 : 1);
   if (space.available < reserve_bytes || space.available - reserve_bytes < size) {
-    throw_error(ErrorCode::kResourceExhausted, "the disk of {} has {} free, too little for {} and a reserve of {}",
-                segment_directory_.string(), format_byte_size(space.available), format_byte_size(size),
-                format_byte_size(reserve_bytes));
+    throw DiskFullError(std::format("the disk of {} has {} free, too little for {} and a reserve of {}",
+                                    segment_directory_.string(), format_byte_size(space.available),
+                                    format_byte_size(size), format_byte_size(reserve_bytes)));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/disk_full_error.h"
 #include "base/failpoint.h"
+#include "base/units.h"
 
 namespace tercet {
 namespace {
@@ -19,13 +20,34 @@ bool try_save_part(PartBuffer& part, uint64_t size, const Path& scratch_director
   return false;
 }
 
-void describe_failure(const std::exception_ptr& failure, AttemptStatus& status) {
+// Returns 0 if the disk cannot be read.
+uint64_t measure_free_disk_bytes(const TaskEnvironment& environment) {
+  environment.parts.close_released_files();
+  std::error_code error;
+  const uint64_t free_bytes = std::filesystem::space(environment.scratch_directory, error).available;
+  return error ? 0 : free_bytes;
+}
+
+void check_free_disk_bytes(const TaskEnvironment& environment, uint64_t min_free_bytes) {
+  if (min_free_bytes == 0) return;
+  const uint64_t free_bytes = measure_free_disk_bytes(environment);
+  if (free_bytes >= min_free_bytes) return;
+  throw_error(ErrorCode::kResourceExhausted,
+              "No space left on device: a task needs more than the {} of disk that are free in {}",
+              format_byte_size(static_cast<double>(free_bytes)), environment.scratch_directory.string());
+}
+
+void describe_failure(const std::exception_ptr& failure, const TaskEnvironment& environment, AttemptStatus& status) {
   try {
     std::rethrow_exception(failure);
   } catch (const LostSourceError& error) {
     status.state = is_source_lost(error.get_code()) ? AttemptState::kSourceLost : AttemptState::kSourceUnreachable;
     status.failed_source = error.source;
     status.error_message = error.what();
+  } catch (const DiskFullError& error) {
+    status.state = AttemptState::kFailedTransiently;
+    status.error_message = error.what();
+    status.insufficient_disk_bytes = measure_free_disk_bytes(environment);
   } catch (const MemoryLimitError& error) {
     status.state = AttemptState::kFailed;
     status.error_message = error.what();
@@ -69,6 +91,7 @@ TaskAttempt::TaskAttempt(const TaskEnvironment& environment, const TaskAssignmen
 
 void TaskAttempt::prepare_attempt() {
   check_cancelled();
+  check_free_disk_bytes(environment_, task_.min_free_disk_bytes);
   const AttemptName& name = assignment_.name;
   if (!assignment_.stage_parameters)
     fetched_parameters_ = environment_.fetch_parameters(name, stop_source_.get_token());
@@ -114,7 +137,7 @@ AttemptStatus TaskAttempt::end_attempt(const std::exception_ptr& error) {
   output_writer_.reset();
   fetched_parameters_.reset();
   status_.state = AttemptState::kSucceeded;
-  if (error) describe_failure(error, status_);
+  if (error) describe_failure(error, environment_, status_);
   for (const auto& [job, traffic] : inputs_.get_traffic()) status_.traffic[job].add_traffic(traffic);
   status_.io.scratch_read_bytes += inputs_.get_scratch_read_bytes();
   status_.work_count = get_work_count();

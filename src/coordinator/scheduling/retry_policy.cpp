@@ -9,6 +9,10 @@ constexpr uint32_t kMinAbortSeriesLength = 5;
 constexpr int kRetryDelayDivisor = 8;
 constexpr Clock::duration kMinRetryDelay = 50ms;
 constexpr Clock::duration kMaxRetryDelay = 500ms;
+// The first retries on a full disk can succeed with fewer scan units, or beside fewer tasks.
+constexpr uint32_t kMaxUnconditionalDiskRetryCount = 2;
+// Later retries require this much additional free space.
+constexpr uint64_t kMinFreedDiskBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -36,6 +40,18 @@ void RetryPolicy::record_failed_attempt(const std::string& cause, TimePoint assi
 
 void RetryPolicy::record_permanent_failure(const std::string& message) {
   if (++permanent_failure_count_ >= kMaxPermanentFailureCount) set_failure({.is_abort = false, .message = message});
+}
+
+void RetryPolicy::record_full_disk(WorkerId worker, uint64_t insufficient_bytes, bool is_retry_budget_low,
+                                   TimePoint now) {
+  if (++full_disk_counts_[worker] <= kMaxUnconditionalDiskRetryCount && !is_retry_budget_low) return;
+  min_free_disk_bytes_ = insufficient_bytes + kMinFreedDiskBytes;
+  full_disk_time_ = now;
+}
+
+// The requirement expires, because it is too high if other tasks freed space between the failure and its measurement.
+uint64_t RetryPolicy::get_min_free_disk_bytes(TimePoint now) const {
+  return convert_to_seconds(now - full_disk_time_) < stall_timeout_seconds_ / 2 ? min_free_disk_bytes_ : 0;
 }
 
 void RetryPolicy::set_failure(const StageFailure& failure) {

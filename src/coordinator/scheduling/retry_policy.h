@@ -18,10 +18,14 @@ class RetryPolicy {
   void record_failed_attempt(const std::string& cause, TimePoint assign_time, TimePoint now);
   // An attempt has failed in a way that another worker would repeat.
   void record_permanent_failure(const std::string& message);
+  // An attempt has failed although it could use `insufficient_bytes` of the worker's disk.
+  void record_full_disk(WorkerId worker, uint64_t insufficient_bytes, bool is_retry_budget_low, TimePoint now);
   void delay_retries(TimePoint retry_time) { retry_time_ = std::max(retry_time_, retry_time); }
   void set_failure(const StageFailure& failure);
 
   bool can_start_attempt(TimePoint now) const { return !failure_ && now >= retry_time_; }
+  // Returns the free space without which another attempt would only fill a disk again, or 0.
+  uint64_t get_min_free_disk_bytes(TimePoint now) const;
   bool has_been_blocked() const { return !last_cause_.empty(); }
   // Returns an empty string if the stage has advanced since its last blockage.
   std::string get_blockage_cause() const { return blocked_time_ ? last_cause_ : ""; }
@@ -44,6 +48,9 @@ class RetryPolicy {
   TimePoint series_end_time_;
   uint32_t permanent_failure_count_ = 0;
   std::string last_cause_;
+  std::map<WorkerId, uint32_t> full_disk_counts_;
+  uint64_t min_free_disk_bytes_ = 0;
+  TimePoint full_disk_time_;
 };
 
 }  // namespace tercet

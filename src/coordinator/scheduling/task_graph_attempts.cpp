@@ -43,6 +43,10 @@ void TaskGraph::start_task(std::span<const Stage* const> stages, WorkerId worker
   TaskAssignment assignment = build_assignment(id, stages, workers_.get_worker(worker), units, replicas_);
   assignment.inputs = std::move(inputs);
   assignment.fetch_timeout_ms = time_.get_fetch_timeout().count();
+  assignment.min_free_disk_bytes =
+      std::ranges::min(stages | std::views::transform([&](const Stage* stage) {
+                         return stage->get_retry_policy().get_min_free_disk_bytes(time_.now);
+                       }));
   for (const Stage* stage : stages) add_attempt(*stage, worker, id, {.id = ++last_id_, .units = units}).role = role;
   send_command(worker, std::move(assignment));
 }
@@ -292,6 +296,8 @@ void TaskGraph::apply_failure(Stage& stage, WorkerId worker, const AttemptStatus
     policy.record_permanent_failure(status.error_message);
   } else if (status.state == AttemptState::kFailedTransiently && status.bad_groups.empty()) {
     workers_.start_quarantine(worker, time_.now);
+    if (status.insufficient_disk_bytes)
+      policy.record_full_disk(worker, *status.insufficient_disk_bytes, stage.is_retry_budget_low(), time_.now);
     // A stored part's other replicas may be dead but not yet expired, and each retry is charged to the round budget.
     if (stage.has_stored_parts()) policy.delay_retries(time_.now + time_.heartbeat_timeout);
   }
