@@ -61,7 +61,8 @@ def test_a_member_with_every_commit_proves_continuity(start_cluster, is_disk_rep
     assert_dataset_equals(cluster, "t", tables)
 
 
-def test_a_recorder_that_was_down_for_long_still_witnesses_a_rollback(start_cluster):
+@pytest.mark.parametrize("is_disk_empty", [True, False])
+def test_a_recorder_that_was_down_for_long_still_witnesses_a_rollback(start_cluster, is_disk_empty):
     cluster = start_cluster(worker_count=3)
     tables = [generate_rows(100, seed) for seed in range(2)]
     ingest_rows(cluster, "t", tables[0])
@@ -69,11 +70,12 @@ def test_a_recorder_that_was_down_for_long_still_witnesses_a_rollback(start_clus
     cluster.kill_process("worker-2")
     time.sleep(LONG_OUTAGE_SECONDS)
     # The backup of worker-1 stands for a worker that is down from now on.
-    backups = back_up_processes(cluster, [*CONTROL_PLANE, "worker-1"])
+    backups = back_up_processes(cluster, [*CONTROL_PLANE, "worker-0", "worker-1"])
     cluster.run_command("cluster", "up")
     ingest_rows(cluster, "t", tables[1])
     roll_back_processes(cluster, backups)
-    cluster.replace_data_directory("worker-0")
+    if is_disk_empty:
+        cluster.replace_data_directory("worker-0")
     start_processes(cluster, [*CONTROL_PLANE, "worker-0", "worker-1"])
     wait_until(lambda: cluster.get_status()["refusal"], "the leader waits for worker-2", 60)
     cluster.start_process("worker-2")
@@ -95,6 +97,7 @@ def test_a_restart_of_etcd_needs_no_recorder_that_failed_long_before(start_clust
     command = cluster.start_command("dataset", "list")
     command.communicate(timeout=120)
     assert command.returncode == 0
+    assert_dataset_equals(cluster, "t", tables)
 
 
 def test_cluster_up_waits_for_the_recorder_that_it_starts(start_cluster):

@@ -71,7 +71,25 @@ bool are_recorders_binding(const DatasetCatalog& catalog) {
   return catalog.position.sequence > 0 && catalog.recorders.ids.size() >= kAcknowledgedCopyCount;
 }
 
+// Counts the members that would report a change that they have witnessed. An empty disk is recognizable and an old one
+// is not, so the machine with the most such members is assumed to have been rolled back together with etcd.
+size_t count_reliable_witnesses(ReplicaMap& replicas, auto predicate) {
+  std::map<uint32_t, size_t> counts_by_machine;
+  size_t total_count = 0;
+  size_t max_machine_count = 0;
+  for (const StorageWorker& worker : replicas.get_workers() | std::views::values) {
+    if (!worker.is_member || !worker.has_reported() || !has_history(worker) || !predicate(worker)) continue;
+    ++total_count;
+    max_machine_count = std::max(max_machine_count, ++counts_by_machine[worker.machine]);
+  }
+  return total_count - max_machine_count;
+}
+
 }  // namespace
+
+bool has_history(const StorageWorker& worker) {
+  return worker.commit_log.checkpoint_hash != 0 || worker.known_position.sequence > 0;
+}
 
 std::optional<SetRecorders> plan_recorder_change(const DatasetCatalog& catalog, ReplicaMap& replicas) {
   const auto& [ids, previous_ids] = catalog.recorders;
@@ -104,16 +122,26 @@ std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap
   // The configuration can be older than a removal.
   std::set<std::string> required_names = configured_names;
   for (const WorkerId id : catalog.removed_workers) required_names.erase(std::format("worker-{}", id));
+  // Recorders in two domains can have witnessed a change to any other workers before they lost their disks.
+  const auto is_emptied = [](const StorageWorker& worker) { return worker.has_reported() && !has_history(worker); };
+  const bool is_every_worker_required =
+      !are_recorders_binding(catalog) ||
+      count_domains(catalog.recorders.ids, replicas, is_emptied) >= kAcknowledgedCopyCount;
+  const auto describe_missing_members = [&](size_t worker_count, auto is_counted) -> std::string {
+    const size_t reported_count = count_members(
+        replicas, [&](const StorageWorker& worker) { return worker.has_reported() && is_counted(worker); });
+    if (reported_count >= worker_count) return "";
+    if (!is_every_worker_required && 2 * count_reliable_witnesses(replicas, is_counted) >= worker_count) return "";
+    return std::format("{} of {} workers", worker_count - reported_count, worker_count);
+  };
   // After a rollback, the members include decommissioned workers, whose reports prove nothing.
-  const size_t reported_member_count = count_members(replicas, std::mem_fn(&StorageWorker::has_reported));
-  const size_t reported_configured_count = count_members(replicas, [&](const StorageWorker& worker) {
-    return worker.has_reported() && required_names.contains(worker.info.description.name);
-  });
-  for (const auto& [reported_count, worker_count] : {std::pair(reported_configured_count, required_names.size()),
-                                                     std::pair(reported_member_count, count_members(replicas))}) {
-    if (reported_count < (are_recorders_binding(catalog) ? (worker_count + 1) / 2 : worker_count)) {
-      return std::format("{} of {} workers", worker_count - reported_count, worker_count);
-    }
+  const auto is_configured = [&](const StorageWorker& worker) {
+    return required_names.contains(worker.info.description.name);
+  };
+  for (const std::string& missing :
+       {describe_missing_members(required_names.size(), is_configured),
+        describe_missing_members(count_members(replicas), std::mem_fn(&StorageWorker::is_member))}) {
+    if (!missing.empty()) return missing;
   }
   // A change can be on only two recorders, and what rolled etcd back can have rolled one of those back too.
   for (const std::vector<WorkerId>& ids : {catalog.recorders.ids, catalog.recorders.previous_ids}) {

@@ -12,6 +12,9 @@ namespace tercet {
 // A recorder that has been down for this long is replaced.
 inline constexpr Duration kRecorderTimeout = 2s;
 
+// Returns whether `worker` has reported commit records or a position. One with an empty disk has neither.
+bool has_history(const StorageWorker& worker);
+
 // Returns the next change of the recorders, if one is due.
 std::optional<SetRecorders> plan_recorder_change(const DatasetCatalog& catalog, ReplicaMap& replicas);
 

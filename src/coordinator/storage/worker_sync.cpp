@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "coordinator/storage/recorder_set.h"
+
 namespace tercet {
 namespace {
 
@@ -100,13 +102,14 @@ SyncStorageRequest::Response WorkerSync::build_response(const StorageWorker& wor
   SyncStorageRequest::Response response{.epoch = store_.get_epoch(), .is_accepted = !catalog_.get_divergence()};
   if (!response.is_accepted) return response;
   const DatasetCatalog& catalog = catalog_.get_catalog();
-  response.position = catalog_.get_recorded_position();
+  // An emptied worker must stay recognizable until the history is confirmed, so it gets no position and no records.
+  if (catalog_.is_serving() || has_history(worker)) response.position = catalog_.get_recorded_position();
   if (!std::ranges::contains(get_recorders(), worker.id)) {
     response.is_commit_log_obsolete = is_commit_log_obsolete(worker);
     response.is_position_urgent = !catalog.recorders.previous_ids.empty() &&
                                   response.position.index >= catalog.recorder_change_index &&
                                   worker.known_position.index < catalog.recorder_change_index;
-  } else if (catalog_.is_serving()) {  // Until then, an emptied recorder must stay recognizable.
+  } else if (catalog_.is_serving()) {
     response.chunk = catalog_.get_log().get_next_chunk(worker.commit_log, session.partial_commit_log);
   }
   for (const auto& [id, is_orphan] : worker.deletions | std::views::take(kDeletionsPerResponse)) {

@@ -1,0 +1,80 @@
+"""After the recorders have changed, a worker with an empty or old disk does not confirm a rolled-back catalog."""
+
+import pytest
+from support.cluster import wait_until
+from support.storage import assert_dataset_equals, count_copies, generate_rows, ingest_rows
+from test_catalog_recovery import (
+    CONTROL_PLANE,
+    assert_leader_waits,
+    back_up_processes,
+    kill_processes,
+    list_worker_ids,
+    roll_back_processes,
+    start_processes,
+)
+
+TABLES = [generate_rows(100, seed) for seed in range(2)]
+
+
+def start_loaded_cluster(start_cluster, worker_count):
+    cluster = start_cluster(worker_count=worker_count)
+    ingest_rows(cluster, "t", TABLES[0])
+    cluster.wait_until_healthy()
+    wait_until(
+        lambda: len(list(cluster.cluster_directory.glob("data/worker-*/catalog_position"))) == worker_count,
+        "every worker has stored a position",
+    )
+    return cluster
+
+
+def roll_back_recorder_change(cluster, failed_indexes, old_indexes, empty_indexes):
+    """Ingest while the recorders `failed_indexes` are down, roll etcd back, and start the five original recorders."""
+    failed_ids = list_worker_ids(failed_indexes)
+    backups = back_up_processes(cluster, CONTROL_PLANE + failed_ids + list_worker_ids(old_indexes))
+    cluster.run_command("cluster", "up")
+    kill_processes(cluster, failed_ids)
+    ingest_rows(cluster, "t", TABLES[1], "--batch-id", "after-backup")
+    path = cluster.get_data_directory("worker-5") / "commit_records"
+    wait_until(lambda: path.exists() and b"after-backup" in path.read_bytes(), "worker-5 has the commit record")
+    wait_until(lambda: min(count_copies(cluster).values()) >= 3, "every segment has three copies")
+    roll_back_processes(cluster, backups | dict.fromkeys(list_worker_ids(empty_indexes)))
+    start_processes(cluster, CONTROL_PLANE + list_worker_ids(range(5)))
+
+
+@pytest.mark.parametrize(
+    ("failed_indexes", "old_indexes", "empty_indexes"),
+    [([1, 2, 3, 4], [], [0]), ([1, 2, 3, 4], [0], []), ([2, 3, 4], [], [0, 1])],
+    ids=["empty_disk", "old_disk", "two_empty_disks"],
+)
+def test_a_replaced_disk_does_not_confirm_a_rollback(start_cluster, failed_indexes, old_indexes, empty_indexes):
+    cluster = start_loaded_cluster(start_cluster, 9)
+    roll_back_recorder_change(cluster, failed_indexes, old_indexes, empty_indexes)
+    assert_leader_waits(cluster, "4 of 9 workers must confirm")
+    start_processes(cluster, list_worker_ids(range(5, 9)))
+    assert cluster.run_json("cluster", "recover")["was_rebuilt"]
+    assert_dataset_equals(cluster, "t", TABLES)
+
+
+def test_most_workers_do_not_confirm_a_rollback_while_two_recorders_are_empty(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 8)
+    roll_back_recorder_change(cluster, [6, 7, 2, 3, 4], [], [0, 1])
+    start_processes(cluster, list_worker_ids([6, 7]))
+    assert_leader_waits(cluster, "1 of 8 workers must confirm")
+    cluster.start_process("worker-5")
+    assert cluster.run_json("cluster", "recover")["was_rebuilt"]
+    assert_dataset_equals(cluster, "t", TABLES)
+
+
+def test_a_cold_start_tolerates_an_empty_recorder_and_a_missing_worker(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 6)
+    roll_back_processes(cluster, {"worker-0": None})
+    start_processes(cluster, CONTROL_PLANE + list_worker_ids(range(5)))
+    ingest_rows(cluster, "t", TABLES[1])
+    assert_dataset_equals(cluster, "t", TABLES)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running process has state from after the backup")
+def test_two_old_recorders_do_not_confirm_a_rollback(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 6)
+    roll_back_recorder_change(cluster, [2, 3, 4], [0, 1], [])
+    assert_leader_waits(cluster, "must confirm")
