@@ -87,6 +87,45 @@ def test_a_backup_does_not_take_the_identity_of_a_renamed_original(original, cre
     assert read_identity(renamed) == identity
 
 
+def link_data_directories(cluster):
+    for path in list(cluster.cluster_directory.glob("data/*")):
+        path.symlink_to(path.rename(cluster.create_path()))
+
+
+def copy_with_links(source, destination):
+    subprocess.run(["cp", "-a", source.cluster_directory, destination.cluster_directory], check=True)
+    return destination
+
+
+@pytest.mark.parametrize("omitted_fields", [None, [], ["home_directory"]], ids=["current", "0.2.0", "0.1.0"])
+def test_a_copy_with_links_does_not_take_the_identity_of_a_renamed_original(original, create_cluster, omitted_fields):
+    link_data_directories(original)
+    assert_cluster_opens(original)
+    original.stop_cluster()
+    if omitted_fields is not None:
+        write_version_1_layout(original, *omitted_fields)
+    identity = read_identity(original)
+    backup = copy_with_links(original, create_cluster())
+    renamed = move_directory(original, create_cluster())
+    for command in ("up", "recover"):
+        assert "cp -aL" in backup.run_command("cluster", command, expected_status=2).stderr
+    assert_cluster_opens(renamed)
+    assert "is stopped" in backup.run_command("dataset", "drop", "events", expected_status=1).stderr
+    assert read_identity(renamed) == identity
+
+
+def test_a_directory_with_links_moves_to_another_file_system(original, create_cluster):
+    link_data_directories(original)
+    identity = read_identity(original)
+    moved = copy_with_links(original, create_cluster())
+    assert "not the link" in moved.run_command("cluster", "up", "--moved", expected_status=2).stderr
+    shutil.rmtree(original.cluster_directory)
+    moved.run_command("cluster", "up", "--moved")
+    moved.stop_cluster()
+    assert_cluster_opens(moved)
+    assert read_identity(moved) == identity
+
+
 @pytest.mark.parametrize("is_renamed_running", [False, True])
 def test_a_backup_at_the_previous_path_of_its_original_is_another_cluster(original, create_cluster, is_renamed_running):
     identity = read_identity(original)

@@ -107,6 +107,7 @@ void add_cluster_commands(CLI::App& app, CommandContext& context) {
   add_provisioning_options(*up, *options, "Number of workers; a larger number adds workers", "default 256MiB");
   up->add_option("--racks", options->rack_count, "Divide the workers into this many racks, at least 3");
   up->add_flag_callback("--tls", [options] { options->is_tls = true; }, "Use mutual TLS on loopback too");
+  up->add_flag("--moved", options->is_moved, "Confirm that a directory with links to its data was moved, not copied");
   up->callback([&context, options] { run_up(context, *options); });
 
   cluster->add_subcommand("status", "Show the state of each process")->callback([&context] { run_status(context); });

@@ -11,20 +11,21 @@ namespace tercet {
 namespace {
 
 // A field is 0 if the file is missing, or if its file system does not record that field.
-struct statx read_file_status(const Path& path) {
+struct statx read_file_status(const Path& path, int flags = 0) {
   struct statx status{};
-  statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_MTIME | STATX_BTIME, &status);
+  statx(AT_FDCWD, path.c_str(), flags, STATX_INO | STATX_MTIME | STATX_BTIME, &status);
   return status;
 }
 
 int64_t get_nanoseconds(const statx_timestamp& time) { return time.tv_sec * std::nano::den + time.tv_nsec; }
 
-// `cp -a` keeps modification times, so every file of a copy that has not run is older than its directory.
+// `cp -a` keeps modification times, so every file and link of a copy that has not run is older than its directory.
 bool has_only_older_files(const Path& directory) {
   const int64_t birth_time = get_nanoseconds(read_file_status(directory).stx_btime);
   return birth_time != 0 &&
          std::ranges::none_of(std::filesystem::recursive_directory_iterator(directory), [&](const auto& entry) {
-           return entry.is_regular_file() && get_nanoseconds(read_file_status(entry).stx_mtime) >= birth_time;
+           return (entry.is_symlink() || entry.is_regular_file()) &&
+                  get_nanoseconds(read_file_status(entry, AT_SYMLINK_NOFOLLOW).stx_mtime) >= birth_time;
          });
 }
 

@@ -186,7 +186,8 @@ ClusterLayout provision_local_cluster(const Path& directory, const ProvisioningO
   if (layout.requested_thread_count == 0 && (options.memory_bytes || worker_count != previous_count)) {
     set_worker_threads(layout, get_cpu_count() / worker_count);
   }
-  if (!is_at_home(layout)) adopt_directory(layout);  // After every check, because it changes the data directories.
+  // After every check, because it changes the data directories.
+  if (!is_at_home(layout)) adopt_directory(layout, options.is_moved);
   std::vector<std::string> control_hosts;
   for (const ProcessEntry& process : layout.processes) {
     if (process.role == kMetadataRole || process.role == kCoordinatorRole)

@@ -77,8 +77,8 @@ void relocate_members(const ClusterLayout& layout) {
 }
 
 // An original that is not found may only have been renamed, so a copy keeps the identity at the original's path alone.
-// A directory that links to the data is no second cluster: it is taken for one that moved between file systems.
-bool is_separation_needed(const ClusterLayout& layout) {
+// A copy that links to the data cannot be separated. A move between file systems looks the same, so needs `is_moved`.
+bool is_separation_needed(const ClusterLayout& layout, bool is_moved) {
   if (const std::optional<ClusterLayout> original = find_original(layout)) {
     check_separate_data(layout, *original);
     return true;
@@ -87,7 +87,14 @@ bool is_separation_needed(const ClusterLayout& layout) {
   if (layout.home_directory == layout.directory) {
     return is_copied(layout) && std::ranges::any_of(layout.processes, is_address_used);
   }
-  return (!has_linked_data(layout) && is_copied(layout)) || std::ranges::any_of(layout.processes, is_address_used);
+  if (is_copied(layout)) {
+    if (!has_linked_data(layout)) return true;
+    check_input(is_moved,
+                "{} is a copy whose data directories are links, which its original may still use: copy with `cp -aL`, "
+                "or run `tercet cluster up --moved` if the original no longer exists",
+                layout.directory.string());
+  }
+  return std::ranges::any_of(layout.processes, is_address_used);
 }
 
 void begin_separation(ClusterLayout& layout) {
@@ -142,11 +149,11 @@ void assign_loopback_addresses(ProcessEntry& process) {
   throw_error(ErrorCode::kIo, "cannot bind to any address of 127.0.0.0/8: is the loopback interface up?");
 }
 
-void adopt_directory(ClusterLayout& layout) {
+void adopt_directory(ClusterLayout& layout, bool is_moved) {
   if (layout.has_live_process()) return set_home(layout);
   const bool is_half_separated =
       layout.home_directory_id.empty() && restore_cluster_id(layout) && !layout.home_directory.empty();
-  const bool needs_separation = is_separation_needed(layout) || is_half_separated;
+  const bool needs_separation = is_separation_needed(layout, is_moved) || is_half_separated;
   if (needs_separation) std::ranges::for_each(list_data_directories(layout), lock_data_directory);  // None is in use.
   if (!layout.source_cluster_id.empty()) finish_separation(layout);
   set_home(layout);

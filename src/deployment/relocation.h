@@ -13,7 +13,7 @@ void assign_loopback_addresses(ProcessEntry& process);
 // Makes the current directory the home of a local cluster. A copy becomes a cluster of its own, unless it replaces the
 // original at its path: it gets a new ID and new addresses, and loses its credentials. cluster.json records that before
 // any data directory changes, so the next call finishes an interrupted one. The caller creates the credentials and
-// writes the layout.
-void adopt_directory(ClusterLayout& layout);
+// writes the layout. Throws kInvalidInput for a copy with links to data directories, unless `is_moved`.
+void adopt_directory(ClusterLayout& layout, bool is_moved);
 
 }  // namespace tercet
