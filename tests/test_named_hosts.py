@@ -134,18 +134,56 @@ def test_a_name_that_leads_to_another_host_stops_no_process(start_machines):
     assert_dataset_equals(administrator, "events", [TABLE])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a running replacement reveals a replaced host")
+def assign_name(administrator, hosts, machine):
+    """Resolve node-1.test to `machine` everywhere."""
+    hosts[1] = machine
+    for other in [administrator, *hosts]:
+        other.write_hosts(hosts)
+
+
+def wait_until_address_is_stored(hosts):
+    """The processes of node-1.test ask coordinator-2 first."""
+    path = hosts[2].cluster_directory / "data/coordinator-2/host_addresses" / hosts[1].name
+    wait_until(lambda: path.exists() and path.read_text().split()[-1] == hosts[1].ip_address, f"{path} is current")
+
+
 def test_a_replaced_host_stops_while_its_replacement_is_down(start_machines):
     administrator, hosts, replacement = start_machines(is_ipv6=False)
-    replaced, hosts[1] = hosts[1], replacement
+    replaced = hosts[1]
+    wait_until_address_is_stored(hosts)
     replaced.stop_cluster()
-    for machine in [administrator, *hosts]:
-        machine.write_hosts(hosts)
+    assign_name(administrator, hosts, replacement)
     replacement.install_host(administrator)
     administrator.wait_until_healthy()
+    wait_until_address_is_stored(hosts)
     replacement.stop_cluster()
-    replaced.run_command("cluster", "up", expected_status=None)
-    pids = [int(path.read_text().split()[0]) for path in replaced.cluster_directory.glob("run/worker-*.pid")]
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: not any(map(read_process_state, pids)), "the replaced machine's worker exits", 5)
-    assert not any(map(read_process_state, pids))
+    for action in ("stop", "start"):
+        hosts[2].run_command("cluster", action, "coordinator-2")
+    for process_id in ("worker-1", "coordinator-1", "metadata-1"):
+        config_path = replaced.cluster_directory / f"config/{process_id}.json"
+        command = [*replaced.command_prefix, replaced.program.with_name("tercet-server"), config_path]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+        assert result.returncode != 0 and "has been replaced" in result.stderr
+
+    assign_name(administrator, hosts, replaced)
+    replaced.run_command("cluster", "up")
+    administrator.wait_until_healthy()
+    assert_dataset_equals(administrator, "events", [TABLE])
+
+
+def test_a_name_that_leads_to_a_silent_machine_stops_neither_a_host_nor_its_replacement(start_machines):
+    administrator, hosts, replacement = start_machines(is_ipv6=False)
+    original = hosts[1]
+    wait_until_address_is_stored(hosts)
+    original.run_command("cluster", "stop", "worker-1")
+    assign_name(administrator, hosts, replacement)
+    original.run_command("cluster", "start", "worker-1")
+    assign_name(administrator, hosts, original)
+    original.stop_cluster()
+    replacement.write_hosts(hosts)
+    replacement.install_host(administrator)
+    assign_name(administrator, hosts, replacement)
+    administrator.wait_until_healthy()
+    for machine in (original, replacement):
+        assert "has been replaced" not in (machine.cluster_directory / "logs/worker-1.log").read_text()
+    assert_dataset_equals(administrator, "events", [TABLE])

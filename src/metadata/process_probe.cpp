@@ -1,11 +1,15 @@
 #include "metadata/process_probe.h"
 
 #include <arpa/inet.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <mutex>
+#include <ranges>
+#include <sstream>
 #include <thread>
 
+#include "base/directory.h"
 #include "base/hash.h"
 #include "metadata/data_directory.h"
 #include "rpc/client.h"
@@ -23,33 +27,72 @@ uint64_t get_instance_id() {
   return instance_id;
 }
 
-// Uses a new lookup and connection, since old ones may lead to a replaced machine. Returns nothing if `address` does
-// not answer.
-std::optional<uint64_t> send_probe(const ProcessConfig& config, const std::string& address, const auto& request) {
+// Uses a new lookup and connection, since old ones may lead to a replaced machine. Returns an empty response if
+// `address` does not answer.
+template <typename Request>
+Request::Response send_probe(const ProcessConfig& config, const std::string& address, const Request& request) {
   invalidate_cached_host(get_address_host(address));
   try {
-    return RpcClient(config.credentials, 0).call_method(address, request, {.timeout = kProbeTimeout}).instance_id;
+    return RpcClient(config.credentials, 0).call_method(address, request, {.timeout = kProbeTimeout});
   } catch (const std::exception&) {
     return {};
   }
 }
 
+// The file `path` lists the IP addresses at which a host has answered, one per line and the latest last. Moves
+// `ip_address` to the end if `has_answered`. Returns the others if it is the last.
+std::vector<std::string> update_address_history(const Path& path, const std::string& ip_address, bool has_answered) {
+  std::istringstream stream(std::filesystem::exists(path) ? read_file(path) : "");
+  auto ip_addresses = std::views::istream<std::string>(stream) | std::ranges::to<std::vector>();
+  const bool is_latest = !ip_addresses.empty() && ip_addresses.back() == ip_address;
+  if (!is_latest && !has_answered) return {};
+  std::erase(ip_addresses, ip_address);
+  if (!is_latest) {
+    std::string text;
+    for (const std::string& previous_address : ip_addresses) text += previous_address + '\n';
+    create_directories_durably(path.parent_path());
+    write_file_durably(path, view_bytes(text + ip_address + '\n'));
+  }
+  return ip_addresses;
+}
+
+ProbeAddressRequest::Response probe_address(const ProcessConfig& config, const ProbeAddressRequest& request) {
+  const std::string host = get_address_host(request.address);
+  invalidate_cached_host(host);
+  ProbeAddressRequest::Response response{.ip_address = resolve_ip_address(request.address)};
+  const auto [instance_id, has_ip_address] =
+      send_probe(config, request.address, ProbeProcessRequest{request.process_id, response.ip_address});
+  response.instance_id = instance_id;
+  try {
+    response.replaced_ip_addresses =
+        update_address_history(config.data_directory / "host_addresses" / Path(host).filename(), response.ip_address,
+                               instance_id != 0 && has_ip_address);
+  } catch (const std::exception& error) {
+    spdlog::warn("address_history_unavailable host={} error={}", host, error.what());
+  }
+  return response;
+}
+
 // /etc/hosts may map the name to this machine, so only a coordinator on another host can confirm it. One confirmation
-// suffices: while the coordinators' lookups disagree, neither machine is known to be the replacement.
+// suffices: while the coordinators' lookups disagree, neither machine is known to be the replacement. A replacement
+// that is down counts only if it has answered before, since a name that leads nowhere may be a wrong entry.
 void check_own_address(const ProcessConfig& config) {
-  const uint64_t direct_id = send_probe(config, config.address, ProbeProcessRequest{config.id}).value_or(0);
-  bool is_replaced = direct_id != 0 && direct_id != get_instance_id();
+  const uint64_t direct_id = send_probe(config, config.address, ProbeProcessRequest{config.id}).instance_id;
+  bool has_other_instance = direct_id != 0 && direct_id != get_instance_id();
+  bool has_replaced_ip_address = false;
+  bool has_current_ip_address = false;
   const std::vector<std::string>& coordinators = config.coordinator_addresses;
   for (size_t count = 0; count < coordinators.size(); ++count) {
     const std::string& address = coordinators[(config.index + count) % coordinators.size()];
     if (get_address_host(address) == get_address_host(config.address)) continue;
-    const uint64_t instance_id =
-        send_probe(config, address, ProbeAddressRequest{config.address, config.id}).value_or(0);
-    if (instance_id == get_instance_id()) return;
-    is_replaced |= instance_id != 0;
+    const auto response = send_probe(config, address, ProbeAddressRequest{config.address, config.id});
+    if (response.instance_id == get_instance_id()) return;
+    has_other_instance |= response.instance_id != 0;
+    has_replaced_ip_address |= std::ranges::any_of(response.replaced_ip_addresses, is_local_ip_address);
+    has_current_ip_address |= is_local_ip_address(response.ip_address);
   }
-  if (is_replaced) {
-    throw_error(ErrorCode::kConflict, "address={} leads to another process: this machine has been replaced",
+  if (has_other_instance || (has_replaced_ip_address && !has_current_ip_address)) {
+    throw_error(ErrorCode::kConflict, "address={} leads to another machine: this machine has been replaced",
                 config.address);
   }
 }
@@ -58,15 +101,15 @@ void check_own_address(const ProcessConfig& config) {
 
 void add_process_probes(RpcServer& server, const ProcessConfig& config) {
   server.add_handler<ProbeProcessRequest>(HandlerKind::kInline, [&config](auto request, ByteSpan, Responder responder) {
-    responder.send_response(ProbeProcessRequest::Response{request.process_id == config.id ? get_instance_id() : 0});
+    responder.send_response(ProbeProcessRequest::Response{request.process_id == config.id ? get_instance_id() : 0,
+                                                          is_local_ip_address(request.ip_address)});
   });
   server.add_handler<ProbeAddressRequest>(
       HandlerKind::kBlocking, [&config](auto request, ByteSpan, Responder responder) {
         static std::mutex mutex;  // Probes of unreachable addresses occupy one thread of the pool at most.
         const std::unique_lock lock(mutex, std::try_to_lock);
         if (!lock) throw Error(ErrorCode::kUnavailable, "another address is being probed");
-        responder.send_response(ProbeAddressRequest::Response{
-            send_probe(config, request.address, ProbeProcessRequest{request.process_id}).value_or(0)});
+        responder.send_response(probe_address(config, request));
       });
   server.add_handler<FindForeignDirectoryRequest>(
       HandlerKind::kBlocking, [&config](auto, ByteSpan, Responder responder) {

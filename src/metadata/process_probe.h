@@ -8,15 +8,22 @@ namespace tercet {
 struct ProbeProcessRequest {
   static constexpr std::string_view kMethod = "process.probe";
   struct Response {
-    uint64_t instance_id = 0;  // Random for each run of the program. 0 unless `process_id` answers.
+    uint64_t instance_id = 0;     // Random for each run of the program. 0 unless `process_id` answers.
+    bool has_ip_address = false;  // `ip_address` belongs to an interface of the machine, so it is not translated.
   };
   std::string process_id;
+  std::string ip_address = {};
 };
 
 // Asks a coordinator, leading or not, which instance of `process_id` it reaches at `address`.
 struct ProbeAddressRequest {
   static constexpr std::string_view kMethod = "process.probe_address";
-  using Response = ProbeProcessRequest::Response;
+  struct Response {
+    uint64_t instance_id = 0;
+    std::string ip_address;  // To which the coordinator resolves the host name.
+    // Those of the machines that had the name before the one at `ip_address`. Empty unless that one has answered.
+    std::vector<std::string> replaced_ip_addresses;
+  };
   std::string address;
   std::string process_id;
 };

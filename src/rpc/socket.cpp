@@ -10,6 +10,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstring>
 #include <mutex>
 #include <unordered_map>
@@ -122,6 +123,24 @@ Transfer convert_result(ssize_t result, Transfer::Status blocked_status) {
 }  // namespace
 
 void set_source_host(const std::string& host) { source_endpoint = resolve_address(host + ":0"); }
+
+std::string resolve_ip_address(const std::string& address) {
+  Endpoint endpoint = resolve_cached_address(address);
+  std::array<char, NI_MAXHOST> text{};
+  getnameinfo(endpoint.get_address(), endpoint.size, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
+  return text.data();
+}
+
+bool is_local_ip_address(const std::string& ip_address) {
+  const addrinfo hints{.ai_flags = AI_NUMERICHOST, .ai_socktype = SOCK_DGRAM};
+  addrinfo* match = nullptr;
+  if (getaddrinfo(ip_address.c_str(), nullptr, &hints, &match) != 0) return false;
+  const int descriptor = socket(match->ai_family, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  const bool is_bound = descriptor >= 0 && bind(descriptor, match->ai_addr, match->ai_addrlen) == 0;
+  if (descriptor >= 0) close(descriptor);
+  freeaddrinfo(match);
+  return is_bound;
+}
 
 void invalidate_cached_host(const std::string& host) {
   AddressCache& cache = get_address_cache();

@@ -48,6 +48,12 @@ void set_source_host(const std::string& host);
 // Returns whether the host of `address` refuses a connection at once, because no process listens there.
 bool is_connection_refused(const std::string& address);
 
+// Returns the IP address that a connection to `address` would use. Throws kUnavailable if the lookup fails.
+std::string resolve_ip_address(const std::string& address);
+
+// Returns whether `ip_address` is a numeric address to which a socket of this machine can be bound.
+bool is_local_ip_address(const std::string& ip_address);
+
 // Makes the next connection to `host` resolve that name again.
 void invalidate_cached_host(const std::string& host);
 
