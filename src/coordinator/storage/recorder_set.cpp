@@ -119,6 +119,15 @@ std::optional<HistoryPosition> find_recorded_position(const DatasetCatalog& cata
 
 std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap& replicas,
                                        const std::set<std::string>& configured_names) {
+  // A change can be on only two recorders, and what rolled etcd back can have rolled one of those back too.
+  for (const std::vector<WorkerId>& ids : {catalog.recorders.ids, catalog.recorders.previous_ids}) {
+    std::string names;
+    for (const WorkerId id : ids) {
+      if (catalog.removed_workers.contains(id) || replicas.get_worker(id).has_reported()) continue;
+      names += std::format("{}worker-{}", names.empty() ? "" : ", ", id);
+    }
+    if (!names.empty()) return names;
+  }
   // The configuration can be older than a removal.
   std::set<std::string> required_names = configured_names;
   for (const WorkerId id : catalog.removed_workers) required_names.erase(std::format("worker-{}", id));
@@ -142,15 +151,6 @@ std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap
        {describe_missing_members(required_names.size(), is_configured),
         describe_missing_members(count_members(replicas), std::mem_fn(&StorageWorker::is_member))}) {
     if (!missing.empty()) return missing;
-  }
-  // A change can be on only two recorders, and what rolled etcd back can have rolled one of those back too.
-  for (const std::vector<WorkerId>& ids : {catalog.recorders.ids, catalog.recorders.previous_ids}) {
-    std::string names;
-    for (const WorkerId id : ids) {
-      if (catalog.removed_workers.contains(id) || replicas.get_worker(id).has_reported()) continue;
-      names += std::format("{}worker-{}", names.empty() ? "" : ", ", id);
-    }
-    if (!names.empty()) return names;
   }
   return "";
 }
