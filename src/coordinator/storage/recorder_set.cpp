@@ -71,24 +71,20 @@ bool are_recorders_binding(const DatasetCatalog& catalog) {
   return catalog.position.sequence > 0 && catalog.recorders.ids.size() >= kAcknowledgedCopyCount;
 }
 
-// Counts the members that would report a change that they have witnessed. An empty disk is recognizable and an old one
-// is not, so the machine with the most such members is assumed to have been rolled back together with etcd.
-size_t count_reliable_witnesses(ReplicaMap& replicas, auto predicate) {
+// Returns the largest number of members with a history that have reported from one machine.
+size_t count_max_machine_witnesses(ReplicaMap& replicas) {
   std::map<uint32_t, size_t> counts_by_machine;
-  size_t total_count = 0;
-  size_t max_machine_count = 0;
+  size_t max_count = 0;
   for (const StorageWorker& worker : replicas.get_workers() | std::views::values) {
-    if (!worker.is_member || !worker.has_reported() || !has_history(worker) || !predicate(worker)) continue;
-    ++total_count;
-    max_machine_count = std::max(max_machine_count, ++counts_by_machine[worker.machine]);
+    if (worker.is_member && has_history(worker)) max_count = std::max(max_count, ++counts_by_machine[worker.machine]);
   }
-  return total_count - max_machine_count;
+  return max_count;
 }
 
 }  // namespace
 
 bool has_history(const StorageWorker& worker) {
-  return worker.commit_log.checkpoint_hash != 0 || worker.known_position.sequence > 0;
+  return worker.has_reported() && (worker.commit_log.checkpoint_hash != 0 || worker.known_position.sequence > 0);
 }
 
 std::optional<SetRecorders> plan_recorder_change(const DatasetCatalog& catalog, ReplicaMap& replicas) {
@@ -136,23 +132,25 @@ std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap
   const bool is_every_worker_required =
       !are_recorders_binding(catalog) ||
       count_domains(catalog.recorders.ids, replicas, is_emptied) >= kAcknowledgedCopyCount;
-  const auto describe_missing_members = [&](size_t worker_count, auto is_counted) -> std::string {
+  const auto describe_missing_members = [&](size_t worker_count, size_t old_disk_count,
+                                            auto is_counted) -> std::string {
     const size_t reported_count = count_members(
         replicas, [&](const StorageWorker& worker) { return worker.has_reported() && is_counted(worker); });
+    const size_t witness_count =
+        count_members(replicas, [&](const StorageWorker& worker) { return has_history(worker) && is_counted(worker); });
     if (reported_count >= worker_count) return "";
-    if (!is_every_worker_required && 2 * count_reliable_witnesses(replicas, is_counted) >= worker_count) return "";
+    if (!is_every_worker_required && witness_count >= (worker_count + 1) / 2 + old_disk_count) return "";
     return std::format("{} of {} workers", worker_count - reported_count, worker_count);
   };
-  // After a rollback, the members include decommissioned workers, whose reports prove nothing.
-  const auto is_configured = [&](const StorageWorker& worker) {
+  // After a rollback, the members include decommissioned workers, whose reports prove nothing. A configured worker
+  // may never have started, so this count has no margin for old disks.
+  std::string missing = describe_missing_members(required_names.size(), 0, [&](const StorageWorker& worker) {
     return required_names.contains(worker.info.description.name);
-  };
-  for (const std::string& missing :
-       {describe_missing_members(required_names.size(), is_configured),
-        describe_missing_members(count_members(replicas), std::mem_fn(&StorageWorker::is_member))}) {
-    if (!missing.empty()) return missing;
-  }
-  return "";
+  });
+  if (!missing.empty()) return missing;
+  // An old disk is not recognizable, so any one machine is assumed to have been rolled back together with etcd.
+  return describe_missing_members(count_members(replicas), count_max_machine_witnesses(replicas),
+                                  std::mem_fn(&StorageWorker::is_member));
 }
 
 }  // namespace tercet
