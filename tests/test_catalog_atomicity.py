@@ -4,7 +4,7 @@ import struct
 
 import pytest
 from support.cluster import read_process_state, wait_until
-from support.storage import assert_dataset_equals, generate_rows, ingest_rows, start_ingest
+from support.storage import DAY_MS, assert_dataset_equals, generate_rows, ingest_rows, start_ingest
 
 LOG_STEPS = ["catalog.before_apply", "catalog.after_apply", "catalog.after_write"]
 RECORD_STEPS = ["commit_record.before_write", "commit_record.after_write"]
@@ -53,6 +53,40 @@ def test_failure_during_a_commit_loses_no_acknowledged_ingest(start_cluster, ste
     ingest_rows(cluster, "t", tables[2])
     if exit_status != 0:
         ingest_rows(cluster, "t", tables[1], "--batch-id", "interrupted")
+    assert_history_is_intact(cluster, tables)
+
+
+@pytest.mark.parametrize("action", ["bad_alloc", "crash"])
+@pytest.mark.parametrize("step", ["rewrite.before_commit", *LOG_STEPS])
+def test_failure_during_an_expiry_loses_no_acknowledged_ingest(start_cluster, step, action):
+    cluster = start_cluster(worker_count=2)
+    first_table, second_table = generate_rows(100, 0, day_count=2), generate_rows(100, 1, first_day=1)
+    ingest_rows(cluster, "t", first_table)
+    failpoint_path = cluster.set_failpoint(step, f"once {action}")
+    command = ["dataset", "expire", "t", "--before", "1970-01-01T12:00:00Z"]
+    exit_status = finish_with_restarts(cluster, cluster.start_command(*command))
+    assert not failpoint_path.exists()
+    ingest_rows(cluster, "t", second_table)
+    if exit_status != 0:
+        cluster.run_command(*command)
+    unexpired_rows = first_table.filter(first_table["time"].cast("int64").to_numpy() >= DAY_MS // 2)
+    assert_history_is_intact(cluster, [unexpired_rows, second_table])
+
+
+@pytest.mark.parametrize("action", ["bad_alloc", "crash"])
+def test_failure_during_a_checkpoint_loses_no_acknowledged_ingest(start_cluster, action):
+    cluster = start_cluster(worker_count=2)
+    leader_pid = cluster.get_process("coordinator-0")["pid"]
+    failpoint_path = cluster.set_failpoint("catalog.before_checkpoint", f"once {action}")
+    tables = []
+
+    def ingest_table():
+        tables.append(generate_rows(100, len(tables)))
+        assert finish_with_restarts(cluster, start_ingest(cluster, "t", tables[-1])) == 0
+
+    wait_until(lambda: ingest_table() or read_process_state(leader_pid) is None, "a checkpoint ends the leader")
+    assert not failpoint_path.exists()
+    ingest_table()
     assert_history_is_intact(cluster, tables)
 
 
