@@ -18,12 +18,11 @@ with it.
 **Cost.** A backup keeps the addresses and credentials only at the original's path, and one from 0.1.0 never does. A
 move to another file system counts as a copy. Layout version 2.
 
-**Not covered.** A copy without `-L` whose links lead to the data of a renamed original counts as moved. A release's
+**Not covered.** [A copy with links](linked-copy-takes-identity.md) was fixed later. A release's
 layout needs a file system with birth times and a copy that kept modification times. An export root outside the
 directory stays shared; exporters write only where `--output` says.
 
 **Tests.** `tests/test_directory_copies.py`. `test_a_backup_replaces_a_lost_cluster` now restores at the original's
 path.
 
-Expected failure: `test_a_copy_with_links_does_not_take_the_identity_of_a_renamed_original`. The documented `cp -aL` is not
-affected. The other cases that are not covered have no test.
+The cases that are not covered have no test.

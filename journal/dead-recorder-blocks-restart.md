@@ -19,5 +19,18 @@ member's verified run ID.
 
 **Open.** If etcd cannot prove its continuity, the leader waits for a dead recorder that had no replacement, or for `cluster recover --force`.
 
+**Why no rule at the start can serve.** Take workers A, B and C, of which C has been down for any length of time, and two histories:
+
+1. The power fails, and etcd, A and B start again.
+2. The disks of etcd and A, which can be one machine, are saved in a snapshot at that same moment, and B fails. C returns, and A and C
+   acknowledge an ingest. The snapshot is restored, C fails, and etcd, A and B start.
+
+The running processes have the same disks in both, so a leader that serves in the first loses the ingest of the second. Version 0.2.0
+did, which was K8. The second history can be prevented only by refusing its ingest until B has witnessed C's return. That stops ingest
+with one machine down, as in XF2, and no `--force` ends that wait.
+
+**Not attempted.** An orderly stop could seal the catalog with the names of the running recorders, all of which the next start must
+then reach. That needs a new catalog change, and covers neither a power failure nor hosts that stop one by one.
+
 **Tests.** `test_a_member_with_every_commit_proves_continuity` and `test_cluster_up_waits_for_the_recorder_that_it_starts`.
 `test_a_restart_of_etcd_needs_no_recorder_that_failed_long_before` is an expected failure.

@@ -15,10 +15,10 @@ the test then saw the replacement exit. Probes now bypass that cache, and any co
 
 **Cost.** Three short connections per process and check. A start waits up to 1 s for each silent coordinator.
 
-**Not covered.** A machine that returns without restarting can displace its replacement until its next check. While the
-replacement is down, the old machine's processes run.
+**Not covered.** A machine that returns without restarting can displace its replacement until its next check.
+[A replacement that is down](replaced-host-runs-without-replacement.md) was covered later.
 
 **Test.** `test_a_replaced_host_that_returns_stops`. It replaces the original script, which expects `cluster up` to
 succeed on the old machine.
 
-Expected failure: `test_a_replaced_host_stops_while_its_replacement_is_down`. The displacement between two checks has no test.
+The displacement between two checks has no test.

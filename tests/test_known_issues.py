@@ -5,15 +5,13 @@ import contextlib
 import http.client
 import json
 import re
-import subprocess
 
 import pytest
-from support.cluster import Cluster, wait_until
+from support.cluster import wait_until
 from support.data import generate_flows
 from support.etcd import MEMBER_IDS, EtcdHistory, encode_text
 from support.exports import make_sort_job, read_manifest
 from support.failpoint_gate import FailpointGate
-from test_directory_copies import read_identity
 from test_export_faults import MACHINE_LOCAL_PATH, run_exporters_in
 from test_retry_charges import CONTRACTION, start_loaded_cluster
 
@@ -94,22 +92,6 @@ def test_one_machines_directory_is_not_ingested_as_the_whole_export(cluster, tmp
     result = cluster.run_command("ingest", "copy", directory, "--json", expected_status=None)
     receipt = json.loads(result.stdout) if result.returncode == 0 else None
     assert receipt is None or receipt["notes"] or receipt["record_count"] == len(cluster.tables["flows"])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy with links to the same data counts as moved")
-def test_a_copy_with_links_does_not_take_the_identity_of_a_renamed_original(cluster, tmp_path):
-    cluster.stop_cluster()
-    for path in list(cluster.cluster_directory.glob("data/*")):
-        path.symlink_to(path.rename(tmp_path / path.name))
-    identity = read_identity(cluster)
-    backup = Cluster(tmp_path / "backup")
-    subprocess.run(["cp", "-a", cluster.cluster_directory, backup.cluster_directory], check=True, timeout=120)
-    cluster.cluster_directory.rename(tmp_path / "renamed")
-    try:
-        result = backup.run_command("cluster", "up", expected_status=None)
-        assert result.returncode != 0 or read_identity(backup).isdisjoint(identity)
-    finally:
-        backup.close_cluster()
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="etcd compacts no raft entry for 30 s after a rejoin")
