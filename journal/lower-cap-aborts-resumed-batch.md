@@ -1,17 +1,22 @@
-# A restart with a lower memory cap aborts running jobs (SC7, OP20): open
+# A restart with a lower memory cap aborted running jobs (SC7, OP20)
 
 **Found by** the scheduling and operations testers (models).
 
-**How it shows.** After a restart with a much lower `--memory`, a resumed job aborts with "out of memory" after its stall timeout. The same job
-succeeds as a new batch.
+**How it showed.** After a restart with a much lower `--memory`, a resumed job aborted with "out of memory" after its stall timeout. The same job
+succeeded as a new batch.
 
 **Cause.** A resumed batch replays the plan for its stored cluster profile, and an idle worker admits a task of any size.
 
-**No fix was written.** Two were considered:
+**Fix.** If a stage runs out of memory or fails while a worker's cap is below the plan's, the supervisor stores a `PlanRevision` in the batch's
+submission: the lower profile, and the jobs that it plans again. Those are the stage's jobs, and the jobs that have opened no round.
 
-- Refusing tasks that declare more than a worker has would abort jobs that succeed today, since many tasks use less than they declare.
-- Planning the unfinished jobs again is the right fix, but a batch has one stored profile and one instance ID. A new plan divides a sort into other
-  parts, which must not mix with those that an exporter has staged under the same export ID. Repairs of finished jobs need the old profile, and
-  the rounds already run must stay charged. That takes a profile and an ID per plan in the batch record.
+- A plan acts only on the jobs of its own revision, so the replaced plan ends as if they were cancelled. A successor and a repair derive every revision's plans.
+- A revised job has a new `export_id`, so its parts cannot mix with staged ones. An attached client starts that export again.
+- What the replaced plan transferred counts as `retry_bytes`, and each whole shuffle of it as a round. A partial one is not charged.
 
-**Test.** `test_resumed_job_spills_under_a_lower_memory_cap`, an expected failure.
+**Rejected.** Refusing or replanning every task that declares more than a worker has would discard work that succeeds, since many tasks use less than they declare.
+
+**Cost.** Batch records of version 4 gain the list of revisions. A repair needs the original parts, so it is never planned again.
+A revision takes effect just before it is stored. A leader that dies in between can leave a cancelled stage in the ledger, which fails the job.
+
+**Tests.** `tests/test_plan_revisions.py`.

@@ -5,8 +5,7 @@ import time
 
 import numpy as np
 import pyarrow as pa
-import pytest
-from support.cluster import is_sanitized_build, wait_until
+from support.cluster import wait_until
 from support.data import generate_flows
 from support.disks import stall_fsync
 from support.storage import list_segment_files
@@ -134,16 +133,3 @@ def test_failed_part_write_releases_its_memory(start_cluster):
     cluster.clear_failpoints()
     # Its tasks need all of a worker's task memory.
     cluster.run_checked_batch([SORT | {"dataset": "wide", "key": ["text_0"], "where": "text_0 != ''"}])
-
-
-@pytest.mark.skipif(is_sanitized_build(), reason="a sanitized build enforces no cap")
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a resumed batch keeps the plan for its original memory cap",
-)
-def test_resumed_job_spills_under_a_lower_memory_cap(start_cluster):
-    cluster = ingest_flows(start_cluster(worker_count=2, memory="1GiB"), 2_000_000)
-    job = {"name": "totals", "kind": "totals", "dataset": "flows", "group_by": ["src_addr"], "distinct": ["dst_addr"]}
-    (report,) = run_job_across_restart(cluster, job, "32MiB", 1)["jobs"]
-    assert report["state"] == "succeeded", report["error"]

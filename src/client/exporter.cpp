@@ -75,7 +75,7 @@ class BatchExport {
       if (!std::ranges::contains(response.jobs, ExportState::kRunning, &PartListing::state)) dispatcher_.release_pool();
       is_repair_ = response.is_repair;
       for (const PartListing& job : response.jobs) {
-        check_export_id(job, export_ids_.try_emplace(job.job_id, job.export_id).first->second);
+        update_export_id(job);
         if (job.state <= ExportState::kPublishing) {
           advance_job(job);
         } else if (ended_job_ids_.insert(job.job_id).second) {
@@ -91,6 +91,17 @@ class BatchExport {
  private:
   ExportTarget make_job_target(const PartListing& job) const {
     return make_target(options_.output_directory / job.name, job, options_);
+  }
+
+  // An export ID starts with that of its batch's instance. The rest changes if the leader replaces the job's plan.
+  void update_export_id(const PartListing& job) {
+    std::string& export_id = export_ids_.try_emplace(job.job_id, job.export_id).first->second;
+    if (job.export_id != export_id && job.export_id.starts_with(export_id.substr(0, export_id.find('.')))) {
+      exports_.erase(job.job_id);  // The next export removes the staged parts.
+      publish_requests_.erase(job.job_id);
+      export_id = job.export_id;
+    }
+    check_export_id(job, export_id);
   }
 
   JobExport& get_export(const PartListing& job) {

@@ -34,7 +34,9 @@ void read_rerun(BatchRun& original, FieldReader& reader, BatchRequest& request) 
 
 void read_repair(BatchRun& original, MetadataStore& store, FieldReader& reader, BatchRequest& request) {
   const JobTable& table = original.get_table();
+  auto lock = table.lock_jobs();
   BatchSubmission submission = table.get_submission();
+  lock.unlock();
   check_input(submission.is_streaming, "batch \"{}\" stores its output; use `tercet export`", submission.id);
   check_input(!submission.repair, "batch \"{}\" is itself a repair; repair the original batch", submission.id);
   check_input(table.get_planning_inputs().has_value(),

@@ -27,6 +27,13 @@ Record migrate_record(ByteSpan bytes) {
 }
 
 template <>
+BatchSubmission migrate_record(ByteSpan bytes) {
+  Bytes extended_bytes(std::from_range, bytes);
+  MessageWriter{extended_bytes}(std::vector<PlanRevision>());
+  return decode_message<BatchSubmission>(extended_bytes);
+}
+
+template <>
 BatchSummary migrate_record(ByteSpan bytes) {
   BatchSummary summary;
   Bytes extended_bytes(std::from_range, bytes);

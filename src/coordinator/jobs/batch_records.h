@@ -30,6 +30,18 @@ struct ExportRepair {
   std::map<JobIndex, JobRecord> jobs;
 };
 
+// What a job transferred under the plans that were replaced.
+struct DiscardedWork {
+  uint64_t retry_bytes = 0;
+  uint64_t shuffle_count = 0;
+};
+
+// Replaces the plans of `jobs` by plans for a lower memory cap.
+struct PlanRevision {
+  Bytes planning_inputs;  // Only its cluster profile is set.
+  std::map<JobIndex, DiscardedWork> jobs;
+};
+
 struct BatchSubmission {
   std::string id;
   std::string manifest_text;
@@ -41,6 +53,8 @@ struct BatchSubmission {
   uint64_t default_seed = 0;
   Bytes planning_inputs;
   std::optional<ExportRepair> repair;
+  // Version 3 ends here.
+  std::vector<PlanRevision> revisions;  // Numbered from 1. Revision 0 is the original.
 };
 
 struct SlowMachineRecord {

@@ -8,6 +8,7 @@
 #include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/job_report.h"
 #include "coordinator/jobs/plan_run.h"
+#include "coordinator/jobs/profiles.h"
 #include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/storage_service.h"
 
@@ -107,9 +108,50 @@ void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
   footprint_.emplace(get_summary(), batch_bytes);
   if (!is_resumed) BatchStore(services_.store).write_batch(table_->get_submission(), get_summary());
   evaluate_failpoint("batch.after_submit");
+  snapshots_ = snapshots;
+  queue_plans(std::move(planning), 0, is_resumed);
+  for (uint32_t revision = 1; revision <= table_->get_submission().revisions.size(); ++revision)
+    queue_plans(plan_revision(revision), revision, is_resumed);
+}
+
+PlanningResult BatchRun::plan_revision(uint32_t revision) const {
+  const auto& jobs = table_->get_submission().revisions.at(revision - 1).jobs;
+  // The planner skips invalid jobs, and queue_plans ignores their estimates.
+  Manifest manifest = table_->get_manifest();
+  for (const JobSpec& job : manifest.jobs) {
+    if (!jobs.contains(job.index)) manifest.invalid_reasons.try_emplace(job.index);
+  }
+  return plan_batch(manifest, table_->get_planning_inputs().value().datasets, table_->get_cluster_profile(revision));
+}
+
+void BatchRun::revise_plans() {
+  auto lock = table_->lock_jobs();
+  const auto needs_revision = [](const JobEntry& job) { return job.needs_revision && job.can_be_revised(); };
+  if (std::ranges::none_of(table_->list_jobs(), needs_revision)) return;
+  const BatchSubmission& submission = table_->get_submission();
+  const ClusterProfile latest_cluster = table_->get_cluster_profile(submission.revisions.size());
+  const std::optional<ClusterProfile> lower_cluster = try_lower_memory_cap(services_, latest_cluster);
+  PlanRevision revision{.planning_inputs = encode_planning_inputs({.cluster = lower_cluster.value_or(latest_cluster)})};
+  for (JobEntry& job : table_->list_jobs()) {
+    if (needs_revision(job) || (lower_cluster && job.rounds.empty() && job.can_be_revised()))
+      revision.jobs[job.spec.index] = job.measure_discarded_work(services_.scheduler);
+  }
+  spdlog::info("plans_revised batch={} job_count={}", submission.id, revision.jobs.size());
+  table_->add_revision(std::move(revision));
+  lock.unlock();
+  BatchStore(services_.store).write_submission(submission);
+  evaluate_failpoint("batch.after_revision");
+  queue_plans(plan_revision(submission.revisions.size()), submission.revisions.size(), false);
+}
+
+void BatchRun::queue_plans(PlanningResult planning, uint32_t revision, bool is_resumed) {
+  const std::optional<PlanningInputs>& inputs = table_->get_planning_inputs();
+  const Manifest& manifest = table_->get_manifest();
   {
     const auto lock = table_->lock_jobs();
     for (JobEntry& job : table_->list_jobs()) {
+      if (job.revision != revision) continue;
+      job.charge_retries();
       job.estimate = planning.estimates.at(job.spec.index);
       if (std::ranges::contains(inputs->unreadable_datasets, job.spec.dataset) &&
           !manifest.invalid_reasons.contains(job.spec.index)) {
@@ -119,7 +161,7 @@ void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
         job.lifecycle.end_job({.kind = OutcomeKind::kFailed, .error = job.estimate.invalid_reason});
       } else if (!job.estimate.refusal_reason.empty()) {
         job.lifecycle.end_job({.kind = OutcomeKind::kRefused, .error = job.estimate.refusal_reason});
-      } else if (!snapshots.contains(job.spec.dataset)) {
+      } else if (!snapshots_.contains(job.spec.dataset)) {
         job.lifecycle.end_with_error(
             OutcomeKind::kAborted,
             "its snapshot no longer exists; `tercet batch rerun --current-data` reads a new one");
@@ -129,12 +171,14 @@ void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
       }
     }
   }
-  for (auto&& [plan_index, plan] : std::views::enumerate(planning.plans)) {
-    const auto snapshot = snapshots.find(manifest.jobs[plan.jobs[0]].dataset);
-    if (snapshot == snapshots.end()) continue;
+  for (Plan& plan : planning.plans) {
+    const uint32_t plan_index = plan_count_++;
+    const auto snapshot = snapshots_.find(manifest.jobs[plan.jobs[0]].dataset);
+    if (snapshot == snapshots_.end()) continue;
     const uint64_t memory_bytes = estimate_plan_memory(plan, planning);
     plans_.add_plan({.plan = std::move(plan),
-                     .index = static_cast<uint32_t>(plan_index),
+                     .index = plan_index,
+                     .revision = revision,
                      .snapshot = snapshot->second,
                      .memory_bytes = memory_bytes,
                      .is_resumed = is_resumed});
@@ -148,6 +192,7 @@ void BatchRun::supervise_jobs() {
     plans_.start_plans();
     const auto start_time = Clock::now();
     plans_.visit_running_plans(&PlanRun::check_stages);
+    revise_plans();
     check_jobs();
     const auto check_duration = Clock::now() - start_time;
     for (JobEntry& job : table_->list_jobs()) {
@@ -163,6 +208,7 @@ void BatchRun::supervise_jobs() {
   }
   plans_.join_plans();
   footprint_.reset();
+  snapshots_.clear();
   services_.scheduler.remove_batch(get_instance_name(table_->get_submission()));
 }
 

@@ -42,6 +42,10 @@ class BatchRun {
  private:
   // Gives reports to the jobs that BatchStore::abandon_batch has left without.
   void end_abandoned_jobs();
+  PlanningResult plan_revision(uint32_t revision) const;
+  void queue_plans(PlanningResult planning, uint32_t revision, bool is_resumed);
+  // If a job needs a revision, plans it again for the workers' lower cap, with the jobs that have opened no round.
+  void revise_plans();
   void check_jobs();
   void commit_stored_output(JobEntry& job);
   // Returns whether the batch has ended.
@@ -59,6 +63,8 @@ class BatchRun {
   BatchSummary inherited_summary_;  // As an earlier leader stored it.
   Reservation memory_;
   std::optional<BatchFootprint> footprint_;  // While the batch runs.
+  DatasetSnapshots snapshots_;               // While the batch runs.
+  uint32_t plan_count_ = 0;                  // Of all revisions.
   PlanQueue plans_;
   // The table's lock guards the remaining members.
   BatchSummary durable_summary_;

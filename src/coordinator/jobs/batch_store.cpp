@@ -85,6 +85,10 @@ void BatchStore::write_batch(const BatchSubmission& record, const BatchSummary& 
                         .deleted_prefixes = {get_placement_prefix(record.id), get_commit_prefix(record.id)}});
 }
 
+void BatchStore::write_submission(const BatchSubmission& record) {
+  store_.commit_writes({.puts = {{get_data_prefix(record.id) + "spec", encode_record(record)}}});
+}
+
 void BatchStore::write_jobs(const std::vector<JobRecord>& jobs, const BatchSummary& summary) {
   WriteBatch batch{.puts = {{get_index_key(summary.id), encode_record(summary)}}};
   if (!jobs.empty()) {

@@ -32,6 +32,8 @@ class BatchStore {
 
   void write_generation(uint64_t generation);
   void write_batch(const BatchSubmission& record, const BatchSummary& summary);
+  // Replaces the submission of a running batch.
+  void write_submission(const BatchSubmission& record);
   // Stores `jobs` and `summary` together. A summary that has ended also deletes the ledger.
   void write_jobs(const std::vector<JobRecord>& jobs, const BatchSummary& summary);
   // Ends a batch without records for its unfinished jobs. Its export commits remain, since those jobs have succeeded.

@@ -61,7 +61,7 @@ Json build_job_report(const JobTable& table, JobEntry& job, bool has_outcome, Sc
   Json round_details = Json::array();
   Json stall_reason;
   double end_seconds = 0;
-  uint64_t retry_bytes = 0;
+  uint64_t retry_bytes = job.discarded_work.retry_bytes;
   uint32_t full_shuffle_count = 0;
   uint32_t window_count = job.estimate.window_count;
   for (const auto& round : job.rounds) {

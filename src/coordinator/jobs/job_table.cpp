@@ -28,9 +28,19 @@ void JobEntry::poll_shuffles(Scheduler& scheduler) {
 }
 
 void JobEntry::charge_retries() {
-  uint64_t repeated_shuffle_count = 0;
+  uint64_t repeated_shuffle_count = discarded_work.shuffle_count;
   for (const auto& round : rounds) repeated_shuffle_count += round->count_repeated_shuffles(spec.index);
   lifecycle.charge_retries(repeated_shuffle_count);
+}
+
+DiscardedWork JobEntry::measure_discarded_work(Scheduler& scheduler) {
+  poll_shuffles(scheduler);
+  DiscardedWork work = discarded_work;
+  for (const auto& round : rounds) {
+    work.retry_bytes += round->measure_job(spec.index).transferred_bytes;
+    work.shuffle_count += round->count_repeated_shuffles(spec.index, &JobMeasurement::transferred_bytes);
+  }
+  return work;
 }
 
 JobTable::JobTable(BatchSubmission submission, const std::vector<JobRecord>& ended_jobs)
@@ -42,6 +52,7 @@ JobTable::JobTable(BatchSubmission submission, const std::vector<JobRecord>& end
   for (const JobSpec& spec : manifest_.jobs) {
     if (!submission_.repair || submission_.repair->jobs.contains(spec.index)) jobs_.emplace(spec.index, JobEntry{spec});
   }
+  for (uint32_t revision = 1; revision <= submission_.revisions.size(); ++revision) apply_revision(revision);
   for (const JobRecord& record : ended_jobs) {
     JobEntry& job = get_job(record.index);
     Json report = Json::parse(record.report_text);
@@ -50,6 +61,37 @@ JobTable::JobTable(BatchSubmission submission, const std::vector<JobRecord>& end
     if (record.output) job.parts.emplace(*record.output, report.value("result", Json()));
     job.set_report(std::move(report));
   }
+}
+
+void JobTable::apply_revision(uint32_t revision) {
+  for (const auto& [index, discarded_work] : submission_.revisions.at(revision - 1).jobs) {
+    JobEntry* job = find_job(index);
+    if (job == nullptr) continue;
+    job->lifecycle = JobLifecycle(job->spec);
+    job->revision = revision;
+    job->needs_revision = false;
+    if (!submission_.repair) job->discarded_work = discarded_work;
+    job->rounds.clear();
+    job->parts.reset();
+    job->has_selected_count = false;
+    job->report_fields = Json::object();
+  }
+}
+
+void JobTable::add_revision(PlanRevision revision) {
+  submission_.revisions.push_back(std::move(revision));
+  apply_revision(submission_.revisions.size());
+  signal_->notify_change();
+}
+
+ClusterProfile JobTable::get_cluster_profile(uint32_t revision) const {
+  if (revision == 0) return planning_inputs_.value().cluster;
+  return try_decode_planning_inputs(submission_.revisions.at(revision - 1).planning_inputs).value().cluster;
+}
+
+std::string JobTable::get_export_id(const JobEntry& job) const {
+  return get_job_id(submission_.instance_id, job.spec.index) +
+         (job.revision > 0 ? std::format(".{}", job.revision) : "");
 }
 
 JobEntry* JobTable::find_job(JobIndex index) {

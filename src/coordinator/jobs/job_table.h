@@ -14,6 +14,9 @@ namespace tercet {
 struct JobEntry {
   const JobSpec& spec;
   JobLifecycle lifecycle{spec};
+  uint32_t revision = 0;  // Only a plan of this revision may change the entry.
+  bool needs_revision = false;
+  DiscardedWork discarded_work;
   JobEstimate estimate;
   std::vector<std::shared_ptr<BudgetRound>> rounds;
   std::optional<PartTable> parts;
@@ -31,6 +34,9 @@ struct JobEntry {
   void poll_shuffles(Scheduler& scheduler);
   // Charges the retries that the rounds have measured to the round budget.
   void charge_retries();
+  bool can_be_revised() const { return lifecycle.get_state() < JobState::kPublishing && !committed_output; }
+  // Returns what `discarded_work` becomes if the job's plan is replaced now.
+  DiscardedWork measure_discarded_work(Scheduler& scheduler);
 };
 
 // The jobs of one batch, shared by its plans, its supervisor and the API.
@@ -38,7 +44,7 @@ class JobTable {
  public:
   JobTable(BatchSubmission submission, const std::vector<JobRecord>& ended_jobs);
 
-  // These need no lock.
+  // These need no lock, but only the supervisor may read the submission's `revisions` without it.
   const BatchSubmission& get_submission() const { return submission_; }
   const Json& get_manifest_document() const { return manifest_document_; }
   const Manifest& get_manifest() const { return manifest_; }
@@ -57,11 +63,18 @@ class JobTable {
   JobEntry* find_job(JobIndex index);
   // Also returns nullptr if the job has an outcome.
   JobEntry* find_active_job(JobIndex index);
+  // Appends `revision` to the submission, and resets its jobs. For the supervisor.
+  void add_revision(PlanRevision revision);
+  ClusterProfile get_cluster_profile(uint32_t revision) const;
+  // A revision divides the rows into other parts, so it has its own ID.
+  std::string get_export_id(const JobEntry& job) const;
 
   // Returns whether `is_done` became true before `deadline`. It runs under the lock, which the caller must not hold.
   bool wait_until(const std::function<bool()>& is_done, Clock::time_point deadline = Clock::time_point::max()) const;
 
  private:
+  void apply_revision(uint32_t revision);
+
   BatchSubmission submission_;
   Json manifest_document_;
   Manifest manifest_;

@@ -29,9 +29,12 @@ PlanQueue::~PlanQueue() = default;
 
 void PlanQueue::start_plans() {
   running_plans_.remove_if([](const RunningPlan& plan) { return plan.is_finished.load(); });
-  const auto has_active_job = [&](const Plan& plan) {
+  const auto has_active_job = [&](const QueuedPlan& queued) {
     const auto lock = table_->lock_jobs();
-    return std::ranges::any_of(plan.jobs, [&](JobIndex index) { return table_->find_active_job(index) != nullptr; });
+    return std::ranges::any_of(queued.plan.jobs, [&](JobIndex index) {
+      const JobEntry* job = table_->find_active_job(index);
+      return job != nullptr && job->revision == queued.revision;
+    });
   };
   const double max_stall_seconds = kMaxStallTimeoutShare * table_->get_manifest().stall_timeout_seconds;
   const size_t max_plan_count =
@@ -40,7 +43,7 @@ void PlanQueue::start_plans() {
       });
   for (; !queued_plans_.empty() && running_plans_.size() < max_plan_count; queued_plans_.pop_front()) {
     QueuedPlan& queued = queued_plans_.front();
-    if (!has_active_job(queued.plan)) continue;
+    if (!has_active_job(queued)) continue;
     std::optional<Reservation> memory = try_reserve_plan_memory(running_plans_.empty() ? 0 : queued.memory_bytes);
     if (!memory) return;
     if (!queued.scratch) {
@@ -59,7 +62,7 @@ void PlanQueue::start_plan(QueuedPlan queued, Reservation memory) {
   plan.memory = std::move(memory);
   plan.scratch = std::move(queued.scratch);
   try {
-    plan.run = std::make_unique<PlanRun>(services_, table_, std::move(queued.plan), queued.index,
+    plan.run = std::make_unique<PlanRun>(services_, table_, std::move(queued.plan), queued.index, queued.revision,
                                          std::move(queued.snapshot), queued.is_resumed);
     evaluate_failpoint("plan.before_start");
     plan.thread = std::jthread([&plan, signal = table_->get_signal()] {

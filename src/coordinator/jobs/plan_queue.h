@@ -15,6 +15,7 @@ class PlanRun;
 struct QueuedPlan {
   Plan plan;
   uint32_t index = 0;
+  uint32_t revision = 0;
   std::shared_ptr<const DatasetSnapshot> snapshot;
   uint64_t memory_bytes = 0;
   bool is_resumed = false;

@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "base/message.h"
+#include "coordinator/jobs/profiles.h"
 #include "coordinator/jobs/stored_outputs.h"
 #include "planning/time_pruning.h"
 #include "record/value.h"
@@ -17,10 +18,12 @@ constexpr uint64_t kMaxInteractiveBytesPerWorker = 8 * kMiB;
 }  // namespace
 
 PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
-                 std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed)
+                 uint32_t revision, std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed)
     : table_(std::move(table)),
       submission_(table_->get_submission()),
-      cluster_(table_->get_planning_inputs()->cluster),
+      services_(services),
+      revision_(revision),
+      cluster_(table_->get_cluster_profile(revision)),
       dataset_(table_->get_planning_inputs()->datasets.at(table_->get_manifest().jobs.at(plan.jobs.at(0)).dataset)),
       plan_(std::move(plan)),
       // The submission time tells apart two batches that reuse an expired ID.
@@ -63,9 +66,25 @@ void PlanRun::run_plan() {
   scheduler_.remove_plan(id_);
 }
 
+JobEntry* PlanRun::find_job(JobIndex index) {
+  JobEntry* job = table_->find_job(index);
+  return job != nullptr && job->revision == revision_ ? job : nullptr;
+}
+
+JobEntry* PlanRun::find_active_job(JobIndex index) {
+  JobEntry* job = find_job(index);
+  return job != nullptr && !job->lifecycle.has_outcome() ? job : nullptr;
+}
+
+// Many tasks use less memory than they declare, so a plan is kept until it fails. A repair needs the original parts.
+bool PlanRun::needs_revision(const StageStatus& status) const {
+  return (status.failure || status.stall_reason.contains("out of memory")) && !submission_.repair &&
+         try_lower_memory_cap(services_, cluster_);
+}
+
 bool PlanRun::have_all_jobs_ended() {
   return std::ranges::all_of(plan_.jobs, [&](JobIndex index) {
-    const JobEntry* job = table_->find_job(index);
+    const JobEntry* job = find_job(index);
     return job == nullptr || job->lifecycle.has_ended();
   });
 }
@@ -74,7 +93,7 @@ bool PlanRun::is_stage_needed(const RoundStage& stage) {
   // A repair derives the original parameters only if the plan sees the reports of the other jobs' earlier rounds too.
   const bool serves_whole_plan = submission_.repair && !part_stages_.contains(stage.get_id());
   return std::ranges::any_of(serves_whole_plan ? plan_.jobs : stage.get_jobs(),
-                             [&](JobIndex index) { return table_->find_active_job(index) != nullptr; });
+                             [&](JobIndex index) { return find_active_job(index) != nullptr; });
 }
 
 void PlanRun::check_stages() {
@@ -82,7 +101,7 @@ void PlanRun::check_stages() {
   if (have_all_jobs_ended()) return;
   // Until a success is durable, a new leader needs the stage's attempts, or it would repeat and charge the shuffle.
   const auto is_success_pending = [&](JobIndex index) {
-    const JobEntry* job = table_->find_job(index);
+    const JobEntry* job = find_job(index);
     return job != nullptr && job->lifecycle.has_succeeded() && !job->lifecycle.has_ended();
   };
   bool is_stalled = false;
@@ -93,18 +112,24 @@ void PlanRun::check_stages() {
     stage->poll_status(scheduler_);
     is_stalled |= !stage->get_status().stall_reason.empty();
     const std::optional<StageFailure>& failure = stage->get_status().failure;
-    if (!failure) continue;
+    const bool is_outdated = needs_revision(stage->get_status());
+    if (!failure && !is_outdated) continue;
     for (const JobIndex index : stage->get_jobs()) {
-      if (JobEntry* job = table_->find_active_job(index))
+      JobEntry* job = find_active_job(index);
+      if (job == nullptr) continue;
+      if (is_outdated && job->can_be_revised()) {
+        job->needs_revision = true;
+      } else if (failure) {
         job->lifecycle.end_with_error(failure->is_abort ? OutcomeKind::kAborted : OutcomeKind::kFailed,
                                       failure->message);
+      }
     }
   }
   stall_time_ = is_stalled ? std::optional(stall_time_.value_or(Clock::now())) : std::nullopt;
   // A stage that goes on for other jobs must not wait for the export of a job that has an outcome.
   for (auto& [id, outputs] : part_stages_) {
     for (auto output = outputs.begin(); output != outputs.end() && !stages_.at(id)->get_status().is_cancelled;) {
-      if (table_->find_active_job(output->first) != nullptr) {
+      if (find_active_job(output->first) != nullptr) {
         ++output;
       } else {
         output->second.acknowledge_all_parts(scheduler_);
@@ -178,7 +203,7 @@ StageDefinition PlanRun::define_round_stage(RoundSpec& round) const {
 void PlanRun::check_budgets(const RoundSpec& round) {
   bool is_refused = false;
   for (const JobIndex index : round.jobs) {
-    JobEntry* job = table_->find_active_job(index);
+    JobEntry* job = find_active_job(index);
     if (job == nullptr) continue;
     job->lifecycle.check_round_budget(round.name);
     // Retries can use up a correct plan's budget; the round then goes on for its other jobs.
@@ -192,7 +217,7 @@ std::optional<uint32_t> PlanRun::count_spare_rounds(const RoundSpec& round, Stag
   const bool was_retried = ledger_.get_checkpoint(id).retry_count > 0;
   std::optional<uint32_t> min_count;
   for (const JobIndex index : round.full_shuffle_jobs) {
-    const JobEntry* job = table_->find_active_job(index);
+    const JobEntry* job = find_active_job(index);
     if (job == nullptr) continue;
     const uint32_t count =
         was_retried || job->lifecycle.has_retry_charge() ? 0 : job->spec.round_budget - job->estimate.planned_rounds;
@@ -246,7 +271,7 @@ void PlanRun::track_stage(const RoundSpec& round, const StageDefinition& definit
   stages_[id] = &budget_round->stages.emplace_back(
       id_, id, round, StageMeter(round, ledger_.get_checkpoint(id), ledger_.find_result(id)));
   for (const JobIndex index : round.jobs) {
-    JobEntry* job = table_->find_active_job(index);
+    JobEntry* job = find_active_job(index);
     if (job == nullptr || round.window_index > 0) continue;
     // This checks the budget again, since retries may have been charged while the ledger entry was written.
     job->lifecycle.open_round(round.name);
@@ -260,7 +285,7 @@ void PlanRun::track_stage(const RoundSpec& round, const StageDefinition& definit
                           .first_part_index = output.first_part_index,
                           .part_count = static_cast<uint32_t>(definition.task_parameters.size())};
     part_stages_[id][output.job] = stage;
-    JobEntry* job = table_->find_active_job(output.job);
+    JobEntry* job = find_active_job(output.job);
     if (job == nullptr) continue;
     if (!job->parts) job->parts.emplace(output.layout, output.part_count > 0 ? output.part_count : stage.part_count);
     job->parts->add_stage(stage);
@@ -291,7 +316,7 @@ std::optional<std::vector<Bytes>> PlanRun::wait_for_round(StageId round) {
 
 void PlanRun::wait_for_release(StageId stage) {
   const auto is_export_deferred = [&](JobIndex index) {
-    const JobEntry* job = table_->find_active_job(index);
+    const JobEntry* job = find_active_job(index);
     return submission_.is_streaming && job != nullptr && job->parts && job->parts->get_layout().has_rank;
   };
   table_->wait_until([&] {
@@ -306,7 +331,7 @@ void PlanRun::wait_for_release(StageId stage) {
 
 void PlanRun::update_job(JobIndex index, const std::function<void(JobEntry&)>& update) {
   const auto lock = table_->lock_jobs();
-  if (JobEntry* job = table_->find_active_job(index)) {
+  if (JobEntry* job = find_active_job(index)) {
     update(*job);
     table_->get_signal()->notify_change();
   }

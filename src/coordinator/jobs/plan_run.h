@@ -12,7 +12,7 @@ class PlanRun final : public PlanContext {
  public:
   // Adds the plan to the scheduler.
   PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
-          std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed);
+          uint32_t revision, std::shared_ptr<const DatasetSnapshot> snapshot, bool is_resumed);
   const std::string& get_id() const { return id_; }
   // Returns when the outcomes of the plan's jobs are durable, and the scheduler has forgotten the plan.
   void run_plan();
@@ -43,6 +43,11 @@ class PlanRun final : public PlanContext {
   void update_job(JobIndex index, const std::function<void(JobEntry&)>& update);
 
   // The caller of these holds the table's lock.
+  // These two are like JobTable's, but also return nullptr for a job whose plan was replaced.
+  JobEntry* find_job(JobIndex index);
+  JobEntry* find_active_job(JobIndex index);
+  // Returns whether `status` shows a failure, and a worker's memory cap is lower than the plan assumes.
+  bool needs_revision(const StageStatus& status) const;
   void check_budgets(const RoundSpec& round);
   std::optional<uint32_t> count_spare_rounds(const RoundSpec& round, StageId id);
   void track_stage(const RoundSpec& round, const StageDefinition& definition);
@@ -54,7 +59,9 @@ class PlanRun final : public PlanContext {
 
   std::shared_ptr<JobTable> table_;
   const BatchSubmission& submission_;
-  const ClusterProfile& cluster_;
+  const LeaderServices services_;
+  const uint32_t revision_;
+  const ClusterProfile cluster_;
   const DatasetProfile& dataset_;
   Plan plan_;
   std::string id_;

@@ -103,6 +103,21 @@ ClusterProfile measure_cluster_profile(const LeaderServices& services, const Out
   return profile;
 }
 
+std::optional<ClusterProfile> try_lower_memory_cap(const LeaderServices& services, ClusterProfile profile) {
+  const uint64_t planned_cap_bytes = profile.memory_cap_bytes;
+  for (const WorkerInfo& worker : services.membership.list_workers()) {
+    if (worker.description.thread_count == 0) continue;
+    profile.thread_count = std::min(profile.thread_count, worker.description.thread_count);
+    profile.memory_cap_bytes = std::min(profile.memory_cap_bytes, worker.description.memory_cap_bytes);
+  }
+  if (profile.memory_cap_bytes == planned_cap_bytes) return std::nullopt;
+  const WorkerMemory memory = divide_worker_memory(profile.memory_cap_bytes, profile.thread_count, services.has_tls);
+  profile.task_memory_bytes = memory.task_bytes;
+  profile.interactive_memory_bytes = memory.interactive_bytes;
+  profile.max_parameter_bytes = memory.parameter_bytes;
+  return profile;
+}
+
 DatasetProfiles measure_dataset_profiles(const DatasetSnapshots& snapshots) {
   DatasetProfiles profiles;
   for (const auto& [name, snapshot] : snapshots) {

@@ -19,5 +19,7 @@ ClusterProfile measure_cluster_profile(const LeaderServices& services, const Out
                                        MachineRates rates = {});
 
 DatasetProfiles measure_dataset_profiles(const DatasetSnapshots& snapshots);
+// Returns `profile` with the workers' current memory and threads, or nullopt unless a worker's cap is now lower.
+std::optional<ClusterProfile> try_lower_memory_cap(const LeaderServices& services, ClusterProfile profile);
 
 }  // namespace tercet

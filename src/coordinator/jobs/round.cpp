@@ -60,7 +60,7 @@ JobMeasurement BudgetRound::measure_job(JobIndex job) const {
   return total;
 }
 
-uint64_t BudgetRound::count_repeated_shuffles(JobIndex job) const {
+uint64_t BudgetRound::count_repeated_shuffles(JobIndex job, uint64_t JobMeasurement::* repeated_bytes) const {
   if (!is_full_shuffle(job)) return 0;
   uint64_t retry_bytes = 0;
   uint64_t input_bytes = 0;
@@ -68,7 +68,7 @@ uint64_t BudgetRound::count_repeated_shuffles(JobIndex job) const {
   for (const RoundStage& stage : stages) {
     const auto& jobs = stage.get_meter().get_measurement().jobs;
     if (!jobs.contains(job)) continue;
-    retry_bytes += jobs.at(job).retry_bytes;
+    retry_bytes += jobs.at(job).*repeated_bytes;
     input_bytes += jobs.at(job).input_bytes;
     measured_window_count += jobs.at(job).input_bytes > 0 || stage.get_status().has_all_reports ? 1 : 0;
   }

@@ -50,7 +50,9 @@ struct BudgetRound {
   // Returns the sum over the stages.
   JobMeasurement measure_job(JobIndex job) const;
   // Returns how often retries have repeated the round, if it is a full shuffle for `job`.
-  uint64_t count_repeated_shuffles(JobIndex job) const;
+  // `repeated_bytes` selects the bytes that count as repeated.
+  uint64_t count_repeated_shuffles(JobIndex job,
+                                   uint64_t JobMeasurement::* repeated_bytes = &JobMeasurement::retry_bytes) const;
 };
 
 }  // namespace tercet

@@ -37,6 +37,13 @@ void apply_commit(JobEntry& job, const JobRecord& commit) {
   job.committed_output = commit.output;
 }
 
+void check_export_id(const std::string& export_id, const PublishRequest& request) {
+  if (request.export_id.empty() || request.export_id == export_id) return;
+  throw_error(ErrorCode::kNotFound,
+              "the job of export_id={:?} was planned again, or was deleted, and its ID was used again",
+              request.export_id);
+}
+
 }  // namespace
 
 const std::string& ExportSession::get_exported_batch_id() const {
@@ -61,7 +68,7 @@ PartListing ExportSession::describe_job(const JobEntry& job) const {
   const BatchSubmission& submission = table_.get_submission();
   PartListing listing{.job_id = get_unambiguous_job_id(submission.id, table_.get_manifest(), job.spec.index),
                       .name = job.spec.name,
-                      .export_id = get_job_id(submission.instance_id, job.spec.index),
+                      .export_id = table_.get_export_id(job),
                       .state = get_export_state(job.lifecycle)};
   if (!job.parts) return listing;
   listing.layout = job.parts->get_layout();
@@ -120,6 +127,7 @@ void ExportSession::commit_export(JobEntry& job, const PublishRequest& request) 
   bool has_placement = !request.placement.empty() || table_.get_submission().repair;
   {
     const auto lock = table_.lock_jobs();
+    check_export_id(table_.get_export_id(job), request);
     has_placement |=
         job.report.contains(kExportMachineCountField) || job.report_fields.contains(kExportMachineCountField);
     if (!job.lifecycle.has_outcome()) {
@@ -141,9 +149,10 @@ void ExportSession::publish_job(JobIndex index, const PublishRequest& request) {
   JobEntry& job = table_.get_job(index);
   check_input(table_.get_submission().is_streaming && job.spec.has_parts, "job {} streams no parts",
               get_job_id(table_.get_submission().id, index));
-  if (!request.export_id.empty() && request.export_id != get_job_id(table_.get_submission().instance_id, index))
-    throw_error(ErrorCode::kNotFound, "the job of export_id={:?} was deleted, and its ID was used again",
-                request.export_id);
+  {
+    const auto lock = table_.lock_jobs();
+    check_export_id(table_.get_export_id(job), request);
+  }
   const auto wait_for_state = [&, deadline = Clock::now() + kPublicationTimeout](JobState state) {
     if (!table_.wait_until([&] { return job.lifecycle.get_state() >= state; }, deadline))
       throw Error(ErrorCode::kUnavailable, "the job is not ready to be published");
