@@ -17,9 +17,14 @@ std::string read_boot_id() {
 
 }  // namespace
 
+const std::string& get_boot_id() {
+  static const std::string boot_id = read_boot_id();
+  return boot_id;
+}
+
 uint64_t read_file_system_id(const Path& path) {
   // Machines that were cloned from one image have equal values of f_fsid.
-  static const std::string boot_id = read_boot_id();
+  const std::string& boot_id = get_boot_id();
   struct statvfs status{};
   if (statvfs(path.c_str(), &status) != 0 || status.f_fsid == 0) return 0;
   return hash_bytes(view_bytes(boot_id), status.f_fsid) >> 11;

@@ -9,6 +9,8 @@
 #include <mutex>
 #include <thread>
 
+#include "base/cpu_wait.h"
+
 namespace tercet {
 namespace {
 
@@ -42,8 +44,10 @@ void set_thread_scheduling(uint32_t policy, int min_nice_value, std::chrono::nan
 void run_in_parallel(size_t thread_count, const std::function<void(size_t)>& function) {
   std::mutex mutex;
   std::exception_ptr first_exception;
+  CpuWaitMeter* const meter = CpuWaitMeter::get_thread_meter();
   const auto run_thread = [&](size_t thread_index) {
     try {
+      const CpuWaitMeter::ThreadScope scope(thread_index == 0 ? nullptr : meter);
       function(thread_index);
     } catch (...) {
       const std::scoped_lock lock(mutex);

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/file_system_id.h"
 
 namespace tercet {
 namespace {
@@ -28,11 +29,6 @@ std::string read_first_line(const Path& path) {
   std::ifstream file(path);
   std::getline(file, line);
   return line;
-}
-
-const std::string& get_boot_id() {
-  static const std::string boot_id = read_first_line("/proc/sys/kernel/random/boot_id");
-  return boot_id;
 }
 
 std::optional<LiveProcess> read_live_process(int pid) {

@@ -67,6 +67,7 @@ struct StageSpec {
   // For a scan: the jobs that it serves, or none for all of the plan's. It skips the times that they all exclude.
   std::vector<JobIndex> jobs;
   BlockKind block_kind = BlockKind::kRecords;  // For a scan.
+  bool has_fixed_output_size = false;          // Each task of the scan sends a large output, however little it reads.
 };
 
 // Task i of a stage writes part `first_part_index` + i of `job`.

@@ -43,6 +43,7 @@ struct WorkerLoad {
   std::string foreign_directory;  // Where it has moved another cluster's files, or empty.
   uint64_t served_bytes = 0;      // Exchange bytes sent to other workers since the process started.
   double running_share = 1;       // See ThrottleMeter.
+  uint64_t cpu_pool_id = 0;       // See read_cpu_pool_id.
 
   bool is_disk_full() const { return free_disk_bytes < get_disk_reserve_bytes(total_disk_bytes); }
 };
@@ -185,6 +186,9 @@ struct AttemptStatus {
   std::vector<AttemptPart> parts;
   // Set if it failed on a full disk: the free space after the deletion of its files.
   std::optional<uint64_t> insufficient_disk_bytes;
+  double cpu_wait_seconds = 0;  // The final value of TaskProgress::cpu_wait_seconds.
+
+  double get_service_seconds() const { return run_seconds - cpu_wait_seconds; }
 };
 
 // Describes a queued or running task. Every counter is cumulative, so a lost heartbeat loses nothing.
@@ -200,6 +204,10 @@ struct TaskProgress {
   // The last ScanUpdate that asked to remove units, and those that were still unclaimed.
   uint64_t removal_id = 0;
   std::vector<uint32_t> removed_units;
+  double cpu_wait_seconds = 0;  // See CpuWaitMeter.
+
+  // Returns the time by which the task's speed is judged.
+  double get_service_seconds() const { return run_seconds - cpu_wait_seconds; }
 };
 
 enum class AttemptAction : uint8_t {

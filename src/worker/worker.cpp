@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "base/cpu_wait.h"
 #include "base/failpoint.h"
 #include "base/file_system_id.h"
 #include "base/page_pool.h"
@@ -151,6 +152,7 @@ class LeaderSession {
     request_.description.file_system_id = read_file_system_id(request_.description.data_directory);
     request_.load = {read_peak_memory_bytes(getpid()), status.f_bavail * status.f_frsize,
                      status.f_blocks * status.f_frsize};
+    request_.load.cpu_pool_id = read_cpu_pool_id();
     if (has_foreign_directory_) {
       request_.load.foreign_directory = find_foreign_directory(request_.description.data_directory);
       has_foreign_directory_ = !request_.load.foreign_directory.empty();

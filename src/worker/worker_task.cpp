@@ -72,9 +72,13 @@ WorkerTask::WorkerTask(const TaskEnvironment& environment, TaskAssignment assign
 }
 
 std::vector<AttemptStatus> WorkerTask::run_task() {
+  const CpuWaitMeter::ThreadScope scope(&cpu_wait_meter_);
   start_time_ = Clock::now();
   std::vector<AttemptStatus> statuses = assignment_.is_scan() ? run_scan_attempts() : std::vector{run_round_attempt()};
-  for (AttemptStatus& status : statuses) status.run_seconds = get_run_seconds();
+  for (AttemptStatus& status : statuses) {
+    status.run_seconds = get_run_seconds();
+    status.cpu_wait_seconds = cpu_wait_meter_.measure_wait_seconds(status.run_seconds);
+  }
   return statuses;
 }
 
@@ -155,6 +159,7 @@ TaskProgress WorkerTask::get_progress() {
                         .input = attempts_[0].get_inputs().get_input_progress(),
                         .scanned_record_count = scan_counters_.scanned_record_count,
                         .disk_wait_seconds = disk_wait.count() / assignment_.thread_count};
+  progress.cpu_wait_seconds = cpu_wait_meter_.measure_wait_seconds(progress.run_seconds);
   for (const TaskAttempt& attempt : attempts_) progress.work_count += attempt.get_work_count();
   scan_units_.describe_progress(progress);
   return progress;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/cpu_wait.h"
 #include "task/scan_driver.h"
 #include "worker/scan_unit_queue.h"
 #include "worker/task_attempt.h"
@@ -36,6 +37,7 @@ class WorkerTask {
   std::deque<TaskAttempt> attempts_;
   ScanUnitQueue scan_units_;
   ScanCounters scan_counters_;
+  CpuWaitMeter cpu_wait_meter_;
   std::atomic<Clock::time_point> start_time_{};  // The epoch while the task is queued.
 };
 

@@ -161,7 +161,8 @@ StageDefinition PlanRun::define_stage(StageSpec stage) const {
           .parameters = std::make_shared<Bytes>(std::move(stage.parameters)),
           .memory_bytes = stage.memory_bytes,
           .thread_count = std::clamp(stage.thread_count, 1U, cluster_.thread_count),
-          .block_kind = stage.block_kind};
+          .block_kind = stage.block_kind,
+          .has_fixed_output_size = stage.has_fixed_output_size};
 }
 
 StageId PlanRun::define_scan(StageSpec stage) {

@@ -65,6 +65,7 @@ struct StageDefinition {
   bool is_scan = false;
 
   BlockKind block_kind = BlockKind::kRecords;
+  bool has_fixed_output_size = false;  // See StageSpec.
   // A scan reads the groups that overlap one of these closed intervals of Unix milliseconds, or all groups if there is
   // none.
   std::vector<std::pair<int64_t, int64_t>> time_intervals;

@@ -192,12 +192,13 @@ bool needs_backup_after_stop(const TaskGraph& graph, const ScheduledTask& task) 
 // A task that is merely large, or that waits for a lost source, would not end sooner on another worker.
 bool is_straggler(const TaskGraph& graph, const ScheduledTask& task, const AttemptSample& median) {
   const TaskProgress& progress = task.progress;
-  if (!progress.input.unreachable_sources.empty() || progress.run_seconds < kMinStragglerSeconds) return false;
-  if (graph.get_workers().get_worker(task.worker).slowdown) return progress.run_seconds > median.run_seconds;
+  const double seconds = progress.get_service_seconds();
+  if (!progress.input.unreachable_sources.empty() || seconds < kMinStragglerSeconds) return false;
+  if (graph.get_workers().get_worker(task.worker).slowdown) return seconds > median.run_seconds;
   const double max_seconds = std::max(kMinStragglerSeconds, kStragglerDurationFactor * median.run_seconds);
-  if (convert_to_seconds(graph.get_time().now - task.advance_time) > max_seconds) return true;
-  const double rate = static_cast<double>(progress.work_count) / progress.run_seconds;
-  return progress.run_seconds > max_seconds && rate * median.run_seconds < kStragglerRateShare * median.work_count;
+  if (task.get_idle_seconds(graph.get_time().now) > max_seconds) return true;
+  const double rate = static_cast<double>(progress.work_count) / seconds;
+  return seconds > max_seconds && rate * median.run_seconds < kStragglerRateShare * median.work_count;
 }
 
 }  // namespace

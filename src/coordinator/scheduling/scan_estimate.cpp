@@ -30,7 +30,7 @@ ScanEstimate::ScanEstimate(const TaskGraph& graph, const Stage& stage)
 }
 
 bool ScanEstimate::is_measured(const ScheduledTask& task) {
-  if (task.progress.run_seconds < kMinMeasurementSeconds) return false;
+  if (task.progress.get_service_seconds() < kMinMeasurementSeconds) return false;
   if (task.progress.claimed_unit_count != UINT32_MAX) return true;
   return static_cast<double>(task.progress.scanned_record_count) < kMaxMeasuredShare * task.record_count;
 }
@@ -54,7 +54,8 @@ double ScanEstimate::estimate_remaining_seconds(const ScheduledTask& task) const
     return std::max(0.0, scan_seconds - convert_to_seconds(report_age));
   }
   // A task that has read nothing yet is expected to wait for as long again.
-  return scan_seconds + convert_to_seconds(graph_.get_time().now - task.assign_time);
+  const double assigned_seconds = convert_to_seconds(graph_.get_time().now - task.assign_time);
+  return scan_seconds + std::max(assigned_seconds - task.progress.cpu_wait_seconds, 0.0);
 }
 
 double ScanEstimate::estimate_share_seconds() const {

@@ -11,6 +11,8 @@ namespace {
 // A unit moves only if it then ends earlier by this time, and by this share of its task's remaining time.
 constexpr double kMinMoveGainSeconds = 0.1;
 constexpr double kMinMoveGainShare = 0.03;
+// Replaces kMinMoveGainSeconds if a further task would send a further output of the full size.
+constexpr double kMinFixedOutputMoveGainSeconds = 3;
 // A further task on a worker is assumed to cost this time, plus this share of a worker's time for the whole scan.
 constexpr double kTaskOverheadSeconds = 0.25;
 constexpr double kTaskOverheadShare = 0.01;
@@ -122,7 +124,10 @@ class ScanTargets {
     const std::vector<ScanItem> items = list_items(units, task.worker);
     const uint32_t index = indexes_.at(task.worker);
     ScanLoad& load = loads_[index];
-    const double min_gain_seconds = std::max(kMinMoveGainSeconds, kMinMoveGainShare * load.seconds);
+    const bool has_fixed_output_size =
+        std::ranges::any_of(stages_, [](const Stage* stage) { return stage->get_definition().has_fixed_output_size; });
+    const double min_gain_seconds = std::max(
+        has_fixed_output_size ? kMinFixedOutputMoveGainSeconds : kMinMoveGainSeconds, kMinMoveGainShare * load.seconds);
     std::vector<uint32_t> moved_units;
     for (const auto& [unit, item] : std::views::zip(units, items) | std::views::reverse) {
       if (item.candidates.empty()) continue;
@@ -162,7 +167,7 @@ bool needs_backup(const TaskGraph& graph, const ScanEstimate& estimate, const Sc
   const UnitTable& units = task.get_first_stage().get_units();
   if (!task.has_started()) return false;
   const double max_seconds = std::max(kMinBackupDelaySeconds, kBackupDelayShare * estimate.estimate_share_seconds());
-  const double idle_seconds = convert_to_seconds(graph.get_time().now - task.advance_time);
+  const double idle_seconds = task.get_idle_seconds(graph.get_time().now);
   if (std::min<double>(idle_seconds, task.progress.run_seconds) > kStalledDelayFactor * max_seconds) return true;
   if (!estimate.has_measurement() || units.get_outputs().size() < units.get_running_attempts().size()) return false;
   if (idle_seconds > max_seconds) return true;

@@ -11,6 +11,13 @@ constexpr Duration kAdoptionIdleTimeout = 2s;
 constexpr Duration kMaxAdoptionDuration = 15s;
 constexpr Duration kRebalanceInterval = kHeartbeatInterval / 2;
 
+// A wait for a CPU makes a task slow only if another worker has other CPUs. Then it counts as service time.
+void apply_cpu_wait_policy(const WorkerTable& workers, auto& reports) {
+  const auto has_waited = [](const auto& report) { return report.cpu_wait_seconds > 0; };
+  if (std::ranges::none_of(reports, has_waited) || workers.has_single_cpu_pool()) return;
+  for (auto& report : reports) report.cpu_wait_seconds = 0;
+}
+
 }  // namespace
 
 SchedulerCore::SchedulerCore(uint64_t epoch, ReplicaDirectory& replicas, const SchedulerTime& time)
@@ -23,8 +30,10 @@ SchedulerCore::SchedulerCore(uint64_t epoch, ReplicaDirectory& replicas, const S
 void SchedulerCore::apply_event(WorkerEvent event) {
   if (auto* session = std::get_if<SessionStarted>(&event)) {
     workers_.start_session(session->description, session->session_id, time_.now);
+    apply_cpu_wait_policy(workers_, session->attempts);
     graph_.reconcile_attempts(session->description.id, std::move(session->attempts));
-  } else if (const auto* ended = std::get_if<AttemptsEnded>(&event)) {
+  } else if (auto* ended = std::get_if<AttemptsEnded>(&event)) {
+    apply_cpu_wait_policy(workers_, ended->attempts);
     stall_detector_.record_ended_attempts(*ended);
     for (const AttemptStatus& status : ended->attempts) {
       if (status.state != AttemptState::kRunning) speed_monitor_.record_ended_attempt(ended->worker, status);
@@ -33,7 +42,9 @@ void SchedulerCore::apply_event(WorkerEvent event) {
   } else if (const auto* result = std::get_if<LinkProbeResult>(&event)) {
     link_monitor_.record_probe_result(*result);
   } else {
-    const auto& report = std::get<ProgressReported>(event);
+    auto& report = std::get<ProgressReported>(event);
+    workers_.set_cpu_pool(report.worker, report.cpu_pool_id);
+    apply_cpu_wait_policy(workers_, report.tasks);
     stall_detector_.record_heartbeat(report);
     workers_.set_disk_full(report.worker, report.is_disk_full);
     speed_monitor_.record_served_bytes(report.worker, report.served_bytes);

@@ -110,7 +110,7 @@ void SpeedMonitor::record_ended_attempt(WorkerId worker, const AttemptStatus& st
   const Stage& stage = *location->stage;
   if (!stage.is_scan() || stage.get_definition().block_kind != BlockKind::kRecords) return;
   const ScanEstimate estimate(graph_, stage);
-  const double rate = stage.get_scan_input()->estimate_record_count(status.name.units) / status.run_seconds;
+  const double rate = stage.get_scan_input()->estimate_record_count(status.name.units) / status.get_service_seconds();
   if (rate >= kSlowScanSpeed * estimate.get_median_rate()) slow_scan_seconds_.erase(worker);
 }
 
@@ -136,7 +136,7 @@ void SpeedMonitor::check_scan_rates(const Stage& stage) {
     }
     // A slow scan loses its tail and so ends early. Consecutive slow scans therefore add up.
     std::map<TimePoint, double>& run_seconds = slow_scan_seconds_[task->worker];
-    run_seconds[task->assign_time] = task->progress.run_seconds;
+    run_seconds[task->assign_time] = task->progress.get_service_seconds();
     if (std::ranges::fold_left(run_seconds | std::views::values, 0.0, std::plus()) >= kMinScanEvidenceSeconds)
       mark_slow(task->worker, {is_disk_bound ? SlowResource::kDisk : SlowResource::kCpu, speed});
   }

@@ -57,7 +57,7 @@ UnitTable::Acceptance Stage::accept_attempt(const AttemptStatus& status, bool is
   has_completed_ |= units_.has_all_outputs();
   retry_policy_.record_success();
   record_result(worker, status, is_adopted, unix_ms);
-  samples_.push_back({.run_seconds = status.run_seconds,
+  samples_.push_back({.run_seconds = status.get_service_seconds(),
                       .work_count = is_scan() ? scan_input_->estimate_record_count(status.name.units)
                                               : static_cast<double>(status.work_count)});
   if (samples_.size() > kMaxSampleCount) samples_.pop_front();

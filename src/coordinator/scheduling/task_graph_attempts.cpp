@@ -7,6 +7,12 @@
 #include "coordinator/scheduling/task_graph.h"
 
 namespace tercet {
+namespace {
+
+// A scan that gave up all its units before it claimed one leaves nothing to repeat.
+bool has_done_work(const AttemptStatus& status) { return status.work_count > 0 && !status.name.units.empty(); }
+
+}  // namespace
 
 ScheduledTask& TaskGraph::add_attempt(const Stage& stage, WorkerId worker, TaskId task_id, const AttemptName& name) {
   get_mutable(stage).start_attempt(name.id, worker, name.units, time_.unix_ms);
@@ -205,7 +211,7 @@ void TaskGraph::apply_status(WorkerId worker, const AttemptStatus& status, bool 
   if (const Stage* cancelled_stage = take_cancelled_attempt(id)) {
     const Stage& stage = *cancelled_stage;
     record_io(stage, status);
-    if (status.work_count > 0) get_mutable(stage).record_retry(status.traffic);
+    if (has_done_work(status)) get_mutable(stage).record_retry(status.traffic);
     return stage.get_plan().signal->notify_change();
   }
   const AttemptLocation* location = find_attempt(id);
@@ -282,7 +288,7 @@ void TaskGraph::apply_failure(Stage& stage, WorkerId worker, const AttemptStatus
   remove_attempt(status.name.id);
   stage.remove_attempt(status.name.id);
   stage.get_plan().signal->notify_change();
-  if (status.state != AttemptState::kCancelled || status.work_count > 0) stage.record_retry(status.traffic);
+  if (status.state != AttemptState::kCancelled || has_done_work(status)) stage.record_retry(status.traffic);
   if (status.state == AttemptState::kCancelled) return;
   stage.record_repeated_task();
 

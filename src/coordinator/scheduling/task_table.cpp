@@ -32,11 +32,15 @@ void TaskTable::remove_attempt(AttemptId id) {
 
 bool TaskTable::record_progress(ScheduledTask& task, const TaskProgress& progress, bool was_paused, TimePoint now) {
   const bool has_advanced = progress.work_count > task.progress.work_count;
-  if (has_advanced || !task.has_started()) task.advance_time = now;
-  if (const double interval_seconds = progress.run_seconds - task.progress.run_seconds;
+  if (has_advanced || !task.has_started()) {
+    task.advance_time = now;
+    task.advance_cpu_wait_seconds = progress.cpu_wait_seconds;
+  }
+  const double service_seconds = progress.get_service_seconds();
+  if (const double interval_seconds = service_seconds - task.progress.get_service_seconds();
       interval_seconds > 0 && !was_paused) {
-    const double window_seconds = std::max(kMinRateWindowSeconds, kRateWindowShare * progress.run_seconds);
-    const double weight = interval_seconds / std::clamp(window_seconds, interval_seconds, progress.run_seconds);
+    const double window_seconds = std::max(kMinRateWindowSeconds, kRateWindowShare * service_seconds);
+    const double weight = interval_seconds / std::clamp(window_seconds, interval_seconds, service_seconds);
     const auto record_count = static_cast<double>(progress.scanned_record_count - task.progress.scanned_record_count);
     task.records_per_second += weight * (record_count / interval_seconds - task.records_per_second);
     const double wait_seconds = progress.disk_wait_seconds - task.progress.disk_wait_seconds;

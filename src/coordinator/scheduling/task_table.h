@@ -21,13 +21,18 @@ struct ScheduledTask {
   TimePoint assign_time;
   TimePoint advance_time;  // When its progress counter last increased.
   TaskProgress progress;
-  double record_count = 0;          // A scan's estimated input.
-  double records_per_second = 0;    // A scan's moving average.
-  double disk_wait_share = 0;       // Of a scan's time, likewise.
-  uint64_t pending_removal_id = 0;  // Of a ScanUpdate that the worker has not answered.
+  double advance_cpu_wait_seconds = 0;  // TaskProgress::cpu_wait_seconds at `advance_time`.
+  double record_count = 0;              // A scan's estimated input.
+  double records_per_second = 0;        // A scan's moving average.
+  double disk_wait_share = 0;           // Of a scan's time, likewise.
+  uint64_t pending_removal_id = 0;      // Of a ScanUpdate that the worker has not answered.
   bool is_recalled = false;
 
   bool has_started() const { return progress.run_seconds > 0; }
+  // Returns the service time since `advance_time`.
+  double get_idle_seconds(TimePoint now) const {
+    return convert_to_seconds(now - advance_time) - std::max(progress.cpu_wait_seconds - advance_cpu_wait_seconds, 0.0);
+  }
   // The attempts of a task have the same batch, thread count and units.
   const Stage& get_first_stage() const { return *attempts.begin()->second; }
   const std::vector<uint32_t>& get_units() const {

@@ -16,6 +16,7 @@ struct ProgressReported {
   std::vector<TaskProgress> tasks;
   double running_share = 1;
   bool is_disk_full = false;
+  uint64_t cpu_pool_id = 0;
 };
 
 // Also has the interim traffic of running attempts.

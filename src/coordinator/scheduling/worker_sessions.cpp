@@ -57,8 +57,12 @@ void WorkerSessions::serve_poll(PollRequest request, const Responder& responder)
       ++session.acknowledged_count;
     }
     session.response_time = now + kHeartbeatInterval;
-    progress_[worker] = {worker, request.load.served_bytes, std::move(request.progress), request.load.running_share,
-                         request.load.is_disk_full()};
+    progress_[worker] = {worker,
+                         request.load.served_bytes,
+                         std::move(request.progress),
+                         request.load.running_share,
+                         request.load.is_disk_full(),
+                         request.load.cpu_pool_id};
   }
   std::vector<PendingResponse> responses;
   sessions_.at(worker).held_poll = responder;

@@ -54,6 +54,15 @@ bool WorkerTable::can_avoid_another_worker() const {
   return healthy_count - 1 >= kMinHealthyShare * static_cast<double>(workers_.size() - count_suspects());
 }
 
+bool WorkerTable::has_single_cpu_pool() const {
+  std::set<uint64_t> pool_ids;
+  for (const auto& [id, worker] : workers_) {
+    if (!worker.suspect_time) pool_ids.insert(worker.cpu_pool_id);
+    if (pool_ids.size() > 1) return false;
+  }
+  return true;
+}
+
 size_t WorkerTable::count_suspects() const {
   return std::ranges::count_if(workers_, [](const auto& entry) { return entry.second.suspect_time.has_value(); });
 }

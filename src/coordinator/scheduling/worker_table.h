@@ -28,6 +28,7 @@ struct ScheduledWorker {
   std::optional<Slowdown> slowdown;
   bool is_isolated = false;  // Left out so that all other workers can reach each other.
   bool is_disk_full = false;
+  uint64_t cpu_pool_id = 0;
 
   WorkerHealth get_health() const;
   bool is_responsive_since(TimePoint time) const { return !suspect_time && return_time <= time; }
@@ -43,12 +44,15 @@ class WorkerTable {
   void set_slowdown(WorkerId id, std::optional<Slowdown> slowdown) { workers_.at(id).slowdown = slowdown; }
   void set_isolated(WorkerId id, bool is_isolated) { workers_.at(id).is_isolated = is_isolated; }
   void set_disk_full(WorkerId id, bool is_disk_full) { workers_.at(id).is_disk_full = is_disk_full; }
+  void set_cpu_pool(WorkerId id, uint64_t cpu_pool_id) { workers_.at(id).cpu_pool_id = cpu_pool_id; }
   // Ends the quarantines whose time is over.
   void expire_penalties(TimePoint now);
 
   const std::map<WorkerId, ScheduledWorker>& get_workers() const { return workers_; }
   const ScheduledWorker& get_worker(WorkerId id) const { return workers_.at(id); }
   size_t count_suspects() const;
+  // Returns whether all responsive workers compete for the same CPUs with the same limits.
+  bool has_single_cpu_pool() const;
   // Returns whether most responsive workers would still be healthy without one more.
   bool can_avoid_another_worker() const;
   // Returns the task memory of the smallest worker.

@@ -255,7 +255,8 @@ class ComponentsExecution {
           {.function = "components.sketch",
            .parameters = encode_message(scan),
            .memory_bytes = get_link_scan_memory_bytes(profile_.schema, plan_.filters) + kSketchCacheBytes +
-                           kRowBufferBytes + get_sketch_bytes(scan.column_count)});
+                           kRowBufferBytes + get_sketch_bytes(scan.column_count),
+           .has_fixed_output_size = true});
       parameters.column_inputs.resize(scan.first_column + scan.column_count, stage);
     }
     input_ = parameters.column_inputs[0];
