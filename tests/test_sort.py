@@ -220,18 +220,38 @@ def test_threads_sort_one_part_together(threaded_cluster, request, failpoints):
         assert get_shuffle_round(report)["bytes_spilled"] == 0
 
 
+@pytest.fixture(scope="module")
+def flow_copies(threaded_cluster):
+    """The names of datasets with equal records. Each has other segment IDs, and so other samples and splitters."""
+    path = threaded_cluster.write_table(threaded_cluster.tables["flows"])
+    names = [f"flows_{index}" for index in range(5)]
+    for name in names:
+        threaded_cluster.ingest_files(name, [path], "--schema", threaded_cluster.write_schema(FLOW_SCHEMA))
+    return names
+
+
 @pytest.mark.parametrize("fields", [{}, {"net": True}, {"columns": ["bytes", "dst_addr"]}])
-def test_sorts_with_one_order_share_a_shuffle(threaded_cluster, fields):
+def test_sorts_with_one_order_share_a_shuffle(threaded_cluster, flow_copies, fields):
     filters = ["protocol = 6", "protocol = 6", "dst_port != 443", "packets > 1 or protocol = 17", "protocol = 255"]
     jobs = [
         build_sort(f"sort-{index}", "flows", ["dst_addr"], where=where, rank_column=index % 2 == 1, **fields)
         for index, where in enumerate(filters)
     ]
     report = threaded_cluster.run_checked_batch(jobs)
-    unfiltered = threaded_cluster.run_checked_batch([build_sort("all", "flows", ["dst_addr"], **fields)])["jobs"][0]
-    shuffled_bytes = sum(get_shuffle_round(job)["bytes_sent"] for job in report["jobs"])
+    unfiltered_jobs = [build_sort("all", "flows", ["dst_addr"], **fields)]
+
+    def sum_shuffled_bytes(sorts, checked_report):
+        """Add up all copies, since the splitters change one shuffle's compressed size by up to 4%."""
+        reports = [checked_report]
+        for name in flow_copies:
+            copied_sorts = [sort | {"dataset": name} for sort in sorts]
+            reports.append(threaded_cluster.run_batch(copied_sorts, threaded_cluster.directory / "copies"))
+        return sum(get_shuffle_round(job)["bytes_sent"] for entry in reports for job in entry["jobs"])
+
+    shuffled_bytes = sum_shuffled_bytes(jobs, report)
+    unfiltered_bytes = sum_shuffled_bytes(unfiltered_jobs, threaded_cluster.run_checked_batch(unfiltered_jobs))
     # Alone, the sorts would send 3 times as much. With a column list, the filters' columns travel too.
-    assert shuffled_bytes < (1.5 if "columns" in fields else 1.05) * get_shuffle_round(unfiltered)["bytes_sent"]
+    assert shuffled_bytes < (1.4 if "columns" in fields else 1.05) * unfiltered_bytes
     assert [job["rounds"]["used"] for job in report["jobs"]] == [2] * len(jobs)
     assert report["jobs"][-1]["result"]["part_count"] == 1
     assert get_comparable_results(threaded_cluster.run_batch(jobs)) == get_comparable_results(report)
