@@ -24,6 +24,7 @@ class UnitSegmentSource final : public SegmentSource {
 
   std::optional<ScanSegment> claim_segment() override {
     while (next_segments_.empty()) {
+      evaluate_failpoint("task.scan.before_claim");
       const std::optional<ScanUnit> unit = units_.claim_unit();
       if (!unit) return std::nullopt;
       error_ = capture_exception([&] {

@@ -11,7 +11,7 @@ namespace {
 // A unit moves only if it then ends earlier by this time, and by this share of its task's remaining time.
 constexpr double kMinMoveGainSeconds = 0.1;
 constexpr double kMinMoveGainShare = 0.03;
-// Replaces kMinMoveGainSeconds if a further task would send a further output of the full size.
+// If a further task sends a further output of the full size, a task must have run for this time, and gain as much.
 constexpr double kMinFixedOutputMoveGainSeconds = 3;
 // A further task on a worker is assumed to cost this time, plus this share of a worker's time for the whole scan.
 constexpr double kTaskOverheadSeconds = 0.25;
@@ -126,6 +126,10 @@ class ScanTargets {
     ScanLoad& load = loads_[index];
     const bool has_fixed_output_size =
         std::ranges::any_of(stages_, [](const Stage* stage) { return stage->get_definition().has_fixed_output_size; });
+    if (has_fixed_output_size && !targets_[index].is_avoided &&
+        task.progress.get_service_seconds() < kMinFixedOutputMoveGainSeconds) {
+      return {};
+    }
     const double min_gain_seconds = std::max(
         has_fixed_output_size ? kMinFixedOutputMoveGainSeconds : kMinMoveGainSeconds, kMinMoveGainShare * load.seconds);
     std::vector<uint32_t> moved_units;
