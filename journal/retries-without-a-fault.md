@@ -1,6 +1,6 @@
 # Retries without a fault
 
-K42, recorded by a developer (a model) and reproduced by the scheduling and jobs testers (models). Partly fixed.
+K42, recorded by a developer (a model) and reproduced by the scheduling and jobs testers (models).
 
 **Symptom.** Hundreds of workers on one loaded host retry tasks, and some attempts fail with "the response cannot be resumed".
 
@@ -9,9 +9,18 @@ K42, recorded by a developer (a model) and reproduced by the scheduling and jobs
 - An output that left memory during a response failed its readers, which started again. They now continue from the file.
 - A backup of a round task is charged. A full shuffle whose retry budget is low now starts one only for a stopped task, and waits 10 s for a silent
   worker's work.
+- A task that waited in the host's run queue looked slow or stopped, so it got backups and its worker was avoided. Workers now report each
+  task's run queue delay (`CpuWaitMeter`), and a hash of their host, affinity mask, cgroup and nice value. If all hashes are equal,
+  no worker has other CPUs, and the leader judges speed by *service time*, which excludes that delay. Otherwise a starved worker is
+  a slow machine, and is relieved as before. Grace periods and stall timeouts still use elapsed time.
+- A scan that gave up all its segments before it read one counted as a retry, with `retry_bytes` 0. It no longer does.
 
-**Open.** A worker that the host starves of CPU looks like a straggler or a paused machine, so its work is still repeated and
-`retry_count` can be positive. The leader cannot tell the two apart.
+**Limit.** A worker whose heartbeats stop is treated as paused, whatever the cause.
 
-**Test.** `OutputStoreTest.OutputStaysInMemoryOnlyWhileThatIsIdle`, whose reader can no longer discard chunks.
-The open part shows only on a loaded host: `retry_charges: many_workers_retry_nothing_without_a_fault` may fail.
+**Rejected.** Ignoring the delay everywhere would hide a machine with a busy neighbour. Comparing it between workers fails, since one
+kernel gives threads of low priority very different shares.
+
+**Cost.** A heartbeat reads two files in `/proc` per task thread. Three wire messages have a further field.
+
+**Tests.** `OutputStoreTest.OutputStaysInMemoryOnlyWhileThatIsIdle`, whose reader can no longer discard chunks, and
+`tests/test_cpu_starvation.py`.
