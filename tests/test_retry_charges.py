@@ -175,8 +175,10 @@ def test_stored_parts_avoid_full_disks(start_cluster):
         assert shuffle["bytes_sent"] > 0 and not any(shuffle["worker_bytes"][: len(full_ids)])
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a worker that its host starves of CPU gets backups")
 def test_many_workers_retry_nothing_without_a_fault(start_cluster):
     worker_count = 8 if is_sanitized_build() else 64
-    (report,) = start_loaded_cluster(start_cluster, "flows", worker_count).run_batch([SORT])["jobs"]
-    assert sum(entry["retry_count"] for entry in report["round_details"]) == 0
+    cluster = start_loaded_cluster(start_cluster, "flows", worker_count)
+    (report,) = cluster.run_batch([SORT])["jobs"]
+    # A host that stops a worker's heartbeats has paused it, which is a fault.
+    was_paused = "attempts_lost" in (cluster.cluster_directory / "logs/coordinator-0.log").read_text()
+    assert was_paused or sum(entry["retry_count"] for entry in report["round_details"]) == 0

@@ -172,10 +172,8 @@ def test_rewrites_beside_a_sort_stay_within_the_memory_cap(start_cluster, column
     # Each counts four times at most: its loss, its repetition on both workers, and its replacement as a source.
     leader_log = (cluster.cluster_directory / "logs/coordinator-0.log").read_text()
     lost_attempt_count = sum(map(int, re.findall(r"attempts_lost .* count=(\d+)", leader_log)))
-    # A backup of a slow task adds one retry on each worker at most.
-    max_retry_count = 4 * lost_attempt_count + 2 * leader_log.count("backup_started")
     retry_count = max(entry["retry_count"] for job in jobs for entry in job["round_details"])
-    assert "attempt_failed" not in leader_log and retry_count <= max_retry_count, leader_log
+    assert "attempt_failed" not in leader_log and retry_count <= 4 * lost_attempt_count, leader_log
     assert cluster.run_json("dataset", "describe", "t")["record_count"] == len(select_from(table, day))
     assert not any("alloc" in path.read_text() for path in cluster.cluster_directory.glob("logs/worker*"))
     cluster.check_peak_memory(32 << 20)
