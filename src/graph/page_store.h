@@ -23,7 +23,7 @@ class PageStore {
   size_t page_word_count_;
   size_t memory_page_count_;
   Array<Word> memory_pages_;
-  File file_;
+  SpillFile file_;
   uint64_t page_count_ = 0;
   Array<uint64_t> free_pages_;
   size_t free_page_count_ = 0;

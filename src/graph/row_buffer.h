@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "base/file.h"
+#include "base/spill_file.h"
 #include "record/block.h"
 
 namespace tercet {
@@ -83,7 +83,7 @@ class RowFile {
 
   const GraphContext& context_;
   RowBuffer buffer_;
-  File file_;
+  SpillFile file_;
   uint64_t page_count_ = 0;
 };
 

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/page_pool.h"
+#include "base/spill_file.h"
 #include "sort/block_builder.h"
 #include "sort/row_sort.h"
 #include "sort/slice.h"
@@ -143,7 +144,7 @@ class ExternalSorter::State {
 
   void spill_rows() {
     if (runs_.empty()) {
-      spill_file_ = options_.create_spill_file();
+      spill_file_ = SpillFile(options_.create_spill_file());
       io_reservation_ = {};
       if (io_buffer_.size() == 0) io_buffer_ = Array<uint8_t>(budget_, kIoBufferBytes);
     }
@@ -262,7 +263,7 @@ class ExternalSorter::State {
   size_t row_count_ = 0;        // Added and not yet sorted.
   std::span<uint32_t> sorted_;  // The indexes of the rows that are sorted and not yet returned or written.
   bool is_reading_ = false;
-  File spill_file_;
+  SpillFile spill_file_;
   uint64_t spill_size_ = 0;
   std::deque<Run> runs_;
   std::vector<MergeWindow> windows_;

@@ -41,7 +41,7 @@ void SliceStore::add_slice(size_t range, ByteSpan slice, uint32_t source) {
     return;
   }
   if (spill_size_ == 0) {
-    spill_file_ = create_spill_file_();
+    spill_file_ = SpillFile(create_spill_file_());
     spill_buffer_.reserve(kSpillBufferBytes);
   }
   for (const ByteSpan piece : pieces) append_spilled_bytes(piece);
@@ -77,6 +77,7 @@ void SliceStore::finish_extent(Range& range, uint64_t size) {
 }
 
 void SliceStore::flush_spilled_bytes() {
+  const std::scoped_lock file_lock(spill_file_mutex_);
   spill_file_.write_at(spill_size_ - spill_buffer_.size(), spill_buffer_);
   spill_buffer_.clear();
 }
@@ -101,7 +102,10 @@ void SliceStore::take_slices(size_t range, MutableByteSpan buffer, const std::fu
   while (extent.size > 0) {
     const size_t read_size = std::min(extent.size + sizeof(Extent), buffer.size());
     const bool has_whole_extent = read_size == extent.size + sizeof(Extent);
-    spill_file_.read_at(extent.offset, buffer.first(read_size));
+    {
+      const std::shared_lock file_lock(spill_file_mutex_);
+      spill_file_.read_at(extent.offset, buffer.first(read_size));
+    }
     // Without the whole extent, stop where a slice might continue past the buffer.
     const size_t end = has_whole_extent ? extent.size : read_size - kMaxSliceBytes - sizeof(Extent);
     size_t offset = 0;

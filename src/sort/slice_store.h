@@ -3,9 +3,10 @@
 #include <functional>
 #include <mutex>
 #include <set>
+#include <shared_mutex>
 
-#include "base/file.h"
 #include "base/page_chains.h"
+#include "base/spill_file.h"
 #include "sort/slice.h"
 
 namespace tercet {
@@ -64,7 +65,8 @@ class SliceStore {
   PageArena arena_;
   Reservation spill_reservation_;
   Bytes spill_buffer_;
-  File spill_file_;
+  std::shared_mutex spill_file_mutex_;
+  SpillFile spill_file_;
   uint64_t spill_size_ = 0;  // Includes spill_buffer_.
 };
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/spill_file.h"
 #include "sketch/records.h"
 #include "task/task.h"
 
@@ -30,7 +31,7 @@ class PartialLog {
   Array<uint8_t> popped_;
   size_t buffered_size_ = 0;
   uint64_t spilled_size_ = 0;
-  std::optional<File> file_;
+  std::optional<SpillFile> file_;
 };
 
 }  // namespace tercet::statistics
