@@ -209,6 +209,25 @@ def test_a_repeat_fails_while_its_merged_records_have_no_copy(start_cluster):
     assert_dataset_equals(cluster, "t", tables)
 
 
+def test_a_repeat_of_netted_records_ignores_the_segments_of_other_datasets(start_cluster):
+    cluster = start_cluster(5)
+    table = generate_rows(100, seed=0)
+    ingest_rows(cluster, "other", table, "--replicas", 2)
+    wait_for_copies(cluster, 2)
+    holder_ids = list_holders(cluster)
+    ingest_rows(cluster, "t", table, "--batch-id", "first")
+    cluster.run_command("dataset", "compact", "t", "--net")
+    cluster.wait_until_healthy()
+    for worker_id in holder_ids:
+        cluster.kill_process(worker_id)
+    wait_until(
+        lambda: sum(worker["is_up"] for worker in cluster.run_json("storage", "status")["workers"]) == 3,
+        "the leader detects both crashes",
+    )
+    assert ingest_rows(cluster, "t", table, "--batch-id", "first")["duplicate"]
+    assert_dataset_equals(cluster, "t", [table])
+
+
 @pytest.mark.parametrize("event", ["limit_removed", "holder_lost", "expiry"])
 def test_a_rate_limited_copy_blocks_nothing(start_cluster, event):
     cluster = start_cluster()

@@ -111,7 +111,7 @@ IngestService::IngestHealth IngestService::get_ingest_health(const Dataset& data
     is_replaceable &= rule.deletes_all_rows(group);
     are_holders_expected &= std::ranges::any_of(replicas.get_group(group.info.id).holders, is_expected);
   }
-  if (is_replaceable) return health;
+  if (is_replaceable || health == IngestHealth::kStored) return health;
   throw_error(
       are_holders_expected ? ErrorCode::kUnavailable : ErrorCode::kConflict,
       "batch \"{}\" was committed, but no worker that is up holds a segment that may have records of it. A "
