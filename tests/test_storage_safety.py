@@ -212,3 +212,22 @@ def test_ingest_whose_holders_died_fails_before_the_replication_timeout(start_cl
     process.wait(timeout=45)
     ingest_rows(cluster, "t", table, "--batch-id", "a")
     assert_dataset_equals(cluster, "t", [table])
+
+
+def test_a_worker_that_reports_late_to_a_new_leader_deletes_released_output(start_cluster):
+    cluster = start_cluster(coordinator_count=3)
+    ingest_rows(cluster, "t", generate_rows(20_000, seed=5))
+    wait_for_copies(cluster, 3)
+    dataset_files = set(list_segment_files(cluster))
+    report = cluster.run_batch([{"name": "sorted", "kind": "sort", "dataset": "t", "key": ["value"]}])
+    wait_until(lambda: set(list_segment_files(cluster, "worker-2")) - dataset_files, "worker-2 has stored output")
+    cluster.pause_process("worker-2")
+    cluster.kill_process(cluster.wait_for_leader())
+    cluster.run_command("batch", "delete", report["batch_id"])
+    wait_until(
+        lambda: all(dataset_files.issuperset(list_segment_files(cluster, name)) for name in ("worker-0", "worker-1")),
+        "the other workers delete the output",
+    )
+    cluster.resume_process("worker-2")
+    wait_until(lambda: set(list_segment_files(cluster)) == dataset_files, "worker-2 deletes the output", 45)
+    assert not list_segment_files(cluster, directory="quarantine")

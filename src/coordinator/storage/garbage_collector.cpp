@@ -84,7 +84,10 @@ void GarbageCollector::collect_garbage() {
   lock.lock();
   if (catalog_.get_divergence() || catalog_.get_catalog().position.generation != position.generation) return;
   for (const GroupId id : list_garbage()) {
-    if (confirmed.contains(id)) replicas_.collect_group(id);
+    if (!confirmed.contains(id)) continue;
+    // A worker may report its copy only after the group's entry is erased.
+    if (replicas_.get_group(id).has_known_origin) uploads_.close_upload(get_upload_id(id));
+    replicas_.collect_group(id);
   }
 }
 
