@@ -1,6 +1,7 @@
 """Disk faults under unchanged, running processes: failing and stalled system calls, and small or vanishing disks."""
 
 import contextlib
+import errno
 import functools
 import shutil
 import subprocess
@@ -104,7 +105,11 @@ def fill_disk(cluster, process_id, free_bytes=0):
     path = get_mounted_directory(cluster, process_id) / "filler"
     assert path.parent.stat().st_dev != cluster.directory.stat().st_dev, f"{process_id} has no disk of its own"
     path.unlink(missing_ok=True)
-    path.write_bytes(bytes(max(0, shutil.disk_usage(path.parent).free - free_bytes)))
+    try:
+        path.write_bytes(bytes(max(0, shutil.disk_usage(path.parent).free - free_bytes)))
+    except OSError as error:  # The process can take the last blocks first.
+        if error.errno != errno.ENOSPC or free_bytes > 0:
+            raise
     return path
 
 
