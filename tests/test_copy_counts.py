@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import signal
 import subprocess
+import time
 
 import pytest
 from faults.network import IsolatedCluster, has_network_namespaces
@@ -18,6 +20,7 @@ from support.storage import (
     finish_ingest,
     generate_rows,
     ingest_rows,
+    kill_workers,
     list_segment_files,
     restart_worker,
     select_from,
@@ -151,6 +154,32 @@ def test_a_restored_ingest_keeps_its_replica_count(start_cluster):
     assert_dataset_equals(cluster, "t", [table])
 
 
+def test_a_drop_during_a_restoring_repeat_loses_no_later_ingest(start_cluster):
+    cluster = start_cluster(5)
+    table = generate_rows(100, seed=1)
+    ingest_rows(cluster, "t", table, "--replicas", 2, "--batch-id", "first")
+    wait_for_copies(cluster, 2)
+    original_files = set(list_segment_files(cluster))
+    kill_workers(cluster, list_holders(cluster))
+    gate = FailpointGate(cluster, "rewrite.before_commit")
+    repeat = start_ingest(cluster, "t", table, "--batch-id", "first")
+    gate.wait_for_thread()
+    restored_files = set(list_segment_files(cluster)) - original_files
+    # The client's pending request times out on the leader, and its next one follows the drop.
+    repeat.send_signal(signal.SIGSTOP)
+    try:
+        time.sleep(0.8)
+        gate.release_thread()
+        cluster.run_command("dataset", "drop", "t")
+    finally:
+        repeat.send_signal(signal.SIGCONT)
+    cluster.finish_command(repeat, expected_status=None)
+    ingest_rows(cluster, "t", table, "--batch-id", "first")
+    assert restored_files
+    wait_until(lambda: not any(path.exists() for path in restored_files), "the dropped dataset's files are deleted")
+    assert_dataset_equals(cluster, "t", [table])
+
+
 @pytest.mark.parametrize("has_new_leader", [False, True])
 def test_the_receipt_of_a_quarantined_copy_does_not_count(start_cluster, has_new_leader):
     cluster = start_cluster()
@@ -195,12 +224,7 @@ def test_a_repeat_fails_while_its_merged_records_have_no_copy(start_cluster):
     cluster.run_command("dataset", "compact", "t")
     wait_for_copies(cluster, 2)
     holder_ids = list_holders(cluster)
-    for worker_id in holder_ids:
-        cluster.kill_process(worker_id)
-    wait_until(
-        lambda: sum(worker["is_up"] for worker in cluster.run_json("storage", "status")["workers"]) == 3,
-        "the leader detects both crashes",
-    )
+    kill_workers(cluster, holder_ids)
     result = cluster.finish_command(start_ingest(cluster, "t", tables[0], "--batch-id", 0), expected_status=None)
     assert result.returncode != 0
     assert "start the workers that are down" in json.loads(result.stdout)["error"]["message"]
@@ -218,12 +242,7 @@ def test_a_repeat_of_netted_records_ignores_the_segments_of_other_datasets(start
     ingest_rows(cluster, "t", table, "--batch-id", "first")
     cluster.run_command("dataset", "compact", "t", "--net")
     cluster.wait_until_healthy()
-    for worker_id in holder_ids:
-        cluster.kill_process(worker_id)
-    wait_until(
-        lambda: sum(worker["is_up"] for worker in cluster.run_json("storage", "status")["workers"]) == 3,
-        "the leader detects both crashes",
-    )
+    kill_workers(cluster, holder_ids)
     assert ingest_rows(cluster, "t", table, "--batch-id", "first")["duplicate"]
     assert_dataset_equals(cluster, "t", [table])
 

@@ -102,6 +102,17 @@ def restart_worker(cluster, worker_id, backup_directory=None):
     cluster.start_process(worker_id)
 
 
+def kill_workers(cluster, worker_ids):
+    """Kill workers of a healthy cluster, and wait until the leader has detected each crash."""
+    for worker_id in worker_ids:
+        cluster.kill_process(worker_id)
+
+    def count_down_workers():
+        return sum(not worker["is_up"] for worker in cluster.run_json("storage", "status")["workers"])
+
+    wait_until(lambda: count_down_workers() == len(worker_ids), "the leader detects the crashes")
+
+
 def expire_before(cluster, dataset, day, *options, expected_status=0):
     date = datetime.date(1970, 1, 1) + datetime.timedelta(days=day)
     return cluster.run_json("dataset", "expire", dataset, "--before", date, *options, expected_status=expected_status)

@@ -306,7 +306,10 @@ void IngestService::restore_ingest(const OperationScope& scope, const CommitUplo
   check_repeat(request, get_ingest(*entry));
   operations_.replace_ingest(scope, get_ingest(*entry).sequence, describe_ingest(request).groups, [&] {
     check_upload_open(request);
-    if (request.watermark == get_ingest_watermark(find_dataset(request.ingest)) && are_groups_durable(request)) return;
+    if (request.watermark == get_ingest_watermark(find_dataset(request.ingest)) && are_groups_durable(request)) {
+      // A group has one reference, so no later change may commit these groups again.
+      return uploads_.close_upload(request.upload);
+    }
     throw_error(
         ErrorCode::kConflict,
         "batch \"{}\" is not restored, because the watermark or the workers changed meanwhile; repeat the ingest",
