@@ -5,6 +5,7 @@ import json
 import pytest
 from support.cluster import wait_until
 from support.data import generate_flows, generate_links
+from support.storage import kill_workers
 
 from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA
 
@@ -143,6 +144,17 @@ def test_stored_sort_waits_for_a_second_machine(start_cluster):
     process = cluster.start_batch([SORT])
     cluster.start_process("worker-0")
     assert cluster.finish_batch(process)["jobs"][0]["result"]["record_count"] == 20_000
+
+
+def test_stored_sort_waits_for_a_second_rack(start_cluster):
+    cluster = start_cluster(worker_count=6, options=("--racks", 3))
+    cluster.ingest_table("flows", generate_flows(20_000), FLOW_SCHEMA)
+    cluster.wait_until_healthy()
+    kill_workers(cluster, [worker["id"] for worker in cluster.list_processes("worker") if worker["rack"] != "rack-0"])
+    manifest_path = cluster.write_json({"stall_timeout_seconds": 5, "jobs": [SORT]})
+    (job,) = cluster.run_json("run", manifest_path, expected_status=4)["jobs"]
+    assert "needs workers in 2 racks" in job["error"]
+    assert job["retry_bytes"] == 0
 
 
 def test_one_crash_does_not_use_up_the_budget_of_a_sort_with_one_task(cluster):

@@ -164,12 +164,17 @@ class RoundTargets {
 };
 
 std::optional<std::string> find_missing_workers(const WorkerTable& table, const Stage& stage) {
-  std::set<std::string_view> machines;
+  std::set<std::string_view> domains;
+  bool has_racks = false;
   for (const ScheduledWorker& worker : table.get_workers() | std::views::values) {
-    if (!worker.suspect_time) machines.insert(worker.description.machine);
-    if (machines.size() > (stage.has_stored_parts() ? 1 : 0)) return std::nullopt;
+    const WorkerDescription& description = worker.description;
+    has_racks |= !description.rack.empty();
+    if (!worker.suspect_time) domains.insert(description.rack.empty() ? description.machine : description.rack);
+    if (domains.size() > (stage.has_stored_parts() ? 1 : 0)) return std::nullopt;
   }
-  return machines.empty() ? "no worker is up" : "storing its output needs workers on 2 machines, and only 1 is up";
+  if (domains.empty()) return "no worker is up";
+  return std::format("storing its output needs workers {}, and only 1 is up",
+                     has_racks ? "in 2 racks" : "on 2 machines");
 }
 
 AttemptSample compute_median_sample(const Stage& stage) {
