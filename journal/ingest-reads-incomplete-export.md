@@ -7,14 +7,10 @@ between rows also passed.
 
 **Cause.** The marker was empty, which `ingest` accepts of a part, and the manifest's `parts` were not read.
 
-**Fix.** `check_exported_parts` refuses parts beside the marker, and parts that are missing, unlisted or of another size. One
-machine's directory, named files and compressed parts are still accepted.
+**Fix.** `check_exported_parts` refuses parts beside the marker, and parts that are missing, unlisted or of another size. Named
+files and compressed parts are still accepted.
 
 **Cost.** Edited parts are ingested only once `_manifest.json` is removed.
 
 **Test.** `test_export_directory.py`: `ingest_refuses_a_half_replaced_export`,
 `ingest_refuses_parts_that_differ_from_their_manifest`.
-
-**Open: NL2's first case.** Given one machine's directory of a machine-local export, `ingest` stores only that machine's parts, with
-exit status 0 and no note: about 200,000 of 602,000 records. The original script now stops at a precondition. The expected failure
-`test_one_machines_directory_is_not_ingested_as_the_whole_export` replaces it.

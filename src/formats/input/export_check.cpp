@@ -1,5 +1,6 @@
 #include "formats/input/export_check.h"
 
+#include <array>
 #include <map>
 
 #include "base/error.h"
@@ -10,6 +11,9 @@ namespace tercet {
 namespace {
 
 namespace filesystem = std::filesystem;
+
+// The user may have compressed a part.
+constexpr std::array kPartExtensions = {"", ".gz", ".zst"};
 
 // Returns the manifest of the parts in `directory`, or an empty path. It is above the NAME=VALUE directories.
 Path find_manifest(const Path& directory) {
@@ -39,33 +43,57 @@ std::shared_ptr<const Schema> parse_export_schema(const Json& manifest) {
   return std::make_shared<Schema>(parse_schema(schema));
 }
 
-void check_manifest(const Json& manifest, const Path& manifest_path, std::set<Path> parts, const std::set<Path>& files,
-                    const std::set<Path>& directories) {
-  const auto check_part = [&](bool is_valid, const Path& path, std::string_view problem) {
-    check_input(is_valid, "{}: {} {}; to ingest the files anyway, remove that manifest", path.native(), problem,
-                manifest_path.native());
-  };
-  // A machine's own directory has only that machine's parts.
-  std::set<std::string> present_machines;
-  std::map<std::string, Path> missing_paths;  // By machine.
-  for (const Json& part : manifest["parts"]) {
-    const Path path = manifest_path.parent_path() / part.at("file").get<std::string>();
-    const std::string machine = part.value("machine", "");
-    if (parts.erase(path) > 0) {
-      check_part(part.at("size_bytes") == filesystem::file_size(path), path, "the size differs from size_bytes in");
-      present_machines.insert(machine);
-    } else if (is_within(path, directories) && !files.contains(path.native() + ".gz") &&
-               !files.contains(path.native() + ".zst")) {
-      missing_paths.try_emplace(machine, path);
+// Compares the input with one export, which has a directory and a manifest on each machine if it is machine-local.
+class ExportCheck {
+ public:
+  // `paths` are the input's parts that belong to `manifest_path`.
+  void add_directory(const Json& manifest, const Path& manifest_path, std::set<Path> paths,
+                     const std::set<Path>& directories) {
+    for (const Json& part : manifest["parts"]) {
+      const std::string name = part.at("file");
+      const Path path = manifest_path.parent_path() / name;
+      if (is_within(path, directories)) required_parts_.try_emplace(name, manifest_path);
+      if (paths.contains(path) && part.at("size_bytes") != filesystem::file_size(path))
+        throw_part_error(path, "the size differs from size_bytes in", manifest_path);
+      if (part.contains("machine")) machines_[name] = part["machine"];
+      size_t file_count = 0;
+      for (const char* extension : kPartExtensions) file_count += paths.erase(path.native() + extension);
+      if (file_count == 0) continue;
+      const auto [entry, is_new] = present_parts_.try_emplace(name, path);
+      // A machine that was down during a repair still has the parts that were moved.
+      check_input(is_new || !machines_.contains(name), "{} and {} are the same part of one export; omit one of them",
+                  entry->second.native(), path.native());
+    }
+    for (const Path& path : paths) {
+      if (is_part_name(path.filename())) throw_part_error(path, "the part is not listed in", manifest_path);
     }
   }
-  for (const Path& path : parts) check_part(false, path, "the part is not listed in");
-  for (const auto& [machine, path] : missing_paths) {
-    if (present_machines.empty() && !machine.empty()) continue;
-    check_part(present_machines.size() == 1 && !present_machines.contains(machine), path,
-               "the part is missing, but listed in");
+
+  void check_completeness() const {
+    for (const auto& [name, manifest_path] : required_parts_) {
+      if (present_parts_.contains(name)) continue;
+      const Path path = manifest_path.parent_path() / name;
+      if (!machines_.contains(name)) throw_part_error(path, "the part is missing, but listed in", manifest_path);
+      throw_error(ErrorCode::kInvalidInput,
+                  "{}: the part is missing, and {} locates it on machine {:?}; ingest every machine's directory in one "
+                  "command, or name the part files to ingest only those",
+                  path.native(), manifest_path.native(), machines_.at(name));
+    }
   }
-}
+
+  bool is_machine_local() const { return !machines_.empty(); }
+
+ private:
+  [[noreturn]] static void throw_part_error(const Path& path, std::string_view problem, const Path& manifest_path) {
+    throw_error(ErrorCode::kInvalidInput, "{}: {} {}; to ingest the files anyway, remove that manifest", path.native(),
+                problem, manifest_path.native());
+  }
+
+  // All three by the manifest's `file`.
+  std::map<std::string, Path> required_parts_;  // The path of a manifest that lists the part.
+  std::map<std::string, Path> present_parts_;
+  std::map<std::string, std::string> machines_;
+};
 
 }  // namespace
 
@@ -78,21 +106,27 @@ std::map<Path, ExportedPart> read_exported_parts(const std::set<Path>& files, co
   }
   paths_by_manifest.erase(Path());
   std::map<Path, ExportedPart> parts;
-  for (auto& [manifest_path, paths] : paths_by_manifest) {
+  // Both by export ID and format.
+  std::map<std::string, ExportCheck> checks;
+  std::map<std::string, std::shared_ptr<const Schema>> schemas;
+  for (const auto& [manifest_path, paths] : paths_by_manifest) {
     const Json manifest = parse_json(read_file(manifest_path), manifest_path.string());
-    const std::shared_ptr<const Schema> schema = parse_export_schema(manifest);
-    for (const Path& path : paths) parts[path].schema = schema;
-    if (!manifest.contains("export_id") || !manifest.contains("parts")) continue;
-    std::erase_if(paths, [](const Path& path) { return !is_part_name(path.filename()); });  // The user compressed them.
-    check_manifest(manifest, manifest_path, std::move(paths), files, directories);
-    for (const Json& part : manifest["parts"]) {
-      if (!part.contains("partition")) continue;
-      const std::string path = manifest_path.parent_path() / part["file"].get<std::string>();
-      for (const char* extension : {"", ".gz", ".zst"}) {
-        if (parts.contains(path + extension)) parts[path + extension].partition = part["partition"];
+    std::shared_ptr<const Schema> schema = parse_export_schema(manifest);
+    if (manifest.contains("export_id") && manifest.contains("parts")) {
+      const std::string key = format_json(manifest["export_id"]) + format_json(manifest.value("format", Json()));
+      checks[key].add_directory(manifest, manifest_path, paths, directories);
+      if (checks[key].is_machine_local()) schema = schemas.try_emplace(key, schema).first->second;
+      for (const Json& part : manifest["parts"]) {
+        if (!part.contains("partition")) continue;
+        const std::string path = manifest_path.parent_path() / part["file"].get<std::string>();
+        for (const char* extension : kPartExtensions) {
+          if (paths.contains(path + extension)) parts[path + extension].partition = part["partition"];
+        }
       }
     }
+    for (const Path& path : paths) parts[path].schema = schema;
   }
+  for (const auto& [key, check] : checks) check.check_completeness();
   return parts;
 }
 
