@@ -11,6 +11,7 @@ import pytest
 from bench.oracle import read_sorted_output
 
 SEEDS = range(8)
+LINE_FORMATS = ["csv", "tsv", "space_separated", "jsonl"]
 
 
 def encode_with_writer(create_writer):
@@ -23,7 +24,13 @@ def encode_with_writer(create_writer):
     return encode_rows
 
 
+def encode_with_template(header, row_template):
+    return lambda rows: (header + "".join(row_template.format(**row) for row in rows)).encode()
+
+
 ENCODERS = {
+    "tsv": encode_with_template("index\tvalue\r\n", "{index}\t{value}\r\n"),
+    "space_separated": encode_with_template("index value\n", "{index:<6} {value}\n"),
     "csv": lambda rows: ("\ufeffindex,value\n" + "".join(f"{row['index']},{row['value']}\n" for row in rows)).encode(),
     "json": lambda rows: json.dumps(rows).encode(),
     "jsonl": lambda rows: "".join(json.dumps(row) + "\n" for row in rows).encode(),
@@ -56,7 +63,7 @@ def test_concatenated_files(cluster, format_name):
     for generator in map(random.Random, SEEDS):
         parts = [generate_rows(generator, generator.choice([4, 4, 300])) for _ in range(generator.randint(2, 3))]
         is_stored = try_ingest(cluster, b"".join(map(ENCODERS[format_name], parts)), sum(parts, []))
-        assert is_stored or format_name not in ("csv", "jsonl")
+        assert is_stored or format_name not in LINE_FORMATS
 
 
 @pytest.mark.parametrize("format_name", ENCODERS)
@@ -64,7 +71,7 @@ def test_truncated_files(cluster, format_name):
     for generator in map(random.Random, SEEDS):
         rows = generate_rows(generator, 300)
         content = ENCODERS[format_name](rows)
-        if format_name in ("csv", "jsonl") or generator.random() < 0.5:  # Plain text has no end marker.
+        if format_name in LINE_FORMATS or generator.random() < 0.5:  # Plain text has no end marker.
             content = gzip.compress(content, mtime=0)
         assert not try_ingest(
             cluster, content[: -generator.randint(1, generator.choice([12, len(content) // 2]))], rows
@@ -80,7 +87,16 @@ def test_damaged_compressed_files(cluster, format_name):
         try_ingest(cluster, content, rows)
 
 
-@pytest.mark.parametrize("format_name", ["csv", "json", "jsonl"])
+def test_damaged_parquet_pages_with_checksums(cluster):
+    options = {"compression": "none", "use_dictionary": False, "write_statistics": False, "write_page_checksum": True}
+    for generator in map(random.Random, SEEDS):
+        rows = generate_rows(generator, 300)
+        content = bytearray(encode_with_writer(lambda sink, schema: pq.ParquetWriter(sink, schema, **options))(rows))
+        content[content.index(generator.choice(rows)["value"].to_bytes(8, "little"))] ^= 1 << generator.randrange(8)
+        assert not try_ingest(cluster, content, rows)
+
+
+@pytest.mark.parametrize("format_name", [*LINE_FORMATS, "json"])
 def test_values_past_the_inferred_sample(cluster, format_name):
     for seed, late_value in enumerate([2**53 + 1, -1, 0.25, "n/a"] * 2):
         generator = random.Random(seed)
