@@ -1,11 +1,12 @@
 """Partitioned exports at the documented limits of labels and tables."""
 
-import json
+import functools
 import os
 import subprocess
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from support.cluster import TERCET_PROGRAM
 from support.exports import read_manifest
@@ -41,8 +42,8 @@ def test_large_label_table(start_cluster, tmp_path, monkeypatch):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to run a client as another user than the exporters")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client creates the directories as its own user")
-def test_exporters_of_another_user_share_the_export_root(start_cluster, tmp_path):
+@pytest.mark.parametrize("umask", [0o022, 0o077], ids=oct)
+def test_exporters_of_another_user_share_the_export_root(start_cluster, tmp_path, request, umask):
     root, user_id = tmp_path / "root", 65534
     cluster = start_cluster(worker_count=2, options=["--export-root", root])
     cluster.ingest_table("t", pa.table({"value": [1, 2]}), {"value": "i64"})
@@ -57,7 +58,17 @@ def test_exporters_of_another_user_share_the_export_root(start_cluster, tmp_path
         )
         if b"started" not in (line := cluster.commands[-1].stderr.readline()):
             pytest.fail(f"the exporter did not start: {line}")
-    result = cluster.run_command(
-        "sort", "t", "--key", "value", "--output", root / "night", "--distributed", "--json", expected_status=None
-    )
-    assert json.loads(result.stdout)["jobs"][0]["error"] is None
+    request.addfinalizer(functools.partial(os.umask, os.umask(umask)))
+    command = ["sort", "t", "--key", "value", "--distributed", "--output"]
+    for options in [[], [], ["--partition-by", "value"], []]:
+        cluster.run_command(*command, root / "night", *options)
+        paths = [root / "night/sort" / part["file"] for part in read_manifest(root / "night/sort")["parts"]]
+        assert [value for path in paths for value in pq.read_table(path)["value"].to_pylist()] == [1, 2]
+        for directory in (root / "night", root / "night/sort", paths[0].parent):
+            assert (directory.stat().st_uid, directory.stat().st_mode & 0o777) == (user_id, 0o777 & ~umask)
+
+    # The exporters gain no access to a directory of a third user, nor does that user to the export.
+    (root / "private").mkdir()
+    os.chown(root / "private", user_id - 1, user_id - 1)
+    cluster.run_command(*command, root / "private", expected_status=1)
+    assert {path.stat().st_uid for path in (root / "private").rglob("*")} == {0}

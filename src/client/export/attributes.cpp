@@ -1,5 +1,6 @@
 #include "client/export/attributes.h"
 
+#include <fcntl.h>
 #include <linux/limits.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
@@ -50,6 +51,15 @@ bool try_copy_attributes(const Path& source, const Path& destination) {
   struct stat status{};
   return stat(source.c_str(), &status) == 0 && chown(destination.c_str(), status.st_uid, status.st_gid) == 0 &&
          try_copy_extended_attributes(source, destination) && chmod(destination.c_str(), status.st_mode) == 0;
+}
+
+bool try_inherit_owner(const Path& path, std::span<const uint32_t> user_ids) {
+  if (user_ids.empty()) return false;
+  // The descriptor keeps both calls on one directory, even if its owner renames it.
+  const File parent(path.parent_path(), O_PATH | O_DIRECTORY);
+  struct stat status{};
+  return fstat(parent.get_descriptor(), &status) == 0 && std::ranges::contains(user_ids, status.st_uid) &&
+         fchownat(parent.get_descriptor(), path.filename().c_str(), status.st_uid, -1, AT_SYMLINK_NOFOLLOW) == 0;
 }
 
 }  // namespace tercet

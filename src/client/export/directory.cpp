@@ -314,6 +314,16 @@ ExportDirectory::ExportDirectory(ExportTarget target) : target_(std::move(target
   assembly_ = staging_ / kAssemblyName;
 }
 
+void ExportDirectory::create_directory() const {
+  std::vector<Path> new_paths;
+  for (Path path = fs::weakly_canonical(directory_); !fs::exists(path); path = path.parent_path())
+    new_paths.push_back(path);
+  create_directories_durably(directory_);
+  for (const Path& path : std::views::reverse(new_paths)) inherit_owner(path);
+}
+
+void ExportDirectory::inherit_owner(const Path& path) const { try_inherit_owner(path, target_.exporter_user_ids); }
+
 std::string ExportDirectory::prepare_staging() const {
   const Path id_directory = staging_ / "id";
   if (!fs::exists(id_directory) || fs::is_empty(id_directory)) {
@@ -322,6 +332,8 @@ std::string ExportDirectory::prepare_staging() const {
     const std::string id = generate_random_id();
     const Path candidate = staging_ / ("id." + id);
     fs::create_directories(candidate / id);
+    inherit_owner(staging_);
+    inherit_owner(candidate);
     std::error_code error;
     fs::rename(candidate, id_directory, error);
   }
@@ -391,10 +403,14 @@ void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint3
   const std::set<std::string> names = list_part_names(manifest, indexes);
   clear_exchange_path(directory_);
   fs::create_directory(assembly_);
+  inherit_owner(assembly_);
   remove_parts_except(assembly_, names, read_level_names(assembly_));
   evaluate_failpoint("export.after_clear");
   write_file_durably(assembly_ / kExportManifestName, view_bytes(format_json(manifest, 1) + '\n'), 0666);
-  create_partitions(assembly_, list_partitions(names));
+  inherit_owner(assembly_ / kExportManifestName);
+  const std::set<Path> partitions = list_partitions(names);
+  create_partitions(assembly_, partitions);
+  for (const Path& partition : partitions) inherit_owner(assembly_ / partition);
   for (const auto& [index, part] : list_staged_parts(staging_)) {
     if (!indexes.contains(index)) continue;
     for (size_t file_index = 0; const PartFile& file : part.files) {

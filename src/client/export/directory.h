@@ -17,8 +17,9 @@ struct ExportTarget {
   std::string directory;  // Absolute.
   std::string export_id;
   OutputFormat format = OutputFormat::kParquet;
-  bool is_export_root = false;  // If so, nothing may be written beside the directory.
-  std::string owner_id;         // Of the client's ExportLock.
+  bool is_export_root = false;              // If so, nothing may be written beside the directory.
+  std::string owner_id;                     // Of the client's ExportLock.
+  std::vector<uint32_t> exporter_user_ids;  // Those other than root, if the client is root.
 };
 
 struct PartFile {
@@ -51,6 +52,7 @@ struct DirectoryInventory {
   bool has_assembly = false;
   bool has_temporary_files = false;  // The export has a staging directory, or an exchange is unfinished.
   PublishedExport published;
+  uint32_t user_id = 0;  // Of the process.
 };
 
 // Returns the relative path of a PartFile's directory. A name that a file system cannot hold ends with its hash
@@ -65,6 +67,9 @@ class ExportDirectory {
  public:
   explicit ExportDirectory(ExportTarget target);
 
+  void create_directory() const;
+  // Gives the new entry `path` its parent directory's owner, if that is one of the target's exporter_user_ids.
+  void inherit_owner(const Path& path) const;
   // Creates the staging directory if it is absent, and returns its directory_id.
   std::string prepare_staging() const;
   // These two change nothing. The inventory has no directory_id.

@@ -19,9 +19,6 @@ constexpr Duration kPingInterval = 1s;
 constexpr Duration kExporterAvoidanceTime = 10s;
 constexpr size_t kMaxCallThreadCount = 64;
 constexpr Duration kLeaseRenewalInterval = 2s;
-constexpr Duration kLeaseRetryInterval = 200ms;
-// Within this time, the lease of a client that has died expires.
-constexpr Duration kLeaseWaitTimeout = kExportLeaseTimeout + 1s;
 
 // Each task of a request has all the labels of its layout.
 size_t get_max_task_count(const PartLayout& layout) {

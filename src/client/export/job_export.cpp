@@ -1,6 +1,7 @@
 #include "client/export/job_export.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "base/failpoint.h"
 #include "base/hash.h"
@@ -22,6 +23,14 @@ void try_clean_up(const std::function<void()>& clean_up) {
   } catch (const std::exception& exception) {
     spdlog::warn("cannot remove an unfinished export: {:?}", std::string_view(exception.what()));
   }
+}
+
+std::vector<uint32_t> list_exporter_user_ids(ExportDispatcher& dispatcher, const ExportTarget& target) {
+  std::set<uint32_t> user_ids;
+  for (const DirectorySite& site : dispatcher.list_sites(target, DirectoryAction::kReadUserId))
+    user_ids.insert(site.inventory.user_id);
+  user_ids.erase(geteuid());
+  return {std::from_range, user_ids};
 }
 
 Json build_manifest(const PartListing& job, const ExportTarget& target, const std::vector<DirectorySite>& sites) {
@@ -101,7 +110,14 @@ Json JobExport::publish_on_sites(std::span<const DirectorySite> sites, Json mani
 }
 
 std::vector<DirectorySite> JobExport::lock_directories() {
-  if (!lock_) target_.owner_id = lock_.emplace(target_.directory).get_owner_id();
+  if (!lock_) {
+    // Only root can change a file's owner.
+    if (geteuid() == 0) target_.exporter_user_ids = list_exporter_user_ids(dispatcher_, target_);
+    const ExportDirectory directory(target_);
+    directory.create_directory();
+    target_.owner_id = lock_.emplace(target_.directory).get_owner_id();
+    directory.inherit_owner(lock_->get_path());
+  }
   std::vector<DirectorySite> sites = dispatcher_.lock_sites(target_);
   is_locked_ = true;
   return sites;

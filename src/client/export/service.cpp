@@ -1,12 +1,14 @@
 #include "client/export/service.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <csignal>
 
 #include "base/directory.h"
 #include "base/file_system_id.h"
 #include "base/hash.h"
+#include "base/parallel.h"
 #include "client/export/lock.h"
 #include "rpc/socket.h"
 
@@ -45,14 +47,14 @@ class ExportService {
                                               for (const PartTask& task : request.tasks) start_task(task);
                                               responder.send_response(wait_for_outcomes(request.tasks));
                                             });
-    server_.add_handler<ExportDirectoryRequest>(HandlerKind::kBlocking,
-                                                [this](auto request, ByteSpan, Responder responder) {
-                                                  confine_target(request.target);
-                                                  update_lease(request.target, request.action);
-                                                  const auto mutex = get_directory_mutex(request.target.directory);
-                                                  const std::lock_guard lock(*mutex);
-                                                  responder.send_response(apply_directory_action(request));
-                                                });
+    server_.add_handler<ExportDirectoryRequest>(
+        HandlerKind::kBlocking, [this](auto request, ByteSpan, Responder responder) {
+          confine_target(request.target);
+          const auto mutex = get_directory_mutex(request.target.directory);
+          const auto directory_lock = update_lease(request.target, request.action);
+          const std::lock_guard lock(*mutex);
+          responder.send_response(apply_directory_action(request));
+        });
   }
 
   ~ExportService() { stop_source_.request_stop(); }
@@ -74,10 +76,10 @@ class ExportService {
     target.is_export_root = directory / "" == root_ / "";
   }
 
-  void update_lease(const ExportTarget& target, DirectoryAction action) {
-    if (action == DirectoryAction::kLock) leases_.acquire_lease(target.directory, target.owner_id);
+  ExportLeaseTable::LockPointer update_lease(const ExportTarget& target, DirectoryAction action) {
+    if (action == DirectoryAction::kLock) return leases_.acquire_lease(target.directory, target.owner_id);
     if (action == DirectoryAction::kUnlock) leases_.release_lease(target.owner_id);
-    if (action > DirectoryAction::kUnlock) leases_.verify_lease(target.directory, target.owner_id);
+    return action > DirectoryAction::kUnlock ? leases_.verify_lease(target.directory, target.owner_id) : nullptr;
   }
 
   // Keeps a repeated request from overlapping its first delivery.
@@ -138,6 +140,9 @@ class ExportService {
   Path root_;
   uint64_t file_system_id_ = read_file_system_id(root_);
   ExportLeaseTable leases_;
+  std::jthread expiry_thread_{[this](const std::stop_token& token) {
+    while (sleep_unless_stopped(kLeaseRetryInterval, token)) leases_.release_expired_locks();
+  }};
   std::mutex mutex_;
   std::map<std::string, std::weak_ptr<std::mutex>> directory_mutexes_;  // Of the requests in progress.
   std::condition_variable condition_;
@@ -153,6 +158,8 @@ class ExportService {
 DirectoryInventory apply_directory_action(const ExportDirectoryRequest& request) {
   const ExportDirectory directory(request.target);
   switch (request.action) {
+    case DirectoryAction::kReadUserId:
+      return {.user_id = geteuid()};
     case DirectoryAction::kReadInventory:
     case DirectoryAction::kLock:
       return directory.read_inventory();

@@ -33,6 +33,7 @@ struct RenewExportLeasesRequest {
 
 // On an exporter, the actions after kUnlock need the directory's lease.
 enum class DirectoryAction : uint8_t {
+  kReadUserId,
   kReadInventory,
   kLock,
   kUnlock,
@@ -45,7 +46,7 @@ enum class DirectoryAction : uint8_t {
 // Calls a method of ExportDirectory.
 struct ExportDirectoryRequest {
   static constexpr std::string_view kMethod = "export.directory";
-  using Response = DirectoryInventory;  // For kReadInventory, kLock and kPrepareStaging.
+  using Response = DirectoryInventory;  // For kReadUserId, kReadInventory, kLock and kPrepareStaging.
   ExportTarget target;
   DirectoryAction action = DirectoryAction::kReadInventory;
   std::string manifest;           // For kAssemble.
