@@ -16,9 +16,10 @@ repeated write is recognized by the lane key's sealed value.
 **Cost.** One more write and read per takeover, and 100 ms if the member that is asked first is paused. Three status calls per supervisor
 and second.
 
-**Not fixed.** A value that was damaged under 0.1.0 is sealed as it is. That release stored no checksum, so a lone member has nothing to
-check it against. With three members only two start on their own files, which gives no majority; reading the third one's files was not
-tried. The catalog is not affected, since its records had checksums.
+**Not fixed.** A value that was damaged under 0.1.0 is sealed as it is. No general fix exists. That release stored no checksum, so a
+result whose 67 became 66 is byte for byte a valid result for other records. Only a second source could tell them apart, and none
+need exist: the job's snapshot may be compacted or dropped, etcd purges its log, and a cluster may have one member. Comparing with
+those sources where they survive was not tried. Discarding every result of 0.1.0 would lose intact ones. The catalog is not affected, since its records had checksums.
 
 **Tests.** `test_a_running_member_that_skips_writes_is_replaced_and_elects_no_leader`.
 `test_a_result_that_was_damaged_before_the_upgrade_is_not_served` is expected to fail.

@@ -11,9 +11,18 @@ single files.
 **Fix.** Digests add up. While a dataset remembers ingests of 0.1.0, the leader also looks up the sum of each prefix of
 the files. That recognizes the same files in any order, also when new ones follow them.
 
-**Still open.** Another selection of those files, and a file that converts differently (NO15). Release 0.1.0 stored no
-name, size or hash of a file, so nothing identifies one. Matching by record count would refuse new files of equal
-length, and miss conversions that add records. Refusing every ingest without an ID for 35 days would stop plain use.
+**Still open.** Another selection of those files, and a file that converts differently (NO15). No exact fix exists,
+since 0.1.0 stored no name, size, hash or boundary of a file, and its default batch ID was random. In each row below, the two ingests
+store the same records, yet the later file is a repeat after the first and new after the second. With the 0.1.0 program, their
+datasets had equal record counts, segment counts and sizes.
+
+| Ingest under 0.1.0 | Or | Later file |
+| --- | --- | --- |
+| the files `a,1` and `b,2` | one file with both rows | `a,1` |
+| `'=c,3` | `=c,3` | `'=c,3` |
+
+So any rule, also one that searches the stored records or converts as 0.1.0 did, either stores a repeat or refuses new data.
+Refusing every ingest without an ID for 35 days would stop plain use.
 Release 0.1.0 itself stored every such repeat again. A repeat with its original batch ID is never stored twice.
 
 **Cost.** Up to twice the index lookups for an ingest without an ID into such a dataset.
