@@ -22,4 +22,4 @@ directory shows the previous export, until the command is repeated.
 **Test.** `test_export_commit.py`: the client, an exporter and the leader are killed at each step, and
 `a_disk_error_after_the_commit_loses_no_export`.
 
-Expected failure: `test_the_export_of_a_succeeded_job_is_published_after_its_client_dies`.
+`succeeded-job-shows-previous-export.md` covers that interval.

@@ -11,7 +11,8 @@ import pyarrow.parquet as pq
 import pytest
 from support.cluster import read_process_state, wait_until
 from support.data import build_table
-from support.exports import MANIFEST_NAME, make_sort_job, read_manifest
+from support.exports import MANIFEST_NAME, check_manifest, make_sort_job, read_manifest, store_sort
+from support.failpoint_gate import FailpointGate
 from test_export_faults import MACHINE_LOCAL_PATH, run_exporters_in
 
 SCHEMA = {"n": "u64"}
@@ -22,6 +23,8 @@ UNCOMMITTED_STEPS = ["after_clear", "after_install", "before_commit"]
 EXCHANGE_STEPS = ["before_manifest", "before_exchange", "after_exchange", "after_manifest"]
 IN_PLACE_STEPS = ["before_remove_parts", "after_replace_part", "after_manifest"]
 DISTRIBUTED_STEPS = ["before_commit", "after_commit", "before_client_manifest", "after_manifest"]
+# A repair exchanges no directory, and in the layout "local" its client moves no part.
+REPAIR_STEPS = ["after_clear", "before_manifest", "before_remove_parts", *DISTRIBUTED_STEPS]
 
 
 @pytest.fixture(scope="module")
@@ -82,6 +85,8 @@ class Output:
 
     def check_repeat(self, command, is_successful):
         self.cluster.run_command(*command, expected_status=0 if is_successful else 4)
+        batch_id = command[command.index("--run-id") + 1]
+        self.cluster.run_command("batch", "wait", batch_id, expected_status=0 if is_successful else 4)
         self.check_export(NEW_VALUES if is_successful else OLD_VALUES)
 
 
@@ -110,6 +115,19 @@ def resume_client_until(cluster, process, step, action):
     process.send_signal(signal.SIGCONT)
     cluster.wait_for_failpoint(path)
     wait_until(lambda: read_process_state(process.pid) in ("T", None), f"the client stops at {step}")
+
+
+def check_abandoned_job(cluster, batch_id, is_committed=True):
+    """Wait for the job of a dead client, without --output. Even a committed one must not give exit status 0."""
+    (report,) = cluster.run_json("batch", "wait", batch_id, expected_status=1 if is_committed else 4)["jobs"]
+    expected = ("succeeded", True) if is_committed else ("aborted", None)
+    assert (report["state"], report.get("is_publication_unconfirmed")) == expected
+
+
+def restart_leader(cluster):
+    cluster.kill_process("coordinator-0")
+    cluster.start_process("coordinator-0")
+    cluster.wait_until_healthy()
 
 
 def restart_leader_at(cluster, process, step, has_deadline):
@@ -157,7 +175,7 @@ def test_a_client_is_killed_at_each_step(cluster, create_output, layout, step, t
     if timeout:
         cluster.set_failpoint(f"job.expire_{timeout}", "enable")
     if timeout == "client":
-        cluster.run_command("batch", "wait", batch_id, expected_status=0 if is_successful else 4)
+        check_abandoned_job(cluster, batch_id, is_successful)
     if not is_successful:
         assert batch_id not in {read_manifest(path)["batch_id"] for path in output.root.glob("*/output/sorted")}
     cluster.set_failpoint("export.before_part", "error")  # The repeat must not export a part again.
@@ -165,10 +183,13 @@ def test_a_client_is_killed_at_each_step(cluster, create_output, layout, step, t
 
 
 @pytest.mark.parametrize("has_deadline", [False, True])
-@pytest.mark.parametrize("step", ["after_clear", "after_install", *EXCHANGE_STEPS])
+@pytest.mark.parametrize("step", ["after_clear", "after_install", *EXCHANGE_STEPS, *IN_PLACE_STEPS[:-1]])
 def test_an_exporter_is_killed_at_each_step(cluster, create_output, step, has_deadline):
     output = create_output("local")
     output.run_job(OLD_JOB)
+    if step in IN_PLACE_STEPS[:-1]:
+        for directory in output.root.glob("*/output/sorted"):
+            (directory / "notes").mkdir()
     _, command = output.make_run_command(NEW_JOB | {"rounds": 4}, has_deadline)
     process = start_staged_client(cluster, command)
     cluster.set_failpoint("job.expire_deadline", "enable")
@@ -183,7 +204,8 @@ def test_an_exporter_is_killed_at_each_step(cluster, create_output, step, has_de
     ("layout", "step"),
     [
         *(("client", step) for step in ["job.before_commit_export", "job.after_commit_export", "after_exchange"]),
-        ("in_place", "after_replace_part"),
+        *(("client", step) for step in ["after_clear", "after_install", "before_manifest", "before_exchange"]),
+        *(("in_place", step) for step in IN_PLACE_STEPS[:-1]),
         *(("local", step) for step in DISTRIBUTED_STEPS),
     ],
 )
@@ -195,7 +217,7 @@ def test_the_leader_is_killed_at_each_step(cluster, create_output, layout, step,
     restart_leader_at(cluster, process, step, has_deadline)
     status = cluster.finish_command(process, None).returncode
     # The new leader may receive the commit before it checks the deadline.
-    assert status in ((0, 4) if has_deadline and "before_commit" in step else (0,))
+    assert status in ((0, 4) if has_deadline and step in [*UNCOMMITTED_STEPS, "job.before_commit_export"] else (0,))
     output.check_export(NEW_VALUES if status == 0 else OLD_VALUES)
     output.check_repeat(command, status == 0)
 
@@ -228,6 +250,42 @@ def test_a_disk_error_after_the_commit_loses_no_export(cluster, create_output, s
     output.check_repeat(command, is_successful=True)
 
 
+@pytest.mark.parametrize("remedy", ["wait", "repair", "repair_of_lost_part"])
+def test_an_unconfirmed_publication_is_an_error_until_a_client_completes_it(cluster, create_output, remedy):
+    output = create_output("client")
+    old_batch_id = output.run_job(OLD_JOB)
+    batch_id, command = output.make_run_command(NEW_JOB)
+    resume_client_until(cluster, start_staged_client(cluster, command), "after_commit", "crash")
+    cluster.set_failpoint("job.expire_client", "enable")
+    check_abandoned_job(cluster, batch_id)
+    cluster.clear_failpoints()
+    assert read_manifest(output.directory)["batch_id"] == old_batch_id
+    restart_leader(cluster)
+    check_abandoned_job(cluster, batch_id)
+    assert "no client has confirmed" in cluster.run_command("batch", "show", batch_id, "--failed").stdout
+    assert "no client has confirmed" in cluster.run_command("job", "show", f"{batch_id}.0").stdout
+    if remedy == "repair_of_lost_part":
+        next(output.directory.glob("_staging-*/assembly/part-*")).unlink()
+    (report,) = cluster.run_json("batch", remedy.partition("_")[0], batch_id, *output.options)["jobs"]
+    assert "is_publication_unconfirmed" not in report
+    output.check_export(NEW_VALUES)
+    restart_leader(cluster)
+    cluster.run_command("batch", "wait", batch_id)
+
+
+def test_a_paused_client_confirms_its_publication_after_the_job_has_ended(cluster, create_output):
+    output = create_output("client")
+    batch_id, command = output.make_run_command(NEW_JOB)
+    process = start_staged_client(cluster, command)
+    resume_client_until(cluster, process, "after_commit", "pause")
+    cluster.set_failpoint("job.expire_client", "enable")
+    check_abandoned_job(cluster, batch_id)
+    process.send_signal(signal.SIGCONT)
+    cluster.finish_command(process)
+    cluster.run_command("batch", "wait", batch_id)
+    output.check_export(NEW_VALUES)
+
+
 def test_the_client_of_a_deleted_job_cannot_commit_its_successor(cluster, create_output, tmp_path):
     output = create_output("client")
     output.run_job(OLD_JOB)
@@ -252,7 +310,7 @@ def test_a_repeat_computes_the_parts_that_a_committed_export_has_lost(cluster, c
     batch_id, command = output.make_run_command(NEW_JOB)
     resume_client_until(cluster, start_staged_client(cluster, command), "after_commit", "crash")
     cluster.set_failpoint("job.expire_client", "enable")
-    cluster.run_command("batch", "wait", batch_id)
+    check_abandoned_job(cluster, batch_id)
     cluster.clear_failpoints()
     machine = next(output.root.glob("*/output/sorted/_staging-*/assembly/part-*")).parents[4].name
     cluster.kill_process(machine.replace("worker", "exporter"))
@@ -265,7 +323,7 @@ def test_a_failed_export_keeps_a_committed_one_that_is_partly_published(cluster,
     batch_id, command = output.make_run_command(NEW_JOB)
     resume_client_until(cluster, start_staged_client(cluster, command), "before_client_manifest", "crash")
     cluster.set_failpoint("job.expire_client", "enable")
-    cluster.run_command("batch", "wait", batch_id)
+    check_abandoned_job(cluster, batch_id)
     cluster.clear_failpoints()
     cluster.set_failpoint("export.before_commit", "once disk_full")
     cluster.run_command(*output.make_run_command(OLD_JOB)[1], expected_status=1)
@@ -276,9 +334,9 @@ def test_a_failed_export_keeps_a_committed_one_that_is_partly_published(cluster,
 @pytest.mark.parametrize(
     ("role", "step"),
     [
-        *(("client", step) for step in ["after_clear", *DISTRIBUTED_STEPS]),
-        *(("exporter", step) for step in ["after_install", "before_manifest", "after_manifest"]),
-        *(("leader", step) for step in ["job.before_commit_export", "before_client_manifest"]),
+        *(("client", step) for step in REPAIR_STEPS),
+        *(("exporter", step) for step in ["after_clear", "after_install", "before_manifest", *IN_PLACE_STEPS]),
+        *(("leader", step) for step in [*REPAIR_STEPS, "job.before_commit_export", "job.after_commit_export"]),
     ],
 )
 def test_a_repair_is_interrupted_at_each_step(cluster, create_output, role, step, has_deadline):
@@ -303,6 +361,22 @@ def test_a_repair_is_interrupted_at_each_step(cluster, create_output, role, step
     cluster.run_command(*repair)
     # An exporter that has returned takes part only if the repeat had work to do.
     output.check_export(NEW_VALUES, [] if (output.get_directory(machine) / MANIFEST_NAME).exists() else [machine])
+
+
+@pytest.mark.parametrize("has_deadline", [False, True])
+@pytest.mark.parametrize("step", ["after_install", "after_replace_part"])
+def test_a_repair_is_killed_while_its_client_moves_parts(cluster, create_output, step, has_deadline):
+    output = create_output("client")
+    batch_id, command = output.make_run_command(NEW_JOB, has_deadline)
+    cluster.run_command(*command)
+    next(output.directory.glob("part-*")).unlink()
+    repair = ["batch", "repair", batch_id, *output.options]
+    process = start_staged_client(cluster, repair)
+    cluster.set_failpoint("job.expire_deadline", "enable")
+    resume_client_until(cluster, process, step, "crash")
+    cluster.clear_failpoints()
+    cluster.run_command(*repair)
+    output.check_export(NEW_VALUES)
 
 
 def test_a_repair_uses_the_copy_on_a_machine_that_has_returned(cluster, create_output):
@@ -371,6 +445,46 @@ def test_an_export_from_another_host_is_refused(cluster, create_output, tmp_path
     process.kill()
     process.wait()
     output.check_repeat(command, is_successful=True)
+
+
+def test_a_client_export_is_refused_in_a_directory_that_another_host_has_leased(cluster, create_output):
+    output = create_output("local")
+    job_id = store_sort(cluster, OLD_JOB)["job_id"]
+    gate = FailpointGate(cluster, "export.before_client_manifest")
+    process = cluster.start_command(*output.make_run_command(NEW_JOB)[1])
+    gate.wait_for_thread()
+    cluster.clear_failpoints()
+    result = cluster.run_command("export", job_id, "--output", output.get_directory("worker-0"), expected_status=1)
+    assert "another export" in result.stderr
+    gate.release_thread()
+    cluster.finish_command(process)
+    output.check_export(NEW_VALUES)
+
+
+def test_a_distributed_export_is_refused_while_a_client_on_an_exporters_host_has_the_lock(cluster, create_output):
+    output = create_output("local")
+    job_id = store_sort(cluster, OLD_JOB)["job_id"]
+    directory = output.get_directory("worker-0")
+    process = start_staged_client(cluster, ["export", job_id, "--output", directory])
+    command = ["export", store_sort(cluster, NEW_JOB)["job_id"], "--output", MACHINE_LOCAL_PATH / "sorted"]
+    assert "another export" in cluster.run_command(*command, "--distributed", expected_status=1).stderr
+    process.send_signal(signal.SIGCONT)
+    cluster.finish_command(process)
+    assert check_manifest(directory)["job_id"] == job_id
+
+
+def test_a_client_export_waits_until_the_lease_of_a_dead_client_expires(cluster, create_output):
+    output = create_output("local")
+    job_id = store_sort(cluster, OLD_JOB)["job_id"]
+    process = start_staged_client(
+        cluster, ["export", job_id, "--output", MACHINE_LOCAL_PATH / "sorted", "--distributed"]
+    )
+    process.kill()
+    process.wait()
+    directory = output.get_directory("worker-0")
+    cluster.run_command("export", job_id, "--output", directory)
+    assert check_manifest(directory)["record_count"] == len(OLD_VALUES)
+    wait_until(lambda: not list(output.root.glob("worker-*/**/_export.lock")), "the exporters remove their lock files")
 
 
 def test_a_paused_client_loses_its_directories_to_another_host(cluster, create_output, tmp_path):

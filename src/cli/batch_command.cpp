@@ -47,14 +47,15 @@ void add_show_command(CLI::App& batch, CommandContext& context) {
     Json document = context.get_cluster().call_api("GET", get_batch_target(id));
     if (*is_filtered) {
       std::erase_if(document["jobs"].get_ref<Json::array_t&>(), [](const Json& job) {
-        return job["state"] == "running" || (job["state"] == "succeeded" && !job.contains("lost_parts"));
+        return job["state"] == "running" ||
+               (job["state"] == "succeeded" && !job.contains("lost_parts") && !find_publication_error(job));
       });
     }
     for (const std::string& warning : list_batch_warnings(document)) print_warning(warning);
     context.print_result(document, format_batch(document, *is_filtered));
   };
   add_id_command(batch, "show", "Show a batch's jobs, with the results so far", show_batch)
-      .add_flag("--failed", *is_filtered, "Show only the jobs that did not succeed, or that have lost parts");
+      .add_flag("--failed", *is_filtered, "Show only the jobs that did not succeed, or whose export needs a repair");
 }
 
 void add_results_command(CLI::App& batch, CommandContext& context) {
@@ -95,13 +96,13 @@ void add_repair_command(CLI::App& batch, CommandContext& context) {
   const auto options = std::make_shared<RunOptions>();
   const auto repair_batch = [&context, options](const std::string& id) {
     const FileSupport& files = load_file_support();
-    const Json original = context.get_cluster().call_api("GET", get_batch_target(id) + "?details=0");
-    check_input(original["is_finished"] == true, "batch \"{}\" is still running", id);
+    const auto read_batch = [&] { return context.get_cluster().call_api("GET", get_batch_target(id) + "?details=0"); };
+    check_input(read_batch()["is_finished"] == true, "batch \"{}\" is still running", id);
     const ExportProblems problems = files.export_batch(context.get_cluster(), id, options->output);
     for (const std::string& message : problems.replacement_messages) print_warning(message);
     for (const std::string& message : problems.publication_errors) print_error(message);
     if (problems.incomplete_job_names.empty()) {
-      context.print_result(original, problems.publication_errors.empty() ? "No exported part is missing\n" : "");
+      context.print_result(read_batch(), problems.publication_errors.empty() ? "No exported part is missing\n" : "");
     } else {
       run_batch(context, {{"repair_of", id}, {"only", problems.incomplete_job_names}}, *options);
     }

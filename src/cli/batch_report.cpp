@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "cli/terminal.h"
 #include "jobs/job_kinds.h"
+#include "protocol/export_protocol.h"
 
 namespace tercet {
 namespace {
@@ -30,6 +31,7 @@ std::string format_errors(const Json& jobs) {
   std::string text;
   for (const Json& job : jobs) {
     if (job["error"].is_string()) text += escape_control_characters(job["error"].get<std::string>()) + '\n';
+    if (const auto error = find_publication_error(job)) text += escape_control_characters(*error) + '\n';
     for (const Json& lost : job.value("lost_parts", Json::array())) {
       text += escape_control_characters(
           std::format("job {}: {} exported parts are only on the lost machine {}; `tercet batch repair` computes them "
@@ -76,6 +78,14 @@ std::string format_result(const Json& result) {
 }
 
 }  // namespace
+
+std::optional<std::string> find_publication_error(const Json& job) {
+  if (job["state"] != "succeeded" || !job.contains(kUnconfirmedPublicationField)) return std::nullopt;
+  return std::format(
+      "job {} succeeded, but no client has confirmed its publication, so its directory may hold another export; "
+      "repeat the command, or run `tercet batch repair`",
+      format_json(job["name"]));
+}
 
 int get_exit_status(const Json& jobs) {
   if (!jobs.empty() && std::ranges::all_of(jobs, [](const Json& job) { return job.value("is_invalid", false); }))

@@ -21,4 +21,7 @@ std::string format_job(const Json& job);
 std::string format_run(const Json& batch);
 std::string format_plan(const Json& plan);
 
+// Returns an error if `job` has succeeded, but no client has confirmed the publication of its export.
+std::optional<std::string> find_publication_error(const Json& job);
+
 }  // namespace tercet

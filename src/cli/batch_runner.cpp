@@ -108,6 +108,8 @@ std::vector<std::string> list_output_errors(const Json& batch, const ExportProbl
   const std::string batch_id = batch["batch_id"];
   std::vector<std::string> errors;
   for (const Json& job : batch["jobs"]) {
+    // With a directory, `problems` tells what it holds.
+    if (const auto error = find_publication_error(job); error && directory.empty()) errors.push_back(*error);
     if (batch["is_replayed"] == false || !job.contains("is_output_missing")) continue;
     errors.push_back(
         std::format("job \"{}\" succeeded earlier, but its stored output no longer exists; "
@@ -193,6 +195,13 @@ void run_batch(CommandContext& context, Json request, RunOptions options) {
 
 void follow_batch(CommandContext& context, Json batch, const ExportOptions& output) {
   const ExportProblems problems = complete_batch(context.get_cluster(), batch, output);
+  const auto is_unconfirmed = [](const Json& job) { return find_publication_error(job).has_value(); };
+  if (!output.output_directory.empty() && std::ranges::any_of(batch["jobs"], is_unconfirmed)) {
+    // This client may have confirmed the publication since it read the reports.
+    batch["jobs"] =
+        context.get_cluster().call_api("GET", std::format("{}?submit_unix_ms={}", get_batch_target(batch["batch_id"]),
+                                                          batch["submit_unix_ms"].get<int64_t>()))["jobs"];
+  }
   const Json& jobs = batch["jobs"];
   context.exit_status = get_exit_status(jobs);
   for (const Json& job : jobs) {

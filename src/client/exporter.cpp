@@ -135,7 +135,16 @@ class BatchExport {
     // A new leader may not have the request, so it is repeated until the job has ended.
     const auto request = publish_requests_.find(job.job_id);
     if (request != publish_requests_.end() && (job.state == ExportState::kPublishing || !request->second.error.empty()))
-      cluster_.call_api("POST", get_job_target(job.job_id, "publish"), format_export_message(request->second));
+      send_publish_request(job, request->second);
+  }
+
+  void send_publish_request(const PartListing& job, const PublishRequest& request) {
+    cluster_.call_api("POST", get_job_target(job.job_id, "publish"), format_export_message(request));
+  }
+
+  // `job` has succeeded, and `request` describes its published export.
+  void confirm_publication(const PartListing& job, const PublishRequest& request) {
+    if (job.is_publication_unconfirmed) send_publish_request(job, request);
   }
 
   void export_parts(const PartListing& job) {
@@ -163,6 +172,7 @@ class BatchExport {
         roll_back_export(job);
       } else if (request != publish_requests_.end() && request->second.error.empty()) {
         published_record_count_ += get_export(job).get_staged_record_count();
+        confirm_publication(job, request->second);
       } else {
         exports_.erase(job.job_id);  // Waits for a publication that is under way.
         roll_forward_export(job);
@@ -192,9 +202,9 @@ class BatchExport {
     const ExportDirectory directory(target);
     const std::vector<DirectorySite> sites = dispatcher_.list_sites(target);
     const bool has_all_parts = locate_parts(sites).size() == job.part_count;
-    if (is_export_published(job, directory.read_manifest(), sites) &&
-        !(has_all_parts && has_obsolete_files(job, sites)))
-      return;
+    if (const Json manifest = directory.read_manifest();
+        is_export_published(job, manifest, sites) && !(has_all_parts && has_obsolete_files(job, sites)))
+      return confirm_publication(job, make_publish_request(manifest));
     if (const std::optional<std::string> job_id = find_replacing_job(job, sites)) {
       problems_.replacement_messages.push_back(
           std::format("job \"{}\" succeeded earlier, but {} now holds the export of job {:?}", job.name,
@@ -205,7 +215,8 @@ class BatchExport {
       JobExport& job_export = get_export(job);
       job_export.update_job(job);
       do {
-        if (!job_export.publish_manifest(job, kLeaderWait).is_null()) return;
+        if (const Json manifest = job_export.publish_manifest(job, kLeaderWait); !manifest.is_null())
+          return confirm_publication(job, make_publish_request(manifest));
       } while (job_export.is_publishing());
     }
     problems_.incomplete_job_names.push_back(job.name);

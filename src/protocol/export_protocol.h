@@ -8,6 +8,9 @@
 
 namespace tercet {
 
+// In a job's report from the commit of its export until a client reports that it is published.
+inline constexpr const char* kUnconfirmedPublicationField = "is_publication_unconfirmed";
+
 enum class ExportState : uint8_t {
   kRunning,
   kPublishing,  // Every part is exported and verified, so the client writes the manifest.
@@ -46,6 +49,7 @@ struct PartListing {
   Json result;                        // Null until the parts are verified.
   Json provenance;                    // Members of _manifest.json; null while a job runs, except in a repair.
   std::vector<ReadyPart> parts;
+  bool is_publication_unconfirmed = false;  // As of the job's end.
 };
 
 struct PartReference {

@@ -13,6 +13,16 @@ constexpr double kMinProgressForEstimate = 0.01;
 constexpr uint64_t kMaxResultTableBytes = kGiB;
 constexpr size_t kTypicalReportBytes = 2 * kKiB;
 
+// What has changed about a batch's exports since the jobs' final reports.
+struct ExportUpdates {
+  std::map<JobIndex, PartPlacement> lost_parts;
+  std::set<JobIndex> late_publications;
+};
+
+ExportUpdates read_export_updates(BatchRun& batch) {
+  return {batch.get_export_session().list_lost_parts(), batch.get_export_session().list_late_publications()};
+}
+
 // The caller of these four holds the table's lock.
 std::string_view get_result_text(const JobEntry& job) {
   return job.lifecycle.has_ended() ? job.result_text : std::string_view();
@@ -30,12 +40,12 @@ Json describe_job_outcome(const JobTable& table, const JobEntry& job) {
   return outcome;
 }
 
-void append_job_report(std::string& text, BatchRun& batch, JobEntry& job,
-                       const std::map<JobIndex, PartPlacement>& lost_parts) {
+void append_job_report(std::string& text, BatchRun& batch, JobEntry& job, const ExportUpdates& updates) {
   Json report = batch.get_job_report(job);
   if (batch.is_output_missing(job)) report["is_output_missing"] = true;
-  if (lost_parts.contains(job.spec.index)) {
-    for (const auto& [machine, indexes] : lost_parts.at(job.spec.index))
+  if (updates.late_publications.contains(job.spec.index)) report.erase(kUnconfirmedPublicationField);
+  if (updates.lost_parts.contains(job.spec.index)) {
+    for (const auto& [machine, indexes] : updates.lost_parts.at(job.spec.index))
       report["lost_parts"].push_back({{"machine", machine}, {"indexes", indexes}});
   }
   append_json_object(text, report, "result", get_result_text(job));
@@ -106,9 +116,8 @@ std::string describe_batch(BatchRun& batch, bool has_details, bool is_replayed) 
   const bool is_finished = summary.end_unix_ms != 0;
   const double elapsed_seconds = get_elapsed_seconds(summary);
   const double progress = is_finished ? 1 : batch.measure_progress();
-  std::map<JobIndex, PartPlacement> lost_parts;
   has_details |= is_finished;
-  if (has_details) lost_parts = batch.get_export_session().list_lost_parts();
+  const ExportUpdates updates = has_details ? read_export_updates(batch) : ExportUpdates();
   JobTable& table = batch.get_table();
   Json document = {{"version", 1},
                    {"batch_id", summary.id},
@@ -124,16 +133,16 @@ std::string describe_batch(BatchRun& batch, bool has_details, bool is_replayed) 
                    {"io", summary.io_bytes},
                    {"slow_machines", describe_slow_machines(summary)}};
   return format_with_jobs(std::move(document), table, has_details, [&](std::string& text, JobEntry& job) {
-    if (has_details) return append_job_report(text, batch, job, lost_parts);
+    if (has_details) return append_job_report(text, batch, job, updates);
     text += format_json(describe_job_state(job));
   });
 }
 
 std::string describe_job(BatchRun& batch, JobIndex index) {
-  const auto lost_parts = batch.get_export_session().list_lost_parts();
+  const ExportUpdates updates = read_export_updates(batch);
   const auto lock = batch.get_table().lock_jobs();
   std::string text;
-  append_job_report(text, batch, batch.get_table().get_job(index), lost_parts);
+  append_job_report(text, batch, batch.get_table().get_job(index), updates);
   return text;
 }
 

@@ -13,6 +13,7 @@ std::string get_index_key(const std::string& id) { return "batches/v2/index/" + 
 std::string get_data_prefix(const std::string& id) { return std::format("batches/v2/data/{}/", id); }
 std::string get_placement_prefix(const std::string& id) { return get_data_prefix(id) + "placements/"; }
 std::string get_commit_prefix(const std::string& id) { return get_data_prefix(id) + "commits/"; }
+std::string get_publication_prefix(const std::string& id) { return get_data_prefix(id) + "publications/"; }
 
 std::vector<JobRecord> read_job_records(MetadataStore& store, const std::string& prefix) {
   std::vector<JobRecord> jobs;
@@ -74,6 +75,14 @@ std::map<JobIndex, PartPlacement> BatchStore::read_placements(const std::string&
   return placements;
 }
 
+std::set<JobIndex> BatchStore::read_publications(const std::string& id) {
+  const std::string prefix = get_publication_prefix(id);
+  std::set<JobIndex> jobs;
+  store_.read_prefix(prefix,
+                     [&](const std::string& key, const Bytes&) { jobs.insert(std::stoul(key.substr(prefix.size()))); });
+  return jobs;
+}
+
 void BatchStore::write_generation(uint64_t generation) {
   store_.commit_writes({.puts = {{kGenerationKey, Bytes(std::from_range, std::to_string(generation))}}});
 }
@@ -82,7 +91,8 @@ void BatchStore::write_batch(const BatchSubmission& record, const BatchSummary& 
   // An exporter's request for a deleted batch with this ID may have written after the deletion.
   store_.commit_writes({.puts = {{get_data_prefix(record.id) + "spec", encode_record(record)},
                                  {get_index_key(record.id), encode_record(summary)}},
-                        .deleted_prefixes = {get_placement_prefix(record.id), get_commit_prefix(record.id)}});
+                        .deleted_prefixes = {get_placement_prefix(record.id), get_commit_prefix(record.id),
+                                             get_publication_prefix(record.id)}});
 }
 
 void BatchStore::write_submission(const BatchSubmission& record) {
@@ -111,6 +121,10 @@ void BatchStore::write_export_commit(const std::string& id, const JobRecord& job
 
 void BatchStore::write_placement(const std::string& id, JobIndex job, const PartPlacement& placement) {
   store_.commit_writes({.puts = {{get_placement_prefix(id) + std::to_string(job), encode_record(placement)}}});
+}
+
+void BatchStore::write_publication(const std::string& id, JobIndex job) {
+  store_.commit_writes({.puts = {{get_publication_prefix(id) + std::to_string(job), Bytes()}}});
 }
 
 void BatchStore::delete_batch(const std::string& id) {

@@ -5,8 +5,11 @@
 //   data/BATCH/results/JOB       the JobRecords that ended together, named by the first
 //   data/BATCH/placements/JOB    the PartPlacement of an export to the machines' own disks
 //   data/BATCH/commits/JOB       the JobRecord of a committed export, deleted when the batch ends
+//   data/BATCH/publications/JOB  empty; a client confirmed the export's publication after the job's end
 //   data/BATCH/ledger/...        the round ledger, deleted when the batch ends
 #pragma once
+
+#include <set>
 
 #include "coordinator/jobs/batch_records.h"
 #include "metadata/metadata_store.h"
@@ -29,6 +32,7 @@ class BatchStore {
   std::vector<JobRecord> read_jobs(const std::string& id);
   std::vector<JobRecord> read_export_commits(const std::string& id);
   std::map<JobIndex, PartPlacement> read_placements(const std::string& id);
+  std::set<JobIndex> read_publications(const std::string& id);
 
   void write_generation(uint64_t generation);
   void write_batch(const BatchSubmission& record, const BatchSummary& summary);
@@ -40,6 +44,7 @@ class BatchStore {
   void abandon_batch(const BatchSummary& summary);
   void write_export_commit(const std::string& id, const JobRecord& job);
   void write_placement(const std::string& id, JobIndex job, const PartPlacement& placement);
+  void write_publication(const std::string& id, JobIndex job);
   void delete_batch(const std::string& id);
 
  private:

@@ -34,6 +34,7 @@ void apply_commit(JobEntry& job, const JobRecord& commit) {
   job.lifecycle.commit_result(report.at("result"));
   report.erase("result");
   job.report_fields.update(report);
+  job.report_fields[kUnconfirmedPublicationField] = true;
   job.committed_output = commit.output;
 }
 
@@ -69,7 +70,8 @@ PartListing ExportSession::describe_job(const JobEntry& job) const {
   PartListing listing{.job_id = get_unambiguous_job_id(submission.id, table_.get_manifest(), job.spec.index),
                       .name = job.spec.name,
                       .export_id = table_.get_export_id(job),
-                      .state = get_export_state(job.lifecycle)};
+                      .state = get_export_state(job.lifecycle),
+                      .is_publication_unconfirmed = job.report.contains(kUnconfirmedPublicationField)};
   if (!job.parts) return listing;
   listing.layout = job.parts->get_layout();
   listing.part_count = job.parts->get_part_count();
@@ -145,6 +147,18 @@ void ExportSession::commit_export(JobEntry& job, const PublishRequest& request) 
   evaluate_failpoint("job.after_commit_export");
 }
 
+void ExportSession::confirm_publication(JobEntry& job) {
+  BatchStore store(services_.store);
+  auto lock = table_.lock_jobs();
+  job.report_fields.erase(kUnconfirmedPublicationField);
+  job.lifecycle.end_job({});
+  if (!job.lifecycle.has_succeeded()) return;
+  const bool is_late = job.report.contains(kUnconfirmedPublicationField);
+  lock.unlock();
+  if (table_.get_submission().repair) store.write_publication(get_exported_batch_id(), job.spec.index);
+  if (is_late) store.write_publication(table_.get_submission().id, job.spec.index);
+}
+
 void ExportSession::publish_job(JobIndex index, const PublishRequest& request) {
   JobEntry& job = table_.get_job(index);
   check_input(table_.get_submission().is_streaming && job.spec.has_parts, "job {} streams no parts",
@@ -165,9 +179,8 @@ void ExportSession::publish_job(JobIndex index, const PublishRequest& request) {
     // After a leader change the replay must verify the parts again, but need not see them exported again.
     wait_for_state(JobState::kDelivering);
     if (request.is_pending || !is_committed()) commit_export(job, request);
-    const auto lock = table_.lock_jobs();
-    if (request.is_pending && !job.lifecycle.has_outcome()) return;
-    job.lifecycle.end_job({});
+    if (!request.is_pending) confirm_publication(job);
+    if (const auto lock = table_.lock_jobs(); !job.lifecycle.has_outcome()) return;
   } else {
     const auto lock = table_.lock_jobs();
     job.lifecycle.end_with_error(OutcomeKind::kFailed, "export failed: " + request.error);
@@ -214,6 +227,12 @@ std::map<JobIndex, PartPlacement> ExportSession::list_lost_parts() const {
     std::erase_if(placement, [&](const auto& entry) { return live_machines.contains(entry.first); });
   std::erase_if(placements, [](const auto& entry) { return entry.second.empty(); });
   return placements;
+}
+
+std::set<JobIndex> ExportSession::list_late_publications() const {
+  const auto is_unconfirmed = [](const JobEntry& job) { return job.report.contains(kUnconfirmedPublicationField); };
+  if (const auto lock = table_.lock_jobs(); std::ranges::none_of(table_.list_jobs(), is_unconfirmed)) return {};
+  return BatchStore(services_.store).read_publications(table_.get_submission().id);
 }
 
 }  // namespace tercet

@@ -28,9 +28,12 @@ class ExportSession {
   PartListing list_stored_parts(JobIndex index) const;
   // Returns, for each job that has any, the exported parts on machines whose workers are all down or removed.
   std::map<JobIndex, PartPlacement> list_lost_parts() const;
+  // Returns the jobs whose publication was confirmed after their final report was stored.
+  std::set<JobIndex> list_late_publications() const;
 
  private:
   void commit_export(JobEntry& job, const PublishRequest& request);
+  void confirm_publication(JobEntry& job);
   // Returns the listing without its parts. The caller holds the table's lock.
   PartListing describe_job(const JobEntry& job) const;
   Json describe_provenance(const JobSpec& job) const;
