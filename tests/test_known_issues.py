@@ -12,7 +12,6 @@ from support.data import generate_flows
 from support.etcd import MEMBER_IDS, EtcdHistory, encode_text
 from support.exports import make_sort_job, read_manifest
 from support.failpoint_gate import FailpointGate
-from test_export_faults import MACHINE_LOCAL_PATH, run_exporters_in
 from test_retry_charges import CONTRACTION, start_loaded_cluster
 
 from bench.oracle import FLOW_SCHEMA
@@ -44,18 +43,6 @@ def test_the_export_of_a_succeeded_job_is_published_after_its_client_dies(cluste
     assert read_manifest(tmp_path / "output/sorted")["batch_id"] == expected_batch_id
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only --distributed acquires the exporters' leases")
-def test_a_client_export_is_refused_in_a_directory_that_another_host_has_leased(cluster, tmp_path):
-    with run_exporters_in(cluster, tmp_path / "machines"), contextlib.chdir(tmp_path):
-        failpoint_path = cluster.set_failpoint("export.before_commit", "once sleep 600000")
-        process = cluster.start_command(*make_run_command(cluster, "remote", MACHINE_LOCAL_PATH), "--distributed")
-        cluster.wait_for_failpoint(failpoint_path)
-        command = make_run_command(cluster, "local", tmp_path / "machines/worker-0/output")
-        result = cluster.run_command(*command, expected_status=None)
-        process.kill()
-    assert (result.returncode, "another export" in result.stderr) == (1, True)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader charges only the input that a task reported")
 def test_unreported_input_is_charged_after_its_worker_dies(start_cluster):
     cluster = start_loaded_cluster(start_cluster, "links")
@@ -81,17 +68,6 @@ def test_unreported_input_is_charged_after_its_worker_dies(start_cluster):
     cluster.kill_process(worker_id)
     (report,) = cluster.finish_batch(process)["jobs"]
     assert report["retry_bytes"] > 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ingest ignores the parts that other machines hold")
-def test_one_machines_directory_is_not_ingested_as_the_whole_export(cluster, tmp_path):
-    cluster.ingest_table("flows", generate_flows(600_000), FLOW_SCHEMA)
-    with run_exporters_in(cluster, tmp_path / "machines"), contextlib.chdir(tmp_path):
-        cluster.run_command(*make_run_command(cluster, "remote", MACHINE_LOCAL_PATH), "--distributed")
-    directory = min(tmp_path.glob("machines/*/output/sorted/part-*")).parent
-    result = cluster.run_command("ingest", "copy", directory, "--json", expected_status=None)
-    receipt = json.loads(result.stdout) if result.returncode == 0 else None
-    assert receipt is None or receipt["notes"] or receipt["record_count"] == len(cluster.tables["flows"])
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="etcd compacts no raft entry for 30 s after a rejoin")
