@@ -64,11 +64,11 @@ def test_the_reports_of_many_rounds_fit_the_cap(start_cluster, is_resumed):
         expected -= counts[index] ** 2
 
 
-def submit_waiting_batch(cluster, batch_id, job_count):
+def submit_waiting_batch(cluster, batch_id, job_count, leader_id="coordinator-0"):
     """Submit a batch that runs until it is cancelled, since it has no exporter."""
     jobs = [COUNT_JOB | {"name": f"job-{index}", "group_by": ["key"]} for index in range(job_count)]
     body = {"manifest": {"jobs": jobs}, "is_streaming": True}
-    status, text = send_request(cluster, "put", f"/v1/batches/{batch_id}", body, process_id=cluster.wait_for_leader())
+    status, text = send_request(cluster, "put", f"/v1/batches/{batch_id}", body, process_id=leader_id)
     assert status == 200, text
 
 
@@ -81,7 +81,7 @@ def assert_batch_is_running(cluster, batch_id):
 def test_a_batch_that_exhausts_a_leaders_memory_ends_no_coordinator(start_cluster, coordinator_count):
     cluster = start_cluster(2, coordinator_count=coordinator_count)
     ingest_keys(cluster, list(range(1000)))
-    submit_waiting_batch(cluster, "small", 1)
+    submit_waiting_batch(cluster, "small", 1, cluster.wait_for_leader())
     cluster.set_failpoint("job.before_store_outcome", "bad_alloc")
     jobs = [COUNT_JOB | {"name": f"job-{index}"} for index in range(20)]
     arguments = ["run", cluster.write_json({"jobs": jobs}), "--run-id", "large", "--json"]
@@ -112,3 +112,17 @@ def test_the_smallest_leader_names_a_cap_for_the_largest_batch(start_cluster):
     result = cluster.run_command("run", cluster.write_json({"jobs": jobs}), expected_status=1)
     cap = re.search(r"--coordinator-memory (\d+)MiB", result.stderr)
     assert cap and int(cap[1]) * 1024 >= 32 * len(jobs), result.stderr
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitized build needs gigabytes for 2,000 threads")
+def test_an_ended_batch_does_not_count_toward_the_limit(start_cluster):
+    cluster = start_cluster(2)
+    ingest_keys(cluster, list(range(1000)))
+    failpoint_path = cluster.set_failpoint("batch.after_end", "once sleep 3600000")
+    cluster.run_batch([COUNT_JOB])
+    cluster.wait_for_failpoint(failpoint_path)
+    cluster.set_failpoint("round.before_open", "sleep 3600000")
+    for index in range(1000):
+        submit_waiting_batch(cluster, f"batch-{index}", 1)
+    result = cluster.run_command("run", cluster.write_json({"jobs": [COUNT_JOB]}), expected_status=1)
+    assert "1000 batches are running" in result.stderr

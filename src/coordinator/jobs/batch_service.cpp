@@ -216,6 +216,7 @@ void BatchService::register_batch(const std::shared_ptr<BatchRun>& run, DatasetS
 
 void BatchService::supervise_batch(const std::shared_ptr<BatchRun>& run) {
   run->supervise_jobs();
+  evaluate_failpoint("batch.after_end");
   const std::string& id = run->get_table().get_submission().id;
   DatasetSnapshots released_snapshots;  // Destroyed after the lock is released.
   const std::scoped_lock lock(mutex_);
@@ -230,8 +231,12 @@ void BatchService::supervise_batch(const std::shared_ptr<BatchRun>& run) {
 
 void BatchService::check_capacity(const BatchSummary& summary) {
   const std::scoped_lock lock(mutex_);
-  if (running_count_ >= kMaxRunningBatchCount)
-    throw_error(ErrorCode::kResourceExhausted, "{} batches are running, which is the limit", running_count_);
+  // Clients see a batch's end before its supervisor has left running_count_.
+  const auto is_running = [](const Entry& entry) { return entry.run && entry.get_summary().end_unix_ms == 0; };
+  if (running_count_ >= kMaxRunningBatchCount &&
+      std::cmp_greater_equal(std::ranges::count_if(entries_ | std::views::values, is_running), kMaxRunningBatchCount)) {
+    throw_error(ErrorCode::kResourceExhausted, "{} batches are running, which is the limit", kMaxRunningBatchCount);
+  }
   if (is_retention_full_ && !summary.is_evictable) {
     throw_error(ErrorCode::kResourceExhausted,
                 "the retained results exceed {} batches or {} MiB; delete some with `tercet batch delete`, and set a "
