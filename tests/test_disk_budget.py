@@ -158,6 +158,14 @@ def test_a_long_batch_does_not_keep_the_scratch_space(cluster, priority):
     assert states.count("succeeded") < 30
 
 
+def test_a_grouped_output_that_cannot_fit_names_the_full_disk(cluster):
+    leave_space_for_shuffles(cluster, 2.5)
+    job = {"name": "large", "kind": "totals", "dataset": "a", "group_by": ["value"], "rounds": 2}
+    manifest_path = cluster.write_json({"stall_timeout_seconds": 10, "jobs": [job]})
+    (report,) = cluster.run_json("run", manifest_path, expected_status=4)["jobs"]
+    assert "No space left" in report["error"] or "the disk of" in report["error"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner knows neither selectivity nor group counts")
 @pytest.mark.parametrize(
     ("fields", "shuffle_count"),

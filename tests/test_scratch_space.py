@@ -13,7 +13,7 @@ VALUES = TABLE["value"].to_numpy()
 @pytest.fixture
 def cluster(start_cluster):
     cluster = start_cluster(2)
-    mount_small_disks(cluster, cluster.list_process_ids("worker"), "24m")
+    mount_small_disks(cluster, cluster.list_process_ids("worker"), "40m")
     ingest_rows(cluster, "t", TABLE)
     cluster.wait_until_healthy()
     return cluster
@@ -63,3 +63,19 @@ def test_retries_on_full_disks_do_not_use_up_the_round_budget(cluster):
     assert report["retry_bytes"] == report["round_details"][-1]["bytes_sent"]
     assert report["rounds"]["used"] == 3
     assert_exported_values(output_directory / "all", VALUES[VALUES < 2**53])
+
+
+@pytest.mark.parametrize("free_bytes", [600_000, 24_000_000], ids=["too_large", "fits"])
+def test_filtered_percentiles_are_checked_after_their_sample(cluster, free_bytes):
+    limit_free_space(cluster, free_bytes)
+    job = {"kind": "percentiles", "dataset": "t", "column": "value", "percentiles": [100], "rounds": 2}
+    jobs = [job | {"name": "large", "where": "value > 1000"}, job | {"name": "small", "where": f"value < {2**53}"}]
+    manifest_path = cluster.write_json({"stall_timeout_seconds": 20, "jobs": jobs})
+    large, small = cluster.run_json("run", manifest_path, expected_status=None)["jobs"]
+    assert "No space left" not in read_leader_log(cluster)
+    assert int(small["result"]["values"][0]) == int(VALUES[VALUES < 2**53].max())
+    if free_bytes < VALUES.nbytes:
+        assert (large["state"], large["rounds"]["used"]) == ("failed", 1)
+        assert "of disk" in large["error"]
+    else:
+        assert int(large["result"]["values"][0]) == int(VALUES.max())

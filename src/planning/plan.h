@@ -39,6 +39,8 @@ struct ClusterProfile {
   bool has_tls = false;
   double disk_operations_per_second = 0;
   bool holds_exports = false;  // Whether streamed parts are exported to the workers' file systems.
+  // Of all the workers' file systems, with their reserves. No shuffle can exceed it.
+  uint64_t total_free_disk_bytes = UINT64_MAX;
 };
 
 // The records of the segment groups with these bounds of the time column.

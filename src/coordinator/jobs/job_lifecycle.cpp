@@ -64,13 +64,14 @@ void JobLifecycle::open_round(std::string_view round_name) {
   if (!has_outcome()) ++opened_round_count_;
 }
 
-void JobLifecycle::charge_retries(uint64_t repeated_shuffle_count) {
+void JobLifecycle::charge_retries(uint64_t repeated_shuffle_count, std::string_view last_failure) {
   if (state_ >= JobState::kPublishing || repeated_shuffle_count <= charged_round_count_) return;
   charged_round_count_ = std::min<uint64_t>(repeated_shuffle_count, spec_->round_budget - opened_round_count_);
   if (charged_round_count_ == repeated_shuffle_count) return;
-  end_with_error(OutcomeKind::kAborted,
-                 std::format("retries repeated its full shuffle {} times, which is past the budget of rounds={}",
-                             repeated_shuffle_count, spec_->round_budget));
+  end_with_error(
+      OutcomeKind::kAborted,
+      std::format("retries repeated its full shuffle {} times, which is past the budget of rounds={}{}{}",
+                  repeated_shuffle_count, spec_->round_budget, last_failure.empty() ? "" : ": ", last_failure));
 }
 
 void JobLifecycle::check_timeouts(const JobTimes& times) {

@@ -64,7 +64,7 @@ class JobLifecycle {
   void check_round_budget(std::string_view round_name);
   void open_round(std::string_view round_name);
   // Sets the number of rounds that retries have used, and aborts the job if they exceed its budget.
-  void charge_retries(uint64_t repeated_shuffle_count);
+  void charge_retries(uint64_t repeated_shuffle_count, std::string_view last_failure = {});
   void check_timeouts(const JobTimes& times);
   // Aborts the job, unless its output is being published.
   void cancel_job(const JobTimes& times);

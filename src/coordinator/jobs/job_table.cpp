@@ -29,8 +29,14 @@ void JobEntry::poll_shuffles(Scheduler& scheduler) {
 
 void JobEntry::charge_retries() {
   uint64_t repeated_shuffle_count = discarded_work.shuffle_count;
-  for (const auto& round : rounds) repeated_shuffle_count += round->count_repeated_shuffles(spec.index);
-  lifecycle.charge_retries(repeated_shuffle_count);
+  std::string_view last_failure;
+  for (const auto& round : rounds) {
+    repeated_shuffle_count += round->count_repeated_shuffles(spec.index);
+    for (const RoundStage& stage : round->stages) {
+      if (!stage.get_status().stall_reason.empty()) last_failure = stage.get_status().stall_reason;
+    }
+  }
+  lifecycle.charge_retries(repeated_shuffle_count, last_failure);
 }
 
 DiscardedWork JobEntry::measure_discarded_work(Scheduler& scheduler) {

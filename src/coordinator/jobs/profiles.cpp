@@ -58,6 +58,7 @@ ClusterProfile measure_cluster_profile(const LeaderServices& services, const Out
   uint64_t memory_cap_bytes = UINT64_MAX;
   uint32_t core_count = UINT32_MAX;
   uint64_t machine_memory_bytes = UINT64_MAX;
+  uint64_t total_free_disk_bytes = 0;
   std::set<std::string> hosts;
   std::map<std::pair<std::string, uint64_t>, std::vector<uint64_t>> free_bytes_by_file_system;
   for (const WorkerInfo& worker : workers) {
@@ -74,12 +75,14 @@ ClusterProfile measure_cluster_profile(const LeaderServices& services, const Out
     if (worker.load.total_disk_bytes == 0) continue;
     const uint64_t reserve_bytes =
         output.is_stored ? get_disk_reserve_bytes(worker.load.total_disk_bytes) / (output.may_use_reserve ? 2 : 1) : 0;
-    free_bytes_by_file_system[{host, worker.description.file_system_id}].push_back(
-        worker.load.free_disk_bytes - std::min(worker.load.free_disk_bytes, reserve_bytes));
+    std::vector<uint64_t>& sizes = free_bytes_by_file_system[{host, worker.description.file_system_id}];
+    if (sizes.empty()) total_free_disk_bytes += worker.load.free_disk_bytes;
+    sizes.push_back(worker.load.free_disk_bytes - std::min(worker.load.free_disk_bytes, reserve_bytes));
   }
   if (free_bytes_by_file_system.empty()) throw Error(ErrorCode::kUnavailable, "no worker has joined the leader");
   ClusterProfile profile = build_cluster_profile(workers.size(), thread_count, memory_cap_bytes);
   profile.task_memory_bytes = divide_worker_memory(memory_cap_bytes, thread_count, has_tls).task_bytes;
+  profile.total_free_disk_bytes = total_free_disk_bytes;
   profile.stores_output = output.is_stored;
   profile.holds_exports =
       output.export_file_system_id != 0 && std::ranges::any_of(workers, [&](const WorkerInfo& worker) {

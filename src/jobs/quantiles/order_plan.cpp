@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/message.h"
+#include "base/units.h"
 #include "record/value.h"
 #include "sort/external_sorter.h"
 
@@ -171,10 +172,33 @@ class OrderExecution {
       if (plan_.series[index].is_sampled()) add_run(work, {*scan, index, 0, 1}, plan_.sample_size);
     }
     auto run = work.runs.begin();
+    std::multimap<double, uint32_t> series_by_shuffle_bytes;
     for (const Bytes& report : run_round("sample", work, true, {&*scan, 1}).value_or(std::vector<Bytes>{})) {
-      for (BucketLayout& layout : decode_message<std::vector<BucketLayout>>(report)) {
-        states_[(run++)->first.series_index].layout = std::move(layout);
+      for (SeriesSample& sample : decode_message<std::vector<SeriesSample>>(report)) {
+        const uint32_t index = (run++)->first.series_index;
+        states_[index].layout = std::move(sample.layout);
+        if (plan_.series[index].method != kRoute) continue;
+        const double sample_bytes = static_cast<double>(sample.min_bit_count) / 8;
+        series_by_shuffle_bytes.emplace(sample_bytes * kSampleInterval / std::min(rate, 1.0), index);
       }
+    }
+    fail_oversized_series(series_by_shuffle_bytes);
+  }
+
+  // Only the sample shows how many records pass a filter. The smallest series keep their share of the scan.
+  void fail_oversized_series(const std::multimap<double, uint32_t>& series_by_shuffle_bytes) {
+    auto free_bytes = static_cast<double>(plan_.cluster.total_free_disk_bytes);
+    for (const auto& [shuffle_bytes, index] : series_by_shuffle_bytes) {
+      if (shuffle_bytes <= free_bytes) {
+        free_bytes -= shuffle_bytes;
+        continue;
+      }
+      states_[index].layout = {};
+      const std::string message = std::format(
+          "the shuffle needs at least {} of disk, but the workers have {} free beside smaller jobs; with rounds=3, "
+          "percentiles need no full shuffle",
+          format_byte_size(shuffle_bytes), format_byte_size(free_bytes));
+      for (const OrderJob& job : plan_.series[index].jobs) context_.fail_job(job.index, message);
     }
   }
 

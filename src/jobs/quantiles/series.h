@@ -73,8 +73,14 @@ struct SeriesRoundParameters {
   std::vector<BucketPolicy> policies;  // In the sample round, one per series.
 };
 
-// A task's parameters are a vector<BucketRun>, ascending. A task of the sample round reports one BucketLayout per run.
+// A task's parameters are a vector<BucketRun>, ascending. A task of the sample round reports one SeriesSample per run.
 // Any other task reports a SelectionReport, with the counts of each series that lacks them and has a run at bucket 0.
+
+struct SeriesSample {
+  BucketLayout layout;
+  // The sum of the widths of the gaps between its distinct values, which no encoding of spooled rows undercuts.
+  uint64_t min_bit_count = 0;
+};
 
 // The first value within a task's runs whose cumulative net count reaches the ranks of percentiles [begin, end).
 struct PercentileMatch {

@@ -155,20 +155,25 @@ std::vector<WordBounds> get_sorter_bounds(std::span<const ReducedSeries> series,
 
 Bytes choose_bucket_layouts(TaskContext& context) {
   SortedRuns input(context, true);
-  std::vector<BucketLayout> layouts;
+  std::vector<SeriesSample> samples;
   for (const BucketRun& run : input.get_runs()) {
     const ReducedSeries& series = input.get_parameters().series[run.series_index];
     const BucketPolicy& policy = input.get_parameters().policies[run.series_index];
     BucketSelector selector(policy, series.percentiles, series.counts[0]);
-    input.visit_values(layouts.size(), [&](std::span<const Word> value, uint64_t weight) {
+    uint64_t min_bit_count = 0;
+    std::vector<Word> previous_value;
+    input.visit_values(samples.size(), [&](std::span<const Word> value, uint64_t weight) {
+      const auto [previous_word, word] = std::ranges::mismatch(previous_value, value);
+      if (previous_word != previous_value.end()) min_bit_count += std::bit_width(*word - *previous_word);
+      previous_value.assign_range(value);
       selector.add_value(value, {weight % kRetractionWeight, weight / kRetractionWeight});
     });
-    layouts.push_back(selector.finish_layout());
+    samples.push_back({selector.finish_layout(), min_bit_count});
     // Has the effect of a sample whose brackets miss every percentile.
     if (!policy.spools_every_bucket && evaluate_failpoint("order.miss_brackets"))
-      std::ranges::fill(layouts.back().is_spooled, 0);
+      std::ranges::fill(samples.back().layout.is_spooled, 0);
   }
-  return encode_message(layouts);
+  return encode_message(samples);
 }
 
 Bytes select_percentiles(TaskContext& context) {
