@@ -125,6 +125,23 @@ def test_thousands_of_statistics_jobs_fit_the_smallest_workers(start_cluster):
     cluster.oracle.check_batch(jobs[::250], report | {"jobs": report["jobs"][::250]}, None)
 
 
+def test_thousands_of_percentile_jobs_fit_the_smallest_workers(start_cluster):
+    cluster = start_cluster(worker_count=2, memory="32MiB")
+    values = pa.array(range(0, 100_000, 100), pa.uint64())
+    cluster.ingest_table("values", pa.table({"value": values}), {"value": "u64"})
+    job = {"kind": "percentiles", "dataset": "values", "column": "value", "percentiles": [0]}
+    jobs = [
+        job | {"name": f"job-{index}", "where": f"value > {index}"}
+        for index in range(1000 if is_sanitized_build() else 10_000)
+    ]
+    # Makes the scans overlap.
+    cluster.set_failpoint("task.scan.after_claim", "sleep 500")
+    report = finish_without_exhaustion(cluster, cluster.start_batch(jobs))
+    assert [job["result"]["values"] for job in report["jobs"]] == [
+        [index // 100 * 100 + 100] for index in range(len(jobs))
+    ]
+
+
 def test_queued_scans_fit_the_smallest_workers(start_cluster):
     cluster = start_cluster(worker_count=2, memory="32MiB")
     cluster.ingest_table("values", pa.table({"value": pa.array(range(200_000), pa.uint64())}), {"value": "u64"})

@@ -66,7 +66,8 @@ class OrderExecution {
       }
       parameters.series.push_back({static_cast<uint32_t>(parameters.filters.size() - 1), series.first_word,
                                    series.bounds, layouts[index], get_first_partition(index), series.counter_count});
-      bucket_bytes += bucket_count * (get_bucket_memory_bytes(word_count_) + series.counter_count * sizeof(Word));
+      bucket_bytes += kSeriesMemoryBytes +
+                      bucket_count * (get_bucket_memory_bytes(word_count_) + series.counter_count * sizeof(Word));
       if (series.counter_count == 0) buffer_count += std::ranges::count(layouts[index].is_spooled, 1);
     }
     if (parameters.series.empty()) return std::nullopt;

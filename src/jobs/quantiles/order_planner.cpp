@@ -213,8 +213,9 @@ class OrderPlanner {
     for (const Decimal& percentile : series.percentiles) {
       parameter_bytes += 24 + percentile.digits.size() + 2 * word_count * sizeof(Word);
     }
-    return Demand{get_filter_bytes(series.where) + bucket_count * series.counter_count * sizeof(Word),
-                  parameter_bytes} +
+    return Demand{
+               kSeriesMemoryBytes + get_filter_bytes(series.where) + bucket_count * series.counter_count * sizeof(Word),
+               parameter_bytes} +
            get_bucket_demand(series.bounds.size()) * (bucket_count + sampled_bucket_count + series.is_sampled());
   }
 

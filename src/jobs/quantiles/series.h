@@ -99,8 +99,10 @@ std::unique_ptr<ScanConsumer> create_series_scan(TaskContext& context);
 Bytes choose_bucket_layouts(TaskContext& context);
 Bytes select_percentiles(TaskContext& context);
 
-// Returns the memory of one thread of a scan, less that of its buckets.
+// Returns the memory of one thread of a scan, less that of its series.
 size_t get_scan_thread_memory_bytes(const Schema& schema, std::span<const std::string> filters, size_t word_count);
+// The memory of one series in one thread, less that of its buckets.
+inline constexpr size_t kSeriesMemoryBytes = 2 * kKiB;
 // Returns the memory of one bucket in one thread, less its buffer. Includes its share of the parameters.
 constexpr size_t get_bucket_memory_bytes(size_t word_count) { return 64 + 3 * word_count * sizeof(Word); }
 // Returns the memory of a reducer, less its sorter and its buckets.
