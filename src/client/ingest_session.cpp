@@ -179,10 +179,11 @@ IngestReceipt IngestSession::commit_batch(const IngestProvenance& provenance) {
                               .provenance = provenance};
   std::vector<State::Encoder*> encoders;
   for (State::Encoder& encoder : state_->encoders | std::views::values) encoders.push_back(&encoder);
-  // Placement is round-robin, so the last, short segments balance best in order of size.
+  // Placement is greedy, so the last, short segments balance best in order of size.
   std::ranges::sort(encoders, std::greater(), [](auto* encoder) { return encoder->segment.info.record_count; });
   for (State::Encoder* encoder : encoders) {
     encoder->packer.flush_rows();
+    encoder->segment.is_partial = true;
     state_->finish_segment(*encoder);
     request.input_record_count += encoder->input_record_count;
     request.input_checksum += encoder->input_checksum;

@@ -90,14 +90,17 @@ void SegmentUploader::run_lease_loop(Duration interval) try {
 }
 
 void SegmentUploader::run_upload_loop() try {
-  std::unique_lock lock(mutex_);
   while (true) {
+    std::unique_lock dequeue_lock(dequeue_mutex_);
+    std::unique_lock lock(mutex_);
     condition_.wait(lock, [&] { return stop_source_.stop_requested() || !queue_.empty(); });
     if (stop_source_.stop_requested()) return;
     EncodedSegment segment = std::move(queue_.front());
     queue_.pop_front();
     lock.unlock();
-    UploadedGroup group = upload_segment(segment);
+    PlacementOffer offer = choose_placement(segment, false);
+    dequeue_lock.unlock();
+    UploadedGroup group = upload_segment(segment, std::move(offer));
     lock.lock();
     uploaded_.push_back(std::move(group));
     pending_bytes_ -= segment.chunks.size() * kSegmentChunkBytes;
@@ -110,13 +113,15 @@ void SegmentUploader::run_upload_loop() try {
 }
 
 // Segments differ in size, so each goes to the offered placement whose workers have the least of this ingest, counting
-// both the first two copies and all three. Addresses that failed recently come last.
-PlacementOffer SegmentUploader::choose_placement(uint64_t size, bool is_retry) {
+// both the first two copies and all three. Addresses that failed recently come last. Full segments use each offer
+// once, since a free choice can leave one worker a whole segment ahead.
+PlacementOffer SegmentUploader::choose_placement(const EncodedSegment& segment, bool is_retry) {
   const std::scoped_lock lock(placement_mutex_);
   if (is_retry || unused_placement_count_ == 0) {
     const auto count = static_cast<uint32_t>(std::clamp<size_t>(placed_segment_count_, 1, kMaxPlacementCount));
     offers_ = call_upload_route(cluster_, ExtendUploadRequest{upload_, count}).offers;
     unused_placement_count_ = offers_.size();
+    used_offer_count_ = 0;
   }
   --unused_placement_count_;
   ++placed_segment_count_;
@@ -136,12 +141,15 @@ PlacementOffer SegmentUploader::choose_placement(uint64_t size, bool is_retry) {
     }
     return load;
   };
-  const auto best = std::ranges::min_element(offers_, {}, [&](const auto& offer) { return add_load(offer, 0); });
-  add_load(*best, size);
-  return *best;
+  const auto candidates = std::span(offers_).subspan(segment.is_partial ? 0 : used_offer_count_);
+  const auto best = std::ranges::min_element(candidates, {}, [&](const auto& offer) { return add_load(offer, 0); });
+  add_load(*best, segment.info.size);
+  if (segment.is_partial) return *best;
+  std::rotate(candidates.begin(), best, best + 1);
+  return offers_[used_offer_count_++];
 }
 
-UploadedGroup SegmentUploader::upload_segment(const EncodedSegment& segment) {
+UploadedGroup SegmentUploader::upload_segment(const EncodedSegment& segment, PlacementOffer offer) {
   const auto read_chunk = [&](uint64_t offset) { return ByteSpan(segment.chunks[offset / kSegmentChunkBytes]); };
   const Clock::time_point deadline = Clock::now() + kSegmentTimeout;
   CallOptions options{kFirstWriteTimeout, stop_source_.get_token()};
@@ -150,8 +158,8 @@ UploadedGroup SegmentUploader::upload_segment(const EncodedSegment& segment) {
   Error last_error(ErrorCode::kUnavailable, "no worker is available");
   size_t disk_failure_pass_count = 0;
   GroupPlacement placement;
-  for (bool is_retry = false;; is_retry = true) {
-    auto [offered_placement, candidates] = choose_placement(segment.info.size, is_retry);
+  for (;; offer = choose_placement(segment, true)) {
+    auto& [offered_placement, candidates] = offer;
     if (receipts.empty()) placement = offered_placement;
     std::erase_if(candidates, [&](const std::string& address) { return std::ranges::contains(holders, address); });
     bool has_unreachable_worker = false;

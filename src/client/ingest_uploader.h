@@ -23,6 +23,7 @@ struct EncodedSegment {
   SegmentInfo info;
   WordBounds time_bounds = kEmptyBounds;
   std::vector<Bytes> chunks;  // All but the last have kSegmentChunkBytes.
+  bool is_partial = false;    // The input ended before the segment was full.
 };
 
 // Copies encoded segments to workers in the background, and keeps the upload's lease. Thread-safe.
@@ -48,8 +49,8 @@ class SegmentUploader {
 
   void run_upload_loop();
   void run_lease_loop(Duration interval);
-  UploadedGroup upload_segment(const EncodedSegment& segment);
-  PlacementOffer choose_placement(uint64_t size, bool is_retry);
+  UploadedGroup upload_segment(const EncodedSegment& segment, PlacementOffer offer);
+  PlacementOffer choose_placement(const EncodedSegment& segment, bool is_retry);
   void record_failure(std::exception_ptr failure);
 
   ClusterClient& cluster_;
@@ -58,8 +59,10 @@ class SegmentUploader {
   std::stop_source stop_source_;
   std::atomic<uint64_t> other_record_count_;
 
+  std::mutex dequeue_mutex_;  // Places the segments in the order of their submission.
   std::mutex placement_mutex_;
   std::vector<PlacementOffer> offers_;
+  size_t used_offer_count_ = 0;    // This prefix of `offers_` has a full segment each.
   size_t unused_placement_count_;  // Until the leader is asked for current placements.
   size_t placed_segment_count_ = 0;
   std::unordered_map<std::string, WorkerShare> shares_;     // By address.
