@@ -61,7 +61,7 @@ struct IngestSession::State {
         word_count(options.schema.get_word_count()),
         upload(call_upload_route(cluster, ingest)),
         filter{find_time_word(options.schema).value_or(0), upload.watermark} {
-    if (upload.upload != 0) uploader.emplace(cluster, upload);
+    if (upload.upload != 0) uploader.emplace(cluster, upload, ingest.replica_count);
   }
 
   Encoder& get_encoder(bool is_for_late_rows = false) {

@@ -19,10 +19,12 @@ constexpr size_t kMaxDiskFailurePassCount = 4;
 
 }  // namespace
 
-SegmentUploader::SegmentUploader(ClusterClient& cluster, const OpenUploadRequest::Response& upload)
+SegmentUploader::SegmentUploader(ClusterClient& cluster, const OpenUploadRequest::Response& upload,
+                                 size_t replica_count)
     : cluster_(cluster),
       upload_(upload.upload),
       copy_count_(upload.copy_count),
+      balanced_copy_count_(replica_count == kAcknowledgedCopyCount ? replica_count : kAcknowledgedCopyCount + 1),
       other_record_count_(upload.other_record_count),
       offers_(upload.offers),
       unused_placement_count_(offers_.size()) {
@@ -113,7 +115,7 @@ void SegmentUploader::run_upload_loop() try {
 }
 
 // Segments differ in size, so each goes to the offered placement whose workers have the least of this ingest, counting
-// both the first two copies and all three. Addresses that failed recently come last. Full segments use each offer
+// both the first two copies and all of them. Addresses that failed recently come last. Full segments use each offer
 // once, since a free choice can leave one worker a whole segment ahead.
 PlacementOffer SegmentUploader::choose_placement(const EncodedSegment& segment, bool is_retry) {
   const std::scoped_lock lock(placement_mutex_);
@@ -134,7 +136,7 @@ PlacementOffer SegmentUploader::choose_placement(const EncodedSegment& segment, 
   const auto add_load = [&](const PlacementOffer& offer, uint64_t added_bytes) {
     const std::vector<std::string>& addresses = offer.addresses;
     uint64_t load = 0;
-    for (size_t rank = 0; rank < std::min(addresses.size(), kAcknowledgedCopyCount + 1); ++rank) {
+    for (size_t rank = 0; rank < std::min(addresses.size(), balanced_copy_count_); ++rank) {
       WorkerShare& share = shares_[addresses[rank]];
       load += share.all_copy_bytes += added_bytes;
       if (rank < kAcknowledgedCopyCount) load += share.acknowledged_bytes += added_bytes;

@@ -29,7 +29,8 @@ struct EncodedSegment {
 // Copies encoded segments to workers in the background, and keeps the upload's lease. Thread-safe.
 class SegmentUploader {
  public:
-  SegmentUploader(ClusterClient& cluster, const OpenUploadRequest::Response& upload);
+  // `replica_count` is 0 for the dataset's default.
+  SegmentUploader(ClusterClient& cluster, const OpenUploadRequest::Response& upload, size_t replica_count);
   ~SegmentUploader();
 
   // Appends to the segment's chunks, reusing those of uploaded segments.
@@ -56,6 +57,7 @@ class SegmentUploader {
   ClusterClient& cluster_;
   const UploadId upload_;
   const size_t copy_count_;
+  const size_t balanced_copy_count_;
   std::stop_source stop_source_;
   std::atomic<uint64_t> other_record_count_;
 
