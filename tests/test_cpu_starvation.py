@@ -77,17 +77,17 @@ def test_a_scan_that_waits_for_shared_cpus_is_not_slow(start_cluster):
 
 def test_a_scan_that_gives_up_all_its_units_is_no_retry(start_cluster):
     cluster = start_cluster(4)
-    cluster.ingest_table("flows", generate_flows(300_000), FLOW_SCHEMA)
+    record_count = cluster.ingest_table("flows", generate_flows(300_000), FLOW_SCHEMA)["record_count"]
     cluster.wait_until_healthy()
     scan_gate = FailpointGate(cluster, f"task.scan.before_claim@{cluster.get_pid('worker-0')}")
-    other_ids = cluster.list_process_ids("worker")[1:]
-    for worker_id in other_ids:  # The report of worker-0 must arrive before the scan is complete.
+    worker_ids = cluster.list_process_ids("worker")
+    for worker_id in worker_ids[1:]:  # The report of worker-0 must arrive before the scan is complete.
         cluster.set_failpoint("task.before_send_report", "sleep 700", worker_id)
     process = cluster.start_batch([F2])
     scan_gate.wait_for_thread()
     wait_until(
-        lambda: sum(read_metrics(cluster, name)["tercet_scanned_records_total"] for name in other_ids) >= 300_000,
-        "the other workers have scanned every record",
+        lambda: sum(read_metrics(cluster, name)["tercet_scanned_records_total"] for name in worker_ids) >= record_count,
+        "other tasks have scanned every record",
     )
     scan_gate.release_thread()
     report = cluster.finish_batch(process)
