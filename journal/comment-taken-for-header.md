@@ -9,3 +9,5 @@
 **Cost.** `# site,owner` above a file of only strings is still refused as ambiguous.
 
 **Test.** `comment_above_one_column`, `prose_above_the_header` in `tests/test_ingest_misreads.py` failed without the fix.
+
+This fix was later replaced: see [hash-lines-misread.md](hash-lines-misread.md).

@@ -12,3 +12,5 @@ neither can be told, ingest says so. `#` followed by the separator is a field's 
 
 **Test.** `header_like_a_comment`, `header_like_a_comment_above_strings` in `tests/test_ingest_misreads.py` failed without the
 fix. `row_number_field` covers the last case.
+
+This fix was later replaced: see [hash-lines-misread.md](hash-lines-misread.md).

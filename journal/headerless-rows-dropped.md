@@ -10,3 +10,5 @@ comment is counted as skipped.
 **Cost.** None.
 
 **Test.** `label_like_a_comment`, `comment_in_edge_list` in `tests/test_ingest_misreads.py` failed without the fix.
+
+This fix was later replaced: see [hash-lines-misread.md](hash-lines-misread.md).

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `quotes_in_comments` in `tests/test_ingest_misreads.py` failed without the fix.
+
+This fix was later replaced: see [hash-lines-misread.md](hash-lines-misread.md).

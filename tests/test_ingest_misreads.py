@@ -94,9 +94,38 @@ CATEGORIES = pa.DictionaryArray.from_arrays(pa.array([1, 0], pa.uint32()), pa.ar
 
 # Contents, options, the columns to compare, the expected records, and the expected number of skipped rows.
 STORED_CASES = {
+    "comments_in_list": (
+        "####\n# list\nb.org\n# new\na.org\n",
+        [{"x": "string(8)"}, "--no-header"],
+        "x",
+        ["a.org", "b.org"],
+        3,
+    ),
+    "comment_above_labels": ("# label,size\nweb,5\n", [LABEL_SCHEMA, "--no-header"], "label", ["web"], 1),
+    "quoted_label": ('"#alerts",1\nweb,2\n', [LABEL_SCHEMA, "--no-header"], "label", ["#alerts", "web"], 0),
+    "label_below_header": ("label,size\n#alerts,1\nweb,2\n", [], "label", ["#alerts", "web"], 0),
+    "label_before_quotes": (
+        'tag name\n#1 "a b"\n#2 "c"\nx d\n',
+        ["--header"],
+        "tag name",
+        ["#1|a b", "#2|c", "x|d"],
+        0,
+    ),
+    "label_before_two_lines": ('label,size,note\n#1,5,"a\n# b"\nx,6,c\n', [LABEL_SCHEMA], "label", ["#1", "x"], 0),
+    "settings_above_header": ("#v=1,tool=x,day=2\nsite,owner,role\naa,bb,cc\n", ["--header"], "site", ["aa"], 1),
+    "padded_comment": ("#inventory,,\nrack,vendor,model\naa,bb,cc\n", [], "rack", ["aa"], 1),
+    "quotes_in_comments_with_tabs": (
+        'a\tb\n# rack\t"A\nc\td\n# width\t19"\n',
+        ["--no-header"],
+        "src_device",
+        ["a", "c"],
+        2,
+    ),
+    "disabled_link": ("a,b\n#c,d\ne,f\n", ["--no-header"], "src_device", ["a", "e"], 1),
+    "signed_code": ("x\n-1\n-007\n", ["--header"], "x", ["'-007", "'-1"], 0),
     "quotes_in_comments": ('# rack "A\n1 2\n# width 19"\n3 4\n# "as-733", v2\n', [], "src_device", ["1", "3"], 3),
-    "comment_above_one_column": ("#hosts\nhost\nr1\n", ["--header"], "host", ["r1"], 0),
-    "prose_above_the_header": ("#exported by netbox, do not edit\nhost,site\nr1,a\n", ["--header"], "host", ["r1"], 0),
+    "comment_above_one_column": ("#hosts\nhost\nr1\n", ["--header"], "host", ["r1"], 1),
+    "prose_above_the_header": ("#exported by netbox, do not edit\nhost,site\nr1,a\n", ["--header"], "host", ["r1"], 1),
     "value_like_the_header": ("user\nUSER\nbob\n", ["--header"], "user", ["USER", "bob"], 0),
     "title_above_named_links": (f"Link inventory, March\n{NAMED_LINKS}r1,r2\n", [], "src_device", ["r1"], 1),
     "azure_category_without_tuples": (format_lines(make_flow(7, category="FlowLogFlowEvent")), [], "bytes", ["7"], 0),
@@ -172,17 +201,9 @@ STORED_CASES = {
         1,
     ),
     "header_among_strings": ("site,owner,role\na,b,c\n,,\nsite,owner,role\nd,e,f\n", [], "site", ["a", "d"], 2),
-    "label_like_a_comment": (
-        "#alerts,1\nweb,2\n#1 uplink,3\n",
-        [LABEL_SCHEMA, "--no-header"],
-        "label",
-        ["#1 uplink", "#alerts", "web"],
-        0,
-    ),
     "comment_in_edge_list": ("# from\tto\n1\t2\n", [], "src_device", ["1"], 1),
     "spaces_without_header": ("a,1\na ,2\n", [LABEL_SCHEMA, "--no-header"], "label", ["a", "a "], 0),
     "header_like_a_comment": ("# port,size\n80,1\n443,2\n", ["--header"], "port", ["443", "80"], 0),
-    "header_like_a_comment_above_strings": ("#site,owner,role\naa,bb,cc\ndd,ee,ff\n", [], "site", ["aa", "dd"], 0),
     "row_number_field": ("#,source,target\n1,10,20\n", ["--schema=edge"], "src_device", ["10"], 0),
     "quotes_between_spaces": (
         '"src_device" "dst_device"\n"core 1" "edge ""2"""\n',
@@ -237,6 +258,26 @@ STORED_CASES = {
 
 # Contents, options, and a part of the expected message.
 REFUSED_CASES = {
+    "label_like_a_comment": ("web,2\n#alerts,1\n", [LABEL_SCHEMA, "--no-header"], "a comment or a record"),
+    "comment_like_a_link": (f"{NAMED_LINKS}r1,r2\n# rack 2, row 3\n", [], "a comment or a record"),
+    "comment_below_commented_header": ("# src_device dst_device\nr1 r2\n# r1\n", [], "a comment or a record"),
+    "spreadsheet_error_value": ("port,size\n80,1\n22,1\n#N/A,2\n", [], "expected u64"),
+    "header_like_a_comment_above_strings": (
+        "#Site Name,Owner,Role\naa,bb,cc\ndd,ee,ff\n",
+        [],
+        "a comment or the header",
+    ),
+    "header_like_prose": ("# src port,bytes\n22,5\n80,1\n", ["--header"], "a comment or the header"),
+    "header_like_a_comment_above_one_column": ("#hostname\nr1\nr2\n", [], "a comment or the header"),
+    "header_above_another_comment": ("#a,b,c\n# today\naa,bb,cc\ndd,ee,ff\n", [], "a comment or the header"),
+    "reordered_header_with_short_name": (
+        "src_device,dst_device,id\na,b,c\nid,src_device,dst_device\n",
+        [],
+        "another order",
+    ),
+    "reordered_commented_header": ("# port,size\n80,1\n# size,port\n2,22\n", ["--header"], "another order"),
+    "compact_time": ("time\n202607051200\n", [{"time": "timestamp"}], "YYYYMMDDhhmm"),
+    "late_signed_code": ("x\n" + "-1\n" * 100_000 + "-007\n", [], "would change the value"),
     "records_after_events": (
         format_lines({"message": format_vpc_row(5)}, make_flow(7)),
         [],
@@ -288,6 +329,32 @@ def test_typed_times_use_the_zone_that_the_dataset_remembers(cluster):
     dataset, _ = ingest_contents(cluster, tables[0], ["--timezone", "+01:00"])
     cluster.ingest_files(dataset, [write_files(cluster, tables[1])])
     assert read_records(cluster, dataset, ["time"]) == ["2026-01-05T11:00:00.000Z", "2026-01-06T11:00:00.000Z"]
+
+
+def test_only_int96_times_ignore_the_zone_that_the_dataset_remembers(cluster, tmp_path):
+    dataset, _ = ingest_contents(cluster, "seen,loaded\n2026-01-05 12:00,2026-01-05 12:00\n", ["--timezone", "+01:00"])
+    table = pa.table({"seen": ["2026-01-06 12:00"], "loaded": [datetime.datetime(2026, 1, 6, 12)]})
+    pq.write_table(table, tmp_path / "day.parquet", use_deprecated_int96_timestamps=True)
+    cluster.ingest_files(dataset, [tmp_path / "day.parquet"])
+    assert read_records(cluster, dataset, ["seen", "loaded"])[1] == "2026-01-06T11:00:00.000Z|2026-01-06T12:00:00.000Z"
+
+
+def test_int96_time_with_nanoseconds_is_refused(cluster, tmp_path):
+    table = pa.table({"time": pa.array([START_SECONDS * 10**9 + 500], pa.timestamp("ns", "UTC"))})
+    pq.write_table(table, tmp_path / "day.parquet", use_deprecated_int96_timestamps=True)
+    assert "not exactly" in cluster.run_command("ingest", "int96", tmp_path / "day.parquet", expected_status=2).stderr
+
+
+def test_sign_of_a_cloudwatch_table_is_mapped_from_a_directory(cluster, tmp_path):
+    (tmp_path / "op=remove").mkdir()
+    (tmp_path / "op=remove/events.csv").write_text(f"timestamp,message\n1,{format_vpc_row(7)}\n")
+    cluster.ingest_files("removed", [tmp_path / "op=remove"], "--map", "sign=op")
+    assert read_records(cluster, "removed", ["bytes", "sign"]) == ["7|-1"]
+
+
+def test_quote_in_a_comment_does_not_join_chunks(cluster):
+    _, receipt = ingest_contents(cluster, '# rack,"A\n' + "1000000,2000000\n" * 400_000, [])
+    assert receipt["record_count"] == 400_000
 
 
 @pytest.mark.parametrize("value", ["01020304", "1f8b0800"])  # The second is the start of a gzip file.

@@ -23,6 +23,12 @@ inline std::optional<std::string_view> find_other_time_notation(int64_t value) {
   for (const auto& [minimum, maximum, name] : kNotations) {
     if (value >= minimum && value < maximum) return name;
   }
+  // These are also the milliseconds of 1976, so the month, day, hour and minute must be in range.
+  if (value >= 190'000'000'000 && value < 210'000'000'000 && value / 1'000'000 % 100 >= 1 &&
+      value / 1'000'000 % 100 <= 12 && value / 10'000 % 100 >= 1 && value / 10'000 % 100 <= 31 &&
+      value / 100 % 100 < 24 && value % 100 < 60) {
+    return "YYYYMMDDhhmm";
+  }
   return std::nullopt;
 }
 

@@ -39,7 +39,7 @@ class ColumnMapper final : public RecordMapper {
         is_export_part_(table.is_export_part),
         removes_formula_guards_(table.is_delimited_text &&
                                 options.removes_formula_guards.value_or(table.is_export_part)) {
-    value_options = resolve_value_options(options, table.has_utc_times);
+    value_options = resolve_value_options(options, /*has_utc_times=*/false);
     description.format_name = table.format_name;
     const std::vector<std::string> original_names = table.field_names;
     std::vector<std::string> missing_names;

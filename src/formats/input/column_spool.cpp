@@ -23,7 +23,8 @@ std::shared_ptr<arrow::RecordBatch> join_columns(const arrow::RecordBatchVector&
   return arrays.empty() ? nullptr : arrow::RecordBatch::Make(arrow::schema(fields), get_row_count(groups[0]), arrays);
 }
 
-void ColumnSpool::append_columns(arrow::RecordBatchReader& batches) {
+void ColumnSpool::append_columns(const std::shared_ptr<arrow::Schema>& schema,
+                                 std::move_only_function<std::shared_ptr<arrow::RecordBatch>()> read_batch) {
   const Path directory = std::filesystem::temp_directory_path();
   const auto check_write_status = [&](const arrow::Status& status) {
     if (status.ok()) return;
@@ -33,8 +34,8 @@ void ColumnSpool::append_columns(arrow::RecordBatchReader& batches) {
   const auto output = take_read_result(arrow::io::FileOutputStream::Open(::dup(file.get_descriptor())));
   auto write_options = arrow::ipc::IpcWriteOptions::Defaults();
   write_options.memory_pool = arrow::system_memory_pool();
-  const auto writer = take_read_result(arrow::ipc::MakeStreamWriter(output, batches.schema(), write_options));
-  while (const auto rows = take_read_result(batches.Next())) {
+  const auto writer = take_read_result(arrow::ipc::MakeStreamWriter(output, schema, write_options));
+  while (const auto rows = read_batch()) {
     check_read_status(rows->Validate());
     check_write_status(writer->WriteRecordBatch(*rows));
   }

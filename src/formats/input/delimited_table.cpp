@@ -7,6 +7,10 @@
 namespace tercet {
 namespace {
 
+enum class LineKind : uint8_t { kComment, kRecord, kAmbiguous };
+
+bool is_blank(std::string_view text) { return trim_spaces(text).empty(); }
+
 class DelimitedTable final : public TextTable {
  public:
   DelimitedTable(std::shared_ptr<ByteStream> stream, const InputOptions& options,
@@ -29,12 +33,83 @@ class DelimitedTable final : public TextTable {
     set_field_names(std::move(layout.field_names));
     estimated_row_size = static_cast<double>(head.size()) / (count_character(head, line_end_) + 1);
     if (layout.title_line_count > 0) preamble_counts_["above the header"] = layout.title_line_count;
+    for (const auto line : head.substr(0, layout.data_offset) | std::views::split(line_end_)) {
+      const std::string_view text(line);
+      if (!dialect_.has_comments && text.starts_with(dialect_.comment_prefix) && trim_spaces(text) != header_line_)
+        ++preamble_counts_["comment"];
+    }
     line_number_ += count_character(head.substr(0, layout.data_offset), line_end_);
     stream_->skip_bytes(layout.data_offset);
   }
 
  private:
-  size_t find_chunk_end(std::string_view text) const override { return dialect_.find_last_row_end(text); }
+  size_t find_chunk_end(std::string_view text) const override {
+    return dialect_.find_last_row_end(
+        text, [this](std::string_view line) { return classify_line(line) == LineKind::kRecord; });
+  }
+
+  bool matches_field_count(std::span<const std::string_view> fields) const {
+    return fields.size() >= stored_field_count && std::ranges::all_of(fields.subspan(stored_field_count), is_blank);
+  }
+
+  // `line` starts with the comment prefix. docs/input.md has the rule, under "Comments".
+  LineKind classify_line(std::string_view line) const {
+    if (dialect_.has_comments) return LineKind::kComment;
+    std::vector<std::string_view> fields;
+    std::deque<std::string> text_storage;
+    try {
+      std::string_view text = line;
+      dialect_.split_row(text, fields, text_storage);
+      if (!matches_field_count(fields)) return LineKind::kComment;
+    } catch (const Error&) {
+      // With fewer fields, the line can be a row whose quoted field continues below.
+      if (fields.size() >= stored_field_count) return LineKind::kComment;
+    }
+    const size_t text_offset = line.find_first_not_of(dialect_.comment_prefix);
+    const bool has_space = text_offset == line.npos || is_blank(line.substr(text_offset, 1));
+    if (has_header_line && !has_space) return LineKind::kRecord;
+    if (!has_header_line && has_space) return LineKind::kComment;
+    return has_label_in_first_field || !is_field_selected[0] ? LineKind::kAmbiguous : LineKind::kComment;
+  }
+
+  // Returns true if the header starts with the comment prefix, and `line` repeats it. Throws as is_header does.
+  bool is_commented_header(std::string_view line) const {
+    if (dialect_.has_comments || !header_line_.starts_with(dialect_.comment_prefix)) return false;
+    if (line == header_line_) return true;
+    Dialect unquoted_dialect = dialect_;
+    unquoted_dialect.has_quotes = false;
+    std::vector<std::string_view> fields;
+    std::deque<std::string> text_storage;
+    line.remove_prefix(1);
+    unquoted_dialect.split_row(line, fields, text_storage);
+    return matches_field_count(fields) && is_header(fields);
+  }
+
+  // Removes the first line of `text` and returns true, if it is a comment. Throws if it is ambiguous.
+  bool skip_comment(std::string_view& text, ChunkContext& context) const {
+    if (!text.starts_with(dialect_.comment_prefix)) return false;
+    const std::string_view line = dialect_.get_first_line(text);
+    const std::string_view content = trim_spaces(line);
+    const bool is_repeated_header = is_commented_header(content);
+    const LineKind kind = is_repeated_header ? LineKind::kComment : classify_line(line);
+    if (kind == LineKind::kRecord) return false;
+    check_input(kind == LineKind::kComment,
+                "cannot tell whether \"{:.80}\" is a comment or a record; remove the line, or quote its first field",
+                content);
+    check_input(!line.starts_with("#fields") || content == header_line_,
+                "this #fields line differs from the first; ingest the logs as separate files");
+    if (is_repeated_header) {
+      context.count_skipped_row("repeated header");
+    } else if (read_trailer_line) {
+      read_trailer_line(content | std::views::split(dialect_.separator) |
+                        std::views::transform([](auto field) { return std::string_view(field); }) |
+                        std::ranges::to<std::vector>());
+    } else {
+      context.count_skipped_row("comment");
+    }
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+    return true;
+  }
 
   void decode_batch(std::string_view& text, uint64_t& line_number, ChunkContext& context) const override {
     FieldBatch& batch = context.batch;
@@ -47,6 +122,10 @@ class DelimitedTable final : public TextTable {
       while (!text.empty() && batch.row_count < FieldBatch::kMaxTextRowCount) {
         // Each of several concatenated files can have the mark.
         if (text.starts_with(kByteOrderMark) && !is_export_part) text.remove_prefix(kByteOrderMark.size());
+        if (skip_comment(text, context)) {
+          ++line_number;
+          continue;
+        }
         const std::string_view row_start = text;
         const size_t line_count = dialect_.split_row(text, fields, batch.text_storage);
         if (is_record(row_start.substr(0, row_start.size() - text.size()), fields, context)) {
@@ -68,8 +147,8 @@ class DelimitedTable final : public TextTable {
       return equals_ignoring_case(left, right);
     };
     if (std::ranges::none_of(names, std::bind_front(is_same_name, values[0]))) return false;
-    // One name, or a short one, can also be a value.
-    if (names.size() == 1 || std::ranges::min(names, {}, &std::string::size).size() <= 2)
+    // A single name, or names that are all short, can also be values.
+    if (names.size() == 1 || std::ranges::max(names, {}, &std::string::size).size() <= 2)
       return std::ranges::equal(values, names);
     if (std::ranges::equal(values, names, is_same_name)) return true;
     check_input(!std::ranges::is_permutation(values, names, is_same_name),
@@ -79,21 +158,8 @@ class DelimitedTable final : public TextTable {
 
   // Returns false for a row to skip, and throws for a malformed one.
   bool is_record(std::string_view row, std::span<const std::string_view> fields, ChunkContext& context) const {
-    const auto is_blank = [](std::string_view field) { return trim_spaces(field).empty(); };
     const size_t field_count = stored_field_count;
-    const bool has_field_count =
-        fields.size() >= field_count && std::ranges::all_of(fields.subspan(field_count), is_blank);
-    const bool may_be_label = has_label_in_first_field && !has_header_line;
-    if (row.starts_with(dialect_.comment_prefix) && (!has_field_count || (dialect_.has_comments && !may_be_label))) {
-      check_input(!row.starts_with("#fields") || trim_spaces(row) == header_line_,
-                  "this #fields line differs from the first; ingest the logs as separate files");
-      if (read_trailer_line) {
-        read_trailer_line(fields);
-      } else {
-        context.count_skipped_row("comment");
-      }
-      return false;
-    }
+    const bool has_field_count = matches_field_count(fields);
     // An export quotes its strings.
     const bool is_verbatim = has_field_count && is_any_row_a_record && (is_export_part || row.starts_with('"'));
     if (is_verbatim && !is_blank(row) && (is_export_part || trim_spaces(row) != header_line_)) return true;

@@ -12,10 +12,7 @@ constexpr char kQuote = '"';
 
 // Returns true if the quote at `offset` is the first character of its field. Elsewhere, a quote is text.
 bool is_opening_quote(const Dialect& dialect, std::string_view text, size_t offset) {
-  if (dialect.separator == ' ') {
-    const bool is_comment = text[text.rfind(dialect.line_end, offset) + 1] == dialect.comment_prefix;
-    return !is_comment && (offset == 0 || trim_spaces(text.substr(offset - 1, 1)).empty());
-  }
+  if (dialect.separator == ' ') return offset == 0 || trim_spaces(text.substr(offset - 1, 1)).empty();
   while (dialect.is_padded && offset > 0 && text[offset - 1] == ' ') --offset;
   return offset == 0 || text[offset - 1] == dialect.separator || text[offset - 1] == dialect.line_end;
 }
@@ -55,11 +52,10 @@ size_t split_at_spaces(const Dialect& dialect, std::string_view& text, std::vect
   const auto is_space = [&](char character) {
     return character == ' ' || character == '\t' || character == '\r' || character == dialect.line_end;
   };
-  const bool has_quotes = dialect.has_quotes && !text.starts_with(dialect.comment_prefix);
   size_t line_count = 1;
   while (!text.empty() && text[0] != dialect.line_end) {
     size_t size = 1;
-    if (has_quotes && text[0] == kQuote) {
+    if (dialect.has_quotes && text[0] == kQuote) {
       CharacterScanner scanner(text, {kQuote, dialect.line_end, dialect.line_end, dialect.line_end});
       scanner.find_next();
       const QuotedField quoted = scan_quoted_field(dialect, text, scanner);
@@ -116,14 +112,19 @@ size_t Dialect::split_row(std::string_view& text, std::vector<std::string_view>&
   }
 }
 
-size_t Dialect::find_last_row_end(std::string_view text) const {
+size_t Dialect::find_last_row_end(std::string_view text, const std::function<bool(std::string_view)>& is_record) const {
   if (!has_quotes || !text.contains(kQuote)) return text.rfind(line_end) + 1;
   CharacterScanner scanner(text, {kQuote, line_end, line_end, line_end});
+  const auto starts_with_comment = [&](std::string_view rows) {
+    return rows.starts_with(comment_prefix) && !is_record(get_first_line(rows));
+  };
   size_t row_end = 0;
+  bool is_comment = starts_with_comment(text);
   for (size_t offset = scanner.find_next(); offset < text.size(); offset = scanner.find_next()) {
     if (text[offset] == line_end) {
       row_end = offset + 1;
-    } else if (is_opening_quote(*this, text, offset)) {
+      is_comment = starts_with_comment(text.substr(row_end));
+    } else if (!is_comment && is_opening_quote(*this, text, offset)) {
       scan_quoted_field(*this, text, scanner);
     }
   }

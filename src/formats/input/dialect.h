@@ -11,15 +11,17 @@ struct Dialect {
   char line_end = '\n';
   bool has_quotes = true;     // As in RFC 4180.
   bool is_padded = false;     // Spaces around a field are not part of it.
-  bool has_comments = false;  // Every line that starts with comment_prefix is a comment.
+  bool has_comments = false;  // Every line that starts with comment_prefix is a comment, as in a collector's file.
   char comment_prefix = '#';
 
   // Removes the first row from `text` and splits it into `fields`. Returns the number of lines that it had.
   // `text_storage` receives the fields that contain an escaped quote.
   size_t split_row(std::string_view& text, std::vector<std::string_view>& fields,
                    std::deque<std::string>& text_storage) const;
-  // Returns the size of the complete rows that `text` starts with.
-  size_t find_last_row_end(std::string_view text) const;
+  // Returns the size of the complete rows that `text` starts with. `is_record` receives lines that start with
+  // comment_prefix; the quotes of those that it rejects are text.
+  size_t find_last_row_end(std::string_view text, const std::function<bool(std::string_view)>& is_record) const;
+  std::string_view get_first_line(std::string_view text) const { return text.substr(0, text.find(line_end)); }
 };
 
 struct TextLayout {

@@ -297,7 +297,9 @@ std::optional<EmbeddedRows> extract_table_rows(Table& table, const InputFile& fi
     return std::nullopt;
   }
   table.is_field_selected[indexes[0]] = true;
-  const std::optional<size_t> sign_index = select_sign_field(table, options);
+  // Without the field, RowSpool takes the sign from a directory.
+  const auto sign_index =
+      options.constants.contains("sign") ? std::nullopt : table.select_field(get_sign_field_name(options));
   RowSpool spool(kLogEvents, file, options);
   ChunkContext context;
   context.consume_batch = [&] {

@@ -95,6 +95,7 @@ std::string normalize_decimal_point(std::string_view text, const ValueOptions& o
 
 bool has_leading_zero(std::string_view text) {
   if (text.starts_with(' ')) text = trim_spaces(text);
+  if (text.starts_with('-') || text.starts_with('+')) text.remove_prefix(1);
   return text.size() > 1 && text[0] == '0' && is_digit(text[1]);
 }
 
@@ -102,7 +103,7 @@ TypeKind classify_text(std::string_view text) {
   text = trim_spaces(text);
   Word word = 0;
   if (try_parse_value({kF64}, text, &word) && std::ranges::any_of(text, is_digit)) {
-    if (text.size() > 1 && text[0] == '0' && is_digit(text[1])) return kString;  // A code such as 007.
+    if (has_leading_zero(text)) return kString;  // A code such as 007.
     if (text.find_first_of(".eE") != text.npos) return kF64;
     return try_parse_value({kU64}, text, &word) ? kU64 : try_parse_value({kI64}, text, &word) ? kI64 : kString;
   }

@@ -66,7 +66,7 @@ class FlowMapper final : public RecordMapper {
         trailer_(format) {
     description = binding_.description;
     note_unstored_fields(table, description);
-    value_options = resolve_value_options(options, table.has_utc_times || format.has_utc_times);
+    value_options = resolve_value_options(options, format.has_utc_times);
     if (!value_options.time_unit) value_options.time_unit = format.time_unit;
     if (!value_options.date_order) value_options.date_order = format.date_order;
     value_options.infers_time_unit = true;

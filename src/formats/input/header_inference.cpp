@@ -34,34 +34,51 @@ std::vector<std::string> split_words(std::string_view name) {
   return split_names(text, ' ');
 }
 
-bool has_mostly_typed_field(Rows records, size_t field_count) {
-  return std::ranges::any_of(std::views::iota(size_t{0}, field_count), [&](size_t index) {
-    int balance = 0;
-    for (const auto& values : records) {
-      if (index < values.size() && !values[index].empty()) balance += is_typed_value(values[index]) ? 1 : -1;
-    }
-    return balance > 0;
-  });
+bool is_mostly_typed(Rows records, size_t field_index) {
+  int balance = 0;
+  for (const auto& values : records) {
+    if (field_index < values.size() && !values[field_index].empty())
+      balance += is_typed_value(values[field_index]) ? 1 : -1;
+  }
+  return balance > 0;
+}
+
+// Returns the kHeaderWords that no value of `records` contains.
+std::set<std::string> list_header_words(Rows records) {
+  auto header_words = split_names(kHeaderWords, ' ') | std::ranges::to<std::set>();
+  for (const std::string& word : records | std::views::join | std::views::transform(split_words) | std::views::join)
+    header_words.erase(word);
+  return header_words;
 }
 
 // Returns true if `names` differ in kind from the values below them.
 bool has_header_names(std::span<const std::string> names, Rows records) {
   const auto values = records | std::views::join;
   if (std::ranges::none_of(names, is_long) && std::ranges::all_of(values, is_long) && !records.empty()) return true;
-  auto header_words = split_names(kHeaderWords, ' ') | std::ranges::to<std::set>();
-  for (const std::string& word : values | std::views::transform(split_words) | std::views::join)
-    header_words.erase(word);
+  const auto header_words = list_header_words(records);
   return std::ranges::any_of(names | std::views::transform(split_words) | std::views::join,
                              [&](const std::string& word) { return header_words.contains(word); });
 }
 
 }  // namespace
 
+bool is_unambiguous_header(Rows rows) {
+  const std::vector<std::string>& names = rows[0];
+  if (std::ranges::any_of(names, is_typed_value)) return false;
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (!normalize_name(names[index]).empty() && is_mostly_typed(rows.subspan(1), index)) return true;
+  }
+  const auto header_words = list_header_words(rows.subspan(1));
+  return std::ranges::all_of(names | std::views::transform(split_words) | std::views::join,
+                             [&](const std::string& word) { return header_words.contains(word); });
+}
+
 std::optional<bool> infer_has_header(Rows rows, char separator) {
   const std::vector<std::string>& names = rows[0];
   const Rows records = rows.subspan(1);
   if (std::ranges::any_of(names, is_typed_value)) return false;
-  if (has_mostly_typed_field(records, names.size())) return true;
+  if (std::ranges::any_of(std::views::iota(size_t{0}, names.size()), std::bind_front(is_mostly_typed, records)))
+    return true;
   const bool has_repeated_name = std::ranges::any_of(records, [&](const auto& values) {
     return values != names && std::ranges::find_first_of(values, names) != values.end();
   });

@@ -67,7 +67,8 @@ class LinkMapper final : public RecordMapper {
       table.is_field_selected[field.index] = true;
     }
     if (!has_sign && table.has_optional_fields) select_absent_state_fields(table);
-    table.is_any_row_a_record = table.has_label_in_first_field = false;
+    table.is_any_row_a_record = false;
+    table.has_label_in_first_field &= table.has_header_line;  // An edge list has comments.
   }
 
   void map_rows(MappingContext& context, size_t begin, size_t end, Block& block) override {

@@ -29,6 +29,12 @@ void copy_byte_values(std::span<const parquet::FixedLenByteArray> values, size_t
   }
 }
 
+// Truncates to microseconds, but never to a whole millisecond, so that a timestamp column rejects an inexact value.
+int64_t convert_int96_time(const parquet::Int96& value) {
+  const uint64_t excess_nanoseconds = parquet::DecodeInt96Timestamp(value).nanoseconds % 1'000'000;
+  return parquet::Int96GetMicroSeconds(value) | (excess_nanoseconds > 0 && excess_nanoseconds < 1000 ? 1 : 0);
+}
+
 // Reads as many rows as `levels` has, or the rest of a page, and writes the values that are not null as `Value`.
 template <class PhysicalType, class Value>
 StepCounts read_values(parquet::ColumnReader& reader, std::span<int16_t> levels, uint8_t* output) {
@@ -42,6 +48,8 @@ StepCounts read_values(parquet::ColumnReader& reader, std::span<int16_t> levels,
   std::array<StoredValue, kMaxStepRowCount> buffer;
   if constexpr (std::is_same_v<PhysicalType, parquet::FLBAType>) {
     copy_byte_values(read_batch(buffer.data()), reader.descr()->type_length(), output);
+  } else if constexpr (std::is_same_v<PhysicalType, parquet::Int96Type>) {
+    std::ranges::transform(read_batch(buffer.data()), reinterpret_cast<Value*>(output), convert_int96_time);
   } else if constexpr (sizeof(Value) < sizeof(StoredValue)) {
     std::ranges::copy(read_batch(buffer.data()), reinterpret_cast<Value*>(output));
   } else {
@@ -63,6 +71,8 @@ ValueReader find_value_reader(parquet::Type::type physical_type, const arrow::Da
                                       : nullptr;
     case parquet::Type::INT64:
       return is_integer && type.byte_width() == 8 ? read_values<parquet::Int64Type, uint64_t> : nullptr;
+    case parquet::Type::INT96:
+      return type.id() == arrow::Type::TIMESTAMP ? read_values<parquet::Int96Type, int64_t> : nullptr;
     case parquet::Type::FLOAT:
       return type.id() == arrow::Type::FLOAT ? read_values<parquet::FloatType, float> : nullptr;
     case parquet::Type::DOUBLE:

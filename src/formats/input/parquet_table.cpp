@@ -31,7 +31,8 @@ int64_t find_data_end(const parquet::FileMetaData& metadata) {
 
 class ParquetTable final : public Table {
  public:
-  ParquetTable(ByteStream& stream, std::atomic<uint64_t>& progress_bytes) : file_(stream.open_random_access()) {
+  ParquetTable(ByteStream& stream, const InputOptions& options, std::atomic<uint64_t>& progress_bytes)
+      : file_(stream.open_random_access()) {
     if (stream.is_regular_file() && !stream.is_compressed()) progress_bytes_ = &progress_bytes;
     const auto reader = open_reader(kArrowChunkRowCount);
     metadata_ = reader->parquet_reader()->metadata();
@@ -42,9 +43,10 @@ class ParquetTable final : public Table {
     set_field_names(schema_->field_names());
     is_empty = metadata_->num_rows() == 0;
     // Spark and Hive write instants as INT96.
-    has_utc_times = std::ranges::any_of(std::views::iota(0, metadata_->num_columns()), [&](int leaf) {
-      return metadata_->schema()->Column(leaf)->physical_type() == parquet::Type::INT96;
-    });
+    for (int leaf = 0; leaf < metadata_->num_columns(); ++leaf) {
+      if (options.values.timezone.empty() && metadata_->schema()->Column(leaf)->physical_type() == parquet::Type::INT96)
+        utc_field_names_.insert(metadata_->schema()->GetColumnRoot(leaf)->name());
+    }
     first_row_numbers_ = {1};
     for (int index = 0; index < metadata_->num_row_groups(); ++index) {
       first_row_numbers_.push_back(first_row_numbers_.back() + metadata_->RowGroup(index)->num_rows());
@@ -83,7 +85,7 @@ class ParquetTable final : public Table {
                                if (progress_bytes_)
                                  *progress_bytes_ +=
                                      static_cast<uint64_t>(rows->num_rows() * estimated_row_size.value_or(0));
-                               return rows;
+                               return set_utc_zones(std::move(rows));
                              });
   }
 
@@ -99,6 +101,17 @@ class ParquetTable final : public Table {
     std::unique_ptr<parquet::arrow::FileReader> reader;
     std::unique_ptr<arrow::RecordBatchReader> batches;
   };
+
+  RecordBatchPointer set_utc_zones(RecordBatchPointer rows) const {
+    for (const std::string& name : utc_field_names_) {
+      const int index = rows->schema()->GetFieldIndex(name);
+      if (index < 0 || rows->column(index)->type_id() != arrow::Type::TIMESTAMP) continue;
+      const auto type = arrow::timestamp(arrow::TimeUnit::MICRO, "UTC");
+      rows = take_read_result(
+          rows->SetColumn(index, arrow::field(name, type), take_read_result(rows->column(index)->View(type))));
+    }
+    return rows;
+  }
 
   // A column holds one page, compressed and not, and its dictionary. Some writers make a whole column chunk one page.
   size_t estimate_column_memory(const parquet::RowGroupMetaData& row_group, const std::vector<int>& leaves) const {
@@ -177,7 +190,10 @@ class ParquetTable final : public Table {
     if (estimate_column_memory(*row_group, leaves) <= kMaxRowGroupMemory) return open_columns(index, leaves, row_count);
     ColumnSpool spool;
     for (const std::vector<int>& group_leaves : split_columns(*row_group, leaves)) {
-      spool.append_columns(*open_cursor({index}, group_leaves, row_count).batches);
+      arrow::FieldVector fields;
+      for (const int leaf : group_leaves) fields.push_back(schema_->field(get_field_index(leaf)));
+      fields.erase(std::ranges::unique(fields).begin(), fields.end());
+      spool.append_columns(arrow::schema(fields), open_columns(index, group_leaves, row_count));
     }
     return [spool = std::move(spool)]() mutable { return spool.read_rows(); };
   }
@@ -227,14 +243,16 @@ class ParquetTable final : public Table {
   std::shared_ptr<arrow::io::RandomAccessFile> file_;
   std::shared_ptr<parquet::FileMetaData> metadata_;
   std::shared_ptr<arrow::Schema> schema_;
+  std::set<std::string> utc_field_names_;
   std::vector<uint64_t> first_row_numbers_;
   std::atomic<uint64_t>* progress_bytes_ = nullptr;
 };
 
 }  // namespace
 
-std::unique_ptr<Table> open_parquet_table(ByteStream& stream, std::atomic<uint64_t>& progress_bytes) {
-  return std::make_unique<ParquetTable>(stream, progress_bytes);
+std::unique_ptr<Table> open_parquet_table(ByteStream& stream, const InputOptions& options,
+                                          std::atomic<uint64_t>& progress_bytes) {
+  return std::make_unique<ParquetTable>(stream, options, progress_bytes);
 }
 
 }  // namespace tercet

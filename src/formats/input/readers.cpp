@@ -117,7 +117,7 @@ std::unique_ptr<Table> open_content(const std::shared_ptr<ByteStream>& stream, c
     check_input(!content.empty() || file.may_be_empty || stream->is_compressed(), "the file is empty");
     if (content.empty() || is_empty_interval(content)) return std::make_unique<EmptyTable>(!content.empty());
   }
-  if (format == "parquet") return open_parquet_table(*stream, progress_bytes);
+  if (format == "parquet") return open_parquet_table(*stream, options, progress_bytes);
   if (format == "arrow") return open_ipc_table(stream);
   if (has_byte_order_mark) stream->skip_bytes(kByteOrderMark.size());
   if (format == "lldp") return open_lldp_table(*stream);

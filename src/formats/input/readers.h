@@ -16,7 +16,8 @@ std::unique_ptr<Table> open_delimited_table(std::shared_ptr<ByteStream> stream, 
                                             const std::function<TextLayout(std::string_view head)>& detect_layout);
 // Objects in an array, one per line, or concatenated.
 std::unique_ptr<Table> open_json_table(std::shared_ptr<ByteStream> stream, const InputOptions& options);
-std::unique_ptr<Table> open_parquet_table(ByteStream& stream, std::atomic<uint64_t>& progress_bytes);
+std::unique_ptr<Table> open_parquet_table(ByteStream& stream, const InputOptions& options,
+                                          std::atomic<uint64_t>& progress_bytes);
 // The Arrow IPC stream and file formats.
 std::unique_ptr<Table> open_ipc_table(std::shared_ptr<ByteStream> stream);
 // The values of the bytes(N) columns of `schema` back to back, as in the Sort Benchmark.

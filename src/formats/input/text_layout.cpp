@@ -108,7 +108,7 @@ TextLayout build_headerless_layout(const Candidate& candidate, const Row& first_
       options.has_header == false && options.schema && first_row.fields.size() - options.schema->columns.size() <= 1;
   if (!is_positional) layout.field_names = find_default_field_names(first_row.fields);
   if (candidate.rows[0].line.starts_with("sep=")) layout.data_offset = candidate.rows[0].end_offset;  // For Excel.
-  layout.dialect.has_comments = true;
+  layout.dialect.has_comments = !layout.field_names.empty();
   layout.dialect.is_padded = !layout.field_names.empty() || has_padding(first_row, layout.dialect);
   // Edge lists mix tabs and spaces.
   const bool is_numeric =
@@ -136,22 +136,23 @@ std::pair<size_t, std::pair<size_t, size_t>> score_rows(std::span<const Row> row
   return *std::ranges::max_element(scores, {}, [](const auto& entry) { return entry.second.first; });
 }
 
-// `header` is the first row that is not a comment. Returns the index of the comment above it, if that is the header.
-std::optional<size_t> find_commented_header(const Candidate& candidate, const Row& header) {
-  const std::vector<Row>& rows = candidate.rows;
-  const auto row = std::ranges::find(rows, header.end_offset, &Row::end_offset);
-  if (row == rows.begin() || !row[-1].is_comment || row[-1].fields.size() != header.fields.size()) return std::nullopt;
-  if (std::ranges::any_of(row[-1].fields, [](const std::string& name) { return name.contains(' '); }))
-    return std::nullopt;
-  const auto has_typed_value = [](const Row& other) { return std::ranges::any_of(other.fields, is_typed_value); };
-  if (!has_typed_value(header)) {
-    if (has_typed_value(rows.back()) || header.fields.size() == 1 || candidate.dialect.separator == ' ')
-      return std::nullopt;
-    check_input(row[-1].line[1] != ' ',
-                "cannot tell whether \"{:.80}\" is a comment or the header; remove the line, or its {}",
-                trim_spaces(row[-1].line), row[-1].line[0]);
-  }
-  return row - rows.begin() - 1;
+// `first_row` is the first row that is not a comment, and may be a record. Returns the index of the comment above it
+// that is the header, or nullopt if none has its field count. Throws if either line can be the header.
+std::optional<size_t> find_commented_header(const Candidate& candidate, const Row& first_row) {
+  const auto can_be_header = [&](const Row& row) {
+    return row.is_comment && row.end_offset < first_row.end_offset && row.count_values() >= first_row.count_values() &&
+           row.count_values() <= first_row.fields.size();
+  };
+  const auto header = std::ranges::find_if(candidate.rows, can_be_header);
+  if (header == candidate.rows.end()) return std::nullopt;
+  const auto is_word = [](const std::string& name) { return !name.contains(' ') && !is_typed_value(name); };
+  check_input(
+      std::ranges::all_of(first_row.fields, is_typed_value) && std::ranges::all_of(header->fields, is_word) &&
+          std::ranges::count_if(candidate.rows, can_be_header) == 1,
+      "cannot tell whether \"{:.80}\" is a comment or the header; remove the line or its {}, or pass a --schema "
+      "with the header's names",
+      trim_spaces(header->line), header->line[0]);
+  return header - candidate.rows.begin();
 }
 
 TextLayout infer_layout(std::string_view head, std::string_view separators, const InputOptions& options) {
@@ -191,7 +192,8 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, cons
               trim_spaces(first_row->line));
   if (has_header == true) {
     const Candidate with_comments = split_head(head, best.dialect.separator, kSampleRowCount);
-    if (const auto index = find_commented_header(with_comments, *first_row))
+    if (const auto index =
+            is_unambiguous_header(rows) ? std::nullopt : find_commented_header(with_comments, *first_row))
       return build_header_layout(with_comments, *index);
     return build_header_layout(best, first_row - best.rows.begin());
   }
