@@ -148,6 +148,8 @@ def test_a_repair_of_every_part_is_no_retry(start_cluster, fields):
     expected_parts = read_parts()
     for path in list(output_directory.rglob("part-*")):
         path.unlink()
+    # The scheduler runs before the client can report a missing part.
+    cluster.set_failpoint("round.after_add_stage", "sleep 200")
     (report,) = cluster.run_json("batch", "repair", "night", "--output", output_directory)["jobs"]
     assert expected_parts and read_parts() == expected_parts
     shuffles = [entry for entry in report["round_details"] if entry["is_full_shuffle"]]

@@ -248,10 +248,7 @@ StageId PlanRun::start_round(RoundSpec round) {
   track_stage(round, definition);
   definition.spare_round_count = count_spare_rounds(round, id);
   scheduler_.add_stage(id_, std::move(definition));
-  // A repair computes a part only once the client reports that its file is missing.
-  if (submission_.repair && part_stages_.contains(id)) {
-    for (const auto& [job, output] : part_stages_.at(id)) output.acknowledge_all_parts(scheduler_);
-  }
+  evaluate_failpoint("round.after_add_stage");
   table_->get_signal()->notify_change();
   return id;
 }

@@ -23,6 +23,9 @@ Stage::Stage(const PlanDefinition& plan, StageDefinition definition, std::vector
   if (scan_input_) coverage_ = scan_input_->get_coverage();
   for (size_t task_index = 0; task_index < reports_.size(); ++task_index) {
     coverage_.add_unit(task_index, 0);
+    // A repair computes a part only once the client reports that its file is missing.
+    for (uint32_t output_index = 0; definition_.is_repair && output_index < definition_.parts.size(); ++output_index)
+      parts_.set_state({output_index, static_cast<uint32_t>(task_index)}, PartDelivery::kDelivered);
     update_requirement(task_index);
   }
 }
