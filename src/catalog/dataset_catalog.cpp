@@ -183,7 +183,9 @@ bool DatasetCatalog::shares_history(const HistoryPosition& other) const {
   if (other.index == position.index) return other == position;
   // Two histories that share a term agree on all of it that both contain.
   const auto next_term = std::ranges::upper_bound(terms, other.index, {}, &Term::first_index);
-  return next_term == terms.begin() || std::prev(next_term)->hash == other.term_hash;
+  if (next_term != terms.begin()) return std::prev(next_term)->hash == other.term_hash;
+  // Its term is forgotten. A diverged leader adds terms but no sequence numbers, so its witnesses stay ahead.
+  return terms.empty() || other.sequence <= terms.front().sequence;
 }
 
 uint64_t DatasetCatalog::count_forked_changes(const DatasetCatalog& other) const {

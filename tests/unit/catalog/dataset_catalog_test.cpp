@@ -117,6 +117,19 @@ TEST(DatasetCatalogTest, RolledBackHistoryDisagreesEvenAfterCountingPastTheWorke
   EXPECT_FALSE(original.catalog.includes_position(rolled_back.catalog.position));
 }
 
+TEST(DatasetCatalogTest, RolledBackHistoryDisagreesAfterItsOldTermsAreForgotten) {
+  History original;
+  original.append_change(StartTerm{1});
+  original.commit_segment(1);
+  const HistoryPosition shared_position = original.catalog.position;
+  History rolled_back = original;
+  original.commit_segment(2);
+  for (uint64_t nonce = 2; nonce < 1100; ++nonce) rolled_back.append_change(StartTerm{nonce});
+  ASSERT_GT(rolled_back.catalog.terms.front().first_index, original.catalog.position.index);
+  EXPECT_TRUE(rolled_back.catalog.includes_position(shared_position));
+  EXPECT_FALSE(rolled_back.catalog.includes_position(original.catalog.position));
+}
+
 TEST(DatasetCatalogTest, ReplayRejectsAnyDamagedByteAndAMissingRecord) {
   History history;
   const size_t checkpoint_size = history.stream.size();
