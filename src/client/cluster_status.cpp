@@ -117,6 +117,21 @@ void apply_leader_view(const Json& worker, ProcessStatus& status) {
   status.peak_memory_bytes = worker.value("peak_memory_bytes", uint64_t{0});
 }
 
+// The caller's credentials are wrong if most coordinators, or all running processes, reject them. Otherwise those of
+// the rejecting processes are.
+void check_own_credentials(const ClusterLayout& layout, const ClusterStatus& cluster) {
+  const auto rejecting = std::ranges::find_if(cluster.processes, &ProcessStatus::is_rejecting);
+  if (rejecting == cluster.processes.end()) return;
+  const size_t coordinator_count = std::ranges::count_if(cluster.processes, [](const ProcessStatus& status) {
+    return status.is_rejecting && status.process.role == kCoordinatorRole;
+  });
+  const bool has_other_process = std::ranges::any_of(cluster.processes, [](const ProcessStatus& status) {
+    return !status.is_rejecting && status.state != ProcessState::kDown;
+  });
+  if (!has_other_process || 2 * coordinator_count > layout.count_role(kCoordinatorRole))
+    throw Error(ErrorCode::kUnauthenticated, rejecting->detail);
+}
+
 Json describe_optional(const std::optional<int>& value) { return value ? Json(*value) : Json(); }
 
 }  // namespace
@@ -160,11 +175,12 @@ ClusterStatus read_cluster_status(const ClusterLayout& layout, const Credentials
         cluster.leader_view = std::move(view);
         leader = &status;
       } catch (const Error& error) {
-        if (error.get_code() == ErrorCode::kUnauthenticated) throw;
+        status.is_rejecting = error.get_code() == ErrorCode::kUnauthenticated;
         status.detail = error.what();
       }
     }
   });
+  check_own_credentials(layout, cluster);
   for (ProcessStatus* status : probed) {
     const bool is_remote = !layout.directory.empty() && !layout.is_managed(status->process);
     if (is_remote && status->process.role != kExporterRole && status->state == ProcessState::kUp &&

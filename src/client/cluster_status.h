@@ -22,7 +22,8 @@ struct ProcessStatus {
   bool is_removed = false;  // A decommissioned worker that the layout still lists.
   uint64_t generation = 0;  // Of an etcd member's state.
   bool is_answering = false;
-  bool is_waiting = false;  // These three are those of MemberStatus.
+  bool is_rejecting = false;  // It has other credentials than the caller.
+  bool is_waiting = false;    // These three are those of MemberStatus.
   BlockCause block_cause = BlockCause::kNone;
   bool has_host_problem = false;
   uint64_t peak_memory_bytes = 0;

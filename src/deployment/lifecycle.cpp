@@ -26,11 +26,24 @@ std::string read_last_log_line(const Path& path) {
   return tail.substr(tail.rfind('\n') + 1);
 }
 
-void check_running(const ClusterLayout& layout, const ProcessEntry& process) {
-  if (find_live_process(layout, process)) return;
+// Returns "" if `process` runs.
+std::string describe_exit(const ClusterLayout& layout, const ProcessEntry& process) {
+  if (find_live_process(layout, process)) return "";
   const Path log_path = layout.get_log_path(process);
-  throw_error(ErrorCode::kUnavailable, "{} has exited; {} ends with: {}", process.id, log_path.string(),
-              read_last_log_line(log_path));
+  return std::format("{} has exited; {} ends with: {}", process.id, log_path.string(), read_last_log_line(log_path));
+}
+
+// Describes the first of `processes` that has exited, or returns "". Throws if a local cluster has lost a whole role.
+std::string check_exits(const ClusterLayout& layout, const std::vector<ProcessEntry>& processes) {
+  const auto is_live = [&](const ProcessEntry& process) { return find_live_process(layout, process).has_value(); };
+  for (const ProcessEntry& process : processes) {
+    std::string reason = describe_exit(layout, process);
+    if (reason.empty()) continue;
+    if (layout.is_local && std::ranges::none_of(layout.list_role(process.role), is_live))
+      throw Error(ErrorCode::kUnavailable, reason);
+    return reason;
+  }
+  return "";
 }
 
 // A supervisor without etcd may be about to exit, because its etcd was killed.
@@ -130,8 +143,10 @@ ClusterStatus start_cluster(const ClusterLayout& layout, const ProgressCallback&
     const auto start_time = Clock::now();
     ClusterStatus result =
         wait_for_status(layout, kClusterStartTimeout, show_progress, [&](const ClusterStatus& cluster) {
-          for (const ProcessEntry& process : started) check_running(layout, process);
           const auto elapsed = Clock::now() - start_time;
+          blocked_reason = check_exits(layout, started);
+          // The other processes of its role may be about to exit too.
+          if (!blocked_reason.empty()) return elapsed < kDependencyTimeout ? blocked_reason : "";
           const auto blocked = std::ranges::find_if(cluster.processes, &ProcessStatus::is_blocked);
           if (layout.is_local && elapsed >= kBlockedTimeout && blocked != cluster.processes.end()) {
             blocked_reason = std::format("{} cannot start: {}", blocked->process.id, blocked->detail);
@@ -151,7 +166,7 @@ ClusterStatus start_cluster(const ClusterLayout& layout, const ProgressCallback&
     if (!layout.has_live_process()) std::filesystem::remove_all(layout.get_run_directory());
     throw;
   }
-  // The processes stay, because `cluster recover` needs them.
+  // The processes stay, because they can serve without the others, or `cluster recover` needs them.
   throw Error(ErrorCode::kUnavailable, blocked_reason);
 }
 
@@ -168,7 +183,8 @@ ProcessStatus start_process(const ClusterLayout& layout, const ProcessEntry& pro
   const auto start_time = Clock::now();
   const auto get_unready_reason = [&](const ClusterStatus& cluster) {
     const ProcessStatus& status = cluster.get_process(process.id);
-    check_running(layout, process);
+    if (const std::string reason = describe_exit(layout, process); !reason.empty())
+      throw Error(ErrorCode::kUnavailable, reason);
     const bool is_waiting =
         process.role == kWorkerRole ? cluster.leader_view.is_null() || !cluster.refusal.empty() : status.is_waiting;
     const bool is_final = status.state == ProcessState::kUp || status.is_paused ||

@@ -86,8 +86,8 @@ bool EtcdClient::call_supervisor(bool is_damage_suspected) {
         .call_method(members_[preferred_index_].supervisor_address, VerifyMemberRequest{is_damage_suspected},
                      {.timeout = kSupervisorTimeout})
         .is_verified;
-  } catch (const Error&) {
-    return true;
+  } catch (const Error& error) {
+    return error.get_code() != ErrorCode::kConflict;  // The supervisor has another protocol version.
   }
 }
 

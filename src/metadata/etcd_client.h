@@ -32,7 +32,7 @@ class EtcdClient {
   size_t get_preferred_index() const { return preferred_index_; }
   // Makes call_cluster use the next member.
   void switch_member() { preferred_index_ = (preferred_index_ + 1) % members_.size(); }
-  // Returns false if the supervisor of call_cluster's member has yet to verify that member's entries.
+  // Returns false if the supervisor of call_cluster's member has another version, or has yet to verify its entries.
   bool is_member_verified();
   // Asks the supervisor of call_cluster's member to verify it, which replaces a damaged one. Then switches the member.
   void report_damage(const Error& error);

@@ -15,7 +15,7 @@ namespace tercet {
 namespace {
 
 // Increment on any incompatible change to a value in etcd.
-constexpr int kFormatVersion = 3;
+constexpr int kFormatVersion = 4;
 constexpr int kUnsealedFormatVersion = 2;  // That of version 0.1.0.
 constexpr const char* kRenewalKey = "renewal";
 constexpr Duration kRenewalInterval = 250ms;
@@ -135,7 +135,9 @@ void LeaderLease::acquire_lease(const ProcessConfig& config, const TakeoverCondi
         leader.value("id", config.id) == config.id || unchanged_poll_count >= kLeasePollCount ||
         (unchanged_poll_count >= kExitedLeasePollCount && is_connection_refused(leader.value("address", "")));
     const bool is_isolated = should_take_over && should_take_over(leader.value("epoch", uint64_t{0}));
-    if (is_vacant || is_isolated) {
+    // A leader that an upgrade has missed refuses the upgraded workers.
+    const bool is_outdated = leader.value("format_version", kFormatVersion) < kFormatVersion;
+    if (is_vacant || is_isolated || is_outdated) {
       // A checksum cannot reveal a missing entry; only the supervisor's comparison of the members does.
       if (!etcd_.is_member_verified()) {
         etcd_.switch_member();

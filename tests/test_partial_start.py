@@ -1,0 +1,115 @@
+"""One process that cannot work stops neither the others nor the operator's commands."""
+
+import base64
+import contextlib
+import json
+import shutil
+import socketserver
+import struct
+import threading
+
+import pytest
+from support.cluster import wait_until
+from support.etcd import EtcdHistory
+from support.storage import assert_dataset_equals, generate_rows, ingest_rows
+
+
+@pytest.mark.parametrize("options", [[], ["--plaintext"]])
+def test_a_host_with_old_credentials_stops_no_other_host(deployment, options):
+    lines = ["1", "2", "3", "4"]
+    deployment.run_init(lines, "--memory", "64MiB", "--threads", 1, *options)
+    for number in (1, 2, 3, 4):
+        deployment.start_host(number)
+    deployment.wait_until_healthy()
+    for number in (1, 2, 3):
+        deployment.hosts[number].stop_cluster()
+    shutil.rmtree(deployment.cluster_directory / "credentials")
+    deployment.run_init(lines)
+    for number in (1, 2, 3):
+        deployment.start_host(number)
+    cause = "token" if options else "certificate"
+    wait_until(lambda: cause in deployment.get_process("exporter-3")["detail"], "the status names the cause")
+    wait_until(
+        lambda: all(process["state"] == "up" for process in deployment.list_processes("coordinator")),
+        "the coordinators are up",
+    )
+    wait_until(
+        lambda: (
+            "unauthenticated"
+            in deployment.hosts[4].run_command("cluster", "status", "--json", expected_status=None).stdout
+        ),
+        "the status on the missed host fails",
+    )
+
+
+def test_a_missing_disk_stops_only_its_worker(start_cluster):
+    cluster = start_cluster(4)
+    table = generate_rows(100, seed=0)
+    ingest_rows(cluster, "t", table)
+    for worker_id in ("worker-2", "worker-3"):
+        cluster.kill_process(worker_id)
+    data_directory = cluster.get_data_directory("worker-3")
+    shutil.rmtree(data_directory)
+    data_directory.symlink_to(cluster.create_path() / "missing")
+    assert "worker-3 has exited" in cluster.run_command("cluster", "up", expected_status=1).stderr
+    assert cluster.get_process("worker-2")["pid"]
+    cluster.run_command("cluster", "decommission", "worker-3")
+    assert_dataset_equals(cluster, "t", [table])
+
+
+def encode_base64(text):
+    return base64.b64encode(text.encode()).decode()
+
+
+def test_a_leader_of_an_older_version_loses_its_lease(start_cluster):
+    cluster = start_cluster()
+    etcd = EtcdHistory(cluster)
+    # Workers would report the simulated leader as unreachable, which also ends a lease.
+    for process_id in ["coordinator-0", *cluster.list_process_ids("worker")]:
+        cluster.kill_process(process_id)
+
+    def put_value(key, value):
+        return etcd.call_member("metadata-0", "kv/put", {"key": encode_base64(key), "value": encode_base64(value)})
+
+    record = json.dumps(
+        {"format_version": 2, "epoch": 1, "id": "coordinator-1", "address": etcd.addresses["metadata-0"]}
+    )
+    wait_until(lambda: put_value("leader", record), "the old leader takes the lease")
+    start = cluster.start_command("cluster", "start", "coordinator-0")
+
+    def has_renewal_failed():
+        comparison = {"key": encode_base64("leader"), "target": "VALUE", "value": encode_base64(record)}
+        renewal = {"request_put": {"key": encode_base64("renewal")}}
+        response = etcd.call_member("metadata-0", "kv/txn", {"compare": [comparison], "success": [renewal]})
+        return response and not response.get("succeeded")
+
+    wait_until(has_renewal_failed, "the new coordinator takes the lease", 30)
+    cluster.finish_command(start)
+
+
+class OldRpcGreeting(socketserver.BaseRequestHandler):
+    def handle(self):
+        with contextlib.suppress(OSError):
+            self.request.recv(1024)
+            self.request.sendall(struct.pack("<4sIQ", b"TRCS", 4, 0))
+            self.server.greeting_count += 1
+
+
+def test_a_coordinator_takes_no_lease_from_the_etcd_of_another_version(start_cluster):
+    cluster = start_cluster()
+    log_path = cluster.cluster_directory / "logs/coordinator-0.log"
+    cluster.kill_process("coordinator-0")
+    term_count = log_path.read_text().count("leadership_acquired")
+    config_path = cluster.cluster_directory / "config/coordinator-0.json"
+    config = json.loads(config_path.read_text())
+    with socketserver.TCPServer(("127.0.0.1", 0), OldRpcGreeting) as supervisor:
+        supervisor.greeting_count = 0
+        threading.Thread(target=supervisor.serve_forever).start()
+        try:
+            config["metadata_members"][0]["address"] = "{}:{}".format(*supervisor.server_address)
+            config_path.write_text(json.dumps(config))
+            cluster.start_process("coordinator-0")
+            wait_until(lambda: supervisor.greeting_count >= 20, "the coordinator keeps asking the supervisor", 30)
+            assert log_path.read_text().count("leadership_acquired") == term_count
+        finally:
+            supervisor.shutdown()
