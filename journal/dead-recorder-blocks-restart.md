@@ -32,5 +32,7 @@ with one machine down, as in XF2, and no `--force` ends that wait.
 **Not attempted.** An orderly stop could seal the catalog with the names of the running recorders, all of which the next start must
 then reach. That needs a new catalog change, and covers neither a power failure nor hosts that stop one by one.
 
-**Tests.** `test_a_member_with_every_commit_proves_continuity` and `test_cluster_up_waits_for_the_recorder_that_it_starts`.
+**Undone.** The survivor's proof [was unsound](stale-survivor-serves-rollback.md).
+
+**Tests.** `test_cluster_up_waits_for_the_recorder_that_it_starts`.
 `test_a_restart_of_etcd_needs_no_recorder_that_failed_long_before` is an expected failure.

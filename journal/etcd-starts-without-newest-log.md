@@ -17,8 +17,10 @@ that still runs, or two logs that end together: the first fails under a partitio
 **Cost.** A cold start needs all three members. So does the return from two failed members, if they failed within about 0.3 s of each
 other, or if the first one's host is off or cut off.
 
-**Tests.** `test_an_old_and_a_lagging_member_wait_for_the_third`, and for the exception
-`test_a_member_that_outlived_both_others_needs_only_one_of_them`. `test_a_supervisor_paused_during_a_cold_start` and
+**Undone.** The exception [was unsound](stale-survivor-serves-rollback.md).
+
+**Tests.** `test_an_old_and_a_lagging_member_wait_for_the_third`.
+`test_a_supervisor_paused_during_a_cold_start` and
 `test_a_supervisor_cut_off_during_a_cold_start` relied on the timeout. They now check the wait and force the start, and keep their assertions.
 Two cases of `StartPolicyTest` that stated the old rule state the new one. The independent schedule's `restart_without_one_machine`
 now runs `cluster recover --force`, and requires that it replaces nothing and that no client call fails.

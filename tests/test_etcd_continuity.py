@@ -40,7 +40,7 @@ def test_a_member_that_rejoined_without_a_leader_proves_continuity(start_cluster
 
 
 @pytest.mark.parametrize("is_disk_replaced", [False, True])
-def test_a_member_with_every_commit_proves_continuity(start_cluster, is_disk_replaced):
+def test_one_surviving_member_does_not_prove_continuity(start_cluster, is_disk_replaced):
     cluster = start_cluster(coordinator_count=3)
     tables = [generate_rows(100, seed) for seed in range(2)]
     ingest_rows(cluster, "t", tables[0])
@@ -54,8 +54,10 @@ def test_a_member_with_every_commit_proves_continuity(start_cluster, is_disk_rep
     cluster.run_command("cluster", "stop", "metadata-1")
     if is_disk_replaced:
         cluster.replace_data_directory("metadata-1")
-    for process_id in ("metadata-1", "coordinator-1"):
-        cluster.start_process(process_id)
+    start_processes(cluster, ["metadata-1", "metadata-2", "coordinator-1"])
+    wait_until(lambda: cluster.get_status()["refusal"], "the leader waits for worker-0")
+    cluster.start_process("worker-0")
+    wait_until(lambda: not cluster.get_status()["refusal"], "worker-0 confirms the history")
     assert_leader_serves(cluster)
     ingest_rows(cluster, "t", tables[1])
     assert_dataset_equals(cluster, "t", tables)

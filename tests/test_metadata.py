@@ -214,16 +214,19 @@ def test_a_supervisor_cut_off_during_a_cold_start(tmp_path):
         cluster.close_cluster()
 
 
+def fill_socket_buffers(history):
+    """Keep later writes out of a paused member's socket buffers, from which it would catch up."""
+    for _ in range(24):
+        history.call_until_answered(FIRST, "kv/put", {"key": encode_text("filler"), "value": encode_text("x" * 2**20)})
+
+
 @pytest.mark.parametrize("is_lagging_member_running", [False, True])
 def test_an_old_and_a_lagging_member_wait_for_the_third(cluster, history, is_lagging_member_running):
     cluster.set_failpoint("commit_record.before_write", "error")  # So no worker reveals the lost writes.
     backup_directory = copy_member(cluster, FIRST)
     if is_lagging_member_running:
         cluster.pause_process(THIRD)
-        for _ in range(24):  # Fills the socket buffers, from which the member would catch up.
-            history.call_until_answered(
-                FIRST, "kv/put", {"key": encode_text("filler"), "value": encode_text("x" * 2**20)}
-            )
+        fill_socket_buffers(history)
     else:
         kill_members(cluster, [THIRD])
     history.write_keys(FIRST)
@@ -237,18 +240,48 @@ def test_an_old_and_a_lagging_member_wait_for_the_third(cluster, history, is_lag
     check_recovered(cluster, history)
 
 
-@pytest.mark.parametrize("returning_id", [SECOND, THIRD])
-def test_a_member_that_outlived_both_others_needs_only_one_of_them(cluster, history, returning_id):
-    kill_members(cluster, [THIRD])
-    supervisor_pid = cluster.get_process(FIRST)["supervisor_pid"]
-    for _ in range(2):  # The second probe starts after the exit.
+def wait_for_probe(cluster, member_id):
+    """Wait until the member's supervisor has found a quorum with a probe that started after this call."""
+    supervisor_pid = cluster.get_process(member_id)["supervisor_pid"]
+    for _ in range(2):
         cluster.wait_for_failpoint(cluster.set_failpoint(f"metadata.after_probe@{supervisor_pid}", "once enable"))
+
+
+@pytest.mark.parametrize("returning_id", [SECOND, THIRD])
+def test_a_member_that_outlived_both_others_is_forced_to_serve_with_one_of_them(cluster, history, returning_id):
+    kill_members(cluster, [THIRD])
+    wait_for_probe(cluster, FIRST)
     history.write_keys(FIRST)
     kill_members(cluster, [SECOND])
     cluster.replace_data_directory(returning_id)
     start_members(cluster, [returning_id])
+    start_without_the_missing_member(cluster)
     history.check_member(returning_id)
     ingest_batch(cluster)
+
+
+def test_a_paused_survivor_and_an_empty_member_wait_for_the_third(cluster, history):
+    kill_members(cluster, [FIRST])
+    wait_for_probe(cluster, SECOND)
+    supervisor_pid = cluster.get_process(SECOND)["supervisor_pid"]
+    os.kill(supervisor_pid, signal.SIGSTOP)
+    cluster.pause_process(SECOND)
+    paused_pids = [cluster.get_pid(SECOND), supervisor_pid]
+    start_members(cluster, [FIRST])
+    assert not cluster.run_json("cluster", "recover", "--force")["is_metadata_replaced"]
+    fill_socket_buffers(history)
+    history.write_keys(THIRD)
+    kill_members(cluster, [FIRST, THIRD])
+    for worker_id in cluster.list_process_ids("worker"):  # So no commit record reveals the lost writes.
+        cluster.kill_process(worker_id)
+    cluster.replace_data_directory(FIRST)
+    for pid in paused_pids:
+        os.kill(pid, signal.SIGCONT)
+    wait_for_detail(cluster, [SECOND], "no quorum")
+    start_members(cluster, [FIRST])
+    assert_members_wait(cluster)
+    cluster.run_command("cluster", "up")
+    check_recovered(cluster, history)
 
 
 @pytest.mark.parametrize("outcome", ["refused", "forced", "refused_with_empty_members"])

@@ -59,20 +59,12 @@ void check_separate_data(const ClusterLayout& layout, const ClusterLayout& origi
   }
 }
 
-// etcd stores its members' addresses. So the most recent log starts alone, and the others join it empty.
+// etcd stores its members' addresses, so a log can only start alone. The supervisors choose it, and keep the other logs
+// until it has passed its audit.
 void relocate_members(const ClusterLayout& layout) {
-  std::vector<MemberDirectory> members;
   for (const ProcessEntry& process : layout.list_role(kMetadataRole)) {
-    members.emplace_back(layout.get_data_directory(process));
-  }
-  const auto newest = std::ranges::max_element(members, {}, [](const MemberDirectory& member) {
-    const LogPosition end = read_raft_log(member.get_etcd_path()).end;
-    return std::tuple(member.read_generation(), end.term, end.index);
-  });
-  if (newest == members.end() || !std::filesystem::exists(newest->get_etcd_path())) return;
-  newest->prepare_relocation();
-  for (const MemberDirectory& member : members) {
-    if (&member != &*newest) member.prepare_join(newest->read_generation());
+    const MemberDirectory member(layout.get_data_directory(process));
+    if (read_raft_log(member.get_etcd_path()).end.index > 0) member.prepare_relocation();
   }
 }
 

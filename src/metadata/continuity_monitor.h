@@ -14,8 +14,7 @@ std::vector<uint64_t> read_run_ids(RpcClient& client, std::span<const MetadataMe
 
 // Tells a new leader whether etcd can have been rolled back. It cannot while a majority of the etcd processes that an
 // earlier leader verified are still running, since every committed write has reached one of them. A process
-// that joined a majority of verified ones as a new member counts as verified, and so does one that restored the
-// quorum of such a majority with a survivor that had every commit. Thread-safe.
+// that joined a majority of verified ones as a new member counts as verified. Thread-safe.
 class ContinuityMonitor {
  public:
   // While `is_history_trusted` returns true, the running processes are recorded as verified.

@@ -4,6 +4,7 @@
 #include <format>
 
 #include "base/directory.h"
+#include "base/hash.h"
 
 namespace tercet {
 namespace {
@@ -13,12 +14,26 @@ constexpr const char* kBootstrapName = "bootstrap";
 constexpr const char* kReplacedName = "replaced";
 constexpr const char* kRelocatedName = "relocated";
 
+std::string format_generation(uint64_t generation) {
+  const std::string digits = std::to_string(generation);
+  return std::format("{} {:016x}\n", digits, hash_bytes(view_bytes(digits)));
+}
+
+void write_generation(const Path& directory, uint64_t generation) {
+  const Path path = directory / kGenerationName;
+  const std::string text = format_generation(generation);
+  if (!std::filesystem::exists(path) || read_file(path) != text) write_file_durably(path, view_bytes(text));
+}
+
 }  // namespace
 
 uint64_t MemberDirectory::read_generation() const {
   const Path path = path_ / kGenerationName;
-  if (std::filesystem::exists(path)) return std::strtoull(read_file(path).c_str(), nullptr, 10);
-  return has_bootstrap_marker() ? kFirstGeneration : 0;
+  if (!std::filesystem::exists(path)) return has_bootstrap_marker() ? kFirstGeneration : 0;
+  const std::string text = read_file(path);
+  const uint64_t generation = std::strtoull(text.c_str(), nullptr, 10);
+  // Versions 0.1.0 and 0.2.0 wrote no checksum; mark_serving adds it.
+  return text == format_generation(generation) || text == std::to_string(generation) ? generation : 0;
 }
 
 bool MemberDirectory::has_bootstrap_marker() const { return std::filesystem::exists(path_ / kBootstrapName); }
@@ -33,7 +48,7 @@ void MemberDirectory::replace_state(const std::string& backup_name, uint64_t gen
     std::filesystem::rename(get_etcd_path(), path_ / backup_name);
     sync_directory(path_);
   }
-  write_file_durably(path_ / kGenerationName, view_bytes(std::to_string(generation)));
+  write_generation(path_, generation);
 }
 
 // The marker alone is harmless if it is copied to a member's directory again later.
@@ -42,10 +57,7 @@ void MemberDirectory::prepare_first_bootstrap() const {
   write_file_durably(path_ / kBootstrapName, {});
 }
 
-void MemberDirectory::prepare_relocation() const {
-  commit_raft_log(get_etcd_path());
-  write_file_durably(path_ / kRelocatedName, {});
-}
+void MemberDirectory::prepare_relocation() const { write_file_durably(path_ / kRelocatedName, {}); }
 
 bool MemberDirectory::is_relocated() const { return std::filesystem::exists(path_ / kRelocatedName); }
 
@@ -62,11 +74,8 @@ void MemberDirectory::prepare_bootstrap(uint64_t generation) const {
 void MemberDirectory::prepare_join(uint64_t generation) const { replace_state(kReplacedName, generation); }
 
 void MemberDirectory::mark_serving() const {
-  if (has_bootstrap_marker()) {
-    write_file_durably(path_ / kGenerationName, view_bytes(std::to_string(read_generation())));
-    std::filesystem::remove(path_ / kBootstrapName);
-    sync_directory(path_);
-  }
+  write_generation(path_, read_generation());
+  if (std::filesystem::remove(path_ / kBootstrapName)) sync_directory(path_);
   if (std::filesystem::remove(path_ / kRelocatedName)) sync_directory(path_);
   std::filesystem::remove_all(path_ / kReplacedName);
 }

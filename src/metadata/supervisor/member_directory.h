@@ -6,7 +6,7 @@ namespace tercet {
 
 // The data directory of a metadata process:
 //   etcd/         etcd's own directory
-//   generation    the generation that etcd/ belongs to
+//   generation    the generation that etcd/ belongs to, and its checksum
 //   bootstrap     exists from the creation of a generation until the member first serves
 //   relocated     the log's addresses are outdated, so it starts as the only member; exists until it serves
 //   replaced/     the previous etcd/, until the member serves again
@@ -16,6 +16,7 @@ class MemberDirectory {
   explicit MemberDirectory(Path path) : path_(std::move(path)) {}
 
   Path get_etcd_path() const { return path_ / "etcd"; }
+  // Returns 0 for a damaged file, as for an empty directory, so that every other log outranks this one.
   uint64_t read_generation() const;
   bool has_bootstrap_marker() const;
   void prepare_first_bootstrap() const;

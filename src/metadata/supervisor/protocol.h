@@ -27,10 +27,8 @@ struct MemberStatus {
   bool is_raft_leader = false;
   bool is_waiting = false;  // The member waits for a process that does not answer, or is blocked.
   BlockCause block_cause = BlockCause::kNone;
-  // The member runs without a quorum, and the other two cannot have formed one since its log was last complete.
-  bool has_every_commit = false;
-  std::vector<uint64_t> quorum_run_ids;  // If `has_every_commit`: the runs of this run's last quorum, if it had one.
-  bool has_host_problem = false;         // etcd cannot start for a cause other than its directory, such as a full disk.
+  bool has_host_problem = false;  // etcd cannot start for a cause other than its directory, such as a full disk.
+  bool had_initial_host_problem = false;  // Found when the supervisor started, so etcd may exit soon after a start.
   // Without a quorum, the running member with the most recent log names the one member that may start.
   std::optional<uint32_t> next_voter_index;
   RaftLogSummary log;  // Empty while the member serves, and for a directory on which etcd cannot start.

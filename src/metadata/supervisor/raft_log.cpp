@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstring>
+#include <format>
 #include <optional>
 #include <ranges>
 #include <set>
@@ -122,15 +123,44 @@ std::set<Path> list_log_files(const Path& etcd_directory) {
   return paths;
 }
 
-// Encodes `values` as the fields 1, 2 and so on.
-Bytes encode_integer_fields(std::initializer_list<uint64_t> values) {
+void append_varint(Bytes& output, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) output.push_back(value | 0x80);
+  output.push_back(value);
+}
+
+// Encodes `integers` as the fields 1, 2 and so on, and `bytes`, unless empty, as the next field.
+Bytes encode_protobuf(std::initializer_list<uint64_t> integers, ByteSpan bytes = {}) {
   Bytes output;
-  for (uint8_t field = 1; uint64_t value : values) {
+  uint8_t field = 1;
+  for (const uint64_t value : integers) {
     output.push_back(field++ << 3);
-    for (; value >= 0x80; value >>= 7) output.push_back(value | 0x80);
-    output.push_back(value);
+    append_varint(output, value);
   }
+  if (bytes.empty()) return output;
+  output.push_back(field << 3 | 2);
+  append_varint(output, bytes.size());
+  output.append_range(bytes);
   return output;
+}
+
+void append_record(File& file, LogTail& tail, RecordType type, ByteSpan data) {
+  tail.checksum = extend_crc32c(tail.checksum, data);
+  Bytes record = encode_protobuf({type, tail.checksum}, data);
+  const uint64_t padding_size = -record.size() % sizeof(uint64_t);
+  const std::array header = {record.size() | (padding_size == 0 ? 0 : (0x80 | padding_size) << 56)};
+  record.resize(record.size() + padding_size);
+  file.write_at(tail.offset + sizeof(header), record);
+  file.write_at(tail.offset, view_bytes(header));
+  tail.offset += sizeof(header) + record.size();
+}
+
+// Returns a raft entry {1: type, 2: term, 3: index, 4: change}, with the change {1: ID, 2: type, 3: member, 4: JSON}.
+Bytes encode_promotion_entry(uint64_t member_id, uint64_t term, uint64_t index) {
+  constexpr uint64_t kConfigurationEntryType = 1;
+  constexpr uint64_t kAddVoterChangeType = 0;
+  const std::string context = std::format(R"({{"id":{},"isPromote":true}})", member_id);
+  return encode_protobuf({kConfigurationEntryType, term, index},
+                         encode_protobuf({0, kAddVoterChangeType, member_id}, view_bytes(context)));
 }
 
 }  // namespace
@@ -143,23 +173,18 @@ RaftLogSummary read_raft_log(const Path& etcd_directory) {
   return summary;
 }
 
-void commit_raft_log(const Path& etcd_directory) {
+void prepare_sole_member_log(const Path& etcd_directory) {
   RaftLogSummary summary = read_raft_log(etcd_directory);
   if (summary.end.index == 0) return;
-  const Bytes state = encode_integer_fields({std::max(summary.current_term, summary.end.term), 0, summary.end.index});
+  const uint64_t term = std::max(summary.current_term, summary.end.term);
+  const uint64_t index = summary.end.index + 1;
+  const Bytes promotion = encode_promotion_entry(summary.member_id, summary.end.term, index);
   const Path path = *list_log_files(etcd_directory).rbegin();
-  const LogTail tail = scan_log_file(path, summary);
-  Bytes record = encode_integer_fields({kStateRecord, extend_crc32c(tail.checksum, state)});
-  record.push_back(3 << 3 | 2);
-  record.push_back(state.size());
-  record.append_range(state);
-  const uint64_t padding_size = -record.size() % sizeof(uint64_t);
-  const std::array header = {record.size() | (padding_size == 0 ? 0 : (0x80 | padding_size) << 56)};
-  record.resize(record.size() + padding_size);
+  LogTail tail = scan_log_file(path, summary);
   File file(path, O_RDWR);
   file.set_size(tail.offset);
-  file.write_at(tail.offset + sizeof(header), record);
-  file.write_at(tail.offset, view_bytes(header));
+  append_record(file, tail, kEntryRecord, promotion);
+  append_record(file, tail, kStateRecord, encode_protobuf({term, 0, index}));
   file.sync_data();
 }
 

@@ -9,6 +9,10 @@ namespace {
 
 bool is_available(const MemberView& member) { return member.reachability == Reachability::kAvailable; }
 bool has_log(const MemberView& member) { return member.status.log.end.index > 0; }
+// The first two members to start are the only voters while the third rejoins, so they should not be about to exit.
+bool has_healthy_host(const MemberView& member) {
+  return !member.status.has_host_problem && !member.status.had_initial_host_problem;
+}
 
 // Returns the indexes of the members whose supervisor answered, the most recent log first. Every supervisor that sees
 // the same members computes the same order, and starting a member never lowers its rank.
@@ -20,7 +24,7 @@ std::vector<size_t> rank_members(std::span<const MemberView> members) {
   std::ranges::stable_sort(indexes, std::greater(), [&](size_t index) {
     const MemberStatus& status = members[index].status;
     return std::tuple(status.generation, status.log.end.term, status.log.end.index, is_available(members[index]),
-                      status.is_running);
+                      status.is_running, has_healthy_host(members[index]));
   });
   return indexes;
 }
@@ -69,10 +73,13 @@ std::optional<uint32_t> choose_next_voter(size_t own_index, std::span<const Memb
                   return is_available(members[index]) && index < voter_ids.size() && voter_ids[index] != 0;
                 });
   if (std::ranges::count_if(voters, [&](size_t index) { return members[index].status.is_running; }) >= 2) return {};
-  const auto next = std::ranges::find_if(voters, [&](size_t index) {
-    return !members[index].status.is_running && !members[index].status.has_host_problem;
-  });
-  return next == voters.end() ? std::optional<uint32_t>() : *next;
+  std::optional<uint32_t> fallback_index;
+  for (const size_t index : voters) {
+    if (members[index].status.is_running || members[index].status.has_host_problem) continue;
+    if (has_healthy_host(members[index])) return index;
+    if (!fallback_index) fallback_index = index;
+  }
+  return fallback_index;
 }
 
 bool can_become_sole_member(size_t own_index, std::span<const MemberView> members) {
@@ -127,7 +134,7 @@ StartDecision decide_start(size_t own_index, std::span<const MemberView> members
   if (evidence.is_contradicted) {
     return block_for_lost_log("the available logs lack an acknowledged batch", is_member_silent, evidence);
   }
-  if (!is_forced && count_current([](const MemberView& member) { return member.status.has_every_commit; }) == 0) {
+  if (!is_forced) {
     // The workers confirm only batches; the third log can hold other writes too.
     if (is_member_silent) {
       return block_start(BlockCause::kUnconfirmedLog,

@@ -4,7 +4,8 @@
 //  - Without one, the most recent log starts first, and names exactly one other voter, which can elect only that log.
 //    With at most one damaged directory of three, the most recent log holds every committed entry.
 //  - If that log's addresses allow no quorum, it restarts as the only member, and the others join it.
-//  - The log of a silent member can be the most recent, so the others wait for it, unless one has every commit.
+//  - The log of a silent member can be the most recent, so the others wait for it. So does a member that still
+//    runs: the other two can have formed a quorum while it was paused or cut off.
 //  - If only one member has a log, the workers' commit records must confirm it.
 //  - Empty directories belong to a new cluster only if every worker answers, and none has a commit record.
 #pragma once
@@ -53,8 +54,8 @@ struct StartDecision {
 // this member has the most recent log and fewer than two voters run.
 std::optional<uint32_t> choose_next_voter(size_t own_index, std::span<const MemberView> members);
 
-// For a running member that has every commit, but no voter to name: returns whether it may drop the other members from
-// its configuration. They must be stopped, and one must be able to join it.
+// For a member that started on the most recent log, but has no voter to name: returns whether it may drop the other
+// members from its configuration. They must be stopped, and one must be able to join it.
 bool can_become_sole_member(size_t own_index, std::span<const MemberView> members);
 
 // For a stopped member. With `is_forced`, a log needs no confirmation.

@@ -22,7 +22,6 @@
 #include "metadata/supervisor/start_policy.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
-#include "rpc/socket.h"
 
 namespace tercet {
 namespace {
@@ -41,19 +40,12 @@ constexpr Duration kDamageRetryDelay = 30s;
 constexpr Duration kAuditInterval = 10min;
 constexpr Duration kRevisionCheckInterval = 1s;
 
-// Returns the runs of the last quorum if one of them still runs and has every commit.
-std::vector<uint64_t> find_quorum_run_ids(std::span<const MemberView> views) {
-  const auto survivor = std::ranges::find_if(views, [](const MemberView& view) {
-    return view.reachability == Reachability::kAvailable && view.status.has_every_commit;
-  });
-  return survivor == views.end() ? std::vector<uint64_t>() : survivor->status.quorum_run_ids;
-}
-
 class Supervisor {
  public:
   explicit Supervisor(const ProcessConfig& config)
       : config_(config),
         directory_(config.data_directory),
+        had_initial_host_problem_(config.metadata_members.size() > 1 && !describe_host_problem(config).empty()),
         etcd_(config),
         revision_client_(config),
         rpc_client_(config.credentials, kMiB),
@@ -119,6 +111,7 @@ class Supervisor {
     const std::scoped_lock lock(mutex_);
     MemberStatus status = state_;
     status.generation = directory_.read_generation();
+    status.had_initial_host_problem = had_initial_host_problem_;
     if (status.is_serving) return status;
     if (!is_log_hidden_) status.log = read_raft_log(directory_.get_etcd_path());
     status.can_bootstrap = directory_.has_bootstrap_marker() &&
@@ -227,7 +220,7 @@ class Supervisor {
       case StartAction::kBootstrap:
       case StartAction::kStartOwnLog:
         evaluate_failpoint("metadata.before_cold_start");
-        start_etcd(decision.action == StartAction::kBootstrap, {}, find_quorum_run_ids(views));
+        start_etcd(decision.action == StartAction::kBootstrap, {});
         is_first_voter_ = decision.action == StartAction::kStartOwnLog && source_index == config_.index;
         return;
       case StartAction::kRejoin:
@@ -242,7 +235,7 @@ class Supervisor {
         return;
       case StartAction::kStartEmpty:
         discard_log(views[source_index].status.generation);
-        start_etcd(false, source_index, find_quorum_run_ids(views));
+        start_etcd(false, source_index);
         return;
     }
   }
@@ -262,6 +255,10 @@ class Supervisor {
       options.peer_urls.assign_range(config_.metadata_members | std::views::transform(get_peer_url));
     }
     options.is_sole_member_forced = directory_.is_relocated() && config_.metadata_members.size() > 1;
+    if (options.is_sole_member_forced) {
+      const std::scoped_lock lock(mutex_);
+      prepare_sole_member_log(directory_.get_etcd_path());
+    }
     is_bootstrapping_ = is_new_cluster;
     is_rebuilt_ = source_index.has_value();
     ++suspicion_count_;
@@ -269,7 +266,6 @@ class Supervisor {
     process_.emplace(config_, options);
     has_served_ = false;
     is_first_voter_ = false;
-    degraded_voter_ids_.reset();
     probe_count_ = 0;
     promotion_time_.reset();
     no_voter_time_.reset();
@@ -376,37 +372,14 @@ class Supervisor {
     set_state({.is_running = true, .is_serving = true, .is_raft_leader = is_raft_leader, .detail = serving_detail_});
   }
 
-  // etcd exits with its supervisor. Unlike silence, a refused connection proves that.
-  bool has_other_member_exited() const {
-    return std::ranges::any_of(config_.metadata_members, [&](const MetadataMember& member) {
-      return member.id != config_.id && is_connection_refused(member.supervisor_address);
-    });
-  }
-
-  // A member that has exited votes again only under a new ID, or after a start that this supervisor takes part in.
-  bool has_every_commit(std::span<const MemberView> views) {
-    if (std::ranges::all_of(views, [](const MemberView& view) { return view.status.is_running; })) {
-      degraded_voter_ids_.reset();
-      is_first_voter_ = false;
-    }
-    return is_first_voter_ || degraded_voter_ids_ == views[config_.index].voter_ids;
-  }
-
   void monitor_member() {
     raft_watchdog_.check_progress(etcd_, config_.index, *process_);
-    const bool is_degraded = has_other_member_exited();
     if (const auto status = probe_own_member()) {
       is_first_voter_ = false;
-      degraded_voter_ids_ = is_degraded ? std::optional(read_voter_ids(config_.index)) : std::nullopt;
-      // While this member serves, another one can only rejoin, so the previous IDs remain valid as a fallback.
-      if (!is_degraded || !state_.is_serving) degraded_run_ids_.assign(config_.metadata_members.size(), 0);
-      if (is_degraded) degraded_run_ids_ = read_run_ids(rpc_client_, config_.metadata_members, degraded_run_ids_);
       evaluate_failpoint("metadata.after_probe");
       return monitor_serving_member(*status);
     }
     MemberStatus state{.is_running = true,
-                       .has_every_commit = state_.has_every_commit,
-                       .quorum_run_ids = state_.quorum_run_ids,
                        .next_voter_index = state_.next_voter_index,
                        .detail = has_served_ ? "etcd has no quorum or does not answer" : state_.detail};
     set_state(state);
@@ -418,15 +391,19 @@ class Supervisor {
         return finish_rejoin(index);
       }
     }
-    state.has_every_commit = has_every_commit(views);
-    state.quorum_run_ids = state.has_every_commit && degraded_voter_ids_ ? degraded_run_ids_ : std::vector<uint64_t>();
-    set_state(state);
+    if (std::ranges::all_of(views, [](const MemberView& view) { return view.status.is_running; })) {
+      is_first_voter_ = false;
+    }
     // The configuration changes while etcd replays its log. A choice stands until its member has had time to start.
     const bool is_settled = std::exchange(previous_voter_ids_, own_view.voter_ids) == own_view.voter_ids;
     if (!is_settled) no_voter_time_.reset();
     if (!is_settled || (state.next_voter_index && Clock::now() - choice_time_ < kSuspectDuration)) return;
-    state.next_voter_index =
-        has_foreign_address(own_view.status.log.member_id) ? std::nullopt : choose_next_voter(config_.index, views);
+    // A learner that named the last voter with a current address could no longer become the only member.
+    const bool has_too_few_voters =
+        is_first_voter_ && std::ranges::count_if(own_view.voter_ids, [](uint64_t id) { return id != 0; }) < 2;
+    state.next_voter_index = has_foreign_address(own_view.status.log.member_id) || has_too_few_voters
+                                 ? std::nullopt
+                                 : choose_next_voter(config_.index, views);
     choice_time_ = Clock::now();
     set_state(state);
     if (state.next_voter_index || !is_first_voter_ || !can_become_sole_member(config_.index, views)) {
@@ -464,6 +441,7 @@ class Supervisor {
 
   const ProcessConfig& config_;
   MemberDirectory directory_;
+  const bool had_initial_host_problem_;
   EtcdClient etcd_;
   EtcdClient revision_client_;  // Its calls to a member that is down do not make the reads of `etcd_` suspect.
   RpcClient rpc_client_;
@@ -473,10 +451,7 @@ class Supervisor {
   bool has_served_ = false;  // Since etcd last started.
   bool is_rebuilt_ = false;
   bool is_first_voter_ = false;  // etcd started on the most recent log, and has had no quorum since.
-  // The configuration at the last probe that found a quorum, if another member had exited before that probe.
-  std::optional<std::vector<uint64_t>> degraded_voter_ids_;
-  std::vector<uint64_t> degraded_run_ids_;  // The members' runs after that probe.
-  int64_t probe_count_ = 0;                 // Since etcd last started.
+  int64_t probe_count_ = 0;      // Since etcd last started.
   std::optional<Clock::time_point> promotion_time_;
   std::optional<Clock::time_point> no_voter_time_;  // Since when this first voter has had no other voter to name.
   RaftWatchdog raft_watchdog_;

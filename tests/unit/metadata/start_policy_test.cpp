@@ -71,11 +71,8 @@ TEST(StartPolicyTest, TwoMembersWaitForTheThirdUnlessForced) {
             BlockCause::kMissingProcess);
 }
 
-TEST(StartPolicyTest, ARunningMemberReplacesTheThirdOnlyIfItHasEveryCommit) {
-  MemberView running = make_running(make_stopped(1, 2, 50));
-  EXPECT_EQ(decide(1, {running, kEmpty, kUnreachable}), StartAction::kBlock);
-  running.status.has_every_commit = true;
-  EXPECT_EQ(decide(1, {running, kEmpty, kUnreachable}), StartAction::kStartEmpty);
+TEST(StartPolicyTest, ARunningMemberDoesNotReplaceTheThird) {
+  EXPECT_EQ(decide(1, {make_running(make_stopped(1, 2, 50)), kEmpty, kUnreachable}), StartAction::kBlock);
 }
 
 TEST(StartPolicyTest, EmptyMembersAreNewOnlyIfEveryWorkerIs) {
