@@ -147,3 +147,38 @@ def test_cluster_wait_fails_while_the_history_is_unconfirmed(start_cluster):
     restart_with_worker_list(cluster, lambda workers: [*workers, workers[0] | {"id": "worker-2"}])
     wait_until(lambda: all(process["state"] == "up" for process in cluster.list_processes()), "every process is up")
     cluster.run_command("cluster", "wait", "--timeout", 1, expected_status=1)
+
+
+@pytest.mark.parametrize("are_records_deleted", [False, True])
+def test_a_position_in_a_lost_log_blocks_no_start_after_a_recovery(start_cluster, are_records_deleted):
+    cluster = start_cluster(worker_count=6, coordinator_count=1)
+    worker_ids = cluster.list_process_ids("worker")
+    tables = [generate_rows(100, seed) for seed in range(2)]
+    ingest_rows(cluster, "t", tables[0])
+    cluster.run_command("cluster", "stop", "metadata-0")
+    backup_directory = cluster.copy_data_directory("metadata-0")
+    for _ in range(4):  # Each start raises the raft term of the log that will be lost.
+        cluster.run_command("cluster", "stop", "metadata-0")
+        cluster.start_process("metadata-0")
+    cluster.kill_process("worker-0")
+    records_path = cluster.get_data_directory("worker-5") / "commit_records"
+    wait_until(records_path.exists, "worker-5 replaces worker-0 as a recorder")
+    ingest_rows(cluster, "t", tables[1])
+    cluster.stop_cluster()
+    cluster.replace_data_directory("metadata-0", backup_directory)
+    cluster.start_process("metadata-0")
+    wait_until(lambda: cluster.get_process("metadata-0")["state"] == "up", "the old log starts before the workers")
+    start_processes(cluster, ["coordinator-0", *worker_ids[:5]])
+    wait_until(lambda: cluster.get_status()["refusal"], "the leader refuses service")
+    report = cluster.run_json("cluster", "recover", "--force")
+    assert report["was_rebuilt"] and not report["is_metadata_replaced"]
+    tables.append(generate_rows(100, 2))
+    ingest_rows(cluster, "t", tables[2])
+    if are_records_deleted:
+        cluster.start_process("worker-5")
+        wait_until(lambda: not records_path.exists(), "worker-5 deletes its commit records")
+    cluster.run_command("cluster", "stop", "metadata-0")
+    cluster.kill_process("coordinator-0")
+    cluster.start_process("worker-5")
+    cluster.run_command("cluster", "up")
+    assert_dataset_equals(cluster, "t", tables)

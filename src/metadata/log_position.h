@@ -13,10 +13,13 @@ struct LogPosition {
 };
 
 // Asks a worker for the position stored with its newest commit record; all zero if it has none. A log that ends
-// before this position lacks an acknowledged batch.
+// before this position lacks an acknowledged batch, unless `cluster recover` has since begun a later generation.
 struct ReadCommitPositionRequest {
   static constexpr std::string_view kMethod = "commit.read_position";
-  using Response = LogPosition;
+  struct Response {
+    LogPosition position;
+    uint64_t catalog_generation = 0;  // Of that record; without one, the latest that the worker knows.
+  };
 };
 
 }  // namespace tercet

@@ -1,6 +1,7 @@
 #include "metadata/supervisor/commit_evidence.h"
 
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -19,16 +20,17 @@ CommitEvidence collect_commit_evidence(const ProcessConfig& config, RpcClient& c
   const std::vector<WorkerEndpoint> workers = read_process_config(config.path).workers;
   std::mutex mutex;
   std::set<std::string> silent_domains;
+  std::map<uint64_t, bool> contradictions_by_generation;
   CommitEvidence evidence;
   std::atomic<size_t> next_index = 0;
   run_in_parallel(std::min(workers.size(), kWorkerCallThreadCount), [&](size_t) {
     for (size_t index = next_index++; index < workers.size(); index = next_index++) {
       try {
-        const LogPosition commit =
+        const auto [commit, generation] =
             client.call_method(workers[index].address, ReadCommitPositionRequest{}, {.timeout = kWorkerCallTimeout});
         const std::scoped_lock lock(mutex);
         evidence.has_commit_record |= commit.index > 0;
-        evidence.is_contradicted |=
+        contradictions_by_generation[generation] |=
             commit.cluster_id == end.cluster_id && (commit.term > end.term || commit.index > end.index);
       } catch (const Error&) {
         const std::scoped_lock lock(mutex);
@@ -37,6 +39,8 @@ CommitEvidence collect_commit_evidence(const ProcessConfig& config, RpcClient& c
       }
     }
   });
+  // A recovery can keep a rolled-back log, and a worker that missed it still has a position in the lost one.
+  evidence.is_contradicted = !contradictions_by_generation.empty() && contradictions_by_generation.rbegin()->second;
   // Every commit record is in two racks, or without racks on two machines, so the workers of one may be silent.
   evidence.is_complete = silent_domains.size() <= 1;
   return evidence;

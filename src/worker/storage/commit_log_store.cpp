@@ -120,9 +120,9 @@ void CommitLogStore::describe_history(SyncStorageRequest& request) {
                        (!append_failure_time_ || Clock::now() - *append_failure_time_ > kAppendFailureBackoff);
 }
 
-LogPosition CommitLogStore::get_log_position() const {
+ReadCommitPositionRequest::Response CommitLogStore::get_log_position() const {
   const std::scoped_lock lock(mutex_);
-  return log_position_;
+  return {log_position_, (log_.complete_size > 0 ? log_.status.position : known_position_).generation};
 }
 
 HistoryPosition CommitLogStore::get_known_position() const {
@@ -178,6 +178,7 @@ void CommitLogStore::append_chunk(const CommitLogChunk& chunk) {
 void CommitLogStore::delete_records() {
   const std::scoped_lock lock(mutex_);
   log_ = partial_log_ = {};
+  log_position_ = {};
   std::filesystem::remove(log_path_);
   std::filesystem::remove(partial_log_path_);
 }

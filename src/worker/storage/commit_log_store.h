@@ -17,7 +17,7 @@ class CommitLogStore {
   // Sets the request's `known_position`, `commit_log`, `partial_commit_log` and `can_record`. Verifies the copy
   // every few minutes, so that the leader replaces a damaged one before it is needed.
   void describe_history(SyncStorageRequest& request);
-  LogPosition get_log_position() const;
+  ReadCommitPositionRequest::Response get_log_position() const;
   HistoryPosition get_known_position() const;
   // Returns the records before the first damaged one. Throws kNotFound if there is none.
   FileExtent get_records();

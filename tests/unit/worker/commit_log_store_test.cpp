@@ -36,7 +36,7 @@ TEST_F(CommitLogStoreTest, RestartKeepsTheRecordsBeforeATornOrDamagedOne) {
   const Bytes stream = encode_records(1, 3);
   CommitLogStore(directory).append_chunk({1, 0, stream, true, {7, 8, 9}});
   EXPECT_EQ(read_status_after_restart().position.index, 3);
-  EXPECT_EQ(CommitLogStore(directory).get_log_position().index, 9);
+  EXPECT_EQ(CommitLogStore(directory).get_log_position().position.index, 9);
   const Path path = directory / "commit_records";
   std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
   EXPECT_EQ(read_status_after_restart().position.index, 2);
