@@ -69,14 +69,17 @@ def start_without_the_missing_member(cluster):
     assert not report["is_metadata_replaced"] and not report["was_rebuilt"], report
 
 
-def assert_members_wait(cluster):
-    """Check that the members decide to wait for a missing one, and form no quorum."""
-
+def wait_for_decided_states(cluster):
     def list_decided_states():
         members = cluster.list_processes("metadata")
         return [member["state"] for member in members if member["state"] == "up" or "--force" in member["detail"]]
 
-    assert "up" not in wait_until(list_decided_states, "a member serves or is blocked")
+    return wait_until(list_decided_states, "a member serves or is blocked")
+
+
+def assert_members_wait(cluster):
+    """Check that the members decide to wait for a missing one, and form no quorum."""
+    assert "up" not in wait_for_decided_states(cluster)
 
 
 def check_recovered(cluster, history):
@@ -258,6 +261,14 @@ def test_a_member_that_outlived_both_others_is_forced_to_serve_with_one_of_them(
     start_without_the_missing_member(cluster)
     history.check_member(returning_id)
     ingest_batch(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an intact disk cannot be told from an old one")
+def test_a_survivor_serves_with_one_intact_member(cluster):
+    kill_members(cluster, [SECOND, THIRD])
+    wait_for_detail(cluster, [FIRST], "no quorum")
+    start_members(cluster, [SECOND])
+    assert "up" in wait_for_decided_states(cluster)
 
 
 def test_a_paused_survivor_and_an_empty_member_wait_for_the_third(cluster, history):

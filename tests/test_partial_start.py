@@ -1,6 +1,5 @@
 """One process that cannot work stops neither the others nor the operator's commands."""
 
-import base64
 import contextlib
 import json
 import shutil
@@ -10,7 +9,7 @@ import threading
 
 import pytest
 from support.cluster import wait_until
-from support.etcd import EtcdHistory
+from support.etcd import EtcdHistory, encode_text
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
 
 
@@ -57,10 +56,6 @@ def test_a_missing_disk_stops_only_its_worker(start_cluster):
     assert_dataset_equals(cluster, "t", [table])
 
 
-def encode_base64(text):
-    return base64.b64encode(text.encode()).decode()
-
-
 def test_a_leader_of_an_older_version_loses_its_lease(start_cluster):
     cluster = start_cluster()
     etcd = EtcdHistory(cluster)
@@ -69,7 +64,7 @@ def test_a_leader_of_an_older_version_loses_its_lease(start_cluster):
         cluster.kill_process(process_id)
 
     def put_value(key, value):
-        return etcd.call_member("metadata-0", "kv/put", {"key": encode_base64(key), "value": encode_base64(value)})
+        return etcd.call_member("metadata-0", "kv/put", {"key": encode_text(key), "value": encode_text(value)})
 
     record = json.dumps(
         {"format_version": 2, "epoch": 1, "id": "coordinator-1", "address": etcd.addresses["metadata-0"]}
@@ -78,8 +73,8 @@ def test_a_leader_of_an_older_version_loses_its_lease(start_cluster):
     start = cluster.start_command("cluster", "start", "coordinator-0")
 
     def has_renewal_failed():
-        comparison = {"key": encode_base64("leader"), "target": "VALUE", "value": encode_base64(record)}
-        renewal = {"request_put": {"key": encode_base64("renewal")}}
+        comparison = {"key": encode_text("leader"), "target": "VALUE", "value": encode_text(record)}
+        renewal = {"request_put": {"key": encode_text("renewal")}}
         response = etcd.call_member("metadata-0", "kv/txn", {"compare": [comparison], "success": [renewal]})
         return response and not response.get("succeeded")
 
