@@ -9,4 +9,14 @@ bool is_part_name(const std::string& name) {
   return std::regex_match(name, pattern);
 }
 
+bool has_part_prefix(const std::string& name) {
+  static const std::regex pattern(R"(part-\d{6}(\D.*)?)");
+  return std::regex_match(name, pattern);
+}
+
+bool has_export_key(const std::string& name) {
+  static const std::regex pattern(R"(part-\d{6}-[0-9a-f]{16}\..*)");
+  return std::regex_match(name, pattern);
+}
+
 }  // namespace tercet

@@ -12,5 +12,9 @@ inline constexpr std::string_view kIncompleteMarkerName = "part-incomplete.parqu
 
 // Accepts the parts of any export, including those of version 0.2.0, whose names have no export key.
 bool is_part_name(const std::string& name);
+// Also accepts a compressed or renamed copy of a part.
+bool has_part_prefix(const std::string& name);
+// Like has_part_prefix, but requires the export key, which identifies a part even without its manifest.
+bool has_export_key(const std::string& name);
 
 }  // namespace tercet

@@ -32,6 +32,8 @@ bool is_within(Path path, const std::set<Path>& directories) {
   return false;
 }
 
+bool is_export_manifest(const Json& manifest) { return manifest.contains("export_id") && manifest.contains("parts"); }
+
 std::shared_ptr<const Schema> parse_export_schema(const Json& manifest) {
   if (!manifest.contains("schema") || !manifest["schema"].contains("columns")) return nullptr;
   Json schema = manifest["schema"];
@@ -59,14 +61,14 @@ class ExportCheck {
       size_t file_count = 0;
       for (const char* extension : kPartExtensions) file_count += paths.erase(path.native() + extension);
       if (file_count == 0) continue;
+      check_input(file_count == 1, "{}: the input has {} copies of the part, compressed or not; omit all but one",
+                  path.native(), file_count);
       const auto [entry, is_new] = present_parts_.try_emplace(name, path);
       // A machine that was down during a repair still has the parts that were moved.
       check_input(is_new || !machines_.contains(name), "{} and {} are the same part of one export; omit one of them",
                   entry->second.native(), path.native());
     }
-    for (const Path& path : paths) {
-      if (is_part_name(path.filename())) throw_part_error(path, "the part is not listed in", manifest_path);
-    }
+    if (!paths.empty()) throw_part_error(*paths.begin(), "the part is not listed in", manifest_path);
   }
 
   void check_completeness() const {
@@ -85,8 +87,9 @@ class ExportCheck {
 
  private:
   [[noreturn]] static void throw_part_error(const Path& path, std::string_view problem, const Path& manifest_path) {
-    throw_error(ErrorCode::kInvalidInput, "{}: {} {}; to ingest the files anyway, remove that manifest", path.native(),
-                problem, manifest_path.native());
+    throw_error(ErrorCode::kInvalidInput,
+                "{}: {} {}; to ingest the files anyway, remove that manifest, and for CSV pass --remove-apostrophes",
+                path.native(), problem, manifest_path.native());
   }
 
   // All three by the manifest's `file`.
@@ -101,7 +104,7 @@ std::map<Path, ExportedPart> read_exported_parts(const std::set<Path>& files, co
   std::map<Path, std::set<Path>> paths_by_manifest;
   for (const Path& file : files) {
     if (file.filename() == kExportManifestName) paths_by_manifest.try_emplace(file);
-    if (file.filename().native().starts_with("part-"))
+    if (has_part_prefix(file.filename()) || file.filename() == kIncompleteMarkerName)
       paths_by_manifest[find_manifest(file.parent_path())].insert(file);
   }
   paths_by_manifest.erase(Path());
@@ -110,9 +113,11 @@ std::map<Path, ExportedPart> read_exported_parts(const std::set<Path>& files, co
   std::map<std::string, ExportCheck> checks;
   std::map<std::string, std::shared_ptr<const Schema>> schemas;
   for (const auto& [manifest_path, paths] : paths_by_manifest) {
-    const Json manifest = parse_json(read_file(manifest_path), manifest_path.string());
+    const std::string manifest_text = read_file(manifest_path);
+    if (paths.empty() && !is_export_manifest(Json::parse(manifest_text, nullptr, false))) continue;  // Another tool's.
+    const Json manifest = parse_json(manifest_text, manifest_path.string());
     std::shared_ptr<const Schema> schema = parse_export_schema(manifest);
-    if (manifest.contains("export_id") && manifest.contains("parts")) {
+    if (is_export_manifest(manifest)) {
       const std::string key = format_json(manifest["export_id"]) + format_json(manifest.value("format", Json()));
       checks[key].add_directory(manifest, manifest_path, paths, directories);
       if (checks[key].is_machine_local()) schema = schemas.try_emplace(key, schema).first->second;
