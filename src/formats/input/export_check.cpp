@@ -104,7 +104,7 @@ std::map<Path, ExportedPart> read_exported_parts(const std::set<Path>& files, co
   std::map<Path, std::set<Path>> paths_by_manifest;
   for (const Path& file : files) {
     if (file.filename() == kExportManifestName) paths_by_manifest.try_emplace(file);
-    if (has_part_prefix(file.filename()) || file.filename() == kIncompleteMarkerName)
+    if (file.filename().native().starts_with("part-"))
       paths_by_manifest[find_manifest(file.parent_path())].insert(file);
   }
   paths_by_manifest.erase(Path());
@@ -114,7 +114,10 @@ std::map<Path, ExportedPart> read_exported_parts(const std::set<Path>& files, co
   std::map<std::string, std::shared_ptr<const Schema>> schemas;
   for (const auto& [manifest_path, paths] : paths_by_manifest) {
     const std::string manifest_text = read_file(manifest_path);
-    if (paths.empty() && !is_export_manifest(Json::parse(manifest_text, nullptr, false))) continue;  // Another tool's.
+    // Only beside a part is an unrecognized manifest a damaged one, and not that of another tool.
+    if (std::ranges::none_of(paths, has_part_prefix, &Path::filename) &&
+        !is_export_manifest(Json::parse(manifest_text, nullptr, false)))
+      continue;
     const Json manifest = parse_json(manifest_text, manifest_path.string());
     std::shared_ptr<const Schema> schema = parse_export_schema(manifest);
     if (is_export_manifest(manifest)) {

@@ -10,6 +10,7 @@
 #include <ranges>
 
 #include "base/parallel.h"
+#include "formats/export_layout.h"
 #include "formats/input/input_files.h"
 #include "formats/input/readers.h"
 
@@ -301,6 +302,9 @@ InputReader::InputReader(InputOptions options) : state_(std::make_unique<State>(
   state.input = list_input_files(state.options.paths);
   if (const auto& schema = state.input.files[0].export_schema; schema && !state.options.schema)
     state.options.schema = *schema;
+  const auto is_part = [](const InputFile& file) { return has_export_key(Path(file.path).filename()); };
+  if (!state.options.removes_formula_guards.has_value() && std::ranges::all_of(state.input.files, is_part))
+    state.options.removes_formula_guards = true;
   state.open_first_files();
 }
 

@@ -45,12 +45,19 @@ std::unique_ptr<RecordMapper> create_mapper(Table& table, const Schema& schema, 
     if (column_name != "sign") schema.get_column_index(column_name);
     check_input(!options.field_names.contains(column_name), "column \"{}\" has both --map and --set", column_name);
   }
-  if (table.is_export_part) return create_column_mapper(table, schema, options);
-  // The unmapped names decide, so that --map can adjust a collector's format and keep its units.
-  const FlowFormat* format =
-      has_all_columns(table.field_names, get_flow_schema(), {}) ? nullptr : find_flow_format(table.list_known_names());
-  if (format != nullptr) return create_flow_mapper(table, *format, schema, options);
   const auto device_columns = find_device_columns(schema);
+  const auto is_copied = [&](size_t column_index) {
+    const std::string& name = schema.columns[column_index].name;
+    return std::ranges::contains(table.field_names, name) && !options.field_names.contains(name);
+  };
+  // The rules for links were applied to an export's own device columns when they were ingested.
+  if (table.is_export_part && (!device_columns || std::ranges::all_of(*device_columns, is_copied)))
+    return create_column_mapper(table, schema, options);
+  // The unmapped names decide, so that --map can adjust a collector's format and keep its units.
+  const FlowFormat* format = table.is_export_part || has_all_columns(table.field_names, get_flow_schema(), {})
+                                 ? nullptr
+                                 : find_flow_format(table.list_known_names());
+  if (format != nullptr) return create_flow_mapper(table, *format, schema, options);
   return device_columns ? create_link_mapper(table, schema, *device_columns, options)
                         : create_column_mapper(table, schema, options);
 }
