@@ -166,7 +166,9 @@ class Client:
         """Yield a job's stored output in order. It passes through Parquet files under TMPDIR."""
         with tempfile.TemporaryDirectory(prefix="tercet-") as directory:
             for part in self._run_command(["export"], [job_id], {"output": directory})["parts"]:
-                table = pq.read_table(Path(directory, part["file"]))
+                # pq.read_table would infer columns from the NAME=VALUE directories.
+                with pq.ParquetFile(Path(directory, part["file"])) as file:
+                    table = file.read()
                 # An empty batch carries the schema of an empty output.
                 yield from table.to_batches() or [pa.RecordBatch.from_pylist([], table.schema)]
 

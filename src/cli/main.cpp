@@ -79,10 +79,24 @@ std::string describe_usage_error(const CLI::App& app, const CLI::ParseError& err
   return std::format("{}\nrun `{} --help` for more information", cause, path);
 }
 
+// CLI11 reads the value [a,b] as a list, unless each character is doubled. Returns the arguments after the program's
+// name, in the reverse order that CLI::App::parse takes.
+std::vector<std::string> escape_bracketed_values(std::span<char*> arguments) {
+  std::vector<std::string> escaped_arguments;
+  for (const std::string_view argument : std::views::reverse(arguments.subspan(1))) {
+    const size_t value_offset = argument.starts_with("--") ? argument.find('=') + 1 : 0;
+    const std::string_view value = argument.substr(value_offset);
+    const size_t copy_count = value.starts_with('[') && value.ends_with(']') ? 2 : 1;
+    std::string& escaped_argument = escaped_arguments.emplace_back(argument.substr(0, value_offset));
+    for (const char character : value) escaped_argument.append(copy_count, character);
+  }
+  return escaped_arguments;
+}
+
 int run_command(CLI::App& app, CommandContext& context, int argument_count, char** arguments) {
   try {
     reject_empty_assignments(std::span(arguments, argument_count));
-    app.parse(argument_count, arguments);
+    app.parse(escape_bracketed_values(std::span(arguments, argument_count)));
     return context.exit_status;
   } catch (const CLI::CallForVersion& request) {
     return app.exit(request);

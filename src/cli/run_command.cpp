@@ -1,5 +1,6 @@
 // `tercet run`, and one command per job kind.
 #include <boost/algorithm/string.hpp>
+#include <ranges>
 
 #include "cli/batch_runner.h"
 #include "cli/file_support.h"
@@ -27,12 +28,14 @@ void add_field_flag(CLI::App& command, const JobField& flag, const std::shared_p
         ->type_name(is_number ? "NUMBER" : "TEXT");
   } else {
     const auto set_values = [=](const std::vector<std::string>& texts) {
-      for (const std::string& text : texts)
-        (*job)[flag.name].push_back(parse_field_value(boost::trim_copy(text), is_number));
+      // CLI11's delimiter would drop empty values.
+      const std::string list = boost::join(texts, ",");
+      if (list.empty()) (*job)[flag.name].push_back("");
+      for (const auto value : std::views::split(list, ','))
+        (*job)[flag.name].push_back(
+            parse_field_value(boost::trim_copy(std::string(std::from_range, value)), is_number));
     };
-    command.add_option_function<std::vector<std::string>>(option_names, set_values, flag.description)
-        ->delimiter(',')
-        ->type_name("A,B");
+    command.add_option_function<std::vector<std::string>>(option_names, set_values, flag.description)->type_name("A,B");
   }
 }
 
