@@ -55,6 +55,10 @@ def test_all_directories_are_ingested_together(cluster, directories, tmp_path):
         assert cluster.ingest_files(f"whole_{index}", paths)["record_count"] == RECORD_COUNT
 
 
+def test_a_directory_without_parts_is_ingested_with_the_others(cluster, directories, tmp_path):
+    assert cluster.ingest_files("with_empty", [tmp_path / "client", *directories])["record_count"] == RECORD_COUNT
+
+
 def test_named_parts_are_ingested_alone(cluster, directories):
     paths = sorted(directories[0].glob("part-*"))
     assert cluster.ingest_files("named", paths)["record_count"] == sum(

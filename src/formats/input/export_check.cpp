@@ -100,6 +100,10 @@ class ExportCheck {
 
 }  // namespace
 
+bool is_export_manifest_file(const Path& path) {
+  return is_export_manifest(Json::parse(read_file(path), nullptr, false));
+}
+
 std::map<Path, ExportedPart> read_exported_parts(const std::set<Path>& files, const std::set<Path>& directories) {
   std::map<Path, std::set<Path>> paths_by_manifest;
   for (const Path& file : files) {
@@ -113,12 +117,10 @@ std::map<Path, ExportedPart> read_exported_parts(const std::set<Path>& files, co
   std::map<std::string, ExportCheck> checks;
   std::map<std::string, std::shared_ptr<const Schema>> schemas;
   for (const auto& [manifest_path, paths] : paths_by_manifest) {
-    const std::string manifest_text = read_file(manifest_path);
     // Only beside a part is an unrecognized manifest a damaged one, and not that of another tool.
-    if (std::ranges::none_of(paths, has_part_prefix, &Path::filename) &&
-        !is_export_manifest(Json::parse(manifest_text, nullptr, false)))
+    if (std::ranges::none_of(paths, has_part_prefix, &Path::filename) && !is_export_manifest_file(manifest_path))
       continue;
-    const Json manifest = parse_json(manifest_text, manifest_path.string());
+    const Json manifest = parse_json(read_file(manifest_path), manifest_path.string());
     std::shared_ptr<const Schema> schema = parse_export_schema(manifest);
     if (is_export_manifest(manifest)) {
       const std::string key = format_json(manifest["export_id"]) + format_json(manifest.value("format", Json()));

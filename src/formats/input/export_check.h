@@ -13,6 +13,9 @@ struct ExportedPart {
   std::string partition;                 // Its NAME=VALUE directories in full, if their names were shortened.
 };
 
+// Returns false for a damaged manifest, or that of another tool.
+bool is_export_manifest_file(const Path& path);
+
 // Throws kInvalidInput if a part among `files` belongs to an unfinished export or differs from its manifest, or if one
 // of `directories`, whose files are all in `files`, lacks a part that no other directory of the export supplies.
 // All paths are absolute and lexically normal. Returns those of `files` that have a manifest.

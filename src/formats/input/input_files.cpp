@@ -27,6 +27,7 @@ bool is_temporary_file(const Path& path) {
 std::vector<std::string> list_directory(const std::string& directory, std::vector<std::string>& temporary_paths,
                                         std::set<Path>& manifest_paths) {
   std::vector<std::string> paths;
+  std::set<Path> own_manifest_paths;
   for (filesystem::recursive_directory_iterator
            entry(directory, filesystem::directory_options::follow_directory_symlink),
        end;
@@ -34,12 +35,16 @@ std::vector<std::string> list_directory(const std::string& directory, std::vecto
     const std::string name = entry->path().filename();
     if (name.starts_with('.') || name.starts_with('_')) {
       entry.disable_recursion_pending();
-      if (name == kExportManifestName) manifest_paths.insert(filesystem::absolute(entry->path()).lexically_normal());
+      if (name == kExportManifestName)
+        own_manifest_paths.insert(filesystem::absolute(entry->path()).lexically_normal());
     } else if (!entry->is_directory()) {
       (is_temporary_file(entry->path()) ? temporary_paths : paths).push_back(entry->path());
     }
   }
-  check_input(!paths.empty(), "{}: the directory has no files, other than hidden and temporary ones", directory);
+  // A machine that has encoded no part of an export has only the manifest.
+  check_input(!paths.empty() || std::ranges::any_of(own_manifest_paths, is_export_manifest_file),
+              "{}: the directory has no files, other than hidden and temporary ones", directory);
+  manifest_paths.merge(own_manifest_paths);
   std::ranges::sort(paths);
   return paths;
 }
@@ -98,6 +103,7 @@ InputFiles list_input_files(const std::vector<std::string>& arguments) {
     }
   }
   const std::map<Path, ExportedPart> parts = read_exported_parts(absolute_paths, absolute_directories);
+  check_input(!input.files.empty(), "{}: the directory has no files, other than a manifest", arguments[0]);
   for (InputFile& file : input.files) {
     const Path path = get_absolute_path(file.path);
     const auto part = parts.find(path);
