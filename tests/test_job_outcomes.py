@@ -55,3 +55,15 @@ def test_a_deadline_holds_while_another_outcome_is_being_stored(start_cluster):
     supervisor_gate.release_thread()
     report = cluster.finish_batch(client, expected_status=4)["jobs"][1]
     assert report["state"] == "aborted" and "deadline_seconds=5" in report["error"] and "result" not in report
+
+
+def test_http_results_name_the_jobs_that_they_omit(cluster):
+    cluster.ingest_table("pair", build_table({"key": "u64"}, {"key": [1, 2]}), {"key": "u64"})
+    job = {"kind": "totals", "dataset": "pair"}
+    jobs = [job | {"name": "first"}, job | {"name": "second", "min_record_count": 3}]
+    report = cluster.run_batch(jobs, expected_status=1)
+    document = json.loads(send_request(cluster, "get", f"/v1/batches/{report['batch_id']}/results")[1])
+    assert [row["job"] for row in document["rows"]] == ["first"]
+    assert [(job["name"], job["state"]) for job in document.get("omitted_jobs", [])] == [
+        ("second", report["jobs"][1]["state"])
+    ]

@@ -157,8 +157,13 @@ std::string list_result_rows(BatchRun& batch) {
   JobTable& table = batch.get_table();
   std::vector<std::pair<Json, std::string_view>> results;
   uint64_t size = kTypicalReportBytes;
+  std::string omitted_jobs;
   for (const auto lock = table.lock_jobs(); const JobEntry& job : table.list_jobs()) {
-    if (get_result_text(job).empty()) continue;
+    if (get_result_text(job).empty()) {
+      if (!omitted_jobs.empty()) omitted_jobs += ',';
+      omitted_jobs += format_json(describe_job_state(job));
+      continue;
+    }
     results.emplace_back(describe_job_outcome(table, job), job.result_text);
     size += job.result_text.size();
   }
@@ -168,7 +173,7 @@ std::string list_result_rows(BatchRun& batch) {
       visit(job);
     }
   });
-  size += result_table.get_repeated_bytes();
+  size += result_table.get_repeated_bytes() + omitted_jobs.size();
   if (size > kMaxResultTableBytes) {
     throw_error(ErrorCode::kResourceExhausted,
                 "the rows take {} bytes, above the limit of {}; pass compact=1, or use `tercet batch results`", size,
@@ -181,6 +186,7 @@ std::string list_result_rows(BatchRun& batch) {
     if (text.back() != '[') text += ',';
     text += format_json(row);
   });
+  if (!omitted_jobs.empty()) text.append(R"(],"omitted_jobs":[)").append(omitted_jobs);
   text += "]}";
   return text;
 }
