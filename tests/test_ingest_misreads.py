@@ -94,6 +94,42 @@ CATEGORIES = pa.DictionaryArray.from_arrays(pa.array([1, 0], pa.uint32()), pa.ar
 
 # Contents, options, the columns to compare, the expected records, and the expected number of skipped rows.
 STORED_CASES = {
+    # pandas' to_json(double_precision=15) rounds this double's last digit the wrong way.
+    "double_from_pandas": ('{"x":937476.573471953044646}\n', [], "x", [repr(937476.573471953044646)], 0),
+    "page_token_after_events": (
+        format_lines({"message": format_vpc_row(5)}, {"nextToken": "x"}),
+        [],
+        "bytes",
+        ["5"],
+        1,
+    ),
+    "events_without_message": (
+        json.dumps([{"message": format_vpc_row(5)}, {"timestamp": 2}, {"timestamp": 3, "message": None}]),
+        [],
+        "bytes",
+        ["5"],
+        2,
+    ),
+    "magic_number_in_arrow_value": (encode_arrow_file(pa.table({"x": ["ARROW1ARROW1"]})), [], "x", ["ARROW1ARROW1"], 0),
+    "comment_with_separator_above_links": ("#,comment\n1,2\n3,4\n", [], "src_device dst_device", ["1|2", "3|4"], 1),
+    "comment_with_tab_above_links": ("#\tcomment\n1\t2\n3\t4\n", [], "src_device dst_device", ["1|2", "3|4"], 1),
+    "row_number_and_one_field": ("#,size\n1,20\n2,40\n", ["--header"], "size", ["20", "40"], 0),
+    "row_number_field_with_tabs": ("#\thost\tbytes\n1\tr1\t500\n2\tr2\t600\n", ["--header"], "host", ["r1", "r2"], 0),
+    "row_number_field_of_links_with_tabs": (
+        "#\tsource\ttarget\n1\t10\t20\n",
+        ["--schema=edge"],
+        "src_device",
+        ["10"],
+        0,
+    ),
+    "commented_header_with_unnamed_field": (
+        "#port,,size\n22,0,5\n80,0,6\n",
+        ["--header"],
+        "port size",
+        ["22|5", "80|6"],
+        0,
+    ),
+    "two_lines_between_spaces": ('tag note\na "b c\nd"\ne f\n', ["--header"], "tag", ["a", "e"], 0),
     "comments_in_list": (
         "####\n# list\nb.org\n# new\na.org\n",
         [{"x": "string(8)"}, "--no-header"],
@@ -258,6 +294,15 @@ STORED_CASES = {
 
 # Contents, options, and a part of the expected message.
 REFUSED_CASES = {
+    "unpaired_quotes_between_spaces": (
+        'src_device dst_device note\na b "\nc d x\ne f "\n',
+        [],
+        "is text or opens a field",
+    ),
+    "row_number_field_with_spaces": ("# host bytes\n1 r1 500\n2 r2 600\n", ["--header"], "a comment or the header"),
+    "commented_header_below_plain_header": ("port,size\n80,1\n22,2\n# size,port\n9000,443\n", [], "another order"),
+    "labels_above_a_number": ("ticket,count\n# 101,1\n# 102,2\n7,3\n", ["--header"], "a comment or a record"),
+    "fraction_beside_a_double": ("x\n1.000000000000000001\n", [], "would change the value"),
     "label_like_a_comment": ("web,2\n#alerts,1\n", [LABEL_SCHEMA, "--no-header"], "a comment or a record"),
     "comment_like_a_link": (f"{NAMED_LINKS}r1,r2\n# rack 2, row 3\n", [], "a comment or a record"),
     "comment_below_commented_header": ("# src_device dst_device\nr1 r2\n# r1\n", [], "a comment or a record"),
@@ -322,6 +367,14 @@ def test_input_that_would_be_misread_is_refused(cluster, name):
     contents, options, expected_message = REFUSED_CASES[name]
     _, document = ingest_contents(cluster, contents, options, expected_status=2)
     assert expected_message in document["error"]["message"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a first record of common field names is taken for the header"
+)
+def test_record_like_a_header_below_a_commented_header_is_stored(cluster):
+    _, receipt = ingest_contents(cluster, "#role\nrouter\nswitch\n", ["--header"])
+    assert receipt["record_count"] == 2
 
 
 def test_typed_times_use_the_zone_that_the_dataset_remembers(cluster):

@@ -42,7 +42,9 @@ RecordBatchPointer validate_rows(RecordBatchPointer rows) {
 std::unique_ptr<Table> open_ipc_file(ByteStream& stream, const arrow::ipc::IpcReadOptions& options) {
   using namespace std::string_view_literals;
   const auto file = stream.open_random_access();
-  check_single_file(*file, 0, take_read_result(file->GetSize()), "ARROW1ARROW1\0\0"sv);
+  check_single_file(*file, 0, take_read_result(file->GetSize()), "ARROW1ARROW1\0\0"sv, [&](int64_t offset) {
+    return arrow::ipc::RecordBatchFileReader::Open(file, offset + std::ssize("ARROW1"sv), options).ok();
+  });
   const auto reader = take_read_result(arrow::ipc::RecordBatchFileReader::Open(file, options));
   return std::make_unique<SequentialTable>("Arrow IPC", reader->schema(), [reader, index = 0]() mutable {
     return index < reader->num_record_batches() ? validate_rows(take_read_result(reader->ReadRecordBatch(index++)))

@@ -19,14 +19,17 @@ void check_read_status(const arrow::Status& status) {
   throw_error(ErrorCode::kInvalidInput, "the input is truncated, corrupt or unsupported: {}", status.message());
 }
 
-void check_single_file(arrow::io::RandomAccessFile& file, int64_t begin, int64_t end, std::string_view boundary) {
+void check_single_file(arrow::io::RandomAccessFile& file, int64_t begin, int64_t end, std::string_view boundary,
+                       const std::function<bool(int64_t)>& is_boundary) {
   constexpr int64_t kStepSize = kMiB;
   std::string buffer;
   for (int64_t offset = begin; offset < end; offset += kStepSize) {
     buffer.resize(std::min(kStepSize, end - offset) + boundary.size());
     buffer.resize(take_read_result(file.ReadAt(offset, std::ssize(buffer), buffer.data())));
-    check_input(!buffer.contains(boundary),
-                "the input consists of several concatenated files; name each as an argument");
+    for (size_t index = buffer.find(boundary); index != buffer.npos; index = buffer.find(boundary, index + 1)) {
+      check_input(is_boundary && !is_boundary(offset + static_cast<int64_t>(index)),
+                  "the input consists of several concatenated files; name each as an argument");
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 #include <arrow/result.h>
 
 #include <atomic>
+#include <functional>
 
 #include "base/error.h"
 #include "base/file.h"
@@ -20,8 +21,10 @@ Value take_read_result(arrow::Result<Value> result) {
 }
 
 // Throws kInvalidInput if bytes [begin, end) contain `boundary`, the end of one file and the start of the next. A
-// reader that starts from the footer would see only one of several concatenated files.
-void check_single_file(arrow::io::RandomAccessFile& file, int64_t begin, int64_t end, std::string_view boundary);
+// reader that starts from the footer would see only one of several concatenated files. `is_boundary` receives the
+// offset of each match, and returns false for one inside a value.
+void check_single_file(arrow::io::RandomAccessFile& file, int64_t begin, int64_t end, std::string_view boundary,
+                       const std::function<bool(int64_t)>& is_boundary = nullptr);
 
 // Sequential, decompressed bytes of a file or pipe, with lookahead.
 class ByteStream final : public arrow::io::InputStream {

@@ -38,6 +38,8 @@ class DelimitedTable final : public TextTable {
       if (!dialect_.has_comments && text.starts_with(dialect_.comment_prefix) && trim_spaces(text) != header_line_)
         ++preamble_counts_["comment"];
     }
+    if (!options.schema && has_header_line && !header_line_.starts_with(dialect_.comment_prefix))
+      has_label_in_first_field = has_mostly_prefixed_rows(head.substr(layout.data_offset));
     line_number_ += count_character(head.substr(0, layout.data_offset), line_end_);
     stream_->skip_bytes(layout.data_offset);
   }
@@ -50,6 +52,29 @@ class DelimitedTable final : public TextTable {
 
   bool matches_field_count(std::span<const std::string_view> fields) const {
     return fields.size() >= stored_field_count && std::ranges::all_of(fields.subspan(stored_field_count), is_blank);
+  }
+
+  std::vector<std::string_view> split_without_quotes(std::string_view line) const {
+    Dialect unquoted_dialect = dialect_;
+    unquoted_dialect.has_quotes = false;
+    std::vector<std::string_view> fields;
+    std::deque<std::string> text_storage;
+    unquoted_dialect.split_row(line, fields, text_storage);
+    return fields;
+  }
+
+  // Returns true if at least half of the complete rows start with the comment prefix. As records, they would make the
+  // first column's inferred type a string.
+  bool has_mostly_prefixed_rows(std::string_view rows) const {
+    size_t row_count = 0;
+    size_t prefixed_row_count = 0;
+    for (const auto characters : rows | std::views::split(line_end_)) {
+      const std::string_view line(characters);
+      if (!matches_field_count(split_without_quotes(line))) continue;
+      ++row_count;
+      prefixed_row_count += line.starts_with(dialect_.comment_prefix) ? 1 : 0;
+    }
+    return prefixed_row_count > 0 && 2 * prefixed_row_count >= row_count;
   }
 
   // `line` starts with the comment prefix. docs/input.md has the rule, under "Comments".
@@ -72,17 +97,24 @@ class DelimitedTable final : public TextTable {
     return has_label_in_first_field || !is_field_selected[0] ? LineKind::kAmbiguous : LineKind::kComment;
   }
 
-  // Returns true if the header starts with the comment prefix, and `line` repeats it. Throws as is_header does.
+  // Returns true if the header starts with the comment prefix, and `line` repeats it. Throws as is_header does, below
+  // any header.
   bool is_commented_header(std::string_view line) const {
-    if (dialect_.has_comments || !header_line_.starts_with(dialect_.comment_prefix)) return false;
+    if (dialect_.has_comments || !has_header_line) return false;
     if (line == header_line_) return true;
-    Dialect unquoted_dialect = dialect_;
-    unquoted_dialect.has_quotes = false;
-    std::vector<std::string_view> fields;
-    std::deque<std::string> text_storage;
-    line.remove_prefix(1);
-    unquoted_dialect.split_row(line, fields, text_storage);
-    return matches_field_count(fields) && is_header(fields);
+    const std::vector<std::string_view> fields = split_without_quotes(line.substr(1));
+    return matches_field_count(fields) && is_header(fields) && header_line_.starts_with(dialect_.comment_prefix);
+  }
+
+  // Most space-separated text has no quoting, so the quotes that join the lines of `row` may be text in two rows.
+  void check_joined_lines(std::string_view row) const {
+    row = trim_spaces(row);
+    const std::string_view first_line = dialect_.get_first_line(row);
+    check_input(!matches_field_count(split_without_quotes(first_line)) ||
+                    !matches_field_count(split_without_quotes(row.substr(row.rfind(line_end_) + 1))),
+                "cannot tell whether the quote in '{:.80}' is text or opens a field of several lines; enclose a field "
+                "that starts with a quote in quotes and double its own, or use another separator",
+                trim_spaces(first_line));
   }
 
   // Removes the first line of `text` and returns true, if it is a comment. Throws if it is ambiguous.
@@ -128,7 +160,9 @@ class DelimitedTable final : public TextTable {
         }
         const std::string_view row_start = text;
         const size_t line_count = dialect_.split_row(text, fields, batch.text_storage);
-        if (is_record(row_start.substr(0, row_start.size() - text.size()), fields, context)) {
+        const std::string_view row = row_start.substr(0, row_start.size() - text.size());
+        if (line_count > 1 && dialect_.separator == ' ') check_joined_lines(row);
+        if (is_record(row, fields, context)) {
           for (const size_t index : selected_indexes) batch.texts[index][batch.row_count] = fields[index];
           batch.line_numbers[batch.row_count++] = line_number;
         }

@@ -29,6 +29,9 @@ constexpr RowContainer kLogEvents = {
     .field_name = "message", .list_keys = "events|logEvents", .markers = kControlMessage};
 constexpr WordList kLogEventFieldNames = {"timestamp",     "message",       "log", "logstream",
                                           "logstreamname", "ingestiontime", "ptr"};
+// Keys of an event or a page, after normalize_name, whose values cannot be a record.
+constexpr WordList kMetadataKeys = {"timestamp", "ingestiontime", "logstream", "logstreamname",    "eventid",
+                                    "id",        "ptr",           "nexttoken", "nextforwardtoken", "nextbackwardtoken"};
 constexpr RowContainer kAzureTuples = {.field_name = "flowTuples",
                                        .separator = ',',
                                        .prefix_keys = "mac|macAddress",
@@ -166,7 +169,13 @@ class RowVisitor final : public Json::json_sax_t {
     check_input(!object.sign || pending_rows_.size() <= object.first_row_index,
                 "the sign of \"{}\" must be in the object that has {}, or around it", container_.field_name,
                 container_.prefix_keys);
-    if (objects_.size() == 1 && object.has_value && !object.is_container) ++other_document_count;
+    if (objects_.size() == 1 && !object.is_container) {
+      if (object.has_value) {
+        ++other_document_count;
+      } else if (object.has_metadata) {
+        consume_row_("", {});  // Counted as a blank row.
+      }
+    }
     objects_.pop_back();
     return true;
   }
@@ -177,7 +186,7 @@ class RowVisitor final : public Json::json_sax_t {
     return false;
   }
 
-  bool null() override { return read_value("null"); }
+  bool null() override { return read_value(kNullText); }
   bool boolean(bool value) override { return read_value(value ? "true" : "false"); }
   bool number_integer(int64_t value) override { return read_value(std::to_string(value)); }
   bool number_unsigned(uint64_t value) override { return read_value(std::to_string(value)); }
@@ -199,16 +208,19 @@ class RowVisitor final : public Json::json_sax_t {
     std::string prefix;
     std::optional<std::string> sign;
     bool has_flushed_row = false;
-    // These two are kept only for an outermost object, and include the objects in it.
-    bool has_value = false;
+    // These three are kept only for an outermost object, and include the objects in it.
+    bool has_metadata = false;  // A null, or a value of one of kMetadataKeys.
+    bool has_value = false;     // Any other value.
     bool is_container = false;
   };
 
   bool read_value(std::string_view text) {
     if (objects_.empty()) return true;
-    objects_.front().has_value = true;
     Object& object = objects_.back();
-    if (normalize_name(object.key) != sign_key_) return true;
+    const std::string normalized_key = normalize_name(object.key);
+    const bool is_metadata = is_null(text) || contains_word(kMetadataKeys, normalized_key);
+    (is_metadata ? objects_.front().has_metadata : objects_.front().has_value) = true;
+    if (normalized_key != sign_key_) return true;
     check_input(!object.has_flushed_row, "the key \"{}\" must precede the objects with the rows that it applies to",
                 object.key);
     object.sign = text;

@@ -85,6 +85,18 @@ bool is_long_integer(std::string_view text) {
   return text.size() > std::numeric_limits<double>::digits10 && text.find_first_not_of("+-0123456789") == text.npos;
 }
 
+// Returns true if `text` is within 0.6 units in its last digit of `value`. Printers such as pandas' to_json and Grisu2
+// can round a near tie either way.
+bool is_printed_double(std::string_view text, double value) {
+  if (!is_rounded(text, value)) return true;
+  const Decimal decimal = parse_decimal(text).value_or(Decimal{});
+  const auto scale = static_cast<int>(1 - decimal.exponent);
+  const auto written = parse_scaled_number(text, scale, '.');
+  const auto printed = parse_scaled_number(std::format("{:.{}e}", value, decimal.digits.size()), scale, '.');
+  return written && printed && !written->is_truncated && written->value - printed->value <= 6 &&
+         printed->value - written->value <= 6;
+}
+
 std::string normalize_decimal_point(std::string_view text, const ValueOptions& options) {
   const auto swap_marks = [](char character) { return character == ',' ? '.' : character == '.' ? ',' : character; };
   return options.has_decimal_comma ? std::string(std::from_range, text | std::views::transform(swap_marks))
@@ -185,14 +197,14 @@ void FieldParser::check_inferred_type(ColumnType type, std::string_view text) co
   if (type.kind == kF64 && text.size() > std::numeric_limits<double>::digits10) {
     const std::string number = normalize_decimal_point(trim_spaces(text), options_);
     Word word = 0;
-    is_changed |=
-        is_long_integer(number) || (try_parse_value(type, number, &word) && is_rounded(number, decode_f64(word)));
+    is_changed |= is_long_integer(number) ||
+                  (try_parse_value(type, number, &word) && !is_printed_double(number, decode_f64(word)));
   }
   if (!is_changed) return;
   throw_error(ErrorCode::kInvalidInput,
               "the first rows gave this column the type {}, which would change the value; pass a --schema, with a "
-              "string column to keep it as written",
-              format_column_type(type));
+              "string column to keep it as written{}",
+              format_column_type(type), type.kind == kF64 ? ", or an f64 column to round a fraction" : "");
 }
 
 ParsedTime FieldParser::parse_time(std::string_view text) {

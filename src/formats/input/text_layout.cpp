@@ -41,6 +41,24 @@ char detect_comment_prefix(std::string_view head) {
   return is_comment ? '%' : '#';
 }
 
+bool is_typed_value(std::string_view text) { return classify_text(text) != TypeKind::kString; }
+bool is_single_word(std::string_view text) { return !text.contains(' ') && !is_typed_value(text); }
+
+// A header can name its field of row numbers #. Decides whether the line above the first record is such a header or a
+// comment, if a separator follows its #.
+void classify_row_number_header(std::span<Row> rows, char separator) {
+  const auto record = std::ranges::find_if(rows, [](const Row& row) { return !row.line.starts_with('#'); });
+  if (separator == ' ' || record == rows.begin() || record == rows.end()) return;
+  Row& row = *std::prev(record);
+  if (!row.line.starts_with(std::string{'#', separator}) || classify_text(record->fields[0]) != TypeKind::kU64) return;
+  if (record->fields.size() == 2 && is_typed_value(record->fields[1])) {
+    row.is_comment = true;  // Above an edge list.
+  } else if (row.fields.size() == record->fields.size() && std::ranges::all_of(row.fields, is_single_word)) {
+    row.is_comment = false;
+    row.fields[0] = "#";
+  }
+}
+
 Candidate split_head(std::string_view head, char separator, size_t row_count) {
   const std::string_view content = trim_spaces(head);
   const char line_end = !content.contains('\n') && (content.contains('\r') || head.ends_with('\r')) ? '\r' : '\n';
@@ -68,10 +86,9 @@ Candidate split_head(std::string_view head, char separator, size_t row_count) {
     row_count -= row.is_comment ? 0 : 1;
     candidate.rows.push_back(std::move(row));
   }
+  classify_row_number_header(candidate.rows, separator);
   return candidate;
 }
-
-bool is_typed_value(std::string_view text) { return classify_text(text) != TypeKind::kString; }
 
 auto get_value_traits(std::string_view text) {
   return std::tuple(is_typed_value(text), text.contains(' '), std::ranges::any_of(text, is_digit),
@@ -140,15 +157,21 @@ std::pair<size_t, std::pair<size_t, size_t>> score_rows(std::span<const Row> row
 // that is the header, or nullopt if none has its field count. Throws if either line can be the header.
 std::optional<size_t> find_commented_header(const Candidate& candidate, const Row& first_row) {
   const auto can_be_header = [&](const Row& row) {
-    return row.is_comment && row.end_offset < first_row.end_offset && row.count_values() >= first_row.count_values() &&
-           row.count_values() <= first_row.fields.size();
+    if (!row.is_comment || row.end_offset >= first_row.end_offset) return false;
+    // A header can have unnamed fields, and its # can be the name of the first.
+    const bool has_enough_fields =
+        row.count_values() >= first_row.count_values() ||
+        (is_typed_value(first_row.fields[0]) && row.fields.size() + 1 >= first_row.fields.size()) ||
+        (row.fields.size() == first_row.fields.size() && !row.fields.back().empty());
+    return has_enough_fields && row.count_values() <= first_row.fields.size();
   };
   const auto header = std::ranges::find_if(candidate.rows, can_be_header);
   if (header == candidate.rows.end()) return std::nullopt;
-  const auto is_word = [](const std::string& name) { return !name.contains(' ') && !is_typed_value(name); };
+  const bool is_aligned =
+      header->fields.size() == first_row.fields.size() || header->count_values() >= first_row.count_values();
   check_input(
-      std::ranges::all_of(first_row.fields, is_typed_value) && std::ranges::all_of(header->fields, is_word) &&
-          std::ranges::count_if(candidate.rows, can_be_header) == 1,
+      std::ranges::all_of(first_row.fields, is_typed_value) && std::ranges::all_of(header->fields, is_single_word) &&
+          is_aligned && std::ranges::count_if(candidate.rows, can_be_header) == 1,
       "cannot tell whether \"{:.80}\" is a comment or the header; remove the line or its {}, or pass a --schema "
       "with the header's names",
       trim_spaces(header->line), header->line[0]);
