@@ -5,8 +5,9 @@
 **Cause.** The sample omitted the `#` lines, so the column became numeric, so they could not be records.
 
 **Fix.** Without a schema, they are an error if they are at least half of the first rows, which is the share that makes a column
-a string.
+a string. A headerless label and count are no longer read as an edge list,
+in which every `#` line is a comment.
 
 **Cost.** Fewer such lines are still counted as comments, as a disabled row should be.
 
-**Test.** In `tests/test_ingest_misreads.py`, `labels_above_a_number` failed without the fix.
+**Test.** In `tests/test_ingest_misreads.py`, `labels_above_a_number` and `inferred_label_like_a_comment` failed without the fix.

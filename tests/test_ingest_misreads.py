@@ -90,6 +90,7 @@ def encode_arrow_file(table):
 PMACCT_MARKERS = [{"event_type": "purge_init", "writer_id": "a"}, {"event_type": "purge_close", "purged_entries": 0}]
 SIGNED_ROWS = [(format_vpc_row(5), 1), (format_vpc_row(7), -1)]
 ARROW_FILE = encode_arrow_file(pa.table({"x": [1, 2]}))
+NAN_LINKS = pa.table({"src_device": [1.0, 3.0], "dst_device": [2.0, float("nan")]})
 CATEGORIES = pa.DictionaryArray.from_arrays(pa.array([1, 0], pa.uint32()), pa.array(["a", "b"], pa.string_view()))
 
 # Contents, options, the columns to compare, the expected records, and the expected number of skipped rows.
@@ -264,6 +265,14 @@ STORED_CASES = {
         ["1"],
         1,
     ),
+    "link_with_nan_device": (NAN_LINKS, [], "src_device dst_device", ["1|2"], 1),
+    "link_with_nan_name": (
+        NAN_LINKS,
+        [{"src_device": "string(8)", "dst_device": "string(8)"}],
+        "src_device dst_device",
+        ["1|2"],
+        1,
+    ),
     "printable_address": (
         pa.table({"address": pa.array([b"::11"], pa.binary(4))}),
         [{"address": "ip"}],
@@ -301,6 +310,7 @@ REFUSED_CASES = {
     ),
     "row_number_field_with_spaces": ("# host bytes\n1 r1 500\n2 r2 600\n", ["--header"], "a comment or the header"),
     "commented_header_below_plain_header": ("port,size\n80,1\n22,2\n# size,port\n9000,443\n", [], "another order"),
+    "inferred_label_like_a_comment": ("#alerts,1\nweb,2\n", ["--no-header"], "a comment or a record"),
     "labels_above_a_number": ("ticket,count\n# 101,1\n# 102,2\n7,3\n", ["--header"], "a comment or a record"),
     "fraction_beside_a_double": ("x\n1.000000000000000001\n", [], "would change the value"),
     "label_like_a_comment": ("web,2\n#alerts,1\n", [LABEL_SCHEMA, "--no-header"], "a comment or a record"),

@@ -1,9 +1,10 @@
 // What a link file needs beyond the column mapper: clean device names, and a decision about its up/down field.
-#include <arrow/array/array_base.h>
+#include <arrow/array/array_primitive.h>
 #include <utf8proc.h>
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 
 #include "base/error.h"
 #include "formats/input/arrow_text.h"
@@ -43,6 +44,12 @@ std::string compose_accents(std::string_view name) {
   return size < 0 ? std::string(name) : std::string(text, text + size);
 }
 
+// NumPy and pandas mark a missing value with NaN.
+bool is_nan(const arrow::Array& array, size_t row) {
+  if (array.type_id() == arrow::Type::FLOAT) return std::isnan(static_cast<const arrow::FloatArray&>(array).Value(row));
+  return array.type_id() == arrow::Type::DOUBLE && std::isnan(static_cast<const arrow::DoubleArray&>(array).Value(row));
+}
+
 // An up/down field is not made the sign by default, since that is right only if every down event retracts one earlier
 // up event. In a table of current states, or a log that starts with a down event, the net counts would be wrong.
 class LinkMapper final : public RecordMapper {
@@ -68,7 +75,9 @@ class LinkMapper final : public RecordMapper {
     }
     if (!has_sign && table.has_optional_fields) select_absent_state_fields(table);
     table.is_any_row_a_record = false;
-    table.has_label_in_first_field &= table.has_header_line;  // An edge list has comments.
+    // An edge list has comments. Fields of two types, such as a label and a count, are not an edge list.
+    if (schema.columns[device_columns[0]].type.kind == schema.columns[device_columns[1]].type.kind)
+      table.has_label_in_first_field &= table.has_header_line;
   }
 
   void map_rows(MappingContext& context, size_t begin, size_t end, Block& block) override {
@@ -151,7 +160,9 @@ class LinkMapper final : public RecordMapper {
 
   const Field* find_absent_device(FieldBatch& batch, size_t row) const {
     for (const DeviceField& field : device_fields_) {
-      if (const arrow::Array* array = batch.find_array(field.index); array != nullptr && !field.has_names) {
+      const arrow::Array* array = batch.find_array(field.index);
+      if (array != nullptr && is_nan(*array, row)) return &field;
+      if (array != nullptr && !field.has_names) {
         if (array->IsNull(row)) return &field;
         continue;
       }
