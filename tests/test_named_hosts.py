@@ -187,3 +187,18 @@ def test_a_name_that_leads_to_a_silent_machine_stops_neither_a_host_nor_its_repl
     for machine in (original, replacement):
         assert "has been replaced" not in (machine.cluster_directory / "logs/worker-1.log").read_text()
     assert_dataset_equals(administrator, "events", [TABLE])
+
+
+def test_silent_dns_for_a_dead_leader_does_not_block_the_takeover(start_machines):
+    administrator, hosts, _ = start_machines(is_ipv6=False)
+    failed_host = hosts.pop(int(administrator.wait_for_leader().removeprefix("coordinator-")))
+    for machine in [administrator, *hosts]:
+        # Each lookup takes 300 s, because the machine's own firewall drops the queries.
+        (path := machine.create_path()).write_text("nameserver 127.0.0.1\noptions timeout:30 attempts:5\n")
+        rules = "table ip dns { chain input { type filter hook input priority 0; udp dport 53 drop; }; }"
+        run_script(machine, f"nft '{rules}' && mount --bind {path} /etc/resolv.conf")
+        machine.write_hosts(hosts)
+    failed_host.stop_cluster()
+    table = generate_rows(200, seed=2)
+    ingest_rows(administrator, "events", table)
+    assert_dataset_equals(administrator, "events", [TABLE, table])

@@ -31,8 +31,8 @@ uint64_t get_instance_id() {
 // `address` does not answer.
 template <typename Request>
 Request::Response send_probe(const ProcessConfig& config, const std::string& address, const Request& request) {
-  invalidate_cached_host(get_address_host(address));
   try {
+    resolve_ip_address(address);
     return RpcClient(config.credentials, 0).call_method(address, request, {.timeout = kProbeTimeout});
   } catch (const std::exception&) {
     return {};
@@ -58,7 +58,6 @@ std::vector<std::string> update_address_history(const Path& path, const std::str
 
 ProbeAddressRequest::Response probe_address(const ProcessConfig& config, const ProbeAddressRequest& request) {
   const std::string host = get_address_host(request.address);
-  invalidate_cached_host(host);
   ProbeAddressRequest::Response response{.ip_address = resolve_ip_address(request.address)};
   const auto [instance_id, has_ip_address] =
       send_probe(config, request.address, ProbeProcessRequest{request.process_id, response.ip_address});

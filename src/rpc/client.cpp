@@ -109,7 +109,7 @@ struct PendingCall::State {
       throw_error(ErrorCode::kUnavailable, "the server closed {} {} connections without a complete response",
                   kMaxConnectionAttempts, context->tls ? "TLS" : "plaintext");
     }
-    connection = std::make_unique<RpcConnection>(address, context->tls.get());
+    connection = std::make_unique<RpcConnection>(address, context->tls.get(), limits);
     ClientGreeting greeting{.nonce = {generate_random_bits(), generate_random_bits()}};
     connection->secrets = context->authenticator.derive_secrets(greeting.nonce);
     greeting.proof = connection->secrets.client_proof;

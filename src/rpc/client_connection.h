@@ -3,23 +3,16 @@
 
 #include <list>
 #include <mutex>
-#include <stop_token>
 
 #include "rpc/socket.h"
 
 namespace tercet {
 
-struct WaitLimits {
-  Duration timeout;  // For one wait.
-  Clock::time_point deadline = Clock::time_point::max();
-  std::stop_token stop_token;
-};
-
 // Exceeding `limits` throws kUnavailable or kCancelled.
 class ClientConnection {
  public:
-  ClientConnection(const std::string& address, const TlsContext* tls)
-      : address_(address), socket_(Socket::open_connection(address, tls)) {}
+  ClientConnection(const std::string& address, const TlsContext* tls, const WaitLimits& limits = kNoWaitLimits)
+      : address_(address), socket_(Socket::open_connection(address, tls, limits)) {}
 
   // Returns false if the peer closed the connection. What it sent before that can still be read.
   bool write_bytes(ByteSpan bytes, const WaitLimits& limits, bool has_more = false);

@@ -79,7 +79,7 @@ HttpResponse HttpClient::send_request(const std::string& address, std::string_vi
     while (true) {
       auto connection = state_->pool.take_connection(address);
       const bool is_pooled = connection != nullptr;
-      if (!is_pooled) connection = std::make_unique<ClientConnection>(address, state_->tls.get());
+      if (!is_pooled) connection = std::make_unique<ClientConnection>(address, state_->tls.get(), limits);
       connection->write_bytes(view_bytes(request), limits);
       if (auto received = read_response(*connection, limits, method != "HEAD")) {
         if (received->is_persistent) state_->pool.return_connection(std::move(connection));

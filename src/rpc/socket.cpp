@@ -11,8 +11,10 @@
 #include <unistd.h>
 
 #include <array>
+#include <condition_variable>
 #include <cstring>
 #include <mutex>
+#include <thread>
 #include <unordered_map>
 
 #include "base/error.h"
@@ -41,6 +43,11 @@ std::pair<std::string, uint16_t> split_address(const std::string& address) {
   return {host.starts_with('[') && host.ends_with(']') ? host.substr(1, host.size() - 2) : host, port.value_or(0)};
 }
 
+bool is_host_name(const std::string& host) {
+  in_addr literal{};
+  return !host.contains(':') && inet_pton(AF_INET, host.c_str(), &literal) != 1 && host != "localhost";
+}
+
 // Prefers IPv4, so that a listener and its clients choose the same address of a name that has both kinds.
 Endpoint resolve_address(const std::string& address) {
   const auto [host, port] = split_address(address);
@@ -52,19 +59,25 @@ Endpoint resolve_address(const std::string& address) {
     if (status == 0) break;
   }
   if (status != 0) throw_error(ErrorCode::kUnavailable, "cannot resolve host \"{}\": {}", host, gai_strerror(status));
-  in6_addr literal{};
-  const bool is_literal = host.contains(':') || inet_pton(AF_INET, host.c_str(), &literal) == 1;
-  Endpoint endpoint{.size = matches->ai_addrlen, .is_resolved_name = !is_literal && host != "localhost"};
+  Endpoint endpoint{.size = matches->ai_addrlen, .is_resolved_name = is_host_name(host)};
   std::memcpy(&endpoint.storage, matches->ai_addr, endpoint.size);
   freeaddrinfo(matches);
   endpoint.get_port() = htons(port);
   return endpoint;
 }
 
+struct HostLookup {
+  std::optional<Endpoint> endpoint;  // Of the last finished lookup, unless it failed.
+  std::string error;
+  bool is_running = false;
+  Clock::time_point start_time;
+  Clock::time_point expiry_time;
+};
+
 struct AddressCache {
   std::mutex mutex;
-  std::unordered_map<std::string, Endpoint> endpoints;  // By host. Has no IP addresses.
-  Clock::time_point expiry_time;
+  std::condition_variable_any condition;
+  std::unordered_map<std::string, HostLookup> lookups;  // By host name. Entries are never erased.
 };
 
 AddressCache& get_address_cache() {
@@ -72,28 +85,57 @@ AddressCache& get_address_cache() {
   return cache;
 }
 
-// A small worker opens a connection for nearly every request, and each lookup of a name parses /etc/hosts or waits for
-// DNS. Failures are not cached. Thread-safe.
-Endpoint resolve_cached_address(const std::string& address) {
-  // A host that moves to another IP address is unreachable for at most this long.
+void run_lookup(const std::string& address, HostLookup& lookup) {
+  // A host that moves to another IP address is unreachable for at most this long, plus one lookup.
   constexpr Duration kLifetime = 5s;
+  HostLookup result;
+  try {
+    result.endpoint = resolve_address(address);
+    result.expiry_time = Clock::now() + kLifetime;
+  } catch (const std::exception& error) {
+    result.error = error.what();
+  }
   AddressCache& cache = get_address_cache();
+  const std::scoped_lock lock(cache.mutex);
+  lookup = std::move(result);
+  cache.condition.notify_all();
+}
+
+// A small worker opens a connection for nearly every request, and each lookup of a name parses /etc/hosts or waits for
+// DNS. getaddrinfo has no timeout, so it runs on one thread per name, and `limits.timeout` counts from its start. The
+// expired address is used while a lookup is slow, unless `must_refresh`. Failures are not cached. Thread-safe.
+Endpoint resolve_cached_address(const std::string& address, const WaitLimits& limits, bool must_refresh = false) {
+  constexpr Duration kRefreshTimeout = 250ms;
+  constexpr Duration kMaxLookupTimeout = 1h;
   const auto [host, port] = split_address(address);
+  if (!is_host_name(host)) return resolve_address(address);
+  AddressCache& cache = get_address_cache();
   std::unique_lock lock(cache.mutex);
-  if (const auto now = Clock::now(); now > cache.expiry_time) {
-    cache.endpoints.clear();
-    cache.expiry_time = now + kLifetime;
+  HostLookup& lookup = cache.lookups[host];
+  if (!lookup.is_running && (must_refresh || Clock::now() >= lookup.expiry_time)) {
+    try {
+      std::thread(run_lookup, address, std::ref(lookup)).detach();
+    } catch (const std::system_error& error) {
+      throw_error(ErrorCode::kUnavailable, "cannot start the lookup of host \"{}\": {}", host, error.what());
+    }
+    lookup.is_running = true;
+    lookup.start_time = Clock::now();
   }
-  if (const auto entry = cache.endpoints.find(host); entry != cache.endpoints.end()) {
-    Endpoint endpoint = entry->second;
-    endpoint.get_port() = htons(port);
-    return endpoint;
+  const Duration timeout =
+      std::min(limits.timeout, lookup.endpoint && !must_refresh ? kRefreshTimeout : kMaxLookupTimeout);
+  const Clock::time_point start_time = lookup.start_time;
+  const Clock::time_point deadline = std::min(limits.deadline, start_time + timeout);
+  cache.condition.wait_until(lock, limits.stop_token, deadline,
+                             [&] { return !lookup.is_running || lookup.start_time != start_time; });
+  if (std::optional<Endpoint> endpoint = lookup.endpoint) {
+    endpoint->get_port() = htons(port);
+    return *endpoint;
   }
-  lock.unlock();
-  const Endpoint endpoint = resolve_address(address);
-  lock.lock();
-  if (endpoint.is_resolved_name) cache.endpoints.emplace(host, endpoint);
-  return endpoint;
+  if (limits.stop_token.stop_requested())
+    throw_error(ErrorCode::kCancelled, "the lookup of host \"{}\" was cancelled", host);
+  if (lookup.error.empty())
+    throw_error(ErrorCode::kUnavailable, "cannot resolve host \"{}\" within timeout={}", host, timeout);
+  throw Error(ErrorCode::kUnavailable, lookup.error);
 }
 
 bool raise_descriptor_limit() {
@@ -125,7 +167,7 @@ Transfer convert_result(ssize_t result, Transfer::Status blocked_status) {
 void set_source_host(const std::string& host) { source_endpoint = resolve_address(host + ":0"); }
 
 std::string resolve_ip_address(const std::string& address) {
-  Endpoint endpoint = resolve_cached_address(address);
+  Endpoint endpoint = resolve_cached_address(address, kNoWaitLimits, true);
   std::array<char, NI_MAXHOST> text{};
   getnameinfo(endpoint.get_address(), endpoint.size, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
   return text.data();
@@ -140,12 +182,6 @@ bool is_local_ip_address(const std::string& ip_address) {
   if (descriptor >= 0) close(descriptor);
   freeaddrinfo(match);
   return is_bound;
-}
-
-void invalidate_cached_host(const std::string& host) {
-  AddressCache& cache = get_address_cache();
-  const std::scoped_lock lock(cache.mutex);
-  cache.endpoints.erase(host);
 }
 
 Transfer convert_socket_error(int error_number, Transfer::Status blocked_status) {
@@ -190,8 +226,8 @@ Socket Socket::open_listener(const std::string& address) {
   return listener;
 }
 
-Socket Socket::open_connection(const std::string& address, const TlsContext* tls) {
-  Endpoint endpoint = resolve_cached_address(address);
+Socket Socket::open_connection(const std::string& address, const TlsContext* tls, const WaitLimits& limits) {
+  Endpoint endpoint = resolve_cached_address(address, limits);
   Socket connection(create_descriptor(endpoint));
   connection.set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   // Lets a restarting server bind the port that this connection happens to use.
@@ -248,7 +284,7 @@ uint16_t Socket::get_local_port() const {
 bool is_connection_refused(const std::string& address) {
   constexpr int kTimeoutMilliseconds = 25;
   try {
-    const Socket socket = Socket::open_connection(address, nullptr);
+    const Socket socket = Socket::open_connection(address, nullptr, {.timeout = Duration(kTimeoutMilliseconds)});
     pollfd event{.fd = socket.get_descriptor(), .events = POLLOUT};
     int error_number = 0;
     socklen_t size = sizeof(error_number);

@@ -1,11 +1,20 @@
 #pragma once
 
 #include <optional>
+#include <stop_token>
 #include <string>
 
 #include "rpc/tls.h"
 
 namespace tercet {
+
+struct WaitLimits {
+  Duration timeout;  // For one wait.
+  Clock::time_point deadline = Clock::time_point::max();
+  std::stop_token stop_token;
+};
+
+inline const WaitLimits kNoWaitLimits{.timeout = Duration::max()};
 
 // An owned non-blocking TCP socket, in plaintext or with TLS. A connection that the peer closed or reset gives
 // Transfer::kClosed; other network failures throw kUnavailable.
@@ -13,8 +22,9 @@ class Socket {
  public:
   // `address` is host:port or [IPv6]:port. A host name other than localhost selects every interface.
   static Socket open_listener(const std::string& address);
-  // Starts to connect; a failure can surface in the first write. `tls` may be null.
-  static Socket open_connection(const std::string& address, const TlsContext* tls);
+  // Starts to connect; a failure can surface in the first write. `tls` may be null. `limits` bound the name lookup.
+  static Socket open_connection(const std::string& address, const TlsContext* tls,
+                                const WaitLimits& limits = kNoWaitLimits);
   Socket(Socket&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)), tls_(std::move(other.tls_)) {}
   ~Socket();
 
@@ -48,14 +58,11 @@ void set_source_host(const std::string& host);
 // Returns whether the host of `address` refuses a connection at once, because no process listens there.
 bool is_connection_refused(const std::string& address);
 
-// Returns the IP address that a connection to `address` would use. Throws kUnavailable if the lookup fails.
+// Refreshes the cached IP address of `address` and returns it. Throws kUnavailable if the lookup fails.
 std::string resolve_ip_address(const std::string& address);
 
 // Returns whether `ip_address` is a numeric address to which a socket of this machine can be bound.
 bool is_local_ip_address(const std::string& ip_address);
-
-// Makes the next connection to `host` resolve that name again.
-void invalidate_cached_host(const std::string& host);
 
 // Converts an errno value. EAGAIN gives `blocked_status`.
 Transfer convert_socket_error(int error_number, Transfer::Status blocked_status);
