@@ -14,3 +14,4 @@ therefore has the groups committed and the upload open.
 **Cost.** Such a repeat must upload its records again.
 
 **Test.** `test_a_drop_during_a_restoring_repeat_loses_no_later_ingest` in `tests/test_copy_counts.py`.
+`test_a_restoring_repeat_commits_once_if_its_batch_id_is_forgotten` covers the other trigger, which the same change fixed.

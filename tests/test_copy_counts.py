@@ -279,3 +279,25 @@ def test_racks_apply_to_running_workers(start_cluster):
     for worker_id in ("worker-0", "worker-1"):
         cluster.kill_process(worker_id)
     assert_dataset_equals(cluster, "t", tables)
+
+
+def test_a_restoring_repeat_commits_once_if_its_batch_id_is_forgotten(start_cluster):
+    cluster = start_cluster(5)
+    table = generate_rows(100, seed=1)
+    ingest_rows(cluster, "t", table, "--replicas", 2, "--batch-id", "first")
+    wait_for_copies(cluster, 2)
+    kill_workers(cluster, list_holders(cluster))
+    gate = FailpointGate(cluster, "rewrite.before_commit")
+    repeat = start_ingest(cluster, "t", table, "--batch-id", "first")
+    gate.wait_for_thread()
+    # The client's pending request times out on the leader, and its next one follows the purge of the batch ID.
+    repeat.send_signal(signal.SIGSTOP)
+    try:
+        time.sleep(0.8)
+        gate.release_thread()
+        cluster.run_command("storage", "configure", "batch_retention_seconds=1")
+        time.sleep(3)
+    finally:
+        repeat.send_signal(signal.SIGCONT)
+    cluster.finish_command(repeat, expected_status=None)
+    assert_dataset_equals(cluster, "t", [table])

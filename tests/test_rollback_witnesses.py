@@ -78,3 +78,20 @@ def test_two_old_recorders_do_not_confirm_a_rollback(start_cluster):
     cluster = start_loaded_cluster(start_cluster, 6)
     roll_back_recorder_change(cluster, [2, 3, 4], [0, 1], [])
     assert_leader_waits(cluster, "must confirm")
+
+
+def test_two_recorders_from_a_forced_recovery_do_not_confirm_a_rollback(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 3)
+    roll_back_processes(cluster, {"metadata-0": None})
+    start_processes(cluster, list_worker_ids([0, 1]) + CONTROL_PLANE)
+    cluster.run_command("cluster", "recover", "--force")
+    backups = back_up_processes(cluster, [*CONTROL_PLANE, "worker-1"])
+    cluster.run_command("cluster", "up")
+    cluster.kill_process("worker-1")
+    ingest_rows(cluster, "t", TABLES[1])
+    roll_back_processes(cluster, backups | {"worker-0": None})
+    start_processes(cluster, list_worker_ids([0, 1]) + CONTROL_PLANE)
+    assert_leader_waits(cluster, "must confirm")
+    cluster.start_process("worker-2")
+    assert cluster.run_json("cluster", "recover")["was_rebuilt"]
+    assert_dataset_equals(cluster, "t", TABLES)

@@ -47,3 +47,20 @@ def test_a_damaged_spill_file_changes_no_result(cluster, kind):
     report = cluster.finish_batch(process)
     cluster.oracle.check_batch([job], report, output_directory)
     assert sum(details["retry_count"] for details in report["jobs"][0]["round_details"]) > 0
+
+
+def test_a_damaged_spill_file_changes_no_repaired_part(cluster):
+    job = {"name": "sort", "kind": "sort", "dataset": "links", "rounds": 8} | JOBS["sort"]
+    cluster.wait_until_healthy()
+    cluster.set_failpoint("sort.force_spill", "enable")
+    output_directory = cluster.create_path()
+    report = cluster.run_batch([job], output_directory)
+    next((output_directory / "sort").glob("part-*.parquet")).unlink()
+    gate = FailpointGate(cluster, "spill.before_read")
+    process = cluster.start_command("batch", "repair", report["batch_id"], "--output", output_directory)
+    gate.wait_for_thread()
+    for worker in cluster.list_processes("worker"):
+        damage_spill_files(worker["pid"])
+    gate.release_thread()
+    cluster.finish_command(process)
+    cluster.oracle.check_batch([job], report, output_directory)
