@@ -169,3 +169,30 @@ def test_removing_an_unused_index_bans_it_only_on_request(start_cluster, is_conf
     cluster.run_command("cluster", "up", "--workers", 4)
     worker = cluster.get_process("worker-3")
     assert (worker["state"] == "up", "decommissioned" in worker["detail"]) == (not is_configured, is_configured)
+
+
+def test_a_running_ingest_survives_the_removal_of_its_holders(start_cluster):
+    cluster = start_cluster(worker_count=5)
+    table = generate_rows(500, 0)
+    gate = FailpointGate(cluster, "ingest.before_commit")
+    ingest = start_ingest(cluster, "t", table)
+    gate.wait_for_thread()
+    cluster.run_command("cluster", "decommission", *list_holders(cluster))
+    gate.release_thread()
+    finish_ingest(cluster, ingest)
+    assert_dataset_equals(cluster, "t", [table])
+
+
+def test_an_ingest_waits_for_the_copies_that_a_drain_has_started(start_cluster):
+    cluster = start_cluster(worker_count=5)
+    gate = FailpointGate(cluster, "ingest.before_commit")
+    ingest = start_ingest(cluster, "t", generate_rows(500, 0), "--replicas", 2)
+    gate.wait_for_thread()
+    holder_ids = list_holders(cluster)
+    other_ids = set(cluster.list_process_ids("worker")) - set(holder_ids)
+    cluster.set_failpoint("repair.before_copy", "sleep 3000")
+    for worker_id in holder_ids:
+        request_drain(cluster, worker_id)
+    gate.release_thread()
+    finish_ingest(cluster, ingest)
+    assert min(count_copies(cluster, other_ids).values(), default=0) >= 2

@@ -93,6 +93,7 @@ struct ExtendUploadRequest {
   static constexpr std::string_view kRoute = "/v1/uploads/extend";
   struct Response {
     uint64_t other_record_count = 0;  // 0 if an earlier leader opened the upload.
+    uint32_t worker_count = 0;        // Without the draining workers.
     std::vector<PlacementOffer> offers;
   };
   UploadId upload = 0;

@@ -29,7 +29,7 @@ SegmentUploader::SegmentUploader(ClusterClient& cluster, const OpenUploadRequest
       offers_(upload.offers),
       unused_placement_count_(offers_.size()) {
   threads_.emplace_back(&SegmentUploader::run_lease_loop, this,
-                        std::min(Duration(upload.lease_milliseconds / 6), kMaxRenewalInterval));
+                        std::min(Duration(upload.lease_milliseconds / 6), kMaxRenewalInterval), upload.worker_count);
 }
 
 SegmentUploader::~SegmentUploader() {
@@ -82,10 +82,14 @@ void SegmentUploader::record_failure(std::exception_ptr failure) {
   condition_.notify_all();
 }
 
-void SegmentUploader::run_lease_loop(Duration interval) try {
+void SegmentUploader::run_lease_loop(Duration interval, uint32_t worker_count) try {
   while (sleep_unless_stopped(interval, stop_source_.get_token())) {
-    const uint64_t record_count = call_upload_route(cluster_, ExtendUploadRequest{upload_}).other_record_count;
-    other_record_count_ = std::max(other_record_count_.load(), record_count);
+    const auto response = call_upload_route(cluster_, ExtendUploadRequest{upload_});
+    other_record_count_ = std::max(other_record_count_.load(), response.other_record_count);
+    if (std::exchange(worker_count, response.worker_count) == response.worker_count) continue;
+    // The remaining offers can name workers that are being decommissioned.
+    const std::scoped_lock lock(placement_mutex_);
+    unused_placement_count_ = 0;
   }
 } catch (...) {
   record_failure(std::current_exception());

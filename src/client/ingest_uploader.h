@@ -49,7 +49,7 @@ class SegmentUploader {
   };
 
   void run_upload_loop();
-  void run_lease_loop(Duration interval);
+  void run_lease_loop(Duration interval, uint32_t worker_count);
   UploadedGroup upload_segment(const EncodedSegment& segment, PlacementOffer offer);
   PlacementOffer choose_placement(const EncodedSegment& segment, bool is_retry);
   void record_failure(std::exception_ptr failure);

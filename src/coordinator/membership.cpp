@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::string_view kKeyPrefix = "workers/v1/";
 
-// The stored record of version 1. Version 2 appends the rack.
+// The stored record of version 1. Version 2 appends the rack, and version 3 the milliseconds of an outage.
 struct StoredWorker {
   WorkerId id = 0;
   uint64_t incarnation = 0;
@@ -48,7 +48,8 @@ std::string get_key(WorkerId id) { return std::format("{}{:010}", kKeyPrefix, id
 std::pair<std::string, Bytes> encode_record(const WorkerInfo& info) {
   auto worker = copy_stored_fields<StoredWorker>(info.description);
   worker.is_draining = info.is_draining;
-  return {get_key(worker.id), encode_message(std::pair(worker, info.description.rack))};
+  return {get_key(worker.id),
+          encode_message(std::pair(worker, std::pair(info.description.rack, info.stored_down_duration.count())))};
 }
 
 WorkerInfo decode_record(ByteSpan value) {
@@ -59,6 +60,9 @@ WorkerInfo decode_record(ByteSpan value) {
                   .state_time = Clock::now(),
                   .is_draining = worker.is_draining};
   if (reader.get_remaining_size() > 0) reader(info.description.rack);
+  int64_t down_milliseconds = 0;
+  if (reader.get_remaining_size() > 0) reader(down_milliseconds);
+  info.inherited_down_duration = info.stored_down_duration = Duration(down_milliseconds);
   return info;
 }
 
@@ -113,6 +117,8 @@ void Membership::set_state(WorkerInfo& entry, WorkerState state) {
   if (entry.state == state) return;
   entry.state = state;
   entry.state_time = Clock::now();
+  if (entry.stored_down_duration > 0s) changed_ids_.insert(entry.description.id);
+  entry.inherited_down_duration = entry.stored_down_duration = 0s;
   ++version_;
   spdlog::info("worker_state_changed worker={} state={}", entry.description.name, get_worker_state_name(state));
 }
@@ -223,12 +229,29 @@ Duration Membership::expire_workers() {
   return detector_.get_timeout();
 }
 
+// The interval grows with the leader's age, so that short terms count too. Time without a leader does not count.
+void Membership::update_down_durations() {
+  constexpr Duration kMinInterval = 1s;
+  constexpr Duration kMaxInterval = 60s;
+  constexpr Duration kMinDownDuration = 3s;
+  const Clock::time_point now = Clock::now();
+  if (now < outage_write_time_) return;
+  outage_write_time_ = now + std::clamp<Clock::duration>((now - start_time_) / 8, kMinInterval, kMaxInterval);
+  for (auto& [id, entry] : entries_) {
+    const auto duration = std::chrono::duration_cast<Duration>(now - entry.state_time);
+    if (entry.state != WorkerState::kDown || duration < kMinDownDuration) continue;
+    entry.stored_down_duration = entry.inherited_down_duration + duration;
+    changed_ids_.insert(id);
+  }
+}
+
 void Membership::persist_changes() {
   constexpr size_t kMaxWriteCount = 100;
   const std::scoped_lock write_lock(write_mutex_);
   WriteBatch batch;
   {
     const std::scoped_lock lock(mutex_);
+    update_down_durations();
     for (size_t count = 0; count < kMaxWriteCount && !changed_ids_.empty(); ++count) {
       const WorkerId id = changed_ids_.extract(changed_ids_.begin()).value();
       if (entries_.contains(id)) {

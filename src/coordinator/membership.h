@@ -26,6 +26,9 @@ struct WorkerInfo {
   Clock::time_point state_time;  // When `state` began; for a worker not yet heard from, when this leader started.
   bool is_draining = false;      // Being decommissioned: it gets no new segment.
   std::string disk_error;        // Set if it sends no heartbeats because its disk has failed.
+  // Of its current outage: how long earlier leaders observed it, and how much of it the record in etcd has.
+  Duration inherited_down_duration{};
+  Duration stored_down_duration{};
 };
 
 // The workers that have joined and were not removed, and their liveness. WorkerRegistry keeps it consistent with the
@@ -65,12 +68,14 @@ class Membership {
   void record_disconnect(WorkerId id, uint64_t heartbeat_number);
   // Returns the current heartbeat timeout, which grows under load.
   Duration expire_workers();
-  // Updates the records of the workers that joined, changed or were forgotten since the last call.
+  // Updates the records of the workers that joined, changed or were forgotten since the last call, and
+  // periodically of those that are down.
   void persist_changes();
 
  private:
   void set_state(WorkerInfo& entry, WorkerState state);
   void erase_entry(WorkerId id);
+  void update_down_durations();
 
   MetadataStore& store_;
   std::mutex write_mutex_;
@@ -83,6 +88,7 @@ class Membership {
   std::set<WorkerId> changed_ids_;  // Their records in etcd are outdated.
   uint64_t version_ = 0;
   const Clock::time_point start_time_ = Clock::now();
+  Clock::time_point outage_write_time_ = start_time_;  // When the outages are next stored.
   FailureDetector detector_{start_time_};
 };
 

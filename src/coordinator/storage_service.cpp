@@ -27,8 +27,8 @@ struct StorageService::State {
       : default_repair_rate(get_default_repair_rate(config.rates)),
         catalog(config, store, replicas, std::move(history)),
         placement(config, catalog, replicas, membership),
-        registry(config, catalog, replicas, placement, membership),
         uploads(catalog),
+        registry(config, catalog, replicas, placement, membership, uploads),
         planner(replicas),
         dispatcher(catalog, replicas, planner, store.get_epoch(), rpc_server),
         sync(catalog, replicas, dispatcher, activity, store, membership, rpc_server),
@@ -53,8 +53,8 @@ struct StorageService::State {
   ReplicaMap replicas;
   CatalogService catalog;
   PlacementService placement;
-  WorkerRegistry registry;
   UploadTable uploads;
+  WorkerRegistry registry;
   RepairPlanner planner;
   TaskDispatcher dispatcher;
   WorkerSync sync;
@@ -135,6 +135,11 @@ std::shared_ptr<const uint64_t> StorageService::hold_sequence(std::optional<uint
   CatalogService& catalog = state_->catalog;
   Lock lock = sequence ? catalog.acquire_lock() : catalog.lock_for_serving();
   return state_->collector.add_hold(sequence ? *sequence : catalog.wait_for_snapshot_sequence(lock));
+}
+
+void StorageService::hold_orphans(std::weak_ptr<const void> owner) {
+  const Lock lock = state_->catalog.acquire_lock();
+  state_->collector.hold_orphans(std::move(owner));
 }
 
 void StorageService::start_collection() { state_->collector.start_collection(); }

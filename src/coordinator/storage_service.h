@@ -44,6 +44,8 @@ class StorageService {
   // Allocates a segment that `writer` will store as job output. It is safe from collection until commit_output or
   // delete_output of `output_id`, or for at least ten minutes after a leader change.
   SegmentPlacement place_output_segment(const std::string& output_id, WorkerId writer);
+  // Keeps the segments that earlier leaders placed while `owner`, which may commit them, exists.
+  void hold_orphans(std::weak_ptr<const void> owner);
 
   // Commits `segments` as the output `output_id`, and returns no index. If some are no longer on two machines,
   // commits nothing and returns their indexes. Idempotent.

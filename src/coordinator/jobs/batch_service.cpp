@@ -146,6 +146,7 @@ void BatchService::resume_batch(const BatchSummary& summary) {
     throw MemoryLimitError("it was the largest batch when the leader ran out of memory");
   spdlog::info("batch_resumed batch={}", summary.id);
   const auto run = load_batch(summary);
+  if (!run->get_table().get_submission().is_streaming) services_.storage.hold_orphans(run);
   // Without a snapshot, its jobs abort.
   if (orphaned_ids_.contains(summary.id)) return start_batch(run, {}, true);
   start_batch(run, pin_readable_snapshots(services_.storage, run->get_summary()), true);

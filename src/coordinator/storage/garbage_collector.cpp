@@ -55,14 +55,15 @@ std::vector<GroupId> GarbageCollector::list_garbage() {
   const std::set<UploadId> open_outputs = outputs_.list_open_uploads();
   const auto adoption_start_time =
       Clock::now() - std::chrono::seconds(catalog_.get_catalog().settings.orphan_grace_seconds);
+  std::erase_if(orphan_owners_, [](const auto& owner) { return owner.expired(); });
   std::vector<GroupId> garbage;
   for (const auto& [id, time] : replicas_.get_unreferenced_groups()) {
     const UploadId upload = get_upload_id(id);
     GroupState& group = *replicas_.find_group(id);
     const bool is_open = uploads_.is_open(upload) || open_outputs.contains(upload);
     group.has_known_origin = group.has_known_origin || is_open || uploads_.is_recently_closed(upload);
-    const bool may_be_adopted =
-        JobOutputStore::is_output_upload(upload) && !group.has_known_origin && time > adoption_start_time;
+    const bool may_be_adopted = JobOutputStore::is_output_upload(upload) && !group.has_known_origin &&
+                                (time > adoption_start_time || !orphan_owners_.empty());
     if (!is_open && !may_be_adopted) garbage.push_back(id);
   }
   return garbage;

@@ -158,7 +158,7 @@ UploadId IngestService::acquire_upload(Lock& lock) {
   if (spare_uploads_.empty()) open_spare_upload();
   const auto [upload, change_index] = *spare_uploads_.begin();
   spare_uploads_.erase(upload);
-  uploads_.renew_lease(upload);
+  uploads_.renew_client_lease(upload);
   if (change_index > catalog_.get_log().get_durable_position().index) catalog_.wait_until_durable(lock);
   return upload;
 }
@@ -168,8 +168,9 @@ ExtendUploadRequest::Response IngestService::extend_upload(const ExtendUploadReq
   if (!uploads_.is_open(request.upload)) {
     throw_error(ErrorCode::kConflict, "the lease of upload {} has expired; repeat the ingest", request.upload);
   }
-  uploads_.renew_lease(request.upload);
+  uploads_.renew_client_lease(request.upload);
   return {.other_record_count = count_other_records(request.upload),
+          .worker_count = static_cast<uint32_t>(services_.replicas.get_worker_count()),
           .offers = services_.placement.offer_placements(request.segment_count)};
 }
 

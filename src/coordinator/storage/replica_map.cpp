@@ -112,7 +112,10 @@ bool ReplicaMap::is_down_for(const StorageWorker& worker, Duration duration) con
 }
 
 bool ReplicaMap::is_unavailable_for(const StorageWorker& worker, Duration duration) const {
-  return is_down_for(worker, duration) ||
+  // A worker that has returned during a leader change needs time to report.
+  const Duration remaining_duration =
+      std::max(duration - worker.info.inherited_down_duration, std::min(duration, kWorkerReportTimeout));
+  return is_down_for(worker, remaining_duration) ||
          (!worker.is_up && get_time() - worker.unavailable_time >= std::max(duration, kInventoryTimeout));
 }
 
@@ -338,6 +341,7 @@ void ReplicaMap::apply_report(WorkerId worker, const ReplicaReport& report) {
     suspect_copy(report.id, worker);
   } else {
     add_holder(report.id, worker);
+    if (GroupState* added = find_group(report.id)) added->reported_size = std::max(added->reported_size, report.size);
   }
 }
 

@@ -27,6 +27,7 @@ enum class GroupHealth : uint8_t {
 struct GroupState {
   WorkerList holders;
   std::vector<WorkerId> partial_holders;  // Their copies are incomplete, or are being verified.
+  uint64_t reported_size = 0;             // The largest that a worker has reported.
   // These three are set once the catalog or a receipt states them.
   uint64_t size = 0;
   uint32_t member_count = 0;

@@ -26,14 +26,29 @@ UploadId UploadTable::open_upload() {
   return upload;
 }
 
+bool UploadTable::is_leased(UploadId upload) const {
+  const auto entry = expiry_times_.find(upload);
+  return is_open(upload) && (entry == expiry_times_.end() || entry->second != Clock::time_point::max());
+}
+
 void UploadTable::renew_lease(UploadId upload) {
   if (!is_open(upload)) return;
   expiry_times_[upload] = Clock::now() + std::chrono::seconds(catalog_.get_catalog().settings.upload_lease_seconds);
 }
 
+void UploadTable::renew_client_lease(UploadId upload) {
+  renew_lease(upload);
+  client_uploads_.insert(upload);
+}
+
+bool UploadTable::has_client_upload() const {
+  return std::ranges::any_of(client_uploads_, [&](UploadId upload) { return is_open(upload); });
+}
+
 void UploadTable::close_upload(UploadId upload) {
   if (is_open(upload) && !catalog_.get_divergence()) catalog_.append_change(CloseUpload{upload});
   expiry_times_.erase(upload);
+  client_uploads_.erase(upload);
   close_times_.emplace(upload, Clock::now());
 }
 

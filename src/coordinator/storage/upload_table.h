@@ -12,7 +12,12 @@ class UploadTable {
   // Starts an upload and its lease. No file may be written for it until the change is durable.
   UploadId open_upload();
   bool is_open(UploadId upload) const { return catalog_.get_catalog().open_uploads.contains(upload); }
+  // Returns whether `upload` is open and is no LeaderUpload of this leader.
+  bool is_leased(UploadId upload) const;
   void renew_lease(UploadId upload);
+  // The same, and records that a client uses `upload`, which distinguishes it from a spare one.
+  void renew_client_lease(UploadId upload);
+  bool has_client_upload() const;
   // Also accepts an upload that a commit has closed, or that the catalog never knew.
   void close_upload(UploadId upload);
   // The late files of such an upload are deleted rather than quarantined.
@@ -26,6 +31,7 @@ class UploadTable {
   uint64_t term_hash_ = 0;  // The term in which this leader last opened an upload.
   std::map<UploadId, Clock::time_point> expiry_times_;
   std::map<UploadId, Clock::time_point> close_times_;
+  std::set<UploadId> client_uploads_;
 };
 
 // An upload for the leader's own work, which lasts as long as this object. Needs the catalog's lock.

@@ -7,8 +7,8 @@
 namespace tercet {
 
 WorkerRegistry::WorkerRegistry(const ProcessConfig& config, CatalogService& catalog, ReplicaMap& replicas,
-                               PlacementService& placement, Membership& membership)
-    : catalog_(catalog), replicas_(replicas), placement_(placement), membership_(membership) {
+                               PlacementService& placement, Membership& membership, const UploadTable& uploads)
+    : catalog_(catalog), replicas_(replicas), placement_(placement), membership_(membership), uploads_(uploads) {
   for (const WorkerId id : config.removed_workers) membership.mark_unconfigured(id);
   const Lock lock = catalog.acquire_lock();
   load_members();
@@ -69,6 +69,17 @@ WorkerRegistry::DependentSegments WorkerRegistry::count_dependent_segments(Worke
   return segments;
 }
 
+void WorkerRegistry::stage_uploaded_segments(WorkerId id) {
+  placement_.refresh_workers();
+  if (!replicas_.get_worker(id).is_up) return;
+  for (const auto& [group_id, time] : replicas_.get_unreferenced_groups()) {
+    if (!uploads_.is_leased(get_upload_id(group_id))) continue;
+    const GroupState& group = replicas_.get_group(group_id);
+    if (group.reported_size == 0 || !std::ranges::contains(group.holders, id)) continue;
+    replicas_.stage_group(make_single_segment_group({.id = group_id, .size = group.reported_size}), {}, {});
+  }
+}
+
 void WorkerRegistry::check_remaining_domains(WorkerId id) {
   placement_.refresh_workers();
   std::set<uint32_t> domains;
@@ -87,13 +98,21 @@ bool WorkerRegistry::is_recorder_replaced(WorkerId id) const {
 }
 
 DrainProgress WorkerRegistry::drain_worker(WorkerId id) {
+  // A running ingest learns of a drain when it renews its lease, every second. Its last write is reported later.
+  constexpr Duration kUploadReportDuration = 2s + kMaxStorageSyncInterval;
   Lock lock = catalog_.lock_for_serving();
   if (catalog_.get_catalog().removed_workers.contains(id)) return {.is_finished = true};
   check_remaining_domains(id);
   lock.unlock();
-  if (const auto info = membership_.find_worker(id); info && !info->is_draining) membership_.set_draining(id, true);
+  const auto info = membership_.find_worker(id);
+  const bool is_starting = info && !info->is_draining;
+  if (is_starting) membership_.set_draining(id, true);
   lock.lock();
-  if (count_dependent_segments(id).count > 0) {
+  if (is_starting) last_drain_start_time_ = Clock::now();
+  stage_uploaded_segments(id);
+  const bool may_receive_segments =
+      uploads_.has_client_upload() && Clock::now() < last_drain_start_time_ + kUploadReportDuration;
+  if (may_receive_segments || count_dependent_segments(id).count > 0) {
     lock.unlock();
     std::this_thread::sleep_for(kRequestWaitTime / 3);
     lock.lock();
@@ -105,7 +124,7 @@ DrainProgress WorkerRegistry::drain_worker(WorkerId id) {
       (catalog_.wait_until_recorded(lock, catalog.recorder_change_index) ||
        (is_recorder_replaced(id) && replicas_.is_down_for(replicas_.get_worker(id), kRecorderTimeout)));
   const size_t segment_count = count_dependent_segments(id).count;
-  return {segment_count == 0 && are_records_moved, segment_count};
+  return {segment_count == 0 && are_records_moved && !may_receive_segments, segment_count};
 }
 
 void WorkerRegistry::remove_worker(WorkerId id, bool is_configured) {

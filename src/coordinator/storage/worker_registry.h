@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/storage/placement_service.h"
+#include "coordinator/storage/upload_table.h"
 
 namespace tercet {
 
@@ -14,7 +15,7 @@ struct DrainProgress {
 class WorkerRegistry {
  public:
   WorkerRegistry(const ProcessConfig& config, CatalogService& catalog, ReplicaMap& replicas,
-                 PlacementService& placement, Membership& membership);
+                 PlacementService& placement, Membership& membership, const UploadTable& uploads);
 
   // These three need the catalog's lock, and the last two a serving catalog.
   // Applies the members and removals of a loaded or recovered catalog to the membership.
@@ -36,6 +37,8 @@ class WorkerRegistry {
     size_t last_copy_count = 0;  // Those of them that would have none.
   };
   DependentSegments count_dependent_segments(WorkerId id);
+  // Has the worker's segments of running ingests copied.
+  void stage_uploaded_segments(WorkerId id);
   void check_remaining_domains(WorkerId id);
   bool is_recorder_replaced(WorkerId id) const;
   void append_removal(WorkerId id);
@@ -44,6 +47,8 @@ class WorkerRegistry {
   ReplicaMap& replicas_;
   PlacementService& placement_;
   Membership& membership_;
+  const UploadTable& uploads_;
+  Clock::time_point last_drain_start_time_;
   std::optional<uint64_t> loaded_generation_;
   std::optional<uint64_t> stored_version_;
 };

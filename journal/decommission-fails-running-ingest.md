@@ -1,0 +1,15 @@
+# Decommissioning several workers failed a running ingest
+
+**Found by** operations tester (a model): removing three of six workers made an ingest exit with status 1.
+
+**Cause.** A drain ignored segments that were uploaded but not committed, so both copies of one could leave. The client also kept
+writing to the placements that it got before the drain.
+
+**Fix.** A drain stages the worker's segments of open uploads, which copies them, and waits for the copies. The client discards its
+placements when a lease renewal shows another worker count. While an ingest has segments, a drain lasts at least 3 s for that.
+
+**Not covered.** A client that renews no lease in those 3 s but keeps writing can still fail, without storing anything.
+No test shows the discarded placements.
+
+**Test.** `test_decommission.py`: `a_running_ingest_survives_the_removal_of_its_holders`. A finished drain now has made the copies,
+so `an_ingest_waits_for_the_copies_that_a_drain_has_started` checks that a draining worker's copy does not count for a commit.
