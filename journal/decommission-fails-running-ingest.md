@@ -6,9 +6,10 @@
 writing to the placements that it got before the drain.
 
 **Fix.** A drain stages the worker's segments of open uploads, which copies them, and waits for the copies. The client discards its
-placements when a lease renewal shows another worker count. While an ingest has segments, a drain lasts at least 3 s for that.
+placements when a lease renewal shows another worker count. While an ingest runs, a drain lasts at least 6 s, for that and for
+the workers' reports. Waiting only if segments had been reported missed the newest ones.
 
-**Not covered.** A client that renews no lease in those 3 s but keeps writing can still fail, without storing anything.
+**Not covered.** A client that renews no lease in those 6 s but keeps writing can still fail, without storing anything.
 No test shows the discarded placements.
 
 **Test.** `test_decommission.py`: `a_running_ingest_survives_the_removal_of_its_holders`. A finished drain now has made the copies,
