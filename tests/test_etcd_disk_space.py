@@ -1,9 +1,12 @@
 """The free space that an etcd member needs."""
 
+import shutil
+import subprocess
+
 import pytest
 from support.disks import mount_small_disks
 from support.etcd import MEMBER_IDS, EtcdHistory
-from test_metadata import check_recovered, kill_members
+from test_metadata import check_recovered, kill_members, wait_for_detail
 
 
 def test_a_member_rejoins_with_100_mib_free(start_cluster):
@@ -35,3 +38,20 @@ def test_a_member_with_little_free_space_joins_last_at_a_cold_start(start_cluste
     # The first two voters keep their etcd IDs, and the third member rejoins with a new one.
     members = history.list_members(member_id)
     assert [member["name"] for member in members if member["ID"] not in previous_ids] == [member_id]
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="strace is not installed")
+def test_a_starting_supervisor_allocates_no_disk_space(start_cluster):
+    cluster = start_cluster(worker_count=2, coordinator_count=3)
+    cluster.wait_until_healthy()
+    kill_members(cluster, MEMBER_IDS)
+    trace_path = cluster.create_path()
+    tracer = ["strace", "--follow-forks", "--seccomp-bpf", "--trace=fallocate,execve", f"--output={trace_path}"]
+    with subprocess.Popen(tracer + cluster.build_command("cluster", "start", "metadata-0")):
+        try:
+            wait_for_detail(cluster, ["metadata-0"], "member")
+        finally:
+            cluster.stop_cluster()
+    trace = trace_path.read_text()
+    assert "tercet-server" in trace
+    assert "fallocate" not in trace

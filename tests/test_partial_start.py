@@ -56,20 +56,32 @@ def test_a_missing_disk_stops_only_its_worker(start_cluster):
     assert_dataset_equals(cluster, "t", [table])
 
 
+def test_a_missing_export_disk_stops_only_the_exporters(start_cluster, tmp_path):
+    disk_directory = tmp_path / "disk"
+    disk_directory.mkdir()
+    export_root = tmp_path / "exports"
+    export_root.symlink_to(disk_directory)
+    cluster = start_cluster(options=("--export-root", export_root))
+    cluster.stop_cluster()
+    disk_directory.rename(tmp_path / "unmounted")
+    assert "exporter-" in cluster.run_command("cluster", "up", expected_status=1).stderr
+    assert all(worker["pid"] for worker in cluster.list_processes("worker"))
+
+
+def write_old_leader_record(etcd):
+    fields = {"format_version": 2, "epoch": 1, "id": "coordinator-1", "address": etcd.addresses["metadata-0"]}
+    record = json.dumps(fields)
+    etcd.call_until_answered("metadata-0", "kv/put", {"key": encode_text("leader"), "value": encode_text(record)})
+    return record
+
+
 def test_a_leader_of_an_older_version_loses_its_lease(start_cluster):
     cluster = start_cluster()
     etcd = EtcdHistory(cluster)
     # Workers would report the simulated leader as unreachable, which also ends a lease.
     for process_id in ["coordinator-0", *cluster.list_process_ids("worker")]:
         cluster.kill_process(process_id)
-
-    def put_value(key, value):
-        return etcd.call_member("metadata-0", "kv/put", {"key": encode_text(key), "value": encode_text(value)})
-
-    record = json.dumps(
-        {"format_version": 2, "epoch": 1, "id": "coordinator-1", "address": etcd.addresses["metadata-0"]}
-    )
-    wait_until(lambda: put_value("leader", record), "the old leader takes the lease")
+    record = write_old_leader_record(etcd)
     start = cluster.start_command("cluster", "start", "coordinator-0")
 
     def has_renewal_failed():
@@ -86,18 +98,22 @@ class OldRpcGreeting(socketserver.BaseRequestHandler):
     def handle(self):
         with contextlib.suppress(OSError):
             self.request.recv(1024)
-            self.request.sendall(struct.pack("<4sIQ", b"TRCS", 4, 0))
+            self.request.sendall(self.server.greeting)
             self.server.greeting_count += 1
 
 
-def test_a_coordinator_takes_no_lease_from_the_etcd_of_another_version(start_cluster):
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_a_coordinator_takes_no_lease_from_the_etcd_of_another_version(start_cluster, is_silent):
     cluster = start_cluster()
     log_path = cluster.cluster_directory / "logs/coordinator-0.log"
     cluster.kill_process("coordinator-0")
+    if is_silent:
+        write_old_leader_record(EtcdHistory(cluster))
     term_count = log_path.read_text().count("leadership_acquired")
     config_path = cluster.cluster_directory / "config/coordinator-0.json"
     config = json.loads(config_path.read_text())
     with socketserver.TCPServer(("127.0.0.1", 0), OldRpcGreeting) as supervisor:
+        supervisor.greeting = b"" if is_silent else struct.pack("<4sIQ", b"TRCS", 4, 0)
         supervisor.greeting_count = 0
         threading.Thread(target=supervisor.serve_forever).start()
         try:

@@ -33,13 +33,14 @@ std::string describe_exit(const ClusterLayout& layout, const ProcessEntry& proce
   return std::format("{} has exited; {} ends with: {}", process.id, log_path.string(), read_last_log_line(log_path));
 }
 
-// Describes the first of `processes` that has exited, or returns "". Throws if a local cluster has lost a whole role.
+// Describes the first of `processes` that has exited, or returns "". Throws if a local cluster lacks a required role.
 std::string check_exits(const ClusterLayout& layout, const std::vector<ProcessEntry>& processes) {
   const auto is_live = [&](const ProcessEntry& process) { return find_live_process(layout, process).has_value(); };
   for (const ProcessEntry& process : processes) {
     std::string reason = describe_exit(layout, process);
     if (reason.empty()) continue;
-    if (layout.is_local && std::ranges::none_of(layout.list_role(process.role), is_live))
+    if (layout.is_local && process.role != kExporterRole &&
+        std::ranges::none_of(layout.list_role(process.role), is_live))
       throw Error(ErrorCode::kUnavailable, reason);
     return reason;
   }

@@ -11,7 +11,7 @@ namespace tercet {
 using ProgressCallback = std::function<void(const std::string&)>;
 
 // Starts each managed process that is not running. A local cluster serves on return; after a timeout, or if it has lost
-// all processes of a role, those that this call started are stopped. The caller holds lock_cluster_directory.
+// all processes of a required role, those that this call started are stopped. The caller holds lock_cluster_directory.
 ClusterStatus start_cluster(const ClusterLayout& layout, const ProgressCallback& show_progress);
 // Starts each managed process that is not running, and returns them without waiting. The caller holds
 // lock_cluster_directory.

@@ -79,19 +79,19 @@ Json EtcdClient::read_local_membership(size_t member_index, Duration timeout) {
   return parse_etcd_response(http_client_.send_request(address, "GET", "/members", "", timeout), address, "members");
 }
 
-// The member of a silent supervisor is used, since each read verifies its entries too.
-bool EtcdClient::call_supervisor(bool is_damage_suspected) {
+std::optional<bool> EtcdClient::call_supervisor(bool is_damage_suspected) {
   try {
     return supervisor_client_
         .call_method(members_[preferred_index_].supervisor_address, VerifyMemberRequest{is_damage_suspected},
                      {.timeout = kSupervisorTimeout})
         .is_verified;
   } catch (const Error& error) {
-    return error.get_code() != ErrorCode::kConflict;  // The supervisor has another protocol version.
+    if (error.get_code() == ErrorCode::kConflict) return false;  // The supervisor has another protocol version.
+    return std::nullopt;
   }
 }
 
-bool EtcdClient::is_member_verified() { return call_supervisor(false); }
+std::optional<bool> EtcdClient::is_member_verified() { return call_supervisor(false); }
 
 void EtcdClient::report_damage(const Error& error) {
   spdlog::error("metadata_damaged member={} error={:?}", members_[preferred_index_].id, std::string_view(error.what()));

@@ -33,12 +33,13 @@ class EtcdClient {
   // Makes call_cluster use the next member.
   void switch_member() { preferred_index_ = (preferred_index_ + 1) % members_.size(); }
   // Returns false if the supervisor of call_cluster's member has another version, or has yet to verify its entries.
-  bool is_member_verified();
+  // Returns nullopt if it is silent.
+  std::optional<bool> is_member_verified();
   // Asks the supervisor of call_cluster's member to verify it, which replaces a damaged one. Then switches the member.
   void report_damage(const Error& error);
 
  private:
-  bool call_supervisor(bool is_damage_suspected);
+  std::optional<bool> call_supervisor(bool is_damage_suspected);
 
   std::vector<MetadataMember> members_;
   HttpClient http_client_;

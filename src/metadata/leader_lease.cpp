@@ -139,7 +139,8 @@ void LeaderLease::acquire_lease(const ProcessConfig& config, const TakeoverCondi
     const bool is_outdated = leader.value("format_version", kFormatVersion) < kFormatVersion;
     if (is_vacant || is_isolated || is_outdated) {
       // A checksum cannot reveal a missing entry; only the supervisor's comparison of the members does.
-      if (!etcd_.is_member_verified()) {
+      // The member of a silent supervisor is used, since each read verifies its entries too, but not for a migration.
+      if (!etcd_.is_member_verified().value_or(!is_outdated)) {
         etcd_.switch_member();
         delay = kRetryDelay;
       } else if (const std::optional<Json> verified = read_verified_lease();

@@ -28,6 +28,11 @@ std::error_code try_bind(const std::string& address) {
   return acceptor.bind(endpoint, error);
 }
 
+bool is_disk_nearly_full(const ProcessConfig& config) {
+  std::error_code error;
+  return std::filesystem::space(config.data_directory, error).available < kRequiredFreeBytes;
+}
+
 std::string describe_host_problem(const ProcessConfig& config) {
   try {
     // An allocation also observes quotas, which the file system's free space does not.

@@ -45,7 +45,7 @@ class Supervisor {
   explicit Supervisor(const ProcessConfig& config)
       : config_(config),
         directory_(config.data_directory),
-        had_initial_host_problem_(config.metadata_members.size() > 1 && !describe_host_problem(config).empty()),
+        had_initial_host_problem_(is_disk_nearly_full(config)),
         etcd_(config),
         revision_client_(config),
         rpc_client_(config.credentials, kMiB),
