@@ -8,7 +8,7 @@ namespace {
 constexpr std::array<std::string_view, 4> kOutcomeNames = {"succeeded", "failed", "refused", "aborted"};
 // A streaming job waits this many stall timeouts for a client to reattach.
 constexpr double kExporterTimeoutFactor = 10;
-// After this long, a client that was told to publish no longer delays a cancellation.
+// After this long, the client of a committed export no longer delays a cancellation.
 constexpr double kPublisherSilenceSeconds = 10;
 
 }  // namespace
@@ -81,14 +81,16 @@ void JobLifecycle::check_timeouts(const JobTimes& times) {
     end_with_error(OutcomeKind::kAborted,
                    std::format("no client has fetched its parts for {} seconds", exporter_timeout_seconds));
   }
-  if (state_ < JobState::kPublishing && !committed_outcome_ && spec_->deadline_seconds > 0 &&
+  if (!committed_outcome_ && spec_->deadline_seconds > 0 &&
       (times.elapsed_seconds > spec_->deadline_seconds || evaluate_failpoint("job.expire_deadline"))) {
     end_with_error(OutcomeKind::kAborted, std::format("it passed deadline_seconds={}", spec_->deadline_seconds));
   }
 }
 
 void JobLifecycle::cancel_job(const JobTimes& times) {
-  if (state_ == JobState::kPublishing && times.exporter_silence_seconds < kPublisherSilenceSeconds) return;
+  if (committed_outcome_ && state_ == JobState::kPublishing &&
+      times.exporter_silence_seconds < kPublisherSilenceSeconds)
+    return;
   end_with_error(OutcomeKind::kAborted, "cancelled");
 }
 

@@ -66,7 +66,7 @@ class JobLifecycle {
   // Sets the number of rounds that retries have used, and aborts the job if they exceed its budget.
   void charge_retries(uint64_t repeated_shuffle_count, std::string_view last_failure = {});
   void check_timeouts(const JobTimes& times);
-  // Aborts the job, unless its output is being published.
+  // Aborts the job, unless its committed export is being published.
   void cancel_job(const JobTimes& times);
 
  private:

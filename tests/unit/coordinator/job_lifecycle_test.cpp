@@ -34,21 +34,22 @@ TEST(JobLifecycleTest, RoundsAndRetriesShareTheBudgetInEitherOrder) {
   }
 }
 
-TEST(JobLifecycleTest, APublicationDefersTheDeadlineUntilAPartIsLost) {
+TEST(JobLifecycleTest, DeliveredPartsDeferNoAbortBeforeTheCommit) {
   const JobSpec spec{.deadline_seconds = 1};
   const JobTimes times{.elapsed_seconds = 2, .stall_timeout_seconds = 60};
   JobLifecycle job(spec);
   job.apply_event(JobEvent::kPartsVerified);
   job.apply_event(JobEvent::kPartsDelivered);
-  job.check_timeouts(times);
-  job.cancel_job(times);
   EXPECT_EQ(job.get_state(), JobState::kPublishing);
+
+  JobLifecycle cancelled_job = job;
+  cancelled_job.cancel_job(times);
+  EXPECT_EQ(cancelled_job.get_outcome().kind, OutcomeKind::kAborted);
 
   JobLifecycle abandoned_job = job;
   abandoned_job.check_timeouts({.exporter_silence_seconds = 601, .stall_timeout_seconds = 60});
   EXPECT_EQ(abandoned_job.get_outcome().kind, OutcomeKind::kAborted);
 
-  job.apply_event(JobEvent::kPartLost);
   job.check_timeouts(times);
   EXPECT_EQ(job.get_outcome().kind, OutcomeKind::kAborted);
 }
