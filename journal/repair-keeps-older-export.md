@@ -7,6 +7,6 @@ of CL11, and was never released.
 
 **Fix.** Only that of a later batch does, as the manual says.
 
-**Cost.** A repair also replaces an earlier job that was exported later on purpose.
+**Cost.** A repair also replaced an earlier job that was exported later, until [the next fix](repair-reverts-later-export.md).
 
 **Test.** `test_a_repair_replaces_an_older_export` in `tests/test_export_repeats.py` failed without the fix.

@@ -147,9 +147,19 @@ def restart_leader_at(cluster, process, step, has_deadline):
     process.send_signal(signal.SIGCONT)
 
 
+def expire_deadline_before(cluster, process, step):
+    """End the deadline as early as the paused client can still reach `step`."""
+    if step in ("after_commit", "job.after_commit_export"):
+        return  # No step is between the commit and these.
+    if step not in [*UNCOMMITTED_STEPS, "job.before_commit_export"]:
+        resume_client_until(cluster, process, "after_commit", "pause")
+    cluster.set_failpoint("job.expire_deadline", "enable")
+
+
 def kill_exporter_at(output, process, step):
     """Resume the paused client, kill an exporter that has a staged part at `step`, and wait for the client."""
     machine = next(output.root.glob("worker-*/output/sorted/_staging-*/[0-9]*-*")).parents[3].name
+    expire_deadline_before(output.cluster, process, step)
     path = output.cluster.set_failpoint(f"export.{step}", "once crash", machine.replace("worker", "exporter"))
     process.send_signal(signal.SIGCONT)
     output.cluster.wait_for_failpoint(path)
@@ -171,10 +181,10 @@ def test_a_client_is_killed_at_each_step(cluster, create_output, layout, step, t
     output.run_job(OLD_JOB)
     batch_id, command = output.make_run_command(NEW_JOB, has_deadline=timeout == "deadline")
     resume_client_until(cluster, start_staged_client(cluster, command), step, "crash")
-    is_successful = timeout != "client" or step not in UNCOMMITTED_STEPS
+    is_successful = not timeout or step not in UNCOMMITTED_STEPS
     if timeout:
         cluster.set_failpoint(f"job.expire_{timeout}", "enable")
-    if timeout == "client":
+    if timeout == "client" or not is_successful:
         check_abandoned_job(cluster, batch_id, is_successful)
     if not is_successful:
         assert batch_id not in {read_manifest(path)["batch_id"] for path in output.root.glob("*/output/sorted")}
@@ -192,7 +202,6 @@ def test_an_exporter_is_killed_at_each_step(cluster, create_output, step, has_de
             (directory / "notes").mkdir()
     _, command = output.make_run_command(NEW_JOB | {"rounds": 4}, has_deadline)
     process = start_staged_client(cluster, command)
-    cluster.set_failpoint("job.expire_deadline", "enable")
     is_successful = not has_deadline or step not in UNCOMMITTED_STEPS
     assert kill_exporter_at(output, process, step) == (0 if is_successful else 4)
     output.restart_exporters()
@@ -265,7 +274,7 @@ def test_an_unconfirmed_publication_is_an_error_until_a_client_completes_it(clus
     assert "no client has confirmed" in cluster.run_command("batch", "show", batch_id, "--failed").stdout
     assert "no client has confirmed" in cluster.run_command("job", "show", f"{batch_id}.0").stdout
     if remedy == "repair_of_lost_part":
-        next(output.directory.glob("_staging-*/assembly/part-*")).unlink()
+        next(output.directory.glob("_staging-*/assembly/_part-*")).unlink()
     (report,) = cluster.run_json("batch", remedy.partition("_")[0], batch_id, *output.options)["jobs"]
     assert "is_publication_unconfirmed" not in report
     output.check_export(NEW_VALUES)
@@ -312,7 +321,7 @@ def test_a_repeat_computes_the_parts_that_a_committed_export_has_lost(cluster, c
     cluster.set_failpoint("job.expire_client", "enable")
     check_abandoned_job(cluster, batch_id)
     cluster.clear_failpoints()
-    machine = next(output.root.glob("*/output/sorted/_staging-*/assembly/part-*")).parents[4].name
+    machine = next(output.root.glob("*/output/sorted/_staging-*/assembly/_part-*")).parents[4].name
     cluster.kill_process(machine.replace("worker", "exporter"))
     cluster.run_command(*command)
     output.check_export(NEW_VALUES, [machine])
@@ -348,7 +357,8 @@ def test_a_repair_is_interrupted_at_each_step(cluster, create_output, role, step
     shutil.rmtree(output.root / machine)
     repair = ["batch", "repair", batch_id, *output.options]
     process = start_staged_client(cluster, repair)
-    cluster.set_failpoint("job.expire_deadline", "enable")
+    if role != "exporter":
+        expire_deadline_before(cluster, process, step)
     if role == "client":
         resume_client_until(cluster, process, step, "crash")
     elif role == "exporter":
@@ -372,7 +382,7 @@ def test_a_repair_is_killed_while_its_client_moves_parts(cluster, create_output,
     next(output.directory.glob("part-*")).unlink()
     repair = ["batch", "repair", batch_id, *output.options]
     process = start_staged_client(cluster, repair)
-    cluster.set_failpoint("job.expire_deadline", "enable")
+    expire_deadline_before(cluster, process, step)
     resume_client_until(cluster, process, step, "crash")
     cluster.clear_failpoints()
     cluster.run_command(*repair)

@@ -44,6 +44,13 @@ std::vector<std::string> list_names(const Path& directory) {
   return names;
 }
 
+// Within the output directory, an assembled file has a name that no reader's pattern for parts or extensions matches.
+Path get_hidden_path(const Path& path) { return path.parent_path() / std::format("_{}.tmp", path.filename().native()); }
+
+bool is_part_or_hidden_name(const std::string& name) {
+  return is_part_name(name.starts_with('_') && name.ends_with(".tmp") ? Path(name.substr(1)).stem().string() : name);
+}
+
 // A staged part's name is INDEX-RECORD_COUNT.
 std::map<uint32_t, StagedPart> list_staged_parts(const Path& staging) {
   static const std::regex pattern(R"((\d{1,9})-(\d{1,19}))");
@@ -116,9 +123,17 @@ bool is_partition(const Path& path) {
          !fs::exists(path / kExportManifestName);
 }
 
+void hide_part_files(const Path& assembly) {
+  for (const std::string& name : list_names(assembly)) {
+    const Path path = assembly / name;
+    if (is_part_name(name)) fs::rename(path, get_hidden_path(path));
+    if (is_partition(path)) hide_part_files(path);
+  }
+}
+
 bool is_partition_of_only_parts(const Path& path) {
   return is_partition(path) && std::ranges::all_of(list_names(path), [&](const std::string& name) {
-           return is_part_name(name) || is_partition_of_only_parts(path / name);
+           return is_part_or_hidden_name(name) || is_partition_of_only_parts(path / name);
          });
 }
 
@@ -148,6 +163,7 @@ std::map<uint32_t, PartFiles> list_manifest_parts(const Json& manifest, const st
     uint64_t size = 0;
     for (const Path& directory : directories) {
       size = fs::file_size(directory / path, error);
+      if (error) size = fs::file_size(get_hidden_path(directory / path), error);
       if (!error) break;
     }
     if (error || part.at("size_bytes") != size) incomplete_indexes.insert(index);
@@ -191,7 +207,7 @@ std::vector<std::string> list_kept_names(const Path& directory) {
   std::vector<std::string> names = list_names(directory);
   const std::set<std::string> level_names = read_level_names(directory);
   std::erase_if(names, [&](const std::string& name) {
-    return name == kExportManifestName || name == kIncompleteMarkerName || is_part_name(name) ||
+    return name == kExportManifestName || name == kIncompleteMarkerName || is_part_or_hidden_name(name) ||
            is_staging_name(name) ||
            (level_names.contains(get_level_name(name)) && is_partition_of_only_parts(directory / name));
   });
@@ -203,7 +219,7 @@ void remove_parts_except(const Path& directory, const std::set<std::string>& kep
                          const std::set<std::string>& level_names, const std::string& partition = "") {
   for (const std::string& name : list_names(directory / partition)) {
     const Path path = directory / (partition + name);
-    if (is_part_name(name) && !kept_names.contains(partition + name)) fs::remove(path);
+    if (is_part_or_hidden_name(name) && !kept_names.contains(partition + name)) fs::remove(path);
     if (!is_partition(path) || (partition.empty() && !level_names.contains(get_level_name(name)))) continue;
     const std::string prefix = partition + name + '/';
     remove_parts_except(directory, kept_names, level_names, prefix);
@@ -236,10 +252,30 @@ std::optional<Path> find_moved_assembly(const Path& directory) {
   return staging / kAssemblyName;
 }
 
+// Returns the accessible assemblies of all exports.
+std::vector<Path> list_assemblies(const Path& directory) {
+  std::vector<Path> assemblies;
+  if (!fs::is_directory(directory)) return assemblies;
+  if (find_moved_assembly(directory)) assemblies.push_back(get_exchange_path(directory));
+  for (const std::string& name : list_names(directory)) {
+    const Path assembly = directory / name / kAssemblyName;
+    if (std::error_code error; is_staging_name(name) && fs::exists(assembly / kExportManifestName, error))
+      assemblies.push_back(assembly);
+  }
+  return assemblies;
+}
+
+void record_generation(const Json& manifest, DirectoryInventory& inventory) {
+  int64_t& generation = inventory.generations[get_manifest_string(manifest, "export_id")];
+  if (manifest.contains("generation") && manifest["generation"].is_number_integer())
+    generation = std::max(generation, manifest["generation"].get<int64_t>());
+}
+
 // Moves an assembly back. Deletes a replaced version, but first returns the files that were added to it meanwhile.
 void clear_exchange_path(const Path& directory) {
   const Path replaced = get_exchange_path(directory);
   if (const std::optional<Path> assembly = find_moved_assembly(directory)) {
+    hide_part_files(replaced);
     fs::rename(replaced, *assembly);
   } else if (std::error_code error; fs::exists(replaced, error)) {
     for (const std::string& name : list_kept_names(replaced)) {
@@ -370,12 +406,12 @@ DirectoryInventory ExportDirectory::read_inventory() const {
     // An interrupted replacement in place has moved some of the files.
     if (inventory.has_assembly) inventory.parts.merge(list_manifest_parts(manifest, {assembly, directory_}));
   }
+  for (const Path& assembly : list_assemblies(directory_)) record_generation(read_manifest_in(assembly), inventory);
   const Json manifest = read_manifest();
   if (manifest.is_null()) return inventory;
-  const Json submit_time = manifest.value("submit_unix_ms", Json());
+  record_generation(manifest, inventory);
   inventory.published = {.export_id = get_manifest_string(manifest, "export_id"),
                          .job_id = get_manifest_string(manifest, "job_id"),
-                         .submit_unix_ms = submit_time.is_number() ? submit_time.get<int64_t>() : 0,
                          .manifest_hash = hash_bytes(view_bytes(format_json(manifest)))};
   if (!is_own_manifest(manifest)) return inventory;
   std::map<uint32_t, PartFiles> published_parts = list_manifest_parts(manifest, {directory_});
@@ -404,7 +440,10 @@ void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint3
   clear_exchange_path(directory_);
   fs::create_directory(assembly_);
   inherit_owner(assembly_);
-  remove_parts_except(assembly_, names, read_level_names(assembly_));
+  hide_part_files(assembly_);  // A power loss during an exchange can leave final names.
+  std::set<std::string> hidden_names;
+  for (const std::string& name : names) hidden_names.insert(get_hidden_path(name));
+  remove_parts_except(assembly_, hidden_names, read_level_names(assembly_));
   evaluate_failpoint("export.after_clear");
   write_file_durably(assembly_ / kExportManifestName, view_bytes(format_json(manifest, 1) + '\n'), 0666);
   inherit_owner(assembly_ / kExportManifestName);
@@ -416,13 +455,14 @@ void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint3
     for (size_t file_index = 0; const PartFile& file : part.files) {
       // An interrupted call may have moved some of the files.
       if (const Path path = part.get_file_path(file_index++); fs::exists(path))
-        move_part_file(path, assembly_ / (shorten_partition(file.partition) + format_part_name(index, target_)));
+        move_part_file(
+            path, get_hidden_path(assembly_ / (shorten_partition(file.partition) + format_part_name(index, target_))));
     }
     evaluate_failpoint("export.after_install");
   }
   for (const std::string& name : names) {
-    if (!fs::exists(assembly_ / name) && !fs::exists(directory_ / name))
-      throw_error(ErrorCode::kIo, "{} is missing", (assembly_ / name).string());
+    if (!fs::exists(get_hidden_path(assembly_ / name)) && !fs::exists(directory_ / name))
+      throw_error(ErrorCode::kIo, "{} is missing", get_hidden_path(assembly_ / name).string());
   }
   sync_part_names(assembly_, names);
   sync_directory(staging_);
@@ -438,7 +478,7 @@ void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint3
 bool ExportDirectory::try_exchange_directory(const std::set<std::string>& names) const {
   const Path canonical = fs::canonical(directory_);
   const Path other_version = get_exchange_path(canonical);
-  const auto is_assembled = [&](const std::string& name) { return fs::exists(assembly_ / name); };
+  const auto is_assembled = [&](const std::string& name) { return fs::exists(get_hidden_path(assembly_ / name)); };
   const auto try_copy_partition_attributes = [&](const Path& partition) {
     return !fs::exists(canonical / partition) || try_copy_attributes(canonical / partition, assembly_ / partition);
   };
@@ -450,8 +490,11 @@ bool ExportDirectory::try_exchange_directory(const std::set<std::string>& names)
   sync_directory(assembly_);
   fs::rename(assembly_, other_version, error);
   if (error) return false;
+  for (const std::string& name : names) fs::rename(get_hidden_path(other_version / name), other_version / name);
+  sync_part_names(other_version, names);
   evaluate_failpoint("export.before_exchange");
   if (syscall(SYS_renameat2, AT_FDCWD, other_version.c_str(), AT_FDCWD, canonical.c_str(), RENAME_EXCHANGE) != 0) {
+    hide_part_files(other_version);
     fs::rename(other_version, assembly_);
     return false;
   }
@@ -476,7 +519,7 @@ void ExportDirectory::replace_files_in_place(const std::set<std::string>& names)
   evaluate_failpoint("export.before_remove_parts");
   remove_parts_except(directory_, names, level_names);
   for (const std::string& name : names) {
-    if (fs::exists(assembly_ / name)) move_part_file(assembly_ / name, directory_ / name);
+    if (const Path path = get_hidden_path(assembly_ / name); fs::exists(path)) move_part_file(path, directory_ / name);
     evaluate_failpoint("export.after_replace_part");
   }
   fs::remove(directory_ / kIncompleteMarkerName);

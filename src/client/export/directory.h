@@ -40,7 +40,6 @@ void write_partition_list(const Path& part_directory, const PartFiles& files);
 struct PublishedExport {
   std::string export_id;
   std::string job_id;
-  int64_t submit_unix_ms = 0;
   uint64_t manifest_hash = 0;
 };
 
@@ -52,7 +51,8 @@ struct DirectoryInventory {
   bool has_assembly = false;
   bool has_temporary_files = false;  // The export has a staging directory, or an exchange is unfinished.
   PublishedExport published;
-  uint32_t user_id = 0;  // Of the process.
+  std::map<std::string, int64_t> generations;  // Of each published or assembled export, by export ID.
+  uint32_t user_id = 0;                        // Of the process.
 };
 
 // Returns the relative path of a PartFile's directory. A name that a file system cannot hold ends with its hash

@@ -33,7 +33,8 @@ std::vector<uint32_t> list_exporter_user_ids(ExportDispatcher& dispatcher, const
   return {std::from_range, user_ids};
 }
 
-Json build_manifest(const PartListing& job, const ExportTarget& target, const std::vector<DirectorySite>& sites) {
+Json build_manifest(const PartListing& job, const ExportTarget& target, const std::vector<DirectorySite>& sites,
+                    ExportKind kind) {
   Json parts = Json::array();
   uint64_t record_count = 0;
   std::set<std::string_view> partitions;
@@ -59,6 +60,7 @@ Json build_manifest(const PartListing& job, const ExportTarget& target, const st
       format_json(job.result));
   Json manifest = {{"format_version", kExportManifestVersion}, {"export_id", job.export_id}};
   manifest.update(job.provenance);
+  manifest["generation"] = choose_generation(job, sites, kind == ExportKind::kRepair);
   if (!job.layout->partition_levels.empty()) manifest["range_count"] = job.part_count;
   manifest.update({{"format", get_format_name(target.format)},
                    {"schema", format_schema(get_file_schema(*job.layout))},
@@ -220,7 +222,7 @@ Json JobExport::publish_manifest(const PartListing& job, Duration timeout) {
     std::vector<DirectorySite> sites = verify_staged_parts();
     if (!are_all_parts_staged()) return nullptr;
     evaluate_failpoint("export.before_assemble");
-    Json manifest = build_manifest(job, target_, sites);
+    Json manifest = build_manifest(job, target_, sites, kind_);
     publication_ =
         std::async(std::launch::async, &JobExport::publish_on_sites, this, std::move(sites), std::move(manifest));
   }

@@ -1,6 +1,29 @@
 #include "client/export/sites.h"
 
 namespace tercet {
+namespace {
+
+// An export ID is INSTANCE.INDEX, and then .REVISION if the job was planned again.
+std::string_view remove_revision(std::string_view export_id) {
+  return export_id.substr(0, export_id.find('.', export_id.find('.') + 1));
+}
+
+bool has_own_manifest(const PartListing& job, const std::vector<DirectorySite>& sites) {
+  return std::ranges::any_of(
+      sites, [&](const DirectorySite& site) { return site.inventory.generations.contains(job.export_id); });
+}
+
+// Returns the generation of the export of `job`, or a lower bound if no site has its manifest.
+int64_t get_min_generation(const PartListing& job, const std::vector<DirectorySite>& sites) {
+  int64_t generation = job.provenance.at("submit_unix_ms");
+  for (const DirectorySite& site : sites) {
+    const auto entry = site.inventory.generations.find(job.export_id);
+    if (entry != site.inventory.generations.end()) generation = std::max(generation, entry->second);
+  }
+  return generation;
+}
+
+}  // namespace
 
 std::map<uint32_t, size_t> locate_parts(const std::vector<DirectorySite>& sites) {
   std::map<uint32_t, size_t> site_indexes;
@@ -38,13 +61,28 @@ bool has_obsolete_files(const PartListing& job, const std::vector<DirectorySite>
   });
 }
 
+int64_t choose_generation(const PartListing& job, const std::vector<DirectorySite>& sites, bool is_repair) {
+  int64_t generation = get_min_generation(job, sites);
+  const bool is_repeat = has_own_manifest(job, sites);
+  if (is_repair && is_repeat) return generation;
+  // Only the time can order this export after one that the user has deleted.
+  if (!is_repair && !is_repeat) generation = std::max(generation, get_unix_milliseconds());
+  for (const DirectorySite& site : sites) {
+    for (const auto& [export_id, other_generation] : site.inventory.generations) {
+      if (export_id != job.export_id) generation = std::max(generation, other_generation + 1);
+    }
+  }
+  return generation;
+}
+
 std::optional<std::string> find_replacing_job(const PartListing& job, const std::vector<DirectorySite>& sites) {
+  const int64_t generation = get_min_generation(job, sites);
   for (const DirectorySite& site : sites) {
     const PublishedExport& published = site.inventory.published;
-    const bool is_own = published.export_id == job.export_id;
-    if (!is_own && published.submit_unix_ms > job.provenance.at("submit_unix_ms").get<int64_t>() &&
-        !site.inventory.has_assembly)
-      return published.job_id;
+    if (published.export_id.empty() || remove_revision(published.export_id) == remove_revision(job.export_id) ||
+        site.inventory.has_assembly)
+      continue;
+    if (site.inventory.generations.at(published.export_id) > generation) return published.job_id;
   }
   return std::nullopt;
 }

@@ -23,6 +23,9 @@ bool is_export_published(const PartListing& job, const Json& manifest, const std
 // Returns whether a site has temporary files or another export, as after its machine was down.
 bool has_obsolete_files(const PartListing& job, const std::vector<DirectorySite>& sites);
 
+// Returns the manifest's `generation`, which exceeds that of every export that it replaces. A repair does not raise it.
+int64_t choose_generation(const PartListing& job, const std::vector<DirectorySite>& sites, bool is_repair);
+
 // Returns the ID of a job whose export has replaced that of `job`, which has succeeded.
 std::optional<std::string> find_replacing_job(const PartListing& job, const std::vector<DirectorySite>& sites);
 
