@@ -4,7 +4,7 @@
 
 **Cause.** Its order was checked only if the first header had a `#` too.
 
-**Fix.** It is checked below any header.
+**Fix.** It is checked below any header, also with quotes, several `#` or short names.
 
 **Cost.** None.
 

@@ -1,12 +1,15 @@
-# A header whose first field is # was confused with a comment (VC1, VC2)
+# A header whose first field is # was confused with a comment (VC1, VC2, VC8)
 
 **Found by** two testers of the client fixes (models). With tabs, such a header was skipped, so the first record became the
 header or row numbers became devices. `#,comment` above an edge list became its header.
 
 **Cause.** The separator alone decided. A `#` line with an unnamed field was not considered as a header.
 
-**Fix.** The row below decides too: `#` must stand above an integer, and two values are an edge list unless `--header` is given.
-A `#` line with unnamed fields is a candidate for the header, and an error if that is ambiguous.
+**Fix.** Above two values, the line is a comment unless `--header` is given. With tabs, above a first field that counts up, it
+needs `--header` or `--no-header`. A `#` line with unnamed fields is a candidate for the header, and an error if that is ambiguous.
+
+**Failed attempt.** Taking any integer for a row number stored an edge list's weights as devices (VC8, tested by
+`comment_with_tabs_above_weighted_links`).
 
 **Cost.** With `--header`, a header that starts with a number is refused below a comment with one field fewer.
 

@@ -102,8 +102,12 @@ class DelimitedTable final : public TextTable {
   bool is_commented_header(std::string_view line) const {
     if (dialect_.has_comments || !has_header_line) return false;
     if (line == header_line_) return true;
-    const std::vector<std::string_view> fields = split_without_quotes(line.substr(1));
-    return matches_field_count(fields) && is_header(fields) && header_line_.starts_with(dialect_.comment_prefix);
+    while (line.starts_with(dialect_.comment_prefix)) line.remove_prefix(1);
+    std::string names(line);
+    std::erase(names, '"');
+    const std::vector<std::string_view> fields = split_without_quotes(names);
+    return matches_field_count(fields) && is_header(fields, /*can_be_values=*/false) &&
+           header_line_.starts_with(dialect_.comment_prefix);
   }
 
   // Most space-separated text has no quoting, so the quotes that join the lines of `row` may be text in two rows.
@@ -174,7 +178,7 @@ class DelimitedTable final : public TextTable {
   }
 
   // Ignores quotes, spaces and letter case. Throws if `fields` are the header's names in another order.
-  bool is_header(std::span<const std::string_view> fields) const {
+  bool is_header(std::span<const std::string_view> fields, bool can_be_values = true) const {
     const auto names = std::span(field_names).first(stored_field_count);
     const auto values = fields.first(stored_field_count) | std::views::transform(trim_spaces);
     const auto is_same_name = [](std::string_view left, std::string_view right) {
@@ -182,7 +186,7 @@ class DelimitedTable final : public TextTable {
     };
     if (std::ranges::none_of(names, std::bind_front(is_same_name, values[0]))) return false;
     // A single name, or names that are all short, can also be values.
-    if (names.size() == 1 || std::ranges::max(names, {}, &std::string::size).size() <= 2)
+    if (names.size() == 1 || (can_be_values && std::ranges::max(names, {}, &std::string::size).size() <= 2))
       return std::ranges::equal(values, names);
     if (std::ranges::equal(values, names, is_same_name)) return true;
     check_input(!std::ranges::is_permutation(values, names, is_same_name),

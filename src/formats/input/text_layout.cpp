@@ -44,19 +44,28 @@ char detect_comment_prefix(std::string_view head) {
 bool is_typed_value(std::string_view text) { return classify_text(text) != TypeKind::kString; }
 bool is_single_word(std::string_view text) { return !text.contains(' ') && !is_typed_value(text); }
 
-// A header can name its field of row numbers #. Decides whether the line above the first record is such a header or a
-// comment, if a separator follows its #.
-void classify_row_number_header(std::span<Row> rows, char separator) {
+// Above an edge list of two fields, "#,text" is a comment and not a header.
+void mark_edge_list_comment(std::span<Row> rows) {
   const auto record = std::ranges::find_if(rows, [](const Row& row) { return !row.line.starts_with('#'); });
-  if (separator == ' ' || record == rows.begin() || record == rows.end()) return;
-  Row& row = *std::prev(record);
-  if (!row.line.starts_with(std::string{'#', separator}) || classify_text(record->fields[0]) != TypeKind::kU64) return;
-  if (record->fields.size() == 2 && is_typed_value(record->fields[1])) {
-    row.is_comment = true;  // Above an edge list.
-  } else if (row.fields.size() == record->fields.size() && std::ranges::all_of(row.fields, is_single_word)) {
-    row.is_comment = false;
-    row.fields[0] = "#";
+  if (record != rows.begin() && record != rows.end() && record->fields.size() == 2 &&
+      std::ranges::all_of(record->fields, is_typed_value))
+    std::prev(record)->is_comment = true;
+}
+
+// Returns the index of the line above the first record, if # and a tab start it, it has the records' field count, and
+// their first field counts up from 0 or 1.
+std::optional<size_t> find_row_number_header(std::span<const Row> rows) {
+  const auto record = std::ranges::find(rows, false, &Row::is_comment);
+  if (record == rows.begin() || record == rows.end() || record->fields.back().empty()) return std::nullopt;
+  const auto header = std::prev(record);
+  if (!header->line.starts_with("#\t") || header->fields.size() != record->fields.size() || !header->fields[0].empty())
+    return std::nullopt;
+  size_t row_number = record->fields[0] == "0" ? 0 : 1;
+  for (const Row& row : std::ranges::subrange(record, rows.end())) {
+    if (row.is_comment) break;
+    if (row.fields[0] != std::to_string(row_number++)) return std::nullopt;
   }
+  return header - rows.begin();
 }
 
 Candidate split_head(std::string_view head, char separator, size_t row_count) {
@@ -86,7 +95,7 @@ Candidate split_head(std::string_view head, char separator, size_t row_count) {
     row_count -= row.is_comment ? 0 : 1;
     candidate.rows.push_back(std::move(row));
   }
-  classify_row_number_header(candidate.rows, separator);
+  mark_edge_list_comment(candidate.rows);
   return candidate;
 }
 
@@ -209,12 +218,18 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, cons
   check_input(first_row != best.rows.end(), "the file has no header: most fields of its first rows are empty");
   const auto rows = std::ranges::subrange(first_row, best.rows.end()) | std::views::transform(&Row::fields) |
                     std::ranges::to<std::vector>();
+  const Candidate with_comments = split_head(head, best.dialect.separator, kSampleRowCount);
+  if (const auto index = options.has_header == false ? std::nullopt : find_row_number_header(with_comments.rows)) {
+    check_input(options.has_header.has_value(),
+                "cannot tell whether \"{:.80}\" is a comment or the header; pass --header or --no-header",
+                trim_spaces(with_comments.rows[*index].line));
+    return build_header_layout(with_comments, *index);
+  }
   const auto has_header = options.has_header ? options.has_header : infer_has_header(rows, best.dialect.separator);
   check_input(has_header.has_value(),
               "cannot tell whether \"{:.80}\" is a header or a record; pass --header or --no-header",
               trim_spaces(first_row->line));
   if (has_header == true) {
-    const Candidate with_comments = split_head(head, best.dialect.separator, kSampleRowCount);
     if (const auto index =
             is_unambiguous_header(rows) ? std::nullopt : find_commented_header(with_comments, *first_row))
       return build_header_layout(with_comments, *index);
