@@ -72,6 +72,7 @@ def test_an_export_and_its_repair_follow_the_new_plan(start_cluster, action):
     assert len(part_paths) == job["result"]["part_count"]
     part_paths[0].unlink()
     cluster.run_command("batch", "repair", "revised", "--output", output_directory)
+    assert sorted(output_directory.rglob("part-*")) == part_paths
     cluster.oracle.check_batch([SORT], report, output_directory)
 
 

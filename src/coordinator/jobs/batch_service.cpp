@@ -281,6 +281,7 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
     submission.instance_id = request.repaired_submission->instance_id;
     submission.planning_inputs = std::move(request.repaired_submission->planning_inputs);
     submission.repair = std::move(request.repaired_submission->repair);
+    submission.revisions = std::move(request.repaired_submission->revisions);
   } else {
     ClusterProfile cluster =
         measure_cluster_profile(services_, {.is_stored = !request.is_streaming,
