@@ -11,3 +11,6 @@ PL14, found by the clients tester (a model).
 **Cost.** `--key [a,b]` and `--key a,` are now errors.
 
 **Test.** tests/test_list_flags.py.
+
+The first fix gave `--values acme, beta` an empty third value (VC6, found by the tester of the client fixes, a model).
+A comma and the boundary of an argument are now one separator.

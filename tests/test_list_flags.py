@@ -19,6 +19,7 @@ def ingest_names(cluster):
         (["--values=[unknown],[]"], ["[unknown]", "[]"]),
         (["--values", "acme", "[[aa]]"], ["acme", "[[aa]]"]),
         (["--values", "acme,,beta"], ["acme", "", "beta"]),
+        (["--values", "acme,", "beta", ",", "zeta"], ["acme", "beta", "zeta"]),
     ],
 )
 def test_ranks_of_a_flag_equal_those_of_a_manifest(cluster, arguments, values):

@@ -29,7 +29,11 @@ void add_field_flag(CLI::App& command, const JobField& flag, const std::shared_p
   } else {
     const auto set_values = [=](const std::vector<std::string>& texts) {
       // CLI11's delimiter would drop empty values.
-      const std::string list = boost::join(texts, ",");
+      std::string list;
+      for (const auto [index, text] : std::views::enumerate(texts)) {
+        const bool is_separated = index == 0 || texts[index - 1].ends_with(',') || text.starts_with(',');
+        list += is_separated ? text : ',' + text;
+      }
       if (list.empty()) (*job)[flag.name].push_back("");
       for (const auto value : std::views::split(list, ','))
         (*job)[flag.name].push_back(
