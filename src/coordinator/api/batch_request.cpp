@@ -3,8 +3,9 @@
 namespace tercet {
 namespace {
 
-// Returns the jobs that the field `only` or `all` selects, or else those that have or have not `succeeded`.
-std::vector<JobIndex> select_jobs(BatchRun& original, FieldReader& reader, bool has_succeeded) {
+// Returns the jobs that the field `only` or `all` selects, or else those for a repair (`is_repair`) or a rerun.
+// A job that succeeded without a confirmed publication qualifies for both.
+std::vector<JobIndex> select_jobs(BatchRun& original, FieldReader& reader, bool is_repair) {
   JobTable& table = original.get_table();
   const std::string& id = table.get_submission().id;
   check_input(original.get_summary().end_unix_ms != 0, "batch \"{}\" is still running", id);
@@ -12,11 +13,16 @@ std::vector<JobIndex> select_jobs(BatchRun& original, FieldReader& reader, bool 
   const bool has_all_jobs = reader.read_boolean("all", false);
   std::set<std::string> names;
   if (has_names) names.insert_range(reader.read_strings("only"));
+  const std::set<JobIndex> late_publications = original.get_export_session().list_late_publications();
+  const auto is_selected_by_default = [&](const JobEntry& job) {
+    if (!job.lifecycle.has_succeeded()) return !is_repair;
+    return is_repair ||
+           (job.report.contains(kUnconfirmedPublicationField) && !late_publications.contains(job.spec.index));
+  };
   std::vector<JobIndex> indexes;
   for (const auto lock = table.lock_jobs(); const JobEntry& job : table.list_jobs()) {
     const bool owns_name = table.get_manifest().job_indexes.at(job.spec.name) == job.spec.index;
-    if (has_names ? owns_name && names.erase(job.spec.name) > 0
-                  : has_all_jobs || job.lifecycle.has_succeeded() == has_succeeded)
+    if (has_names ? owns_name && names.erase(job.spec.name) > 0 : has_all_jobs || is_selected_by_default(job))
       indexes.push_back(job.spec.index);
   }
   if (!names.empty()) throw_error(ErrorCode::kInvalidInput, "batch \"{}\" has no job named {:?}", id, *names.begin());

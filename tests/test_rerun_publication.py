@@ -1,0 +1,26 @@
+"""`batch rerun` publishes an export whose client died after the commit."""
+
+from support.data import generate_flows
+from support.exports import make_sort_job, read_manifest
+
+from bench.oracle import FLOW_SCHEMA
+
+
+def test_rerun_repeats_only_an_unconfirmed_export(start_cluster, tmp_path):
+    cluster = start_cluster()
+    cluster.ingest_table("flows", generate_flows(2_000), FLOW_SCHEMA)
+    output_options = ["--output", tmp_path / "output"]
+    command = ["run", cluster.write_json({"jobs": [make_sort_job()]}), *output_options]
+    cluster.run_command(*command, "--run-id", "old")
+    failpoint_path = cluster.set_failpoint("export.after_commit", "once crash")
+    process = cluster.start_command(*command, "--run-id", "new")
+    cluster.wait_for_failpoint(failpoint_path)
+    cluster.finish_command(process, expected_status=None)
+    cluster.set_failpoint("job.expire_client", "enable")
+    (report,) = cluster.run_json("batch", "wait", "new", expected_status=1)["jobs"]
+    assert report["is_publication_unconfirmed"]
+    cluster.clear_failpoints()
+
+    assert cluster.run_json("batch", "rerun", "old", *output_options)["jobs"] == []
+    cluster.run_command("batch", "rerun", "new", "--run-id", "rerun", *output_options)
+    assert read_manifest(tmp_path / "output/sorted")["batch_id"] == "rerun"
