@@ -60,6 +60,12 @@ std::chrono::nanoseconds read_cpu_time(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
+// Under a memory cap, the bodies of concurrent requests and their JSON trees may take half of the usable memory.
+size_t compute_body_budget_bytes(size_t max_body_bytes) {
+  return std::min<uint64_t>(kMaxBufferedBodyCount * max_body_bytes,
+                            get_usable_memory_bytes().value_or(UINT64_MAX) / 2 / kBodyMemoryFactor);
+}
+
 // Returns the header, followed by `body_prefix`.
 std::string encode_response(const HttpResponse& response, bool is_persistent, std::string_view body_prefix) {
   return std::format(
@@ -76,9 +82,10 @@ std::string encode_response(const HttpResponse& response, bool is_persistent, st
 struct HttpServer::State {
   State(const std::string& address, const Credentials& credentials, const HttpServerOptions& options)
       : max_body_bytes(options.max_body_bytes),
+        max_lease_bytes(compute_body_budget_bytes(max_body_bytes) / 4 * 3),
         token_digest(compute_digest(credentials.token)),
         router(options.unknown_route_code),
-        body_budget(kMaxBufferedBodyCount * options.max_body_bytes),
+        body_budget(compute_body_budget_bytes(max_body_bytes)),
         pool(1, options.max_thread_count),
         listener(address, credentials,
                  {.memory_bytes = options.connection_memory_bytes,
@@ -97,8 +104,8 @@ struct HttpServer::State {
       if (!co_await authenticate_request(connection, parser.get())) co_return;
       if (!co_await admit_body(connection, parser.content_length().value_or(0))) co_return;
       connection.set_phase(ConnectionPhase::kHandling);
-      auto lease = co_await body_budget.acquire_lease(
-          connection.get_loop(), parser.chunked() ? max_body_bytes : parser.content_length().value_or(0));
+      const size_t body_bytes = parser.chunked() ? max_body_bytes : parser.content_length().value_or(0);
+      auto lease = co_await body_budget.acquire_lease(connection.get_loop(), std::min(body_bytes, max_lease_bytes));
       connection.set_phase(ConnectionPhase::kReceiving);
       if (boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
         co_await connection.write_bytes(view_bytes(std::string_view("HTTP/1.1 100 Continue\r\n\r\n")));
@@ -211,6 +218,7 @@ struct HttpServer::State {
   }
 
   size_t max_body_bytes;
+  size_t max_lease_bytes;  // Below the limit of body_budget, so that long polls cannot starve a large request.
   boost::hash2::sha2_256::result_type token_digest;
   HttpRouter router;
   RequestBudget body_budget;

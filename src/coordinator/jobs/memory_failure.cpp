@@ -7,6 +7,11 @@ namespace tercet {
 namespace {
 
 constexpr const char* kVariableName = "TERCET_OUT_OF_MEMORY_BATCH";
+// The variable's value is one of these prefixes, followed by the batch's name.
+constexpr char kFirstFailurePrefix = '1';
+constexpr char kRepeatedFailurePrefix = '2';
+
+std::string inherited_value;  // The variable's value at the start of the process.
 
 std::mutex footprint_mutex;                   // Guards the next two variables.
 std::list<BatchFootprint::Entry> footprints;  // The newest first.
@@ -17,9 +22,13 @@ std::string format_batch_name(const BatchSummary& summary) {
 }
 
 // Leaves the variable's name untouched, since getenv compares it without the lock.
-void write_variable_value(std::string_view value) {
-  const std::span output = std::span(environment_entry).subspan(std::string_view(kVariableName).size() + 1);
+void write_variable_value(std::string_view value, size_t offset = 0) {
+  const std::span output = std::span(environment_entry).subspan(std::string_view(kVariableName).size() + 1 + offset);
   output[value.copy(output.data(), output.size() - 1)] = '\0';
+}
+
+bool is_inherited_batch(std::string_view name) {
+  return !inherited_value.empty() && std::string_view(inherited_value).substr(1) == name;
 }
 
 bool is_memory_failure(const std::exception_ptr& exception) {
@@ -52,7 +61,8 @@ BatchFootprint::~BatchFootprint() {
 
 void load_memory_failure() {
   std::format_to(environment_entry.data(), "{}=", kVariableName);
-  if (const char* value = std::getenv(kVariableName)) write_variable_value(value);
+  if (const char* value = std::getenv(kVariableName)) inherited_value = value;
+  write_variable_value(inherited_value);
   if (putenv(environment_entry.data()) != 0) throw std::bad_alloc();
 }
 
@@ -60,14 +70,15 @@ bool try_record_memory_failure() {
   if (!is_memory_failure(std::current_exception())) return false;
   const std::scoped_lock lock(footprint_mutex);
   if (footprints.empty()) return false;
-  write_variable_value(std::ranges::max_element(footprints, {}, &BatchFootprint::Entry::size)->name);
+  const std::string& name = std::ranges::max_element(footprints, {}, &BatchFootprint::Entry::size)->name;
+  const char prefix = is_inherited_batch(name) ? kRepeatedFailurePrefix : kFirstFailurePrefix;
+  write_variable_value({&prefix, 1});
+  write_variable_value(name, 1);
   return true;
 }
 
 bool has_caused_memory_failure(const BatchSummary& summary) {
-  const std::string entry = std::format("{}={}", kVariableName, format_batch_name(summary));
-  const std::scoped_lock lock(footprint_mutex);
-  return entry == environment_entry.data();
+  return inherited_value.starts_with(kRepeatedFailurePrefix) && is_inherited_batch(format_batch_name(summary));
 }
 
 }  // namespace tercet

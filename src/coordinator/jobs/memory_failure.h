@@ -1,5 +1,5 @@
-// Remembers, across a restart of the process, which batch was the largest when the leader ran out of memory. Resuming
-// that batch would repeat the failure. Thread-safe.
+// Remembers, across a restart of the process, which batch was the largest when the leader ran out of memory.
+// Thread-safe.
 #pragma once
 
 #include <list>
@@ -30,6 +30,7 @@ void load_memory_failure();
 // Records the largest batch in the environment if the current exception is a lack of memory or threads. Returns false
 // if it is not, or if no batch runs. Allocates no memory.
 bool try_record_memory_failure();
+// Returns whether the batch was the largest at two consecutive failures. A single failure can have any other cause.
 bool has_caused_memory_failure(const BatchSummary& summary);
 
 }  // namespace tercet
