@@ -67,6 +67,15 @@ def test_exporters_of_another_user_share_the_export_root(start_cluster, tmp_path
         for directory in (root / "night", root / "night/sort", paths[0].parent):
             assert (directory.stat().st_uid, directory.stat().st_mode & 0o777) == (user_id, 0o777 & ~umask)
 
+    if umask == 0o022:
+        # An export without --distributed leaves directories that root owns.
+        cluster.run_command("sort", "t", "--key", "value", "--output", root / "mixed")
+        for name in ("sort", "other"):
+            report = cluster.run_json(*command, root / "mixed", "--name", name)
+            manifest = read_manifest(root / "mixed" / name)
+            assert (manifest["batch_id"], manifest["record_count"]) == (report["batch_id"], 2)
+        assert (root / "mixed").stat().st_uid == (root / "mixed/sort").stat().st_uid == 0
+
     # The exporters gain no access to a directory of a third user, nor does that user to the export.
     (root / "private").mkdir()
     os.chown(root / "private", user_id - 1, user_id - 1)

@@ -55,10 +55,15 @@ bool try_copy_attributes(const Path& source, const Path& destination) {
 
 bool try_inherit_owner(const Path& path, std::span<const uint32_t> user_ids) {
   if (user_ids.empty()) return false;
-  // The descriptor keeps both calls on one directory, even if its owner renames it.
+  // The descriptor keeps all calls on one directory, even if its owner renames it.
   const File parent(path.parent_path(), O_PATH | O_DIRECTORY);
   struct stat status{};
-  return fstat(parent.get_descriptor(), &status) == 0 && std::ranges::contains(user_ids, status.st_uid) &&
+  const auto depth = std::ranges::distance(path);
+  Path ancestor = ".";
+  for (int level = 0; level < depth && status.st_uid == 0; ++level, ancestor /= "..") {
+    if (fstatat(parent.get_descriptor(), ancestor.c_str(), &status, 0) != 0) return false;
+  }
+  return std::ranges::contains(user_ids, status.st_uid) &&
          fchownat(parent.get_descriptor(), path.filename().c_str(), status.st_uid, -1, AT_SYMLINK_NOFOLLOW) == 0;
 }
 

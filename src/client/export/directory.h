@@ -68,7 +68,7 @@ class ExportDirectory {
   explicit ExportDirectory(ExportTarget target);
 
   void create_directory() const;
-  // Gives the new entry `path` its parent directory's owner, if that is one of the target's exporter_user_ids.
+  // Calls try_inherit_owner for the new entry `path`, with the target's exporter_user_ids.
   void inherit_owner(const Path& path) const;
   // Creates the staging directory if it is absent, and returns its directory_id.
   std::string prepare_staging() const;
