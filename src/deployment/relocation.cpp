@@ -7,6 +7,7 @@
 #include "base/failpoint.h"
 #include "base/hash.h"
 #include "client/cluster_home.h"
+#include "deployment/database_comparison.h"
 #include "metadata/data_directory.h"
 #include "metadata/supervisor/host_problem.h"
 #include "metadata/supervisor/member_directory.h"
@@ -59,6 +60,20 @@ void check_separate_data(const ClusterLayout& layout, const ClusterLayout& origi
   }
 }
 
+// Makes a member whose database lacks records join as an empty one. Revisions are comparable within one generation.
+void discard_incomplete_member(const ClusterLayout& layout) {
+  std::vector<MemberDirectory> members;
+  std::vector<Path> etcd_directories;
+  std::set<uint64_t> generations;
+  for (const ProcessEntry& process : layout.list_role(kMetadataRole)) {
+    const MemberDirectory& member = members.emplace_back(layout.get_data_directory(process));
+    etcd_directories.push_back(member.get_etcd_path());
+    generations.insert(member.read_generation());
+  }
+  if (generations.size() != 1) return;
+  if (const auto index = find_incomplete_database(etcd_directories)) members[*index].prepare_join(*generations.begin());
+}
+
 // etcd stores its members' addresses, so a log can only start alone. The supervisors choose it, and keep the other logs
 // until it has passed its audit.
 void relocate_members(const ClusterLayout& layout) {
@@ -103,6 +118,7 @@ void finish_separation(ClusterLayout& layout) {
     transfer_data_directory(directory, layout.source_cluster_id, layout.cluster_id);
     evaluate_failpoint("separation.after_transfer");
   }
+  discard_incomplete_member(layout);
   relocate_members(layout);
   std::filesystem::remove_all(layout.get_credentials_directory());
   evaluate_failpoint("separation.before_finish");

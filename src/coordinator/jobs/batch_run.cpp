@@ -80,8 +80,8 @@ void BatchRun::end_abandoned_jobs() {
   for (const auto lock = table_->lock_jobs(); JobEntry& job : table_->list_jobs()) {
     if (job.lifecycle.has_ended()) continue;
     job.lifecycle.end_with_error(OutcomeKind::kAborted,
-                                 "the coordinator's memory cap had no room to resume its batch; after a larger "
-                                 "--coordinator-memory, `tercet batch rerun` runs it again");
+                                 "its batch ended without a stored result for it: --coordinator-memory was too small "
+                                 "to resume the batch, or the metadata is damaged; `tercet batch rerun` runs it again");
     finalize_job(job);
     job.report["elapsed_seconds"] = (inherited_summary_.end_unix_ms - inherited_summary_.submit_unix_ms) / 1e3;
     job.lifecycle.apply_event(JobEvent::kOutcomeStored);
