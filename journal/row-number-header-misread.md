@@ -5,7 +5,7 @@ header or row numbers became devices. `#,comment` above an edge list became its 
 
 **Cause.** The separator alone decided. A `#` line with an unnamed field was not considered as a header.
 
-**Fix.** Above two values, the line is a comment unless `--header` is given. With tabs, above a first field that counts up, it
+**Fix.** Above two values, the line is a comment unless `--header` is given. There and with tabs, above a first field that counts up, it
 needs `--header` or `--no-header`. A `#` line with unnamed fields is a candidate for the header, and an error if that is ambiguous.
 
 **Failed attempt.** Taking any integer for a row number stored an edge list's weights as devices (VC8, tested by

@@ -52,14 +52,15 @@ void mark_edge_list_comment(std::span<Row> rows) {
     std::prev(record)->is_comment = true;
 }
 
-// Returns the index of the line above the first record, if # and a tab start it, it has the records' field count, and
+// Returns the index of the line above the first record, if # is its first field, it has the records' field count, and
 // their first field counts up from 0 or 1.
 std::optional<size_t> find_row_number_header(std::span<const Row> rows) {
   const auto record = std::ranges::find(rows, false, &Row::is_comment);
   if (record == rows.begin() || record == rows.end() || record->fields.back().empty()) return std::nullopt;
   const auto header = std::prev(record);
-  if (!header->line.starts_with("#\t") || header->fields.size() != record->fields.size() || !header->fields[0].empty())
-    return std::nullopt;
+  const bool has_row_number_field =
+      header->fields[0] == (header->line.starts_with("#\t") ? "" : "#") && !header->line.starts_with("##");
+  if (!has_row_number_field || header->fields.size() != record->fields.size()) return std::nullopt;
   size_t row_number = record->fields[0] == "0" ? 0 : 1;
   for (const Row& row : std::ranges::subrange(record, rows.end())) {
     if (row.is_comment) break;
@@ -162,11 +163,25 @@ std::pair<size_t, std::pair<size_t, size_t>> score_rows(std::span<const Row> row
   return *std::ranges::max_element(scores, {}, [](const auto& entry) { return entry.second.first; });
 }
 
+// Returns true if `row` is a single name of letters above at least one value, and no value has that form.
+bool is_list_header(const Candidate& candidate, const Row& row) {
+  const auto is_name = [](const Row& other) {
+    return std::ranges::all_of(other.fields[0],
+                               [](uint8_t character) { return std::isalpha(character) || character == '_'; });
+  };
+  auto records = candidate.rows | std::views::filter([&](const Row& other) {
+                   return !other.is_comment && other.end_offset > row.end_offset;
+                 });
+  return row.fields.size() == 1 && is_name(row) && !records.empty() && std::ranges::none_of(records, is_name);
+}
+
 // `first_row` is the first row that is not a comment, and may be a record. Returns the index of the comment above it
 // that is the header, or nullopt if none has its field count. Throws if either line can be the header.
 std::optional<size_t> find_commented_header(const Candidate& candidate, const Row& first_row) {
   const auto can_be_header = [&](const Row& row) {
     if (!row.is_comment || row.end_offset >= first_row.end_offset) return false;
+    const bool is_sentence = row.line.starts_with("# ") && std::ranges::count(row.fields[0], ' ') >= 2;
+    if (is_sentence && is_list_header(candidate, first_row)) return false;
     // A header can have unnamed fields, and its # can be the name of the first.
     const bool has_enough_fields =
         row.count_values() >= first_row.count_values() ||
