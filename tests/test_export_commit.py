@@ -150,7 +150,7 @@ def restart_leader_at(cluster, process, step, has_deadline):
 def expire_deadline_before(cluster, process, step):
     """End the deadline as early as the paused client can still reach `step`."""
     if step in ("after_commit", "job.after_commit_export"):
-        return  # No step is between the commit and these.
+        return  # No step is between the commit and these, so the caller ends the deadline after its fault.
     if step not in [*UNCOMMITTED_STEPS, "job.before_commit_export"]:
         resume_client_until(cluster, process, "after_commit", "pause")
     cluster.set_failpoint("job.expire_deadline", "enable")
@@ -361,6 +361,11 @@ def test_a_repair_is_interrupted_at_each_step(cluster, create_output, role, step
         expire_deadline_before(cluster, process, step)
     if role == "client":
         resume_client_until(cluster, process, step, "crash")
+        if has_deadline and step == "after_commit":
+            repair_batch = cluster.run_json("batch", "list")["batches"][0]
+            cluster.set_failpoint("job.expire_deadline", "enable")
+            cluster.set_failpoint("job.expire_client", "enable")  # The job ends only after a check of both timeouts.
+            check_abandoned_job(cluster, repair_batch["batch_id"])
     elif role == "exporter":
         kill_exporter_at(output, process, step)
         output.restart_exporters()
