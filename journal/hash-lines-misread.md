@@ -10,8 +10,8 @@ inputs have no right guess: `#alerts,20` is a record in CL4, and `#paris,acme` a
 names the edit, and so is an ambiguous header. docs/input.md has the rule. Comments above the header are now counted, and a
 repeated `#` header is checked for its order.
 
-**Cost.** Ambiguous files that 0.2.0 guessed right are refused. That outdates one case in each of four scripts: CL4 and PL2's
-`#paris,acme` (replaced by `label_like_a_comment`), and XC2's `site,80,443` and PL3's `site 443` (`header_like_prose`).
+**Cost.** Ambiguous files that 0.2.0 guessed right are refused. That outdates one case in each of three scripts: PL2's
+`#paris,acme`, which is a record as CL4 requires (`label_like_a_comment`), and XC2's `site,80,443` and PL3's `site 443` (`header_like_prose`).
 
 **Still inferred.** Below a `#` header with unknown names, a first record that looks like a header, such as the sole value `router`,
 is taken for it. The `#` line is counted, and the inferred schema is printed. `#role`, `router` has the same form as XC2's

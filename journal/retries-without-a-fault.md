@@ -24,3 +24,7 @@ kernel gives threads of low priority very different shares.
 
 **Tests.** `OutputStoreTest.OutputStaysInMemoryOnlyWhileThatIsIdle`, whose reader can no longer discard chunks, and
 `tests/test_cpu_starvation.py`.
+
+**Still open.** With 400 workers on a busy 32-core host, the script still counted 4 and 16 retries in two runs. The one log that was
+kept had no backup, only lost attempts after missed heartbeats. The leader cannot tell such a worker from a paused one, which it must
+notice within about two seconds.

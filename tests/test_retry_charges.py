@@ -177,10 +177,11 @@ def test_stored_parts_avoid_full_disks(start_cluster):
         assert shuffle["bytes_sent"] > 0 and not any(shuffle["worker_bytes"][: len(full_ids)])
 
 
-def test_many_workers_retry_nothing_without_a_fault(start_cluster):
+def test_many_workers_retry_nothing_without_a_fault(start_cluster, request):
     worker_count = 8 if is_sanitized_build() else 64
     cluster = start_loaded_cluster(start_cluster, "flows", worker_count)
     (report,) = cluster.run_batch([SORT])["jobs"]
-    # A host that stops a worker's heartbeats has paused it, which is a fault.
-    was_paused = "attempts_lost" in (cluster.cluster_directory / "logs/coordinator-0.log").read_text()
-    assert was_paused or sum(entry["retry_count"] for entry in report["round_details"]) == 0
+    if "attempts_lost" in (cluster.cluster_directory / "logs/coordinator-0.log").read_text():
+        reason = "an overloaded host delays heartbeats, which looks like a pause"
+        request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
+    assert sum(entry["retry_count"] for entry in report["round_details"]) == 0

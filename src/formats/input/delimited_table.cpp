@@ -92,7 +92,7 @@ class DelimitedTable final : public TextTable {
     }
     const size_t text_offset = line.find_first_not_of(dialect_.comment_prefix);
     const bool has_space = text_offset == line.npos || is_blank(line.substr(text_offset, 1));
-    if (has_header_line && !has_space) return LineKind::kRecord;
+    if ((has_header_line || has_label_in_first_field) && !has_space) return LineKind::kRecord;
     if (!has_header_line && has_space) return LineKind::kComment;
     return has_label_in_first_field || !is_field_selected[0] ? LineKind::kAmbiguous : LineKind::kComment;
   }
