@@ -4,7 +4,7 @@ import time
 
 import numpy as np
 import pyarrow as pa
-from support.storage import list_groups
+from support.storage import configure_storage, generate_rows, ingest_rows, list_groups
 
 WORKER_COUNT = 5
 SEGMENT_ROW_COUNT = 32_768
@@ -28,3 +28,15 @@ def test_full_segments_of_similar_size_are_divided_equally(start_cluster):
             row_counts[group["workers"]] += group["record_count"]
         # A write that times out goes to another worker.
         assert may_have_timed_out or set(row_counts) == {2 * len(table) // WORKER_COUNT}
+
+
+def test_copysets_with_the_same_workers_get_equal_shares(start_cluster):
+    cluster = start_cluster(worker_count=2)
+    cluster.wait_until_healthy()
+    configure_storage(cluster, groups_per_worker=1)
+    table = generate_rows(800_000, seed=1)
+    for dataset in ("a", "b", "c", "d"):
+        ingest_rows(cluster, dataset, table)
+        cluster.run_command("dataset", "compact", dataset)
+        # Each of the four copysets has one group, with a quarter of the records and at most one more segment.
+        assert max(group["record_count"] for group in list_groups(cluster, dataset)) < len(table) / 3

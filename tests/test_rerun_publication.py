@@ -1,7 +1,9 @@
 """`batch rerun` publishes an export whose client died after the commit."""
 
+from support.cluster import wait_until
 from support.data import generate_flows
 from support.exports import make_sort_job, read_manifest
+from support.storage import list_segment_files
 
 from bench.oracle import FLOW_SCHEMA
 
@@ -9,6 +11,7 @@ from bench.oracle import FLOW_SCHEMA
 def test_rerun_repeats_only_an_unconfirmed_export(start_cluster, tmp_path):
     cluster = start_cluster()
     cluster.ingest_table("flows", generate_flows(2_000), FLOW_SCHEMA)
+    cluster.wait_until_healthy()
     output_options = ["--output", tmp_path / "output"]
     command = ["run", cluster.write_json({"jobs": [make_sort_job()]}), *output_options]
     cluster.run_command(*command, "--run-id", "old")
@@ -21,6 +24,12 @@ def test_rerun_repeats_only_an_unconfirmed_export(start_cluster, tmp_path):
     assert report["is_publication_unconfirmed"]
     cluster.clear_failpoints()
 
+    cluster.run_command("dataset", "drop", "flows")
+    # Once the files of a later drop are deleted, so are those of `flows`, unless a snapshot keeps them.
+    flow_files = set(list_segment_files(cluster))
+    cluster.ingest_table("other", generate_flows(10), FLOW_SCHEMA)
+    cluster.run_command("dataset", "drop", "other")
+    wait_until(lambda: flow_files.issuperset(list_segment_files(cluster)), "the files of `other` are deleted")
     assert cluster.run_json("batch", "rerun", "old", *output_options)["jobs"] == []
     cluster.run_command("batch", "rerun", "new", "--run-id", "rerun", *output_options)
     assert read_manifest(tmp_path / "output/sorted")["batch_id"] == "rerun"

@@ -148,8 +148,12 @@ PlacementOffer SegmentUploader::choose_placement(const EncodedSegment& segment, 
     return load;
   };
   const auto candidates = std::span(offers_).subspan(segment.is_partial ? 0 : used_offer_count_);
-  const auto best = std::ranges::min_element(candidates, {}, [&](const auto& offer) { return add_load(offer, 0); });
+  const auto best = std::ranges::min_element(candidates, {}, [&](const auto& offer) {
+    // In a small cluster, several copysets have the same workers.
+    return std::pair(add_load(offer, 0), copyset_bytes_[offer.placement.copyset_index]);
+  });
   add_load(*best, segment.info.size);
+  copyset_bytes_[best->placement.copyset_index] += segment.info.size;
   if (segment.is_partial) return *best;
   std::rotate(candidates.begin(), best, best + 1);
   return offers_[used_offer_count_++];

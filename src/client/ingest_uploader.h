@@ -68,6 +68,7 @@ class SegmentUploader {
   size_t unused_placement_count_;  // Until the leader is asked for current placements.
   size_t placed_segment_count_ = 0;
   std::unordered_map<std::string, WorkerShare> shares_;     // By address.
+  std::map<uint32_t, uint64_t> copyset_bytes_;              // By copyset index.
   std::map<std::string, Clock::time_point> failure_times_;  // By address.
 
   std::mutex mutex_;

@@ -45,11 +45,12 @@ void add_usage(BatchSummary& summary, const BatchUsage& usage) {
   }
 }
 
-// A rerun cannot fix an invalid job, and only an export to the machines' own disks is lost with a machine.
+// A rerun cannot fix an invalid job. A succeeded job's export can be unpublished, or lost with a machine's own disk.
 bool needs_snapshot(const JobEntry& job) {
   if (job.report.is_null()) return true;
-  return job.lifecycle.has_succeeded() ? job.report.contains(kExportMachineCountField)
-                                       : job.report["is_invalid"] == false;
+  return job.lifecycle.has_succeeded()
+             ? job.report.contains(kExportMachineCountField) || job.report.contains(kUnconfirmedPublicationField)
+             : job.report["is_invalid"] == false;
 }
 
 uint64_t measure_record_bytes(const JobRecord& record) {
