@@ -4,6 +4,7 @@ import json
 import re
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
 import pytest
 from support.cluster import is_sanitized_build, read_process_state, wait_until
 from support.data import build_table
@@ -91,6 +92,16 @@ def test_a_batch_that_exhausts_a_leaders_memory_ends_no_coordinator(start_cluste
     assert_batch_is_running(cluster, "small")
     report = cluster.run_json("batch", "rerun", "large")
     assert [job["result"]["rows"] for job in report["jobs"]] == [[{"count": 1000}]] * 20
+
+
+def test_a_leader_without_batches_restarts_when_it_runs_out_of_memory(start_cluster):
+    cluster = start_cluster(2)
+    ingest_keys(cluster, list(range(1000)))
+    cluster.ingest_table("dropped", pa.table({"key": [1]}), {"key": "u64"})
+    failpoint_path = cluster.set_failpoint("collection.before_delete", "once bad_alloc")
+    cluster.run_command("dataset", "drop", "dropped")
+    cluster.wait_for_failpoint(failpoint_path)
+    assert cluster.run_batch([COUNT_JOB])["jobs"][0]["result"]["rows"] == [{"count": 1000}]
 
 
 def test_repeated_kills_of_the_leader_abort_no_batch(start_cluster):

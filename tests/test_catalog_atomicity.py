@@ -76,7 +76,7 @@ def test_failure_during_an_expiry_loses_no_acknowledged_ingest(start_cluster, st
 @pytest.mark.parametrize("action", ["bad_alloc", "crash"])
 def test_failure_during_a_checkpoint_loses_no_acknowledged_ingest(start_cluster, action):
     cluster = start_cluster(worker_count=2)
-    leader_pid = cluster.get_process("coordinator-0")["pid"]
+    log_path = cluster.cluster_directory / "logs/coordinator-0.log"
     failpoint_path = cluster.set_failpoint("catalog.before_checkpoint", f"once {action}")
     tables = []
 
@@ -84,7 +84,7 @@ def test_failure_during_a_checkpoint_loses_no_acknowledged_ingest(start_cluster,
         tables.append(generate_rows(100, len(tables)))
         assert finish_with_restarts(cluster, start_ingest(cluster, "t", tables[-1])) == 0
 
-    wait_until(lambda: ingest_table() or read_process_state(leader_pid) is None, "a checkpoint ends the leader")
+    wait_until(lambda: ingest_table() or log_path.read_text().count("event=started") > 1, "the leader restarts")
     assert not failpoint_path.exists()
     ingest_table()
     assert_history_is_intact(cluster, tables)

@@ -51,7 +51,7 @@ void configure_logging(const std::string& process_id) {
 
 // No handler unwinds the stack first: a destructor could wait for a thread forever, while another renews the lease.
 [[noreturn]] void exit_on_exception() {
-  if (try_record_memory_failure()) {
+  if (restart_coordinator && try_record_memory_failure()) {
     spdlog::error("leader_restarted error=\"out of memory\"");
     restart_coordinator();
   }

@@ -10,7 +10,9 @@ constexpr const char* kVariableName = "TERCET_OUT_OF_MEMORY_BATCH";
 // The variable's value is one of these prefixes, followed by the batch's name.
 constexpr char kFirstFailurePrefix = '1';
 constexpr char kRepeatedFailurePrefix = '2';
+constexpr Duration kMinRestartInterval = 1s;  // While no batch runs.
 
+Clock::time_point start_time;
 std::string inherited_value;  // The variable's value at the start of the process.
 
 std::mutex footprint_mutex;                   // Guards the next two variables.
@@ -60,6 +62,7 @@ BatchFootprint::~BatchFootprint() {
 }
 
 void load_memory_failure() {
+  start_time = Clock::now();
   std::format_to(environment_entry.data(), "{}=", kVariableName);
   if (const char* value = std::getenv(kVariableName)) inherited_value = value;
   write_variable_value(inherited_value);
@@ -69,7 +72,11 @@ void load_memory_failure() {
 bool try_record_memory_failure() {
   if (!is_memory_failure(std::current_exception())) return false;
   const std::scoped_lock lock(footprint_mutex);
-  if (footprints.empty()) return false;
+  if (footprints.empty()) {
+    write_variable_value({&kFirstFailurePrefix, 1});
+    // Otherwise the cap is too small for the start itself.
+    return !is_inherited_batch("") || Clock::now() - start_time >= kMinRestartInterval;
+  }
   const std::string& name = std::ranges::max_element(footprints, {}, &BatchFootprint::Entry::size)->name;
   const char prefix = is_inherited_batch(name) ? kRepeatedFailurePrefix : kFirstFailurePrefix;
   write_variable_value({&prefix, 1});

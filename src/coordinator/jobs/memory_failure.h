@@ -28,7 +28,7 @@ class BatchFootprint {
 // Takes over the record from before a restart. Must precede the creation of threads.
 void load_memory_failure();
 // Records the largest batch in the environment if the current exception is a lack of memory or threads. Returns false
-// if it is not, or if no batch runs. Allocates no memory.
+// if it is not, or if it recurs at once without any batch. Allocates no memory.
 bool try_record_memory_failure();
 // Returns whether the batch was the largest at two consecutive failures. A single failure can have any other cause.
 bool has_caused_memory_failure(const BatchSummary& summary);

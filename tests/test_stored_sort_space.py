@@ -1,0 +1,26 @@
+"""A stored sort is either refused or gets the disk space for its output."""
+
+import numpy as np
+import pytest
+from support.data import build_table
+from support.disks import limit_free_space, mount_small_disks
+
+ROW_COUNT = 500_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the output's size is estimated from the input's")
+def test_a_sort_whose_output_compresses_worse_than_its_input_is_refused(start_cluster):
+    cluster = start_cluster(2, "64MiB")
+    mount_small_disks(cluster, cluster.list_process_ids("worker"), "96m")
+    random = np.random.default_rng(1)
+    # These columns have long runs of equal values, but only in the order of the ingest.
+    columns = {f"run_{index}": np.repeat(random.integers(0, 2**63, 10), ROW_COUNT // 10) for index in range(12)}
+    columns["key"] = random.integers(0, 2**24, ROW_COUNT)
+    schema = dict.fromkeys(columns, "u64")
+    cluster.ingest_table("runs", build_table(schema, columns), schema)
+    cluster.wait_until_healthy()
+    job = {"name": "sorted", "kind": "sort", "dataset": "runs", "key": ["key"]}
+    limit_free_space(cluster, 8_000_000)
+    manifest_path = cluster.write_json({"stall_timeout_seconds": 5, "jobs": [job]})
+    (report,) = cluster.run_json("run", manifest_path, expected_status=None)["jobs"]
+    assert report["state"] == "refused", report["error"]
