@@ -15,13 +15,17 @@ NET_SORT = SORT | {"key": ["dst_port"], "net": True, "rank_column": True}
 SMALL_SORT = SORT | {"where": "dst_port = 53"}
 
 
-@pytest.fixture(scope="module")
-def loaded_cluster(start_module_cluster):
+def start_loaded_cluster(start_cluster):
     """Each worker's share of a full shuffle exceeds its run buffer."""
-    cluster = start_module_cluster(worker_count=3, memory="32MiB")
+    cluster = start_cluster(worker_count=3, memory="32MiB")
     cluster.ingest_table("flows", generate_flows(1_200_000), FLOW_SCHEMA)
     cluster.wait_until_healthy()
     return cluster
+
+
+@pytest.fixture(scope="module")
+def loaded_cluster(start_module_cluster):
+    return start_loaded_cluster(start_module_cluster)
 
 
 @pytest.fixture
@@ -81,7 +85,9 @@ def test_failed_read_repeats_only_that_source(cluster, job):
     assert 0 < shuffle["retry_bytes"] < shuffle["bytes_sent"] / 3
 
 
-def test_producer_is_lost_in_the_middle_of_a_read(cluster):
+def test_producer_is_lost_in_the_middle_of_a_read(start_cluster):
+    # On the shared cluster, the read errors of earlier tests can make the leader avoid worker-0.
+    cluster = start_loaded_cluster(start_cluster)
     gate = FailpointGate(cluster, f"exchange.during_read@{cluster.get_pid('worker-0')}")
     output_directory = cluster.create_path()
     process = cluster.start_batch([NET_SORT], output_directory)
