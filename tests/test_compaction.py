@@ -61,7 +61,8 @@ def stop_worker(cluster, index):
 @pytest.mark.parametrize("has_returned", [False, True])
 def test_compaction_does_not_wait_for_surplus_copies(start_cluster, has_returned):
     cluster = start_cluster(worker_count=3)
-    table = generate_rows(800_000, seed=1)
+    # Six copysets share the rows, and a merged group is split only if it has 4 * 36,864 of them.
+    table = generate_rows(1_600_000, seed=1)
     ingest_rows(cluster, "t", table, "--threads", 16, "--replicas", 2)
     ingest_rows(cluster, "other", generate_rows(100, seed=2), "--replicas", 2)
     configure_storage(cluster, groups_per_worker=1, repair_grace_seconds=1)
