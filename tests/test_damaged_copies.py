@@ -1,12 +1,13 @@
 """One damaged copy of the catalog or of a job record changes no answer, and is named and replaced."""
 
+import shlex
 import shutil
 import socket
 import subprocess
 from pathlib import Path
 
 import pytest
-from support.cluster import get_comparable_results, wait_until
+from support.cluster import TERCET_PROGRAM, get_comparable_results, wait_until
 from support.etcd import MEMBER_IDS, EtcdHistory, damage_database, encode_text
 from support.storage import SCHEMA, generate_rows
 
@@ -120,7 +121,19 @@ def check_state_is_kept(cluster, expected_text):
     assert "run `tercet cluster recover`" not in read_log(cluster, "metadata-0")
 
 
-def test_a_full_disk_is_named_and_keeps_the_log(start_cluster, tmp_path):
+def copy_programs(directory, commit_interval):
+    """Return a `tercet` whose etcd serves for `commit_interval` before it writes its database."""
+    directory.mkdir()
+    for name in ("tercet", "tercet-core", "tercet-server"):
+        shutil.copy(TERCET_PROGRAM.with_name(name), directory)
+    command = shlex.join([str(TERCET_PROGRAM.with_name("etcd")), f"--backend-batch-interval={commit_interval}"])
+    (directory / "etcd").write_text(f'#!/bin/sh\nexec {command} "$@"\n')
+    (directory / "etcd").chmod(0o700)
+    return directory / "tercet"
+
+
+@pytest.mark.parametrize("commit_interval", ["100ms", "1s"], ids=["default", "slow_commit"])
+def test_a_full_disk_is_named_and_keeps_the_log(start_cluster, tmp_path, commit_interval):
     if subprocess.run([*UNSHARE, "mount", "-t", "tmpfs", "tmpfs", tmp_path], check=False).returncode != 0:
         pytest.skip("cannot mount tmpfs in a user namespace")
     cluster = start_cluster()
@@ -131,7 +144,8 @@ def test_a_full_disk_is_named_and_keeps_the_log(start_cluster, tmp_path):
         path.unlink()
     script = 'mount -t tmpfs -o size=300m tmpfs "$1" && cp -r "$2"/. "$1" && shift 2 && exec "$@"'
     command = [*UNSHARE, "sh", "-c", script, "sh", directory]
-    command += [cluster.copy_data_directory("metadata-0"), *cluster.build_command("cluster", "start", "metadata-0")]
+    command += [cluster.copy_data_directory("metadata-0"), copy_programs(tmp_path / "bin", commit_interval)]
+    command += cluster.build_command("cluster", "start", "metadata-0")[1:]
     subprocess.run(command, env=cluster.environment, check=True)
     filler_path = Path(f"/proc/{cluster.get_process('metadata-0')['supervisor_pid']}/root{directory}/filler")
     filler_path.write_bytes(bytes(shutil.disk_usage(filler_path.parent).free - 2**20))

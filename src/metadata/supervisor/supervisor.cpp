@@ -27,6 +27,7 @@ namespace tercet {
 namespace {
 
 constexpr Duration kCallTimeout = 1s;
+constexpr Duration kHashTimeout = 30s;  // The request reads the whole database.
 constexpr Duration kPollInterval = 25ms;
 constexpr Duration kIdleInterval = 300ms;
 // After this time without an answer, a member counts as missing.
@@ -362,6 +363,8 @@ class Supervisor {
                                  get_integer_field(status, "raftIndex"));
     if (!verify_member()) return;
     if (!has_served_) {
+      // On a full disk, etcd answers until its first commit fails. This request forces that commit.
+      if (is_disk_nearly_full(config_)) etcd_.call_member(config_.index, "maintenance/hash", "{}", kHashTimeout);
       if (status.contains("errors")) clear_quota_alarms(config_, etcd_);
       if (directory_.is_relocated()) update_own_address(config_, etcd_);
       directory_.mark_serving();
