@@ -1,14 +1,18 @@
-# Concurrent plans leave a small leader at its cap (VE1, VE2, open)
+# Concurrent plans leave a small leader at its cap (VE1)
 
 **Found by** tester of the memory fixes (a model). After 12 clients had repeated `plan` for 8 s, a leader with a cap of 32 or 64
-MiB refused or aborted small sorts until it was restarted, in 4 of 4 runs. In 1 of 21 runs it ran out of memory twice within a
-second, and exited.
+MiB refused or aborted small sorts until it was restarted.
 
-**Cause.** The allocator keeps its freed address space, which counts toward the cap. The failure to start a batch's thread is
-handled, so the leader does not restart.
+**Cause.** The allocator keeps freed address space, which counts toward the cap, and each of its two arenas kept its own peak. The
+failures to start a thread or to read a request were handled, so the leader never restarted.
 
-**Fix.** None has been tried.
+**Fix.** A coordinator with a cap below 256 MiB has one arena. If freed heap takes a quarter of the usable memory, the leader restarts
+itself when a thread cannot start, or when an allocation fails while no batch runs.
 
-**Cost.** None.
+**Failed attempt.** Restarting only when a thread cannot start passes the test. It misses a leader that drops each large request,
+as one run without a fix showed.
 
-**Test.** None yet.
+**Cost.** Such a restart is a failover for the running batches. The tester's script causes 5 to 9 restarts in each burst.
+
+**Test.** `test_a_batch_runs_after_concurrent_plans_have_fragmented_the_heap` in `tests/test_request_memory.py`, which failed 4 of
+4 runs without the fix.

@@ -1,12 +1,14 @@
 """Concurrent requests do not exhaust a capped leader, and a request's memory failure aborts no batch."""
 
+import contextlib
+import http.client
 import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support.cluster import is_sanitized_build
+from support.cluster import is_sanitized_build, read_process_state, wait_until
 from support.http_api import send_request
-from support.storage import finish_ingest, generate_rows, read_parts, start_ingest
+from support.storage import assert_dataset_equals, finish_ingest, generate_rows, ingest_rows, read_parts, start_ingest
 
 ROWS = generate_rows(1000, 1)
 
@@ -47,3 +49,49 @@ def test_a_memory_failure_of_an_ingest_aborts_no_batch(start_cluster):
     assert not failpoint_path.exists()
     assert_sort_succeeds(cluster)
     assert "batch_resumed batch=small" in (cluster.cluster_directory / "logs/coordinator-0.log").read_text()
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitized build has no memory cap")
+def test_a_batch_runs_after_concurrent_plans_have_fragmented_the_heap(start_cluster):
+    cluster = start_cluster(options=["--coordinator-memory", "32MiB"])
+    names = [f"rows{index}" for index in range(8)]
+    for name in names:
+        ingest_rows(cluster, name, ROWS)
+    job = {"kind": "ranks", "dataset": names[0], "column": "value", "values": list(range(150))}
+
+    def repeat_plan(job_count):
+        jobs = [job | {"name": f"job-{index}", "where": f"value > {index}"} for index in range(job_count)]
+        for _ in range(6):
+            with contextlib.suppress(OSError, http.client.HTTPException):  # The leader may restart.
+                send_request(cluster, "post", "/v1/plan", {"manifest": {"jobs": jobs}})
+
+    job_counts = [200, 200, 300, 300, 400, 400, 400, 1500, 2000, 2500, 3000, 3500]
+    with ThreadPoolExecutor(len(job_counts)) as executor:
+        list(executor.map(repeat_plan, job_counts))
+    report = cluster.run_batch([{"name": name, "kind": "sort", "dataset": name, "key": ["value"]} for name in names])
+    assert [job["result"]["record_count"] for job in report["jobs"]] == [len(ROWS)] * len(names)
+
+
+def test_a_leader_restarts_after_two_memory_failures_in_a_row(start_cluster):
+    cluster = start_cluster(2)
+    ingest_rows(cluster, "rows", ROWS)
+    pid, log_path = cluster.get_pid("coordinator-0"), cluster.cluster_directory / "logs/coordinator-0.log"
+    cluster.set_failpoint("leader.before_maintenance", "bad_alloc")
+    wait_until(
+        lambda: read_process_state(pid) is None or log_path.read_text().count("event=started") > 5,
+        "the leader exits, or restarts five times",
+    )
+    cluster.clear_failpoints()
+    assert read_process_state(pid) is not None
+    assert_dataset_equals(cluster, "rows", [ROWS])
+
+
+def test_an_operation_whose_thread_cannot_start_does_not_block_its_dataset(start_cluster):
+    cluster = start_cluster(2)
+    ingest_rows(cluster, "rows", ROWS)
+    ingest_rows(cluster, "rows", generate_rows(10, 2), "--batch-id", "undone")
+    failpoint_path = cluster.set_failpoint("operation.before_start", "once bad_alloc")
+    cluster.run_command("dataset", "compact", "rows", expected_status=None)
+    assert not failpoint_path.exists()
+    cluster.run_command("dataset", "undo", "rows", "undone")
+    assert_dataset_equals(cluster, "rows", [ROWS])

@@ -35,4 +35,8 @@ void check_free_memory(uint64_t required_bytes, std::string_view description) {
   check_memory_cap(heap.uordblks + heap.hblkhd + required_bytes, description);
 }
 
+void terminate_if_heap_fragmented() {
+  if (mallinfo2().fordblks >= get_usable_memory_bytes().value_or(UINT64_MAX) / 4) std::terminate();
+}
+
 }  // namespace tercet

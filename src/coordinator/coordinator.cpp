@@ -22,8 +22,9 @@ constexpr Duration kExpiryInterval = 2s;
 }  // namespace
 
 void run_coordinator(const ProcessConfig& config, const std::function<void()>& restart_process) {
-  // Each batch runs on new threads, and an arena per thread would keep their freed memory.
-  mallopt(M_ARENA_MAX, 2);
+  // Each batch runs on new threads, and an arena per thread would keep their freed memory. Each arena keeps its own
+  // peak size, and a small cap has no room for two.
+  mallopt(M_ARENA_MAX, config.memory_bytes > 0 && config.memory_bytes < 256 * kMiB ? 1 : 2);
   // Until a handler is added, each request is told to try another coordinator.
   const size_t server_memory_bytes =
       config.memory_bytes > 0 ? std::min<size_t>(config.memory_bytes / 2, 512 * kMiB) : 512 * kMiB;
@@ -58,6 +59,7 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   const LeaderServices services{
       store, membership, storage, scheduler, !config.credentials.certificate_path.empty(), config.rates};
   BatchService batches(services);
+  record_leader_start();
   storage.start_collection();
   scheduler.start_serving(rpc_server);
   add_batch_routes(http_server, batches);
@@ -66,6 +68,7 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   http_server.set_unknown_route_code(ErrorCode::kNotFound);
 
   for (auto expiry_time = Clock::now();; std::this_thread::sleep_for(kMaintenanceInterval)) {
+    evaluate_failpoint("leader.before_maintenance");
     membership.persist_changes();
     if (Clock::now() < expiry_time || !storage.is_serving()) continue;
     batches.expire_batches();

@@ -2,10 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
 #include "base/failpoint.h"
 #include "base/hash.h"
+#include "base/memory_cap.h"
 #include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/batch_retention.h"
 #include "coordinator/jobs/job_report.h"
@@ -195,7 +194,7 @@ std::promise<std::shared_ptr<BatchRun>> BatchService::start_supervisor() {
   std::promise<std::shared_ptr<BatchRun>> supervised_run;
   try {
     evaluate_failpoint("batch.before_start_supervisor");
-    std::thread([this, future = supervised_run.get_future()]() mutable {
+    start_thread_under_cap([this, future = supervised_run.get_future()]() mutable {
       if (const std::shared_ptr<BatchRun> run = future.get()) supervise_batch(run);
     }).detach();
   } catch (const std::exception& exception) {

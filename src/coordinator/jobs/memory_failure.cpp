@@ -1,7 +1,10 @@
 #include "coordinator/jobs/memory_failure.h"
 
+#include <atomic>
 #include <cstdlib>
 #include <mutex>
+
+#include "base/memory_cap.h"
 
 namespace tercet {
 namespace {
@@ -13,6 +16,7 @@ constexpr char kRepeatedFailurePrefix = '2';
 constexpr Duration kMinRestartInterval = 1s;  // While no batch runs.
 
 Clock::time_point start_time;
+std::atomic<bool> has_served = false;
 std::string inherited_value;  // The variable's value at the start of the process.
 
 std::mutex footprint_mutex;                   // Guards the next two variables.
@@ -46,6 +50,19 @@ bool is_memory_failure(const std::exception_ptr& exception) {
   }
 }
 
+// A running batch would be charged for the restart, which therefore waits for a failure after its end.
+[[noreturn]] void handle_allocation_failure() {
+  try {
+    throw std::bad_alloc();
+  } catch (const std::bad_alloc&) {
+    if (std::unique_lock lock(footprint_mutex); footprints.empty()) {
+      lock.unlock();
+      terminate_if_heap_fragmented();
+    }
+    throw;
+  }
+}
+
 }  // namespace
 
 BatchFootprint::BatchFootprint(const BatchSummary& summary, uint64_t size) {
@@ -69,13 +86,18 @@ void load_memory_failure() {
   if (putenv(environment_entry.data()) != 0) throw std::bad_alloc();
 }
 
+void record_leader_start() {
+  has_served = true;
+  std::set_new_handler(handle_allocation_failure);
+}
+
 bool try_record_memory_failure() {
   if (!is_memory_failure(std::current_exception())) return false;
   const std::scoped_lock lock(footprint_mutex);
   if (footprints.empty()) {
     write_variable_value({&kFirstFailurePrefix, 1});
     // Otherwise the cap is too small for the start itself.
-    return !is_inherited_batch("") || Clock::now() - start_time >= kMinRestartInterval;
+    return has_served || !is_inherited_batch("") || Clock::now() - start_time >= kMinRestartInterval;
   }
   const std::string& name = std::ranges::max_element(footprints, {}, &BatchFootprint::Entry::size)->name;
   const char prefix = is_inherited_batch(name) ? kRepeatedFailurePrefix : kFirstFailurePrefix;

@@ -27,8 +27,11 @@ class BatchFootprint {
 
 // Takes over the record from before a restart. Must precede the creation of threads.
 void load_memory_failure();
+// Records that the cap was large enough to start serving. From then on, an allocation failure while no batch runs
+// calls terminate_if_heap_fragmented.
+void record_leader_start();
 // Records the largest batch in the environment if the current exception is a lack of memory or threads. Returns false
-// if it is not, or if it recurs at once without any batch. Allocates no memory.
+// if it is not, or if it recurs during the start without any batch. Allocates no memory.
 bool try_record_memory_failure();
 // Returns whether the batch was the largest at two consecutive failures. A single failure can have any other cause.
 bool has_caused_memory_failure(const BatchSummary& summary);

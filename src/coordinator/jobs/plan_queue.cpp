@@ -1,6 +1,7 @@
 #include "coordinator/jobs/plan_queue.h"
 
 #include "base/failpoint.h"
+#include "base/memory_cap.h"
 #include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/plan_run.h"
 
@@ -65,7 +66,7 @@ void PlanQueue::start_plan(QueuedPlan queued, Reservation memory) {
     plan.run = std::make_unique<PlanRun>(services_, table_, std::move(queued.plan), queued.index, queued.revision,
                                          std::move(queued.snapshot), queued.is_resumed);
     evaluate_failpoint("plan.before_start");
-    plan.thread = std::jthread([&plan, signal = table_->get_signal()] {
+    plan.thread = start_thread_under_cap([&plan, signal = table_->get_signal()] {
       plan.run->run_plan();
       plan.is_finished = true;
       signal->notify_change();

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/failpoint.h"
+#include "base/memory_cap.h"
 #include "base/parallel.h"
 
 namespace tercet {
@@ -58,8 +60,7 @@ bool OperationRunner::discard_outdated_result(const ExecutionKey& key) {
 void OperationRunner::start_operation(const ExecutionKey& key, Operation operation, ResultDependencies dependencies) {
   Execution& execution = executions_[key];
   execution.dependencies = dependencies;
-  execution.thread = std::jthread([this, &execution, key,
-                                   operation = std::move(operation)](const std::stop_token& stop_token) {
+  auto run_operation = [this, &execution, key, operation = std::move(operation)](const std::stop_token& stop_token) {
     Lock lock = catalog_.acquire_lock();
     try {
       catalog_.check_serving();
@@ -73,7 +74,14 @@ void OperationRunner::start_operation(const ExecutionKey& key, Operation operati
     execution.version = get_version(key.first);
     execution.finish_time = Clock::now();
     catalog_.notify_progress();
-  });
+  };
+  try {
+    evaluate_failpoint("operation.before_start");
+    execution.thread = start_thread_under_cap(std::move(run_operation));
+  } catch (...) {
+    executions_.erase(key);  // It would never end, and block every operation on its dataset.
+    throw;
+  }
 }
 
 std::optional<Json> OperationRunner::poll_operation(Lock& lock, const std::string& dataset, const std::string& key,
