@@ -25,11 +25,15 @@ def export_root(tmp_path_factory):
     return tmp_path_factory.mktemp("export-root")
 
 
-@pytest.fixture(scope="module")
-def loaded_cluster(start_module_cluster, export_root):
-    cluster = start_module_cluster(worker_count=4, coordinator_count=3, options=["--export-root", export_root])
+def start_loaded_cluster(start_cluster, export_root):
+    cluster = start_cluster(worker_count=4, coordinator_count=3, options=["--export-root", export_root])
     cluster.ingest_table("flows", generate_flows(200_000), FLOW_SCHEMA)
     return cluster
+
+
+@pytest.fixture(scope="module")
+def loaded_cluster(start_module_cluster, export_root):
+    return start_loaded_cluster(start_module_cluster, export_root)
 
 
 @pytest.fixture
@@ -85,7 +89,10 @@ def corrupt_parts(worker, is_in_memory):
 
 
 @pytest.mark.parametrize("is_in_memory", [False, True])
-def test_a_corrupt_streamed_part_is_recomputed(cluster, tmp_path, is_in_memory):
+def test_a_corrupt_streamed_part_is_recomputed(start_cluster, tmp_path, is_in_memory):
+    # The leader quarantines the source of a corrupt part for 20 s, which would affect later tests of a shared cluster.
+    cluster = start_loaded_cluster(start_cluster, tmp_path / "export-root")
+    cluster.wait_until_healthy()
     job = JOB if is_in_memory else JOB | {"rank_column": True}
     cluster.set_failpoint("export.before_fetch", "once pause")
     process = cluster.start_batch([job], tmp_path)
