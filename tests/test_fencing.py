@@ -3,10 +3,9 @@
 import contextlib
 import http.client
 import json
-import signal
 import urllib.error
 
-from support.cluster import read_process_state, wait_until
+from support.cluster import wait_until
 from support.etcd import MEMBER_IDS
 from support.http_api import get_http_address, get_token, send_request
 from support.storage import generate_rows, ingest_rows
@@ -23,7 +22,6 @@ def test_a_resumed_leader_gives_no_stale_answer(start_cluster):
         connection.request("GET", "/health", headers=headers)
         connection.getresponse().read()
     cluster.pause_process(old_id)
-    wait_until(lambda: read_process_state(cluster.get_pid(old_id)) == "T", "the leader pauses")
     for name in ("events", "later"):
         ingest_rows(cluster, name, generate_rows(1000, seed=2))
     for connection, path in zip(connections, paths, strict=True):
@@ -40,9 +38,7 @@ def test_a_leader_without_etcd_acknowledges_no_repeated_ingest(start_cluster):
     path = cluster.write_table(generate_rows(1000, seed=1))
     cluster.ingest_files("events", [path], "--batch-id", "b")
     leader_id = cluster.wait_for_leader()
-    for member_id in MEMBER_IDS:
-        pid = cluster.signal_process(member_id, signal.SIGSTOP)
-        wait_until(lambda pid=pid: read_process_state(pid) == "T", "etcd pauses")
+    cluster.pause_processes(MEMBER_IDS)
     ingest = cluster.start_command("ingest", "events", path, "--batch-id", "b", "--json")
 
     def has_lost_leadership():  # This happens after a few seconds, and closes the leader's connections.

@@ -30,8 +30,7 @@ def test_a_copy_of_a_running_cluster_does_not_control_it(start_cluster, copy_clu
     cluster = start_cluster()
     table = generate_rows(1000, seed=1)
     ingest_rows(cluster, "events", table)
-    for process_id in cluster.known_processes:
-        cluster.pause_process(process_id)
+    cluster.pause_processes(cluster.known_processes)
     copy = copy_cluster(cluster)
     for process_id in cluster.known_processes:
         cluster.resume_process(process_id)

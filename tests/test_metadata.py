@@ -36,8 +36,7 @@ def ingest_batch(cluster):
 def kill_members(cluster, member_ids):
     """Kill the members at one instant, as a power loss would."""
     cluster.get_status()
-    for member_id in member_ids:
-        cluster.pause_process(member_id)
+    cluster.pause_processes(member_ids)
     for member_id in member_ids:
         supervisor_pid = cluster.known_processes[member_id]["supervisor_pid"]
         cluster.kill_process(member_id)
@@ -235,8 +234,9 @@ def test_an_old_and_a_lagging_member_wait_for_the_third(cluster, history, is_lag
     history.write_keys(FIRST)
     kill_members(cluster, [FIRST, SECOND])
     cluster.replace_data_directory(FIRST, backup_directory)
-    wait_until(lambda: cluster.get_process(THIRD)["state"] != "up", "the lagging member reports no quorum")
-    cluster.resume_process(THIRD)
+    if is_lagging_member_running:
+        cluster.resume_process(THIRD)
+        wait_for_detail(cluster, [THIRD], "no quorum")
     start_members(cluster, [FIRST] if is_lagging_member_running else [FIRST, THIRD])
     assert_members_wait(cluster)
     start_members(cluster, [SECOND])

@@ -41,9 +41,9 @@ def kill_process(cluster, process_id):
 @contextlib.contextmanager
 def kill_all_processes(cluster, process_id):
     process_ids = cluster.list_process_ids(None)
-    for step in (cluster.pause_process, cluster.kill_process):
-        for other_id in process_ids:
-            step(other_id)
+    cluster.pause_processes(process_ids)
+    for other_id in process_ids:
+        cluster.kill_process(other_id)
     yield
     cluster.run_command("cluster", "up")
     cluster.get_status()
@@ -69,7 +69,6 @@ def get_backup_directory(cluster, process_id):
 
 def create_backup(cluster, process_id):
     with pause_process(cluster, process_id):
-        wait_until(lambda: read_process_state(cluster.get_pid(process_id)) == "T", f"{process_id} pauses")
         cluster.copy_data_directory(process_id).rename(get_backup_directory(cluster, process_id))
 
 

@@ -24,13 +24,13 @@ def is_sanitized_build():
     return cache_path.exists() and "TERCET_SANITIZER:STRING=\n" not in cache_path.read_text()
 
 
-def wait_until(condition, description, timeout_seconds=120):
+def wait_until(condition, description, timeout_seconds=120, interval_seconds=0.05):
     """Poll `condition` and return its first true value."""
     deadline = time.monotonic() + timeout_seconds
     while not (value := condition()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"no success within timeout_seconds={timeout_seconds}: {description}")
-        time.sleep(0.05)
+        time.sleep(interval_seconds)
     return value
 
 
@@ -42,6 +42,15 @@ def read_process_state(pid):
         return None
     # The main thread is a zombie while the other threads still hold the process's files.
     return None if fields[0] in "ZX" and int(fields[17]) <= 1 else fields[0]
+
+
+def are_all_threads_stopped(pid):
+    """Return whether each thread of `pid` has exited, or is stopped by a signal or a tracer."""
+    try:
+        thread_ids = os.listdir(f"/proc/{pid}/task")
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+    return all(read_process_state(thread_id) in ("T", "t", None) for thread_id in thread_ids)
 
 
 def get_comparable_results(report):
@@ -160,8 +169,13 @@ class Cluster(LocalCluster):
         pid = self.signal_process(process_id, signal.SIGKILL)
         wait_until(lambda: read_process_state(pid) is None, f"{process_id} exits")
 
+    def pause_processes(self, process_ids):
+        """Send SIGSTOP to all `process_ids`, then wait until they have stopped, since delivery is asynchronous."""
+        pids = [self.signal_process(process_id, signal.SIGSTOP) for process_id in process_ids]
+        wait_until(lambda: all(map(are_all_threads_stopped, pids)), f"pids={pids} stop", interval_seconds=0.002)
+
     def pause_process(self, process_id):
-        self.signal_process(process_id, signal.SIGSTOP)
+        self.pause_processes([process_id])
 
     def resume_process(self, process_id):
         self.signal_process(process_id, signal.SIGCONT)
