@@ -13,9 +13,7 @@ repeated `#` header is checked for its order.
 **Cost.** Ambiguous files that 0.2.0 guessed right are refused. That outdates one case in each of three scripts: PL2's
 `#paris,acme`, which is a record as CL4 requires (`label_like_a_comment`), and XC2's `site,80,443` and PL3's `site 443` (`header_like_prose`).
 
-**Still inferred.** Below a `#` header with unknown names, a first record that looks like a header, such as the sole value `router`,
-is taken for it. The `#` line is counted, and the inferred schema is printed. `#role`, `router` has the same form as XC2's
-`#hosts`, `host`, which must be read the other way. `test_record_like_a_header_below_a_commented_header_is_stored` is an expected failure.
+**Later.** See [record-below-commented-header.md](record-below-commented-header.md) for a first record that looks like a header.
 
 **Test.** In `tests/test_ingest_misreads.py`, these failed without the fix: `comments_in_list`, `comment_above_labels`,
 `settings_above_header`, `padded_comment`, `quotes_in_comments_with_tabs`, `header_like_prose`, `comment_like_a_link`,

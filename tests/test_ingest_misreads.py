@@ -190,6 +190,9 @@ STORED_CASES = {
     "signed_code": ("x\n-1\n-007\n", ["--header"], "x", ["'-007", "'-1"], 0),
     "quotes_in_comments": ('# rack "A\n1 2\n# width 19"\n3 4\n# "as-733", v2\n', [], "src_device", ["1", "3"], 3),
     "comment_above_one_column": ("#hosts\nhost\nr1\n", ["--header"], "host", ["r1"], 1),
+    "title_above_header_and_words": ("# my hosts\nhost\nalpha\nbeta\n", [], "host", ["alpha", "beta"], 1),
+    "comment_that_repeats_the_header": ("#host,site\nhost,site\nalpha,lyon\n", [], "host", ["alpha"], 1),
+    "units_above_header": ("#text,bytes\nfqdn,volume\nalpha,5\n", [], "fqdn volume", ["alpha|5"], 1),
     "prose_above_the_header": ("#exported by netbox, do not edit\nhost,site\nr1,a\n", ["--header"], "host", ["r1"], 1),
     "value_like_the_header": ("user\nUSER\nbob\n", ["--header"], "user", ["USER", "bob"], 0),
     "title_above_named_links": (f"Link inventory, March\n{NAMED_LINKS}r1,r2\n", [], "src_device", ["r1"], 1),
@@ -369,6 +372,15 @@ REFUSED_CASES = {
         [],
         "a comment or the header",
     ),
+    "record_of_field_names": ("#role\nrouter\nswitch\n", ["--header"], "a comment or the header"),
+    "field_name_among_similar_values": ("# function\nrouter\nfirewall\n", [], "a comment or the header"),
+    "field_name_among_numbered_values": ("#hostname\nrouter\nr1\nr2\n", [], "a comment or the header"),
+    "field_names_below_names_with_spaces": (
+        "#Job Function,Scope\nrouter,local\nfirewall,global\n",
+        [],
+        "a comment or the header",
+    ),
+    "first_record_with_missing_number": ("#fqdn,bytes\nr1,N/A\nr2,5\nr3,6\n", [], "a comment or the header"),
     "header_like_prose": ("# src port,bytes\n22,5\n80,1\n", ["--header"], "a comment or the header"),
     "header_like_a_comment_above_one_column": ("#hostname\nr1\nr2\n", [], "a comment or the header"),
     "header_above_another_comment": ("#a,b,c\n# today\naa,bb,cc\ndd,ee,ff\n", [], "a comment or the header"),
@@ -426,12 +438,10 @@ def test_input_that_would_be_misread_is_refused(cluster, name):
     assert expected_message in document["error"]["message"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a first record of common field names is taken for the header"
-)
-def test_record_like_a_header_below_a_commented_header_is_stored(cluster):
-    _, receipt = ingest_contents(cluster, "#role\nrouter\nswitch\n", ["--header"])
-    assert receipt["record_count"] == 2
+def test_comment_that_could_be_the_header_is_noted(cluster):
+    directory = write_files(cluster, "#fqdn\nrouter\nsw1.example.org\n")
+    result = cluster.run_command("ingest", directory.name, directory, "--header")
+    assert '"#fqdn" was read as a comment, and "router" as the header' in result.stderr
 
 
 def test_typed_times_use_the_zone_that_the_dataset_remembers(cluster):

@@ -23,6 +23,7 @@ class DelimitedTable final : public TextTable {
     dialect_ = layout.dialect;
     header_line_ = layout.header_line;
     has_header = layout.has_header;
+    layout_note = layout.note;
     has_header_line = !header_line_.empty();
     is_empty = trim_spaces(head.substr(layout.data_offset)).empty();
     is_delimited_text = true;

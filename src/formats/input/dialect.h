@@ -31,6 +31,7 @@ struct TextLayout {
   std::string header_line;
   size_t data_offset = 0;
   size_t title_line_count = 0;  // Lines above the header, other than comments and blank lines.
+  std::string note;             // An assumption that the user should know, or empty.
 };
 
 // Returns true if `field_names` is a header that the caller can map.

@@ -1,6 +1,7 @@
 #include "formats/input/header_inference.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 #include "formats/input/field_parser.h"
@@ -19,6 +20,10 @@ constexpr std::string_view kHeaderWords =
     "group host hostname id interface item key kind label left local message name neighbor neighbour node note owner "
     "parent peer port region remote right role router second service site source src start state status switch tag "
     "target text title to type user value word";
+
+// What a record has in place of a missing number or time, after normalize_name.
+constexpr auto kMissingValueWords =
+    std::to_array<std::string_view>({"", "na", "nat", "nil", "none", "null", "unknown"});
 
 bool is_typed_value(std::string_view text) { return classify_text(text) != TypeKind::kString; }
 bool has_digit(std::string_view text) { return std::ranges::any_of(text, is_digit); }
@@ -62,15 +67,33 @@ bool has_header_names(std::span<const std::string> names, Rows records) {
 
 }  // namespace
 
-bool is_unambiguous_header(Rows rows) {
+bool has_distinct_name(Rows rows) {
+  const auto has_name = [](size_t index, const std::vector<std::string>& fields) {
+    return index < fields.size() && !fields[index].empty() &&
+           std::ranges::all_of(
+               fields[index], [](uint8_t character) { return std::isalpha(character) || character == '_'; });
+  };
+  return rows.size() > 1 && std::ranges::any_of(std::views::iota(size_t{0}, rows[0].size()), [&](size_t index) {
+           return has_name(index, rows[0]) && std::ranges::none_of(rows.subspan(1), std::bind_front(has_name, index));
+         });
+}
+
+bool is_unambiguous_header(Rows rows, std::span<const std::string> comment_names) {
   const std::vector<std::string>& names = rows[0];
   if (std::ranges::any_of(names, is_typed_value)) return false;
   for (size_t index = 0; index < names.size(); ++index) {
-    if (!normalize_name(names[index]).empty() && is_mostly_typed(rows.subspan(1), index)) return true;
+    if (!std::ranges::contains(kMissingValueWords, normalize_name(names[index])) &&
+        is_mostly_typed(rows.subspan(1), index))
+      return true;
   }
   const auto header_words = list_header_words(rows.subspan(1));
-  return std::ranges::all_of(names | std::views::transform(split_words) | std::views::join,
-                             [&](const std::string& word) { return header_words.contains(word); });
+  const auto has_common_names = [&](std::span<const std::string> fields) {
+    return std::ranges::all_of(fields | std::views::transform(split_words) | std::views::join,
+                               [&](const std::string& word) { return header_words.contains(word); });
+  };
+  if (!has_common_names(names)) return false;
+  return comment_names.empty() || std::ranges::equal(comment_names, names, {}, normalize_name, normalize_name) ||
+         (!has_common_names(comment_names) && has_distinct_name(rows));
 }
 
 std::optional<bool> infer_has_header(Rows rows, char separator) {

@@ -98,7 +98,9 @@ struct InputReader::State {
   }
 
   void attach_mapper(OpenFile& file) const {
-    if (file.has_content()) file.mapper = create_mapper(*file.table, *options.schema, options);
+    if (!file.has_content()) return;
+    file.mapper = create_mapper(*file.table, *options.schema, options);
+    if (!file.table->layout_note.empty()) file.mapper->description.notes.insert(file.table->layout_note);
   }
 
   void resolve_schema(Table& table) {

@@ -163,25 +163,29 @@ std::pair<size_t, std::pair<size_t, size_t>> score_rows(std::span<const Row> row
   return *std::ranges::max_element(scores, {}, [](const auto& entry) { return entry.second.first; });
 }
 
-// Returns true if `row` is a single name of letters above at least one value, and no value has that form.
-bool is_list_header(const Candidate& candidate, const Row& row) {
-  const auto is_name = [](const Row& other) {
-    return std::ranges::all_of(other.fields[0],
-                               [](uint8_t character) { return std::isalpha(character) || character == '_'; });
-  };
-  auto records = candidate.rows | std::views::filter([&](const Row& other) {
-                   return !other.is_comment && other.end_offset > row.end_offset;
-                 });
-  return row.fields.size() == 1 && is_name(row) && !records.empty() && std::ranges::none_of(records, is_name);
+// Returns true if `comment` has one name for each field of `first_row`. Two words after "# " are prose.
+bool has_header_form(const Row& comment, const Row& first_row) {
+  const int max_space_count = comment.line.starts_with("# ") ? 0 : 1;
+  return comment.is_comment && comment.end_offset < first_row.end_offset &&
+         comment.fields.size() == first_row.fields.size() &&
+         std::ranges::all_of(
+             comment.fields,
+             [&](const std::string& field) {
+               return !normalize_name(field).empty() && !is_typed_value(field) &&
+                      field.find_first_of("=:") == field.npos && std::ranges::count(field, ' ') <= max_space_count;
+             });
 }
 
-// `first_row` is the first row that is not a comment, and may be a record. Returns the index of the comment above it
-// that is the header, or nullopt if none has its field count. Throws if either line can be the header.
-std::optional<size_t> find_commented_header(const Candidate& candidate, const Row& first_row) {
+// `first_row` is the first row that is not a comment, and may be a record. `rows` start with it. Returns the index of
+// the comment above it that is the header, or nullopt if none can be. Throws if either line can be the header.
+std::optional<size_t> find_commented_header(const Candidate& candidate, const Row& first_row,
+                                            std::span<const std::vector<std::string>> rows) {
+  const bool is_like_header = is_unambiguous_header(rows, {});
   const auto can_be_header = [&](const Row& row) {
+    if (is_like_header) return has_header_form(row, first_row) && !is_unambiguous_header(rows, row.fields);
     if (!row.is_comment || row.end_offset >= first_row.end_offset) return false;
     const bool is_sentence = row.line.starts_with("# ") && std::ranges::count(row.fields[0], ' ') >= 2;
-    if (is_sentence && is_list_header(candidate, first_row)) return false;
+    if (is_sentence && first_row.fields.size() == 1 && has_distinct_name(rows)) return false;
     // A header can have unnamed fields, and its # can be the name of the first.
     const bool has_enough_fields =
         row.count_values() >= first_row.count_values() ||
@@ -245,10 +249,16 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, cons
               "cannot tell whether \"{:.80}\" is a header or a record; pass --header or --no-header",
               trim_spaces(first_row->line));
   if (has_header == true) {
-    if (const auto index =
-            is_unambiguous_header(rows) ? std::nullopt : find_commented_header(with_comments, *first_row))
+    if (const auto index = find_commented_header(with_comments, *first_row, rows))
       return build_header_layout(with_comments, *index);
-    return build_header_layout(best, first_row - best.rows.begin());
+    TextLayout layout = build_header_layout(best, first_row - best.rows.begin());
+    const auto comment =
+        std::ranges::find_if(with_comments.rows, [&](const Row& row) { return has_header_form(row, *first_row); });
+    if (comment != with_comments.rows.end()) {
+      layout.note = std::format("\"{:.80}\" was read as a comment, and \"{:.80}\" as the header",
+                                trim_spaces(comment->line), layout.header_line);
+    }
+    return layout;
   }
   return build_headerless_layout(best, *first_row, options);
 }
