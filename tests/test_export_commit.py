@@ -510,3 +510,20 @@ def test_a_paused_client_loses_its_directories_to_another_host(cluster, create_o
     process.send_signal(signal.SIGCONT)
     assert "another export" in cluster.finish_command(process, expected_status=1).stderr
     output.check_export(NEW_VALUES)
+
+
+def test_one_of_two_exports_that_each_lock_an_exporters_directory_succeeds(cluster, create_output):
+    output = create_output("local")
+    clients = []
+    for machine, job in [("worker-0", NEW_JOB), ("worker-1", OLD_JOB)]:
+        command = ["export", store_sort(cluster, job)["job_id"], "--output", MACHINE_LOCAL_PATH / "sorted"]
+        gate = FailpointGate(cluster, "export.before_lease")
+        with contextlib.chdir(output.root / machine):
+            clients.append((gate, cluster.start_command(*command, "--distributed")))
+        gate.wait_for_thread()
+    clients[0][0].release_thread()
+    wait_until((output.get_directory("worker-2") / "_export.lock").exists, "the first client requests its leases")
+    clients[1][0].release_thread()
+    assert "another export" in cluster.finish_command(clients[1][1], expected_status=1).stderr
+    cluster.finish_command(clients[0][1])
+    output.check_export(NEW_VALUES)

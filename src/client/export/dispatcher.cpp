@@ -52,10 +52,10 @@ DirectoryInventory call_directory_action(RpcClient& client, const std::string& a
   return response.get();
 }
 
-DirectoryInventory wait_for_lease(RpcClient& client, const std::string& address,
-                                  const ExportDirectoryRequest& request) {
-  for (const Clock::time_point deadline = Clock::now() + kLeaseWaitTimeout;;) {
-    const bool is_last_attempt = Clock::now() >= deadline;
+DirectoryInventory wait_for_lease(RpcClient& client, const std::string& address, const ExportDirectoryRequest& request,
+                                  Duration timeout, const std::atomic<bool>& is_cancelled) {
+  for (const Clock::time_point deadline = Clock::now() + timeout;;) {
+    const bool is_last_attempt = Clock::now() >= deadline || is_cancelled;
     try {
       return call_directory_action(client, address, request);
     } catch (const Error& error) {
@@ -204,15 +204,22 @@ std::vector<DirectorySite> ExportDispatcher::list_sites(const ExportTarget& targ
   for (const auto& [machine, exporter] : exporters_) {
     if (exporter->timeout_time < horizon || exporter->export_ids.contains(target.export_id)) sites.push_back({machine});
   }
+  std::atomic<bool> has_failed = false;
   run_for_each_index(sites.size() - 1, [&](size_t index) {
     DirectorySite& site = sites[index + 1];
     Exporter& exporter = *exporters_.at(site.machine);
     try {
-      site.inventory = (action == DirectoryAction::kLock ? wait_for_lease : call_directory_action)(
-          rpc_client_, exporter.address, request);
+      // Of two clients that each hold some directories, the one without the first times out and releases its own.
+      const Duration lease_timeout = kLeaseWaitTimeout * (index == 0 ? 1 : 2);
+      site.inventory = action == DirectoryAction::kLock
+                           ? wait_for_lease(rpc_client_, exporter.address, request, lease_timeout, has_failed)
+                           : call_directory_action(rpc_client_, exporter.address, request);
       exporter.timeout_time = Clock::time_point::min();
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kUnavailable) throw;
+      if (error.get_code() != ErrorCode::kUnavailable) {
+        has_failed = true;
+        throw;
+      }
       exporter.timeout_time = Clock::now();
       exporter.export_ids.erase(target.export_id);
     }

@@ -120,6 +120,7 @@ std::vector<DirectorySite> JobExport::lock_directories() {
     target_.owner_id = lock_.emplace(target_.directory).get_owner_id();
     directory.inherit_owner(lock_->get_path());
   }
+  evaluate_failpoint("export.before_lease");
   std::vector<DirectorySite> sites = dispatcher_.lock_sites(target_);
   is_locked_ = true;
   return sites;
