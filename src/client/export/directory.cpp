@@ -133,7 +133,8 @@ void hide_part_files(const Path& assembly) {
 
 bool is_partition_of_only_parts(const Path& path) {
   return is_partition(path) && std::ranges::all_of(list_names(path), [&](const std::string& name) {
-           return is_part_or_hidden_name(name) || is_partition_of_only_parts(path / name);
+           return is_part_or_hidden_name(name) || name == kIncompleteMarkerName ||
+                  is_partition_of_only_parts(path / name);
          });
 }
 
@@ -214,19 +215,49 @@ std::vector<std::string> list_kept_names(const Path& directory) {
   return names;
 }
 
-// Of the subdirectories of `directory`, it enters only the partitions with one of `level_names`.
-void remove_parts_except(const Path& directory, const std::set<std::string>& kept_names,
-                         const std::set<std::string>& level_names, const std::string& partition = "") {
+// Calls `visit` with the relative path of each entry of `directory`, and of its partitions with one of `level_names`.
+// A partition's path ends with '/', and follows its entries.
+void visit_entries(const Path& directory, const std::set<std::string>& level_names,
+                   const std::function<void(const Path&)>& visit, const Path& partition = {}) {
   for (const std::string& name : list_names(directory / partition)) {
-    const Path path = directory / (partition + name);
-    if (is_part_or_hidden_name(name) && !kept_names.contains(partition + name)) fs::remove(path);
-    if (!is_partition(path) || (partition.empty() && !level_names.contains(get_level_name(name)))) continue;
-    const std::string prefix = partition + name + '/';
-    remove_parts_except(directory, kept_names, level_names, prefix);
-    // A partition that is used again keeps its permissions.
-    const auto kept_name = kept_names.lower_bound(prefix);
-    if ((kept_name == kept_names.end() || !kept_name->starts_with(prefix)) && fs::is_empty(path)) fs::remove(path);
+    Path path = partition / name;
+    if (is_partition(directory / path) && (!partition.empty() || level_names.contains(get_level_name(name)))) {
+      path += '/';
+      visit_entries(directory, level_names, visit, path);
+    }
+    visit(path);
   }
+}
+
+// Also removes unused partitions, and unless `keeps_markers` is set, the markers within partitions.
+void remove_parts_except(const Path& directory, const std::set<std::string>& kept_names,
+                         const std::set<std::string>& level_names, bool keeps_markers = false) {
+  const auto is_obsolete = [&](const Path& path) {
+    if (path.filename() == kIncompleteMarkerName) return !keeps_markers && path.has_parent_path();
+    if (path.has_filename()) return !kept_names.contains(path) && is_part_or_hidden_name(path.filename());
+    // A partition that is used again keeps its permissions.
+    const auto kept_name = kept_names.lower_bound(path);
+    return (kept_name == kept_names.end() || !kept_name->starts_with(path.native())) && fs::is_empty(directory / path);
+  };
+  visit_entries(directory, level_names, [&](const Path& path) {
+    if (is_obsolete(path)) fs::remove(directory / path);
+  });
+}
+
+// Adds a marker to each partition that has a part or gets one of `names`, since a reader may select only that one.
+// Returns the markers' relative paths.
+std::set<std::string> mark_partitions(const Path& directory, const std::set<std::string>& names,
+                                      const std::set<std::string>& level_names) {
+  std::set<std::string> marker_names;
+  const auto add_marker = [&](const Path& path) {
+    const Path marker = path.parent_path() / kIncompleteMarkerName;
+    if (!path.has_parent_path() || !is_part_name(path.filename()) || !marker_names.insert(marker).second) return;
+    fs::create_directories(directory / path.parent_path());
+    fs::copy_file(directory / kIncompleteMarkerName, directory / marker, fs::copy_options::skip_existing);
+  };
+  visit_entries(directory, level_names, add_marker);
+  std::ranges::for_each(names, add_marker);
+  return marker_names;
 }
 
 void remove_manifest(const Path& directory) {
@@ -267,8 +298,11 @@ std::vector<Path> list_assemblies(const Path& directory) {
 
 void record_generation(const Json& manifest, DirectoryInventory& inventory) {
   int64_t& generation = inventory.generations[get_manifest_string(manifest, "export_id")];
-  if (manifest.contains("generation") && manifest["generation"].is_number_integer())
-    generation = std::max(generation, manifest["generation"].get<int64_t>());
+  // Version 0.2.0 wrote only the second, which is a lower bound of the first.
+  for (const char* name : {"generation", "submit_unix_ms"}) {
+    if (manifest.contains(name) && manifest[name].is_number_integer())
+      generation = std::max(generation, manifest[name].get<int64_t>());
+  }
 }
 
 // Moves an assembly back. Deletes a replaced version, but first returns the files that were added to it meanwhile.
@@ -507,23 +541,27 @@ bool ExportDirectory::try_exchange_directory(const std::set<std::string>& names)
 void ExportDirectory::replace_files_in_place(const std::set<std::string>& names) const {
   std::set<std::string> level_names = read_level_names(directory_);
   level_names.merge(read_level_names(assembly_));
+  std::set<std::string> changed_names;
   // The manifest of this same export stays true while its missing parts are added.
   if (!has_own_part_names(read_manifest())) {
     std::string marker_text = "The export in this directory is incomplete.\n";
     for (const std::string& name : level_names) marker_text += name + '\n';
     write_file_durably(staging_ / kIncompleteMarkerName, view_bytes(marker_text), 0666);
     fs::rename(staging_ / kIncompleteMarkerName, directory_ / kIncompleteMarkerName);
-    sync_directory(directory_);
+    changed_names = mark_partitions(directory_, names, level_names);
+    sync_part_names(directory_, changed_names);
     remove_manifest(directory_);
   }
   evaluate_failpoint("export.before_remove_parts");
-  remove_parts_except(directory_, names, level_names);
+  remove_parts_except(directory_, names, level_names, true);
   for (const std::string& name : names) {
     if (const Path path = get_hidden_path(assembly_ / name); fs::exists(path)) move_part_file(path, directory_ / name);
     evaluate_failpoint("export.after_replace_part");
   }
+  remove_parts_except(directory_, names, level_names);
   fs::remove(directory_ / kIncompleteMarkerName);
-  sync_part_names(directory_, names);
+  changed_names.insert_range(names);
+  sync_part_names(directory_, changed_names);
   fs::rename(assembly_ / kExportManifestName, directory_ / kExportManifestName);
   sync_directory(directory_);
 }
