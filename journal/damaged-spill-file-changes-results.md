@@ -14,5 +14,4 @@ index. A wrong checksum fails the attempt, and the task runs elsewhere.
 
 **Test.** `tests/test_spill_damage.py`, and the seeded `SpillFileTest`.
 
-**Recomputed parts.** A recomputed or repaired part is still not compared with its task's first report. The spill checksums remove the
-one known trigger: see `test_a_damaged_spill_file_changes_no_repaired_part`.
+**Recomputed parts.** See [recomputed-part-unverified.md](recomputed-part-unverified.md).

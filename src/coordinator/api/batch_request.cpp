@@ -45,8 +45,10 @@ void read_repair(BatchRun& original, MetadataStore& store, FieldReader& reader, 
   lock.unlock();
   check_input(submission.is_streaming, "batch \"{}\" stores its output; use `tercet export`", submission.id);
   check_input(!submission.repair, "batch \"{}\" is itself a repair; repair the original batch", submission.id);
-  check_input(table.get_planning_inputs().has_value(),
-              "batch \"{}\" ran before an upgrade; use `tercet batch rerun --only NAME`", submission.id);
+  check_input(
+      !submission.planning_inputs.empty(),
+      "batch \"{}\" ran under version 0.1.0, whose exports have no export_id; use `tercet batch rerun --only NAME`",
+      submission.id);
   submission.repair = {.batch_id = submission.id, .submit_unix_ms = submission.submit_unix_ms};
   const std::vector<JobIndex> indexes = select_jobs(original, reader, true);
   for (JobRecord& record : BatchStore(store).read_jobs(submission.id)) {
@@ -56,11 +58,17 @@ void read_repair(BatchRun& original, MetadataStore& store, FieldReader& reader, 
                 get_job_id(submission.id, record.index));
     if (has_export) submission.repair->jobs.emplace(record.index, std::move(record));
   }
-  request.manifest = table.get_manifest_document();
   request.is_streaming = true;
   request.sequence = submission.sequence;
   request.default_seed = submission.default_seed;
-  request.repaired_submission = std::move(submission);
+  if (table.get_planning_inputs()) {
+    request.manifest = table.get_manifest_document();
+    request.repaired_submission = std::move(submission);
+  } else {
+    // Only the version that planned the jobs can derive their part boundaries, so all their parts are computed.
+    request.manifest = select_manifest_jobs(table.get_manifest_document(), table.get_manifest(),
+                                            std::ranges::to<std::vector>(std::views::keys(submission.repair->jobs)));
+  }
 }
 
 }  // namespace

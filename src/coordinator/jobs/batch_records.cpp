@@ -1,5 +1,8 @@
 #include "coordinator/jobs/batch_records.h"
 
+#include <ranges>
+
+#include "base/failpoint.h"
 #include "base/message.h"
 
 namespace tercet {
@@ -7,7 +10,10 @@ namespace {
 
 // A record of version 2 has no header, and starts with a length, which is never this large.
 constexpr uint32_t kHeaderMarker = 0xFFFFFFFF;
-constexpr std::string_view kPlannerVersion = TERCET_VERSION "\n";
+
+std::string_view get_planner_version() {
+  return evaluate_failpoint("batch.change_planner_version") ? "next\n" : TERCET_VERSION "\n";
+}
 
 namespace version3 {
 
@@ -26,11 +32,47 @@ Record migrate_record(ByteSpan bytes) {
   return decode_message<Record>(bytes);
 }
 
+struct JobOutput {
+  std::string layout_text;
+  std::vector<std::array<uint64_t, 2>> rank_offsets;
+  std::vector<uint64_t> stage_hashes;
+};
+
+struct Job {
+  JobIndex index = 0;
+  std::string report_text;
+  std::optional<JobOutput> output;
+};
+
+struct Repair {
+  std::string batch_id;
+  int64_t submit_unix_ms = 0;
+  std::map<JobIndex, Job> jobs;
+};
+
+JobRecord migrate_job(Job job) {
+  JobRecord record{.index = job.index, .report_text = std::move(job.report_text)};
+  if (job.output) record.output = {job.output->layout_text, job.output->rank_offsets, job.output->stage_hashes};
+  return record;
+}
+
+template <>
+std::vector<JobRecord> migrate_record(ByteSpan bytes) {
+  return {std::from_range,
+          decode_message<std::vector<Job>>(bytes) | std::views::as_rvalue | std::views::transform(migrate_job)};
+}
+
 template <>
 BatchSubmission migrate_record(ByteSpan bytes) {
-  Bytes extended_bytes(std::from_range, bytes);
-  MessageWriter{extended_bytes}(std::vector<PlanRevision>());
-  return decode_message<BatchSubmission>(extended_bytes);
+  BatchSubmission submission;
+  std::optional<Repair> repair;
+  MessageReader{bytes}(submission.id, submission.manifest_text, submission.is_streaming, submission.sequence,
+                       submission.submit_unix_ms, submission.request_id, submission.instance_id,
+                       submission.default_seed, submission.planning_inputs, repair);
+  if (!repair) return submission;
+  ExportRepair& migrated_repair = submission.repair.emplace(repair->batch_id, repair->submit_unix_ms);
+  for (auto& [index, job] : repair->jobs) migrated_repair.jobs[index] = migrate_job(std::move(job));
+  return submission;
 }
 
 template <>
@@ -162,15 +204,16 @@ template LedgerEntry decode_record(ByteSpan);
 template LedgerCheckpoint decode_record(ByteSpan);
 
 Bytes encode_planning_inputs(const PlanningInputs& inputs) {
-  Bytes bytes(std::from_range, kPlannerVersion);
+  Bytes bytes(std::from_range, get_planner_version());
   MessageWriter{bytes}(inputs);
   return bytes;
 }
 
 std::optional<PlanningInputs> try_decode_planning_inputs(ByteSpan bytes) {
-  if (!view_text(bytes).starts_with(kPlannerVersion)) return std::nullopt;
+  const std::string_view planner_version = get_planner_version();
+  if (!view_text(bytes).starts_with(planner_version)) return std::nullopt;
   try {
-    return decode_message<PlanningInputs>(bytes.subspan(kPlannerVersion.size()));
+    return decode_message<PlanningInputs>(bytes.subspan(planner_version.size()));
   } catch (const Error&) {  // Two development builds can have one version number.
     return std::nullopt;
   }

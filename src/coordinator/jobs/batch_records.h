@@ -15,6 +15,8 @@ struct JobOutputRecord {
   std::string layout_text;                            // The JSON of format_part_layout.
   std::vector<std::array<uint64_t, 2>> rank_offsets;  // Each part's first_rank and record_offset.
   std::vector<uint64_t> stage_hashes;                 // The parameter hashes of the stages that wrote the parts.
+  // Version 3 ends here.
+  std::vector<uint32_t> report_hashes;  // Each streamed part's compute_report_hash.
 };
 
 struct JobRecord {

@@ -15,6 +15,10 @@ namespace {
 // A plan that reads at most this much per worker may use the workers' interactive memory.
 constexpr uint64_t kMaxInteractiveBytesPerWorker = 8 * kMiB;
 
+std::vector<uint32_t> compute_report_hashes(std::span<const Bytes> reports) {
+  return {std::from_range, std::views::transform(reports, compute_report_hash)};
+}
+
 }  // namespace
 
 PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
@@ -178,6 +182,29 @@ StageId PlanRun::define_scan(StageSpec stage) {
   return parameter_hashes_.size() - 1;
 }
 
+// Returns StageDefinition::report_hashes, from the ledger or from the job that is being repaired.
+std::vector<uint32_t> PlanRun::read_report_hashes(const RoundSpec& round, StageId id) const {
+  if (const auto reports = ledger_.find_result(id) != nullptr ? ledger_.read_reports(id) : std::nullopt)
+    return compute_report_hashes(*reports);
+  const size_t task_count = round.task_parameters.size();
+  for (const PartOutput& output : round.part_outputs) {
+    if (!submission_.repair || !submission_.repair->jobs.contains(output.job)) continue;
+    const std::span hashes = submission_.repair->jobs.at(output.job).output.value().report_hashes;
+    if (output.first_part_index + task_count <= hashes.size())
+      return {std::from_range, hashes.subspan(output.first_part_index, task_count)};
+  }
+  return std::vector<uint32_t>(task_count);
+}
+
+void PlanRun::record_report_hashes(StageId id, const std::optional<std::vector<Bytes>>& reports) {
+  const auto lock = table_->lock_jobs();
+  if (!submission_.is_streaming || !reports || !part_stages_.contains(id)) return;
+  const std::vector<uint32_t> hashes = compute_report_hashes(*reports);
+  for (const auto& [index, stage] : part_stages_.at(id)) {
+    if (JobEntry* job = find_active_job(index)) job->parts.value().set_report_hashes(stage.first_part_index, hashes);
+  }
+}
+
 StageDefinition PlanRun::define_round_stage(RoundSpec& round) const {
   StageDefinition definition = define_stage(std::move(round.stage));
   definition.parameter_hash = hash_bytes(encode_message(round.task_parameters), definition.parameter_hash);
@@ -185,6 +212,7 @@ StageDefinition PlanRun::define_round_stage(RoundSpec& round) const {
     definition.parameter_hash = mix_bits(definition.parameter_hash ^ parameter_hashes_.at(input));
   definition.jobs = round.jobs;
   definition.inputs = round.inputs;
+  if (round.has_part_checksums) definition.report_hashes = read_report_hashes(round, definition.id);
   definition.task_parameters = std::move(round.task_parameters);
   definition.is_repair = submission_.repair && !round.part_outputs.empty();
   definition.has_stored_reports = ledger_.find_result(definition.id) != nullptr || definition.is_repair;
@@ -291,7 +319,11 @@ void PlanRun::track_stage(const RoundSpec& round, const StageDefinition& definit
 }
 
 std::optional<std::vector<Bytes>> PlanRun::wait_for_round(StageId round) {
-  if (ledger_.find_result(round) != nullptr) return ledger_.read_reports(round);
+  if (ledger_.find_result(round) != nullptr) {
+    std::optional<std::vector<Bytes>> reports = ledger_.read_reports(round);
+    record_report_hashes(round, reports);
+    return reports;
+  }
   if (const auto lock = table_->lock_jobs(); submission_.repair && part_stages_.contains(round)) return std::nullopt;
   table_->wait_until(
       [&] { return !is_stage_needed(*stages_.at(round)) || scheduler_.get_stage_status(id_, round).has_all_reports; });
@@ -309,6 +341,7 @@ std::optional<std::vector<Bytes>> PlanRun::wait_for_round(StageId round) {
                measurement.end_unix_ms - measurement.start_unix_ms);
   evaluate_failpoint("round.after_barrier");
   ledger_.close_stage(round, result);
+  record_report_hashes(round, result.reports);
   return std::move(result.reports);
 }
 

@@ -53,6 +53,8 @@ class PlanRun final : public PlanContext {
   void track_stage(const RoundSpec& round, const StageDefinition& definition);
   // Makes the checks that precede a job's success.
   void verify_completion(JobEntry& job);
+  std::vector<uint32_t> read_report_hashes(const RoundSpec& round, StageId id) const;
+  void record_report_hashes(StageId id, const std::optional<std::vector<Bytes>>& reports);
   void finish_repair(JobEntry& job);
   bool is_stage_needed(const RoundStage& stage);
   bool have_all_jobs_ended();

@@ -26,10 +26,11 @@ PartTable::PartTable(const JobOutputRecord& record, Json result)
     : layout_(parse_part_layout(Json::parse(record.layout_text))),
       part_count_(result.is_null() ? 0 : result.at("part_count").get<uint32_t>()),
       result_(std::move(result)),
-      rank_offsets_(list_rank_offsets(record)) {}
+      rank_offsets_(list_rank_offsets(record)),
+      report_hashes_(record.report_hashes) {}
 
 JobOutputRecord PartTable::build_record() const {
-  JobOutputRecord record{.layout_text = format_json(format_part_layout(layout_))};
+  JobOutputRecord record{.layout_text = format_json(format_part_layout(layout_)), .report_hashes = report_hashes_};
   for (const RankOffsets& offsets : rank_offsets_)
     record.rank_offsets.push_back({offsets.first_rank, offsets.record_offset});
   for (const PartStage& stage : stages_) record.stage_hashes.push_back(stage.parameter_hash);
@@ -44,6 +45,11 @@ void PartTable::add_stage(PartStage stage) {
   check_invariant(stage.first_part_index == count_scheduled_parts(), "stage {} has first_part_index={}; expected {}",
                   stage.stage, stage.first_part_index, count_scheduled_parts());
   stages_.push_back(std::move(stage));
+}
+
+void PartTable::set_report_hashes(uint32_t first_part_index, std::span<const uint32_t> hashes) {
+  report_hashes_.resize(part_count_);
+  std::ranges::copy(hashes, report_hashes_.begin() + first_part_index);
 }
 
 void PartTable::set_result(Json result, std::vector<RankOffsets> rank_offsets) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/change_signal.h"
+#include "base/hash.h"
 #include "protocol/worker_protocol.h"
 
 namespace tercet {
@@ -11,6 +12,9 @@ using TimePoint = Clock::time_point;
 constexpr double convert_to_seconds(Clock::duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
+
+// The result is never 0.
+inline uint32_t compute_report_hash(ByteSpan report) { return std::max<uint32_t>(hash_bytes(report), 1); }
 
 struct PlanDefinition {
   std::string id;
@@ -76,6 +80,8 @@ struct StageDefinition {
   std::vector<PartDefinition> parts;
   bool has_stored_reports = false;  // An earlier leader closed the round.
   bool is_repair = false;           // Its tasks run only for missing parts, so their first attempts are no retries.
+  // By task, the hash that its report must have, or 0 if its first attempt sets it. Empty if reports may differ.
+  std::vector<uint32_t> report_hashes;
   // Set for a full shuffle: the fewest rounds that one of its jobs has left for retries.
   std::optional<uint32_t> spare_round_count;
 };

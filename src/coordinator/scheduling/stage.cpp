@@ -73,6 +73,7 @@ UnitTable::Acceptance Stage::accept_attempt(const AttemptStatus& status, bool is
 
 void Stage::record_result(WorkerId worker, const AttemptStatus& status, bool is_adopted, int64_t unix_ms) {
   const std::vector<uint32_t>& units = status.name.units;
+  if (!report_hashes_.empty()) report_hashes_[units[0]] = compute_report_hash(status.report);
   if (std::ranges::all_of(units, [&](uint32_t unit) -> bool { return is_computed_[unit]; })) {
     if (!is_adopted) meter_.record_retry(status.traffic);
     return;
@@ -124,6 +125,11 @@ size_t Stage::count_attempts(WorkerId worker) const {
 
 bool Stage::has_all_inputs() const {
   return std::ranges::all_of(inputs_, [](const Stage* input) { return input->units_.has_all_outputs(); });
+}
+
+bool Stage::has_expected_report(const AttemptStatus& status) const {
+  const uint32_t expected_hash = report_hashes_.empty() ? 0 : report_hashes_[status.name.units[0]];
+  return expected_hash == 0 || expected_hash == compute_report_hash(status.report);
 }
 
 StageStatus Stage::get_status() const {

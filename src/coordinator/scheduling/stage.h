@@ -93,6 +93,8 @@ class Stage {
   bool has_running_attempts() const { return !units_.get_running_attempts().empty(); }
   bool is_active() const { return has_pending_units() || has_running_attempts(); }
   bool has_all_inputs() const;
+  // Returns false if the successful attempt's report contradicts an earlier one of its task.
+  bool has_expected_report(const AttemptStatus& status) const;
   bool has_all_reports() const { return reported_count_ == units_.get_unit_count(); }
   // Returns whether only a consumer or a lost part could make the stage run again.
   bool is_settled() const { return is_cancelled_ || is_scan() || (has_all_reports() && parts_.are_all_delivered()); }
@@ -116,6 +118,7 @@ class Stage {
   RetryPolicy retry_policy_;
   UsageMeter meter_;
   std::vector<Bytes> reports_;
+  std::vector<uint32_t> report_hashes_ = definition_.report_hashes;
   std::vector<bool> is_reported_;  // By unit: whether an attempt has ever been accepted.
   size_t reported_count_;
   std::vector<bool> is_computed_;  // Like `is_reported_`, but without the stored reports of a repair.

@@ -225,10 +225,17 @@ void TaskGraph::apply_status(WorkerId worker, const AttemptStatus& status, bool 
   Stage& stage = get_mutable(*location->stage);
   if (location->worker != worker || !stage.get_units().get_running_attempts().contains(id)) return;
   const size_t reported_count = stage.get_status().reported_count;
-  if (status.state == AttemptState::kSucceeded) {
+  if (status.state != AttemptState::kSucceeded) {
+    apply_failure(stage, worker, status);
+  } else if (stage.has_expected_report(status)) {
     apply_success(stage, worker, status, is_adopted);
   } else {
-    apply_failure(stage, worker, status);
+    AttemptStatus failure = status;
+    failure.state = AttemptState::kFailed;
+    failure.error_message = "a recomputed part differs from its first computation in checksum, count or bounds";
+    record_damaged_output(id);
+    send_command(worker, AttemptCommand{id});
+    apply_failure(stage, worker, failure);
   }
   // An output that returns with its worker has been counted before.
   if (!is_adopted || stage.get_status().reported_count > reported_count) record_io(stage, status);

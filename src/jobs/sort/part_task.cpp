@@ -93,13 +93,16 @@ class PartSorter {
     counted.share_count = *counted_slice_->get_words(word_count + 3);
   }
 
+  void add_slice_rows(ByteSpan slice, Block& block, ExternalSorter& sorter) const {
+    decode_slice(slice, block);
+    if (alters_records_) *block.get_mutable_words(0) = block.get_words(0)[block.get_row_count() - 1];
+    sorter.add_block(block);
+  }
+
   void sort_single_range(ChunkReader& reader) {
     const auto sorter = create_sorter(parameters_.sorter_bytes);
     Block block(context_.get_memory(), spec_.get_word_count());
-    receive_chunks(reader, [&](size_t, ByteSpan slice) {
-      decode_slice(slice, block);
-      sorter->add_block(block);
-    });
+    receive_chunks(reader, [&](size_t, ByteSpan slice) { add_slice_rows(slice, block, *sorter); });
     output_range(0, *sorter);
   }
 
@@ -140,10 +143,7 @@ class PartSorter {
         ScratchArray<uint8_t> buffer(context_.get_memory(), SliceStore::kReadBufferBytes);
         for (size_t range = next_range++; range < range_count_ && !failure_.stop_requested(); range = next_range++) {
           sorter->narrow_bounds(store.get_bounds(range));
-          store.take_slices(range, buffer, [&](ByteSpan slice) {
-            decode_slice(slice, block);
-            sorter->add_block(block);
-          });
+          store.take_slices(range, buffer, [&](ByteSpan slice) { add_slice_rows(slice, block, *sorter); });
           output_range(range, *sorter);
         }
       } catch (...) {
@@ -180,6 +180,7 @@ class PartSorter {
   const PartParameters& parameters_;
   const SortSpec& spec_;
   const size_t range_count_;
+  const bool alters_records_ = evaluate_failpoint("bug.alter_sorted_records");
   SortedOutputs outputs_;
   std::optional<SliceStore> store_;
   std::optional<Block> counted_slice_;

@@ -237,6 +237,7 @@ class SortPlanRun {
         .stage = shuffle.sizing->plan_part_stage(
             {.route_stage = scan, .spec = shuffle.sort.spec, .first_part = parts.first_part}, shuffle.sort.shape),
         .task_parameters = std::vector<Bytes>(parts.get_part_count()),
+        .has_part_checksums = true,
         .window_index = window.index,
         .window_count = shuffle.window_count};
     for (const auto& [job, row_count] : std::views::zip(shuffle.jobs, shuffle.row_counts)) {

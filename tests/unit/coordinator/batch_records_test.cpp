@@ -14,7 +14,7 @@ TEST(BatchRecordsTest, Version4KeepsItsLayout) {
   ASSERT_EQ(kBatchRecordVersion, 4);
   EXPECT_EQ(encode_record(BatchSubmission{.repair = ExportRepair(), .revisions = {{.jobs = {{0, {}}}}}}).size(), 102);
   EXPECT_EQ(encode_record(BatchSummary{.slow_machines = {{}}}).size(), 103);
-  EXPECT_EQ(encode_record(std::vector{JobRecord{.output = JobOutputRecord()}}).size(), 33);
+  EXPECT_EQ(encode_record(std::vector{JobRecord{.output = JobOutputRecord()}}).size(), 37);
   EXPECT_EQ(encode_record(LedgerEntry{.earlier_results = {{0, {}}}}).size(), 73);
   EXPECT_EQ(encode_record(LedgerCheckpoint{.measurement = {.jobs = {{0, {}}}}}).size(), 120);
 }
@@ -31,6 +31,19 @@ TEST(BatchRecordsTest, MigratesTheRankedOutputOfVersion2) {
   EXPECT_EQ(records[0].output.value().layout_text,
             R"json({"schema":{"columns":[{"name":"text","type":"string(9)"}]},"has_sign":true,"has_rank":true})json");
   EXPECT_EQ(records[0].output.value().rank_offsets.at(0), (std::array<uint64_t, 2>{5, 6}));
+}
+
+TEST(BatchRecordsTest, MigratesARepairOfVersion3) {
+  Bytes bytes;
+  MessageWriter writer(bytes);
+  writer(UINT32_MAX, 3U, "repair"s, "{}"s, true, uint64_t{1}, int64_t{2}, "request"s, "instance"s, uint64_t{3},
+         Bytes(4));
+  writer(false, "original"s, int64_t{5}, 1U, JobIndex{7});  // A repair that is present, with one job.
+  writer(JobIndex{7}, "{}"s, false, "layout"s, 0U, std::vector<uint64_t>{8});
+  const auto submission = decode_record<BatchSubmission>(bytes);
+  EXPECT_EQ(submission.instance_id, "instance");
+  EXPECT_EQ(submission.repair.value().batch_id, "original");
+  EXPECT_EQ(submission.repair.value().jobs.at(7).output.value().stage_hashes, std::vector<uint64_t>{8});
 }
 
 TEST(BatchRecordsTest, RefusesANewerVersion) {

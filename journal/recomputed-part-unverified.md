@@ -1,0 +1,19 @@
+# A recomputed part was exported without verification
+
+A lead of PC1, from the core tester (a model).
+
+**Symptom.** With a planted wrong computation, a sort whose part was computed again exported other records under the first
+computation's checksum, with exit 0. `batch repair` also exited 0. No tolerated fault is known to trigger it: segments, shuffle
+chunks and spill files have checksums.
+
+**Cause.** The leader verified each task's first report, and discarded later ones.
+
+**Fix.** A sort's stage keeps a hash of each task's report, which holds the part's checksum. A new leader takes the hashes from the
+ledger, and a repair from the job's record. An attempt with another report fails, and its worker is quarantined.
+
+**Not covered.** A part that was staged before a leader change, if its round was not yet in the ledger and its worker's report is
+lost too: the new leader verifies the second computation, and the client keeps the first. Grouped and membership parts have no checksum.
+
+**Cost.** 4 bytes per streamed part in the job's record, within the unreleased version 4. Version 3 is migrated.
+
+**Test.** `test_recomputed_parts.py`: `a_recomputed_part_with_other_records_is_not_exported`, `a_repaired_part_with_other_records_is_not_exported`.

@@ -1,0 +1,79 @@
+"""A part that is computed again has the records that the job verified."""
+
+import json
+
+import pytest
+from support.data import build_table
+from support.exports import MANIFEST_NAME, check_export, make_sort_job, read_files, read_manifest
+from support.failpoint_gate import FailpointGate
+
+SCHEMA = {"n": "u64"}
+JOB = make_sort_job("numbers", key=["n"], rounds=8)
+
+
+@pytest.fixture(scope="module")
+def loaded_cluster(start_module_cluster):
+    cluster = start_module_cluster(coordinator_count=1)
+    cluster.ingest_table("numbers", build_table(SCHEMA, {"n": range(200_000)}), SCHEMA)
+    return cluster
+
+
+@pytest.fixture
+def cluster(loaded_cluster):
+    loaded_cluster.wait_until_healthy()
+    yield loaded_cluster
+    loaded_cluster.clear_failpoints()
+
+
+def restart_leader(cluster):
+    cluster.kill_process(cluster.wait_for_leader())
+    cluster.run_command("cluster", "up")
+
+
+def test_a_recomputed_part_with_other_records_is_not_exported(cluster, tmp_path):
+    gate = FailpointGate(cluster, "export.before_publish")
+    process = cluster.start_batch([JOB], tmp_path)
+    gate.wait_for_thread()
+    next(tmp_path.glob("sorted/_staging-*/0-*")).unlink()
+    failpoint_path = cluster.set_failpoint("bug.alter_sorted_records", "once enable")
+    gate.release_thread()
+    check_export(cluster, JOB, cluster.finish_batch(process)["jobs"][0], tmp_path / "sorted")
+    assert not failpoint_path.exists()
+
+
+@pytest.mark.parametrize("has_windows", [False, True])
+def test_a_repaired_part_with_other_records_is_not_exported(cluster, tmp_path, has_windows):
+    if has_windows:
+        cluster.set_failpoint("sort.limit_scratch", "enable")
+    report = cluster.run_batch([JOB], tmp_path)
+    assert (report["jobs"][0]["window_count"] > 1) == has_windows
+    max(tmp_path.glob("sorted/part-*")).unlink()
+    restart_leader(cluster)
+    expected_files = read_files(tmp_path / "sorted")
+    command = ["batch", "repair", report["batch_id"], "--output", tmp_path]
+    cluster.set_failpoint("bug.alter_sorted_records", "enable")
+    assert "first computation" in cluster.run_json(*command, expected_status=1)["jobs"][0]["error"]
+    assert read_files(tmp_path / "sorted") == expected_files
+    cluster.set_failpoint("bug.alter_sorted_records", "once enable")
+    cluster.run_command(*command)
+    check_export(cluster, JOB, report["jobs"][0], tmp_path / "sorted")
+
+
+def test_an_export_from_before_an_upgrade_is_repaired_unless_a_later_one_replaced_it(cluster, tmp_path):
+    job, directory = JOB | {"dataset": "upgraded"}, tmp_path / "sorted"
+    cluster.ingest_table("upgraded", build_table(SCHEMA, {"n": range(100)}), SCHEMA)
+    replaced_id = cluster.run_batch([job | {"where": "n < 10"}], tmp_path)["batch_id"]
+    batch_id = cluster.run_batch([job | {"name": "intact"}, job], tmp_path)["batch_id"]
+    # The oracle omits this record, which is not in the snapshot.
+    cluster.ingest_files("upgraded", [cluster.write_table(build_table(SCHEMA, {"n": [100]}))])
+    manifest = read_manifest(directory)
+    del manifest["generation"]  # Version 0.2.0 wrote none.
+    (directory / MANIFEST_NAME).write_text(json.dumps(manifest))
+    cluster.set_failpoint("batch.change_planner_version", "enable")
+    restart_leader(cluster)
+
+    assert batch_id in cluster.run_command("batch", "repair", replaced_id, "--output", tmp_path).stderr
+    assert read_manifest(directory) == manifest
+    next(directory.glob("part-*")).unlink()
+    (report,) = cluster.run_json("batch", "repair", batch_id, "--output", tmp_path)["jobs"]
+    check_export(cluster, job, report, directory)
