@@ -526,4 +526,5 @@ def test_one_of_two_exports_that_each_lock_an_exporters_directory_succeeds(clust
     clients[1][0].release_thread()
     assert "another export" in cluster.finish_command(clients[1][1], expected_status=1).stderr
     cluster.finish_command(clients[0][1])
-    output.check_export(NEW_VALUES)
+    output.directory = output.get_directory("worker-0")
+    output.check_export(NEW_VALUES, lost_machines=["client"])

@@ -1,6 +1,7 @@
 """A reader that selects a partitioned export's files by pattern gets one whole export, or an error."""
 
 import signal
+import uuid
 
 import duckdb
 import pytest
@@ -35,7 +36,7 @@ def test_an_unfinished_replacement_in_place_fails_a_reader_of_partitions(
     cluster.run_batch([job | {"where": OLD_FILTER}], tmp_path)
     (directory / "notes").mkdir()  # A subdirectory prevents the exchange.
     manifest_path = cluster.write_json({"jobs": [job | {"where": NEW_FILTER}]})
-    command = ["run", manifest_path, "--run-id", tmp_path.name, "--output", tmp_path]
+    command = ["run", manifest_path, "--run-id", f"night-{uuid.uuid4().hex}", "--output", tmp_path]
     cluster.set_failpoint(f"export.{step}", "once crash")
     cluster.run_command(*command, expected_status=-signal.SIGKILL)
     for site in "*0123":

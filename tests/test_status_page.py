@@ -1,14 +1,16 @@
 """The status page in Chromium."""
 
+import http.server
 import json
 import re
 import shutil
+import threading
 import time
 
 import pytest
 from support.browser import Browser, import_credentials
 from support.cluster import wait_until
-from support.http_api import get_http_address, get_token
+from support.http_api import get_http_address, get_token, send_request
 from support.storage import build_sort_job, generate_rows, ingest_rows, list_segment_files
 
 pytestmark = pytest.mark.skipif(not shutil.which("chromium"), reason="chromium is not installed")
@@ -254,3 +256,29 @@ def test_the_page_opens_the_newest_batch_with_any_run_id(start_cluster, start_br
     browser = start_browser(cluster)
     browser.wait_for_text("#batch-title", ": 1 job")
     assert browser.list_texts("#batch-title")[0].startswith("Batch 20270108101500123")
+
+
+def test_a_response_that_stops_within_its_body_gives_a_warning(start_cluster, start_browser):
+    cluster = start_cluster()
+    partition_event = threading.Event()
+
+    class ProxyHandler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"  # The connection stays open.
+
+        def do_GET(self):
+            status, text = send_request(cluster, "get", self.path)
+            self.send_response(status)
+            self.send_header("Content-Length", len(text.encode()))
+            self.end_headers()
+            self.wfile.write(text.encode()[: -1 if partition_event.is_set() else None])
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), ProxyHandler) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            browser = start_browser(cluster)
+            browser.open_url(f"http://127.0.0.1:{proxy.server_port}/")
+            browser.wait_for_text("#summary", "workers up")
+            partition_event.set()
+            browser.wait_for_text("#error", "does not answer")
+        finally:
+            proxy.shutdown()

@@ -33,10 +33,14 @@ Uint128 shift_right(Uint128 value, unsigned bit_count) { return bit_count < kIpv
 Uint128 shift_left(Uint128 value, unsigned bit_count) { return bit_count < kIpv6BitCount ? value << bit_count : 0; }
 
 // Consumes one RFC 4180 row from `text`.
-void read_csv_row(std::string_view& text, char separator, std::vector<std::string>& fields) {
+void read_csv_row(std::string_view& text, char separator, bool is_padded, std::vector<std::string>& fields) {
+  const auto skip_padding = [&] {
+    while (is_padded && text.starts_with(' ')) text.remove_prefix(1);
+  };
   fields.clear();
   for (bool has_next_field = true; has_next_field;) {
     std::string& field = fields.emplace_back();
+    skip_padding();
     const bool is_quoted = text.starts_with('"');
     while (text.starts_with('"')) {
       const size_t end = text.find('"', 1);
@@ -45,6 +49,7 @@ void read_csv_row(std::string_view& text, char separator, std::vector<std::strin
       text.remove_prefix(end + 1);
       if (text.starts_with('"')) field += '"';
     }
+    skip_padding();
     const std::string_view unquoted = text.substr(0, text.find_first_of(std::string{separator, '\r', '\n'}));
     text.remove_prefix(unquoted.size());
     has_next_field = text.starts_with(separator);
@@ -157,7 +162,7 @@ PrefixTable parse_prefix_table(std::string_view text) {
   std::vector<Word> label_words(kLabelType.get_word_count());
   for (uint32_t row_number = layout.header_row_number + 1; !text.empty(); ++row_number) {
     try {
-      read_csv_row(text, layout.separator, fields);
+      read_csv_row(text, layout.separator, layout.is_padded, fields);
       if (std::ranges::all_of(fields, [](const std::string& field) { return boost::all(field, boost::is_space()); }))
         continue;
       check_input(fields.size() == layout.field_count, "expected {} fields, found {}", layout.field_count,

@@ -21,6 +21,17 @@ void fill_batch(const arrow::RecordBatch& rows, const std::vector<bool>& is_fiel
   }
 }
 
+// The integers of a pandas Period count hours, days or other units, and would be read as milliseconds.
+void reject_period_fields(const Table& table, const arrow::Schema& schema) {
+  for (const auto& field : schema.fields()) {
+    if (!field->HasMetadata() || field->metadata()->Get("ARROW:extension:name").ValueOr("") != "pandas.period")
+      continue;
+    check_input(!table.is_field_selected[table.find_field(field->name()).value()],
+                "field \"{}\" has the type pandas.period, which no column holds; convert it with dt.to_timestamp()",
+                field->name());
+  }
+}
+
 }  // namespace
 
 FieldBatch make_sample(const std::shared_ptr<arrow::Schema>& schema, RecordBatchPointer rows) {
@@ -39,6 +50,7 @@ ChunkStream make_chunk_stream(const Table& table, uint64_t first_row_number,
       rows = nullptr;  // Frees the previous batch first.
       rows = read_rows();
       if (!rows) return {};
+      reject_period_fields(table, *rows->schema());
     }
     RecordBatchPointer slice = rows->Slice(offset, kArrowChunkRowCount);
     offset += slice->num_rows();

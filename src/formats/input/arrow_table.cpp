@@ -104,10 +104,11 @@ std::unique_ptr<Table> open_lldp_table(ByteStream& stream) {
   std::optional<size_t> entry_count;  // Set within a table.
   for (const auto [index, range] : std::views::split(text, '\n') | std::views::enumerate) {
     const std::string_view line(range);
-    if (line.contains("# show lldp")) {
+    if (line.substr(0, line.find(' ')).contains('#') && line.contains(" lldp")) {  // The command may be abbreviated.
       check_input(!entry_count, "line {}: the previous LLDP table has no total; it is truncated", index + 1);
-      local_device = trim_spaces(line.substr(0, line.find('#')));
+      local_device = trim_spaces(line.substr(0, std::min(line.find('#'), line.find("(config"))));
     } else if (line.starts_with("Device ID")) {
+      check_input(!local_device.empty(), "line {}: the LLDP table has no prompt that names its device", index + 1);
       entry_count = 0;
     } else if (line.starts_with("Total entries displayed:")) {
       const std::string_view total = trim_spaces(line.substr(line.find(':') + 1));
@@ -115,6 +116,7 @@ std::unique_ptr<Table> open_lldp_table(ByteStream& stream) {
                   "line {}: the LLDP table has {} entries, but its total is {}", index + 1, entry_count.value_or(0),
                   total);
       entry_count.reset();
+      local_device = {};
     } else if (entry_count && !trim_spaces(line).empty() && line[0] != ' ') {  // An indented line continues an entry.
       check_read_status(local_devices.Append(local_device) &
                         neighbors.Append(trim_spaces(line.substr(0, line.find(' ')))));

@@ -99,7 +99,8 @@ bool is_unambiguous_header(Rows rows, std::span<const std::string> comment_names
 std::optional<bool> infer_has_header(Rows rows, char separator) {
   const std::vector<std::string>& names = rows[0];
   const Rows records = rows.subspan(1);
-  if (std::ranges::any_of(names, is_typed_value)) return false;
+  // pandas writes ",0,1" above an index and unnamed columns.
+  if (std::ranges::any_of(names, is_typed_value)) return names[0].empty() ? std::nullopt : std::optional(false);
   if (std::ranges::any_of(std::views::iota(size_t{0}, names.size()), std::bind_front(is_mostly_typed, records)))
     return true;
   const bool has_repeated_name = std::ranges::any_of(records, [&](const auto& values) {

@@ -55,6 +55,22 @@ std::string_view read_value_text(ondemand::value value, std::deque<std::string>&
                              : text.substr(1, text.size() - 2);
 }
 
+std::string_view read_device_text(ondemand::value value, std::string_view key, uint64_t line_number,
+                                  FieldBatch& batch) {
+  const ondemand::json_type type = value.type();
+  check_input(type != ondemand::json_type::object && type != ondemand::json_type::array,
+              "line {}: key \"{}\" holds an object or array, not a device; write one JSON record per link", line_number,
+              key);
+  const std::string_view text = read_value_text(value, batch.text_storage);
+  return type != ondemand::json_type::string && text == "NaN" ? kNullText
+                                                              : text;  // Python writes it for a missing value.
+}
+
+bool is_quoted_number(std::string_view token) {
+  return trim_spaces(token).find_first_not_of("\"+-.0123456789eE") == kNotFound &&
+         token.find_first_of("0123456789") != kNotFound;
+}
+
 void list_nested_keys(ondemand::value value, const std::string& path, size_t depth, std::set<std::string>& paths) {
   if (depth == kMaxNestingDepth || value.type() != ondemand::json_type::object) return;
   for (Member field : value.get_object()) {
@@ -68,6 +84,7 @@ void list_nested_keys(ondemand::value value, const std::string& path, size_t dep
 struct KeyNode {
   std::string_view key;  // As written.
   std::optional<size_t> field_index;
+  bool is_device = false;
   bool has_selected_members = false;
   // Records mostly repeat their keys in order, so a key is first compared with the one that last followed its
   // predecessor. Unlike a key's position, that still predicts the keys after an optional one.
@@ -102,8 +119,11 @@ class JsonTable final : public TextTable {
       size_t position = 0;
       visit_record(text, line_number, context, [&](Member& field) {
         const std::string_view key = field.unescaped_key();
-        if (field.value().type() == ondemand::json_type::object)
-          list_nested_keys(field.value(), std::string(key), 1, nested_keys);
+        const ondemand::json_type type = field.value().type();
+        if (type == ondemand::json_type::object) list_nested_keys(field.value(), std::string(key), 1, nested_keys);
+        if (type == ondemand::json_type::string && is_quoted_number(field.value().raw_json_token()) &&
+            !quoted_number_field_names.contains(key))
+          quoted_number_field_names.emplace(key);
         if (position == previous_keys.size()) previous_keys.emplace_back("\"");
         if (std::exchange(previous_keys[position++], key) == key) return;
         if (known_keys.insert(boost::to_lower_copy(std::string(key))).second) names.emplace_back(key);
@@ -195,6 +215,9 @@ class JsonTable final : public TextTable {
     if (node == nullptr || node->key != key) node = &resolve_key(parent, key, field.unescaped_key(), context);
     if (node->has_selected_members && field.value().type() == ondemand::json_type::object) {
       read_object(*node, field.value().get_object(), line_number, context);
+    } else if (node->is_device) {
+      store_text(node->field_index.value(), read_device_text(field.value(), key, line_number, context.batch),
+                 line_number, context.batch);
     } else if (node->field_index) {
       store_text(*node->field_index, read_value_text(field.value(), context.batch.text_storage), line_number,
                  context.batch);
@@ -225,6 +248,7 @@ class JsonTable final : public TextTable {
     if (node) return *node;
     const std::string path = parent.member_prefix + std::string(unescaped_key);
     node = std::make_unique<KeyNode>(key, find_selected_field(path));
+    node->is_device = device_field_indexes.contains(node->field_index.value_or(kNotFound));
     node->member_prefix = path + '.';
     for (size_t index = 0; index < field_names.size(); ++index) {
       const std::string_view prefix = std::string_view(field_names[index]).substr(0, node->member_prefix.size());

@@ -26,6 +26,12 @@ constexpr WordList kPossibleStateFieldNames = {"action", "op", "operation", "cha
                                                "oper",   "up", "isactive",  "enabled", "connected", "active", "online"};
 constexpr WordList kPossibleStateFieldSuffixes = {"state", "status", "event"};
 
+bool may_name_state(std::string_view normalized_name) {
+  return contains_word(kStateFieldNames, normalized_name) || contains_word(kPossibleStateFieldNames, normalized_name) ||
+         std::ranges::any_of(kPossibleStateFieldSuffixes,
+                             [&](auto suffix) { return normalized_name.ends_with(suffix); });
+}
+
 std::string_view trim_device_name(std::string_view name) {
   constexpr std::string_view kNoBreakSpace = "\u00a0";
   while (name.ends_with('\0')) name.remove_suffix(1);
@@ -67,13 +73,17 @@ class LinkMapper final : public RecordMapper {
       std::erase_if(state_fields_, [&](const StateField& field) { return field.name == name; });
       device_fields_.push_back(
           {{table.find_field(name).value(), name}, schema.columns[column].type.kind == TypeKind::kString});
+      table.device_field_indexes.insert(device_fields_.back().index);
     }
     for (const StateField& field : state_fields_) {
       if (table.has_optional_fields && !table.is_field_selected[field.index])
         description.notes.insert(describe_unstored_fields({field.name}));
       table.is_field_selected[field.index] = true;
     }
-    if (!has_sign && table.has_optional_fields) select_absent_state_fields(table);
+    if (!has_sign && table.has_optional_fields) {
+      select_nested_state_fields(table);
+      select_absent_state_fields(table);
+    }
     table.is_any_row_a_record = false;
     // An edge list has comments. Fields of two types, such as a label and a count, are not an edge list.
     if (schema.columns[device_columns[0]].type.kind == schema.columns[device_columns[1]].type.kind)
@@ -125,12 +135,18 @@ class LinkMapper final : public RecordMapper {
     for (size_t index = 0; index < table.field_names.size(); ++index) {
       if (!sample.has_texts(index)) continue;
       const std::string name = normalize_name(table.field_names[index]);
-      const bool is_certain = contains_word(kStateFieldNames, name);
-      if (is_certain || contains_word(kPossibleStateFieldNames, name) ||
-          std::ranges::any_of(kPossibleStateFieldSuffixes, [&](auto suffix) { return name.ends_with(suffix); }) ||
-          holds_only_link_events(sample.get_texts(index))) {
-        state_fields_.push_back({{index, table.field_names[index]}, is_certain});
+      if (may_name_state(name) || holds_only_link_events(sample.get_texts(index))) {
+        state_fields_.push_back({{index, table.field_names[index]}, contains_word(kStateFieldNames, name)});
       }
+    }
+  }
+
+  void select_nested_state_fields(Table& table) {
+    for (const std::string& path : table.nested_field_names) {
+      if (!may_name_state(normalize_name(path.substr(path.rfind('.') + 1)))) continue;
+      if (!table.find_field(path)) description.notes.insert(describe_unstored_fields({path}));
+      const size_t index = table.select_field(path).value();
+      if (!table.device_field_indexes.contains(index)) state_fields_.push_back({{index, path}, false, true});
     }
   }
 

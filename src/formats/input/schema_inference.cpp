@@ -54,8 +54,15 @@ ArrayPointer decode_unannotated_text(const ArrayPointer& array) {
 }
 
 ColumnType infer_field_type(const Table& table, FieldBatch& sample, size_t field_index) {
-  if (sample.find_array(field_index) == nullptr)
-    return infer_text_type(sample.get_texts(field_index), /*is_typed_as_text=*/false);
+  if (sample.find_array(field_index) == nullptr) {
+    const auto texts = sample.get_texts(field_index);
+    // JSON writers quote 64-bit integers, which lose nothing as numbers, unlike "15.10" or "+33".
+    const bool is_typed_as_text = table.quoted_number_field_names.contains(table.field_names[field_index]) &&
+                                  std::ranges::any_of(texts, [](std::string_view text) {
+                                    return text.starts_with('+') || classify_text(text) == kF64;
+                                  });
+    return infer_text_type(texts, is_typed_as_text);
+  }
   sample.arrays[field_index] = decode_unannotated_text(sample.arrays[field_index]);
   const arrow::DataType& arrow_type = *sample.arrays[field_index]->type();
   const std::string& name = table.field_names[field_index];

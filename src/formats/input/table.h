@@ -121,6 +121,9 @@ class Table {
   bool has_header_line = false;                 // Delimited text only.
   bool requires_line_end = false;               // Text only. A last row without one is truncated.
   bool has_header = true;                       // Otherwise the fields are named column1, column2...
+  // JSON only. The fields that have a number as a string in one of the first records.
+  std::set<std::string, std::less<>> quoted_number_field_names;
+  std::set<size_t> device_field_indexes;  // In JSON, their NaN is null, and an object or array is an error.
   size_t decompressor_size = 0;
   bool has_optional_fields = false;
   bool has_known_fields = false;  // False for an empty JSON array.

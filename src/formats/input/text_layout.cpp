@@ -129,6 +129,20 @@ TextLayout build_header_layout(const Candidate& candidate, size_t header_index) 
   return layout;
 }
 
+// Returns true if tab-separated rows are an edge list of numbers, in which spaces may separate fields too.
+bool is_numeric_edge_list(const Candidate& candidate, const Row& first_row, const InputOptions& options) {
+  const auto is_numeric = [](const Row& row) {
+    return !row.line.contains('"') &&
+           std::ranges::all_of(row.fields, [](const auto& field) { return classify_text(field) <= TypeKind::kF64; });
+  };
+  if (options.separator || !is_numeric(first_row)) return false;
+  if (std::ranges::any_of(candidate.rows, [&](const Row& row) { return row.fields.size() != first_row.fields.size(); }))
+    return true;
+  const auto is_string = [](const Column& column) { return column.type.kind == TypeKind::kString; };
+  return std::ranges::all_of(candidate.rows, is_numeric) &&
+         (!options.schema || std::ranges::none_of(options.schema->columns, is_string));
+}
+
 TextLayout build_headerless_layout(const Candidate& candidate, const Row& first_row, const InputOptions& options) {
   TextLayout layout{.dialect = candidate.dialect};
   const bool is_positional =
@@ -137,10 +151,7 @@ TextLayout build_headerless_layout(const Candidate& candidate, const Row& first_
   if (candidate.rows[0].line.starts_with("sep=")) layout.data_offset = candidate.rows[0].end_offset;  // For Excel.
   layout.dialect.has_comments = !layout.field_names.empty();
   layout.dialect.is_padded = !layout.field_names.empty() || has_padding(first_row, layout.dialect);
-  // Edge lists mix tabs and spaces.
-  const bool is_numeric =
-      std::ranges::all_of(first_row.fields, [](const auto& field) { return classify_text(field) <= TypeKind::kF64; });
-  if (is_numeric && layout.dialect.separator == '\t' && !first_row.line.contains('"')) {
+  if (layout.dialect.separator == '\t' && is_numeric_edge_list(candidate, first_row, options)) {
     layout.dialect.separator = ' ';
     layout.dialect.has_quotes = false;
   }
@@ -283,6 +294,12 @@ TextLayout detect_text_layout(std::string_view head, const InputOptions& options
       // A comment is a header only if the next row has as many fields.
       const bool is_prose = row.is_comment && index + 1 < std::ssize(candidate.rows) &&
                             candidate.rows[index + 1].fields.size() != row.fields.size();
+      // Names are compared without punctuation, so "<TAB>host" would match as one field.
+      if (row.fields.size() == 1 &&
+          std::ranges::any_of(
+              separators, [&](char other) { return other != ' ' && other != separator && row.line.contains(other); }) &&
+          !row.line.starts_with('"'))
+        continue;
       if (is_zeek_header ? separator == '\t' : !is_prose && is_known_header(row.fields)) {
         return build_header_layout(candidate, index);
       }
