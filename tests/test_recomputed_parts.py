@@ -60,12 +60,13 @@ def test_a_repaired_part_with_other_records_is_not_exported(cluster, tmp_path, h
 
 
 def test_an_export_from_before_an_upgrade_is_repaired_unless_a_later_one_replaced_it(cluster, tmp_path):
-    job, directory = JOB | {"dataset": "upgraded"}, tmp_path / "sorted"
-    cluster.ingest_table("upgraded", build_table(SCHEMA, {"n": range(100)}), SCHEMA)
+    dataset = cluster.create_path().name
+    job, directory = JOB | {"dataset": dataset}, tmp_path / "sorted"
+    cluster.ingest_table(dataset, build_table(SCHEMA, {"n": range(100)}), SCHEMA)
     replaced_id = cluster.run_batch([job | {"where": "n < 10"}], tmp_path)["batch_id"]
     batch_id = cluster.run_batch([job | {"name": "intact"}, job], tmp_path)["batch_id"]
     # The oracle omits this record, which is not in the snapshot.
-    cluster.ingest_files("upgraded", [cluster.write_table(build_table(SCHEMA, {"n": [100]}))])
+    cluster.ingest_files(dataset, [cluster.write_table(build_table(SCHEMA, {"n": [100]}))])
     manifest = read_manifest(directory)
     del manifest["generation"]  # Version 0.2.0 wrote none.
     (directory / MANIFEST_NAME).write_text(json.dumps(manifest))
