@@ -12,6 +12,8 @@ class RaftLogTest : public EtcdTest {
   // Returns etcd's own view of its log.
   Json put_value(const std::string& value) {
     call_etcd("kv/txn", {{"success", Json::array({make_put_operation("key", value)})}});
+    // A single member replies before it writes its log, but answers a linearizable read only afterwards.
+    call_etcd("kv/range", make_barrier_request());
     return call_etcd("maintenance/status", Json::object());
   }
 };
