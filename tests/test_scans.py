@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from support.data import generate_flows, generate_table, load_nightly_jobs
+from support.storage import list_segment_files
 
 RECORD_COUNT = 3_000_000
 FIRST_DAY_MS = 1_767_225_600_000  # 2026-01-01
@@ -33,16 +34,10 @@ def get_ipv4_addresses(column):
     return (quarters[:, :3] == [0, 0, 0xFFFF]).all(axis=1), quarters[:, 3].astype(np.int64)
 
 
-def is_segment(path):
-    with path.open("rb") as file:
-        return file.read(8) == b"TERCETSG"
-
-
 def measure_cold_reads(cluster, jobs):
     """Return the bytes that `jobs` read from the device, as a share of one stored copy."""
     workers = cluster.list_processes("worker")
-    files = [path for worker in workers for path in Path(worker["data_directory"]).rglob("*") if path.is_file()]
-    segment_paths = list(filter(is_segment, files))
+    segment_paths = list_segment_files(cluster)
     for path in segment_paths:
         with path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

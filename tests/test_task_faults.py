@@ -1,5 +1,6 @@
 """One fault at a named point of a batch. The results must equal the oracle's, within the round budget."""
 
+import contextlib
 import json
 
 import pytest
@@ -97,13 +98,17 @@ def test_corrupt_shuffle_files_are_recomputed(cluster):
     job = SORT | {"rounds": 2}  # Without a spare round, the shuffle does not stay in memory.
     path = cluster.set_failpoint("task.round.before_start", "sleep 500")
     output_directory = cluster.create_path()
+    # An earlier test can leave shuffle files, or a penalized worker that gets no scan.
+    pattern = "data/worker-*/scratch/*.chunks"
+    old_paths = set(cluster.cluster_directory.glob(pattern))
     process = cluster.start_batch([job], output_directory)
-    scratch_directory = cluster.get_data_directory("worker-0") / "scratch"
 
     def find_shuffle_file():
-        return next((path for path in scratch_directory.glob("*.chunks") if path.stat().st_size > 500_000), None)
+        new_paths = set(cluster.cluster_directory.glob(pattern)) - old_paths
+        with contextlib.suppress(FileNotFoundError):
+            return next((path for path in new_paths if path.stat().st_size > 500_000), None)
 
-    with wait_until(find_shuffle_file, "worker-0 has written its shuffle file").open("r+b") as file:
+    with wait_until(find_shuffle_file, "a worker has written its shuffle file").open("r+b") as file:
         file.seek(100_000)
         file.write(b"\xff" * 64)
     path.unlink()
