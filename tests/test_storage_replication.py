@@ -23,6 +23,7 @@ def test_dead_worker_is_repaired_and_trimmed_on_return(start_cluster):
     table = generate_rows(300_000, seed=1)
     ingest_rows(cluster, "t", table)
     wait_for_copies(cluster, 3)
+    cluster.wait_until_healthy()  # The leader replaces a copy at once if its worker dies before reporting it.
     configure_storage(cluster, repair_grace_seconds=3600)
     lost_count = len(list_segment_files(cluster, "worker-3"))
     cluster.kill_process("worker-3")
