@@ -15,6 +15,7 @@ from support.storage import (
     ingest_rows,
     list_segment_files,
     start_ingest,
+    start_paused_ingest,
     wait_for_copies,
 )
 
@@ -105,9 +106,7 @@ def test_ingest_survives_a_fault_at_each_step(replicated_cluster, role, failpoin
 def test_copy_wiped_before_the_commit_does_not_count(start_cluster):
     cluster = start_cluster()
     table = generate_rows(50_000, seed=5)
-    path = cluster.set_failpoint("ingest.before_commit", "once pause")
-    process = start_ingest(cluster, "t", table, "--replicas", 2)
-    cluster.wait_for_failpoint(path)
+    process = start_paused_ingest(cluster, "t", table, "--replicas", 2)
     cluster.kill_process("worker-0")
     cluster.replace_data_directory("worker-0")
     cluster.start_process("worker-0")
@@ -149,9 +148,7 @@ def test_acknowledgement_waits_for_two_commit_records(start_cluster):
 def test_expired_lease_collects_the_files_and_fails_the_commit(start_cluster):
     cluster = start_cluster()
     configure_storage(cluster, upload_lease_seconds=3)
-    path = cluster.set_failpoint("ingest.before_commit", "once pause")
-    process = start_ingest(cluster, "t", generate_rows(20_000, seed=8))
-    cluster.wait_for_failpoint(path)
+    process = start_paused_ingest(cluster, "t", generate_rows(20_000, seed=8))
     wait_until(lambda: not list_segment_files(cluster), "the upload's files are deleted")
     process.send_signal(signal.SIGCONT)
     assert "expired" in finish_ingest(cluster, process, expected_status=1)["error"]["message"]

@@ -22,6 +22,7 @@ from support.storage import (
     read_parts,
     select_from,
     start_ingest,
+    start_paused_ingest,
     wait_for_copies,
 )
 
@@ -69,9 +70,7 @@ def test_expiry_applies_to_an_ingest_in_flight(start_cluster):
     cluster = start_cluster()
     table = generate_rows(60_000, seed=4, day_count=4)
     ingest_rows(cluster, "t", table[:0])
-    path = cluster.set_failpoint("ingest.before_commit", "once pause")
-    process = start_ingest(cluster, "t", table, "--batch-id", "a")
-    cluster.wait_for_failpoint(path)
+    process = start_paused_ingest(cluster, "t", table, "--batch-id", "a")
     expire_before(cluster, "t", 2)
     process.send_signal(signal.SIGCONT)
     assert finish_ingest(cluster, process)["record_count"] == len(select_from(table, 2))

@@ -21,6 +21,7 @@ from support.storage import (
     restart_worker,
     select_from,
     start_ingest,
+    start_paused_ingest,
     wait_for_copies,
 )
 
@@ -78,9 +79,7 @@ def test_ingest_of_only_expired_records_is_refused_unless_it_is_a_repeat(start_c
     tables = [generate_rows(100, seed=day, first_day=day) for day in range(3)]
     receipt = ingest_rows(cluster, "t", tables[0], "--batch-id", "first")
     ingest_rows(cluster, "t", tables[2])
-    path = cluster.set_failpoint("ingest.before_commit", "once pause")
-    process = start_ingest(cluster, "t", tables[1])
-    cluster.wait_for_failpoint(path)
+    process = start_paused_ingest(cluster, "t", tables[1])
     expire_before(cluster, "t", 2)
     process.send_signal(signal.SIGCONT)
     for response in finish_ingest(cluster, process, 2), ingest_rows(cluster, "t", tables[1], expected_status=2):
@@ -198,9 +197,7 @@ def test_link_log_keeps_a_late_event_below_its_watermark(cluster):
 def test_ingest_whose_holders_died_fails_before_the_replication_timeout(start_cluster):
     cluster = start_cluster(worker_count=5)
     table = generate_rows(100, seed=6)
-    path = cluster.set_failpoint("ingest.before_commit", "once pause")
-    process = start_ingest(cluster, "t", table, "--batch-id", "a")
-    cluster.wait_for_failpoint(path)
+    process = start_paused_ingest(cluster, "t", table, "--batch-id", "a")
     for worker_id in cluster.list_process_ids("worker"):
         if list_segment_files(cluster, worker_id):
             cluster.kill_process(worker_id)

@@ -8,7 +8,7 @@ import json
 import numpy as np
 import pyarrow.parquet as pq
 
-from support.cluster import wait_until
+from support.cluster import read_process_state, wait_until
 from support.data import build_table
 from support.http_api import send_request
 
@@ -26,6 +26,14 @@ def generate_rows(row_count, seed, first_day=0, day_count=1):
 def start_ingest(cluster, dataset, table, *options):
     path = cluster.write_table(table)
     return cluster.start_command("ingest", dataset, path, "--schema", cluster.write_schema(SCHEMA), "--json", *options)
+
+
+def start_paused_ingest(cluster, dataset, table, *options):
+    """Return an ingest's process once it has stopped before its commit, so that SIGCONT cannot arrive too early."""
+    cluster.set_failpoint("ingest.before_commit", "once pause")
+    process = start_ingest(cluster, dataset, table, *options)
+    wait_until(lambda: read_process_state(process.pid) == "T", "the ingest stops at ingest.before_commit")
+    return process
 
 
 def finish_ingest(cluster, process, expected_status=0):
