@@ -7,16 +7,22 @@ cluster_directory=/var/lib/tercet
 unit_directory=$(dirname "$(realpath "$0")")
 [[ -f $cluster_directory/cluster.json ]] || { echo "$cluster_directory/cluster.json is missing" >&2; exit 2; }
 
-id tercet &>/dev/null || useradd --system --home-dir $cluster_directory --shell /usr/sbin/nologin tercet
+if ! id tercet &>/dev/null; then
+  groupadd --system --force tercet
+  useradd --system --gid tercet --home-dir $cluster_directory --shell /usr/sbin/nologin tercet
+fi
 # Root keeps the configuration and the parents of the data directories, because the units follow links there as root.
 cd $cluster_directory
-mkdir -p config credentials data export
+mkdir -p config credentials data
+[[ -L export ]] || mkdir -p export
 chown root:tercet . data cluster.json config config/*
 chmod u=rwX,g=rX,o= . data cluster.json config config/*
 # Running processes delete files meanwhile, so a missing file is no error.
 chown_errors=$(realpath -mz credentials data/* | LC_ALL=C xargs -0 chown -R tercet: export 2>&1 |
   grep -v 'No such file or directory$' || true)
-[[ -z $chown_errors ]] || { echo "$chown_errors" >&2; exit 1; }
+# A failed or missing disk sets the exit status, but must not keep the host's other processes from starting.
+exit_status=0
+[[ -z $chown_errors ]] || { echo "$chown_errors" >&2; exit_status=1; }
 install -m 644 "$unit_directory"/tercet{@.service,-exporter@.service,.target} /etc/systemd/system
 systemctl daemon-reload
 
@@ -41,7 +47,7 @@ for process_id in $process_ids; do
     unit=tercet-exporter@$process_id.service
     # The user cannot create an export root outside the host's directory. An existing one keeps its owner.
     export_root=$(sed -n 's|.*"data_directory": "\(/.*\)",\?$|\1|p' "config/$process_id.json")
-    [[ -z $export_root || -e $export_root ]] || install -d -o tercet -g tercet "$export_root"
+    [[ -z $export_root || -e $export_root ]] || install -d -o tercet -g tercet "$export_root" || exit_status=1
     data_directory=${export_root:-export}
   fi
   # RequiresMountsFor does not follow a symbolic link, so the unit would start before the link's disk is mounted.
@@ -49,6 +55,7 @@ for process_id in $process_ids; do
   mkdir -p "/etc/systemd/system/$unit.d"
   printf '[Unit]\nRequiresMountsFor="%s"\n' "${data_directory//%/%%}" >"/etc/systemd/system/$unit.d/mounts.conf"
   systemctl daemon-reload
-  systemctl enable --now "$unit"
+  systemctl enable --now "$unit" || exit_status=1
 done
 systemctl enable --now tercet.target
+exit $exit_status

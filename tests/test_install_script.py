@@ -1,6 +1,7 @@
 """deploy/install.sh, in a mount namespace with a private /etc and /var/lib, and a mock of systemctl."""
 
 import os
+import re
 import shutil
 import subprocess
 import threading
@@ -11,6 +12,7 @@ from support.data import REPOSITORY_DIRECTORY
 USER_ID = 4321
 SYSTEMCTL_MOCK = """#!/bin/bash
 link=/etc/systemd/system/tercet.target.wants/$3
+[[ $3 != "$FAILING_UNIT" || -z $3 ]] || exit 1
 case $1-$3 in enable-*@*) touch "$link" ;; disable-*) rm "$link" ;; esac
 """
 RUN_ON_HOST = 'mount --bind "$1/etc" /etc && mount --bind "$1/lib" /var/lib && PATH=$1/bin:$PATH exec bash "$2"'
@@ -97,3 +99,40 @@ def test_files_may_be_deleted_during_the_installation(deployment):
     finally:
         stop_event.set()
         thread.join()
+
+
+@pytest.mark.skipif(not shutil.which("rsync"), reason="rsync is not installed")
+def test_the_documented_copy_keeps_the_files_readable_for_running_processes(deployment):
+    deployment.run_init("123", "--memory", "64MiB")
+    host = Host(deployment, 1)
+    host.install_units()
+    deployment.run_init("1234")
+    options = re.search(r"^rsync (.*) production/", (REPOSITORY_DIRECTORY / "docs/deployment.md").read_text(), re.M)[1]
+    script = f'mount --bind "$1/etc" /etc && exec rsync {options} "$2/" "$1/lib/tercet/"'
+    subprocess.run(["unshare", "--mount", "sh", "-c", script, "sh", host.root, host.source_directory], check=True)
+    names = [path.relative_to(host.source_directory) for path in host.source_directory.rglob("*") if path.is_file()]
+
+    def can_read(user_id, *paths):
+        command = ["setpriv", f"--reuid={user_id}", f"--regid={user_id}", "--clear-groups", "cat", *paths]
+        return subprocess.run(command, cwd=host.cluster_directory, capture_output=True, check=False).returncode == 0
+
+    assert can_read(USER_ID, "credentials/token", *names)
+    assert not can_read(USER_ID + 1, "credentials/token")
+
+
+def test_a_missing_export_disk_does_not_abort_the_installation(deployment, tmp_path):
+    deployment.run_init("12", "--memory", "64MiB")
+    host = Host(deployment, 2)
+    host.cluster_directory.mkdir(parents=True)
+    (host.cluster_directory / "export").symlink_to(tmp_path / "missing/export")
+    assert host.install_units() == {"worker-1", "exporter-1"}
+    assert not (tmp_path / "missing").exists()
+
+
+def test_a_unit_that_cannot_start_does_not_block_the_others(deployment, monkeypatch):
+    deployment.run_init("12", "--memory", "64MiB")
+    host = Host(deployment, 2)
+    monkeypatch.setenv("FAILING_UNIT", "tercet@worker-1.service")
+    with pytest.raises(subprocess.CalledProcessError):
+        host.install_units()
+    assert [path.name for path in host.unit_directory.glob("*.wants/*")] == ["tercet-exporter@exporter-1.service"]
