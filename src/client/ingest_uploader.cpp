@@ -1,5 +1,6 @@
 #include "client/ingest_uploader.h"
 
+#include "base/failpoint.h"
 #include "base/parallel.h"
 
 namespace tercet {
@@ -84,6 +85,7 @@ void SegmentUploader::record_failure(std::exception_ptr failure) {
 
 void SegmentUploader::run_lease_loop(Duration interval, uint32_t worker_count) try {
   while (sleep_unless_stopped(interval, stop_source_.get_token())) {
+    evaluate_failpoint("ingest.before_renewal");
     const auto response = call_upload_route(cluster_, ExtendUploadRequest{upload_});
     other_record_count_ = std::max(other_record_count_.load(), response.other_record_count);
     if (std::exchange(worker_count, response.worker_count) == response.worker_count) continue;
@@ -104,6 +106,7 @@ void SegmentUploader::run_upload_loop() try {
     EncodedSegment segment = std::move(queue_.front());
     queue_.pop_front();
     lock.unlock();
+    evaluate_failpoint("ingest.before_placement");
     PlacementOffer offer = choose_placement(segment, false);
     dequeue_lock.unlock();
     UploadedGroup group = upload_segment(segment, std::move(offer));

@@ -56,11 +56,21 @@ WorkerRegistry::DependentSegments WorkerRegistry::count_dependent_segments(Worke
   placement_.refresh_workers();
   const StorageWorker& worker = replicas_.get_worker(id);
   const auto is_other_keeper = [&](const StorageWorker& other) { return other.id != id && other.is_keeping_copies(); };
+  std::set<uint32_t> live_machines;
+  for (const StorageWorker& other : replicas_.get_workers() | std::views::values) {
+    if (!other.info.is_draining && !replicas_.is_down_for(other, 0s)) live_machines.insert(other.machine);
+  }
+  // A dead worker does not wait for a copy that only another dead machine could take.
+  const auto is_on_all_live_machines = [&](const GroupState& group) {
+    return replicas_.is_down_for(worker, 0s) &&
+           replicas_.count_distinct(group.holders, &StorageWorker::machine, is_other_keeper) >= live_machines.size() &&
+           replicas_.count_distinct(group.holders, &StorageWorker::domain, is_other_keeper) >= kAcknowledgedCopyCount;
+  };
   DependentSegments segments;
   for (const auto& [group_id, group] : replicas_.get_groups()) {
     // What a worker holds is unknown until it has reported to this leader.
     const bool may_hold_group = !worker.was_reconciled || worker.groups.contains(group_id);
-    if (!may_hold_group || replicas_.is_replicated(group, is_other_keeper)) continue;
+    if (!may_hold_group || replicas_.is_replicated(group, is_other_keeper) || is_on_all_live_machines(group)) continue;
     segments.count += group.member_count;
     if (replicas_.count_distinct(group.holders, &StorageWorker::machine, is_other_keeper) == 0) {
       segments.last_copy_count += group.member_count;
@@ -109,9 +119,14 @@ DrainProgress WorkerRegistry::drain_worker(WorkerId id) {
   if (is_starting) membership_.set_draining(id, true);
   lock.lock();
   if (is_starting) last_drain_start_time_ = Clock::now();
+  // A new leader knows neither when an earlier drain started, nor which uploads have a client.
+  if (requested_drain_ids_.insert(id).second && info && !is_starting) {
+    resumed_drain_deadline_ = Clock::now() + kUploadReportDuration;
+  }
   stage_uploaded_segments(id);
   const bool may_receive_segments =
-      uploads_.has_client_upload() && Clock::now() < last_drain_start_time_ + kUploadReportDuration;
+      Clock::now() < resumed_drain_deadline_ ||
+      (uploads_.has_client_upload() && Clock::now() < last_drain_start_time_ + kUploadReportDuration);
   if (may_receive_segments || count_dependent_segments(id).count > 0) {
     lock.unlock();
     std::this_thread::sleep_for(kRequestWaitTime / 3);

@@ -49,6 +49,8 @@ class WorkerRegistry {
   Membership& membership_;
   const UploadTable& uploads_;
   Clock::time_point last_drain_start_time_;
+  Clock::time_point resumed_drain_deadline_;
+  std::set<WorkerId> requested_drain_ids_;  // The workers whose drain was requested from this leader.
   std::optional<uint64_t> loaded_generation_;
   std::optional<uint64_t> stored_version_;
 };
