@@ -12,12 +12,22 @@
 #include "metadata/supervisor/protocol.h"
 #include "rpc/client.h"
 #include "rpc/http.h"
+#include "rpc/socket.h"
 
 namespace tercet {
 namespace {
 
 constexpr Duration kProbeTimeout = 1s;
+// The resolver asks the second name server after 5 s.
+constexpr Duration kLookupTimeout = 8s;
 constexpr size_t kProbeThreadCount = 32;
+
+void visit_in_parallel(std::span<ProcessStatus* const> statuses, const auto& visit_status) {
+  std::atomic<size_t> next_index = 0;
+  run_in_parallel(std::min(statuses.size(), kProbeThreadCount), [&](size_t) {
+    for (size_t index = next_index++; index < statuses.size(); index = next_index++) visit_status(*statuses[index]);
+  });
+}
 
 void report_foreign_directory(const std::string& path, ProcessStatus& status) {
   if (!path.empty()) status.detail = "the files of another cluster were moved to " + path;
@@ -161,23 +171,23 @@ ClusterStatus read_cluster_status(const ClusterLayout& layout, const Credentials
   RpcClient rpc_client(credentials, kMiB);
   std::mutex mutex;
   ProcessStatus* leader = nullptr;
-  std::atomic<size_t> next_index = 0;
-  run_in_parallel(std::min(probed.size(), kProbeThreadCount), [&](size_t) {
-    for (size_t index = next_index++; index < probed.size(); index = next_index++) {
-      ProcessStatus& status = *probed[index];
-      try {
-        if (status.process.role == kMetadataRole) probe_supervisor(rpc_client, status);
-        if (status.process.role == kExporterRole) probe_exporter(rpc_client, status);
-        if (status.process.role != kCoordinatorRole) continue;
-        Json view = probe_coordinator(http_client, status);
-        const std::scoped_lock lock(mutex);
-        if (view.is_null() || (leader != nullptr && view.at("epoch") < cluster.leader_view.at("epoch"))) continue;
-        cluster.leader_view = std::move(view);
-        leader = &status;
-      } catch (const Error& error) {
-        status.is_rejecting = error.get_code() == ErrorCode::kUnauthenticated;
-        status.detail = error.what();
-      }
+  // All lookups precede all probes, so that a slow lookup does not outdate the answers. A probe reports a failed one.
+  visit_in_parallel(probed, [](const ProcessStatus& status) {
+    try_cache_address(get_public_address(status.process), kLookupTimeout);
+  });
+  visit_in_parallel(probed, [&](ProcessStatus& status) {
+    try {
+      if (status.process.role == kMetadataRole) probe_supervisor(rpc_client, status);
+      if (status.process.role == kExporterRole) probe_exporter(rpc_client, status);
+      if (status.process.role != kCoordinatorRole) return;
+      Json view = probe_coordinator(http_client, status);
+      const std::scoped_lock lock(mutex);
+      if (view.is_null() || (leader != nullptr && view.at("epoch") < cluster.leader_view.at("epoch"))) return;
+      cluster.leader_view = std::move(view);
+      leader = &status;
+    } catch (const Error& error) {
+      status.is_rejecting = error.get_code() == ErrorCode::kUnauthenticated;
+      status.detail = error.what();
     }
   });
   check_own_credentials(layout, cluster);

@@ -166,6 +166,15 @@ Transfer convert_result(ssize_t result, Transfer::Status blocked_status) {
 
 void set_source_host(const std::string& host) { source_endpoint = resolve_address(host + ":0"); }
 
+bool try_cache_address(const std::string& address, Duration timeout) {
+  try {
+    resolve_cached_address(address, {.timeout = timeout});
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 std::string resolve_ip_address(const std::string& address) {
   Endpoint endpoint = resolve_cached_address(address, kNoWaitLimits, true);
   std::array<char, NI_MAXHOST> text{};

@@ -58,6 +58,10 @@ void set_source_host(const std::string& host);
 // Returns whether the host of `address` refuses a connection at once, because no process listens there.
 bool is_connection_refused(const std::string& address);
 
+// Caches the IP address of `address`, so that the lookup does not count against the timeout of a later call. Returns
+// false if the lookup fails, or has run for `timeout`.
+bool try_cache_address(const std::string& address, Duration timeout);
+
 // Refreshes the cached IP address of `address` and returns it. Throws kUnavailable if the lookup fails.
 std::string resolve_ip_address(const std::string& address);
 
