@@ -171,6 +171,25 @@ def test_a_replaced_host_stops_while_its_replacement_is_down(start_machines):
     assert_dataset_equals(administrator, "events", [TABLE])
 
 
+def test_a_replaced_host_does_not_start_while_the_coordinators_probe_others(start_machines):
+    administrator, hosts, replacement = start_machines(is_ipv6=False)
+    replaced = hosts[1]
+    replaced.stop_cluster()
+    assign_name(administrator, hosts, replacement)
+    replacement.install_host(administrator)
+    administrator.wait_until_healthy()
+    wait_until_address_is_stored(hosts)
+    busy_paths = [host.set_failpoint("probe.busy", "enable") for host in hosts]
+    retry_path = replaced.set_failpoint("probe.before_retry", "once enable")
+    (log_path := replaced.cluster_directory / "logs/metadata-1.log").write_text("")
+    replaced.start_command("cluster", "start", "metadata-1")
+    wait_until(lambda: not retry_path.exists() or "member_state" in log_path.read_text(), "it retries or starts")
+    for path in busy_paths:
+        path.unlink()
+    wait_until(lambda: "has been replaced" in log_path.read_text(), "the replaced supervisor exits")
+    assert "member_state" not in log_path.read_text()
+
+
 def test_a_name_that_leads_to_a_silent_machine_stops_neither_a_host_nor_its_replacement(start_machines):
     administrator, hosts, replacement = start_machines(is_ipv6=False)
     original = hosts[1]

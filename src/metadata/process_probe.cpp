@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/directory.h"
+#include "base/failpoint.h"
 #include "base/hash.h"
 #include "metadata/data_directory.h"
 #include "rpc/client.h"
@@ -19,6 +20,7 @@ namespace tercet {
 namespace {
 
 constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kBusyRetryDelay = 20ms;
 constexpr Duration kFirstCheckInterval = 250ms;
 constexpr Duration kMaxCheckInterval = 30s;
 
@@ -39,11 +41,19 @@ Request::Response send_probe(const ProcessConfig& config, const std::string& add
   }
 }
 
-// The file `path` lists the IP addresses at which a host has answered, one per line and the latest last. Moves
-// `ip_address` to the end if `has_answered`. Returns the others if it is the last.
-std::vector<std::string> update_address_history(const Path& path, const std::string& ip_address, bool has_answered) {
+// The file lists the IP addresses at which the host of `address` has answered, one per line and the latest last.
+Path get_history_path(const ProcessConfig& config, const std::string& address) {
+  return config.data_directory / "host_addresses" / Path(get_address_host(address)).filename();
+}
+
+std::vector<std::string> read_address_history(const Path& path) {
   std::istringstream stream(std::filesystem::exists(path) ? read_file(path) : "");
-  auto ip_addresses = std::views::istream<std::string>(stream) | std::ranges::to<std::vector>();
+  return std::views::istream<std::string>(stream) | std::ranges::to<std::vector>();
+}
+
+// Moves `ip_address` to the end if `has_answered`. Returns the others if it is the last.
+std::vector<std::string> update_address_history(const Path& path, const std::string& ip_address, bool has_answered) {
+  auto ip_addresses = read_address_history(path);
   const bool is_latest = !ip_addresses.empty() && ip_addresses.back() == ip_address;
   if (!is_latest && !has_answered) return {};
   std::erase(ip_addresses, ip_address);
@@ -63,9 +73,8 @@ ProbeAddressRequest::Response probe_address(const ProcessConfig& config, const P
       send_probe(config, request.address, ProbeProcessRequest{request.process_id, response.ip_address});
   response.instance_id = instance_id;
   try {
-    response.replaced_ip_addresses =
-        update_address_history(config.data_directory / "host_addresses" / Path(host).filename(), response.ip_address,
-                               instance_id != 0 && has_ip_address);
+    response.replaced_ip_addresses = update_address_history(get_history_path(config, request.address),
+                                                            response.ip_address, instance_id != 0 && has_ip_address);
   } catch (const std::exception& error) {
     spdlog::warn("address_history_unavailable host={} error={}", host, error.what());
   }
@@ -84,7 +93,13 @@ void check_own_address(const ProcessConfig& config) {
   for (size_t count = 0; count < coordinators.size(); ++count) {
     const std::string& address = coordinators[(config.index + count) % coordinators.size()];
     if (get_address_host(address) == get_address_host(config.address)) continue;
-    const auto response = send_probe(config, address, ProbeAddressRequest{config.address, config.id});
+    ProbeAddressRequest::Response response;
+    // A busy coordinator is skipped, unless it last reached this host at another machine.
+    for (;; std::this_thread::sleep_for(kBusyRetryDelay)) {
+      response = send_probe(config, address, ProbeAddressRequest{config.address, config.id});
+      if (response.stored_ip_address.empty() || is_local_ip_address(response.stored_ip_address)) break;
+      evaluate_failpoint("probe.before_retry");
+    }
     if (response.instance_id == get_instance_id()) return;
     has_other_instance |= response.instance_id != 0;
     has_replaced_ip_address |= std::ranges::any_of(response.replaced_ip_addresses, is_local_ip_address);
@@ -103,13 +118,18 @@ void add_process_probes(RpcServer& server, const ProcessConfig& config) {
     responder.send_response(ProbeProcessRequest::Response{request.process_id == config.id ? get_instance_id() : 0,
                                                           is_local_ip_address(request.ip_address)});
   });
-  server.add_handler<ProbeAddressRequest>(
-      HandlerKind::kBlocking, [&config](auto request, ByteSpan, Responder responder) {
-        static std::mutex mutex;  // Probes of unreachable addresses occupy one thread of the pool at most.
-        const std::unique_lock lock(mutex, std::try_to_lock);
-        if (!lock) throw Error(ErrorCode::kUnavailable, "another address is being probed");
-        responder.send_response(probe_address(config, request));
-      });
+  server.add_handler<ProbeAddressRequest>(HandlerKind::kBlocking, [&config](auto request, ByteSpan,
+                                                                            Responder responder) {
+    static std::mutex mutex;  // Probes of unreachable addresses occupy one thread of the pool at most.
+    const std::unique_lock lock(mutex, std::try_to_lock);
+    ProbeAddressRequest::Response response;
+    if (lock && !evaluate_failpoint("probe.busy")) {
+      response = probe_address(config, request);
+    } else if (const auto history = read_address_history(get_history_path(config, request.address)); !history.empty()) {
+      response.stored_ip_address = history.back();
+    }
+    responder.send_response(response);
+  });
   server.add_handler<FindForeignDirectoryRequest>(
       HandlerKind::kBlocking, [&config](auto, ByteSpan, Responder responder) {
         responder.send_response(FindForeignDirectoryRequest::Response{find_foreign_directory(config.data_directory)});

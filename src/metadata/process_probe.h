@@ -23,6 +23,8 @@ struct ProbeAddressRequest {
     std::string ip_address;  // To which the coordinator resolves the host name.
     // Those of the machines that had the name before the one at `ip_address`. Empty unless that one has answered.
     std::vector<std::string> replaced_ip_addresses;
+    // Set, instead of the others, while another probe runs: the IP address at which the host last answered, if any.
+    std::string stored_ip_address;
   };
   std::string address;
   std::string process_id;
