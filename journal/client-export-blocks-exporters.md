@@ -8,7 +8,9 @@ directory failed with "Permission denied".
 **Fix.** The nearest ancestor that root does not own decides. Its owner can already replace everything below it. Existing
 directories keep their owner.
 
-**Limit.** The exporters must be able to enter root's directories, so one created under a umask of 077 needs `chown`.
+**Limit.** The exporters must be able to enter root's directories, so one created under a umask of 077 needs `chown`. That was
+reproduced and left as it is: such a directory cannot be told from one that root closed on purpose, and opening it would expose its files.
+The export fails, names the path and keeps the previous one (`tests/test_export_private_directory.py`).
 
 **Cost.** None.
 

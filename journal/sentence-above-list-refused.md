@@ -8,4 +8,7 @@
 
 **Cost.** `# name of site`, `lyon`, `nice` stays an error, since either line can be the header.
 
+**Also checked.** `# list of hosts` above `localhost` and `a.org` makes `localhost` the header, as it is without the comment. The
+inferred schema shows that, and an existing schema refuses the file (`tests/test_ingest_host_lists.py`).
+
 **Test.** `sentence_above_list_header` in `tests/test_ingest_misreads.py` failed without the fix.
