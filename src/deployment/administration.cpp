@@ -80,7 +80,8 @@ void check_metadata_lost(const ClusterStatus& status, bool is_forced) {
                 member.process.id, member.detail);
   }
   for (const ProcessStatus& member : list_members(status)) {
-    if (is_forced || !member.is_blocked() || member.block_cause == BlockCause::kLostLog) continue;
+    if (!member.is_blocked() || member.block_cause == BlockCause::kLostLog) continue;
+    if (is_forced && member.block_cause != BlockCause::kIsolated) continue;
     throw_error(ErrorCode::kConflict, "nothing was changed, because {} waits: {}", member.process.id, member.detail);
   }
 }
@@ -202,6 +203,7 @@ Json recover_cluster(ClusterClient& cluster, bool is_forced, const ProgressCallb
   const Json request = {{"force", is_forced},
                         {"worker_count", cluster.get_layout().count_role(kWorkerRole)},
                         {"removed_workers", cluster.get_layout().list_removed_workers()}};
+  cluster.call_api("GET", "/v1/storage");  // Finds the leader, so that a silent coordinator does not cost kStepTimeout.
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     show_progress("rebuilding the catalog from the workers");
     Json report = cluster.call_api("POST", "/v1/recover", request, kStepTimeout);

@@ -11,19 +11,17 @@ namespace tercet {
 bool is_control_host_moved(const ProcessConfig& config, RpcClient& client) {
   constexpr Duration kTimeout = 300ms;
   const MetadataMember& own_member = config.metadata_members.at(config.index);
-  bool is_moved = false;
   for (const MetadataMember& member : config.metadata_members) {
     if (member.id == own_member.id) continue;
     try {
       const auto response =
           client.call_method(member.supervisor_address, ReadPeerAddressRequest{config.index}, {.timeout = kTimeout});
-      if (response.peer_address == own_member.peer_address) return false;
-      is_moved = true;
+      if (response.peer_address != own_member.peer_address) return true;
     } catch (const std::exception& exception) {
       spdlog::debug("peer_address_not_read member={} error={:?}", member.id, std::string_view(exception.what()));
     }
   }
-  return is_moved;
+  return false;
 }
 
 void monitor_control_move(const ProcessConfig& config) {

@@ -4,8 +4,8 @@
 
 namespace tercet {
 
-// Returns whether other supervisors answer, and all that do have another address for this host's etcd member. One side
-// then has the configuration from before a `cluster init --move-control`.
+// Returns whether any other supervisor has another address for this host's etcd member. One side then has the
+// configuration from before a `cluster init --move-control`. One that agrees can be as outdated as this host.
 bool is_control_host_moved(const ProcessConfig& config, RpcClient& client);
 
 // Keeps a coordinator or metadata process from competing with its successor: blocks while is_control_host_moved, and

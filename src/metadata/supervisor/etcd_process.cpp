@@ -27,15 +27,6 @@ void handle_child_exit(int /*signal_number*/, siginfo_t* child, void* /*context*
   _exit(EXIT_FAILURE);
 }
 
-// etcd binds only to IP addresses, so a member that is known by a host name listens on every interface.
-std::string get_listen_url(const std::string& address) {
-  const std::string host = get_address_host(address);
-  in_addr ipv4_address{};
-  const bool is_literal =
-      host == "localhost" || host.contains(':') || inet_pton(AF_INET, host.c_str(), &ipv4_address) == 1;
-  return "https://" + (is_literal ? address : "0.0.0.0" + address.substr(host.size()));
-}
-
 std::vector<std::string> list_arguments(const ProcessConfig& config, const EtcdStartOptions& options) {
   const MetadataMember& member = config.metadata_members.at(config.index);
   const Credentials& credentials = config.metadata_credentials;
@@ -52,9 +43,9 @@ std::vector<std::string> list_arguments(const ProcessConfig& config, const EtcdS
       std::filesystem::read_symlink("/proc/self/exe").parent_path() / "etcd",
       "--name=" + member.id,
       "--data-dir=" + options.directory.string(),
-      "--listen-client-urls=" + get_listen_url(member.client_address),
+      "--listen-client-urls=https://" + get_listen_address(member.client_address),
       "--advertise-client-urls=https://" + member.client_address,
-      "--listen-peer-urls=" + get_listen_url(member.peer_address),
+      "--listen-peer-urls=https://" + get_listen_address(member.peer_address),
       "--initial-advertise-peer-urls=" + get_peer_url(member),
       "--initial-cluster=" + initial_cluster,
       std::format("--initial-cluster-state={}", options.is_new_cluster ? "new" : "existing"),
@@ -141,6 +132,14 @@ void EtcdProcess::suspend_process(Duration duration) const {
 }
 
 bool has_small_limits() { return evaluate_failpoint("metadata.small_limits"); }
+
+std::string get_listen_address(const std::string& address) {
+  const std::string host = get_address_host(address);
+  in_addr ipv4_address{};
+  const bool is_literal =
+      host == "localhost" || host.contains(':') || inet_pton(AF_INET, host.c_str(), &ipv4_address) == 1;
+  return is_literal ? address : "0.0.0.0" + address.substr(host.size());
+}
 
 std::string get_peer_url(const MetadataMember& member) { return "https://" + member.peer_address; }
 

@@ -38,4 +38,7 @@ class EtcdProcess {
 bool has_small_limits();
 std::string get_peer_url(const MetadataMember& member);
 
+// etcd binds only to IP addresses, so a member that is known by a host name listens on every interface.
+std::string get_listen_address(const std::string& address);
+
 }  // namespace tercet

@@ -7,6 +7,8 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "metadata/supervisor/etcd_process.h"
+#include "rpc/socket.h"
 
 namespace tercet {
 namespace {
@@ -47,8 +49,10 @@ std::string describe_host_problem(const ProcessConfig& config) {
   }
   const MetadataMember& member = config.metadata_members.at(config.index);
   for (const std::string& address : {member.client_address, member.peer_address}) {
-    if (const std::error_code error = try_bind(address)) {
-      return std::format("etcd cannot listen on {}: {}", address, error.message());
+    try {
+      Socket::open_listener(get_listen_address(address));
+    } catch (const Error& error) {
+      return std::format("etcd {}", error.what());
     }
   }
   return "";

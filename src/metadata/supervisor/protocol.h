@@ -16,6 +16,7 @@ enum class BlockCause : uint8_t {
   kNone,
   kUnconfirmedLog,  // A log can start, but may lack committed writes. `cluster recover --force` starts it.
   kMissingProcess,  // No log can start without a process that is down. `cluster recover --force` replaces them.
+  kIsolated,        // The member reaches no other supervisor, which replacing the logs would not change.
   kLostLog,         // `cluster recover` replaces the logs.
 };
 
@@ -31,8 +32,9 @@ struct MemberStatus {
   bool had_initial_host_problem = false;  // Found when the supervisor started, so etcd may exit soon after a start.
   // Without a quorum, the running member with the most recent log names the one member that may start.
   std::optional<uint32_t> next_voter_index;
-  RaftLogSummary log;  // Empty while the member serves, and for a directory on which etcd cannot start.
-  std::string detail;  // For operators.
+  RaftLogSummary log;          // Empty while the member serves, and for a directory on which etcd cannot start.
+  LogPosition hidden_log_end;  // Of the log in such a directory, if it is readable.
+  std::string detail;          // For operators.
 };
 
 struct ReadMemberStatusRequest {

@@ -29,6 +29,14 @@ std::vector<size_t> rank_members(std::span<const MemberView> members) {
   return indexes;
 }
 
+// For a member whose log is hidden or unreadable because of a host problem.
+bool may_have_newer_log(const MemberView& member, const MemberStatus& best) {
+  if (!member.status.has_host_problem || has_log(member)) return false;
+  const LogPosition& end = member.status.hidden_log_end;
+  return end.index == 0 || std::tie(member.status.generation, end.term, end.index) >
+                               std::tie(best.generation, best.log.end.term, best.log.end.index);
+}
+
 bool has_suspect(std::span<const MemberView> members) {
   return std::ranges::contains(members, Reachability::kSuspect, &MemberView::reachability);
 }
@@ -90,6 +98,21 @@ bool can_become_sole_member(size_t own_index, std::span<const MemberView> member
          std::ranges::any_of(others, [&](size_t index) { return !members[index].status.has_host_problem; });
 }
 
+size_t count_usable_voters(const MemberView& view, std::span<const MemberView> members) {
+  size_t count = 0;
+  for (const auto& [voter_id, member] : std::views::zip(view.voter_ids, members)) {
+    if (voter_id != 0 && !member.status.has_host_problem) ++count;
+  }
+  return count;
+}
+
+bool is_quorum_blocked_by_host_problem(std::span<const MemberView> members) {
+  return std::ranges::any_of(members, [&](const MemberView& view) {
+    return std::ranges::count_if(view.voter_ids, [](uint64_t id) { return id != 0; }) == 2 &&
+           count_usable_voters(view, members) < 2;
+  });
+}
+
 StartDecision decide_start(size_t own_index, std::span<const MemberView> members,
                            const std::function<CommitEvidence(const LogPosition&)>& collect_evidence, bool is_forced) {
   const uint64_t generation =
@@ -112,7 +135,7 @@ StartDecision decide_start(size_t own_index, std::span<const MemberView> members
   }
   if (has_suspect(members)) return {StartAction::kDefer, "another member does not answer"};
   const std::vector<size_t> ranking = rank_members(members);
-  if (ranking.size() < majority) return block_start(BlockCause::kMissingProcess, "no other member answers");
+  if (ranking.size() < majority) return block_start(BlockCause::kIsolated, "no other member answers");
   const bool is_member_silent = ranking.size() < members.size();
   const size_t best_index = ranking[0];
   const MemberView& best = members[best_index];
@@ -123,7 +146,8 @@ StartDecision decide_start(size_t own_index, std::span<const MemberView> members
                                      : decide_without_log(own_status, members, is_member_silent, collect_evidence({}));
   }
   if (!is_available(best)) {
-    return block_start(BlockCause::kMissingProcess, "the member with the most recent log does not answer");
+    // Its etcd may only be slow, so `cluster recover --force` must not replace the logs.
+    return {StartAction::kDefer, "the member with the most recent log does not answer: wait, or stop it"};
   }
   if (best_index != own_index && best.status.next_voter_index != own_index) {
     if (best.status.is_waiting) return {StartAction::kDefer, best.status.detail};
@@ -141,7 +165,8 @@ StartDecision decide_start(size_t own_index, std::span<const MemberView> members
                          "the missing member may have the most recent log: start it, or run `tercet cluster recover "
                          "--force` to proceed without the writes that only it may have");
     }
-    if (hindered != members.end() && !has_log(*hindered)) {
+    if (std::ranges::any_of(members,
+                            [&](const MemberView& member) { return may_have_newer_log(member, best.status); })) {
       return block_start(BlockCause::kUnconfirmedLog,
                          "a member that cannot start may have the most recent log: repair its host, or run `tercet "
                          "cluster recover --force` to proceed without the writes that only it may have");

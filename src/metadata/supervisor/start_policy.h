@@ -3,7 +3,7 @@
 //  - With a quorum elsewhere, the member is replaced: it is removed, emptied, added as a learner and promoted.
 //  - Without one, the most recent log starts first, and names exactly one other voter, which can elect only that log.
 //    With at most one damaged directory of three, the most recent log holds every committed entry.
-//  - If that log's addresses allow no quorum, it restarts as the only member, and the others join it.
+//  - If that log's voters allow no quorum, it restarts as the only member, and the others join it.
 //  - The log of a silent member can be the most recent, so the others wait for it. So does a member that still
 //    runs: the other two can have formed a quorum while it was paused or cut off.
 //  - If only one member has a log, the workers' commit records must confirm it.
@@ -34,7 +34,7 @@ struct MemberView {
 
 enum class StartAction : uint8_t {
   kWait,         // For another member, which is expected to act.
-  kDefer,        // For a missing member, for a limited time.
+  kDefer,        // For a member that may yet answer.
   kBlock,        // Until a missing process returns, or `cluster recover`.
   kMarkNew,      // Write the bootstrap marker.
   kBootstrap,    // Start a new etcd cluster.
@@ -57,6 +57,12 @@ std::optional<uint32_t> choose_next_voter(size_t own_index, std::span<const Memb
 // For a member that started on the most recent log, but has no voter to name: returns whether it may drop the other
 // members from its configuration. They must be stopped, and one must be able to join it.
 bool can_become_sole_member(size_t own_index, std::span<const MemberView> members);
+
+// Counts the voters in the configuration of `view` that have a current address and no host problem.
+size_t count_usable_voters(const MemberView& view, std::span<const MemberView> members);
+
+// Returns whether a running member's configuration has two voters, as during a rejoin, and one has a host problem.
+bool is_quorum_blocked_by_host_problem(std::span<const MemberView> members);
 
 // For a stopped member. With `is_forced`, a log needs no confirmation.
 StartDecision decide_start(size_t own_index, std::span<const MemberView> members,

@@ -114,7 +114,8 @@ class Supervisor {
     status.generation = directory_.read_generation();
     status.had_initial_host_problem = had_initial_host_problem_;
     if (status.is_serving) return status;
-    if (!is_log_hidden_) status.log = read_raft_log(directory_.get_etcd_path());
+    status.log = read_raft_log(directory_.get_etcd_path());
+    if (is_log_hidden_) status.hidden_log_end = std::exchange(status.log, {}).end;
     status.can_bootstrap = directory_.has_bootstrap_marker() &&
                            (is_bootstrapping_ || !std::filesystem::exists(directory_.get_etcd_path() / "member/wal"));
     return status;
@@ -197,6 +198,10 @@ class Supervisor {
     // A member that cannot start keeps its log, which the others may yet need.
     const bool is_log_discarded =
         decision.action == StartAction::kRejoin || decision.action == StartAction::kStartEmpty;
+    if ((is_log_discarded || decision.action == StartAction::kStartOwnLog) &&
+        is_control_host_moved(config_, rpc_client_)) {
+      throw_error(ErrorCode::kConflict, "{} was moved", config_.id);
+    }
     if (is_log_discarded) directory_.remove_preallocated_logs();
     if (is_log_discarded || !host_problem_.empty()) host_problem_ = describe_host_problem(config_);
     if (is_log_discarded && !host_problem_.empty()) {
@@ -225,7 +230,6 @@ class Supervisor {
         is_first_voter_ = decision.action == StartAction::kStartOwnLog && source_index == config_.index;
         return;
       case StartAction::kRejoin:
-        if (is_control_host_moved(config_, rpc_client_)) throw_error(ErrorCode::kConflict, "{} was moved", config_.id);
         remove_own_member(config_, etcd_, source_index, list_reachable_peer_urls(views));
         evaluate_failpoint("metadata.after_remove");
         discard_log(views[source_index].status.generation);
@@ -270,6 +274,7 @@ class Supervisor {
     probe_count_ = 0;
     promotion_time_.reset();
     no_voter_time_.reset();
+    blocked_quorum_time_.reset();
     raft_watchdog_ = {};
     set_state({.is_running = true, .detail = state_.detail});
   }
@@ -292,6 +297,8 @@ class Supervisor {
   void handle_exit() {
     stop_etcd();
     host_problem_ = describe_host_problem(config_);
+    // The others would take a hidden log without a host problem for a damaged one, and start without it.
+    if (!host_problem_.empty()) set_state({.has_host_problem = true, .detail = host_problem_});
     if (!has_served_) is_log_hidden_ = ++failure_count_ >= kMaxFailureCount;
     std::this_thread::sleep_for(kIdleInterval);
   }
@@ -379,6 +386,7 @@ class Supervisor {
     raft_watchdog_.check_progress(etcd_, config_.index, *process_);
     if (const auto status = probe_own_member()) {
       is_first_voter_ = false;
+      blocked_quorum_time_.reset();
       evaluate_failpoint("metadata.after_probe");
       return monitor_serving_member(*status);
     }
@@ -397,13 +405,19 @@ class Supervisor {
     if (std::ranges::all_of(views, [](const MemberView& view) { return view.status.is_running; })) {
       is_first_voter_ = false;
     }
+    if (is_first_voter_ || !is_quorum_blocked_by_host_problem(views)) {
+      blocked_quorum_time_.reset();
+    } else if (!blocked_quorum_time_) {
+      blocked_quorum_time_ = Clock::now();
+    } else if (Clock::now() - *blocked_quorum_time_ >= kSuspectDuration) {
+      return stop_etcd();  // After a cold start, the most recent log can become the only member.
+    }
     // The configuration changes while etcd replays its log. A choice stands until its member has had time to start.
     const bool is_settled = std::exchange(previous_voter_ids_, own_view.voter_ids) == own_view.voter_ids;
     if (!is_settled) no_voter_time_.reset();
     if (!is_settled || (state.next_voter_index && Clock::now() - choice_time_ < kSuspectDuration)) return;
-    // A learner that named the last voter with a current address could no longer become the only member.
-    const bool has_too_few_voters =
-        is_first_voter_ && std::ranges::count_if(own_view.voter_ids, [](uint64_t id) { return id != 0; }) < 2;
+    // A learner that named the last usable voter could no longer become the only member.
+    const bool has_too_few_voters = is_first_voter_ && count_usable_voters(own_view, views) < 2;
     state.next_voter_index = has_foreign_address(own_view.status.log.member_id) || has_too_few_voters
                                  ? std::nullopt
                                  : choose_next_voter(config_.index, views);
@@ -425,7 +439,7 @@ class Supervisor {
   }
 
   void restart_as_sole_member() {
-    spdlog::warn("member_relocated reason={:?}", "the addresses in the most recent log allow no quorum");
+    spdlog::warn("member_relocated reason={:?}", "the voters in the most recent log allow no quorum");
     stop_etcd();
     {
       const std::scoped_lock lock(mutex_);
@@ -456,7 +470,8 @@ class Supervisor {
   bool is_first_voter_ = false;  // etcd started on the most recent log, and has had no quorum since.
   int64_t probe_count_ = 0;      // Since etcd last started.
   std::optional<Clock::time_point> promotion_time_;
-  std::optional<Clock::time_point> no_voter_time_;  // Since when this first voter has had no other voter to name.
+  std::optional<Clock::time_point> no_voter_time_;        // Since when this first voter has had no other voter to name.
+  std::optional<Clock::time_point> blocked_quorum_time_;  // Since when is_quorum_blocked_by_host_problem has held.
   RaftWatchdog raft_watchdog_;
   int failure_count_ = 0;
   Clock::time_point choice_time_;  // When state_.next_voter_index was set.

@@ -1,0 +1,68 @@
+"""Moves of control hosts after which one etcd member starts alone."""
+
+import pytest
+from support.cluster import read_process_state, wait_until
+from support.etcd import MEMBER_IDS, EtcdHistory
+from test_member_convergence import FIRST, check_three_voters, move_control_hosts, start_deployment
+from test_restore_missing_records import hide_last_records
+
+
+def stop_coordinators(deployment):
+    for number in range(1, 4):
+        deployment.hosts[number].run_command("cluster", "stop", f"coordinator-{number - 1}")
+
+
+def test_two_former_control_hosts_do_not_displace_their_successors(deployment):
+    data = start_deployment(deployment)
+    stop_coordinators(deployment)
+    for host in reversed(deployment.hosts.values()):
+        host.stop_cluster()
+    for numbers in [(1, 4), (2, 5)]:
+        deployment.run_init("12345", "--move-control", *(f"{deployment.network}.{number}" for number in numbers))
+    pids, log_paths = [], []
+    for index in range(2):
+        host = deployment.hosts[index + 1]
+        log_paths.append(host.cluster_directory / f"logs/metadata-{index}.log")
+        log_paths[-1].unlink()
+        host.run_command("cluster", "up")  # With the configuration from before the moves.
+        pids.append(int((host.cluster_directory / f"run/metadata-{index}.pid").read_text().split()[0]))
+
+    def has_former_member_served():
+        return any("is_serving=true" in path.read_text() for path in log_paths)
+
+    wait_until(lambda: all("member_state" in path.read_text() for path in log_paths), "the former supervisors run")
+    for number in (4, 5, 3):
+        deployment.start_host(number)
+    wait_until(lambda: has_former_member_served() or not any(map(read_process_state, pids)), "both exit or serve")
+    assert not has_former_member_served()
+    for number in (1, 2):
+        deployment.hosts[number].stop_cluster()
+        deployment.start_host(number)
+    check_three_voters(deployment, *data)
+
+
+@pytest.mark.parametrize(
+    "moves",
+    [
+        pytest.param({2: 4}, id="one"),
+        pytest.param(
+            {2: 4, 3: 5},
+            id="two",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sole member's keys are not compared"),
+        ),
+    ],
+)
+def test_a_move_keeps_a_key_that_the_first_member_lacks(deployment, moves):
+    keys, table = start_deployment(deployment)
+    stop_coordinators(deployment)
+    history = EtcdHistory(deployment)
+    history.acknowledged_keys = keys
+    history.write_keys(FIRST, 600)  # After a snapshot, a joining member receives the database instead of the log.
+    for member_id in MEMBER_IDS:
+        history.check_member(member_id)
+        history.call_until_answered(member_id, "maintenance/hash", {})  # Commits the database's open transaction.
+    for host in reversed(deployment.hosts.values()):
+        host.stop_cluster()
+    hide_last_records(deployment.hosts[1].cluster_directory / "data" / FIRST, b"test/")
+    move_control_hosts(deployment, moves)
+    check_three_voters(deployment, history.acknowledged_keys, table)
