@@ -6,7 +6,7 @@ import pytest
 @pytest.mark.parametrize("comment", ["", "# list of hosts\n"], ids=["plain", "commented"])
 def test_the_first_name_is_a_header_only_if_it_names_the_column(cluster, comment):
     (path := cluster.create_path(".txt")).write_text(comment + "localhost\na.org\nb.org\n")
-    dataset = f"hosts_{len(comment)}"
+    dataset = f"hosts_{path.stem}"
     assert "inferred the schema localhost" in cluster.run_command("ingest", f"inferred_{dataset}", path).stderr
     options = ["--schema", cluster.write_schema({"host": "string(32)"})]
     assert "localhost" in cluster.run_command("ingest", dataset, path, *options, expected_status=2).stderr
