@@ -1,6 +1,7 @@
 # `recover --force` emptied an intact etcd that was slow to start (QO5)
 
 **Found by** an operations tester (a model). The etcd with the most recent log paused for 12 s, and batches and results were lost.
+With the recorders still down, the datasets were lost too (QO5b).
 
 **Cause.** The other members reported a missing process, for which `--force` replaces the logs.
 
