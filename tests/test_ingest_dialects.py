@@ -49,6 +49,8 @@ STORED_CASES = {
     "quoted_versions": (format_lines({"x": "15.1"}, {"x": "15.10"}), [], "x", ["15.1", "15.10"]),
     "quoted_plus_sign": (format_lines({"x": "33"}, {"x": "+33"}), [], "x", ["'+33", "33"]),
     "index_and_one_field": ("\thost\n0\tr1\n1\tr2\n", [{"host": "string(8)"}], "host", ["r1", "r2"]),
+    "record_like_a_separator_line": ("sep=x,1\nb,2\n", ["--no-header"], "column1", ["b", "sep=x"]),
+    "lldp_with_carriage_returns": (LLDP_TABLE.replace("\n", "\r"), [], DEVICES, ["r1|fw1"]),
     "unstored_period": (pa.Table.from_pandas(PERIODS), [{"size": "u64"}], "size", ["7"]),
     "abbreviated_lldp_command": (
         LLDP_TABLE + format_lldp_table("r2(config)# sh lldp nei", "fw2"),
@@ -69,7 +71,7 @@ REFUSED_CASES = {
     "lldp_table_without_prompt": (LLDP_TABLE + format_lldp_table("", "fw2"), [], "no prompt"),
 } | {
     f"state_{value}": (f"src_device,dst_device,is_active\n1,2,{value}\n", [], "--map sign=is_active")
-    for value in ("f", "N", "0.0")
+    for value in ("f", "N", "0.0", "disconnect")
 }
 
 

@@ -100,9 +100,10 @@ std::unique_ptr<Table> open_lldp_table(ByteStream& stream) {
   check_input(text.size() <= kMaxSize, "an LLDP table is limited to {} bytes", kMaxSize);
   arrow::LargeStringBuilder local_devices;
   arrow::LargeStringBuilder neighbors;
+  const char line_end = trim_spaces(text).contains('\n') ? '\n' : '\r';
   std::string_view local_device;
   std::optional<size_t> entry_count;  // Set within a table.
-  for (const auto [index, range] : std::views::split(text, '\n') | std::views::enumerate) {
+  for (const auto [index, range] : std::views::split(text, line_end) | std::views::enumerate) {
     const std::string_view line(range);
     if (line.substr(0, line.find(' ')).contains('#') && line.contains(" lldp")) {  // The command may be abbreviated.
       check_input(!entry_count, "line {}: the previous LLDP table has no total; it is truncated", index + 1);

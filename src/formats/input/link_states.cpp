@@ -11,9 +11,11 @@ constexpr WordList kUpEvents = {"up",     "1",       "+1",      "+",      "add",
 constexpr WordList kDownEvents = {"down",   "-1",      "-",         "del",       "delete",   "deleted",
                                   "remove", "removed", "link_down", "link-down", "linkdown", "link down"};
 // These have that meaning only in a field whose name suggests it.
-constexpr WordList kUpStates = {"true", "t", "yes", "y", "on", "ok", "active", "enabled", "connected", "online", "1.0"};
-constexpr WordList kDownStates = {"false",        "no",         "off",     "0",    "failed", "inactive", "disabled",
-                                  "disconnected", "notconnect", "offline", "-1.0", "0.0",    "f",        "n"};
+constexpr WordList kUpStates = {"true",   "t",       "yes",     "y",         "on",     "ok",
+                                "active", "enabled", "connect", "connected", "online", "1.0"};
+constexpr WordList kDownStates = {
+    "false",        "no",         "off",     "0",    "failed", "inactive", "disabled", "disconnect",
+    "disconnected", "notconnect", "offline", "-1.0", "0.0",    "f",        "n"};
 
 }  // namespace
 

@@ -148,7 +148,9 @@ TextLayout build_headerless_layout(const Candidate& candidate, const Row& first_
   const bool is_positional =
       options.has_header == false && options.schema && first_row.fields.size() - options.schema->columns.size() <= 1;
   if (!is_positional) layout.field_names = find_default_field_names(first_row.fields);
-  if (candidate.rows[0].line.starts_with("sep=")) layout.data_offset = candidate.rows[0].end_offset;  // For Excel.
+  // Excel's first line is "sep=" and one character.
+  if (const auto line = trim_spaces(candidate.rows[0].line); line.starts_with("sep=") && line.size() <= 5)
+    layout.data_offset = candidate.rows[0].end_offset;
   layout.dialect.has_comments = !layout.field_names.empty();
   layout.dialect.is_padded = !layout.field_names.empty() || has_padding(first_row, layout.dialect);
   if (layout.dialect.separator == '\t' && is_numeric_edge_list(candidate, first_row, options)) {
