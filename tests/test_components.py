@@ -170,7 +170,10 @@ def test_long_path_fits_three_rounds_and_uses_a_larger_budget(small_cluster):
     small_cluster.check_peak_memory(32 << 20)
 
 
-def test_sketches_send_less_than_forests_on_a_dense_graph(cluster):
+def test_sketches_send_less_than_forests_on_a_dense_graph(start_cluster):
+    cluster = start_cluster()
+    # A worker that lags by 3 s, as under a sanitizer, loses segments to a further task, which sends a further sketch.
+    cluster.set_failpoint("scan.skip_rebalancing", "enable")
     table = build_links((*np.triu_indices(1500, 1), 1))
     cluster.ingest_table("dense", table, EDGE_SCHEMA)
     jobs = [build_job("dense", "sketches", plan="sketches", rounds=1), build_job("dense", "forests", plan="forests")]

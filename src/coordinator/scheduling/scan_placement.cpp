@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/failpoint.h"
 #include "coordinator/scheduling/scan_balancer.h"
 #include "coordinator/scheduling/scan_estimate.h"
 
@@ -199,6 +200,7 @@ void place_scan(TaskGraph& graph, const SharedScan& scan) {
 }
 
 void rebalance_scan(TaskGraph& graph, const Stage& stage) {
+  if (evaluate_failpoint("scan.skip_rebalancing")) return;
   const ScanEstimate estimate(graph, stage);
   std::vector<std::pair<double, const ScheduledTask*>> late_tasks;
   for (const ScheduledTask* task : estimate.get_tasks()) {
