@@ -7,7 +7,14 @@ import uuid
 from pathlib import Path
 
 import pytest
-from support.cluster import TERCET_PROGRAM, Cluster, is_sanitized_build, read_process_state, wait_until
+from support.cluster import (
+    TERCET_PROGRAM,
+    Cluster,
+    is_sanitized_build,
+    read_process_identity,
+    read_process_state,
+    wait_until,
+)
 from support.data import generate_links
 
 from bench.oracle import EDGE_SCHEMA
@@ -147,8 +154,10 @@ def test_a_killed_process_stays_down_until_it_is_started(start_cluster):
     ingest_links(cluster)
     cluster.wait_until_healthy()
     process_ids = ["worker-1", "coordinator-0", "metadata-0"]
+    supervisor_pid = cluster.get_process("metadata-0")["supervisor_pid"]
     for process_id in process_ids:
         cluster.kill_process(process_id)
+    wait_until(lambda: read_process_state(supervisor_pid) is None, "the supervisor exits after its etcd")
     assert [cluster.get_process(process_id)["state"] for process_id in process_ids] == ["down"] * 3
     assert cluster.get_status()["under_replicated_segment_count"] is None
     cluster.replace_data_directory("worker-1")
@@ -200,11 +209,11 @@ def test_replacing_every_worker_keeps_the_data(start_cluster):
 def test_a_rolling_restart_fails_no_job(start_cluster):
     cluster = start_cluster(coordinator_count=3)
     ingest_links(cluster)
-    old_pids = list_pids(cluster)
+    old_identities = set(map(read_process_identity, list_pids(cluster)))
     restart = cluster.start_command("cluster", "restart")
     while restart.poll() is None:
         ingest_links(cluster)
         cluster.run_checked_batch([SORT_JOB])
     cluster.finish_command(restart)
-    assert set(old_pids).isdisjoint(list_pids(cluster))
+    assert old_identities.isdisjoint(map(read_process_identity, list_pids(cluster)))
     assert len(cluster.tables["links"]) > 5000

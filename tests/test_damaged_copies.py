@@ -86,6 +86,7 @@ def damage_commit_records(cluster, worker_id, is_truncated=False):
 
 def wait_for_commit_records(cluster):
     paths = [cluster.get_data_directory(name) / "commit_records" for name in cluster.list_process_ids("worker")]
+    wait_until(lambda: all(path.exists() for path in paths), "every recorder has a copy")  # A receipt needs only two.
     wait_until(lambda: len({path.read_bytes()[4096:] for path in paths}) == 1, "the recorders have equal copies")
 
 

@@ -7,6 +7,7 @@ import shutil
 import signal
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -34,14 +35,31 @@ def wait_until(condition, description, timeout_seconds=120, interval_seconds=0.0
     return value
 
 
-def read_process_state(pid):
-    """Return the kernel's state letter of `pid`, such as T for paused, or None if it has exited."""
+def read_stat_fields(pid):
+    """Return the fields of /proc/`pid`/stat that follow the command name, or None if the process has exited."""
     try:
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     except (FileNotFoundError, ProcessLookupError):
         return None
     # The main thread is a zombie while the other threads still hold the process's files.
-    return None if fields[0] in "ZX" and int(fields[17]) <= 1 else fields[0]
+    return None if fields[0] in "ZX" and int(fields[17]) <= 1 else fields
+
+
+def read_process_state(pid):
+    """Return the kernel's state letter of `pid`, such as T for paused, or None if it has exited."""
+    return fields[0] if (fields := read_stat_fields(pid)) else None
+
+
+class ProcessIdentity(NamedTuple):
+    """Distinguishes a process from a later process or thread that reuses its PID."""
+
+    pid: int
+    start_ticks: int
+
+
+def read_process_identity(pid):
+    """Return the identity of `pid`, or None if it has exited."""
+    return ProcessIdentity(pid, int(fields[19])) if (fields := read_stat_fields(pid)) else None
 
 
 def are_all_threads_stopped(pid):
@@ -71,6 +89,7 @@ class Cluster(LocalCluster):
         self.tables = {}  # The records that ingest_table has stored, by dataset.
         self.commands = []
         self.known_processes = {}  # The latest status by process ID, so that a fault needs no working cluster.
+        self.process_identities = {}  # By process ID, as of the latest status.
 
     def start_command(self, *arguments):
         self.commands.append(super().start_command(*arguments))
@@ -79,6 +98,8 @@ class Cluster(LocalCluster):
     def get_status(self):
         status = super().get_status()
         self.known_processes |= {process["id"]: process for process in status["processes"]}
+        for process in status["processes"]:
+            self.process_identities[process["id"]] = read_process_identity(process["pid"])
         return status
 
     def close_cluster(self):
@@ -130,8 +151,9 @@ class Cluster(LocalCluster):
         return self.known_processes[process_id]
 
     def get_pid(self, process_id):
-        pid = self.known_processes.get(process_id, {}).get("pid")
-        return pid if pid and read_process_state(pid) else self.get_process(process_id)["pid"]
+        identity = self.process_identities.get(process_id)
+        is_running = identity and read_process_identity(identity.pid) == identity
+        return identity.pid if is_running else self.get_process(process_id)["pid"]
 
     def check_peak_memory(self, cap_bytes, role="worker"):
         """Check that no process of `role` has reached `cap_bytes`. A sanitized build has no cap."""
