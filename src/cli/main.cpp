@@ -7,6 +7,7 @@
 #include <map>
 #include <ranges>
 
+#include "base/standard_descriptors.h"
 #include "cli/command.h"
 #include "cli/file_support.h"
 #include "cli/help_examples.h"
@@ -133,6 +134,7 @@ void CommandContext::print_result(const Json& document, const std::string& text)
 
 int main(int argument_count, char** arguments) {
   using namespace tercet;
+  reserve_standard_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("tercet"));
   CommandContext context;

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/memory.h"
+#include "base/standard_descriptors.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/jobs/memory_failure.h"
 #include "metadata/data_directory.h"
@@ -96,6 +97,7 @@ void configure_logging(const std::string& process_id) {
 
 int main(int argument_count, char** arguments) {
   using namespace tercet;
+  reserve_standard_descriptors();
   if (argument_count != 2 || arguments[1][0] == '-') {
     std::println(stderr, "tercet-server {}\nUsage: tercet-server CONFIG.json", TERCET_VERSION);
     return kUsageExitStatus;
