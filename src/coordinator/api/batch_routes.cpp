@@ -1,5 +1,7 @@
 #include "coordinator/api/batch_routes.h"
 
+#include <semaphore>
+
 #include "base/failpoint.h"
 #include "base/number.h"
 #include "coordinator/api/batch_documents.h"
@@ -15,6 +17,25 @@ namespace {
 
 constexpr uint64_t kMaxWaitMilliseconds = 30'000;
 
+// A request that waits for a change. It occupies a handler thread, so a quarter of those serve only short waits.
+class LongPoll {
+ public:
+  LongPoll() = default;
+  LongPoll(const LongPoll&) = delete;
+  ~LongPoll() {
+    if (has_permit_) permits_.release();
+  }
+
+  Duration limit_wait(uint64_t milliseconds) const {
+    return Duration(std::min(milliseconds, has_permit_ ? kMaxWaitMilliseconds : kShortWaitMilliseconds));
+  }
+
+ private:
+  static constexpr uint64_t kShortWaitMilliseconds = 50;  // Limits the rate at which clients repeat their requests.
+  static inline std::counting_semaphore<> permits_{HttpServerOptions().max_thread_count / 4 * 3};
+  const bool has_permit_ = permits_.try_acquire();
+};
+
 uint64_t get_number_parameter(const HttpRequest& request, const std::string& name, uint64_t default_value) {
   if (!request.parameters.contains(name)) return default_value;
   const std::string_view text = request.parameters.at(name);
@@ -24,8 +45,9 @@ uint64_t get_number_parameter(const HttpRequest& request, const std::string& nam
 }
 
 std::string wait_and_describe(BatchRun& batch, const HttpRequest& request, bool is_replayed = false) {
+  const LongPoll long_poll;
   batch.wait_for_jobs(get_number_parameter(request, "ended_count", UINT32_MAX),
-                      Duration(std::min<uint64_t>(get_number_parameter(request, "wait_ms", 0), kMaxWaitMilliseconds)));
+                      long_poll.limit_wait(get_number_parameter(request, "wait_ms", 0)));
   return describe_batch(batch, get_number_parameter(request, "details", 1) != 0, is_replayed);
 }
 
@@ -118,8 +140,10 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
     return describe_batch(batch, true);
   });
   add_batch_route("POST", "/parts", [](BatchRun& batch, Request, const Json& body) {
-    return format_json(format_export_message(
-        batch.get_export_session().exchange_parts(parse_export_message<PartExchangeRequest>(body))));
+    auto request = parse_export_message<PartExchangeRequest>(body);
+    const LongPoll long_poll;
+    request.wait_ms = long_poll.limit_wait(request.wait_ms).count();
+    return format_json(format_export_message(batch.get_export_session().exchange_parts(request)));
   });
   add_batch_route("GET", "/results", [](BatchRun& batch, Request request, const Json&) {
     return get_number_parameter(request, "compact", 0) != 0 ? list_job_results(batch) : list_result_rows(batch);
