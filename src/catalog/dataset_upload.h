@@ -117,6 +117,7 @@ struct CommitUploadRequest {
   // The count and multiset checksum of the input, expired records included.
   uint64_t input_record_count = 0;
   uint64_t input_checksum = 0;
+  uint64_t legacy_input_checksum = 0;  // Of compute_multiset_checksum, which releases up to 0.2.0 stored.
   RecordSummary summary;
   IngestProvenance provenance;
   std::vector<UploadedGroup> groups;

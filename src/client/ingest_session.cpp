@@ -48,6 +48,7 @@ struct IngestSession::State {
     RecordSummary summary;
     uint64_t input_record_count = 0;
     uint64_t input_checksum = 0;
+    uint64_t legacy_input_checksum = 0;
   };
 
   State(ClusterClient& cluster_client, const IngestOptions& options)
@@ -167,7 +168,8 @@ uint64_t IngestSession::append_block(BlockView& block) {
   State::Encoder& encoder = state_->get_encoder();
   encoder.input_record_count += block.get_row_count();
   const uint64_t checksum = compute_multiset_checksum(block, state_->word_count);
-  encoder.input_checksum += checksum;
+  encoder.legacy_input_checksum += checksum;
+  encoder.input_checksum += compute_ingest_checksum(block, state_->word_count);
   if (state_->uploader) state_->pack_block(encoder, block);
   return checksum;
 }
@@ -187,6 +189,7 @@ IngestReceipt IngestSession::commit_batch(const IngestProvenance& provenance) {
     state_->finish_segment(*encoder);
     request.input_record_count += encoder->input_record_count;
     request.input_checksum += encoder->input_checksum;
+    request.legacy_input_checksum += encoder->legacy_input_checksum;
     request.summary.merge_summary(encoder->summary);
   }
   if (state_->uploader) request.groups = state_->uploader->finish_uploads();

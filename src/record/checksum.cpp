@@ -15,7 +15,7 @@ HWY_INLINE WordVector absorb_words(WordVector hashes, WordVector words) {
   return hn::Xor(product, hn::ShiftRight<29>(product));
 }
 
-uint64_t sum_row_hashes(BlockView& block, size_t word_count) {
+uint64_t sum_row_hashes(BlockView& block, size_t word_count, bool mixes_each_word) {
   // Independent vectors hide the multiplication's latency.
   constexpr size_t kVectorCount = 8;
   std::vector<const Word*> words(word_count);
@@ -31,6 +31,9 @@ uint64_t sum_row_hashes(BlockView& block, size_t word_count) {
       for (size_t index = 0; index < vector_count; ++index) {
         hashes[index] = absorb_words(hashes[index], load(values + first_row + index * kLaneCount));
       }
+      if (!mixes_each_word) continue;
+      TERCET_UNROLL(8)
+      for (WordVector& hash : hashes) hash = absorb_words(absorb_words(hash, seed), seed);
     }
     TERCET_UNROLL(8)
     for (const WordVector hash : hashes) {
@@ -59,7 +62,11 @@ namespace tercet {
 HWY_EXPORT(sum_row_hashes);
 
 uint64_t compute_multiset_checksum(BlockView& block, size_t word_count) {
-  return HWY_DYNAMIC_DISPATCH(sum_row_hashes)(block, word_count);
+  return HWY_DYNAMIC_DISPATCH(sum_row_hashes)(block, word_count, false);
+}
+
+uint64_t compute_ingest_checksum(BlockView& block, size_t word_count) {
+  return HWY_DYNAMIC_DISPATCH(sum_row_hashes)(block, word_count, true);
 }
 
 }  // namespace tercet

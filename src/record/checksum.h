@@ -7,5 +7,7 @@ namespace tercet {
 // Returns the sum modulo 2^64 of a hash of each row's first `word_count` words. The sum over blocks depends only
 // on the multiset of records.
 uint64_t compute_multiset_checksum(BlockView& block, size_t word_count);
+// Likewise, but slower: it mixes each word fully, so that no fixed change of the next word cancels a change of it.
+uint64_t compute_ingest_checksum(BlockView& block, size_t word_count);
 
 }  // namespace tercet

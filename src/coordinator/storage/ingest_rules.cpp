@@ -63,7 +63,8 @@ void check_exporter_names(const Dataset& dataset, const IngestProvenance& proven
 
 void check_repeat(const CommitUploadRequest& request, const IngestRecord& ingest) {
   check_input(
-      ingest.input_record_count == request.input_record_count && ingest.input_checksum == request.input_checksum,
+      ingest.input_record_count == request.input_record_count &&
+          (ingest.input_checksum == request.input_checksum || ingest.input_checksum == request.legacy_input_checksum),
       "batch ID \"{}\" was already used for other records: {} with checksum {:016x}, not {} with {:016x}{}", ingest.id,
       ingest.input_record_count, ingest.input_checksum, request.input_record_count, request.input_checksum,
       ingest.is_undone ? "; that batch was undone, but its ID stays reserved, so use another" : "");
