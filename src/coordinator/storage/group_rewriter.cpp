@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/failpoint.h"
 #include "base/parallel.h"
 
 namespace tercet {
@@ -248,6 +249,9 @@ bool GroupRewriter::advance_steps() {
   }
   upload_->check_open();
   services_.placement.refresh_workers();
+  if (evaluate_failpoint("rewrite.expire_timeout")) progress_time_ -= kProgressTimeout;
+  // One attempt can outlast the timeout, and the dispatcher ends those that stall. So running attempts may finish.
+  const auto is_overdue = [&] { return Clock::now() - progress_time_ > kProgressTimeout; };
   auto running_count = static_cast<size_t>(std::ranges::count(steps_, StepState::kRunning, &Step::state));
   const size_t interval_count = 1 + steps_.size() / kStepsPerPollInterval;
   const size_t max_running_count =
@@ -258,7 +262,7 @@ bool GroupRewriter::advance_steps() {
     if (step.state == StepState::kRunning) collect_attempts(step);
     if (step.state == StepState::kFinished && check_output(step)) continue;
     is_complete = false;
-    if (step.state != StepState::kWaiting || running_count >= max_running_count) continue;
+    if (step.state != StepState::kWaiting || running_count >= max_running_count || is_overdue()) continue;
     std::visit([&](const auto& task) { start_attempts(step, task); }, step.task);
     if (step.attempts.empty()) continue;
     step.state = StepState::kRunning;
@@ -268,7 +272,7 @@ bool GroupRewriter::advance_steps() {
   }
   // The further copies come last, so that on full disks they cannot take the space that the steps need.
   if (is_complete && replicate_outputs()) return true;
-  if (Clock::now() - progress_time_ > kProgressTimeout) {
+  if (is_overdue() && !std::ranges::contains(steps_, StepState::kRunning, &Step::state)) {
     throw_error(ErrorCode::kIo, "cannot rewrite the dataset's segments, so it is unchanged: {}", last_error_);
   }
   const ScopedUnlock unlock(lock_);

@@ -15,6 +15,8 @@ constexpr uint32_t kShardReplicaCount = 5;
 constexpr size_t kIdleConnectionBytes = 16 * kMiB;
 constexpr Duration kFlushInterval = 200ms;
 constexpr Duration kCopyTimeout = 20s;
+// A request changes to the next holder after reading for this long, so that a slow one serves few of its pages.
+constexpr Duration kMaxSourceDuration = 250ms;
 // With the default `index_buffer_entry_count`, a shard has at most 4 MiB and the buffer grows by 32 entries per shard.
 // A flush then still moves about 64 entries.
 constexpr uint64_t kBuffersPerShard = 6;
@@ -89,7 +91,7 @@ IngestIndex::IngestIndex(CatalogService& catalog, ReplicaMap& replicas, Placemen
       flush_thread_(std::bind_front(&IngestIndex::run_flush_loop, this)) {}
 
 std::vector<IndexEntry> IngestIndex::read_pages(Lock& lock, const std::string& dataset, SegmentId id,
-                                                uint32_t first_page_index, uint32_t page_count) {
+                                                uint32_t first_page_index, uint32_t page_count, size_t source_offset) {
   std::vector<IndexEntry> entries;
   if (page_count == 0) return entries;
   std::vector<ReplicaSource> sources;
@@ -97,6 +99,8 @@ std::vector<IndexEntry> IngestIndex::read_pages(Lock& lock, const std::string& d
     const StorageWorker& worker = replicas_.get_worker(holder);
     if (!replicas_.is_down_for(worker, 0s)) sources.push_back({holder, worker.info.description.address});
   }
+  if (!sources.empty())
+    std::ranges::rotate(sources, sources.begin() + static_cast<ptrdiff_t>(source_offset % sources.size()));
   const ReadGroupFileRequest request{
       .group = id, .member = id, .offset = first_page_index * kIndexPageBytes, .size = page_count * kIndexPageBytes};
   std::vector<std::pair<GroupId, WorkerId>> damaged_sources;
@@ -177,7 +181,7 @@ void IngestIndex::flush_shard(Lock& lock, const std::string& name) {
   std::vector<IndexEntry> entries = list_buffered_entries(ingests, first_hash, last_hash);
   std::set<uint64_t> saturated_hashes;
   {
-    std::vector<IndexEntry> stored = read_pages(lock, name, old_shard.file.info.id, 0, page_count);
+    std::vector<IndexEntry> stored = read_pages(lock, name, old_shard.file.info.id, 0, page_count, 0);
     const ScopedUnlock unlock(lock);
     saturated_hashes = list_saturated_hashes(stored, forgotten_count);
     entries = merge_entries(std::move(entries), std::move(stored), forgotten_count);
@@ -246,7 +250,14 @@ std::vector<IndexEntry> IngestLookup::find_entries(const std::function<uint64_t(
       std::ranges::reverse(entries);
       return entries;
     }
-    std::vector<IndexEntry> page = index_.read_pages(lock_, dataset_, key.first, shard.layout.get_page_index(hash), 1);
+    const auto start_time = Clock::now();
+    std::vector<IndexEntry> page =
+        index_.read_pages(lock_, dataset_, key.first, shard.layout.get_page_index(hash), 1, source_offset_);
+    source_duration_ += Clock::now() - start_time;
+    if (source_duration_ > kMaxSourceDuration) {
+      ++source_offset_;
+      source_duration_ = {};
+    }
     std::erase_if(page, [&](const IndexEntry& entry) { return entry.first.hash != hash; });
     page.shrink_to_fit();
     shard_entries_.emplace(key, std::move(page));

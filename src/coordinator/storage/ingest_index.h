@@ -16,9 +16,9 @@ class IngestIndex {
  private:
   friend class IngestLookup;
 
-  // These four release `lock` while they wait for workers.
+  // These four release `lock` while they wait for workers. `source_offset` rotates the order of the holders.
   std::vector<IndexEntry> read_pages(Lock& lock, const std::string& dataset, SegmentId id, uint32_t first_page_index,
-                                     uint32_t page_count);
+                                     uint32_t page_count, size_t source_offset);
   void flush_shard(Lock& lock, const std::string& name);
   IndexShard write_shard(Lock& lock, SegmentId id, ShardLayout layout, std::span<const IndexEntry> entries);
   void wait_for_copies(Lock& lock, std::span<const IndexShard> shards);
@@ -64,6 +64,8 @@ class IngestLookup {
   IngestIndex& index_;
   Lock& lock_;
   std::string dataset_;
+  size_t source_offset_ = 0;
+  Clock::duration source_duration_{};  // Of the reads with this `source_offset_`.
   std::map<std::pair<SegmentId, uint64_t>, std::vector<IndexEntry>> shard_entries_;  // By file and hash.
 };
 
