@@ -1,11 +1,13 @@
 """In one round of a job, a worker receives at most its memory cap or twice the mean."""
 
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from support.failpoint_gate import FailpointGate
 
 CAP_BYTES = 32 << 20
 
@@ -139,7 +141,7 @@ def run_dominant_device(cluster, output_directory):
     ingest_columns(cluster, {"src_device": "bytes(64)", "dst_device": "bytes(64)"}, hub, leaves)
     (report,) = cluster.run_batch([make_job("components")], output_directory)["jobs"]
     assert (report["result"]["component_count"], report["result"]["device_count"]) == (1, len(leaves) + 1)
-    return get_round(report, "net")
+    return get_busiest_round(report)
 
 
 def test_large_limit_with_a_spare_round(start_cluster, tmp_path):
@@ -154,27 +156,59 @@ def test_dominant_limit_per_value_among_few(start_cluster, tmp_path):
     cluster.check_peak_memory(CAP_BYTES)
 
 
-@pytest.fixture(
-    params=[
-        (run_dominant_percentiles_group, 4),
-        (run_dominant_limit_per_value, 4),
-        (run_large_limit, 16),
-        (run_dominant_device, 8),
-    ],
-    ids=lambda case: case[0].__name__.removeprefix("run_"),
+@pytest.mark.parametrize(
+    ("run_job", "worker_count"),
+    [(run_dominant_limit_per_value, 4), (run_large_limit, 16), (run_dominant_device, 8)],
+    ids=["dominant_limit_per_value", "large_limit", "dominant_device"],
 )
-def skewed_round(request, start_cluster, tmp_path):
-    """A round's details and the worker count, after checking the job's result and the memory cap."""
-    run_job, worker_count = request.param
+def test_skewed_round(start_cluster, tmp_path, run_job, worker_count):
+    cluster = start_cluster(worker_count=worker_count, memory="32MiB")
+    check_load_bound(run_job(cluster, tmp_path / "output"), worker_count)
+    cluster.check_peak_memory(CAP_BYTES)
+
+
+@pytest.mark.parametrize("stage_index", range(4), ids=["distinct", "sample", "top", "groups"])
+def test_a_successor_resumes_the_plan_that_samples_in_its_first_round(start_cluster, tmp_path, stage_index):
+    cluster = start_cluster(worker_count=4, memory="32MiB", coordinator_count=3)
+    gate = FailpointGate(cluster, "round.after_open")
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(run_dominant_limit_per_value, cluster, tmp_path / "output")
+        gate.wait_for_thread()
+        for _ in range(stage_index):
+            previous_gate, gate = gate, FailpointGate(cluster, "round.after_open")
+            previous_gate.release_thread()
+            gate.wait_for_thread()
+        cluster.kill_process(cluster.wait_for_leader())
+        gate.release_thread()
+        assert future.result()["name"] != "groups"
+
+
+def test_hashed_links_are_netted_in_both_directions(start_cluster):
+    cluster = start_cluster(worker_count=8, memory="32MiB")
+    leaves = generate_bytes(1_000_000, 64)
+    hub = pa.repeat(generate_bytes(1, 64, seed=2)[0], len(leaves))
+    schema = {"src_device": "bytes(64)", "dst_device": "bytes(64)"}
+    ingest_columns(cluster, schema, hub, leaves)
+    retractions = pa.table([leaves[:1000], hub[:1000]], names=list(schema))
+    cluster.ingest_files("records", [cluster.write_table(retractions)], "--retract")
+    (report,) = cluster.run_batch([make_job("components")])["jobs"]
+    assert report["result"]["isolated_device_count"] == 1000
+    assert report["result"]["largest_component_sizes"][0] == len(leaves) + 1 - 1000
+
+
+def test_large_limit_is_exact_if_the_leading_rows_lack_some_of_it(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=16, memory="32MiB")
+    cluster.set_failpoint("grouping.underestimate", "enable")
+    assert run_large_limit(cluster, tmp_path / "output")["busiest_worker_bytes"] > CAP_BYTES
+    cluster.check_peak_memory(CAP_BYTES)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one task receives all values of a group")
+def test_dominant_percentiles_group(start_cluster, tmp_path):
     try:
-        cluster = start_cluster(worker_count=worker_count, memory="32MiB")
-        details = run_job(cluster, tmp_path / "output")
+        cluster = start_cluster(worker_count=4, memory="32MiB")
+        details = run_dominant_percentiles_group(cluster, tmp_path / "output")
         cluster.check_peak_memory(CAP_BYTES)
     except AssertionError as error:
         pytest.fail(f"only the load bound is expected to fail: {error}")
-    return details, worker_count
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these plans send most of a round's rows to few tasks")
-def test_skewed_round(skewed_round):
-    check_load_bound(*skewed_round)
+    check_load_bound(details, 4)

@@ -275,7 +275,18 @@ class ComponentsExecution {
     return std::min({LinkCache::get_memory_bytes(width_, slot_count), max_bytes, kMaxCacheBytes});
   }
 
-  void define_link_scan(uint32_t group_count) {
+  // A hub's links reach only g of the g(g + 1) / 2 tasks of group pairs. Hashing whole links avoids that, and up to
+  // (g + 1)V / 2 links it also keeps a task within 2V / g devices. In a denser graph, no hub has most of a task's
+  // links.
+  bool should_hash_links(uint32_t group_count) const {
+    const uint64_t worker_task_count = divide_rounding_up(get_pair_count(group_count), profile_.cluster.worker_count);
+    const double max_task_bytes = profile_.get_routed_row_count() * profile_.get_link_bytes() / group_count;
+    return worker_task_count * profile_.cluster.worker_count >= 2 * uint64_t{group_count} &&
+           worker_task_count * max_task_bytes > profile_.cluster.memory_cap_bytes &&
+           2 * profile_.link_count <= (group_count + 1) * profile_.device_count;
+  }
+
+  void define_link_scan(uint32_t group_count, bool hashes_links) {
     const ClusterProfile& cluster = profile_.cluster;
     const double worker_record_count = profile_.record_count / cluster.worker_count;
     const uint64_t shared_bytes = profile_.get_shared_task_bytes();
@@ -287,7 +298,8 @@ class ComponentsExecution {
         .filters = plan_.filters,
         .cache_bytes = choose_cache_bytes(worker_record_count / thread_count, shared_bytes * 2 / 5),
         .group_count = group_count,
-        .buffer_bytes = profile_.get_buffer_bytes(get_pair_count(group_count))};
+        .buffer_bytes = profile_.get_buffer_bytes(get_pair_count(group_count)),
+        .hashes_links = hashes_links};
     const uint64_t thread_bytes =
         get_link_scan_memory_bytes(profile_.schema, plan_.filters) + scan.cache_bytes + scan.buffer_bytes;
     input_ = context_.define_scan({"components.scan", encode_message(scan), thread_bytes * thread_count, thread_count});
@@ -295,7 +307,7 @@ class ComponentsExecution {
 
   bool net_links(ComponentsMethod method) {
     const uint32_t group_count = method == kSingle ? 1 : profile_.choose_group_count();
-    define_link_scan(group_count);
+    define_link_scan(group_count, method == kContraction && should_hash_links(group_count));
     // A task of two different groups has twice the links of a task of one.
     const double share = std::min(1.0, 2.0 / group_count / group_count);
     const double row_count = share * profile_.record_count;

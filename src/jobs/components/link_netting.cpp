@@ -133,13 +133,16 @@ class LinkRouter final : public LinkScanThread {
 
  private:
   auto make_eviction_handler() {
-    return [this, seed = get_parameters().graph.seed, group_count = get_parameters().group_count](const Word* link,
-                                                                                                  auto width) {
-      const auto get_group = [&](const Word* device) {
-        return get_device_group(hash_device(device, width, seed), group_count);
-      };
-      buffers_[get_pair_index(get_group(link), get_group(link + width))].append_row(
-          {link, 2 * width + 1}, {}, encode_i64(static_cast<int64_t>(link[2 * width + 1])));
+    const LinkScanParameters& parameters = get_parameters();
+    return [this, seed = parameters.graph.seed, group_count = parameters.group_count,
+            hashes_links = parameters.hashes_links](const Word* link, auto width) {
+      const uint64_t first_hash = hash_device(link, width, seed);
+      const uint64_t second_hash = hash_device(link + width, width, seed);
+      const size_t partition =
+          hashes_links
+              ? scale_hash(mix_bits(first_hash + second_hash), get_pair_count(group_count))
+              : get_pair_index(get_device_group(first_hash, group_count), get_device_group(second_hash, group_count));
+      buffers_[partition].append_row({link, 2 * width + 1}, {}, encode_i64(static_cast<int64_t>(link[2 * width + 1])));
     };
   }
 

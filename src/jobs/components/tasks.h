@@ -35,6 +35,7 @@ struct LinkScanParameters {
   // The link scan routes a link to the partition of its devices' groups, through buffers of this total size.
   uint32_t group_count = 1;
   uint64_t buffer_bytes = 0;
+  bool hashes_links = false;  // Whether a hash of both devices chooses among the same partitions instead.
   // The sketch scan writes its devices to partition 0, and column c to partition 1 + c.
   LinkSketchShape shape;
   uint32_t first_column = 0;

@@ -22,7 +22,8 @@ bool run_sample(PlanContext& context, GroupSample& sample, GroupingPlan& plan) {
                                              .jobs = {plan.job.spec.job},
                                              .inputs = {scan},
                                              .stage = encode_stage(sample.round),
-                                             .task_parameters = std::vector<Bytes>(1)});
+                                             .task_parameters = std::vector<Bytes>(1),
+                                             .window_index = plan.samples_in_first_round ? 1U : 0U});
   context.release_stage(scan);
   const std::optional<std::vector<Bytes>> reports = context.wait_for_round(round);
   if (!reports) return false;
@@ -34,14 +35,15 @@ bool run_sample(PlanContext& context, GroupSample& sample, GroupingPlan& plan) {
   return true;
 }
 
-StageId start_reduce_round(PlanContext& context, GroupRound& round, StageId input) {
+StageId start_reduce_round(PlanContext& context, GroupRound& round, StageId input, uint32_t window_count) {
   const JobIndex job = round.parameters.spec.job;
   round.parameters.input = input;
   RoundSpec spec{.name = round.name,
                  .jobs = {job},
                  .inputs = {input},
                  .stage = encode_stage(round),
-                 .task_parameters = std::vector<Bytes>(round.task_count)};
+                 .task_parameters = std::vector<Bytes>(round.task_count),
+                 .window_count = window_count};
   if (round.is_full_shuffle) spec.full_shuffle_jobs = {job};
   if (const auto& layout = round.parameters.part_layout)
     spec.part_outputs.push_back({.job = job, .layout = {.schema = layout->output_schema, .has_sign = false}});
@@ -97,14 +99,16 @@ GroupReport merge_reports(std::span<const Bytes> encoded_reports) {
 
 void run_grouping_plan(PlanContext& context, GroupingPlan plan) {
   const JobIndex job = plan.job.spec.job;
-  if (plan.sample && !run_sample(context, *plan.sample, plan)) return;
+  if (plan.sample && !plan.samples_in_first_round && !run_sample(context, *plan.sample, plan)) return;
   const StageId scan = context.define_scan(encode_stage(plan.scan));
   StageId stage = scan;
   GroupReport report;
   for (GroupRound& round : plan.rounds) {
-    stage = start_reduce_round(context, round, stage);
+    const bool has_sample = plan.sample && plan.samples_in_first_round && &round == &plan.rounds.front();
+    stage = start_reduce_round(context, round, stage, has_sample ? 2 : 1);
     // The outputs of rounds stay, since one lost output or part would otherwise repeat a whole shuffle.
     context.release_stage(scan);
+    if (has_sample && !run_sample(context, plan.sample.value(), plan)) return;
     const std::optional<std::vector<Bytes>> reports = context.wait_for_round(stage);
     if (!reports) return;
     report = merge_reports(*reports);

@@ -31,6 +31,8 @@ struct GroupingPlan {
   std::optional<GroupSample> sample;
   PlannedStage<GroupScanParameters> scan;
   std::vector<GroupRound> rounds;
+  // The first of three rounds needs no splitters, so the sample can be a second window of it.
+  bool samples_in_first_round = false;
 };
 
 void run_grouping_plan(PlanContext& context, GroupingPlan plan);

@@ -1,10 +1,12 @@
 // Chooses a grouped job's rounds and sizes its stages. Key counts are estimates: they affect speed, never a result.
+#include "base/failpoint.h"
 #include "base/message.h"
 #include "base/units.h"
 #include "exchange/run_buffer.h"
 #include "jobs/grouping/grouping_plan.h"
 #include "jobs/grouping/top_rows.h"
 #include "jobs/word_bounds.h"
+#include "planning/disk_demand.h"
 #include "planning/memory_cap.h"
 #include "planning/result_table.h"
 #include "planning/time_estimate.h"
@@ -48,9 +50,10 @@ class GroupingPlanner {
   }
 
   JobEstimate estimate_job() const {
-    JobEstimate estimate{.plan_name = plan_.sample ? "sample, " : "",
+    const bool has_sample_round = plan_.sample && !plan_.samples_in_first_round;
+    JobEstimate estimate{.plan_name = has_sample_round ? "sample, " : "",
                          .explanation = explain_plan(),
-                         .planned_rounds = static_cast<uint32_t>(plan_.rounds.size() + plan_.sample.has_value()),
+                         .planned_rounds = static_cast<uint32_t>(plan_.rounds.size() + has_sample_round),
                          .scanned_bytes = kPassColumnShare * static_cast<double>(dataset_.stored_bytes),
                          .cpu_seconds = kScanSecondsPerRecord * record_count_,
                          .scan_count = 1};
@@ -147,6 +150,12 @@ class GroupingPlanner {
     return !fits_one_worker(row_count) && plan_.rounds.size() + 2 <= job_.round_budget;
   }
 
+  // Returns whether the first round and `row_count` further rows fit half of the free space.
+  bool fits_disks(double row_count) const {
+    const double size = plan_.rounds.front().input_row_count * get_row_bytes(true) + row_count * get_row_bytes(false);
+    return 2 * size <= get_free_disk_bytes(cluster_);
+  }
+
   void choose_rounds() {
     const GroupedJob& job = plan_.job;
     const double group_count = estimate_key_count(job.group_terms);
@@ -159,6 +168,7 @@ class GroupingPlanner {
       row_count = std::min(row_count, group_count * round.task_count);
     }
     double range_key_count = group_count;
+    bool has_ranked_input = false;
     if (const uint32_t task_count = choose_task_count(row_count, group_count); spec_.limit && task_count > 1) {
       const double prefix_count = estimate_key_count(std::span(job.group_terms).first(job.prefix_term_count));
       const double top_row_count = std::min(group_count, prefix_count * spec_.limit->row_count * task_count);
@@ -167,20 +177,21 @@ class GroupingPlanner {
         if (!job.has_parts && task_count * TopRows::get_memory_bytes(spec_) <= cluster_.max_parameter_bytes) return;
         range_key_count = prefix_count;
         row_count = top_row_count;
-        if (!job.has_parts && needs_spare_round(row_count)) {
-          GroupRound& round = add_round("merge", row_count, 1);
-          round.task_count = static_cast<uint32_t>(std::ceil(std::sqrt(task_count)));
-          round.is_full_shuffle = false;
-          row_count = static_cast<double>(spec_.limit->row_count) * round.task_count;
-        }
+        has_ranked_input = !job.has_parts && !fits_one_worker(row_count);
       } else if (needs_spare_round(row_count) && fits_one_worker(top_row_count)) {
         add_round("top", row_count, group_count);
         range_key_count = 1;  // One part needs no sample.
+        row_count = top_row_count;
+      } else if (needs_spare_round(row_count) && cluster_.worker_count > 2 && fits_disks(row_count + top_row_count)) {
+        add_round("top", row_count, group_count);
+        plan_.samples_in_first_round = true;
+        range_key_count = prefix_count;
         row_count = top_row_count;
       }
     }
     GroupRound& round = add_round("groups", row_count, job.has_parts ? range_key_count : 1);
     if (!job.has_parts) {
+      round.parameters.has_ranked_input = has_ranked_input;
       round.is_full_shuffle &= plan_.rounds.size() == 1;  // A limit bounds the rows of an earlier round.
       return;
     }
@@ -190,10 +201,18 @@ class GroupingPlanner {
   }
 
   CombinerOptions describe_input(const GroupRound& round) const {
-    return {.job = spec_.job,
-            .key_word_count = static_cast<uint32_t>(spec_.get_key_word_count(round.parameters.has_items)),
-            .value_count = static_cast<uint32_t>(spec_.get_value_count(round.parameters.has_items)),
-            .partition_count = round.task_count};
+    CombinerOptions options{
+        .job = spec_.job,
+        .key_word_count = static_cast<uint32_t>(spec_.get_key_word_count(round.parameters.has_items)),
+        .value_count = static_cast<uint32_t>(spec_.get_value_count(round.parameters.has_items)),
+        .partition_count = round.task_count};
+    if (!round.parameters.has_ranked_input) return options;
+    // Groups are hashed, so a task of `top` hardly ever holds over twice its share of the result, plus this margin.
+    constexpr uint32_t kMarginRowCount = 32;
+    const uint32_t row_count = 2 * spec_.limit.value().row_count / plan_.rounds.end()[-2].task_count + kMarginRowCount;
+    options.leading_row_count = evaluate_failpoint("grouping.underestimate") ? row_count / 2 : row_count;
+    options.partition_count = kRankPartitionCount;
+    return options;
   }
 
   // These two size an output of `row_count` rows, exceed `preferred_bytes` only by its minimum, and return its memory.

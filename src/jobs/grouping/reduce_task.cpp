@@ -12,16 +12,15 @@
 namespace tercet {
 namespace {
 
-// A cursor over the task's partition in key order, with the rows of each key added up.
+// A cursor over `range` in key order, with the rows of each key added up.
 class SortedInput {
  public:
-  SortedInput(TaskContext& context, StageId input, JobIndex job, const std::vector<WordBounds>& bounds,
+  SortedInput(TaskContext& context, StageId input, PartitionRange range, const std::vector<WordBounds>& bounds,
               size_t key_word_count, size_t sorter_bytes)
-      : sorter_(create_task_sorter(context, job, bounds, 0, sorter_bytes)),
+      : sorter_(create_task_sorter(context, range.job, bounds, 0, sorter_bytes)),
         key_word_count_(key_word_count),
         columns_(bounds.size()),
         row_(bounds.size()) {
-    const PartitionRange range{job, context.get_task_index(), context.get_task_index() + 1};
     const auto reader = context.open_input(input, {&range, 1});
     Block block(context.get_memory(), bounds.size());
     while (const Chunk* chunk = reader->read_next_chunk()) {
@@ -127,11 +126,13 @@ class PercentileSelector {
 
 class GroupReducer {
  public:
-  explicit GroupReducer(TaskContext& context)
+  GroupReducer(TaskContext& context, const GroupReduceParameters& parameters, uint32_t first_partition,
+               uint32_t partition_count)
       : context_(context),
-        parameters_(decode_message<GroupReduceParameters>(context.get_stage_parameters())),
-        input_(context, parameters_.input, spec_.job, spec_.list_row_bounds(parameters_.has_items),
-               spec_.get_key_word_count(parameters_.has_items), parameters_.sorter_bytes) {
+        parameters_(parameters),
+        input_(context, parameters_.input, {spec_.job, first_partition, first_partition + partition_count},
+               spec_.list_row_bounds(parameters_.has_items), spec_.get_key_word_count(parameters_.has_items),
+               parameters_.sorter_bytes) {
     if (parameters_.output) combiner_.emplace(context, *parameters_.output);
     if (parameters_.part_layout) writer_.emplace(context, *parameters_.part_layout);
   }
@@ -213,7 +214,7 @@ class GroupReducer {
   }
 
   TaskContext& context_;
-  const GroupReduceParameters parameters_;
+  const GroupReduceParameters& parameters_;
   const GroupingSpec& spec_ = parameters_.spec;
   const size_t key_word_count_ = spec_.group_bounds.size();
   SortedInput input_;
@@ -223,14 +224,35 @@ class GroupReducer {
   GroupReport report_;
 };
 
-Bytes reduce_groups(TaskContext& context) { return encode_message(GroupReducer(context).reduce_groups()); }
+Bytes reduce_groups(TaskContext& context) {
+  const auto parameters = decode_message<GroupReduceParameters>(context.get_stage_parameters());
+  const auto reduce_partitions = [&](uint32_t first_partition, uint32_t partition_count) {
+    return GroupReducer(context, parameters, first_partition, partition_count).reduce_groups();
+  };
+  if (!parameters.has_ranked_input) return encode_message(reduce_partitions(context.get_task_index(), 1));
+
+  // The leading rows hold the whole result if its last row precedes the best of the other rows.
+  const GroupingSpec& spec = parameters.spec;
+  const RowLimit& limit = spec.limit.value();
+  const auto get_output_order = [&](const std::vector<Word>& row) {
+    return std::pair(-spec.compute_figure(limit.figure, Row(row).subspan(spec.group_bounds.size())), row);
+  };
+  std::vector<std::vector<Word>> boundary_rows = reduce_partitions(kBoundaryPartition, 1).rows;
+  if (!boundary_rows.empty()) boundary_rows.resize(1);
+  if (const GroupReport report = reduce_partitions(kLeadingPartition, 1);
+      boundary_rows.empty() || (report.rows.size() == limit.row_count &&
+                                get_output_order(report.rows.back()) < get_output_order(boundary_rows[0]))) {
+    return encode_message(report);
+  }
+  return encode_message(reduce_partitions(0, kRankPartitionCount));
+}
 
 Bytes choose_group_splitters(TaskContext& context) {
   constexpr double kPreferredPartRowCount = 4e6;
   const auto parameters = decode_message<GroupSplitterParameters>(context.get_stage_parameters());
   const size_t word_count = parameters.splitter_word_count;
-  SortedInput input(context, parameters.input, parameters.job, parameters.key_bounds, parameters.key_bounds.size(),
-                    parameters.sorter_bytes);
+  SortedInput input(context, parameters.input, {parameters.job, 0, 1}, parameters.key_bounds,
+                    parameters.key_bounds.size(), parameters.sorter_bytes);
   // Retains every `interval`-th key, and doubles the interval whenever the array is full.
   const size_t capacity = kRetainedKeysPerPart * parameters.max_part_count;
   Array<Word> keys(context.get_memory(), capacity * word_count);

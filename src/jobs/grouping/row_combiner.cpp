@@ -120,7 +120,13 @@ void RowCombiner::append_row(Row row) {
   std::ranges::copy(row, &rows_[row_count_++ * word_count_]);
 }
 
-uint32_t RowCombiner::choose_partition(const Word* key) const {
+uint32_t RowCombiner::choose_partition(size_t row_index) const {
+  if (options_.leading_row_count > 0) {
+    const uint64_t position = flushed_row_count_ + row_index;
+    if (position == options_.leading_row_count) return kBoundaryPartition;
+    return position < options_.leading_row_count ? kLeadingPartition : kTrailingPartition;
+  }
+  const Word* key = &rows_[row_index * word_count_];
   const auto get_word = [key](size_t word) { return key[word]; };
   if (!options_.splitters.empty())
     return count_boundaries(options_.splitters, options_.splitters.size() / (options_.partition_count - 1), get_word);
@@ -149,7 +155,7 @@ void RowCombiner::flush_rows() {
   const std::span<uint32_t> row_indexes = slots_.subspan(row_count_, row_count_);
   std::ranges::fill(partition_offsets_, 0);
   for (size_t row = 0; row < row_count_; ++row) {
-    partitions[row] = choose_partition(&rows_[row * word_count_]);
+    partitions[row] = choose_partition(row);
     ++partition_offsets_[partitions[row] + 1];
   }
   std::partial_sum(partition_offsets_.begin(), partition_offsets_.end(), partition_offsets_.begin());
@@ -157,7 +163,7 @@ void RowCombiner::flush_rows() {
   for (uint32_t partition = 0, begin = 0; partition < options_.partition_count; begin = partition_offsets_[partition++])
     write_partition(partition, row_indexes.subspan(begin, partition_offsets_[partition] - begin));
   std::ranges::fill(slots_, 0);
-  row_count_ = 0;
+  flushed_row_count_ += std::exchange(row_count_, 0);
 }
 
 }  // namespace tercet

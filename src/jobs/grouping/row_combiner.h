@@ -16,7 +16,11 @@ struct CombinerOptions {
   std::vector<Word> splitters;
   uint64_t max_hash = UINT64_MAX;  // Keys with a greater hash are dropped, which samples the distinct keys.
   RunBufferOptions run_buffer;
+  uint32_t leading_row_count = 0;  // If positive, a row's position chooses its RankPartition.
 };
+
+// The first `leading_row_count` rows, the next one, and the others.
+enum RankPartition : uint8_t { kLeadingPartition, kBoundaryPartition, kTrailingPartition, kRankPartitionCount };
 
 // Adds up rows with equal keys in a hash table, and writes them to their partitions whenever the table is full.
 class RowCombiner {
@@ -40,13 +44,14 @@ class RowCombiner {
   template <size_t kKeyWordCount>
   void find_batch_values(std::span<const Word* const, kKeyWordCount> key_words, std::span<const uint16_t> rows);
   // Returns `partition_count` for a key that is dropped.
-  uint32_t choose_partition(const Word* key) const;
+  uint32_t choose_partition(size_t row_index) const;
   void write_partition(uint32_t partition, std::span<const uint32_t> row_indexes);
 
   const CombinerOptions& options_;
   ChunkWriter& writer_;
   size_t word_count_;
   size_t row_count_ = 0;
+  uint64_t flushed_row_count_ = 0;
   ScratchArray<Word> rows_;
   // 0 if empty, or else bits of the key's hash above its row's index plus 1. A flush uses it to order the rows.
   ScratchArray<uint32_t> slots_;

@@ -33,6 +33,7 @@ struct GroupReduceParameters {
   uint64_t sorter_bytes = 0;     // Percentiles use two sorters of this size.
   std::optional<CombinerOptions> output;
   std::optional<GroupLayout> part_layout;
+  bool has_ranked_input = false;  // Whether the only task's input is divided by RankPartition.
 };
 
 struct GroupReport {
