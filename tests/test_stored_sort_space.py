@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from support.data import build_table
 from support.disks import limit_free_space, mount_small_disks
+from support.failpoint_gate import FailpointGate
 
 ROW_COUNT = 500_000
 
@@ -24,3 +25,24 @@ def test_a_sort_whose_output_compresses_worse_than_its_input_is_refused(start_cl
     manifest_path = cluster.write_json({"stall_timeout_seconds": 5, "jobs": [job]})
     (report,) = cluster.run_json("run", manifest_path, expected_status=None)["jobs"]
     assert report["state"] == "refused", report["error"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only two copies of a stored output are reserved")
+def test_the_third_copy_of_another_output_leaves_space_for_an_accepted_sort(start_cluster):
+    cluster = start_cluster(3, "64MiB")
+    mount_small_disks(cluster, cluster.list_process_ids("worker"), "64m")
+    random = np.random.default_rng(1)
+    columns = {f"key_{index}": random.integers(0, 2**64, ROW_COUNT, np.uint64) for index in range(4)}
+    schema = dict.fromkeys(columns, "u64")
+    cluster.ingest_table("random", build_table(schema, columns), schema)
+    cluster.wait_until_healthy()
+    limit_free_space(cluster, 26_000_000)  # The disks hold four copies of an output of 16 MB, but not five.
+    job = {"name": "sorted", "kind": "sort", "dataset": "random", "key": ["key_0"]}
+    gate = FailpointGate(cluster, "round.before_open")
+    client = cluster.start_command("run", cluster.write_json({"stall_timeout_seconds": 5, "jobs": [job]}), "--json")
+    gate.wait_for_thread()
+    cluster.run_batch([job | {"priority": 1}])
+    cluster.wait_until_healthy()
+    gate.release_thread()
+    (report,) = cluster.finish_batch(client, expected_status=None)["jobs"]
+    assert report["state"] == "succeeded", report["error"]
