@@ -8,5 +8,5 @@ workers, and the second aborted with `No space left on device`.
 - A second cause: the output's size is estimated from the input's. An input of 1.7 MB with long runs of equal values became
   43 MB when sorted by a random key.
 - Considered, not implemented: reserving three copies, or the uncompressed size, would refuse sorts that fit. Third copies
-  would have to wait for the reserved output of running sorts.
-- Tests: tests/test_stored_sort_space.py is an expected failure for the second cause. The first has no test.
+  would have to wait for the reserved output of running sorts, and for their shuffles. The repair planner knows neither.
+- Tests: tests/test_stored_sort_space.py has an expected failure for each cause.

@@ -11,9 +11,18 @@ task counts just above the worker count, with which some workers run two tasks.
 
 **Test.** `test_load_bound.py::test_components_netting_on_five_workers`.
 
-## Open: a dominant device
+## A dominant device
 
 Found by the developer (a model) during this fix. The links of one device reach only g tasks. A star of 1.5M links gave 39.6 MB to
-each of three of eight workers, against a bound of 33.6 MB. The result is right, and the memory cap holds. A g above half of the worker
-count W would need W^2 / 8 tasks. Hashing whole links would lose the bound on a task's devices, so only a hub's links should be routed
-that way, and the plan does not know the hubs. Neither was tried. Expected failure: `test_skewed_round[dominant_device]`.
+each of three of eight workers, against a bound of 33.6 MB. The result was right, and the memory cap held.
+
+**Fix.** A hub adds at most V / g distinct links to a task whose mean is 2E / g(g + 1). So it can double the load only if
+E <= (g + 1)V / 2, and then a task's share of whole links has at most 2V / g devices anyway. In that range, `contraction` hashes whole
+links if a hub could exceed the bound.
+
+**Cost.** A device can appear in more tasks, so `contract` receives more pins. Not timed.
+
+**Not covered.** The forest plans keep group pairs: `two_level_forests` depends on them, and the last merge of `forests` receives the
+whole star anyway. Nor is a hub covered whose links are repeated so often that they dominate the log of a dense graph.
+
+**Tests.** `test_skewed_round[dominant_device]` and `test_hashed_links_are_netted_in_both_directions`.

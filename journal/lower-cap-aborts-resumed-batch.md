@@ -14,6 +14,11 @@ submission: the lower profile, and the jobs that it plans again. Those are the s
 - A revised job has a new `export_id`, so its parts cannot mix with staged ones. An attached client starts that export again.
 - What the replaced plan transferred counts as `retry_bytes`, and each whole shuffle of it as a round. A partial one is not charged.
 
+**Not a bug.** A model that read the code suspected that a replaced plan's sample and partial shuffles escape the round budget. They are
+charged as every retry is: docs/batches.md charges a round only when the repeated bytes of one full shuffle reach its size. So a sample
+that a crash repeats costs none either. Less than one shuffle per round of the replaced plan is uncharged, and each revision of a job needs
+a still lower cap. The tests below show that a discarded sample and shuffle cost one round, and that `rounds: 2` then aborts.
+
 **Rejected.** Refusing or replanning every task that declares more than a worker has would discard work that succeeds, since many tasks use less than they declare.
 
 **Cost.** Batch records of version 4 gain the list of revisions. A repair needs the original parts, so it is never planned again.
