@@ -4,8 +4,9 @@ import pytest
 
 
 @pytest.fixture
-def ingest_file(cluster, tmp_path):
+def ingest_file(start_cluster, tmp_path):
     """A function that ingests "first" or "second", whose records have the same multiset checksum."""
+    cluster = start_cluster(2)
     (tmp_path / "first.csv").write_text("a,b\n5,7\n")
     (tmp_path / "second.csv").write_text(f"a,b\n{5 ^ 1 << 63},{7 ^ 1 << 63 ^ 1 << 34}\n")
     schema_path = cluster.write_schema({"a": "u64", "b": "u64"})
