@@ -7,6 +7,7 @@ QL4, found by the clients tester (a model).
 **Cause.** The list of down values lacked them, and only top-level keys were examined.
 
 **Fix.** The lists have `t`, `y`, `f`, `n` and `0.0`. A nested key with a state's name is checked for down values.
+A specific name such as `operStatus` must be up, as at the top level (WL3).
 
 **Cost.** A field such as `type` with the value `F` or `N` needs `--set sign=1`.
 

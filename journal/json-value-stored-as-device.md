@@ -8,6 +8,7 @@ QL2 and QL3, found by the clients tester (a model).
 
 **Fix.** The reader knows the device fields. There a bare `NaN` is null, and an object or array is an error. Other string columns
 still take such values as written.
+At first, an object with a selected member escaped the check (WL2).
 
 **Cost.** None.
 

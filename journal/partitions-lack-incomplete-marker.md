@@ -11,6 +11,7 @@ error, although parts were missing.
 
 **Not covered.** `*.csv` does not match the marker. No content makes every CSV reader fail.
 
-**Cost.** One small file and one directory fsync per partition, only in a replacement in place.
+**Cost.** One empty file and one directory fsync per partition, only in a replacement in place. A reader that skips empty files
+ignores the marker. Markers with text filled a tight disk after the commit (WL5).
 
 **Test.** `test_export_readers.py`: `an_unfinished_replacement_in_place_fails_a_reader_of_partitions`.

@@ -10,6 +10,9 @@ A lead of the storage and operations testers (models).
 `submit_unix_ms` now orders it; otherwise the repair would replace a later export. Migrating the planning inputs was rejected: the
 part names have changed, so every part is written anyway. 0.1.0 had no repair, and its batches are still refused.
 
+**Failed attempt.** As an ordinary batch, a reattached repair replaced a later export (WL4). It now keeps the original's `submit_unix_ms`
+and a repair's checks. The next upgrade must also carry the original's `generation`, which 0.2.0 lacks.
+
 **Cost.** The whole job runs, and its manifest has the repair's batch ID.
 
 **Test.** `test_recomputed_parts.py`: `an_export_from_before_an_upgrade_is_repaired_unless_a_later_one_replaced_it`.

@@ -7,8 +7,10 @@ QL7, found by the clients tester (a model).
 **Cause.** A custom schema with a collector's field names makes the output look like that collector's file. Only exports and
 `flow` were exempt.
 
-**Fix.** A typed table with exactly the dataset's columns, an `int8` `sign` and any `rank` is exempt too. Without `sign` it cannot
-be told from the collector's, and is converted with a note.
+**Fix.** `read_output` marks its batches in their Arrow metadata, and a marked table is exempt. Rows that passed through pandas cannot be
+told from the collector's, and are converted with a note.
+
+**Failed attempt.** Recognizing output by its columns and an `int8` `sign` left a collector's retraction unscaled (WL1).
 
 **Cost.** None.
 

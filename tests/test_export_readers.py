@@ -39,7 +39,8 @@ def test_an_unfinished_replacement_in_place_fails_a_reader_of_partitions(
     command = ["run", manifest_path, "--run-id", f"night-{uuid.uuid4().hex}", "--output", tmp_path]
     cluster.set_failpoint(f"export.{step}", "once crash")
     cluster.run_command(*command, expected_status=-signal.SIGKILL)
-    for site in "*0123":
+    assert {path.stat().st_size for path in directory.glob("*/**/part-incomplete*")} == {0}  # The disk may be full.
+    for site in "*01" if step == "before_remove_parts" else "*0123":
         with pytest.raises(duckdb.Error, match="part-incomplete"):
             count_rows(directory / f"site_value={site}" / file_pattern)
 

@@ -31,7 +31,12 @@ LLDP_TABLE = format_lldp_table("r1# show lldp neighbors", "fw1")
 STORED_CASES = {
     "first_link_without_source": (",1\n2,3\n", ["--no-header"], DEVICES, ["2|3"]),
     "nan_device": (format_links("r2", float("nan"), "NaN", "[a]"), [], "dst_device", ["NaN", "[a]", "r2"]),
-    "nested_state_up": (format_links("r2", link={"state": "up"}, audit={"status": "done"}), [], DEVICES, ["r1|r2"]),
+    "nested_state_up": (
+        format_links("r2", link={"state": "up"}, audit={"status": "done", "enabled": False, "type": "a", "@type": "b"}),
+        [],
+        DEVICES,
+        ["r1|r2"],
+    ),
     "letters_as_signs": (
         "src_device,dst_device,up\n1,2,t\n1,3,f\n",
         ["--map=sign=up"],
@@ -53,7 +58,7 @@ STORED_CASES = {
     "lldp_with_carriage_returns": (LLDP_TABLE.replace("\n", "\r"), [], DEVICES, ["r1|fw1"]),
     "unstored_period": (pa.Table.from_pandas(PERIODS), [{"size": "u64"}], "size", ["7"]),
     "abbreviated_lldp_command": (
-        LLDP_TABLE + format_lldp_table("r2(config)# sh lldp nei", "fw2"),
+        LLDP_TABLE + format_lldp_table(" r2(config)# sh lldp nei", "fw2"),
         [],
         DEVICES,
         ["r1|fw1", "r2|fw2"],
@@ -65,6 +70,8 @@ REFUSED_CASES = {
     "index_and_unnamed_fields": (LINKS.to_csv(), [], "a header or a record"),
     "index_and_unnamed_fields_with_tabs": (LINKS.to_csv(sep="\t"), ["--schema=edge"], "a header or a record"),
     "object_as_device": (LINKS.set_axis(DEVICES.split(), axis=1).to_json(), [], "one JSON record per link"),
+    "object_with_state_as_device": (format_links({"name": "r2", "status": "up"}), [], "one JSON record per link"),
+    "nested_operational_state": (format_links("r2", interface={"operStatus": 2}), [], "--map sign=interface"),
     "array_as_device": (format_links(["r2", "r3"]), [], "one JSON record per link"),
     "nested_state_down": (format_links("r2", link={"state": "down"}), [], "--map sign=link.state"),
     "period": (pa.Table.from_pandas(PERIODS), [{"hour": "timestamp"}], "to_timestamp"),
@@ -106,6 +113,10 @@ def test_output_rows_are_not_multiplied_by_their_sampling_rate_again(cluster):
     (report,) = cluster.run_json("sort", dataset, "--key", "bytes")["jobs"]
     client.ingest_table(dataset, pa.Table.from_batches(client.read_output(report["job_id"])), retract=True)
     assert read_records(cluster, dataset, ["bytes", "sign"]) == ["15000|-1", "15000|1"]
+    client.ingest_table(
+        dataset, pa.Table.from_pylist([flow | {"bytes": 16}]).append_column("sign", pa.array([1], pa.int8()))
+    )
+    assert read_records(cluster, dataset, ["bytes"])[-1] == "16000"
 
 
 def test_a_padded_prefix_table_has_quoted_labels(cluster, tmp_path):

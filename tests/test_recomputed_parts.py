@@ -6,6 +6,7 @@ import pytest
 from support.data import build_table
 from support.exports import MANIFEST_NAME, check_export, make_sort_job, read_files, read_manifest
 from support.failpoint_gate import FailpointGate
+from support.http_api import send_request
 
 SCHEMA = {"n": "u64"}
 JOB = make_sort_job("numbers", key=["n"], rounds=8)
@@ -78,3 +79,12 @@ def test_an_export_from_before_an_upgrade_is_repaired_unless_a_later_one_replace
     next(directory.glob("part-*")).unlink()
     (report,) = cluster.run_json("batch", "repair", batch_id, "--output", tmp_path)["jobs"]
     check_export(cluster, job, report, directory)
+
+    repair_id = cluster.create_path().name
+    send_request(cluster, "put", f"/v1/batches/{repair_id}", {"repair_of": batch_id, "only": ["sorted"]})
+    later_id = cluster.run_batch([job], tmp_path)["batch_id"]
+    assert (
+        later_id
+        in cluster.run_json("batch", "wait", repair_id, "--output", tmp_path, expected_status=1)["jobs"][0]["error"]
+    )
+    assert read_manifest(directory)["record_count"] == 101

@@ -168,7 +168,7 @@ class Client:
             for part in self._run_command(["export"], [job_id], {"output": directory})["parts"]:
                 # pq.read_table would infer columns from the NAME=VALUE directories.
                 with pq.ParquetFile(Path(directory, part["file"])) as file:
-                    table = file.read()
+                    table = file.read().replace_schema_metadata({"tercet.job_id": job_id})
                 # An empty batch carries the schema of an empty output.
                 yield from table.to_batches() or [pa.RecordBatch.from_pylist([], table.schema)]
 

@@ -253,7 +253,7 @@ std::set<std::string> mark_partitions(const Path& directory, const std::set<std:
     const Path marker = path.parent_path() / kIncompleteMarkerName;
     if (!path.has_parent_path() || !is_part_name(path.filename()) || !marker_names.insert(marker).second) return;
     fs::create_directories(directory / path.parent_path());
-    fs::copy_file(directory / kIncompleteMarkerName, directory / marker, fs::copy_options::skip_existing);
+    const File file(directory / marker, O_RDONLY | O_CREAT, 0666);  // An empty file needs no free block.
   };
   visit_entries(directory, level_names, add_marker);
   std::ranges::for_each(names, add_marker);
@@ -548,12 +548,14 @@ void ExportDirectory::replace_files_in_place(const std::set<std::string>& names)
     for (const std::string& name : level_names) marker_text += name + '\n';
     write_file_durably(staging_ / kIncompleteMarkerName, view_bytes(marker_text), 0666);
     fs::rename(staging_ / kIncompleteMarkerName, directory_ / kIncompleteMarkerName);
-    changed_names = mark_partitions(directory_, names, level_names);
+    changed_names = mark_partitions(directory_, {}, level_names);
     sync_part_names(directory_, changed_names);
     remove_manifest(directory_);
   }
   evaluate_failpoint("export.before_remove_parts");
   remove_parts_except(directory_, names, level_names, true);
+  // New partitions need the space of the old parts.
+  if (!fs::exists(directory_ / kExportManifestName)) mark_partitions(directory_, names, {});
   for (const std::string& name : names) {
     if (const Path path = get_hidden_path(assembly_ / name); fs::exists(path)) move_part_file(path, directory_ / name);
     evaluate_failpoint("export.after_replace_part");

@@ -49,7 +49,7 @@ void read_repair(BatchRun& original, MetadataStore& store, FieldReader& reader, 
       !submission.planning_inputs.empty(),
       "batch \"{}\" ran under version 0.1.0, whose exports have no export_id; use `tercet batch rerun --only NAME`",
       submission.id);
-  submission.repair = {.batch_id = submission.id, .submit_unix_ms = submission.submit_unix_ms};
+  submission.repair = {.batch_id = submission.id, .submit_unix_ms = submission.get_export_submit_unix_ms()};
   const std::vector<JobIndex> indexes = select_jobs(original, reader, true);
   for (JobRecord& record : BatchStore(store).read_jobs(submission.id)) {
     if (!std::ranges::contains(indexes, record.index)) continue;
@@ -65,6 +65,7 @@ void read_repair(BatchRun& original, MetadataStore& store, FieldReader& reader, 
     request.manifest = table.get_manifest_document();
     request.repaired_submission = std::move(submission);
   } else {
+    request.repaired_submit_unix_ms = submission.get_export_submit_unix_ms();
     // Only the version that planned the jobs can derive their part boundaries, so all their parts are computed.
     request.manifest = select_manifest_jobs(table.get_manifest_document(), table.get_manifest(),
                                             std::ranges::to<std::vector>(std::views::keys(submission.repair->jobs)));

@@ -57,6 +57,14 @@ struct BatchSubmission {
   std::optional<ExportRepair> repair;
   // Version 3 ends here.
   std::vector<PlanRevision> revisions;  // Numbered from 1. Revision 0 is the original.
+  // Set if the batch repairs another version's exports by running their jobs whole: that batch's export time.
+  std::optional<int64_t> repaired_submit_unix_ms;
+
+  bool is_repair() const { return repair || repaired_submit_unix_ms; }
+  // Returns the submit_unix_ms of the exports' manifests, which orders them.
+  int64_t get_export_submit_unix_ms() const {
+    return repair ? repair->submit_unix_ms : repaired_submit_unix_ms.value_or(submit_unix_ms);
+  }
 };
 
 struct SlowMachineRecord {

@@ -59,7 +59,7 @@ Json ExportSession::describe_provenance(const JobSpec& job) const {
   return {{"job_id", get_unambiguous_job_id(get_exported_batch_id(), table_.get_manifest(), job.index)},
           {"name", job.name},
           {"batch_id", get_exported_batch_id()},
-          {"submit_unix_ms", submission.repair ? submission.repair->submit_unix_ms : submission.submit_unix_ms},
+          {"submit_unix_ms", submission.get_export_submit_unix_ms()},
           {"sequence", submission.sequence},
           {"parameters", table_.get_manifest_document()["jobs"][job.index]},
           {"batch_where", where.is_object() ? where[job.dataset] : where}};
@@ -77,7 +77,8 @@ PartListing ExportSession::describe_job(const JobEntry& job) const {
   listing.part_count = job.parts->get_part_count();
   listing.scheduled_part_count = job.parts->count_scheduled_parts();
   listing.result = job.parts->get_result();
-  if (listing.state != ExportState::kRunning || submission.repair) listing.provenance = describe_provenance(job.spec);
+  if (listing.state != ExportState::kRunning || submission.is_repair())
+    listing.provenance = describe_provenance(job.spec);
   return listing;
 }
 
@@ -106,7 +107,7 @@ PartExchangeResponse ExportSession::exchange_parts(const PartExchangeRequest& re
 
   PartExchangeResponse response{.version = table_.get_signal()->get_version(),
                                 .epoch = services_.store.get_epoch(),
-                                .is_repair = submission.repair.has_value()};
+                                .is_repair = submission.is_repair()};
   for (const auto lock = table_.lock_jobs(); const JobEntry& job : table_.list_jobs()) {
     if (!job.spec.has_parts) continue;
     PartListing& listing = response.jobs.emplace_back(describe_job(job));

@@ -34,6 +34,10 @@ void reject_period_fields(const Table& table, const arrow::Schema& schema) {
 
 }  // namespace
 
+bool has_job_output_metadata(const arrow::Schema& schema) {
+  return schema.HasMetadata() && schema.metadata()->Contains("tercet.job_id");
+}
+
 FieldBatch make_sample(const std::shared_ptr<arrow::Schema>& schema, RecordBatchPointer rows) {
   if (!rows) rows = take_read_result(arrow::RecordBatch::MakeEmpty(schema));
   FieldBatch sample;

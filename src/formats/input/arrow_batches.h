@@ -11,6 +11,9 @@ using RecordBatchPointer = std::shared_ptr<arrow::RecordBatch>;
 
 inline constexpr int64_t kArrowChunkRowCount = 8192;
 
+// Returns true if `schema` has the metadata that read_output adds.
+bool has_job_output_metadata(const arrow::Schema& schema);
+
 // `rows` is null for an empty table.
 FieldBatch make_sample(const std::shared_ptr<arrow::Schema>& schema, RecordBatchPointer rows);
 

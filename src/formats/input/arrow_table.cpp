@@ -19,6 +19,7 @@ class SequentialTable final : public Table {
     is_empty = !first_rows_;
     format_name = std::move(name);
     set_field_names(schema_->field_names());
+    is_job_output = has_job_output_metadata(*schema_);
   }
 
   ChunkStream open_stream(size_t /*stream_index*/) override {
@@ -105,7 +106,7 @@ std::unique_ptr<Table> open_lldp_table(ByteStream& stream) {
   std::optional<size_t> entry_count;  // Set within a table.
   for (const auto [index, range] : std::views::split(text, line_end) | std::views::enumerate) {
     const std::string_view line(range);
-    if (line.substr(0, line.find(' ')).contains('#') && line.contains(" lldp")) {  // The command may be abbreviated.
+    if (line.find(" lldp", line.find('#')) != line.npos) {  // The command may be abbreviated.
       check_input(!entry_count, "line {}: the previous LLDP table has no total; it is truncated", index + 1);
       local_device = trim_spaces(line.substr(0, std::min(line.find('#'), line.find("(config"))));
     } else if (line.starts_with("Device ID")) {

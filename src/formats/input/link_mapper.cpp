@@ -143,10 +143,15 @@ class LinkMapper final : public RecordMapper {
 
   void select_nested_state_fields(Table& table) {
     for (const std::string& path : table.nested_field_names) {
-      if (!may_name_state(normalize_name(path.substr(path.rfind('.') + 1)))) continue;
+      // A general name within an object may describe something other than the link.
+      const std::string name = normalize_name(path.substr(path.rfind('.') + 1));
+      if (!may_name_state(name) || contains_word({"type", "kind", "enabled"}, name)) continue;
+      const bool is_certain = contains_word(kStateFieldNames, normalize_name(path)) ||
+                              (contains_word(kStateFieldNames, name) &&
+                               !contains_word(kPossibleStateFieldSuffixes, name) && name != "eventtype");
       if (!table.find_field(path)) description.notes.insert(describe_unstored_fields({path}));
       const size_t index = table.select_field(path).value();
-      if (!table.device_field_indexes.contains(index)) state_fields_.push_back({{index, path}, false, true});
+      if (!table.device_field_indexes.contains(index)) state_fields_.push_back({{index, path}, is_certain, true});
     }
   }
 

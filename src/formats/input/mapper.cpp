@@ -1,7 +1,5 @@
 #include "formats/input/mapper.h"
 
-#include <arrow/array/array_base.h>
-
 #include <boost/algorithm/string/join.hpp>
 #include <ranges>
 
@@ -22,18 +20,6 @@ std::optional<std::array<size_t, 2>> find_device_columns(const Schema& schema) {
     if (!sources.empty() && !destinations.empty()) return std::array{sources[0], destinations[0]};
   }
   return std::nullopt;
-}
-
-// Returns true if `table` has the form of a sort's output: the columns of `schema`, an int8 `sign`, and at most `rank`.
-bool has_output_fields(Table& table, const Schema& schema) {
-  std::set<std::string> names(std::from_range, table.field_names);
-  if (!std::ranges::all_of(schema.columns, [&](const Column& column) { return names.erase(column.name) > 0; }))
-    return false;
-  names.erase("rank");
-  if (names != std::set<std::string>{"sign"}) return false;
-  const FieldBatch sample = table.read_sample();
-  const arrow::Array* signs = sample.find_array(table.find_field("sign").value());
-  return signs != nullptr && signs->type_id() == arrow::Type::INT8;
 }
 
 }  // namespace
@@ -71,8 +57,7 @@ std::unique_ptr<RecordMapper> create_mapper(Table& table, const Schema& schema, 
   const FlowFormat* format = table.is_export_part || has_all_columns(table.field_names, get_flow_schema(), {})
                                  ? nullptr
                                  : find_flow_format(table.list_known_names());
-  if (format != nullptr && !has_output_fields(table, schema))
-    return create_flow_mapper(table, *format, schema, options);
+  if (format != nullptr && !table.is_job_output) return create_flow_mapper(table, *format, schema, options);
   return device_columns ? create_link_mapper(table, schema, *device_columns, options)
                         : create_column_mapper(table, schema, options);
 }

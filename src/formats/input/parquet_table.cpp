@@ -41,6 +41,7 @@ class ParquetTable final : public Table {
     check_read_status(reader->GetSchema(&schema_));
     format_name = "Parquet";
     set_field_names(schema_->field_names());
+    is_job_output = has_job_output_metadata(*schema_);
     is_empty = metadata_->num_rows() == 0;
     // Spark and Hive write instants as INT96.
     for (int leaf = 0; leaf < metadata_->num_columns(); ++leaf) {

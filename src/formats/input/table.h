@@ -118,6 +118,7 @@ class Table {
   bool is_empty = false;                        // The start of the file has no rows.
   bool is_empty_interval = false;               // It has no fields either, but a flow collector wrote it.
   bool is_export_part = false;                  // Tercet wrote it.
+  bool is_job_output = false;                   // Its rows come from the Python client's read_output.
   bool has_header_line = false;                 // Delimited text only.
   bool requires_line_end = false;               // Text only. A last row without one is truncated.
   bool has_header = true;                       // Otherwise the fields are named column1, column2...

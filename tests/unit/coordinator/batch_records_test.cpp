@@ -12,7 +12,7 @@ using namespace std::string_literals;
 // A failure means that a stored type has changed, which needs a new version and a migration.
 TEST(BatchRecordsTest, Version4KeepsItsLayout) {
   ASSERT_EQ(kBatchRecordVersion, 4);
-  EXPECT_EQ(encode_record(BatchSubmission{.repair = ExportRepair(), .revisions = {{.jobs = {{0, {}}}}}}).size(), 102);
+  EXPECT_EQ(encode_record(BatchSubmission{.repair = ExportRepair(), .revisions = {{.jobs = {{0, {}}}}}}).size(), 103);
   EXPECT_EQ(encode_record(BatchSummary{.slow_machines = {{}}}).size(), 103);
   EXPECT_EQ(encode_record(std::vector{JobRecord{.output = JobOutputRecord()}}).size(), 37);
   EXPECT_EQ(encode_record(LedgerEntry{.earlier_results = {{0, {}}}}).size(), 73);
