@@ -12,3 +12,4 @@ With the recorders still down, the datasets were lost too (QO5b).
 **Cost.** A member whose etcd hangs for good must be stopped before `--force` proceeds without it.
 
 **Tests.** Both in `test_forced_recovery.py` failed without the fix.
+`StartPolicyTest.NeverStartsWithoutAMoreRecentLogThatIsKnown` now expects `kDefer` instead of `kBlock`. Neither starts the member.

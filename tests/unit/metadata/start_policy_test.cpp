@@ -84,7 +84,7 @@ TEST(StartPolicyTest, EmptyMembersAreNewOnlyIfEveryWorkerIs) {
 TEST(StartPolicyTest, NeverStartsWithoutAMoreRecentLogThatIsKnown) {
   MemberView paused = make_running(make_stopped(3, 2, 60));
   paused.reachability = Reachability::kUnresponsive;
-  EXPECT_EQ(decide(0, {make_stopped(1, 2, 50), make_stopped(2, 2, 40), paused}), StartAction::kBlock);
+  EXPECT_EQ(decide(0, {make_stopped(1, 2, 50), make_stopped(2, 2, 40), paused}), StartAction::kDefer);
 }
 
 TEST(StartPolicyTest, FollowsTheConfigurationOfTheMostRecentLog) {
