@@ -40,6 +40,19 @@ def test_a_rewrite_that_keeps_failing_times_out(start_cluster):
     assert_dataset_equals(cluster, "t", [table])
 
 
+def test_a_segment_that_outlasts_its_timeout_is_still_retried(start_cluster):
+    cluster = start_cluster(2)
+    earlier_table = generate_rows(120_000, 1)
+    ingest_rows(cluster, "t", earlier_table)
+    table = generate_rows(40_000, 2)  # In a dataset of that size, one segment of two chunks.
+    cluster.set_failpoint("ingest.short_timeout", "enable")
+    cluster.set_failpoint("ingest.before_chunk", "once sleep 10500")
+    failpoint_path = cluster.set_failpoint("segment.before_sync", "once error")
+    ingest_rows(cluster, "t", table, "--threads", 1)
+    assert not failpoint_path.exists()
+    assert_dataset_equals(cluster, "t", [earlier_table, table])
+
+
 def ingest_single_row_files(cluster, keys):
     directory = cluster.create_path()
     directory.mkdir()

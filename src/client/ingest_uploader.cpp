@@ -163,9 +163,16 @@ PlacementOffer SegmentUploader::choose_placement(const EncodedSegment& segment, 
 }
 
 UploadedGroup SegmentUploader::upload_segment(const EncodedSegment& segment, PlacementOffer offer) {
-  const auto read_chunk = [&](uint64_t offset) { return ByteSpan(segment.chunks[offset / kSegmentChunkBytes]); };
-  const Clock::time_point deadline = Clock::now() + kSegmentTimeout;
+  Clock::time_point deadline = Clock::now() + (evaluate_failpoint("ingest.short_timeout") ? 10s : kSegmentTimeout);
   CallOptions options{kFirstWriteTimeout, stop_source_.get_token()};
+  Clock::time_point chunk_start_time;
+  const auto read_chunk = [&](uint64_t offset) {
+    // The time of an acknowledged chunk does not count, except in the last passes, which could then repeat forever.
+    if (offset > 0 && options.timeout < kMaxWriteTimeout) deadline += Clock::now() - chunk_start_time;
+    chunk_start_time = Clock::now();
+    evaluate_failpoint("ingest.before_chunk");
+    return ByteSpan(segment.chunks[offset / kSegmentChunkBytes]);
+  };
   std::vector<ReplicaReceipt> receipts;
   std::vector<std::string> holders;
   Error last_error(ErrorCode::kUnavailable, "no worker is available");
