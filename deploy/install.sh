@@ -7,10 +7,7 @@ cluster_directory=/var/lib/tercet
 unit_directory=$(dirname "$(realpath "$0")")
 [[ -f $cluster_directory/cluster.json ]] || { echo "$cluster_directory/cluster.json is missing" >&2; exit 2; }
 
-if ! id tercet &>/dev/null; then
-  groupadd --system --force tercet
-  useradd --system --gid tercet --home-dir $cluster_directory --shell /usr/sbin/nologin tercet
-fi
+id tercet &>/dev/null || useradd --system --home-dir $cluster_directory --shell /usr/sbin/nologin tercet
 # Root keeps the configuration and the parents of the data directories, because the units follow links there as root.
 cd $cluster_directory
 mkdir -p config credentials data

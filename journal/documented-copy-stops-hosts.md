@@ -4,7 +4,7 @@
 
 **Cause.** `rsync -a` gave /var/lib/tercet, the configuration and the credentials the administrator's owner and private modes.
 
-**Fix.** The documented command sets the group `tercet` and its read permission as it copies.
+**Fix.** The documented commands set the owners and modes as they copy. The [first attempt](documented-copy-breaks-credentials.md) failed.
 
 **Rejected on paper.** Wider modes in `hosts/HOST` would make plain `rsync -a` safe only with world-readable keys.
 

@@ -1,5 +1,6 @@
 """deploy/install.sh, in a mount namespace with a private /etc and /var/lib, and a mock of systemctl."""
 
+import filecmp
 import os
 import re
 import shutil
@@ -7,6 +8,7 @@ import subprocess
 import threading
 
 import pytest
+from support.cluster import Cluster
 from support.data import REPOSITORY_DIRECTORY
 
 USER_ID = 4321
@@ -107,8 +109,9 @@ def test_the_documented_copy_keeps_the_files_readable_for_running_processes(depl
     host = Host(deployment, 1)
     host.install_units()
     deployment.run_init("1234")
-    options = re.search(r"^rsync (.*) production/", (REPOSITORY_DIRECTORY / "docs/deployment.md").read_text(), re.M)[1]
-    script = f'mount --bind "$1/etc" /etc && exec rsync {options} "$2/" "$1/lib/tercet/"'
+    commands = re.findall(r"^rsync -a --chown.*", (REPOSITORY_DIRECTORY / "docs/deployment.md").read_text(), re.M)
+    script = " && ".join(['mount --bind "$1/etc" /etc', *commands])
+    script = script.replace("production/hosts/$host", '"$2"').replace("root@$host:/var", '"$1"')
     subprocess.run(["unshare", "--mount", "sh", "-c", script, "sh", host.root, host.source_directory], check=True)
     names = [path.relative_to(host.source_directory) for path in host.source_directory.rglob("*") if path.is_file()]
 
@@ -118,6 +121,10 @@ def test_the_documented_copy_keeps_the_files_readable_for_running_processes(depl
 
     assert can_read(USER_ID, "credentials/token", *names)
     assert not can_read(USER_ID + 1, "credentials/token")
+    assert filecmp.cmpfiles(host.source_directory, host.cluster_directory, names, shallow=False)[0] == names
+    copy = deployment.hosts[1] = Cluster(deployment.create_path())
+    copy.cluster_directory = host.cluster_directory
+    copy.run_command("cluster", "up")
 
 
 def test_a_missing_export_disk_does_not_abort_the_installation(deployment, tmp_path):
