@@ -1,8 +1,12 @@
 """Moves of control hosts after which one etcd member starts alone."""
 
+import shutil
+import time
+
 import pytest
 from support.cluster import read_process_state, wait_until
 from support.etcd import MEMBER_IDS, EtcdHistory
+from support.storage import assert_dataset_equals
 from test_member_convergence import FIRST, check_three_voters, move_control_hosts, start_deployment
 from test_restore_missing_records import hide_last_records
 
@@ -39,6 +43,21 @@ def test_two_former_control_hosts_do_not_displace_their_successors(deployment):
         deployment.hosts[number].stop_cluster()
         deployment.start_host(number)
     check_three_voters(deployment, *data)
+
+
+def test_a_control_host_with_its_old_directory_does_not_stop_a_moved_one(deployment):
+    data = start_deployment(deployment)
+    stale_host, old_configuration = deployment.hosts[1], deployment.create_path()
+    shutil.copytree(deployment.cluster_directory / f"hosts/{deployment.network}.1", old_configuration)
+    move_control_hosts(deployment, {2: 4})
+    check_three_voters(deployment, *data)
+    pid = deployment.hosts[4].get_process("metadata-1")["supervisor_pid"]
+    stale_host.stop_cluster()
+    shutil.copytree(old_configuration, stale_host.cluster_directory, dirs_exist_ok=True)
+    stale_host.run_command("cluster", "up")
+    time.sleep(3)  # The moved host asks the others every second.
+    assert read_process_state(pid) is not None
+    assert_dataset_equals(deployment, "t", [data[1]])
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,8 @@
 namespace tercet {
 
 // Returns whether any other supervisor has another address for this host's etcd member. One side then has the
-// configuration from before a `cluster init --move-control`. One that agrees can be as outdated as this host.
+// configuration from before a `cluster init --move-control`. A supervisor that agrees outvotes it, unless its own
+// address is disputed too.
 bool is_control_host_moved(const ProcessConfig& config, RpcClient& client);
 
 // Keeps a coordinator or metadata process from competing with its successor: blocks while is_control_host_moved, and
