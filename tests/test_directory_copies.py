@@ -1,5 +1,6 @@
 """A copy never has the identity of a cluster that still exists, and no failed command loses a directory's identity."""
 
+import contextlib
 import json
 import shutil
 import signal
@@ -7,8 +8,8 @@ import subprocess
 import tarfile
 
 import pytest
-from support.cluster import Cluster
-from support.storage import assert_dataset_equals, generate_rows, ingest_rows
+from support.cluster import Cluster, wait_until
+from support.storage import assert_dataset_equals, generate_rows, ingest_rows, start_ingest
 from upgrade.create_fixture import get_archive_path
 
 TABLE = generate_rows(200, seed=1)
@@ -239,3 +240,38 @@ def test_a_deployment_restores_after_a_host_was_added(deployment, create_cluster
         move_directory(backup, cluster)
     start_hosts([1, 2, 3])
     assert_dataset_equals(deployment, "events", [TABLE])
+
+
+def replace_running_cluster(original, create_cluster):
+    """Rename `original` while it runs, and move its backup to its path. Return the renamed cluster."""
+    backup = copy_directory(original, create_cluster())
+    original.run_command("cluster", "up")
+    renamed = move_directory(original, create_cluster())
+    move_directory(backup, original)
+    return renamed
+
+
+def stop_after_command(cluster, process):
+    """Return whether the command succeeded. The workers detect the replacement within 2 s, and it then waits."""
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(timeout=3)
+    process.kill()
+    cluster.stop_cluster()
+    return process.wait() == 0
+
+
+def test_a_backup_in_place_of_a_running_cluster_gets_no_acknowledged_segment(original, create_cluster):
+    renamed = replace_running_cluster(original, create_cluster)
+    is_acknowledged = stop_after_command(renamed, start_ingest(renamed, "late", TABLE, "--batch-id", "late"))
+    assert_cluster_opens(renamed)
+    if not is_acknowledged:
+        ingest_rows(renamed, "late", TABLE, "--batch-id", "late")
+    assert_dataset_equals(renamed, "late", [TABLE])
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="commit records can reach the backup before a probe")
+def test_a_backup_in_place_of_a_running_cluster_opens(original, create_cluster):
+    renamed = replace_running_cluster(original, create_cluster)
+    stop_after_command(renamed, renamed.start_command("dataset", "drop", "events"))
+    assert original.run_command("cluster", "up", expected_status=None).returncode == 0
+    assert_dataset_equals(original, "events", [TABLE])

@@ -99,6 +99,15 @@ uint64_t File::get_size() const {
   return status.st_size;
 }
 
+void File::check_path() const {
+  struct stat expected{};
+  struct stat actual{};
+  call_system("stat", path_, [&] { return fstat(descriptor_, &expected); });
+  call_system("stat", path_, [&] { return stat(path_.c_str(), &actual); });
+  if (actual.st_dev != expected.st_dev || actual.st_ino != expected.st_ino)
+    throw_error(ErrorCode::kIo, "{} was unmounted or replaced", path_.string());
+}
+
 std::string read_file(const Path& path) {
   const File file = File::open_for_reading(path);
   std::string content;

@@ -36,6 +36,8 @@ class File {
   void write_with_writeback(uint64_t offset, ByteSpan bytes);
   void set_size(uint64_t size);
   uint64_t get_size() const;
+  // Throws if the path no longer leads to this file.
+  void check_path() const;
   int get_descriptor() const { return descriptor_; }
   const Path& get_path() const { return path_; }
 

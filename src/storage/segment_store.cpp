@@ -54,6 +54,7 @@ SegmentStore::SegmentStore(const Path& data_directory, Verifier verifier)
     fs::create_directories(directory);
   }
   sync_directory(data_directory);  // A segment's fsync does not cover the name of segments/.
+  open_segment_directory_ = File::open_for_reading(segment_directory_);
 }
 
 Path SegmentStore::get_segment_path(SegmentId id) const { return segment_directory_ / format_stored_name(id); }
@@ -125,6 +126,7 @@ void SegmentStore::move_into_store(const Path& path, SegmentId id, uint64_t size
   fs::rename(path, segment_path);
   forget_failure(segment_path);
   sync_directory(segment_directory_);
+  open_segment_directory_.check_path();  // A file in a replacement of the directory is not a copy.
   const std::scoped_lock lock(mutex_);
   if (fs::exists(segment_path)) record_change({id, size});
 }

@@ -84,6 +84,7 @@ class SegmentStore {
 
   Verifier verifier_;
   Path segment_directory_;
+  File open_segment_directory_;
   Path incoming_directory_;
   Path quarantine_directory_;
   mutable std::mutex mutex_;  // Keeps `changes_` in the order of the renames.

@@ -1,7 +1,6 @@
 #include "worker/storage/disk_monitor.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <system_error>
@@ -37,15 +36,7 @@ std::string DiskMonitor::get_error() const {
 
 // Opens and allocates nothing, so a lack of descriptors or of space cannot make it fail.
 void DiskMonitor::probe_disk() const {
-  for (const File& directory : directories_) {
-    struct stat expected{};
-    struct stat actual{};
-    check_result(fstat(directory.get_descriptor(), &expected), "stat", directory);
-    check_result(stat(directory.get_path().c_str(), &actual), "stat", directory);
-    if (actual.st_dev != expected.st_dev || actual.st_ino != expected.st_ino) {
-      throw_error(ErrorCode::kIo, "{} was unmounted or replaced", directory.get_path().string());
-    }
-  }
+  for (const File& directory : directories_) directory.check_path();
   const int descriptor = identity_file_.get_descriptor();
   fsync(descriptor);                                     // Only its duration matters.
   posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);  // Makes the read reach the device.
