@@ -3,7 +3,6 @@
 
 #include <optional>
 #include <string_view>
-#include <thread>
 
 #include "base/types.h"
 
@@ -19,16 +18,5 @@ void check_free_memory(uint64_t required_bytes, std::string_view description);
 // Freed heap still counts toward the cap, and only a restart releases it. While a memory failure is being handled, this
 // calls the termination handler, which restarts a coordinator, if freed heap takes a quarter of the usable memory.
 void terminate_if_heap_fragmented();
-
-// Applies terminate_if_heap_fragmented to a failure to map the thread's stack.
-template <typename Function>
-std::jthread start_thread_under_cap(Function&& function) {
-  try {
-    return std::jthread(std::forward<Function>(function));
-  } catch (const std::system_error&) {
-    terminate_if_heap_fragmented();
-    throw;
-  }
-}
 
 }  // namespace tercet

@@ -2,9 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/failpoint.h"
 #include "base/hash.h"
-#include "base/memory_cap.h"
 #include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/batch_retention.h"
 #include "coordinator/jobs/job_report.h"
@@ -194,10 +195,11 @@ std::promise<std::shared_ptr<BatchRun>> BatchService::start_supervisor() {
   std::promise<std::shared_ptr<BatchRun>> supervised_run;
   try {
     evaluate_failpoint("batch.before_start_supervisor");
-    start_thread_under_cap([this, future = supervised_run.get_future()]() mutable {
+    std::thread([this, future = supervised_run.get_future()]() mutable {
       if (const std::shared_ptr<BatchRun> run = future.get()) supervise_batch(run);
     }).detach();
   } catch (const std::exception& exception) {
+    restart_if_idle_and_fragmented();
     throw MemoryLimitError(
         std::format("the leader cannot start a thread for this batch: {}; submit it after other batches have ended, or "
                     "raise --coordinator-memory or the thread limit",

@@ -50,15 +50,11 @@ bool is_memory_failure(const std::exception_ptr& exception) {
   }
 }
 
-// A running batch would be charged for the restart, which therefore waits for a failure after its end.
 [[noreturn]] void handle_allocation_failure() {
   try {
     throw std::bad_alloc();
   } catch (const std::bad_alloc&) {
-    if (std::unique_lock lock(footprint_mutex); footprints.empty()) {
-      lock.unlock();
-      terminate_if_heap_fragmented();
-    }
+    restart_if_idle_and_fragmented();
     throw;
   }
 }
@@ -89,6 +85,11 @@ void load_memory_failure() {
 void record_leader_start() {
   has_served = true;
   std::set_new_handler(handle_allocation_failure);
+}
+
+void restart_if_idle_and_fragmented() {
+  if (const std::scoped_lock lock(footprint_mutex); !footprints.empty()) return;
+  terminate_if_heap_fragmented();
 }
 
 bool try_record_memory_failure() {

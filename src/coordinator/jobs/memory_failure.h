@@ -27,9 +27,11 @@ class BatchFootprint {
 
 // Takes over the record from before a restart. Must precede the creation of threads.
 void load_memory_failure();
-// Records that the cap was large enough to start serving. From then on, an allocation failure while no batch runs
-// calls terminate_if_heap_fragmented.
+// Records that the cap was large enough to start serving. From then on, each allocation failure calls
+// restart_if_idle_and_fragmented.
 void record_leader_start();
+// Calls terminate_if_heap_fragmented unless a batch runs, which would be charged for the restart.
+void restart_if_idle_and_fragmented();
 // Records the largest batch in the environment if the current exception is a lack of memory or threads. Returns false
 // if it is not, or if it recurs during the start without any batch. Allocates no memory.
 bool try_record_memory_failure();

@@ -66,12 +66,13 @@ void PlanQueue::start_plan(QueuedPlan queued, Reservation memory) {
     plan.run = std::make_unique<PlanRun>(services_, table_, std::move(queued.plan), queued.index, queued.revision,
                                          std::move(queued.snapshot), queued.is_resumed);
     evaluate_failpoint("plan.before_start");
-    plan.thread = start_thread_under_cap([&plan, signal = table_->get_signal()] {
+    plan.thread = std::jthread([&plan, signal = table_->get_signal()] {
       plan.run->run_plan();
       plan.is_finished = true;
       signal->notify_change();
     });
   } catch (const std::exception& exception) {
+    if (plan.run) terminate_if_heap_fragmented();  // The thread's stack could not be mapped.
     if (plan.run) services_.scheduler.remove_plan(plan.run->get_id());
     running_plans_.pop_back();
     const std::string message =

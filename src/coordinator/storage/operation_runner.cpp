@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/failpoint.h"
-#include "base/memory_cap.h"
 #include "base/parallel.h"
+#include "coordinator/jobs/memory_failure.h"
 
 namespace tercet {
 namespace {
@@ -77,9 +77,10 @@ void OperationRunner::start_operation(const ExecutionKey& key, Operation operati
   };
   try {
     evaluate_failpoint("operation.before_start");
-    execution.thread = start_thread_under_cap(std::move(run_operation));
+    execution.thread = std::jthread(std::move(run_operation));
   } catch (...) {
     executions_.erase(key);  // It would never end, and block every operation on its dataset.
+    restart_if_idle_and_fragmented();
     throw;
   }
 }
