@@ -8,7 +8,7 @@ import subprocess
 import tarfile
 
 import pytest
-from support.cluster import Cluster, wait_until
+from support.cluster import Cluster
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows, start_ingest
 from upgrade.create_fixture import get_archive_path
 
