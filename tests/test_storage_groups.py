@@ -57,6 +57,7 @@ def test_groups_survive_undo_expiry_an_empty_disk_and_a_new_leader(start_cluster
         assert cluster.run_json("dataset", "undo", "t", ingest_id)["removed_record_count"] == len(tables.pop(ingest_id))
     restart_worker(cluster, "worker-0")
     cluster.kill_process("coordinator-0")
+    names_before_failover = {path.name for path in cluster.get_data_directory("worker-2").rglob("*.segment")}
     cluster.start_process("coordinator-0")
     wait_for_copies(cluster, 3)
     cluster.kill_process("worker-1")
@@ -65,8 +66,12 @@ def test_groups_survive_undo_expiry_an_empty_disk_and_a_new_leader(start_cluster
         assert_dataset_equals(cluster, "t", [select_from(table, day) for table in tables.values()])
     cluster.start_process("worker-1")
     wait_for_copies(cluster, 3)
+    # The second leader has quarantined the replaced files that the first had not yet deleted.
+    directory = cluster.get_data_directory("worker-2")
+    quarantined_paths = set((directory / "quarantine").rglob("*.segment"))
+    assert {path.name for path in quarantined_paths} <= names_before_failover
     cluster.run_command("dataset", "drop", "t")
-    wait_until(lambda: not list(cluster.get_data_directory("worker-2").rglob("*.segment")), "every link is deleted")
+    wait_until(lambda: set(directory.rglob("*.segment")) == quarantined_paths, "every link is deleted")
 
 
 @pytest.mark.parametrize("detector", ["reader", "scrubber"])
