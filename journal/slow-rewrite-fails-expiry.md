@@ -7,3 +7,4 @@ Found by the core tester (a model). One worker sent at 1 Mbit/s, and the expiry 
   attempt as progress would let attempts that always fail repeat forever. Undo and compaction use the same code.
 - Cost: the operation waits for the slow worker. No other replica takes its rewrite over.
 - Tests: tests/test_slow_storage.py.
+- The tester's script stops at the first failure among 138 expiries. It was still running when it was interrupted after 1,000 s.
