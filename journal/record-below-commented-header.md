@@ -10,7 +10,9 @@ The remainder of PL5, found by the clients tester (a model).
 is not of common names itself. Otherwise the file is refused as ambiguous. Words for a missing value are no evidence.
 
 **Still inferred.** `#fqdn`, `router`, `sw1.example.org` has the form of `#hosts`, `host`, `r1`, which must keep working. A note now
-quotes both lines and says how they were read.
+quotes both lines and says how they were read. Both files have an uncommon word after `#`, a common field name, and values
+that are not plain words, so a refusal would also refuse every such list below a one-word title. The expected failure is
+`test_a_common_field_name_below_a_commented_header_is_stored_or_refused`.
 
 **Cost.** `#hosts`, `host`, `alpha` is refused, since it has the form of `#function`, `router`, `firewall`.
 

@@ -61,6 +61,16 @@ def wait_for_refusal(cluster):
     return wait_until(lambda: cluster.get_status()["refusal"], "the leader refuses to serve")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a history without a dataset counts as empty")
+def test_settings_survive_a_loss_of_etcd_before_the_first_ingest(start_cluster):
+    cluster = start_cluster(coordinator_count=1)
+    expected_settings = cluster.run_json("storage", "configure", "quarantine_seconds=1234")
+    roll_back_processes(cluster, {"metadata-0": None})
+    cluster.run_command("cluster", "up", expected_status=None)
+    cluster.run_command("cluster", "recover")
+    assert cluster.run_json("storage", "configure") == expected_settings
+
+
 def test_recover_restores_acknowledged_changes_after_etcd_is_lost(start_cluster):
     cluster = start_cluster(worker_count=7)
     tables = [generate_rows(30_000, seed, first_day=seed, day_count=2) for seed in range(4)]

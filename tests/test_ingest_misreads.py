@@ -444,6 +444,12 @@ def test_comment_that_could_be_the_header_is_noted(cluster):
     assert '"#fqdn" was read as a comment, and "router" as the header' in result.stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has the form of a title above a header")
+def test_a_common_field_name_below_a_commented_header_is_stored_or_refused(cluster):
+    _, document = ingest_contents(cluster, "#fqdn\nrouter\nsw1.example.org\n", [], expected_status=None)
+    assert document.get("record_count") == 2 or "a comment or the header" in str(document.get("error"))
+
+
 def test_typed_times_use_the_zone_that_the_dataset_remembers(cluster):
     tables = [pa.table({"time": [datetime.datetime(2026, 1, day, 12)]}) for day in (5, 6)]
     dataset, _ = ingest_contents(cluster, tables[0], ["--timezone", "+01:00"])

@@ -70,6 +70,19 @@ def test_jobs_finish_while_two_racks_reach_only_the_third(cluster):
         cluster.run_checked_batch([SORT])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="isolation ignores which workers the client can reach")
+def test_an_export_finishes_while_its_client_reaches_only_the_smaller_side(cluster):
+    load_cluster(cluster, 3, 6)
+    cluster.run_command("cluster", "up", "--workers", 7)
+    wait_until(lambda: all(list_segment_files(cluster, f"worker-{index}") for index in range(3, 7)), "data has moved")
+    hosts = [worker["address"].rpartition(":")[0] for worker in cluster.list_processes("worker")]
+    condition = f"ip saddr != {format_set(hosts[3:])} ip daddr {format_set(hosts[3:])} tcp flags & (syn | ack) == syn"
+    # Connections fail at once, as they do to a host name that does not resolve.
+    cluster.run_nft(f"table ip hosts {{ chain input {{ type filter hook input priority 0; {condition} reject; }}; }}\n")
+    (report,) = cluster.run_batch([SORT], cluster.create_path(), expected_status=None)["jobs"]
+    assert report["state"] == "succeeded", report["error"]
+
+
 def test_job_aborts_if_only_the_smaller_side_holds_a_segment(cluster):
     load_cluster(cluster, 8, 1)
     worker_ids = cluster.list_process_ids("worker")

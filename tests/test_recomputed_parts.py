@@ -1,7 +1,9 @@
 """A part that is computed again has the records that the job verified."""
 
 import json
+import shutil
 
+import pyarrow.parquet as pq
 import pytest
 from support.data import build_table
 from support.exports import MANIFEST_NAME, check_export, make_sort_job, read_files, read_manifest
@@ -40,6 +42,32 @@ def test_a_recomputed_part_with_other_records_is_not_exported(cluster, tmp_path)
     gate.release_thread()
     check_export(cluster, JOB, cluster.finish_batch(process)["jobs"][0], tmp_path / "sorted")
     assert not failpoint_path.exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a staged part has no checksum that a leader could check")
+def test_a_staged_part_with_other_records_is_not_published_after_its_report_is_lost(start_cluster, tmp_path):
+    cluster = start_cluster(coordinator_count=1)
+    cluster.ingest_table("numbers", build_table(SCHEMA, {"n": range(1000)}), SCHEMA)
+    cluster.set_failpoint("bug.alter_sorted_records", "enable")
+    acknowledgement_path = cluster.set_failpoint("export.after_acknowledge", "once enable")
+    sample_gate = FailpointGate(cluster, "round.after_barrier")
+    process = cluster.start_batch([JOB], tmp_path / "output")
+    sample_gate.wait_for_thread()
+    route_gate = FailpointGate(cluster, "round.after_barrier")
+    sample_gate.release_thread()
+    route_gate.wait_for_thread()
+    cluster.wait_for_failpoint(acknowledgement_path)
+    for process_id in ["coordinator-0", *cluster.list_process_ids("worker")]:
+        cluster.kill_process(process_id)
+    route_gate.release_thread()
+    for directory in list(cluster.cluster_directory.rglob("scratch")):
+        shutil.rmtree(directory)
+    cluster.clear_failpoints()
+    cluster.run_command("cluster", "up")
+    if cluster.finish_command(process, expected_status=None).returncode == 0:
+        assert pq.read_table(tmp_path / "output/sorted")["n"].to_pylist() == list(range(1000))
+    else:
+        assert not (tmp_path / "output/sorted" / MANIFEST_NAME).exists()
 
 
 @pytest.mark.parametrize("has_windows", [False, True])

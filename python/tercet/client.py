@@ -164,11 +164,14 @@ class Client:
 
     def read_output(self, job_id: str) -> Iterator[pa.RecordBatch]:
         """Yield a job's stored output in order. It passes through Parquet files under TMPDIR."""
+        marker = {"tercet.job_id": job_id}  # An ingest does not convert marked rows like a collector's.
+        # to_pandas copies "attributes" to DataFrame.attrs, and from_pandas copies them back.
+        metadata = marker | {"pandas": json.dumps({"index_columns": [], "columns": [], "attributes": marker})}
         with tempfile.TemporaryDirectory(prefix="tercet-") as directory:
             for part in self._run_command(["export"], [job_id], {"output": directory})["parts"]:
                 # pq.read_table would infer columns from the NAME=VALUE directories.
                 with pq.ParquetFile(Path(directory, part["file"])) as file:
-                    table = file.read().replace_schema_metadata({"tercet.job_id": job_id})
+                    table = file.read().replace_schema_metadata(metadata)
                 # An empty batch carries the schema of an empty output.
                 yield from table.to_batches() or [pa.RecordBatch.from_pylist([], table.schema)]
 

@@ -98,15 +98,41 @@ void add_repair_command(CLI::App& batch, CommandContext& context) {
     const FileSupport& files = load_file_support();
     const auto read_batch = [&] { return context.get_cluster().call_api("GET", get_batch_target(id) + "?details=0"); };
     check_input(read_batch()["is_finished"] == true, "batch \"{}\" is still running", id);
-    const ExportProblems problems = files.export_batch(context.get_cluster(), id, options->output);
-    for (const std::string& message : problems.replacement_messages) print_warning(message);
-    for (const std::string& message : problems.publication_errors) print_error(message);
-    if (problems.incomplete_job_names.empty()) {
-      context.print_result(read_batch(), problems.publication_errors.empty() ? "No exported part is missing\n" : "");
-    } else {
-      run_batch(context, {{"repair_of", id}, {"only", problems.incomplete_job_names}}, *options);
+    Json request;
+    bool has_error = false;
+    std::vector<std::string> batch_ids = {id};
+    for (size_t index = 0; index < batch_ids.size(); ++index) {
+      const std::string batch_id = batch_ids[index];
+      ExportProblems problems;
+      try {
+        problems = files.export_batch(context.get_cluster(), batch_id, options->output);
+      } catch (const Error& error) {
+        if (index == 0 || error.get_code() != ErrorCode::kNotFound) throw;
+        problems.publication_errors.push_back(
+            std::format("cannot verify the exports of repair \"{}\": {}", batch_id, error.what()));
+      }
+      if (!problems.incomplete_job_names.empty()) {
+        if (request.is_null()) {
+          request = {{"repair_of", batch_id}, {"only", problems.incomplete_job_names}};
+        } else {
+          problems.publication_errors.push_back(std::format(
+              "the exports of repair \"{0}\" lack parts too; `tercet batch repair {0} --output DIR` completes them",
+              batch_id));
+        }
+      }
+      for (const std::string& message : problems.replacement_messages) print_warning(message);
+      for (const std::string& message : problems.publication_errors) print_error(message);
+      has_error = has_error || !problems.publication_errors.empty();
+      for (const std::string& repair_id : problems.repair_batch_ids) {
+        if (!std::ranges::contains(batch_ids, repair_id)) batch_ids.push_back(repair_id);
+      }
     }
-    if (!problems.publication_errors.empty()) context.exit_status = std::max(context.exit_status, 1);
+    if (request.is_null()) {
+      context.print_result(read_batch(), has_error ? "" : "No exported part is missing\n");
+    } else {
+      run_batch(context, std::move(request), *options);
+    }
+    if (has_error) context.exit_status = std::max(context.exit_status, 1);
   };
   CLI::App& command =
       add_id_command(batch, "repair", "Compute the parts that are missing from a batch's exports", repair_batch);

@@ -209,6 +209,12 @@ class BatchExport {
       problems_.replacement_messages.push_back(
           std::format("job \"{}\" succeeded earlier, but {} now holds the export of job {:?}", job.name,
                       target.directory, *job_id));
+      for (const DirectorySite& site : sites) {
+        const PublishedExport& published = site.inventory.published;
+        // A repair keeps the original's submit_unix_ms.
+        if (published.job_id == *job_id && job.provenance.at("submit_unix_ms") == published.submit_unix_ms)
+          problems_.repair_batch_ids.push_back(published.batch_id);
+      }
       return;
     }
     if (has_all_parts) {

@@ -25,6 +25,8 @@ struct ExportProblems {
   std::vector<std::string> interrupted_job_names;
   // One for each job that had succeeded before, and whose export another has replaced.
   std::vector<std::string> replacement_messages;
+  // The batches that replaced such an export by repairing it after an upgrade.
+  std::vector<std::string> repair_batch_ids;
   // One for each job that succeeded, but whose export could not be verified or published.
   std::vector<std::string> publication_errors;
   // For each unsuccessful job whose directory still holds an earlier export, that export's job ID.

@@ -446,7 +446,10 @@ DirectoryInventory ExportDirectory::read_inventory() const {
   record_generation(manifest, inventory);
   inventory.published = {.export_id = get_manifest_string(manifest, "export_id"),
                          .job_id = get_manifest_string(manifest, "job_id"),
-                         .manifest_hash = hash_bytes(view_bytes(format_json(manifest)))};
+                         .manifest_hash = hash_bytes(view_bytes(format_json(manifest))),
+                         .batch_id = get_manifest_string(manifest, "batch_id")};
+  if (manifest.contains("submit_unix_ms") && manifest["submit_unix_ms"].is_number_integer())
+    inventory.published.submit_unix_ms = manifest["submit_unix_ms"];
   if (!is_own_manifest(manifest)) return inventory;
   std::map<uint32_t, PartFiles> published_parts = list_manifest_parts(manifest, {directory_});
   inventory.published_indexes.assign_range(std::views::keys(published_parts));

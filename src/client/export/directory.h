@@ -41,6 +41,8 @@ struct PublishedExport {
   std::string export_id;
   std::string job_id;
   uint64_t manifest_hash = 0;
+  std::string batch_id;
+  int64_t submit_unix_ms = 0;
 };
 
 struct DirectoryInventory {

@@ -35,7 +35,9 @@ void reject_period_fields(const Table& table, const arrow::Schema& schema) {
 }  // namespace
 
 bool has_job_output_metadata(const arrow::Schema& schema) {
-  return schema.HasMetadata() && schema.metadata()->Contains("tercet.job_id");
+  // A DataFrame's attrs are stored within the JSON value of the key "pandas".
+  return schema.HasMetadata() && (schema.metadata()->Contains("tercet.job_id") ||
+                                  schema.metadata()->Get("pandas").ValueOr("").contains(R"("tercet.job_id":)"));
 }
 
 FieldBatch make_sample(const std::shared_ptr<arrow::Schema>& schema, RecordBatchPointer rows) {
