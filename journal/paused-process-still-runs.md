@@ -16,3 +16,5 @@ the callers of `copy_member` in `test_metadata.py`, and the `old_disk` fault.
 **Other places.** `test_an_old_and_a_lagging_member_wait_for_the_third` waited until a paused member was not `up`. The pause
 alone makes that true, while the supervisor can still report a quorum. It now resumes the member and waits for "no quorum".
 No failure of it was seen.
+
+`copy_disk` of the independent check only slept for 0.1 s after SIGSTOP. It now also waits for every thread, etcd's included.

@@ -11,6 +11,7 @@ from support.storage import assert_dataset_equals, generate_rows, ingest_rows
 
 pytestmark = pytest.mark.skipif(not has_network_namespaces(), reason="network namespaces are not available")
 HOST_NAMES = ["node-0.test", "node-1.test", "node-2.test"]
+HOSTS_FILE_BYTES = 512
 TABLE = generate_rows(200, seed=1)
 
 
@@ -21,6 +22,7 @@ class Machine(Cluster):
         super().__init__(network.directory / f"machine-{index}")
         self.name = name
         self.ip_address = f"fd00::{index + 1}" if is_ipv6 else f"192.0.2.{index + 1}"
+        (self.directory / "hosts").touch()
         self.write_hosts([])
         script = f"mount --bind {self.directory}/hosts /etc/hosts && ip link set lo up && echo ready && exec cat"
         self.namespace_holder = subprocess.Popen(
@@ -40,7 +42,12 @@ class Machine(Cluster):
     def write_hosts(self, machines):
         lines = [f"127.0.1.1 {self.name}\n"]
         lines += [f"{machine.ip_address} {machine.name}\n" for machine in machines if machine.name != self.name]
-        (self.directory / "hosts").write_text("".join(lines))
+        self.overwrite_hosts_file("".join(lines))
+
+    def overwrite_hosts_file(self, text):
+        """Write a fixed size in place: a bind mount ignores a rename, and a truncation fails concurrent lookups."""
+        with (self.directory / "hosts").open("r+") as file:
+            file.write(text.ljust(HOSTS_FILE_BYTES, "\n"))
 
     def build_command(self, *arguments):
         return self.command_prefix + super().build_command(*arguments)
@@ -125,7 +132,7 @@ def test_a_name_that_leads_to_another_host_stops_no_process(start_machines):
     hosts[2].run_command("cluster", "stop", "worker-2")
     for host in hosts[:2]:
         path = host.directory / "hosts"
-        path.write_text(path.read_text().replace(hosts[2].ip_address, hosts[1].ip_address))
+        host.overwrite_hosts_file(path.read_text().replace(hosts[2].ip_address, hosts[1].ip_address))
     hosts[2].run_command("cluster", "start", "worker-2")  # A starting process checks its address.
     for host in hosts:
         host.write_hosts(hosts)

@@ -9,8 +9,23 @@ import time
 from pathlib import Path
 from random import SystemRandom
 
-from independent.driver import Driver, build_target_prefix
+from independent.driver import Driver, build_target_prefix, wait_until
 from independent.exports import ExportRoot
+
+
+def list_running_threads(process_group_ids):
+    """Return the /proc paths of the threads in `process_group_ids` that have neither stopped nor exited."""
+    paths = []
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if os.getpgid(int(pid)) in process_group_ids:
+                paths += Path(f"/proc/{pid}/task").iterdir()
+
+    def is_running(path):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            return (path / "stat").read_text().rpartition(")")[2].split()[0] not in "TtZX"
+
+    return list(filter(is_running, paths))
 
 
 class Deployment(Driver):
@@ -90,12 +105,15 @@ class Deployment(Driver):
         self.require_success("cluster", "start", process_id, **self.get_command_options(machine))
 
     def signal_machines(self, machines, signal_number, pattern="*"):
-        """Signal the processes of `machines` whose ID matches `pattern`, and their children."""
+        """Signal the processes of `machines` whose ID matches `pattern`, and their children. Return their PIDs."""
+        pids = []
         for path in (path for machine in machines for path in self.get_directory(machine).glob(f"run/{pattern}.pid")):
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                 pid, start_ticks, _ = path.read_text().split()
                 if Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19] == start_ticks:
                     (os.killpg if path.name.startswith("metadata") else os.kill)(int(pid), signal_number)
+                    pids.append(int(pid))
+        return pids
 
     def kill_machines(self, machines):
         self.signal_machines(machines, signal.SIGKILL)
@@ -104,9 +122,9 @@ class Deployment(Driver):
 
     @contextlib.contextmanager
     def pause_machines(self, machines, pattern="*"):
-        self.signal_machines(machines, signal.SIGSTOP, pattern)
+        pids = self.signal_machines(machines, signal.SIGSTOP, pattern)
         try:
-            yield
+            yield pids
         finally:
             self.signal_machines(machines, signal.SIGCONT, pattern)
 
@@ -128,8 +146,10 @@ class Deployment(Driver):
 
     def copy_disk(self, machine):
         """Return a copy of a running machine's data, as a snapshot of its disk would be."""
-        with self.pause_machines([machine]):
-            time.sleep(0.1)  # Lets system calls in progress end.
+        with self.pause_machines([machine]) as pids:
+            time.sleep(0.1)  # The minimum duration of the pause.
+            # Each server leads a process group. A thread stops only after its current system call.
+            wait_until(lambda: list_running_threads(pids), lambda paths: not paths)
             return shutil.copytree(self.get_directory(machine) / "data", self.create_path())
 
     def replace_disk(self, machine, copy_directory, patterns=("*",)):
