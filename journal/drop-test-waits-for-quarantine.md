@@ -6,7 +6,8 @@ segments in `quarantine/`.
 **Cause.** The leader was killed before it had deleted the files that an undo replaced. Its successor does not know them, and
 keeps such files for a day, as documented.
 
-**Fix.** The test exempts the files that existed at the failover and were in quarantine before the drop.
+**Fix.** The test exempts the files that existed at the failover and were in quarantine before the drop. None of them may belong
+to a group that was live after the failover.
 
 **Cost.** None.
 

@@ -60,6 +60,7 @@ def test_groups_survive_undo_expiry_an_empty_disk_and_a_new_leader(start_cluster
     names_before_failover = {path.name for path in cluster.get_data_directory("worker-2").rglob("*.segment")}
     cluster.start_process("coordinator-0")
     wait_for_copies(cluster, 3)
+    live_group_ids = {group["id"] for group in list_groups(cluster)}
     cluster.kill_process("worker-1")
     for day in (1, 3):
         expire_before(cluster, "t", day)
@@ -70,6 +71,7 @@ def test_groups_survive_undo_expiry_an_empty_disk_and_a_new_leader(start_cluster
     directory = cluster.get_data_directory("worker-2")
     quarantined_paths = set((directory / "quarantine").rglob("*.segment"))
     assert {path.name for path in quarantined_paths} <= names_before_failover
+    assert live_group_ids.isdisjoint(path.stem for path in (directory / "quarantine").iterdir())
     cluster.run_command("dataset", "drop", "t")
     wait_until(lambda: set(directory.rglob("*.segment")) == quarantined_paths, "every link is deleted")
 

@@ -40,7 +40,13 @@ TEST(JobLifecycleTest, DeliveredPartsDeferNoAbortBeforeTheCommit) {
   JobLifecycle job(spec);
   job.apply_event(JobEvent::kPartsVerified);
   job.apply_event(JobEvent::kPartsDelivered);
+  job.check_timeouts({.stall_timeout_seconds = 60});
   EXPECT_EQ(job.get_state(), JobState::kPublishing);
+
+  JobLifecycle recomputing_job = job;
+  recomputing_job.apply_event(JobEvent::kPartLost);
+  recomputing_job.check_timeouts(times);
+  EXPECT_EQ(recomputing_job.get_outcome().kind, OutcomeKind::kAborted);
 
   JobLifecycle cancelled_job = job;
   cancelled_job.cancel_job(times);
