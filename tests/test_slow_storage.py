@@ -12,7 +12,8 @@ from support.storage import (
 )
 
 
-def test_an_expiry_waits_for_a_rewrite_that_outlasts_its_timeout(start_cluster):
+@pytest.mark.parametrize("does_attempt_fail", [False, True])
+def test_an_expiry_waits_for_a_rewrite_that_outlasts_its_timeout(start_cluster, does_attempt_fail):
     cluster = start_cluster(2)
     table = generate_rows(1000, 1, day_count=2)
     ingest_rows(cluster, "t", table)
@@ -21,6 +22,9 @@ def test_an_expiry_waits_for_a_rewrite_that_outlasts_its_timeout(start_cluster):
     expiry = cluster.start_command("dataset", "expire", "t", "--before", "1970-01-02")
     gate.wait_for_thread()
     cluster.wait_for_failpoint(cluster.set_failpoint("rewrite.expire_timeout", "once enable"))
+    for worker_id in cluster.list_process_ids("worker") if does_attempt_fail else []:
+        cluster.kill_process(worker_id)
+        cluster.start_process(worker_id)
     gate.release_thread()
     cluster.finish_command(expiry)
     assert_dataset_equals(cluster, "t", [select_from(table, 1)])
@@ -34,7 +38,7 @@ def test_a_rewrite_that_keeps_failing_times_out(start_cluster):
     failpoint_path = cluster.set_failpoint("rewrite.before_task", "once enable")
     expiry = cluster.start_command("dataset", "expire", "t", "--before", "1970-01-02")
     cluster.wait_for_failpoint(failpoint_path)
-    cluster.set_failpoint("rewrite.expire_timeout", "once enable")
+    cluster.set_failpoint("rewrite.expire_timeout", "enable")
     assert "cannot rewrite" in cluster.finish_command(expiry, 1).stderr
     cluster.clear_failpoints()
     assert_dataset_equals(cluster, "t", [table])

@@ -177,6 +177,8 @@ void GroupRewriter::collect_attempts(Step& step) {
   if (is_running && (success == nullptr || Clock::now() - *step.success_time < kSlowReplicaTimeout)) return;
   step.state = StepState::kWaiting;
   if (success != nullptr) finish_step(step, *success, receipts);
+  // The first attempt may have advanced for the whole timeout, which its retries then need anew.
+  if (step.start_count == 1) progress_time_ = Clock::now();
   step.attempts.clear();
 }
 
