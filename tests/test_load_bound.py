@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from support.disks import mount_small_disks
 from support.failpoint_gate import FailpointGate
 
 CAP_BYTES = 32 << 20
@@ -212,3 +213,21 @@ def test_dominant_percentiles_group(start_cluster, tmp_path):
     except AssertionError as error:
         pytest.fail(f"only the load bound is expected to fail: {error}")
     check_load_bound(details, 4)
+
+
+def test_jobs_that_share_small_disks_plan_no_third_shuffle(start_cluster):
+    cluster = start_cluster(worker_count=4, memory="32MiB")
+    mount_small_disks(cluster, cluster.list_process_ids("worker"), "210m")
+    items = generate_bytes(700_000, 64)
+    numbers = np.arange(len(items), dtype="u4")
+    schema = {"account": "u32", "item": "bytes(64)", "peer": "u32"}
+    ingest_columns(cluster, schema, numbers % 100_000, items, numbers % 1000)
+    cluster.wait_until_healthy()
+    job = make_job("totals", group_by=["account", "item"], distinct=["peer"], order_by="distinct_count")
+    jobs = [job | {"name": f"job-{limit}", "limit": limit, "limit_per": ["account"]} for limit in range(10, 15)]
+
+    def list_plans(selected_jobs):
+        return [job["plan"] for job in cluster.run_json("plan", cluster.write_json({"jobs": selected_jobs}))["jobs"]]
+
+    assert list_plans(jobs[:1]) == ["distinct, top, groups"]
+    assert list_plans(jobs) == ["sample, distinct, groups"] * len(jobs)

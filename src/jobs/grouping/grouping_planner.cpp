@@ -35,10 +35,11 @@ constexpr double kScanSecondsPerRecord = 20e-9;
 
 class GroupingPlanner {
  public:
-  GroupingPlanner(const JobSpec& job, const DatasetProfile& dataset, const ClusterProfile& cluster)
+  GroupingPlanner(const JobSpec& job, const DatasetProfile& dataset, const ClusterProfile& cluster, double disk_share)
       : job_(job),
         dataset_(dataset),
         cluster_(cluster),
+        disk_share_(disk_share),
         record_count_(std::max(static_cast<double>(dataset.record_count) * job.scanned_share, 1.0)),
         slot_count_(cluster.worker_count * cluster.thread_count),
         plan_{.job = parse_grouped_job(job, dataset), .schema = dataset.schema} {
@@ -150,10 +151,10 @@ class GroupingPlanner {
     return !fits_one_worker(row_count) && plan_.rounds.size() + 2 <= job_.round_budget;
   }
 
-  // Returns whether the first round and `row_count` further rows fit half of the free space.
+  // Returns whether the first round and `row_count` further rows fit half of the job's share of the free space.
   bool fits_disks(double row_count) const {
     const double size = plan_.rounds.front().input_row_count * get_row_bytes(true) + row_count * get_row_bytes(false);
-    return 2 * size <= get_free_disk_bytes(cluster_);
+    return 2 * size <= disk_share_ * get_free_disk_bytes(cluster_);
   }
 
   void choose_rounds() {
@@ -351,6 +352,7 @@ class GroupingPlanner {
   const JobSpec& job_;
   const DatasetProfile& dataset_;
   const ClusterProfile& cluster_;
+  double disk_share_;
   double record_count_;
   uint32_t slot_count_;
   GroupingPlan plan_;
@@ -362,10 +364,13 @@ class GroupingPlanner {
 PlanningResult plan_grouped_jobs(std::span<const JobSpec> jobs, const DatasetProfile& dataset,
                                  const ClusterProfile& cluster) {
   PlanningResult result;
+  // The output of such a job can be as large as its shuffle, and remains while the next one runs.
+  const auto limit_per_count = std::ranges::count_if(jobs, [](auto& job) { return job.fields.contains("limit_per"); });
+  const double disk_share = 1 / std::max(1.0, static_cast<double>(limit_per_count));
   for (const JobSpec& job : jobs) {
     JobEstimate& estimate = result.estimates[job.index];
     try {
-      GroupingPlanner planner(job, dataset, cluster);
+      GroupingPlanner planner(job, dataset, cluster, disk_share);
       estimate = planner.estimate_job();
       if (!estimate.refusal_reason.empty()) continue;
       result.plans.push_back(
