@@ -74,6 +74,8 @@ REFUSED_CASES = {
     "nested_operational_state": (format_links("r2", interface={"operStatus": 2}), [], "--map sign=interface"),
     "array_as_device": (format_links(["r2", "r3"]), [], "one JSON record per link"),
     "nested_state_down": (format_links("r2", link={"state": "down"}), [], "--map sign=link.state"),
+    "nested_type_down": (format_links("r2", notification={"type": "link_down"}), [], "--map sign=notification.type"),
+    "nested_link_disabled": (format_links("r2", link={"enabled": False}), [], "--map sign=link.enabled"),
     "period": (pa.Table.from_pandas(PERIODS), [{"hour": "timestamp"}], "to_timestamp"),
     "lldp_table_without_prompt": (LLDP_TABLE + format_lldp_table("", "fw2"), [], "no prompt"),
 } | {

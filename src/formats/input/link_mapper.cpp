@@ -145,11 +145,19 @@ class LinkMapper final : public RecordMapper {
     for (const std::string& path : table.nested_field_names) {
       // A general name within an object may describe something other than the link.
       const std::string name = normalize_name(path.substr(path.rfind('.') + 1));
-      if (!may_name_state(name) || contains_word({"type", "kind", "enabled"}, name)) continue;
+      if (!may_name_state(name)) continue;
+      if (name == "enabled" && !contains_word({"linkenabled", "interfaceenabled", "portenabled"}, normalize_name(path)))
+        continue;
       const bool is_certain = contains_word(kStateFieldNames, normalize_name(path)) ||
                               (contains_word(kStateFieldNames, name) &&
                                !contains_word(kPossibleStateFieldSuffixes, name) && name != "eventtype");
       if (!table.find_field(path)) description.notes.insert(describe_unstored_fields({path}));
+      // Keys that differ only in punctuation, such as `type` and `@type`, each need a field.
+      if (match_field_name(table.nested_field_names, path).size() > 1 &&
+          !std::ranges::contains(table.field_names, path)) {
+        table.field_names.push_back(path);
+        table.is_field_selected.push_back(false);
+      }
       const size_t index = table.select_field(path).value();
       if (!table.device_field_indexes.contains(index)) state_fields_.push_back({{index, path}, is_certain, true});
     }
