@@ -42,7 +42,10 @@ def get_shuffle_round(report):
 
 
 def test_shuffle_beyond_memory_is_written_and_read_once(cluster):
-    report = cluster.run_checked_batch([SORT])
+    assert get_shuffle_round(cluster.run_checked_batch([SORT]))["bytes_spilled"] == 0
+    # Parts that wait for the client count as scratch writes too, so the output is narrow and only the key is wide.
+    job = SORT | {"key": list(dict.fromkeys([*SORT["key"], *FLOW_SCHEMA])), "columns": ["protocol"]}
+    report = cluster.run_batch([job], cluster.create_path())
     shuffle = get_shuffle_round(report)
     assert shuffle["bytes_spilled"] == 0
     assert shuffle["bytes_sent"] < report["io"]["scratch_written_bytes"] < 1.1 * shuffle["bytes_sent"]
