@@ -6,7 +6,8 @@ old directory.
 
 **Cause.** One supervisor with another address for the host sufficed, even against one that agreed.
 
-**Fix.** A supervisor that agrees outvotes one that disagrees, unless that one disputes its address too.
+**Fix.** A supervisor that agrees outvotes one that disagrees, unless that one has a later configuration. A
+[first attempt](former-control-host-runs-beside-stale-one.md) only compared addresses.
 
 **Cost.** None.
 

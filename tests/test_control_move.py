@@ -1,5 +1,6 @@
 """Moves of control hosts after which one etcd member starts alone."""
 
+import re
 import shutil
 import time
 
@@ -47,14 +48,20 @@ def test_two_former_control_hosts_do_not_displace_their_successors(deployment):
 
 def test_a_control_host_with_its_old_directory_does_not_stop_a_moved_one(deployment):
     data = start_deployment(deployment)
-    stale_host, old_configuration = deployment.hosts[1], deployment.create_path()
-    shutil.copytree(deployment.cluster_directory / f"hosts/{deployment.network}.1", old_configuration)
+    old_directory = shutil.copytree(deployment.cluster_directory / "hosts", deployment.create_path())
     move_control_hosts(deployment, {2: 4})
     check_three_voters(deployment, *data)
     pid = deployment.hosts[4].get_process("metadata-1")["supervisor_pid"]
-    stale_host.stop_cluster()
-    shutil.copytree(old_configuration, stale_host.cluster_directory, dirs_exist_ok=True)
-    stale_host.run_command("cluster", "up")
+    former_log_path = deployment.hosts[2].cluster_directory / "logs/metadata-1.log"
+    former_log_path.unlink()
+    for number in (1, 2):
+        host = deployment.hosts[number]
+        host.stop_cluster()
+        shutil.copytree(old_directory / f"{deployment.network}.{number}", host.cluster_directory, dirs_exist_ok=True)
+        host.run_command("cluster", "up")
+        wait_until(lambda: deployment.get_process(FIRST)["state"] == "up", "the unmoved member serves")
+    wait_until(lambda: re.search("process_replaced|member_state", former_log_path.read_text()), "the former one starts")
+    assert "member_state" not in former_log_path.read_text()
     time.sleep(3)  # The moved host asks the others every second.
     assert read_process_state(pid) is not None
     assert_dataset_equals(deployment, "t", [data[1]])

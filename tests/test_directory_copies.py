@@ -18,6 +18,7 @@ LAYOUT_VERSION_2_FIELDS = [
     "previous_home_directories",
     "source_cluster_id",
     "requested_thread_count",
+    "control_move_count",
 ]
 
 

@@ -63,6 +63,7 @@ struct ProcessConfig {
   std::vector<std::string> coordinator_addresses;       // RPC listeners.
   std::vector<std::string> coordinator_http_addresses;  // API listeners.
   std::vector<MetadataMember> metadata_members;         // In index order.
+  uint32_t control_move_count = 0;                      // Orders the versions of `metadata_members`.
   std::vector<WorkerEndpoint> workers;                  // Set for the roles "metadata" and "coordinator".
   std::vector<WorkerEndpoint> exporters;                // Set for the role "coordinator" only.
   std::vector<uint32_t> removed_workers;                // Their indexes. Set for the role "coordinator" only.

@@ -17,7 +17,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessEntry, id, role, index, machine, rack,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeclaredRates, link_bytes_per_second, disk_bytes_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, cluster_id, home_directory, home_directory_id,
                                    previous_home_directories, source_cluster_id, requested_thread_count, is_local, host,
-                                   is_tls, rates, next_worker_index, processes)
+                                   is_tls, rates, next_worker_index, control_move_count, processes)
 
 namespace {
 
@@ -53,6 +53,7 @@ Json make_process_config(const ClusterLayout& layout, const ProcessEntry& proces
   if (process.role == kCoordinatorRole || process.role == kMetadataRole) {
     config["metadata_members"] =
         list_endpoints(layout, kMetadataRole, {"id", "address", "http_address", "peer_address"});
+    config["control_move_count"] = layout.control_move_count;
     config["workers"] = list_endpoints(layout, kWorkerRole, {"id", "machine", "rack", "address"});
   }
   if (process.role == kCoordinatorRole) {
@@ -85,7 +86,7 @@ uint32_t infer_requested_thread_count(const ClusterLayout& layout) {
 Json add_missing_fields(Json document) {
   for (const char* name : {"home_directory", "home_directory_id", "source_cluster_id"}) document.emplace(name, "");
   document.emplace("previous_home_directories", Json::array());
-  document.emplace("requested_thread_count", 0);
+  for (const char* name : {"requested_thread_count", "control_move_count"}) document.emplace(name, 0);
   document.emplace("rates", DeclaredRates());
   std::string coordinator_address;
   for (Json& process : document.at("processes")) {

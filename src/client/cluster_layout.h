@@ -80,6 +80,7 @@ struct ClusterLayout {
   DeclaredRates rates;
   uint32_t requested_thread_count = 0;  // The last `--threads`, or 0 for the default.
   uint32_t next_worker_index = 0;       // The index of a decommissioned worker is not used again.
+  uint32_t control_move_count = 0;      // The number of `cluster init --move-control` commands.
   std::vector<ProcessEntry> processes;
 };
 

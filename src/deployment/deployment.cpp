@@ -76,6 +76,7 @@ void move_control_processes(ClusterLayout& layout, const std::string& old_host, 
   check_input(layout.count_role(kCoordinatorRole) > 1, "--move-control needs a cluster with 3 coordinators");
   check_input(is_control_host(old_host), "{} runs no coordinator", old_host);
   check_input(!is_control_host(new_host), "{} runs a coordinator already", new_host);
+  ++layout.control_move_count;
   for (ProcessEntry& process : layout.processes) {
     if (process.machine != old_host || (process.role != kCoordinatorRole && process.role != kMetadataRole)) continue;
     process.machine = new_host;

@@ -7,35 +7,25 @@
 #include "metadata/supervisor/protocol.h"
 
 namespace tercet {
-namespace {
-
-// Returns whether the supervisor `peer_index` has the same address for the member `index`, or nullopt if it is silent.
-std::optional<bool> compare_peer_address(const ProcessConfig& config, RpcClient& client, uint32_t peer_index,
-                                         uint32_t index) {
-  constexpr Duration kTimeout = 300ms;
-  const MetadataMember& peer = config.metadata_members.at(peer_index);
-  try {
-    const auto response =
-        client.call_method(peer.supervisor_address, ReadPeerAddressRequest{index}, {.timeout = kTimeout});
-    return response.peer_address == config.metadata_members.at(index).peer_address;
-  } catch (const std::exception& exception) {
-    spdlog::debug("peer_address_not_read member={} error={:?}", peer.id, std::string_view(exception.what()));
-    return std::nullopt;
-  }
-}
-
-}  // namespace
 
 bool is_control_host_moved(const ProcessConfig& config, RpcClient& client) {
-  std::optional<uint32_t> agreeing_index;
-  std::optional<uint32_t> disagreeing_index;
-  for (uint32_t index = 0; index < config.metadata_members.size(); ++index) {
-    if (index == config.index) continue;
-    if (const auto is_equal = compare_peer_address(config, client, index, config.index))
-      (*is_equal ? agreeing_index : disagreeing_index) = index;
+  constexpr Duration kTimeout = 300ms;
+  const MetadataMember& own_member = config.metadata_members.at(config.index);
+  bool is_confirmed = false;
+  bool is_disputed = false;
+  for (const MetadataMember& member : config.metadata_members) {
+    if (member.id == own_member.id) continue;
+    try {
+      const auto response =
+          client.call_method(member.supervisor_address, ReadPeerAddressRequest{config.index}, {.timeout = kTimeout});
+      const bool is_equal = response.peer_address == own_member.peer_address;
+      if (!is_equal && response.control_move_count > config.control_move_count) return true;
+      (is_equal ? is_confirmed : is_disputed) = true;
+    } catch (const std::exception& exception) {
+      spdlog::debug("peer_address_not_read member={} error={:?}", member.id, std::string_view(exception.what()));
+    }
   }
-  if (!disagreeing_index) return false;
-  return !agreeing_index || !compare_peer_address(config, client, *disagreeing_index, *agreeing_index).value_or(true);
+  return is_disputed && !is_confirmed;
 }
 
 void monitor_control_move(const ProcessConfig& config) {

@@ -4,9 +4,8 @@
 
 namespace tercet {
 
-// Returns whether any other supervisor has another address for this host's etcd member. One side then has the
-// configuration from before a `cluster init --move-control`. A supervisor that agrees outvotes it, unless its own
-// address is disputed too.
+// Returns whether a supervisor with a later configuration, or every one that answers, has another address for this
+// host's etcd member. One side then has the configuration from before a `cluster init --move-control`.
 bool is_control_host_moved(const ProcessConfig& config, RpcClient& client);
 
 // Keeps a coordinator or metadata process from competing with its successor: blocks while is_control_host_moved, and

@@ -57,6 +57,7 @@ struct ReadPeerAddressRequest {
   static constexpr std::string_view kMethod = "metadata.read_peer_address";
   struct Response {
     std::string peer_address;
+    uint32_t control_move_count = 0;
   };
   uint32_t index = 0;
 };

@@ -62,8 +62,8 @@ class Supervisor {
     });
     server_.add_handler<ReadPeerAddressRequest>(
         HandlerKind::kInline, [this](auto request, ByteSpan, Responder responder) {
-          responder.send_response(
-              ReadPeerAddressRequest::Response{config_.metadata_members.at(request.index).peer_address});
+          responder.send_response(ReadPeerAddressRequest::Response{
+              config_.metadata_members.at(request.index).peer_address, config_.control_move_count});
         });
     server_.add_handler<VerifyMemberRequest>(HandlerKind::kInline, [this](auto request, ByteSpan, Responder responder) {
       if (request.is_damage_suspected) ++suspicion_count_;
