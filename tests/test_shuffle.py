@@ -8,7 +8,7 @@ from support.data import generate_flows
 from support.failpoint_gate import FailpointGate
 from test_export_faults import MACHINE_LOCAL_PATH, check_local_export, run_exporters_in
 
-from bench.oracle import FLOW_SCHEMA
+from bench.oracle import FLOW_SCHEMA, read_sorted_output
 
 SORT = {"name": "sorted", "kind": "sort", "dataset": "flows", "key": ["src_addr"]}
 NET_SORT = SORT | {"key": ["dst_port"], "net": True, "rank_column": True}
@@ -45,7 +45,9 @@ def test_shuffle_beyond_memory_is_written_and_read_once(cluster):
     assert get_shuffle_round(cluster.run_checked_batch([SORT]))["bytes_spilled"] == 0
     # Parts that wait for the client count as scratch writes too, so the output is narrow and only the key is wide.
     job = SORT | {"key": list(dict.fromkeys([*SORT["key"], *FLOW_SCHEMA])), "columns": ["protocol"]}
-    report = cluster.run_batch([job], cluster.create_path())
+    report = cluster.run_batch([job], output_directory := cluster.create_path())
+    protocols = read_sorted_output(output_directory / "sorted")["protocol"]
+    assert protocols.sort().to_pylist() == cluster.tables["flows"]["protocol"].sort().to_pylist()
     shuffle = get_shuffle_round(report)
     assert shuffle["bytes_spilled"] == 0
     assert shuffle["bytes_sent"] < report["io"]["scratch_written_bytes"] < 1.1 * shuffle["bytes_sent"]
