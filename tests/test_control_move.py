@@ -1,7 +1,9 @@
 """Moves of control hosts after which one etcd member starts alone."""
 
+import os
 import re
 import shutil
+import signal
 import time
 
 import pytest
@@ -62,7 +64,10 @@ def test_a_control_host_with_its_old_directory_does_not_stop_a_moved_one(deploym
         wait_until(lambda: deployment.get_process(FIRST)["state"] == "up", "the unmoved member serves")
     wait_until(lambda: re.search("process_replaced|member_state", former_log_path.read_text()), "the former one starts")
     assert "member_state" not in former_log_path.read_text()
+    agreeing_pid = deployment.hosts[3].get_process("metadata-2")["supervisor_pid"]
+    os.kill(agreeing_pid, signal.SIGSTOP)
     time.sleep(3)  # The moved host asks the others every second.
+    os.kill(agreeing_pid, signal.SIGCONT)
     assert read_process_state(pid) is not None
     assert_dataset_equals(deployment, "t", [data[1]])
 

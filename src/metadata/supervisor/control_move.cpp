@@ -7,8 +7,10 @@
 #include "metadata/supervisor/protocol.h"
 
 namespace tercet {
+namespace {
 
-bool is_control_host_moved(const ProcessConfig& config, RpcClient& client) {
+// Ignores the supervisors whose configuration has fewer than `min_move_count` moves.
+bool is_address_disputed(const ProcessConfig& config, RpcClient& client, uint32_t min_move_count) {
   constexpr Duration kTimeout = 300ms;
   const MetadataMember& own_member = config.metadata_members.at(config.index);
   bool is_confirmed = false;
@@ -18,6 +20,7 @@ bool is_control_host_moved(const ProcessConfig& config, RpcClient& client) {
     try {
       const auto response =
           client.call_method(member.supervisor_address, ReadPeerAddressRequest{config.index}, {.timeout = kTimeout});
+      if (response.control_move_count < min_move_count) continue;
       const bool is_equal = response.peer_address == own_member.peer_address;
       if (!is_equal && response.control_move_count > config.control_move_count) return true;
       (is_equal ? is_confirmed : is_disputed) = true;
@@ -28,13 +31,18 @@ bool is_control_host_moved(const ProcessConfig& config, RpcClient& client) {
   return is_disputed && !is_confirmed;
 }
 
+}  // namespace
+
+bool is_control_host_moved(const ProcessConfig& config, RpcClient& client) {
+  return is_address_disputed(config, client, 0);
+}
+
 void monitor_control_move(const ProcessConfig& config) {
   static constexpr Duration kCheckInterval = 1s;
   constexpr int kRequiredCheckCount = 30;  // The other supervisors are silent while they restart.
   if (config.metadata_members.size() <= 1) return;
-  const auto is_moved = [&config, client = std::make_shared<RpcClient>(config.credentials, 256 * kKiB)] {
-    return is_control_host_moved(config, *client);
-  };
+  const auto client = std::make_shared<RpcClient>(config.credentials, 256 * kKiB);
+  const auto is_moved = [&] { return is_control_host_moved(config, *client); };
   if (is_moved()) {
     spdlog::error("process_replaced reason={:?}",
                   "the other control hosts have another address for it: copy each host's directory, and restart");
@@ -42,8 +50,9 @@ void monitor_control_move(const ProcessConfig& config) {
       std::this_thread::sleep_for(kCheckInterval);
     }
   }
-  std::thread([is_moved, &config] {
-    while (!is_moved()) std::this_thread::sleep_for(kCheckInterval);
+  std::thread([client, &config] {
+    while (!is_address_disputed(config, *client, config.control_move_count))
+      std::this_thread::sleep_for(kCheckInterval);
     throw_error(ErrorCode::kConflict, "{} was moved to another host", config.id);
   }).detach();
 }

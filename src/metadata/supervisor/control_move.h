@@ -9,7 +9,7 @@ namespace tercet {
 bool is_control_host_moved(const ProcessConfig& config, RpcClient& client);
 
 // Keeps a coordinator or metadata process from competing with its successor: blocks while is_control_host_moved, and
-// ends the process if that becomes true later.
+// ends the process if that becomes true later, not counting supervisors with an earlier configuration.
 void monitor_control_move(const ProcessConfig& config);
 
 }  // namespace tercet
