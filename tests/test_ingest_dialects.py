@@ -37,6 +37,12 @@ STORED_CASES = {
         DEVICES,
         ["r1|r2"],
     ),
+    "nested_unrelated_types": (
+        format_links("r2", fec={"type": "off"}, interface={"type": 0}, meta={"type": "a", "Type": "b", "@type": "c"}),
+        [],
+        DEVICES,
+        ["r1|r2"],
+    ),
     "letters_as_signs": (
         "src_device,dst_device,up\n1,2,t\n1,3,f\n",
         ["--map=sign=up"],
@@ -76,6 +82,7 @@ REFUSED_CASES = {
     "nested_state_down": (format_links("r2", link={"state": "down"}), [], "--map sign=link.state"),
     "nested_type_down": (format_links("r2", notification={"type": "link_down"}), [], "--map sign=notification.type"),
     "nested_link_disabled": (format_links("r2", link={"enabled": False}), [], "--map sign=link.enabled"),
+    "nested_wrapped_link_disabled": (format_links("r2", data={"link": {"enabled": False}}), [], "sign=data.link"),
     "period": (pa.Table.from_pandas(PERIODS), [{"hour": "timestamp"}], "to_timestamp"),
     "lldp_table_without_prompt": (LLDP_TABLE + format_lldp_table("", "fw2"), [], "no prompt"),
 } | {

@@ -128,6 +128,7 @@ class LinkMapper final : public RecordMapper {
   struct StateField : Field {
     bool is_certain = false;   // Otherwise a value that means neither up nor down is ignored.
     bool is_optional = false;  // A row may lack the key.
+    bool is_general = false;   // It may describe something else, so only is_link_down_event counts.
   };
 
   void find_state_fields(Table& table) {
@@ -146,12 +147,13 @@ class LinkMapper final : public RecordMapper {
       // A general name within an object may describe something other than the link.
       const std::string name = normalize_name(path.substr(path.rfind('.') + 1));
       if (!may_name_state(name)) continue;
-      if (name == "enabled" && !contains_word({"linkenabled", "interfaceenabled", "portenabled"}, normalize_name(path)))
-        continue;
+      const std::string parent_path = path.substr(0, path.rfind('.'));
+      const std::string parent_name = parent_path.substr(parent_path.rfind('.') + 1);
+      if (name == "enabled" && !contains_word({"link", "interface", "port"}, parent_name)) continue;
       const bool is_certain = contains_word(kStateFieldNames, normalize_name(path)) ||
                               (contains_word(kStateFieldNames, name) &&
                                !contains_word(kPossibleStateFieldSuffixes, name) && name != "eventtype");
-      if (!table.find_field(path)) description.notes.insert(describe_unstored_fields({path}));
+      if (!table.has_field(path)) description.notes.insert(describe_unstored_fields({path}));
       // Keys that differ only in punctuation, such as `type` and `@type`, each need a field.
       if (match_field_name(table.nested_field_names, path).size() > 1 &&
           !std::ranges::contains(table.field_names, path)) {
@@ -159,7 +161,8 @@ class LinkMapper final : public RecordMapper {
         table.is_field_selected.push_back(false);
       }
       const size_t index = table.select_field(path).value();
-      if (!table.device_field_indexes.contains(index)) state_fields_.push_back({{index, path}, is_certain, true});
+      if (!table.device_field_indexes.contains(index))
+        state_fields_.push_back({{index, path}, is_certain, true, contains_word({"type", "kind"}, name)});
     }
   }
 
@@ -206,7 +209,8 @@ class LinkMapper final : public RecordMapper {
     for (const StateField& field : state_fields_) {
       const std::string_view text = trim_spaces(batch.get_texts(field.index)[row]);
       if (field.is_optional && text.data() == nullptr) continue;
-      if (!means_link_up(text) && (field.is_certain || means_link_down(text))) return &field;
+      const bool is_down = field.is_general ? is_link_down_event(text) : means_link_down(text);
+      if (!means_link_up(text) && (field.is_certain || is_down)) return &field;
     }
     return nullptr;
   }

@@ -25,6 +25,9 @@ bool means_link_down(std::string_view text) {
   return contains_word(kDownEvents, text) || contains_word(kDownStates, text);
 }
 
+// "-" and "-1" also stand for a missing value.
+bool is_link_down_event(std::string_view text) { return contains_word(kDownEvents, text) && !text.starts_with('-'); }
+
 bool holds_only_link_events(std::span<const std::string_view> texts) {
   const auto is_event = [](std::string_view text) {
     return contains_word(kUpEvents, trim_spaces(text)) || contains_word(kDownEvents, trim_spaces(text));

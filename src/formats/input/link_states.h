@@ -9,6 +9,8 @@ namespace tercet {
 // These take the trimmed value of a field that is known to hold a link's state.
 bool means_link_up(std::string_view text);
 bool means_link_down(std::string_view text);
+// Returns true if `text` has that meaning in a field of any name.
+bool is_link_down_event(std::string_view text);
 
 // Returns true if `texts` alone show that their field holds a link's state.
 bool holds_only_link_events(std::span<const std::string_view> texts);
