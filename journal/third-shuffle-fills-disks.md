@@ -5,7 +5,9 @@ stored `distinct` jobs with `limit_per` aborted on four disks of 210 MiB.
 
 **Cause.** Each job compared its shuffles with all free space, without the output of the others.
 
-**Fix.** A dataset's `limit_per` jobs divide the free space equally for this choice.
+**Fix.** The jobs of a dataset that would each plan the third shuffle divide the free space equally for this choice.
+
+**Failed attempt.** Dividing it among all `limit_per` jobs let ten small ones take a large one's load bound (WF2).
 
 **Cost.** Such a batch takes the plan that can exceed the load bound sooner. Other jobs' output is still not counted.
 

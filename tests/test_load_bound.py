@@ -229,5 +229,7 @@ def test_jobs_that_share_small_disks_plan_no_third_shuffle(start_cluster):
     def list_plans(selected_jobs):
         return [job["plan"] for job in cluster.run_json("plan", cluster.write_json({"jobs": selected_jobs}))["jobs"]]
 
-    assert list_plans(jobs[:1]) == ["distinct, top, groups"]
+    small_job = make_job("totals", group_by=["peer", "account"], order_by="count", limit=1, limit_per=["peer"])
+    small_jobs = [small_job | {"name": f"small-{index}"} for index in range(10)]
+    assert list_plans(jobs[:1] + small_jobs)[0] == "distinct, top, groups"
     assert list_plans(jobs) == ["sample, distinct, groups"] * len(jobs)

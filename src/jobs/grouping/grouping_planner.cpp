@@ -359,27 +359,37 @@ class GroupingPlanner {
   const GroupingSpec& spec_ = plan_.job.spec;
 };
 
-}  // namespace
-
-PlanningResult plan_grouped_jobs(std::span<const JobSpec> jobs, const DatasetProfile& dataset,
-                                 const ClusterProfile& cluster) {
+// Also returns the number of jobs that plan a third shuffle.
+std::pair<PlanningResult, size_t> plan_with_disk_share(std::span<const JobSpec> jobs, const DatasetProfile& dataset,
+                                                       const ClusterProfile& cluster, double disk_share) {
   PlanningResult result;
-  // The output of such a job can be as large as its shuffle, and remains while the next one runs.
-  const auto limit_per_count = std::ranges::count_if(jobs, [](auto& job) { return job.fields.contains("limit_per"); });
-  const double disk_share = 1 / std::max(1.0, static_cast<double>(limit_per_count));
+  size_t third_shuffle_count = 0;
   for (const JobSpec& job : jobs) {
     JobEstimate& estimate = result.estimates[job.index];
     try {
       GroupingPlanner planner(job, dataset, cluster, disk_share);
       estimate = planner.estimate_job();
       if (!estimate.refusal_reason.empty()) continue;
+      GroupingPlan plan = planner.take_plan();
+      third_shuffle_count += plan.samples_in_first_round ? 1 : 0;
       result.plans.push_back(
-          {{job.index}, [plan = planner.take_plan()](PlanContext& context) { run_grouping_plan(context, plan); }});
+          {{job.index}, [plan = std::move(plan)](PlanContext& context) { run_grouping_plan(context, plan); }});
     } catch (const Error& error) {
       estimate.invalid_reason = error.what();
     }
   }
-  return result;
+  return {std::move(result), third_shuffle_count};
+}
+
+}  // namespace
+
+PlanningResult plan_grouped_jobs(std::span<const JobSpec> jobs, const DatasetProfile& dataset,
+                                 const ClusterProfile& cluster) {
+  auto [result, third_shuffle_count] = plan_with_disk_share(jobs, dataset, cluster, 1);
+  if (third_shuffle_count <= 1) return std::move(result);
+  // The output of such a job can be as large as its shuffle, and remains while the next one runs.
+  result = {};
+  return plan_with_disk_share(jobs, dataset, cluster, 1 / static_cast<double>(third_shuffle_count)).first;
 }
 
 }  // namespace tercet
