@@ -5,7 +5,7 @@ import time
 
 import pytest
 from support.cluster import wait_until
-from support.storage import assert_dataset_equals, generate_rows, ingest_rows
+from support.storage import assert_dataset_equals, generate_rows, ingest_rows, wait_for_copies
 from test_catalog_recovery import (
     CONTROL_PLANE,
     back_up_processes,
@@ -74,7 +74,11 @@ def test_a_recorder_that_was_down_for_long_still_witnesses_a_rollback(start_clus
     # The backup of worker-1 stands for a worker that is down from now on.
     backups = back_up_processes(cluster, [*CONTROL_PLANE, "worker-0", "worker-1"])
     cluster.run_command("cluster", "up")
-    ingest_rows(cluster, "t", tables[1])
+    ingest_rows(cluster, "t", tables[1], "--batch-id", "after-backup")
+    # The acknowledgement needs only two copies, and both can be on the workers that are rolled back.
+    wait_for_copies(cluster, 3)
+    path = cluster.get_data_directory("worker-2") / "commit_records"
+    wait_until(lambda: b"after-backup" in path.read_bytes(), "worker-2 has the commit record")
     roll_back_processes(cluster, backups)
     if is_disk_empty:
         cluster.replace_data_directory("worker-0")
