@@ -91,5 +91,7 @@ def test_an_unfenced_leader_is_caught(tmp_path):
         Phase([Fault("failpoint", "leader", ("commit.before_catalog", "once pause"))], is_held=True),
         Phase([Fault("kill", "leader", delay_seconds=1)]),
     ]
-    violations = run_schedule(Schedule(0, phases, stall_timeout_seconds=2), tmp_path, [("bug.unfenced_leader", None)])
+    # A checkpoint of the successor would supersede the deposed leader's write.
+    failpoints = [("bug.unfenced_leader", None), ("catalog.skip_checkpoint", None)]
+    violations = run_schedule(Schedule(0, phases, stall_timeout_seconds=2), tmp_path, failpoints)
     assert "not in the catalog" in dict(violations).get(checker.DURABILITY, ""), violations
