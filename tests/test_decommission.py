@@ -143,18 +143,20 @@ def test_new_leader_with_an_old_configuration_needs_no_removed_worker(start_clus
 
 
 @pytest.mark.skipif(not has_network_namespaces(), reason="needs unshare, ip, nft and user namespaces")
-def test_standby_replaces_a_leader_that_most_remaining_workers_cannot_reach(tmp_path):
+@pytest.mark.parametrize("has_new_sessions", [True, False])
+def test_standby_replaces_a_leader_that_most_remaining_workers_cannot_reach(tmp_path, has_new_sessions):
     cluster = IsolatedCluster(tmp_path)
     with contextlib.ExitStack() as stack:
         stack.callback(cluster.close_cluster)
         cluster.start_cluster(6, "64MiB", 1, "--coordinators", 3)
         tables = [generate_rows(500, seed) for seed in range(2)]
         ingest_rows(cluster, "t", tables[0])
+        leader_id = cluster.wait_for_leader()
         cluster.run_command("cluster", "decommission", "worker-3", "worker-4", "worker-5")
-        for worker_id in ("worker-0", "worker-1"):  # A new session gives the worker the current member count.
+        # A new session gives the worker the current member count.
+        for worker_id in ("worker-0", "worker-1") if has_new_sessions else ():
             cluster.kill_process(worker_id)
             cluster.start_process(worker_id)
-        leader_id = cluster.wait_for_leader()
         with partition_process(cluster, leader_id, ["worker-0", "worker-1"], "both"):
             wait_until(lambda: cluster.wait_for_leader() != leader_id, "a standby takes over", 60)
             ingest_rows(cluster, "t", tables[1])

@@ -43,7 +43,7 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   ControlView control_view(config, rpc_server, http_server);
 
   CatalogFollower follower(config);
-  IsolationDetector detector(rpc_server);
+  IsolationDetector detector(rpc_server, config.path);
   MetadataStore store(config, restart_process, [&](uint64_t epoch) { return detector.is_leader_isolated(epoch); });
   control_view.set_leader_epoch(store.get_epoch());
   Membership membership(store);

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 
+#include "base/config.h"
 #include "protocol/worker_protocol.h"
 #include "rpc/server.h"
 
@@ -12,14 +14,20 @@ namespace tercet {
 class IsolationDetector {
  public:
   // Answers the workers' polls until the scheduler replaces the handler.
-  explicit IsolationDetector(RpcServer& server);
+  IsolationDetector(RpcServer& server, Path config_path);
   bool is_leader_isolated(uint64_t leader_epoch);
 
  private:
   struct Complaint {
     Clock::time_point time;
     LeaderContact contact;
+    std::string worker_name;
   };
+  void refresh_configured_names();
+
+  const Path config_path_;
+  std::filesystem::file_time_type config_write_time_;
+  std::set<std::string> configured_names_;
   std::mutex mutex_;
   std::map<WorkerId, Complaint> complaints_;
   uint64_t epoch_ = 0;
