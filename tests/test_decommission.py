@@ -3,6 +3,7 @@
 import contextlib
 import json
 import shutil
+import time
 
 import pytest
 from faults.injection import partition_process
@@ -161,6 +162,29 @@ def test_standby_replaces_a_leader_that_most_remaining_workers_cannot_reach(tmp_
             wait_until(lambda: cluster.wait_for_leader() != leader_id, "a standby takes over", 60)
             ingest_rows(cluster, "t", tables[1])
         assert_dataset_equals(cluster, "t", tables)
+
+
+@pytest.mark.skipif(not has_network_namespaces(), reason="needs unshare, ip, nft and user namespaces")
+def test_a_standby_with_an_old_worker_list_does_not_take_over_for_a_minority(tmp_path):
+    cluster = IsolatedCluster(tmp_path)
+    with contextlib.ExitStack() as stack:
+        stack.callback(cluster.close_cluster)
+        cluster.start_cluster(3, "64MiB", 1, "--coordinators", 3)
+        configs = {path: path.read_text() for path in cluster.cluster_directory.glob("config/coordinator-*.json")}
+        cluster.run_command("cluster", "up", "--workers", 7)
+        leader_id, cut_ids = cluster.wait_for_leader(), ["worker-0", "worker-1"]
+        for worker_id in cut_ids:  # A new session gives the worker the current member count.
+            cluster.run_command("cluster", "stop", worker_id)
+            cluster.start_process(worker_id)
+        ingest_rows(cluster, "t", table := generate_rows(500, 0))
+        assert_dataset_equals(cluster, "t", [table])
+        cluster.wait_until_healthy()
+        for path, text in configs.items():
+            if path.stem != leader_id:
+                path.write_text(text)
+        with partition_process(cluster, leader_id, cut_ids, "both"):
+            time.sleep(12)  # A takeover needs 3 s of silence, and a poll of the standby.
+            assert cluster.wait_for_leader() == leader_id
 
 
 @pytest.mark.parametrize("is_configured", [False, True])

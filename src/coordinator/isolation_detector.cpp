@@ -27,8 +27,9 @@ IsolationDetector::IsolationDetector(RpcServer& server, Path config_path) : conf
 void IsolationDetector::refresh_configured_names() try {
   const auto write_time = std::filesystem::last_write_time(config_path_);
   if (write_time == config_write_time_) return;
-  configured_names_ = {std::from_range,
-                       read_process_config(config_path_).workers | std::views::transform(&WorkerEndpoint::id)};
+  const ProcessConfig config = read_process_config(config_path_);
+  configured_names_ = {std::from_range, config.workers | std::views::transform(&WorkerEndpoint::id)};
+  removed_worker_count_ = config.removed_workers.size();
   config_write_time_ = write_time;
 } catch (const std::exception& exception) {
   spdlog::debug("config_not_reloaded error={:?}", std::string_view(exception.what()));
@@ -49,9 +50,12 @@ bool IsolationDetector::is_leader_isolated(uint64_t leader_epoch) {
     configured_complaint_count += configured_names_.count(complaint.worker_name);
     worker_count = std::max<size_t>(worker_count, contact.worker_count);
   }
-  // A worker that was cut off before it learned of a decommission reports too high a `worker_count`.
-  return worker_count > 0 &&
-         (2 * complaint_count > worker_count || 2 * configured_complaint_count > configured_names_.size());
+  if (worker_count == 0) return false;
+  if (2 * complaint_count > worker_count) return true;
+  // A worker that was cut off before it learned of a decommission reports too high a `worker_count`. A configuration
+  // whose removals do not explain that count is itself outdated.
+  return worker_count <= configured_names_.size() + removed_worker_count_ &&
+         2 * configured_complaint_count > configured_names_.size();
 }
 
 }  // namespace tercet

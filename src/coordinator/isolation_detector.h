@@ -28,6 +28,7 @@ class IsolationDetector {
   const Path config_path_;
   std::filesystem::file_time_type config_write_time_;
   std::set<std::string> configured_names_;
+  size_t removed_worker_count_ = 0;
   std::mutex mutex_;
   std::map<WorkerId, Complaint> complaints_;
   uint64_t epoch_ = 0;
