@@ -61,7 +61,6 @@ def wait_for_refusal(cluster):
     return wait_until(lambda: cluster.get_status()["refusal"], "the leader refuses to serve")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a history without a dataset counts as empty")
 def test_settings_survive_a_loss_of_etcd_before_the_first_ingest(start_cluster):
     cluster = start_cluster(coordinator_count=1)
     expected_settings = cluster.run_json("storage", "configure", "quarantine_seconds=1234")

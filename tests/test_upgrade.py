@@ -16,7 +16,7 @@ from support.storage import DAY_MS, generate_rows
 from upgrade.archives import extract_archive
 from upgrade.create_fixture import JOBS, SCHEMAS, get_archive_path
 
-VERSIONS = ["0.1.0", "0.2.0"]
+VERSIONS = ["0.1.0", "0.2.0", "0.3.0"]
 DATASET_FIELDS = ["record_count", "retraction_count", "replica_count", "schema", "watermark"]
 
 

@@ -140,11 +140,15 @@ struct RemoveWorker {
 struct SetRetentionTime {
   int64_t time = 0;
 };
+// A history with sequence 0 counts as empty, so this precedes any other change to it that recovery must restore.
+struct StartSequence {
+  uint64_t sequence = 1;
+};
 
 // The order of the alternatives is part of the stored format.
-using CatalogChange =
-    std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups, DropDataset,
-                 PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput, StorageSettings, SetRecorders,
-                 CopysetTable, RenameOutput, OperationReceipt, RegisterWorker, RemoveWorker, SetRetentionTime>;
+using CatalogChange = std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups,
+                                   DropDataset, PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput,
+                                   StorageSettings, SetRecorders, CopysetTable, RenameOutput, OperationReceipt,
+                                   RegisterWorker, RemoveWorker, SetRetentionTime, StartSequence>;
 
 }  // namespace tercet

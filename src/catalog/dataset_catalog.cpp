@@ -116,6 +116,8 @@ struct ChangeApplier {
     catalog.retention_time = change.time;
   }
 
+  void operator()(const StartSequence& change) const { catalog.position.sequence = change.sequence; }
+
   void operator()(const CopysetTable& table) const { catalog.copyset_table = table; }
 
   void operator()(const StorageSettings& settings) const { catalog.settings = settings; }

@@ -10,7 +10,7 @@ namespace tercet {
 
 // The version of the bodies that this program writes. It also reads versions 2 and 3. The header is the same in all
 // versions.
-inline constexpr uint32_t kCommitRecordVersion = 4;
+inline constexpr uint32_t kCommitRecordVersion = 5;
 
 struct HistoryPosition {
   uint64_t generation = 0;    // Raised by `cluster recover`.

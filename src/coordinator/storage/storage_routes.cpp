@@ -54,7 +54,12 @@ Json StorageRoutes::update_settings(const Json& changes) {
   }
   boost::pfr::for_each_field_with_name(
       settings, [&](std::string_view name, uint64_t& value) { value = changes.value(name, value); });
-  if (!changes.empty()) catalog_.append_change(settings);
+  if (!changes.empty()) {
+    if (catalog_.get_catalog().position.sequence == 0) catalog_.append_change(StartSequence{});
+    catalog_.append_change(settings);
+    // Settings can also be changed while only one failure domain is up, so a timeout is no error.
+    catalog_.wait_until_recorded(lock, catalog_.get_catalog().position.index);
+  }
   catalog_.wait_until_durable(lock);
   return format_settings(settings);
 }

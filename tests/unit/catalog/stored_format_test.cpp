@@ -36,8 +36,8 @@ std::string describe_layout() {
 }
 
 // A failure means that stored catalogs would no longer open. See catalog/dataset_catalog.h.
-TEST(StoredFormatTest, LayoutIsThatOfVersion4) {
-  ASSERT_EQ(kCommitRecordVersion, 4);
+TEST(StoredFormatTest, LayoutIsThatOfVersion5) {
+  ASSERT_EQ(kCommitRecordVersion, 5);
   EXPECT_EQ(describe_layout<DatasetCatalog>(),
             "((88888)[(888)]88(8888888888)([4][4])8([[(44)]]8)8[8][[1](([([1](14))])488[1][4[1]]8[8]88[1][88][((84888"
             "(88)8)(444)(88)8[(88)]88)][((84888(88)8)(444)(88)8[(88)]88)](8888(88))[(([(88)][[1]][1])888)](8888[(888)"
@@ -47,7 +47,7 @@ TEST(StoredFormatTest, LayoutIsThatOfVersion4) {
             "<(88)(8)(8)(8)([1]([([1](14))])4([1]8888881)([([1]88)][1][4[1]])([(88)][[1]][1])[((84888(88)8)(444)(88)8"
             "[(88)]88)])([1][8][((84888(88)8)(444)(88)8[(88)]88)]88[1][(88)(8<([1]8888881)(([1]88)[1])>)])([1])(88[[1"
             "][8]])([1][((884)((8888)(444))8)]8)([1][((8888)(444))])([1])(8888888888)([4][4])([[(44)]]8)([1][1])(888)"
-            "(4[1][1][1][1])(4)(8)>");
+            "(4[1][1][1][1])(4)(8)(8)>");
   EXPECT_EQ(describe_layout<GroupMember>(), "((8888)(88)[(88)])");
 }
 
