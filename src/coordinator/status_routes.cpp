@@ -1,6 +1,7 @@
 #include "coordinator/status_routes.h"
 
 #include "coordinator/api/batch_metrics.h"
+#include "coordinator/scheduling/scheduler.h"
 #include "coordinator/storage_service.h"
 #include "rpc/monitoring.h"
 
@@ -53,6 +54,7 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
           {"is_confirmation_pending", is_confirmation_pending},
           {"epoch", services.store.get_epoch()},
           {"is_inventory_pending", is_inventory_pending},
+          {"has_low_budget_tasks", services.scheduler.has_low_budget_tasks()},
           {"under_replicated_segment_count", services.storage.count_under_replicated_segments()},
           {"workers", workers},
           {"removed_workers", services.membership.list_removed_workers()},

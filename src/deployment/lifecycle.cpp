@@ -17,6 +17,7 @@ constexpr Duration kProcessStartTimeout = 15s;
 // How long a process that waits for others is given before a command returns without it.
 constexpr Duration kDependencyTimeout = 1s;
 constexpr Duration kBlockedTimeout = 10s;
+constexpr Duration kLowBudgetTaskTimeout = 30s;
 
 std::string read_last_log_line(const Path& path) {
   const File file = File::open_for_reading(path);
@@ -225,11 +226,15 @@ void restart_cluster(const ClusterLayout& layout, Duration timeout, const Progre
 }
 
 ClusterStatus wait_until_healthy(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress) {
-  return wait_for_status(layout, timeout, show_progress, [](const ClusterStatus& cluster) {
+  const auto task_deadline = Clock::now() + std::min(timeout / 2, kLowBudgetTaskTimeout);
+  return wait_for_status(layout, timeout, show_progress, [&](const ClusterStatus& cluster) {
     std::string reason = describe_unavailable_processes(cluster);
     if (!reason.empty()) return reason;
     const Json& segment_count = cluster.leader_view.at("under_replicated_segment_count");
-    return segment_count == 0 ? "" : format_json(segment_count) + " segments are under-replicated";
+    if (segment_count != 0) return format_json(segment_count) + " segments are under-replicated";
+    if (Clock::now() < task_deadline && cluster.leader_view.value("has_low_budget_tasks", false))
+      reason = "a job near its round budget has unfinished tasks";
+    return reason;
   });
 }
 

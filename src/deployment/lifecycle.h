@@ -23,7 +23,8 @@ size_t stop_cluster(const ClusterLayout& layout);
 // Restarts the managed processes one machine at a time, each once the cluster is healthy.
 void restart_cluster(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress);
 
-// Waits until a leader serves, every process is up and every segment has all its replicas.
+// Waits until a leader serves, every process is up and every segment has all its replicas. Also waits, for a
+// limited time, for tasks whose loss in a restart could abort a job.
 ClusterStatus wait_until_healthy(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress);
 // Polls the status until `get_unready_reason` returns "". After `timeout`, throws kUnavailable with its last result.
 ClusterStatus wait_for_status(const ClusterLayout& layout, Duration timeout, const ProgressCallback& show_progress,

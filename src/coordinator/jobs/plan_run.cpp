@@ -19,6 +19,14 @@ std::vector<uint32_t> compute_report_hashes(std::span<const Bytes> reports) {
   return {std::from_range, std::views::transform(reports, compute_report_hash)};
 }
 
+// Returns whether an earlier leader stored a positive `field` for a job of stage `id`.
+bool has_stored_traffic(const RoundLedger& ledger, StageId id, uint64_t JobMeasurement::* field) {
+  const auto is_positive = [&](const auto& entry) { return entry.second.*field > 0; };
+  const StageResult* result = ledger.find_result(id);
+  return std::ranges::any_of(ledger.get_checkpoint(id).jobs, is_positive) ||
+         (result != nullptr && std::ranges::any_of(result->measurement.jobs, is_positive));
+}
+
 }  // namespace
 
 PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table, Plan plan, uint32_t plan_index,
@@ -243,7 +251,10 @@ void PlanRun::check_budgets(const RoundSpec& round) {
 
 std::optional<uint32_t> PlanRun::count_spare_rounds(const RoundSpec& round, StageId id) {
   // The scheduler does not know which tasks an earlier leader has repeated.
-  const bool was_retried = ledger_.get_checkpoint(id).retry_count > 0;
+  const bool was_retried =
+      ledger_.get_checkpoint(id).retry_count > 0 || has_stored_traffic(ledger_, id, &JobMeasurement::retry_bytes);
+  // Nor does it count the loss of that leader's outputs, whose repetition can take one round.
+  const uint32_t reserved_count = has_stored_traffic(ledger_, id, &JobMeasurement::transferred_bytes) ? 1 : 0;
   std::optional<uint32_t> min_count;
   for (const JobIndex index : round.full_shuffle_jobs) {
     const JobEntry* job = find_active_job(index);
@@ -252,7 +263,7 @@ std::optional<uint32_t> PlanRun::count_spare_rounds(const RoundSpec& round, Stag
         was_retried || job->lifecycle.has_retry_charge() ? 0 : job->spec.round_budget - job->estimate.planned_rounds;
     min_count = std::min(min_count.value_or(count), count);
   }
-  return min_count;
+  return min_count.transform([&](uint32_t count) { return count - std::min(count, reserved_count); });
 }
 
 StageId PlanRun::start_round(RoundSpec round) {
@@ -275,6 +286,7 @@ StageId PlanRun::start_round(RoundSpec round) {
   const auto lock = table_->lock_jobs();
   track_stage(round, definition);
   definition.spare_round_count = count_spare_rounds(round, id);
+  definition.has_earlier_traffic = has_stored_traffic(ledger_, id, &JobMeasurement::transferred_bytes);
   scheduler_.add_stage(id_, std::move(definition));
   evaluate_failpoint("round.after_add_stage");
   table_->get_signal()->notify_change();

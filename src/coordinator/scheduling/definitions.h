@@ -84,6 +84,7 @@ struct StageDefinition {
   std::vector<uint32_t> report_hashes;
   // Set for a full shuffle: the fewest rounds that one of its jobs has left for retries.
   std::optional<uint32_t> spare_round_count;
+  bool has_earlier_traffic = false;  // An earlier leader recorded some, which a repetition of its tasks is added to.
 };
 
 struct StageFailure {

@@ -9,6 +9,7 @@ namespace {
 // Adoption ends when all members are up, when no further one has come up for the first time, or after the second.
 constexpr Duration kAdoptionIdleTimeout = 2s;
 constexpr Duration kMaxAdoptionDuration = 15s;
+constexpr Duration kAbsentMemberTimeout = 10s;
 constexpr Duration kRebalanceInterval = kHeartbeatInterval / 2;
 
 // A wait for a CPU makes a task slow only if another worker has other CPUs. Then it counts as service time.
@@ -61,6 +62,7 @@ void SchedulerCore::set_responsive_workers(std::span<const WorkerId> responsive_
     const bool is_responsive = std::ranges::binary_search(responsive_workers, id);
     if (is_responsive == worker.suspect_time.has_value()) workers_.set_responsive(id, is_responsive, time_.now);
   }
+  has_absent_members_ = workers_.get_workers().size() < member_count;
   if (time_.now >= adoption_end_time_) return;
   const size_t count = workers_.get_workers().size() - workers_.count_suspects();
   if (count <= max_responsive_count_) return;
@@ -68,6 +70,12 @@ void SchedulerCore::set_responsive_workers(std::span<const WorkerId> responsive_
   adoption_end_time_ = count >= member_count
                            ? time_.now
                            : std::min(time_.now + kAdoptionIdleTimeout, start_time_ + kMaxAdoptionDuration);
+}
+
+// A restarting worker returns with the outputs of an earlier leader, whose repetition could abort the job.
+bool SchedulerCore::must_wait_for_members(const Stage& stage) const {
+  return has_absent_members_ && time_.now < start_time_ + kAbsentMemberTimeout &&
+         stage.get_definition().has_earlier_traffic && stage.is_retry_budget_low();
 }
 
 std::vector<AddressedCommand> SchedulerCore::run_pass() {
@@ -89,7 +97,7 @@ std::vector<AddressedCommand> SchedulerCore::run_pass() {
       stage->is_scan() ? rebalance_scan(graph_, *stage) : rebalance_round(graph_, *stage);
   }
   for (const Stage* stage : stages) {
-    if (!stage->is_scan()) place_round(graph_, *stage);
+    if (!stage->is_scan() && !must_wait_for_members(*stage)) place_round(graph_, *stage);
   }
   for (const SharedScan& scan : scan_sharing_.select_scans(stages)) place_scan(graph_, scan);
   return graph_.take_commands();

@@ -31,6 +31,8 @@ class SchedulerCore {
   void remove_batch(const std::string& batch_id);
 
  private:
+  bool must_wait_for_members(const Stage& stage) const;
+
   SchedulerTime time_;
   WorkerTable workers_;
   TaskGraph graph_;
@@ -44,6 +46,7 @@ class SchedulerCore {
   const TimePoint start_time_;
   TimePoint adoption_end_time_;
   size_t max_responsive_count_ = 0;
+  bool has_absent_members_ = true;  // They have had no session with this leader.
 };
 
 }  // namespace tercet
