@@ -1,12 +1,13 @@
-# A compressed part is not compared with its manifest (WH1, open)
+# A compressed part is not compared with its manifest (WH1)
 
 **Found by** tester of the remaining leads (a model). `ingest` of an export accepts a compressed part that is empty, or was cut
 before its compression.
 
 **Cause.** Only an uncompressed part's size is compared, and no record count.
 
-**Fix.** None has been tried.
+**Fix.** A compressed part's decompressed size is compared with `size_bytes`.
 
-**Cost.** None.
+**Cost.** Compressed parts are decompressed once more, on one thread, before the ingest starts. A part that was edited before its
+compression is refused, like an uncompressed one.
 
-**Test.** The expected failure `truncated_compressed_part` in `tests/test_ambiguous_input.py`.
+**Test.** In `tests/test_ambiguous_input.py`: `truncated_compressed_part`.

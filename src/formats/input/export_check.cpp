@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/json.h"
 #include "formats/export_layout.h"
+#include "formats/input/byte_stream.h"
 
 namespace tercet {
 namespace {
@@ -45,6 +46,19 @@ std::shared_ptr<const Schema> parse_export_schema(const Json& manifest) {
   return std::make_shared<Schema>(parse_schema(schema));
 }
 
+uint64_t count_decompressed_bytes(const Path& path) {
+  try {
+    std::atomic<uint64_t> progress_bytes = 0;
+    const auto stream = ByteStream::open_path(path, progress_bytes);
+    std::string buffer(64 * kKiB, '\0');
+    uint64_t size = 0;
+    while (!stream->has_short_read()) size += stream->read_bytes(buffer.data(), buffer.size());
+    return size;
+  } catch (const Error& error) {
+    throw_error(error.get_code(), "{}: {}", path.native(), error.what());
+  }
+}
+
 // Compares the input with one export, which has a directory and a manifest on each machine if it is machine-local.
 class ExportCheck {
  public:
@@ -59,7 +73,13 @@ class ExportCheck {
         throw_part_error(path, "the size differs from size_bytes in", manifest_path);
       if (part.contains("machine")) machines_[name] = part["machine"];
       size_t file_count = 0;
-      for (const char* extension : kPartExtensions) file_count += paths.erase(path.native() + extension);
+      for (const char* extension : kPartExtensions) {
+        const Path file = path.native() + extension;
+        if (paths.erase(file) == 0) continue;
+        ++file_count;
+        if (file != path && part.at("size_bytes") != count_decompressed_bytes(file))
+          throw_part_error(file, "the decompressed size differs from size_bytes in", manifest_path);
+      }
       if (file_count == 0) continue;
       check_input(file_count == 1, "{}: the input has {} copies of the part, compressed or not; omit all but one",
                   path.native(), file_count);
