@@ -78,14 +78,20 @@ bool has_distinct_name(Rows rows) {
          });
 }
 
-bool is_unambiguous_header(Rows rows, std::span<const std::string> comment_names) {
+bool has_name_above_typed_field(Rows rows) {
   const std::vector<std::string>& names = rows[0];
-  if (std::ranges::any_of(names, is_typed_value)) return false;
   for (size_t index = 0; index < names.size(); ++index) {
-    if (!std::ranges::contains(kMissingValueWords, normalize_name(names[index])) &&
+    if (!is_typed_value(names[index]) && !std::ranges::contains(kMissingValueWords, normalize_name(names[index])) &&
         is_mostly_typed(rows.subspan(1), index))
       return true;
   }
+  return false;
+}
+
+bool is_unambiguous_header(Rows rows, std::span<const std::string> comment_names) {
+  const std::vector<std::string>& names = rows[0];
+  if (std::ranges::any_of(names, is_typed_value)) return false;
+  if (has_name_above_typed_field(rows)) return true;
   const auto header_words = list_header_words(rows.subspan(1));
   const auto has_common_names = [&](std::span<const std::string> fields) {
     return std::ranges::all_of(fields | std::views::transform(split_words) | std::views::join,

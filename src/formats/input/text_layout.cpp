@@ -105,8 +105,20 @@ auto get_value_traits(std::string_view text) {
                     !text.empty() && text[0] != convert_to_lower(text[0]));
 }
 
+// Returns true if a space follows a separator outside quotes.
 bool has_padding(const Row& row, const Dialect& dialect) {
-  return row.line.contains(std::string{dialect.separator, ' '});
+  const std::string_view line = row.line.substr(row.is_comment ? 1 : 0);
+  bool is_quoted = false;
+  bool may_open_quote = true;  // At the start of a field, or after the first half of an escaped quote.
+  for (const auto [character, next_character] : line | std::views::pairwise) {
+    if (character == '"' && may_open_quote) {
+      is_quoted = !is_quoted;
+    } else if (!is_quoted) {
+      if (character == dialect.separator && next_character == ' ') return true;
+      may_open_quote = character == dialect.separator;
+    }
+  }
+  return false;
 }
 
 TextLayout build_header_layout(const Candidate& candidate, size_t header_index) {
@@ -219,6 +231,26 @@ std::optional<size_t> find_commented_header(const Candidate& candidate, const Ro
   return header - candidate.rows.begin();
 }
 
+// `rows` start with the presumed `header`. Throws if it may be a record, and a line above it a header that lacks names.
+void check_titles(const Candidate& candidate, const Row& header, std::vector<std::vector<std::string>> rows) {
+  if (has_name_above_typed_field(rows) || is_unambiguous_header(rows, {})) return;
+  const bool has_typed_name = std::ranges::any_of(header.fields, is_typed_value);
+  rows.emplace(rows.begin());
+  for (const Row& title : candidate.rows) {
+    if (title.end_offset >= header.end_offset) break;
+    const bool is_adjacent = title.line.end() + 1 == header.line.begin();
+    if (title.line.starts_with("sep=") || (!has_typed_name && !is_adjacent)) continue;
+    rows[0] = title.fields;
+    while (rows[0].back().empty()) rows[0].pop_back();
+    const bool has_names = std::ranges::all_of(rows[0], is_single_word) && (has_typed_name || title.count_values() > 1);
+    if (title.is_comment && (!has_typed_name || !has_names || title.count_values() == 1)) continue;
+    check_input(!has_names && !is_unambiguous_header(rows, {}),
+                "cannot tell whether \"{:.80}\" is a title or a header that names only {} of {} fields; remove the "
+                "line, or name every field",
+                trim_spaces(title.line), title.count_values(), header.fields.size());
+  }
+}
+
 TextLayout infer_layout(std::string_view head, std::string_view separators, const InputOptions& options) {
   Candidate best;
   size_t field_count = 0;
@@ -264,6 +296,7 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, cons
   if (has_header == true) {
     if (const auto index = find_commented_header(with_comments, *first_row, rows))
       return build_header_layout(with_comments, *index);
+    check_titles(with_comments, *first_row, rows);
     TextLayout layout = build_header_layout(best, first_row - best.rows.begin());
     const auto comment =
         std::ranges::find_if(with_comments.rows, [&](const Row& row) { return has_header_form(row, *first_row); });
