@@ -7,6 +7,7 @@
 
 **Fix.** Only event words, such as `link_down`, count in a nested `type` or `kind`. Only the last two keys of a path are compared.
 
-**Cost.** `poe.port.enabled: false` has the form of `remote.port.enabled: false`, so it is refused too, with the key's name (WG2).
+**Cost.** It caused two bugs: [`offline` was stored](nested-offline-event-stored-as-live.md), and
+[`poe.port.enabled` was refused](port-feature-taken-for-link-state.md).
 
 **Test.** The `nested_*` cases in `tests/test_ingest_dialects.py`.

@@ -43,6 +43,12 @@ STORED_CASES = {
         DEVICES,
         ["r1|r2"],
     ),
+    "nested_port_features": (
+        format_links("r2", poe={"port": {"enabled": False}, "status": "off"}, port={"fec": {"state": "disabled"}}),
+        [],
+        DEVICES,
+        ["r1|r2"],
+    ),
     "letters_as_signs": (
         "src_device,dst_device,up\n1,2,t\n1,3,f\n",
         ["--map=sign=up"],
@@ -81,6 +87,10 @@ REFUSED_CASES = {
     "array_as_device": (format_links(["r2", "r3"]), [], "one JSON record per link"),
     "nested_state_down": (format_links("r2", link={"state": "down"}), [], "--map sign=link.state"),
     "nested_type_down": (format_links("r2", notification={"type": "link_down"}), [], "--map sign=notification.type"),
+    "nested_type_offline": (format_links("r2", notification={"type": "offline"}), [], "sign=notification.type"),
+    "nested_kind_disconnected": (format_links("r2", data={"kind": "Disconnected"}), [], "--map sign=data.kind"),
+    "nested_remote_port_disabled": (format_links("r2", remote={"port": {"enabled": False}}), [], "sign=remote.port"),
+    "nested_link_below_feature": (format_links("r2", poe={"link": {"enabled": False}}), [], "sign=poe.link"),
     "nested_link_disabled": (format_links("r2", link={"enabled": False}), [], "--map sign=link.enabled"),
     "nested_wrapped_link_disabled": (format_links("r2", data={"link": {"enabled": False}}), [], "sign=data.link"),
     "period": (pa.Table.from_pandas(PERIODS), [{"hour": "timestamp"}], "to_timestamp"),

@@ -32,6 +32,14 @@ bool may_name_state(std::string_view normalized_name) {
                              [&](auto suffix) { return normalized_name.ends_with(suffix); });
 }
 
+// Returns true if a key of `path` is a port's feature that can be off while its link is up.
+bool has_port_feature(std::string_view path) {
+  return std::ranges::any_of(split_names(path, '.'), [](const std::string& key) {
+    return contains_word({"poe", "fec", "eee", "autoneg", "autonegotiation", "flowcontrol", "qos", "dot1x"},
+                         normalize_name(key));
+  });
+}
+
 std::string_view trim_device_name(std::string_view name) {
   constexpr std::string_view kNoBreakSpace = "\u00a0";
   while (name.ends_with('\0')) name.remove_suffix(1);
@@ -161,8 +169,11 @@ class LinkMapper final : public RecordMapper {
         table.is_field_selected.push_back(false);
       }
       const size_t index = table.select_field(path).value();
+      const bool is_general = contains_word({"type", "kind"}, name) ||
+                              (contains_word({"enabled", "state", "status"}, name) &&
+                               normalize_name(parent_name) != "link" && has_port_feature(parent_path));
       if (!table.device_field_indexes.contains(index))
-        state_fields_.push_back({{index, path}, is_certain, true, contains_word({"type", "kind"}, name)});
+        state_fields_.push_back({{index, path}, is_certain, true, is_general});
     }
   }
 

@@ -13,20 +13,22 @@ constexpr WordList kDownEvents = {"down",   "-1",      "-",         "del",      
 // These have that meaning only in a field whose name suggests it.
 constexpr WordList kUpStates = {"true",   "t",       "yes",     "y",         "on",     "ok",
                                 "active", "enabled", "connect", "connected", "online", "1.0"};
-constexpr WordList kDownStates = {
-    "false",        "no",         "off",     "0",    "failed", "inactive", "disabled", "disconnect",
-    "disconnected", "notconnect", "offline", "-1.0", "0.0",    "f",        "n"};
+constexpr WordList kDownStates = {"failed", "inactive", "disconnect", "disconnected", "notconnect", "offline"};
+// These are also the values of any setting that is off.
+constexpr WordList kDisabledValues = {"false", "no", "off", "0", "disabled", "-1.0", "0.0", "f", "n"};
 
 }  // namespace
 
 bool means_link_up(std::string_view text) { return contains_word(kUpEvents, text) || contains_word(kUpStates, text); }
 
 bool means_link_down(std::string_view text) {
-  return contains_word(kDownEvents, text) || contains_word(kDownStates, text);
+  return contains_word(kDownEvents, text) || contains_word(kDownStates, text) || contains_word(kDisabledValues, text);
 }
 
 // "-" and "-1" also stand for a missing value.
-bool is_link_down_event(std::string_view text) { return contains_word(kDownEvents, text) && !text.starts_with('-'); }
+bool is_link_down_event(std::string_view text) {
+  return means_link_down(text) && !contains_word(kDisabledValues, text) && !text.starts_with('-');
+}
 
 bool holds_only_link_events(std::span<const std::string_view> texts) {
   const auto is_event = [](std::string_view text) {
