@@ -50,6 +50,20 @@ def _format_option(name: str, value: object) -> list[str]:
     return [f"--{name}={os.fspath(value) if isinstance(value, os.PathLike) else value}"]
 
 
+def _convert_data_frame(frame: Any) -> pa.Table:
+    """Return a pandas DataFrame's columns and named index levels, without the levels that repeat a column."""
+    names = [name for name in frame.index.names if name is not None and name not in frame.columns]
+    for level, name in enumerate(frame.index.names):
+        if name is None or name in names:
+            continue
+        index = frame.index.get_level_values(level)
+        with suppress(TypeError, ValueError):
+            if index.array.equals(frame[name].astype(index.dtype).array):
+                continue
+        raise ValueError(f"the index {name!r} differs from the column {name!r}; rename one, or reset_index(drop=True)")
+    return pa.Table.from_pandas(frame.reset_index(names) if names else frame, preserve_index=False)
+
+
 class Client:
     """`cluster` is a cluster directory or URL, by default TERCET_CLUSTER. `program` is looked up in PATH."""
 
@@ -72,11 +86,11 @@ class Client:
 
         `schema` is "flow", "edge" or a schema file. If reading `table` raises, nothing is stored.
         A named pandas index is stored as a column, and an unnamed one is ignored.
+        An index with a column's name but other values raises ValueError.
         A column that the schema lacks gives a warning, unless `keep` adds it to the schema.
         """
         if hasattr(table, "reset_index"):
-            names = [name for name in table.index.names if name is not None and name not in table.columns]
-            table = pa.Table.from_pandas(table.reset_index(names) if names else table, preserve_index=False)
+            table = _convert_data_frame(table)
         reader = pa.RecordBatchReader.from_stream(table)
 
         def write_records(stream: IO[bytes]) -> None:
