@@ -11,6 +11,7 @@
 #include "cli/batch_report.h"
 #include "cli/file_support.h"
 #include "cli/terminal.h"
+#include "cli/utf8_check.h"
 #include "client/export/service.h"
 #include "jobs/job_kinds.h"
 #include "rpc/http.h"
@@ -166,6 +167,12 @@ void add_run_options(CLI::App& command, RunOptions& options) {
 std::string get_batch_target(const std::string& batch_id) { return "/v1/batches/" + encode_url_component(batch_id); }
 
 void run_batch(CommandContext& context, Json request, RunOptions options) {
+  if (request.contains("manifest")) {
+    for (const auto& [name, value] : request["manifest"].items()) {
+      // A prefix table's unused fields may have any encoding.
+      check_input(name == "tables" || !has_invalid_utf8(value), "a job option or a --param value is not UTF-8");
+    }
+  }
   request["request_id"] = generate_invocation_id();
   if (options.batch_id.empty()) options.batch_id = request["request_id"];
   const bool is_streaming = !options.output.output_directory.empty();

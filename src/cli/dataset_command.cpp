@@ -1,9 +1,12 @@
 // tercet dataset list|describe|undo|expire|compact|drop, and tercet storage status|configure.
 
+#include <boost/algorithm/hex.hpp>
+
 #include "base/hash.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
+#include "cli/utf8_check.h"
 #include "rpc/http.h"
 
 namespace tercet {
@@ -105,7 +108,9 @@ void run_operation(CommandContext& context, const std::string& name, std::string
 }
 
 void undo_batch(CommandContext& context, const DatasetArguments& arguments) {
-  run_operation(context, arguments.name, "undo", {{"batch_id", arguments.batch_id}});
+  Json body = {{"batch_id", arguments.batch_id}};
+  if (has_invalid_utf8(body)) body = {{"batch_id_hex", boost::algorithm::hex(arguments.batch_id)}};
+  run_operation(context, arguments.name, "undo", std::move(body));
 }
 
 void expire_records(CommandContext& context, const DatasetArguments& arguments) {

@@ -32,4 +32,15 @@ inline std::optional<std::string_view> find_other_time_notation(int64_t value) {
   return std::nullopt;
 }
 
+// Likewise for the bound of an expiry or a filter. A record's time can have these values by chance, but a bound cannot.
+inline std::optional<std::string_view> find_other_time_bound_notation(int64_t value) {
+  const auto is_year = [](int64_t number) { return number >= 1900 && number < 2100; };
+  const auto ends_with_month = [](int64_t number) { return number % 100 >= 1 && number % 100 <= 12; };
+  if (is_year(value)) return "YYYY";
+  if (is_year(value / 100) && ends_with_month(value)) return "YYYYMM";
+  if (value >= 100'000 && value < 1'000'000 && ends_with_month(value / 100) && value % 100 >= 1 && value % 100 <= 31)
+    return "YYMMDD";
+  return find_other_time_notation(value);
+}
+
 }  // namespace tercet

@@ -1,7 +1,7 @@
+#include <boost/algorithm/hex.hpp>
 #include <ranges>
 
 #include "base/hash.h"
-#include "base/number.h"
 #include "coordinator/storage/storage_routes.h"
 #include "record/time_notation.h"
 #include "record/value.h"
@@ -33,11 +33,23 @@ void check_field_names(const Json& body, const std::set<std::string>& names) {
   }
 }
 
+// JSON cannot hold an ID that is not UTF-8, so `batch_id_hex` may replace `batch_id`.
+std::string parse_batch_id(const Json& body) {
+  if (!body.contains("batch_id_hex")) return get_field(body, "batch_id", Json::value_t::string);
+  check_input(!body.contains("batch_id"), "the body has both batch_id and batch_id_hex");
+  try {
+    return boost::algorithm::unhex(get_field(body, "batch_id_hex", Json::value_t::string).get<std::string>());
+  } catch (const boost::algorithm::hex_decode_error&) {
+    throw_error(ErrorCode::kInvalidInput, "field \"batch_id_hex\" must have two hexadecimal digits per byte");
+  }
+}
+
 Word parse_watermark(const Json& text) {
-  const auto notation = try_parse_number<int64_t>(text.get<std::string>()).and_then(find_other_time_notation);
+  Word watermark = 0;
+  const bool is_number = try_parse_value({TypeKind::kI64}, text.get<std::string>(), &watermark);
+  const auto notation = is_number ? find_other_time_bound_notation(decode_i64(watermark)) : std::nullopt;
   check_input(!notation, "before={} looks like {}; write ISO 8601, such as 2026-01-06, or Unix milliseconds",
               format_json(text), notation.value_or(""));
-  Word watermark = 0;
   parse_json_value({TypeKind::kTimestamp}, text, std::span(&watermark, 1));
   return watermark;
 }
@@ -166,8 +178,8 @@ void add_dataset_operations(HttpServer& server, CatalogService& catalog, Operati
   add_operation("drop", {}, [&](const OperationScope& scope, const Json& body) {
     return operations.drop_dataset(scope, get_field(body, "created_sequence", Json::value_t::number_unsigned));
   });
-  add_operation("undo", {"batch_id"}, [&](const OperationScope& scope, const Json& body) {
-    return operations.undo_ingest(scope, get_field(body, "batch_id", Json::value_t::string));
+  add_operation("undo", {"batch_id", "batch_id_hex"}, [&](const OperationScope& scope, const Json& body) {
+    return operations.undo_ingest(scope, parse_batch_id(body));
   });
   add_operation("expire", {"before", "allow_future", "allow_empty"},
                 [&](const OperationScope& scope, const Json& body) {
