@@ -1,64 +1,134 @@
 """Damaged or ambiguous input is refused, or gives the intended records."""
 
-import contextlib
-import gzip
 import os
 
 import pandas as pd
+import pyarrow as pa
 import pytest
 from support.cluster import TERCET_PROGRAM
-from tercet import Client, TercetError
+from tercet import Client
 from test_ingest_misreads import export_dataset, ingest_contents, read_records, write_files
+from test_storage_safety import post_operation
+
+TYPED_ROWS = "web,80,1500,6\ndb,5432,700,6\nmail,25,90,6\n"
+TEXT_ROWS = "web,paris,dell,linux\ndb,lyon,hp,bsd\nmail,nice,ibm,aix\n"
 
 
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster()
 
 
-def is_refused(cluster, *arguments):
-    return cluster.run_command(*arguments, expected_status=None).returncode == 2
+def get_refusal(cluster, *arguments):
+    return cluster.run_command(*arguments, expected_status=2).stderr
 
 
-@expect_failure("a compressed part is not compared with the manifest")
-def test_a_truncated_compressed_part_is_refused(cluster):
+@pytest.mark.parametrize(("codec", "extension"), [("gzip", ".gz"), ("zstd", ".zst")])
+@pytest.mark.parametrize("file_format", ["csv", "parquet"])
+def test_a_truncated_compressed_part_is_refused(cluster, file_format, codec, extension):
     dataset, _ = ingest_contents(cluster, "n\n1\n2\n3\n", [])
-    (path,) = export_dataset(cluster, dataset, "--key", "n", "--format", "csv").rglob("part-*.csv")
-    path.with_name(path.name + ".gz").write_bytes(gzip.compress(b"".join(path.read_bytes().splitlines(True)[:-1])))
+    (path,) = export_dataset(cluster, dataset, "--key", "n", "--format", file_format).rglob("part-*")
+    content, compressed_path = path.read_bytes(), path.with_name(path.name + extension)
     path.unlink()
-    assert is_refused(cluster, "ingest", "truncated", path.parent)
+    prefixes = [b"".join(content.splitlines(True)[:-1]), b""]
+    complete = pa.compress(content, codec, asbytes=True)
+    for damaged in [*(pa.compress(prefix, codec, asbytes=True) for prefix in prefixes), b"", complete[:-1]]:
+        compressed_path.write_bytes(damaged)
+        assert compressed_path.name in get_refusal(cluster, "ingest", f"{dataset}-copy", path.parent)
+    compressed_path.write_bytes(complete)
+    cluster.run_command("ingest", f"{dataset}-copy", path.parent)
+    assert read_records(cluster, f"{dataset}-copy", ["n"]) == ["1", "2", "3"]
 
 
-@expect_failure("a quoted separator and space in the first row count as padding")
-def test_a_quoted_separator_does_not_trim_other_strings(cluster):
+@pytest.mark.parametrize(
+    ("first_row", "expected"),
+    [
+        ('b,"Paris, FR"', ["a", "a ", "b"]),
+        ('b,"""Paris"", FR"', ["a", "a ", "b"]),
+        ('"b, c",Paris', ["a", "a ", "b, c"]),
+        ('"b", "Paris, FR"', ["a", "a", "b"]),
+        ('b", Paris', ["a", "a", 'b"']),
+    ],
+)
+def test_only_a_space_after_an_unquoted_separator_trims_other_strings(cluster, first_row, expected):
     schema = {"label": "string(16)", "site": "string(16)"}
-    dataset, _ = ingest_contents(cluster, 'b,"Paris, FR"\na ,Lyon\na,Nice\n', ["--no-header", schema])
-    assert read_records(cluster, dataset, ["label"]) == ["a", "a ", "b"]
+    dataset, _ = ingest_contents(cluster, f"{first_row}\na ,Lyon\na,Nice\n", ["--no-header", schema])
+    assert read_records(cluster, dataset, ["label"]) == expected
 
 
-@expect_failure("a header with two names too few is taken for a title")
-def test_a_short_header_is_refused(cluster):
-    directory = write_files(cluster, "host,port\nweb,80,1500,6\ndb,5432,700,6\nmail,25,90,6\n")
-    assert is_refused(cluster, "ingest", "hosts", directory, "--header")
+@pytest.mark.parametrize("header", ["host,port", "fqdn,rack", "fqdn,rack,,", "host", "Host Name,Site", "Hosts\na,b"])
+@pytest.mark.parametrize("rows", [TYPED_ROWS, TEXT_ROWS], ids=["typed", "text"])
+def test_a_short_header_is_refused(cluster, header, rows):
+    directory = write_files(cluster, f"{header}\n{rows}")
+    assert "name every field" in get_refusal(cluster, "ingest", directory.name, directory, "--header")
 
 
-@expect_failure("JSON replaces the invalid bytes of a batch ID")
-def test_an_undo_with_an_invalid_id_spares_other_ingests(cluster):
+def test_a_short_commented_header_is_refused(cluster):
+    directory = write_files(cluster, f"#host,port\n{TYPED_ROWS}")
+    assert "name every field" in get_refusal(cluster, "ingest", directory.name, directory, "--header")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"Author,alice\nfqdn,port,size,protocol\n{TYPED_ROWS}",
+        f"Traffic\nfqdn,port,2025,2026\n{TYPED_ROWS}",
+        f"Traffic by year\nfqdn,2024,2025,2026\n{TYPED_ROWS}",
+        f"# By year, in bytes\nfqdn,2024,2025,2026\n{TYPED_ROWS}",
+        f"sep=,\nfqdn,2024,2025,2026\n{TYPED_ROWS}",
+        f"Inventory,,,\nfqdn,town,vendor,os\n{TEXT_ROWS}",
+        f"Link inventory, March\nfqdn,town,vendor,os\n{TEXT_ROWS}",
+        f"Author,alice\n\nfqdn,town,vendor,os\n{TEXT_ROWS}",
+    ],
+    ids=lambda text: text[:16],
+)
+def test_a_title_is_not_taken_for_a_short_header(cluster, text):
+    dataset, _ = ingest_contents(cluster, text, ["--header"])
+    assert read_records(cluster, dataset, ["fqdn"]) == ["db", "mail", "web"]
+
+
+def test_an_undo_with_an_invalid_id_removes_only_its_ingest(cluster):
+    latin1_id = os.fsdecode(b"caf\xe9")
     dataset, _ = ingest_contents(cluster, "n\n1\n", ["--batch-id", "caf\ufffd"])
-    cluster.run_command("ingest", dataset, write_files(cluster, "n\n2\n"))
-    cluster.start_command("dataset", "undo", dataset, os.fsdecode(b"caf\xe9")).wait(cluster.timeout_seconds)
-    assert read_records(cluster, dataset, ["n"]) == ["1", "2"]
+    assert "error" in cluster.run_json("dataset", "undo", dataset, latin1_id, expected_status=None)
+    cluster.run_json("ingest", dataset, write_files(cluster, "n\n2\n"), "--batch-id", latin1_id)
+    cluster.run_command("dataset", "undo", dataset, latin1_id)
+    for body in [{"batch_id_hex": "6"}, {"batch_id_hex": "xy"}, {"batch_id_hex": "61", "batch_id": "caf\ufffd"}]:
+        assert post_operation(cluster, dataset, "undo", body)[0] == 400
+    assert read_records(cluster, dataset, ["n"]) == ["1"]
 
 
-@expect_failure("an index with a column's name is dropped")
-def test_an_index_with_the_name_of_another_column_is_kept_or_refused(cluster):
+def test_a_filter_with_invalid_bytes_is_refused(cluster):
+    dataset, _ = ingest_contents(cluster, "site,n\ncaf\u00e9,1\n", [])
+    assert "not UTF-8" in get_refusal(
+        cluster, "distinct", dataset, "--key", "n", "--where", os.fsdecode(b"site = 'caf\xe9'")
+    )
+
+
+def test_an_index_with_the_name_of_another_column_is_refused(cluster):
     frame = pd.DataFrame({"port": [443, 443, 80]}).groupby("port").agg({"port": "count"})
+    with pytest.raises(ValueError, match="the index 'port' differs"):
+        Client(cluster.cluster_directory, TERCET_PROGRAM).ingest_table("ports", frame)
+
+
+def test_an_index_that_repeats_a_column_is_stored_once(cluster):
+    frame = pd.DataFrame({"port": [443, 80], "day": ["2026-01-05", "2026-01-06"], "host": pd.Categorical(["b", "a"])})
+    frames = [frame.set_index(keys, drop=False) for keys in [*frame.columns, list(frame.columns)]]
+    frames += [frame.set_index(pd.to_datetime(frame["day"], utc=is_utc)) for is_utc in (False, True)]
     client = Client(cluster.cluster_directory, TERCET_PROGRAM)
-    with contextlib.suppress(ValueError, TercetError):
-        client.ingest_table("ports", frame)
-        assert len(client.describe_dataset("ports")["schema"]["columns"]) == 2
+    for index, indexed_frame in enumerate(frames):
+        client.ingest_table(f"indexed-{index}", indexed_frame)
+        columns = client.describe_dataset(f"indexed-{index}")["schema"]["columns"]
+        assert [column["name"] for column in columns] == list(frame.columns)
 
 
-@expect_failure("a short date is read as Unix milliseconds")
-def test_an_expiry_before_a_year_and_month_is_refused(cluster):
+@pytest.mark.parametrize("time", ["2023", "202301", "230105", "+20230105"])
+def test_a_short_date_is_not_read_as_milliseconds(cluster, time):
     dataset, _ = ingest_contents(cluster, "time,n\n2022-12-01T00:00:00Z,1\n2023-01-09T00:00:00Z,2\n", [])
-    assert is_refused(cluster, "dataset", "expire", dataset, "--before", "202301")
+    assert "looks like YY" in get_refusal(cluster, "dataset", "expire", dataset, "--before", time)
+    report = cluster.run_json("distinct", dataset, "--key", "n", "--where", f"time >= '{time}'", expected_status=None)
+    assert "looks like YY" in str(report)
+    for milliseconds, expected in [("1000", 0), ("1672531200000", 1)]:
+        assert (
+            cluster.run_json("dataset", "expire", dataset, "--before", milliseconds)["removed_record_count"] == expected
+        )

@@ -162,7 +162,8 @@ ValueRange locate_literal(ColumnType type, std::string_view text) {
     if (const auto number = parse_decimal(text)) {
       ValueRange range = locate_integer(type, *number);
       if (type.kind == kTimestamp && range.begin) {
-        const auto notation = find_other_time_notation(static_cast<int64_t>(range.begin->front() ^ Word{1} << 63));
+        const auto notation =
+            find_other_time_bound_notation(static_cast<int64_t>(range.begin->front() ^ Word{1} << 63));
         check_input(!notation, "the time {:.80} looks like {}; write Unix milliseconds, or ISO 8601 in single quotes",
                     text, notation.value_or(""));
       }
