@@ -7,6 +7,20 @@ Found by the core tester (a model), with constructed input. The ingest exited 0 
 - Fix: an ingest stores a checksum that mixes twice more after each word. The client sends both checksums, and a repeat may match
   either, so the batch IDs of earlier releases stay valid. No stored layout changes.
 - Cost: the client hashes its input again, not timed. The upload protocol has version 3. An ingest's listed `checksum` differs from 0.2.0's.
-- Still open: IDs that earlier releases committed keep the weak checksum, as do file digests and a sort's published `checksum`. So such
-  a file is refused as a repeat without a batch ID. A stronger digest would need two index lookups per file.
-- Tests: tests/test_ingest_checksum.py, with an expected failure for the refusal. tests/test_upgrade.py repeats old batch IDs.
+- Tests: tests/test_ingest_checksum.py. tests/test_upgrade.py repeats old batch IDs.
+
+## A colliding file was refused as a repeat
+
+- Cause: a file's digest had only the multiset checksum.
+- Fix: the digest's name ends with the file's ingest checksum, which must match too if both digests have one. The index's key, the
+  stored layout and the upload protocol stay. Keying the index by the new checksum would double the lookups of every ingest.
+- Cost: 17 more bytes per index entry, and messages show the last 111 bytes of a path instead of 128. Colliding files of one ingest
+  share an entry, which matches any file with their multiset checksum.
+
+## Still open: ingests of earlier releases
+
+A batch ID of 0.2.0 or earlier confirms a colliding file, and a file digest of 0.3.0 or earlier refuses one, until the ingest is
+forgotten after 35 days. The index holds the same count and checksum for both files, so no comparison with it can accept the true
+repeat and reject the other. A scan of the stored records could tell some batches apart, and was not tried. It cannot tell all:
+segments do not record a row's file, and rows that expired, were below the watermark or were netted are gone while the ID remains.
+The expected failure is `test_other_records_are_not_taken_for_those_of_an_earlier_release`.

@@ -1,6 +1,11 @@
 """Ingests tell records apart even if their multiset checksums collide."""
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
+from support.cluster import Cluster
+from upgrade.archives import extract_archive
+from upgrade.create_fixture import get_archive_path
 
 
 @pytest.fixture
@@ -22,7 +27,38 @@ def test_a_used_batch_id_confirms_only_its_own_records(ingest_file):
     assert ingest_file("named", "first", "--batch-id", "monday")["duplicate"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file's digest is its multiset checksum")
 def test_another_file_is_not_refused_as_a_repeat(ingest_file):
     ingest_file("unnamed", "first")
     assert "error" not in ingest_file("unnamed", "second", expected_status=None)
+    for name in ("first", "second"):
+        message = ingest_file("unnamed", name, expected_status=2)["error"]["message"]
+        assert f"{name}.csv has the same 1 records" in message and f"{name}.csv of batch" in message
+
+
+def test_colliding_files_of_one_ingest_are_stored_and_both_remembered(ingest_file, tmp_path):
+    assert ingest_file("both", "first", tmp_path / "second.csv")["record_count"] == 2
+    for name in ("first", "second"):
+        assert "has the same 1 records" in ingest_file("both", name, expected_status=2)["error"]["message"]
+
+
+@pytest.fixture
+def upgraded_cluster(tmp_path):
+    cluster = Cluster(tmp_path)
+    try:
+        extract_archive(cluster, get_archive_path("0.2.0", 1))
+        cluster.run_command("cluster", "up")
+        yield cluster
+    finally:
+        cluster.close_cluster()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 kept only the multiset checksum")
+@pytest.mark.parametrize("options", [["--batch-id", "links-0"], []], ids=["batch_id", "file"])
+def test_other_records_are_not_taken_for_those_of_an_earlier_release(upgraded_cluster, options):
+    table = pq.read_table(upgraded_cluster.directory / "links-0.parquet")
+    rows = table.to_pylist()
+    rows[0]["src_device"] ^= 1 << 63
+    rows[0]["dst_device"] ^= 1 << 63 ^ 1 << 34
+    path = upgraded_cluster.write_table(pa.Table.from_pylist(rows, table.schema))
+    document = upgraded_cluster.run_json("ingest", "links", path, *options, expected_status=None)
+    assert not document.get("duplicate") and "has the same" not in str(document.get("error"))

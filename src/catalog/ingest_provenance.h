@@ -11,7 +11,7 @@ inline constexpr size_t kMaxExporterNameBytes = 64;
 
 // Identifies the content of a non-empty input file.
 struct InputFileDigest {
-  std::string name;
+  std::string name;  // See digest_name.h.
   uint64_t record_count = 0;
   uint64_t checksum = 0;  // Of compute_multiset_checksum, signs included.
 };

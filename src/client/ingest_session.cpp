@@ -143,6 +143,10 @@ struct IngestSession::State {
   bool is_commit_sent = false;
 };
 
+BlockChecksums compute_block_checksums(BlockView& block, size_t word_count) {
+  return {compute_multiset_checksum(block, word_count), compute_ingest_checksum(block, word_count)};
+}
+
 std::optional<DatasetDefaults> find_dataset_defaults(ClusterClient& cluster, const std::string& dataset) {
   return call_upload_route(cluster, DescribeDatasetRequest{dataset});
 }
@@ -163,15 +167,15 @@ IngestSession::~IngestSession() {
   }
 }
 
-uint64_t IngestSession::append_block(BlockView& block) {
-  if (block.get_row_count() == 0) return 0;
+BlockChecksums IngestSession::append_block(BlockView& block) {
+  if (block.get_row_count() == 0) return {};
   State::Encoder& encoder = state_->get_encoder();
   encoder.input_record_count += block.get_row_count();
-  const uint64_t checksum = compute_multiset_checksum(block, state_->word_count);
-  encoder.legacy_input_checksum += checksum;
-  encoder.input_checksum += compute_ingest_checksum(block, state_->word_count);
+  const BlockChecksums checksums = compute_block_checksums(block, state_->word_count);
+  encoder.legacy_input_checksum += checksums.multiset_checksum;
+  encoder.input_checksum += checksums.ingest_checksum;
   if (state_->uploader) state_->pack_block(encoder, block);
-  return checksum;
+  return checksums;
 }
 
 IngestReceipt IngestSession::commit_batch(const IngestProvenance& provenance) {

@@ -23,6 +23,13 @@ struct IngestReceipt {
   bool is_restored = false;  // A duplicate whose records had no copy left, and are stored again.
 };
 
+struct BlockChecksums {
+  uint64_t multiset_checksum = 0;
+  uint64_t ingest_checksum = 0;
+};
+
+BlockChecksums compute_block_checksums(BlockView& block, size_t word_count);
+
 // Returns nullopt if `dataset` does not exist.
 std::optional<DatasetDefaults> find_dataset_defaults(ClusterClient& cluster, const std::string& dataset);
 
@@ -32,9 +39,8 @@ class IngestSession {
   IngestSession(ClusterClient& cluster, IngestOptions options);
   ~IngestSession();
 
-  // Encodes on the calling thread and uploads in bounded memory. Many threads may call it at once. Returns the
-  // block's multiset checksum.
-  uint64_t append_block(BlockView& block);
+  // Encodes on the calling thread and uploads in bounded memory. Many threads may call it at once.
+  BlockChecksums append_block(BlockView& block);
   // On return the records are on two machines, in the catalog and in the replicas' commit records.
   IngestReceipt commit_batch(const IngestProvenance& provenance = {});
 

@@ -11,7 +11,6 @@
 #include "cli/terminal.h"
 #include "client/ingest_session.h"
 #include "formats/input/input_reader.h"
-#include "record/checksum.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -145,7 +144,7 @@ void preview_input(InputReader& reader, bool has_batch_id, const CommandContext&
   FileDigests digests(reader.get_files());
   // One thread keeps the records in input order.
   const InputReport report = read_with_progress(reader, 1, [&](Block& block, size_t file_index) {
-    digests.add_block(file_index, block.get_row_count(), compute_multiset_checksum(block, schema.get_word_count()));
+    digests.add_block(file_index, block.get_row_count(), compute_block_checksums(block, schema.get_word_count()));
     for (size_t row = 0; row < block.get_row_count() && records.size() < kPreviewRowCount; ++row) {
       records.push_back(format_record(schema, block, row));
     }

@@ -6,6 +6,7 @@
 
 #include "base/failpoint.h"
 #include "base/parallel.h"
+#include "catalog/digest_name.h"
 
 namespace tercet {
 namespace {
@@ -289,7 +290,9 @@ std::optional<RepeatedFile> IngestLookup::find_live_file(const InputFileDigest& 
   for (const IndexEntry& entry : entries) {
     const auto* file = std::get_if<IngestedFile>(&entry.second.content);
     if (file != nullptr && file->digest.record_count == digest.record_count &&
-        file->digest.checksum == digest.checksum && !is_file_removed(entry)) {
+        file->digest.checksum == digest.checksum &&
+        parse_digest_name(file->digest.name).may_equal_content(parse_digest_name(digest.name)) &&
+        !is_file_removed(entry)) {
       return RepeatedFile{.file = digest, .earlier_file = *file};
     }
   }
@@ -305,9 +308,11 @@ std::optional<RepeatedFile> IngestLookup::find_repeated_file(std::span<const Inp
   for (const InputFileDigest& file : files) {
     if (auto repeat = find_live_file(file)) return repeat;
     if (!has_single_digests) continue;
-    prefix = {.name = std::format("the input from {} to {}", files.front().name, file.name),
+    prefix = {.name = std::format("the input from {} to {}", parse_digest_name(files.front().name).path,
+                                  parse_digest_name(file.name).path),
               .record_count = prefix.record_count + file.record_count,
               .checksum = prefix.checksum + file.checksum};
+    if (&file == &files.front()) continue;
     if (auto repeat = find_live_file(prefix)) return repeat;
   }
   return std::nullopt;

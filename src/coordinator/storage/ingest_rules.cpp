@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "catalog/digest_name.h"
+
 namespace tercet {
 namespace {
 
@@ -74,17 +76,18 @@ void check_repeat(const CommitUploadRequest& request, const IngestRecord& ingest
 
 void refuse_duplicate_file(const RepeatedFile& repeat) {
   const auto& [file, earlier_file] = repeat;
+  const std::string path = parse_digest_name(file.name).path;
   if (!earlier_file) {
     throw_error(ErrorCode::kInvalidInput,
                 "{} has the same {} records as more batches than the index tracks, and not all of them may be undone, "
                 "so nothing is stored; pass a new --batch-id to store them",
-                file.name, file.record_count);
+                path, file.record_count);
   }
-  const std::string& earlier_name = earlier_file->digest.name;
+  const std::string earlier_name = parse_digest_name(earlier_file->digest.name).path;
   throw_error(ErrorCode::kInvalidInput,
               "{} has the same {} records as {}batch \"{}\", so nothing is stored; pass a new --batch-id to store them "
               "again",
-              file.name, file.record_count, earlier_name.empty() ? "" : earlier_name + " of ", earlier_file->ingest_id);
+              path, file.record_count, earlier_name.empty() ? "" : earlier_name + " of ", earlier_file->ingest_id);
 }
 
 }  // namespace tercet

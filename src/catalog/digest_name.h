@@ -1,0 +1,34 @@
+// The encoding of InputFileDigest::name. The index's key is the multiset checksum, which all releases have stored.
+// Since that can collide, the name ends with the file's ingest checksum, which needs no second lookup.
+#pragma once
+
+#include <format>
+#include <optional>
+#include <string>
+
+#include "base/number.h"
+
+namespace tercet {
+
+inline constexpr size_t kDigestNameSuffixBytes = 17;  // A null byte and 16 hexadecimal digits.
+
+struct DigestName {
+  std::string path;
+  std::optional<uint64_t> ingest_checksum;  // Releases up to 0.3.0 stored none.
+
+  bool may_equal_content(const DigestName& other) const {
+    return !ingest_checksum || !other.ingest_checksum || ingest_checksum == other.ingest_checksum;
+  }
+};
+
+inline std::string format_digest_name(const DigestName& name) {
+  return name.ingest_checksum ? std::format("{}{}{:016x}", name.path, '\0', *name.ingest_checksum) : name.path;
+}
+
+inline DigestName parse_digest_name(std::string_view text) {
+  const size_t offset = text.find('\0');
+  if (offset == text.npos) return {.path = std::string(text)};
+  return {std::string(text.substr(0, offset)), try_parse_number<uint64_t>(text.substr(offset + 1), 16)};
+}
+
+}  // namespace tercet
