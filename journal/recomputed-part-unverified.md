@@ -11,11 +11,8 @@ chunks and spill files have checksums.
 **Fix.** A sort's stage keeps a hash of each task's report, which holds the part's checksum. A new leader takes the hashes from the
 ledger, and a repair from the job's record. An attempt with another report fails, and its worker is quarantined.
 
-**Not covered.** A part that was staged before a leader change, if its round was not yet in the ledger and its worker's report is
-lost too: the new leader verifies the second computation, and the client keeps the first. Grouped and membership parts have no checksum.
-The first case exports wrong records with exit 0, given a planted wrong computation, a kill of the leader and the workers, and the loss of their
-scratch files. It breaks no promise, since docs/faults.md lists wrong computation as not tolerated. A fix needs the checksum in the staged
-part and in its acknowledgement. The expected failure is `a_staged_part_with_other_records_is_not_published_after_its_report_is_lost`.
+**Not covered.** Grouped and membership parts have no checksum. A part that was staged before a leader change was
+[fixed later](staged-part-outlives-its-report.md).
 
 **Cost.** 4 bytes per streamed part in the job's record, within the unreleased version 4. Version 3 is migrated.
 

@@ -44,11 +44,12 @@ def test_a_recomputed_part_with_other_records_is_not_exported(cluster, tmp_path)
     assert not failpoint_path.exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a staged part has no checksum that a leader could check")
-def test_a_staged_part_with_other_records_is_not_published_after_its_report_is_lost(start_cluster, tmp_path):
+def lose_reports_of_staged_parts(start_cluster, tmp_path, has_wrong_records=True):
+    """Return a cluster whose leader and workers are down, and its client, which has staged a part."""
     cluster = start_cluster(coordinator_count=1)
     cluster.ingest_table("numbers", build_table(SCHEMA, {"n": range(1000)}), SCHEMA)
-    cluster.set_failpoint("bug.alter_sorted_records", "enable")
+    if has_wrong_records:
+        cluster.set_failpoint("bug.alter_sorted_records", "enable")
     acknowledgement_path = cluster.set_failpoint("export.after_acknowledge", "once enable")
     sample_gate = FailpointGate(cluster, "round.after_barrier")
     process = cluster.start_batch([JOB], tmp_path / "output")
@@ -63,11 +64,34 @@ def test_a_staged_part_with_other_records_is_not_published_after_its_report_is_l
     for directory in list(cluster.cluster_directory.rglob("scratch")):
         shutil.rmtree(directory)
     cluster.clear_failpoints()
+    return cluster, process
+
+
+def test_a_staged_part_with_other_records_is_not_published_after_its_report_is_lost(start_cluster, tmp_path):
+    cluster, process = lose_reports_of_staged_parts(start_cluster, tmp_path)
     cluster.run_command("cluster", "up")
     if cluster.finish_command(process, expected_status=None).returncode == 0:
         assert pq.read_table(tmp_path / "output/sorted")["n"].to_pylist() == list(range(1000))
     else:
         assert not (tmp_path / "output/sorted" / MANIFEST_NAME).exists()
+
+
+@pytest.mark.parametrize("has_wrong_records", [False, True])
+def test_a_new_client_verifies_the_parts_that_were_staged_under_an_earlier_leader(
+    start_cluster, tmp_path, has_wrong_records
+):
+    cluster, process = lose_reports_of_staged_parts(start_cluster, tmp_path, has_wrong_records)
+    process.kill()
+    cluster.finish_command(process, expected_status=None)
+    cluster.run_command("cluster", "up")
+    (batch,) = cluster.run_json("batch", "list")["batches"]
+    command = ["batch", "wait", batch["batch_id"], "--output", tmp_path / "output"]
+    (report,) = cluster.run_json(*command, expected_status=int(has_wrong_records))["jobs"]
+    if has_wrong_records:
+        assert "differs from its verified computation" in report["error"]
+        assert not (tmp_path / "output/sorted" / MANIFEST_NAME).exists()
+    else:
+        check_export(cluster, JOB, report, tmp_path / "output/sorted")
 
 
 @pytest.mark.parametrize("has_windows", [False, True])

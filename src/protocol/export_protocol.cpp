@@ -1,5 +1,7 @@
 #include "protocol/export_protocol.h"
 
+#include "base/hash.h"
+
 namespace tercet {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(ExportState, {{ExportState::kRunning, "running"},
@@ -24,10 +26,10 @@ static void from_json(const Json& document, std::optional<PartLayout>& layout) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartReplica, address, machine)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReadyPart, index, size, record_count, first_rank, record_offset,
-                                                replicas, segment_id, attempt_id, output_index)
+                                                replicas, segment_id, attempt_id, output_index, report_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartListing, job_id, name, export_id, state, layout, part_count,
                                                 scheduled_part_count, result, provenance, parts,
-                                                is_publication_unconfirmed)
+                                                is_publication_unconfirmed, report_digest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartReference, job_id, index, attempt_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeRequest, exported, unreadable, version, wait_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeResponse, version, epoch, is_repair, jobs)
@@ -35,6 +37,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PublishRequest, error, export_by
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ColumnTerm, column_index, kind, ipv4_prefix_length, ipv6_prefix_length)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartitionLevel, term, labels)
+
+uint32_t compute_report_digest(std::span<const uint32_t> report_hashes) {
+  if (report_hashes.empty() || std::ranges::contains(report_hashes, 0U)) return 0;
+  return std::max<uint32_t>(hash_bytes(view_bytes(report_hashes)), 1);
+}
 
 Json format_part_layout(const PartLayout& layout) {
   Json document = {

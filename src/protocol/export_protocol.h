@@ -36,6 +36,7 @@ struct ReadyPart {
   SegmentId segment_id = 0;   // Of a stored part.
   uint64_t attempt_id = 0;    // Of a streamed part.
   uint32_t output_index = 0;  // Among the parts of that attempt.
+  uint32_t report_hash = 0;   // Of a streamed part whose report has a checksum of its rows; otherwise 0.
 };
 
 struct PartListing {
@@ -50,6 +51,7 @@ struct PartListing {
   Json provenance;                    // Members of _manifest.json; null while a job runs, except in a repair.
   std::vector<ReadyPart> parts;
   bool is_publication_unconfirmed = false;  // As of the job's end.
+  uint32_t report_digest = 0;               // In kPublishing: compute_report_digest of the verified parts.
 };
 
 struct PartReference {
@@ -83,6 +85,9 @@ struct PublishRequest {
   bool is_pending = false;  // The export is assembled but not published. The leader commits it, and the job runs on.
   std::string export_id;    // If not empty, it must be the job's, since a job ID can be used again.
 };
+
+// Combines the report hashes of all parts, in order. Returns 0 if there is none, or one is 0.
+uint32_t compute_report_digest(std::span<const uint32_t> report_hashes);
 
 Json format_part_layout(const PartLayout& layout);
 PartLayout parse_part_layout(const Json& document);

@@ -32,6 +32,7 @@ constexpr Duration kListingGracePeriod = 100ms;
 struct StagedPart {
   Path path;
   PartFiles files;
+  uint32_t report_hash = 0;
 
   Path get_file_path(size_t file_index) const {
     return files[file_index].partition.empty() ? path : get_partition_file_path(path, file_index);
@@ -51,18 +52,19 @@ bool is_part_or_hidden_name(const std::string& name) {
   return is_part_name(name.starts_with('_') && name.ends_with(".tmp") ? Path(name.substr(1)).stem().string() : name);
 }
 
-// A staged part's name is INDEX-RECORD_COUNT.
+// A staged part's name is INDEX-RECORD_COUNT-REPORT_HASH. Versions up to 0.3.0 wrote no hash.
 std::map<uint32_t, StagedPart> list_staged_parts(const Path& staging) {
-  static const std::regex pattern(R"((\d{1,9})-(\d{1,19}))");
+  static const std::regex pattern(R"((\d{1,9})-(\d{1,19})(?:-(\d{1,10}))?)");
   std::map<uint32_t, StagedPart> parts;
   for (const std::string& name : list_names(staging)) {
     if (std::smatch match; std::regex_match(name, match, pattern)) {
       const Path path = staging / name;
       if (fs::is_directory(path) && !fs::exists(path / kPartitionListName)) continue;  // Its removal was interrupted.
       parts[std::stoul(match[1])] = {
-          path, fs::is_directory(path)
-                    ? decode_message<PartFiles>(view_bytes(read_file(path / kPartitionListName)))
-                    : PartFiles{{.record_count = std::stoull(match[2]), .size = fs::file_size(path)}}};
+          path,
+          fs::is_directory(path) ? decode_message<PartFiles>(view_bytes(read_file(path / kPartitionListName)))
+                                 : PartFiles{{.record_count = std::stoull(match[2]), .size = fs::file_size(path)}},
+          match[3].matched ? static_cast<uint32_t>(std::stoul(match[3])) : 0};
     }
   }
   return parts;
@@ -433,7 +435,10 @@ DirectoryInventory ExportDirectory::read_inventory() const {
   inventory.has_temporary_files = fs::exists(get_exchange_path(directory_), error);
   if (fs::exists(staging_)) {
     inventory.has_temporary_files = true;
-    for (const auto& [index, part] : list_staged_parts(staging_)) inventory.parts[index] = part.files;
+    for (const auto& [index, part] : list_staged_parts(staging_)) {
+      inventory.parts[index] = part.files;
+      if (part.report_hash != 0) inventory.report_hashes[index] = part.report_hash;
+    }
     const Path assembly = find_moved_assembly(directory_) == assembly_ ? get_exchange_path(directory_) : assembly_;
     const Json manifest = read_manifest_in(assembly);
     inventory.has_assembly = has_own_part_names(manifest);
@@ -461,10 +466,10 @@ Path ExportDirectory::get_temporary_path(uint64_t task_id) const {
   return staging_ / std::format("{:016x}.tmp", task_id);
 }
 
-void ExportDirectory::stage_part(uint64_t task_id, uint32_t index, uint64_t record_count) const {
+void ExportDirectory::stage_part(uint64_t task_id, uint32_t index, uint64_t record_count, uint32_t report_hash) const {
   const Path temporary_path = get_temporary_path(task_id);
   try {
-    fs::rename(temporary_path, staging_ / std::format("{}-{}", index, record_count));
+    fs::rename(temporary_path, staging_ / std::format("{}-{}-{}", index, record_count, report_hash));
   } catch (const fs::filesystem_error& error) {
     // Another task has staged the same partitioned part.
     if (error.code() != std::errc::directory_not_empty && error.code() != std::errc::file_exists) throw;

@@ -55,6 +55,7 @@ struct DirectoryInventory {
   PublishedExport published;
   std::map<std::string, int64_t> generations;  // Of each published or assembled export, by export ID.
   uint32_t user_id = 0;                        // Of the process.
+  std::map<uint32_t, uint32_t> report_hashes;  // Of the staged parts that have one, by index.
 };
 
 // Returns the relative path of a PartFile's directory. A name that a file system cannot hold ends with its hash
@@ -81,7 +82,7 @@ class ExportDirectory {
 
   Path get_temporary_path(uint64_t task_id) const;
   // Makes the complete, fsynced get_temporary_path(task_id) a staged part.
-  void stage_part(uint64_t task_id, uint32_t index, uint64_t record_count) const;
+  void stage_part(uint64_t task_id, uint32_t index, uint64_t record_count, uint32_t report_hash) const;
 
   // Builds the directory's next version, of `manifest` and the parts `indexes`, within the staging directory.
   void assemble_export(const Json& manifest, const std::set<uint32_t>& indexes) const;

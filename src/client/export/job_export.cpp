@@ -33,6 +33,23 @@ std::vector<uint32_t> list_exporter_user_ids(ExportDispatcher& dispatcher, const
   return {std::from_range, user_ids};
 }
 
+// A new leader may have verified another computation of a part than the staged one. Assembled parts have no hashes,
+// and were checked before.
+void check_report_digest(const PartListing& job, const std::vector<DirectorySite>& sites) {
+  if (job.report_digest == 0) return;
+  std::vector<uint32_t> hashes;
+  for (const auto& [index, site_index] : locate_parts(sites)) {
+    const std::map<uint32_t, uint32_t>& site_hashes = sites[site_index].inventory.report_hashes;
+    if (!site_hashes.contains(index)) return;
+    hashes.push_back(site_hashes.at(index));
+  }
+  if (const uint32_t digest = compute_report_digest(hashes); digest != job.report_digest) {
+    throw_error(ErrorCode::kCorrupt,
+                "a staged part differs from its verified computation: report_digest={}; expected {}", digest,
+                job.report_digest);
+  }
+}
+
 Json build_manifest(const PartListing& job, const ExportTarget& target, const std::vector<DirectorySite>& sites,
                     ExportKind kind) {
   Json parts = Json::array();
@@ -167,7 +184,8 @@ void JobExport::update_job(const PartListing& job) {
                   .rank_offsets = {part->first_rank, part->record_offset},
                   .is_stored = is_stored,
                   .source_id = is_stored ? part->segment_id : part->attempt_id,
-                  .output_index = part->output_index};
+                  .output_index = part->output_index,
+                  .report_hash = part->report_hash};
     if (dispatcher_.try_submit_task(task, part->replicas, stop_source_.get_token()))
       parts_.start_task(part->index, task.task_id);
   }
@@ -223,6 +241,7 @@ Json JobExport::publish_manifest(const PartListing& job, Duration timeout) {
     std::vector<DirectorySite> sites = verify_staged_parts();
     if (!are_all_parts_staged()) return nullptr;
     evaluate_failpoint("export.before_assemble");
+    check_report_digest(job, sites);
     Json manifest = build_manifest(job, target_, sites, kind_);
     publication_ =
         std::async(std::launch::async, &JobExport::publish_on_sites, this, std::move(sites), std::move(manifest));

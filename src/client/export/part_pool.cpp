@@ -138,7 +138,7 @@ void export_part(RpcClient& client, const PartTask& task, const std::stop_token&
 
   evaluate_failpoint("export.before_part");
   writer.finish_file();
-  directory.stage_part(task.task_id, task.index, task.record_count);
+  directory.stage_part(task.task_id, task.index, task.record_count, task.report_hash);
   evaluate_failpoint("export.after_part");
 }
 

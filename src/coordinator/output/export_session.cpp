@@ -77,6 +77,8 @@ PartListing ExportSession::describe_job(const JobEntry& job) const {
   listing.part_count = job.parts->get_part_count();
   listing.scheduled_part_count = job.parts->count_scheduled_parts();
   listing.result = job.parts->get_result();
+  if (listing.state == ExportState::kPublishing)
+    listing.report_digest = compute_report_digest(job.parts->get_report_hashes());
   if (listing.state != ExportState::kRunning || submission.is_repair())
     listing.provenance = describe_provenance(job.spec);
   return listing;

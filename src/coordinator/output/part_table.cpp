@@ -131,6 +131,7 @@ std::vector<ReadyPart> PartTable::list_ready_parts(Scheduler& scheduler, const M
           describe_part(stage.first_part_index + task_index, part.segment.info, {&part.worker, 1}, membership);
       ready_part.attempt_id = part.attempt_id;
       ready_part.output_index = stage.output_index;
+      ready_part.report_hash = part.report_hash;
       if (!ready_part.replicas.empty()) ready_parts.push_back(std::move(ready_part));
     }
   }

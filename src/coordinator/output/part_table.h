@@ -32,6 +32,7 @@ class PartTable {
   uint32_t get_part_count() const { return part_count_; }
   // Returns the number of parts whose stages have been added.
   uint32_t count_scheduled_parts() const;
+  const std::vector<uint32_t>& get_report_hashes() const { return report_hashes_; }
   // Null until the plan has verified the parts.
   const Json& get_result() const { return result_; }
 

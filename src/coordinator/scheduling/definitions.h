@@ -115,6 +115,7 @@ struct ScheduledPart {
   PartDelivery state = PartDelivery::kPending;
   AttemptId attempt_id = 0;
   WorkerId worker = 0;
+  uint32_t report_hash = 0;  // 0 if the reports of its task may differ.
   StoredSegment segment;
 };
 

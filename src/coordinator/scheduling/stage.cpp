@@ -65,8 +65,9 @@ UnitTable::Acceptance Stage::accept_attempt(const AttemptStatus& status, bool is
                                               : static_cast<double>(status.work_count)});
   if (samples_.size() > kMaxSampleCount) samples_.pop_front();
   if (!is_scan()) {
-    parts_.add_parts(status.name.units[0], worker, status);
-    update_requirement(status.name.units[0]);
+    const uint32_t task_index = status.name.units[0];
+    parts_.add_parts(task_index, worker, status, report_hashes_.empty() ? 0 : report_hashes_[task_index]);
+    update_requirement(task_index);
   }
   return acceptance;
 }

@@ -20,12 +20,13 @@ void StageParts::set_state(StagePartIndex index, PartDelivery state) {
   if (state == PartDelivery::kDelivered) --undelivered_count_;
 }
 
-void StageParts::add_parts(uint32_t task_index, WorkerId worker, const AttemptStatus& status) {
+void StageParts::add_parts(uint32_t task_index, WorkerId worker, const AttemptStatus& status, uint32_t report_hash) {
   for (uint32_t output_index = 0; output_index < outputs_.size(); ++output_index) {
     ScheduledPart& part = outputs_[output_index].parts[task_index];
     const AttemptPart& new_part = status.parts.at(output_index);
     part.attempt_id = status.name.id;
     part.worker = worker;
+    part.report_hash = report_hash;
     part.segment = new_part.segment;
     const bool is_delivered = new_part.is_delivered() || part.state == PartDelivery::kDelivered;
     set_state({output_index, task_index}, is_delivered ? PartDelivery::kDelivered : PartDelivery::kReady);

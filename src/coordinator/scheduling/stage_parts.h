@@ -10,7 +10,7 @@ class StageParts {
   StageParts(std::span<const PartDefinition> outputs, size_t task_count);
 
   // Takes the parts of a task's accepted attempt. A delivered part stays delivered.
-  void add_parts(uint32_t task_index, WorkerId worker, const AttemptStatus& status);
+  void add_parts(uint32_t task_index, WorkerId worker, const AttemptStatus& status, uint32_t report_hash);
   // The task's accepted attempt is lost.
   void remove_parts(uint32_t task_index);
   void set_state(StagePartIndex index, PartDelivery state);
