@@ -11,6 +11,9 @@
 namespace tercet {
 namespace {
 
+// A job tries to join only this many of the latest families of its order, so planning time is linear in the job count.
+constexpr size_t kMaxOpenFamilyCount = 4;
+
 double get_max_scratch_bytes(const DatasetProfile& dataset, const ClusterProfile& cluster) {
   if (evaluate_failpoint("sort.limit_scratch")) return static_cast<double>(dataset.stored_bytes) / 5;
   return get_free_disk_bytes(cluster);
@@ -42,9 +45,7 @@ class SortPlanner {
     if (!refusal_reason.empty()) return estimate;
     if (!sort.has_filter) estimate.retained_bytes = estimate_retained_bytes(shuffle_bytes, cluster_);
     total_shuffle_bytes_ += shuffle_bytes;
-    if (std::ranges::none_of(families_, [&](SortFamily& family) { return try_extend_family(family, sort, sizing); })) {
-      families_.push_back({{std::move(sort)}, {std::move(sizing)}});
-    }
+    add_to_family(std::move(sort), std::move(sizing));
     accepted_jobs_.push_back(job.index);
     return estimate;
   }
@@ -75,9 +76,19 @@ class SortPlanner {
                        format_byte_size(static_cast<double>(cluster_.memory_cap_bytes)), cap_bytes / kMiB);
   }
 
-  // Adds `job` unless it has another order, or the family's outputs would then not fit a task.
+  void add_to_family(SortJob job, SortSizing sizing) {
+    std::vector<size_t>& indexes = open_family_indexes_[job.spec.encode_order()];
+    std::erase_if(indexes, [&](size_t index) { return families_[index].sizings.size() == kMaxSampledSortCount; });
+    for (const size_t index : indexes) {
+      if (try_extend_family(families_[index], job, sizing)) return;
+    }
+    if (indexes.size() == kMaxOpenFamilyCount) indexes.erase(indexes.begin());
+    indexes.push_back(families_.size());
+    families_.push_back({{std::move(job)}, {std::move(sizing)}});
+  }
+
+  // Adds `job`, which has the family's order, unless the outputs would then not fit a task.
   bool try_extend_family(SortFamily& family, const SortJob& job, const SortSizing& sizing) const {
-    if (family.sizings.size() == kMaxSampledSortCount) return false;
     const std::optional<SortSpec> spec = merge_sort_jobs(family.jobs, job, dataset_);
     if (!spec || 2 * SortSizing::get_min_task_bytes(*spec, dataset_.schema) >
                      cluster_.task_memory_bytes + SortSizing::get_min_task_bytes(job.spec, dataset_.schema)) {
@@ -101,6 +112,7 @@ class SortPlanner {
   DiskBudget disk_;
   double total_shuffle_bytes_ = 0;
   std::vector<SortFamily> families_;
+  std::map<Bytes, std::vector<size_t>> open_family_indexes_;  // By order.
   std::vector<JobIndex> accepted_jobs_;
 };
 

@@ -3,6 +3,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/message.h"
 #include "jobs/word_bounds.h"
 #include "record/filter_graph.h"
 
@@ -109,12 +110,6 @@ void read_partition_terms(FieldReader& reader, const PrefixTables& tables, const
   }
 }
 
-bool has_same_order(const SortSpec& left, const SortSpec& right) {
-  return left.source_words == right.source_words && left.key_word_count == right.key_word_count &&
-         left.output_words == right.output_words && left.is_net == right.is_net &&
-         left.partition_words == right.partition_words && left.terms.computed_terms == right.terms.computed_terms;
-}
-
 }  // namespace
 
 std::vector<JobIndex> SortSpec::list_jobs() const {
@@ -127,6 +122,12 @@ std::vector<std::string> SortSpec::list_filters() const {
 
 bool SortSpec::has_different_filters() const {
   return std::ranges::adjacent_find(outputs, std::not_equal_to(), &SortOutput::where) != outputs.end();
+}
+
+Bytes SortSpec::encode_order() const {
+  Bytes bytes;
+  MessageWriter{bytes}(source_words, key_word_count, output_words, is_net, partition_words, terms.computed_terms);
+  return bytes;
 }
 
 std::vector<WordBounds> SortSpec::list_routing_bounds() const {
@@ -188,7 +189,6 @@ SortJob parse_sort_job(const JobSpec& job, const DatasetProfile& dataset) {
 
 std::optional<SortSpec> merge_sort_jobs(std::span<const SortJob> jobs, const SortJob& added_job,
                                         const DatasetProfile& dataset) {
-  if (!has_same_order(jobs.front().spec, added_job.spec)) return std::nullopt;
   SortSpec spec = jobs.front().spec;
   for (const SortJob& job : jobs.subspan(1)) spec.outputs.append_range(job.spec.outputs);
   spec.outputs.append_range(added_job.spec.outputs);

@@ -40,6 +40,8 @@ struct SortSpec {
   std::vector<JobIndex> list_jobs() const;
   std::vector<std::string> list_filters() const;
   bool has_different_filters() const;
+  // Returns bytes that are equal for sorts with the same order and columns.
+  Bytes encode_order() const;
   // Returns the bounds of the words that are compared with the splitters: the sort record, then a pseudo-random
   // position that spreads identical records over ranges. `net` has no position, since equal records must meet.
   std::vector<WordBounds> list_routing_bounds() const;
@@ -60,7 +62,7 @@ inline constexpr uint32_t kSortRoundCount = 2;
 // Throws kInvalidInput naming the field.
 SortJob parse_sort_job(const JobSpec& job, const DatasetProfile& dataset);
 
-// Returns the sort that serves all `jobs` and `added_job`, or nullopt if they cannot share one.
+// Returns the sort that serves all `jobs` and `added_job`, which have one order, or nullopt if they cannot share one.
 std::optional<SortSpec> merge_sort_jobs(std::span<const SortJob> jobs, const SortJob& added_job,
                                         const DatasetProfile& dataset);
 
