@@ -37,14 +37,33 @@ class OrderExecution {
   }
 
   void run_rounds() {
+    if (plan_.has_divided_job) return run_divided_job();
     choose_layouts();
     const auto layouts = states_ | std::views::transform(&SeriesState::layout) | std::ranges::to<std::vector>();
     const std::optional<StageId> scan = define_scan(layouts, std::nullopt);
     if (!scan) return;
-    if (count_buckets(*scan)) gather_buckets(*scan);
+    if (count_buckets(std::vector(states_.size(), *scan))) gather_buckets(*scan);
   }
 
  private:
+  void run_divided_job() {
+    std::vector<StageId> scans;
+    for (size_t index = 0; index < states_.size(); ++index) {
+      std::vector<BucketLayout> layouts(states_.size());
+      layouts[index] = states_[index].layout;
+      scans.push_back(define_scan(layouts, std::nullopt).value());
+    }
+    if (!count_buckets(scans)) return;
+    Json ranks = Json::array();
+    for (const auto& [series, state] : std::views::zip(plan_.series, states_)) {
+      for (Json& rank : format_ranks(series.jobs[0], state)) ranks.push_back(std::move(rank));
+    }
+    const JobIndex job = plan_.series[0].jobs[0].index;
+    const int64_t count = sum_net_counts(states_[0].counts);
+    context_.record_selected_count(job, count);
+    context_.finish_job(job, {{"count", count}, {"ranks", std::move(ranks)}});
+  }
+
   // Every scan of the plan uses the same partitions for a series.
   uint32_t get_first_partition(size_t series_index) const {
     return series_index * (std::numeric_limits<uint32_t>::max() / plan_.series.size());
@@ -153,6 +172,7 @@ class OrderExecution {
         get_sorter_bounds(parameters.series, work.runs.size()), static_cast<uint64_t>(1.1 * max_row_count) + 1024);
     round.stage = {is_sample ? "order.choose_buckets" : "order.select", encode_message(parameters),
                    get_reducer_memory_bytes(word_count_) + bucket_count * sizeof(BucketCount) +
+                       get_report_memory_bytes(parameters.series) +
                        std::min(sorter_bytes, plan_.cluster.task_memory_bytes / 3)};
     const StageId stage = context_.start_round(std::move(round));
     for (const StageId input : final_inputs) context_.release_stage(input);
@@ -203,10 +223,11 @@ class OrderExecution {
     }
   }
 
-  // Returns false if the round's jobs have ended.
-  bool count_buckets(StageId scan) {
+  // `scans` has one entry per series. Returns false if the round's jobs have ended.
+  bool count_buckets(std::span<const StageId> scans) {
     RoundWork work;
     for (uint32_t index = 0; index < states_.size(); ++index) {
+      const StageId scan = scans[index];
       const PlannedSeries& series = plan_.series[index];
       const uint32_t bucket_count = states_[index].layout.is_spooled.size();
       const double worker_count = plan_.cluster.worker_count;

@@ -40,6 +40,8 @@ struct OrderPlan {
   uint64_t sample_size = 0;  // The expected rows of an unfiltered series.
   uint32_t thread_count = 1;
   uint64_t bucket_memory_bytes = 0;  // What a scan thread may spend on buckets and their buffers.
+  // Whether the series are consecutive slices of one ranks job's values. Each then has its own scan.
+  bool has_divided_job = false;
 };
 
 void run_order_plan(const OrderPlan& plan, PlanContext& context);

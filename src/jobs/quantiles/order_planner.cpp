@@ -5,8 +5,10 @@
 #include "base/units.h"
 #include "jobs/quantiles/order_plan.h"
 #include "jobs/word_bounds.h"
+#include "planning/memory_cap.h"
 #include "planning/result_table.h"
 #include "planning/time_estimate.h"
+#include "task/output_limit.h"
 
 namespace tercet {
 namespace {
@@ -18,6 +20,8 @@ constexpr uint64_t kMaxSmallRecordCount = 131072;  // Up to here, a sample costs
 constexpr size_t kMaxSharedWordCount = 256;  // Of the percentiles or rank boundaries of a series with several jobs.
 constexpr size_t kMaxBucketCount = 32768;
 constexpr size_t kPreferredBufferRowCount = 256;
+constexpr double kMaxReportShare = 0.4;  // Of the task memory. A reducer's sorter takes up to a third.
+constexpr uint64_t kMaxSuggestedCapBytes = 1024 * kGiB;
 
 struct MethodDescription {
   std::string_view name;
@@ -71,12 +75,12 @@ class OrderPlanner {
           estimate_row_text_bytes(std::array<Column, 3>{{{"value", series.type}, {"less"}, {"equal"}}});
       if (estimate.planned_rounds > job.round_budget) {
         estimate.refusal_reason = describe_round_refusal(job, estimate.planned_rounds);
-      } else if (const double share = get_capacity(series) / get_demand(series, 0); share < 1) {
-        estimate.refusal_reason = std::format(
-            "the job's filter and values do not fit workers of {}; divide them among {} jobs or raise the memory cap",
-            format_byte_size(cluster_.memory_cap_bytes), static_cast<int>(1 / std::max(share, 1e-3)) + 1);
-      } else {
+      } else if (const size_t scan_count = count_scans(series); scan_count == 0) {
+        estimate.refusal_reason = describe_memory_refusal(job, series);
+      } else if (scan_count == 1) {
         add_series(std::move(series));
+      } else {
+        add_divided_job(job, std::move(series), scan_count);
       }
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::kInvalidInput) throw;
@@ -88,6 +92,10 @@ class OrderPlanner {
     std::vector<PlannedSeries> group;
     Demand group_demand;
     for (PlannedSeries& series : series_ | std::views::values) {
+      if (has_large_report(series)) {
+        add_plan({std::move(series)});
+        continue;
+      }
       const Demand demand = get_demand(series, get_bucket_weight(series));
       if (!group.empty() &&
           (group[0].bounds.size() != series.bounds.size() || get_capacity(series) / (group_demand + demand) < 1)) {
@@ -176,6 +184,61 @@ class OrderPlanner {
                              target.percentiles.end());
   }
 
+  // Returns the number of scans among which the job's values must be divided, or 0 if it does not fit the workers.
+  size_t count_scans(const PlannedSeries& series) const {
+    const size_t match_bytes = get_match_bytes(series.percentiles.size(), series.bounds.size());
+    if (get_report_memory_bytes(match_bytes) > kMaxReportShare * cluster_.task_memory_bytes) return 0;
+    if (get_capacity(series) / get_demand(series, 0) >= 1) return 1;
+    if (series.method != kCounters) return 0;
+    const Demand spare = get_capacity(series) + get_demand({.where = series.where, .bounds = series.bounds}, 0) * -1;
+    Demand bucket_demand = get_bucket_demand(series.bounds.size());
+    bucket_demand.memory_bytes = get_bucket_memory_bytes(series.bounds.size());  // It has no buffer.
+    const double values_per_scan = std::floor((spare / bucket_demand - 1) / 2);
+    if (values_per_scan < 1) return 0;
+    const size_t scan_count = divide_rounding_up(series.jobs[0].values.size(), static_cast<size_t>(values_per_scan));
+    return scan_count <= get_max_scan_output_count(cluster_.task_memory_bytes) ? std::max<size_t>(scan_count, 2) : 0;
+  }
+
+  std::string describe_memory_refusal(const JobSpec& job, PlannedSeries series) const {
+    const std::string reason = std::format("the job's filter and values do not fit workers of {}",
+                                           format_byte_size(cluster_.memory_cap_bytes));
+    // A larger cap can enable more scan threads, each with its own buckets, and another method.
+    for (uint64_t cap_mib = cluster_.memory_cap_bytes / kMiB + 1; cap_mib * kMiB <= kMaxSuggestedCapBytes;
+         cap_mib += cap_mib / 16) {
+      const ClusterProfile cluster = replace_memory_cap(cluster_, cap_mib * kMiB);
+      const OrderPlanner planner(dataset_, cluster);
+      if (series.method != kCounters) series = planner.choose_method(job, std::move(series.jobs[0]));
+      if (planner.count_scans(series) > 0) return std::format("{}; a memory cap of {} MiB would do", reason, cap_mib);
+    }
+    return reason + "; use a shorter filter";
+  }
+
+  void add_divided_job(const JobSpec& job, PlannedSeries series, size_t scan_count) {
+    JobEstimate& estimate = result_.estimates[job.index];
+    estimate.explanation += std::format(" The values are divided among {} scans.", scan_count);
+    estimate.scanned_bytes = kPassColumnShare * dataset_.stored_bytes * scan_count;
+    estimate.cpu_seconds *= scan_count;
+    // Encoded values can be far larger than their text, so only a running plan has them.
+    series.jobs = {{.index = job.index}};
+    series.layout = {};
+    const OrderPlan empty_plan{.schema = dataset_.schema,
+                               .record_count = dataset_.record_count,
+                               .cluster = cluster_,
+                               .thread_count = thread_count_,
+                               .has_divided_job = true};
+    const auto run_plan = [job, series, scan_count, empty_plan](PlanContext& context) {
+      OrderPlan plan = empty_plan;
+      std::vector<ValueRange> values = parse_order_job(job, plan.schema).values;
+      for (const auto slice : values | std::views::chunk(divide_rounding_up(values.size(), scan_count))) {
+        PlannedSeries& member = plan.series.emplace_back(series);
+        member.jobs[0].values.assign_range(slice | std::views::as_rvalue);
+        member.layout = build_rank_layout(member.jobs);
+      }
+      run_order_plan(plan, context);
+    };
+    result_.plans.push_back({{job.index}, run_plan});
+  }
+
   static double get_row_bytes(const PlannedSeries& series) {
     double bit_count = 2;
     for (const auto [minimum, maximum] : series.bounds) bit_count += std::bit_width(maximum - minimum);
@@ -206,13 +269,21 @@ class OrderPlanner {
            get_scan_driver_thread_bytes(dataset_.schema, {});
   }
 
+  static double get_report_demand(const PlannedSeries& series) {
+    return 2.0 * series.percentiles.size() * series.bounds.size() * sizeof(Word);
+  }
+
+  // Such a series has its own plan, whose last round reports the values, and only its reducers' memory limits them.
+  bool has_large_report(const PlannedSeries& series) const {
+    return get_report_demand(series) > get_capacity(series).parameter_bytes / 2;
+  }
+
   Demand get_demand(const PlannedSeries& series, double sampled_bucket_count) const {
     const double word_count = series.bounds.size();
     const double bucket_count = series.layout.is_spooled.size();
     double parameter_bytes = 64 + series.where.size() + word_count * sizeof(WordBounds);
-    for (const Decimal& percentile : series.percentiles) {
-      parameter_bytes += 24 + percentile.digits.size() + 2 * word_count * sizeof(Word);
-    }
+    for (const Decimal& percentile : series.percentiles) parameter_bytes += 24 + percentile.digits.size();
+    if (!has_large_report(series)) parameter_bytes += get_report_demand(series);
     return Demand{
                kSeriesMemoryBytes + get_filter_bytes(series.where) + bucket_count * series.counter_count * sizeof(Word),
                parameter_bytes} +
@@ -290,6 +361,13 @@ class OrderPlanner {
     estimate.memory_bytes = static_cast<uint64_t>(
         thread_count_ * (get_thread_bytes(series) + std::min(get_capacity(series).memory_bytes,
                                                              get_demand(series, 0).memory_bytes + spooled_bytes)));
+    if (has_large_report(series)) {
+      const size_t word_count = series.bounds.size();
+      estimate.memory_bytes = std::max(
+          estimate.memory_bytes, get_reducer_memory_bytes(word_count) + kMaxBucketCount * sizeof(BucketCount) +
+                                     cluster_.task_memory_bytes / 3 +
+                                     get_report_memory_bytes(get_match_bytes(series.percentiles.size(), word_count)));
+    }
     estimate.sample_bytes =
         series.is_sampled() ? static_cast<uint64_t>(get_sample_size(series) * get_row_bytes(series)) : 0;
     estimate.network_bytes = estimate.sample_bytes + counter_bytes + gathered_bytes;

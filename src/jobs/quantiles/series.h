@@ -107,6 +107,13 @@ inline constexpr size_t kSeriesMemoryBytes = 2 * kKiB;
 constexpr size_t get_bucket_memory_bytes(size_t word_count) { return 64 + 3 * word_count * sizeof(Word); }
 // Returns the memory of a reducer, less its sorter and its buckets.
 size_t get_reducer_memory_bytes(size_t word_count);
+// Returns the most bytes that the matches of `percentile_count` percentiles take in a report.
+constexpr size_t get_match_bytes(size_t percentile_count, size_t word_count) {
+  return percentile_count * (4 * sizeof(uint32_t) + word_count * sizeof(Word));
+}
+// Returns the memory that a reducer sets aside for a report with `match_bytes`.
+size_t get_report_memory_bytes(size_t match_bytes);
+size_t get_report_memory_bytes(std::span<const ReducedSeries> series);
 // Returns the bounds of the records in a reducer's sorter: the run's index, the value and its count.
 std::vector<WordBounds> get_sorter_bounds(std::span<const ReducedSeries> series, size_t run_count);
 

@@ -40,7 +40,8 @@ class SortedRuns {
       sources[series.first_partition + series.bucket_count] = {1, index, true};
       if (run.begin == 0) summed_series_.push_back(run.series_index);
     }
-    reservation_ = Reservation(context.get_memory(), bucket_count * sizeof(BucketCount));
+    reservation_ = Reservation(context.get_memory(),
+                               bucket_count * sizeof(BucketCount) + get_report_memory_bytes(parameters_.series));
     for (const auto& [stage, sources] : stage_sources) read_stage(stage, sources);
   }
 
@@ -138,6 +139,20 @@ class SortedRuns {
 
 size_t get_reducer_memory_bytes(size_t word_count) {
   return ChunkReader::kMemoryBytes + get_block_bytes(word_count + 2);
+}
+
+size_t get_report_memory_bytes(size_t match_bytes) {
+  // The worker copies a report several times while it sends it, and has an allowance for small ones.
+  constexpr size_t kWorkerCopyCount = 5;
+  const size_t copy_bytes = kWorkerCopyCount * match_bytes;
+  return copy_bytes - std::min(copy_bytes, kMaxBatchedReportBytes);
+}
+
+size_t get_report_memory_bytes(std::span<const ReducedSeries> series) {
+  size_t match_bytes = 0;
+  for (const ReducedSeries& member : series)
+    match_bytes += get_match_bytes(member.percentiles.size(), member.bounds.size());
+  return get_report_memory_bytes(match_bytes);
 }
 
 std::vector<WordBounds> get_sorter_bounds(std::span<const ReducedSeries> series, size_t run_count) {

@@ -49,6 +49,7 @@ class BucketAccumulator {
         buffers_(budget, std::ranges::count(series.layout.is_spooled, 1) * size_t{series.buffer_word_count}) {
     const std::vector<uint8_t>& is_spooled = series.layout.is_spooled;
     Word* buffer = buffers_.data();
+    thresholds_.reserve(buckets_.size() * word_count_);
     for (size_t index = 0; index < buckets_.size(); ++index) {
       if (index == 0 || !is_spooled[index - 1] || !is_spooled[index]) {
         range_buckets_.push_back(index);
