@@ -12,7 +12,8 @@ its partition buffer. A round's task passes its partition through `ExternalSorte
 
 | Job with many keys | Rounds |
 | --- | --- |
-| Exported totals, percentiles | sample, groups |
+| Exported totals | sample, groups |
+| Percentiles | sample, pieces if a group is too large for one task, groups |
 | Inline limit | top, then groups if the reports would exceed the leader's limit |
 | `limit_per` | sample, top, groups |
 | Inline limit with `distinct` | distinct, top, then groups under the same condition |
@@ -62,5 +63,4 @@ One run of `bench.grouped` with all five jobs, under the same conditions, took 5
 
 ## Known limit
 
-One task receives all distinct values of a percentiles group. It stays within the memory cap, but not within twice the mean load.
-Splitting such a group needs each range's net count before the ranks are known, and a third round to join its candidates.
+With `rounds: 2`, one task receives all distinct values of a percentiles group. [Splitting it](skewed-jobs-load-one-worker.md) takes a third round.

@@ -2,6 +2,7 @@
 
 import itertools
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -70,13 +71,17 @@ def test_components_netting_on_five_workers(start_cluster):
     check_load_bound(get_round(report, "net"), 5)
 
 
-def test_last_components_merge_keeps_the_memory_cap(start_cluster):
-    cluster = start_cluster(worker_count=6, memory="32MiB")
+def run_long_path(cluster, output_directory=None):
     path = generate_bytes(1_000_000, 32)
     ingest_columns(cluster, {"src_device": "bytes(32)", "dst_device": "bytes(32)"}, path[:-1], path[1:])
-    (report,) = cluster.run_batch([make_job("components")])["jobs"]
+    (report,) = cluster.run_batch([make_job("components")], output_directory)["jobs"]
     assert (report["result"]["component_count"], report["result"]["device_count"]) == (1, len(path))
-    assert get_round(report, "merge")["busiest_worker_bytes"] > CAP_BYTES
+    return get_round(report, "merge")
+
+
+def test_last_components_merge_keeps_the_memory_cap(start_cluster):
+    cluster = start_cluster(worker_count=6, memory="32MiB")
+    assert run_long_path(cluster)["busiest_worker_bytes"] > CAP_BYTES
     cluster.check_peak_memory(CAP_BYTES)
 
 
@@ -98,17 +103,17 @@ def test_grouped_jobs_with_two_rounds(start_cluster, tmp_path):
     cluster.check_peak_memory(CAP_BYTES)
 
 
-def run_dominant_percentiles_group(cluster, output_directory):
+def run_dominant_percentiles_group(cluster, output_directory, round_budget=3):
     values = np.random.default_rng(1).integers(0, 2**64, 5_500_001, np.uint64)
     ingest_columns(cluster, {"account": "u32", "value": "u64"}, np.full(len(values), 7, np.uint32), values)
-    job = make_job("percentiles", group_by=["account"], column="value", percentiles=[50])
+    job = make_job("percentiles", group_by=["account"], column="value", percentiles=[50], rounds=round_budget)
     (report,) = cluster.run_batch([job], output_directory)["jobs"]
     expected = {"account": 7, "count": len(values), "p50": int(np.sort(values)[len(values) // 2])}
     assert pq.read_table(output_directory / "job").to_pylist() == [expected]
-    return get_round(report, "groups")
+    return get_busiest_round(report)
 
 
-def run_dominant_limit_per_value(cluster, output_directory, other_account_count=50_000):
+def run_dominant_limit_per_value(cluster, output_directory, other_account_count=50_000, empty_job_count=0):
     """Account 0 has 700,000 groups, and each other account has one."""
     items = generate_bytes(700_000 + other_account_count, 64)
     accounts = np.concatenate([np.zeros(700_000), np.arange(1, other_account_count + 1)]).astype(np.uint32)
@@ -117,7 +122,9 @@ def run_dominant_limit_per_value(cluster, output_directory, other_account_count=
     ingest_columns(cluster, schema, accounts[indexes], items.take(indexes), np.arange(len(indexes), dtype=np.uint32))
     limit = {"order_by": "distinct_count", "limit": 10, "limit_per": ["account"]}
     job = make_job("totals", group_by=["account", "item"], distinct=["peer"], **limit)
-    (report,) = cluster.run_batch([job], output_directory)["jobs"]
+    # These select no record, but the planner gives each a share of the disks.
+    empty_jobs = [job | {"name": f"empty-{index}", "where": "account = 999999"} for index in range(empty_job_count)]
+    report = cluster.run_batch([job, *empty_jobs], output_directory)["jobs"][0]
     expected_items = [items[0].as_py()] + sorted(items[1:700_000].to_pylist())[:9] + items[700_000:].to_pylist()
     assert pq.read_table(output_directory / "job")["item"].to_pylist() == expected_items
     return get_busiest_round(report)
@@ -204,15 +211,63 @@ def test_large_limit_is_exact_if_the_leading_rows_lack_some_of_it(start_cluster,
     cluster.check_peak_memory(CAP_BYTES)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one task receives all values of a group")
 def test_dominant_percentiles_group(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=4, memory="32MiB")
+    check_load_bound(run_dominant_percentiles_group(cluster, tmp_path / "output"), 4)
+    cluster.check_peak_memory(CAP_BYTES)
+
+
+def run_repeated_hub_links(cluster, output_directory, plan="forests"):
+    """The graph fits one worker, but its events exceed the scan's cache and the cap."""
+    leaves = generate_bytes(100_000, 64)
+    events = pa.concat_arrays([leaves] * 30)
+    hub = pa.repeat(generate_bytes(1, 64, seed=2)[0], len(events))
+    ingest_columns(cluster, {"src_device": "bytes(64)", "dst_device": "bytes(64)"}, hub, events)
+    (report,) = cluster.run_batch([make_job("components", plan=plan)], output_directory)["jobs"]
+    assert (report["result"]["component_count"], report["result"]["device_count"]) == (1, len(leaves) + 1)
+    return get_busiest_round(report)
+
+
+def test_dominant_device_in_the_forests_plan(start_cluster, tmp_path):
+    cluster = start_cluster(worker_count=8, memory="32MiB")
+    check_load_bound(run_repeated_hub_links(cluster, tmp_path / "output"), 8)
+    cluster.check_peak_memory(CAP_BYTES)
+
+
+def run_large_limit_per_value(cluster, output_directory):
+    schema = {"account": "u32", "id": "u32"} | {f"key_{index}": "bytes(64)" for index in range(4)}
+    ids = np.arange(600_000, dtype=np.uint32)
+    ingest_columns(cluster, schema, ids * 0, ids, *(generate_bytes(len(ids), 64, seed) for seed in range(4)))
+    job = make_job("totals", group_by=list(schema), order_by="count", limit=10_000, limit_per=["account"])
+    (report,) = cluster.run_batch([job], output_directory)["jobs"]
+    assert pq.read_table(output_directory / "job")["id"].to_pylist() == list(range(10_000))
+    return get_busiest_round(report)
+
+
+def run_dominant_limit_per_value_on_small_disks(cluster, output_directory):
+    mount_small_disks(cluster, cluster.list_process_ids("worker"), "300m")
+    return run_dominant_limit_per_value(cluster, output_directory, empty_job_count=6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan sends most of a round to few tasks")
+@pytest.mark.parametrize(
+    ("run_job", "worker_count"),
+    [
+        pytest.param(partial(run_dominant_percentiles_group, round_budget=2), 4, id="percentiles_in_two_rounds"),
+        pytest.param(run_large_limit_per_value, 16, id="large_limit_per_value"),
+        pytest.param(run_dominant_limit_per_value_on_small_disks, 4, id="limit_per_on_small_disks"),
+        pytest.param(partial(run_repeated_hub_links, plan="two_level_forests"), 10, id="two_level_forests"),
+        pytest.param(run_long_path, 6, id="last_components_merge"),
+    ],
+)
+def test_documented_exception(start_cluster, tmp_path, run_job, worker_count):
     try:
-        cluster = start_cluster(worker_count=4, memory="32MiB")
-        details = run_dominant_percentiles_group(cluster, tmp_path / "output")
+        cluster = start_cluster(worker_count=worker_count, memory="32MiB")
+        details = run_job(cluster, tmp_path / "output")
         cluster.check_peak_memory(CAP_BYTES)
     except AssertionError as error:
         pytest.fail(f"only the load bound is expected to fail: {error}")
-    check_load_bound(details, 4)
+    check_load_bound(details, worker_count)
 
 
 def test_jobs_that_share_small_disks_plan_no_third_shuffle(start_cluster):

@@ -307,7 +307,8 @@ class ComponentsExecution {
 
   bool net_links(ComponentsMethod method) {
     const uint32_t group_count = method == kSingle ? 1 : profile_.choose_group_count();
-    define_link_scan(group_count, method == kContraction && should_hash_links(group_count));
+    // The second level of forests relies on the groups.
+    define_link_scan(group_count, (method == kContraction || method == kForests) && should_hash_links(group_count));
     // A task of two different groups has twice the links of a task of one.
     const double share = std::min(1.0, 2.0 / group_count / group_count);
     const double row_count = share * profile_.record_count;

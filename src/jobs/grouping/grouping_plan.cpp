@@ -15,7 +15,7 @@ StageSpec encode_stage(const PlannedStage<Parameters>& planned) {
   return stage;
 }
 
-// Sets the last round's splitters and task count. Returns false if the job has ended.
+// Sets the last round's splitters and task count, and the split groups. Returns false if the job has ended.
 bool run_sample(PlanContext& context, GroupSample& sample, GroupingPlan& plan) {
   const StageId scan = sample.round.parameters.input = context.define_scan(encode_stage(sample.scan));
   const StageId round = context.start_round({.name = "sample",
@@ -29,9 +29,18 @@ bool run_sample(PlanContext& context, GroupSample& sample, GroupingPlan& plan) {
   if (!reports) return false;
   CombinerOptions& output =
       plan.rounds.size() > 1 ? plan.rounds.end()[-2].parameters.output.value() : plan.scan.parameters.output;
-  output.splitters = decode_message<std::vector<Word>>(reports->at(0));
+  auto ranges = decode_message<GroupRanges>(reports->at(0));
+  output.splitters = std::move(ranges.splitters);
   output.partition_count = output.splitters.size() / sample.round.parameters.splitter_word_count + 1;
   plan.rounds.back().task_count = output.partition_count;
+  if (!ranges.split) return true;
+  GroupRound& pieces_round = plan.pieces_round.value();
+  pieces_round.task_count = ranges.split->splitters.size() / output.key_word_count + 1;
+  pieces_round.parameters.first_partition = output.partition_count;
+  // The two rounds divide one shuffle, which counts for the round with most of it.
+  (ranges.split->row_share > 0.5 ? plan.rounds.back() : pieces_round).is_full_shuffle = false;
+  pieces_round.parameters.split = output.split = ranges.split;
+  output.partition_count += pieces_round.task_count;
   return true;
 }
 
@@ -44,6 +53,11 @@ StageId start_reduce_round(PlanContext& context, GroupRound& round, StageId inpu
                  .stage = encode_stage(round),
                  .task_parameters = std::vector<Bytes>(round.task_count),
                  .window_count = window_count};
+  if (const auto stage = round.parameters.pieces_stage) {
+    spec.inputs.push_back(*stage);
+    spec.task_parameters.assign_range(round.split_groups |
+                                      std::views::transform(encode_message<std::vector<SplitGroup>>));
+  }
   if (round.is_full_shuffle) spec.full_shuffle_jobs = {job};
   if (const auto& layout = round.parameters.part_layout)
     spec.part_outputs.push_back({.job = job, .layout = {.schema = layout->output_schema, .has_sign = false}});
@@ -90,9 +104,27 @@ GroupReport merge_reports(std::span<const Bytes> encoded_reports) {
     total.net_record_count += report.net_record_count;
     total.output_row_count += report.output_row_count;
     total.rows.append_range(report.rows | std::views::as_rvalue);
+    total.pieces.append_range(report.pieces);
     if (total.negative_group.empty()) total.negative_group = report.negative_group;
   }
   return total;
+}
+
+// Gives each split group to the last round's task of its part. Returns false if the job has ended.
+bool run_pieces_round(PlanContext& context, GroupingPlan& plan, StageId scan) {
+  const StageId stage = start_reduce_round(context, plan.pieces_round.value(), scan, 1);
+  const std::optional<std::vector<Bytes>> reports = context.wait_for_round(stage);
+  if (!reports) return false;
+  const CombinerOptions& output = plan.scan.parameters.output;
+  GroupRound& round = plan.rounds.back();
+  round.parameters.pieces_stage = stage;
+  round.split_groups.resize(round.task_count);
+  for (SplitGroup& group : locate_percentiles(plan.job.spec, output.split.value(), merge_reports(*reports).pieces)) {
+    const size_t part_index =
+        count_boundaries(output.splitters, group.key.size(), [&](size_t word) { return group.key[word]; });
+    round.split_groups[part_index].push_back(std::move(group));
+  }
+  return true;
 }
 
 }  // namespace
@@ -101,6 +133,7 @@ void run_grouping_plan(PlanContext& context, GroupingPlan plan) {
   const JobIndex job = plan.job.spec.job;
   if (plan.sample && !plan.samples_in_first_round && !run_sample(context, *plan.sample, plan)) return;
   const StageId scan = context.define_scan(encode_stage(plan.scan));
+  if (plan.scan.parameters.output.split && !run_pieces_round(context, plan, scan)) return;
   StageId stage = scan;
   GroupReport report;
   for (GroupRound& round : plan.rounds) {

@@ -17,6 +17,7 @@ struct GroupRound : PlannedStage<GroupReduceParameters> {
   uint32_t task_count = 1;  // An upper bound if a sample chooses the parts.
   double input_row_count = 0;
   bool is_full_shuffle = false;
+  std::vector<std::vector<SplitGroup>> split_groups;  // By task, after a `pieces` round.
 };
 
 // Chooses the key ranges of the last round's parts.
@@ -33,6 +34,7 @@ struct GroupingPlan {
   std::vector<GroupRound> rounds;
   // The first of three rounds needs no splitters, so the sample can be a second window of it.
   bool samples_in_first_round = false;
+  std::optional<GroupRound> pieces_round;  // Precedes the only one of `rounds` if the sample splits a group.
 };
 
 void run_grouping_plan(PlanContext& context, GroupingPlan plan);

@@ -35,7 +35,8 @@ constexpr double kScanSecondsPerRecord = 20e-9;
 
 class GroupingPlanner {
  public:
-  GroupingPlanner(const JobSpec& job, const DatasetProfile& dataset, const ClusterProfile& cluster, double disk_share)
+  GroupingPlanner(const JobSpec& job, const DatasetProfile& dataset, const ClusterProfile& cluster, double disk_share,
+                  bool may_split_groups)
       : job_(job),
         dataset_(dataset),
         cluster_(cluster),
@@ -43,11 +44,19 @@ class GroupingPlanner {
         record_count_(std::max(static_cast<double>(dataset.record_count) * job.scanned_share, 1.0)),
         slot_count_(cluster.worker_count * cluster.thread_count),
         plan_{.job = parse_grouped_job(job, dataset), .schema = dataset.schema} {
-    choose_rounds();
+    choose_rounds(may_split_groups);
     for (size_t index = 0; index < plan_.rounds.size(); ++index) size_round(index);
     if (plan_.job.has_parts && plan_.rounds.back().task_count > 1) plan_.sample = plan_sample(plan_.rounds.back());
     const GroupRound& first_round = plan_.rounds.front();
-    plan_.scan = plan_scan(std::move(plan_.job.source), describe_input(first_round), first_round.input_row_count);
+    CombinerOptions output = describe_input(first_round);
+    if (spec_.slice_rank_count > 0) {
+      GroupRound& round = plan_.pieces_round.emplace(first_round);
+      round.name = "pieces";
+      round.parameters.part_layout.reset();
+      round.parameters.sorter_bytes *= 2;  // It needs no second sorter.
+      output.partition_count += round.task_count;
+    }
+    plan_.scan = plan_scan(std::move(plan_.job.source), std::move(output), first_round.input_row_count);
   }
 
   JobEstimate estimate_job() const {
@@ -66,12 +75,16 @@ class GroupingPlanner {
     uint64_t parameter_bytes = 0;
     const auto add_stage = [&](const auto& planned) {
       estimate.memory_bytes = std::max(estimate.memory_bytes, planned.stage.memory_bytes);
-      parameter_bytes = std::max(parameter_bytes, encode_message(planned.parameters).size() + get_max_splitter_bytes());
+      parameter_bytes = std::max(parameter_bytes, encode_message(planned.parameters).size() + get_max_range_bytes());
     };
     add_stage(plan_.scan);
     if (plan_.sample) {
       add_stage(plan_.sample->scan);
       add_stage(plan_.sample->round);
+    }
+    if (plan_.pieces_round) {
+      estimate.plan_name += "pieces, ";
+      ++estimate.planned_rounds;
     }
     for (const GroupRound& round : plan_.rounds) {
       add_stage(round);
@@ -123,6 +136,10 @@ class GroupingPlanner {
     return spec_.limit ? spec_.limit->prefix_word_count : spec_.group_bounds.size();
   }
   size_t get_max_splitter_bytes() const { return cluster_.max_parameter_bytes / kSplitterParameterDivisor; }
+  // Returns the size of a GroupRanges, whose split has two further lists and a header.
+  size_t get_max_range_bytes() const {
+    return spec_.slice_rank_count > 0 ? 3 * get_max_splitter_bytes() + sizeof(GroupSplit) : get_max_splitter_bytes();
+  }
   size_t get_slot_bytes() const { return cluster_.task_memory_bytes / (cluster_.thread_count + 1); }
 
   uint32_t choose_task_count(double row_count, double key_count) const {
@@ -151,13 +168,19 @@ class GroupingPlanner {
     return !fits_one_worker(row_count) && plan_.rounds.size() + 2 <= job_.round_budget;
   }
 
+  // With two workers, any load is within twice the mean.
+  bool can_group_exceed_load_bound(double row_count) const {
+    return !spec_.percentiles.empty() && cluster_.worker_count > 2 &&
+           row_count * get_row_bytes(true) > cluster_.memory_cap_bytes;
+  }
+
   // Returns whether the first round and `row_count` further rows fit half of the job's share of the free space.
   bool fits_disks(double row_count) const {
     const double size = plan_.rounds.front().input_row_count * get_row_bytes(true) + row_count * get_row_bytes(false);
     return 2 * size <= disk_share_ * get_free_disk_bytes(cluster_);
   }
 
-  void choose_rounds() {
+  void choose_rounds(bool may_split_groups) {
     const GroupedJob& job = plan_.job;
     const double group_count = estimate_key_count(job.group_terms);
     const double item_count = group_count * estimate_key_count(job.item_terms);
@@ -169,6 +192,10 @@ class GroupingPlanner {
       row_count = std::min(row_count, group_count * round.task_count);
     }
     double range_key_count = group_count;
+    if (may_split_groups && can_group_exceed_load_bound(row_count) && choose_task_count(row_count, item_count) > 1) {
+      plan_.job.spec.slice_rank_count = choose_slice_rank_count(record_count_, cluster_.worker_count);
+      range_key_count = item_count;
+    }
     bool has_ranked_input = false;
     if (const uint32_t task_count = choose_task_count(row_count, group_count); spec_.limit && task_count > 1) {
       const double prefix_count = estimate_key_count(std::span(job.group_terms).first(job.prefix_term_count));
@@ -234,7 +261,7 @@ class GroupingPlanner {
                                          std::min(expected_bytes, preferred_bytes),
                          .partitions = {{spec_.job, 0, output.partition_count}},
                          .expected_bytes = expected_bytes};
-    return output.run_buffer.memory_bytes + get_max_splitter_bytes();
+    return output.run_buffer.memory_bytes + get_max_range_bytes();
   }
 
   static size_t size_sorter(std::span<const WordBounds> bounds, double row_count, size_t preferred_bytes) {
@@ -310,17 +337,27 @@ class GroupingPlanner {
     std::vector<WordBounds> key_bounds = spec_.list_row_bounds(round.parameters.has_items);
     key_bounds.resize(key_word_count);
     const size_t sorter_bytes = size_sorter(key_bounds, row_count, get_slot_bytes());
-    sample.round = {
-        .stage = {.function = "grouping.splitters",
-                  .memory_bytes = sorter_bytes + get_group_input_bytes(key_word_count) +
-                                  kRetainedKeysPerPart * round.task_count * get_splitter_word_count() * sizeof(Word)},
-        .parameters = {.job = spec_.job,
-                       .key_bounds = std::move(key_bounds),
-                       .splitter_word_count = static_cast<uint32_t>(get_splitter_word_count()),
-                       .sorter_bytes = sorter_bytes,
-                       .rows_per_key = kSampleInterval / rate * (spec_.limit ? spec_.limit->row_count : 1),
-                       .slot_count = slot_count_,
-                       .max_part_count = round.task_count}};
+    sample.round = {.stage = {.function = "grouping.splitters",
+                              .memory_bytes = sorter_bytes + get_group_input_bytes(key_word_count)},
+                    .parameters = {.job = spec_.job,
+                                   .key_bounds = std::move(key_bounds),
+                                   .splitter_word_count = static_cast<uint32_t>(get_splitter_word_count()),
+                                   .sorter_bytes = sorter_bytes,
+                                   .rows_per_key = kSampleInterval / rate * (spec_.limit ? spec_.limit->row_count : 1),
+                                   .slot_count = slot_count_,
+                                   .max_part_count = round.task_count}};
+    GroupSplitterParameters& parameters = sample.round.parameters;
+    if (spec_.slice_rank_count > 0) {
+      parameters.split_policy = {
+          .worker_count = cluster_.worker_count,
+          .cap_row_count = cluster_.memory_cap_bytes / get_row_bytes(true),
+          .fetched_row_count = static_cast<double>(
+              spec_.bin_count > 0 ? spec_.bin_count : spec_.percentiles.size() * spec_.slice_rank_count),
+          .max_word_count = get_max_splitter_bytes() / sizeof(Word)};
+    }
+    sample.round.stage.memory_bytes +=
+        parameters.get_retained_key_count() *
+        (parameters.get_retained_word_count() * sizeof(Word) + (parameters.split_policy ? kSplitBytesPerKey : 0));
     return sample;
   }
 
@@ -344,8 +381,9 @@ class GroupingPlanner {
   std::string explain_plan() const {
     return std::format("The scan combines the records into about {:.0f} rows at most, which up to {} tasks add up{}",
                        plan_.rounds.front().input_row_count, plan_.rounds.front().task_count,
-                       spec_.percentiles.empty()
-                           ? ""
+                       spec_.percentiles.empty() ? ""
+                       : plan_.pieces_round
+                           ? ". The round `pieces` runs only if the sample shows a group that is too large for one task"
                            : ". One task receives all values of a group, so a worker can receive over twice the mean");
   }
 
@@ -367,10 +405,13 @@ std::pair<PlanningResult, size_t> plan_with_disk_share(std::span<const JobSpec> 
   for (const JobSpec& job : jobs) {
     JobEstimate& estimate = result.estimates[job.index];
     try {
-      GroupingPlanner planner(job, dataset, cluster, disk_share);
-      estimate = planner.estimate_job();
+      std::optional<GroupingPlanner> planner(std::in_place, job, dataset, cluster, disk_share, true);
+      estimate = planner->estimate_job();
+      // Splitting groups takes a further round and more memory.
+      if (!estimate.refusal_reason.empty())
+        estimate = planner.emplace(job, dataset, cluster, disk_share, false).estimate_job();
       if (!estimate.refusal_reason.empty()) continue;
-      GroupingPlan plan = planner.take_plan();
+      GroupingPlan plan = planner->take_plan();
       third_shuffle_count += plan.samples_in_first_round ? 1 : 0;
       result.plans.push_back(
           {{job.index}, [plan = std::move(plan)](PlanContext& context) { run_grouping_plan(context, plan); }});

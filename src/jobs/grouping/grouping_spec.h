@@ -38,7 +38,8 @@ struct GroupingSpec {
   bool has_distinct_count = false;
   std::optional<RowLimit> limit;
   std::vector<Decimal> percentiles;
-  uint64_t bin_count = 0;  // Of `sum_per`.
+  uint64_t bin_count = 0;         // Of `sum_per`.
+  uint64_t slice_rank_count = 0;  // See group_pieces.h. 0 if no group can be split.
 
   size_t get_key_word_count(bool has_items) const { return group_bounds.size() + (has_items ? item_bounds.size() : 0); }
   size_t get_value_count(bool has_items) const { return value_bounds.size() - (has_items && has_distinct_count); }

@@ -1,5 +1,6 @@
 // A round's task sorts its partition, on disk if necessary, and then sees each group's rows consecutively.
 #include <numeric>
+#include <ranges>
 
 #include "base/message.h"
 #include "jobs/grouping/tasks.h"
@@ -138,7 +139,11 @@ class GroupReducer {
   }
 
   GroupReport reduce_groups() {
-    spec_.percentiles.empty() ? compute_totals() : compute_percentiles();
+    if (parameters_.split) {
+      write_pieces(*parameters_.split);
+    } else {
+      spec_.percentiles.empty() ? compute_totals() : compute_percentiles();
+    }
     if (combiner_) combiner_->flush_rows();
     if (writer_) writer_->flush_rows();
     return std::move(report_);
@@ -184,33 +189,93 @@ class GroupReducer {
     writer_->append_group(group, output_words_);
   }
 
+  auto compute_bin_sum() const {
+    return encode_decimal128(spec_.compute_figure(spec_.figures.back(), input_.get_values()));
+  }
+  Row get_item() const { return input_.get_row().subspan(key_word_count_, spec_.item_bounds.size()); }
+
+  void write_pieces(const GroupSplit& split) {
+    PieceWriter writer(context_, spec_.job, get_ranked_word_count(spec_), spec_.slice_rank_count);
+    while (input_.has_row()) {
+      const uint32_t group_index = split.find_group(input_.get_row().data()).value();
+      writer.start_piece(group_index);
+      for (const Row key = split.get_group_key(group_index); input_.has_row_of(key); input_.advance_row()) {
+        const int64_t count = decode_i64(input_.get_values()[0]);
+        spec_.bin_count > 0 ? writer.add_bin(compute_bin_sum(), count) : writer.add_value(get_item(), count);
+      }
+      report_.pieces.push_back(writer.finish_piece());
+    }
+  }
+
   void compute_percentiles() {
+    std::vector<SplitGroup> split_groups;
+    if (parameters_.pieces_stage)
+      split_groups = decode_message<std::vector<SplitGroup>>(context_.get_task_parameters());
+    auto split_group = split_groups.begin();
     PercentileSelector selector(context_, spec_, parameters_.sorter_bytes);
     std::vector<Word> key;
     output_words_.resize(1 + spec_.percentiles.size() * get_ranked_word_count(spec_));
     while (input_.has_row()) {
       key.assign_range(input_.get_row().first(key_word_count_));
+      for (; split_group != split_groups.end() && split_group->key < key; ++split_group)
+        write_split_group(*split_group, selector);
       int64_t count = 0;
       for (; input_.has_row_of(key); input_.advance_row()) {
-        const Row values = input_.get_values();
-        count += decode_i64(values[0]);
-        if (spec_.bin_count > 0) {
-          selector.add_value(encode_decimal128(spec_.compute_figure(spec_.figures.back(), values)), 1);
-        } else {
-          selector.add_value(input_.get_row().subspan(key_word_count_, spec_.item_bounds.size()),
-                             decode_i64(values[0]));
-        }
+        const int64_t item_count = decode_i64(input_.get_values()[0]);
+        count += item_count;
+        spec_.bin_count > 0 ? selector.add_value(compute_bin_sum(), 1) : selector.add_value(get_item(), item_count);
       }
-      if (spec_.bin_count > 0)
-        selector.add_value(encode_decimal128(0), static_cast<int64_t>(spec_.bin_count) - selector.get_total_weight());
-      selector.select_values(std::span(output_words_).subspan(1));
-      report_.net_record_count += count;
-      if (count < 0 && report_.negative_group.empty()) report_.negative_group = key;
-      if (count <= 0) continue;
-      output_words_[0] = encode_i64(count);
-      writer_.value().append_group(key, output_words_);
-      ++report_.output_row_count;
+      select_percentiles(selector);
+      write_percentiles(key, count);
     }
+    for (; split_group != split_groups.end(); ++split_group) write_split_group(*split_group, selector);
+  }
+
+  void write_split_group(const SplitGroup& group, PercentileSelector& selector) {
+    const size_t word_count = get_ranked_word_count(spec_);
+    const auto visit_slices = [&](const auto& visit) {
+      read_slices(context_, parameters_.pieces_stage.value(), spec_.job, group, word_count, visit);
+    };
+    if (spec_.bin_count > 0) {
+      std::vector<Word> sum(word_count);
+      visit_slices([&](uint32_t /*partition*/, BlockView& rows) {
+        for (size_t row = 0; row < rows.get_row_count(); ++row) {
+          copy_record(rows, row, sum);
+          selector.add_value(sum, 1);
+        }
+      });
+      select_percentiles(selector);
+    } else {
+      std::vector<size_t> missing_indexes(std::from_range, std::views::iota(size_t{0}, group.locations.size()));
+      visit_slices([&](uint32_t partition, BlockView& rows) {
+        const std::span counts(rows.get_words(word_count), rows.get_row_count());
+        std::erase_if(missing_indexes, [&](size_t index) {
+          const RankLocation location = group.locations[index];
+          if (location.partition != partition) return false;
+          const size_t row = std::ranges::lower_bound(counts, static_cast<Word>(location.rank)) - counts.begin();
+          if (row == counts.size()) return false;
+          copy_record(rows, row, std::span(output_words_).subspan(1 + index * word_count, word_count));
+          return true;
+        });
+      });
+      check_invariant(missing_indexes.empty(), "{} percentiles are missing from their slices", missing_indexes.size());
+    }
+    write_percentiles(group.key, group.net_count);
+  }
+
+  void select_percentiles(PercentileSelector& selector) {
+    if (spec_.bin_count > 0)
+      selector.add_value(encode_decimal128(0), static_cast<int64_t>(spec_.bin_count) - selector.get_total_weight());
+    selector.select_values(std::span(output_words_).subspan(1));
+  }
+
+  void write_percentiles(const std::vector<Word>& key, int64_t count) {
+    report_.net_record_count += count;
+    if (count < 0 && report_.negative_group.empty()) report_.negative_group = key;
+    if (count <= 0) return;
+    output_words_[0] = encode_i64(count);
+    writer_.value().append_group(key, output_words_);
+    ++report_.output_row_count;
   }
 
   TaskContext& context_;
@@ -229,7 +294,8 @@ Bytes reduce_groups(TaskContext& context) {
   const auto reduce_partitions = [&](uint32_t first_partition, uint32_t partition_count) {
     return GroupReducer(context, parameters, first_partition, partition_count).reduce_groups();
   };
-  if (!parameters.has_ranked_input) return encode_message(reduce_partitions(context.get_task_index(), 1));
+  if (!parameters.has_ranked_input)
+    return encode_message(reduce_partitions(parameters.first_partition + context.get_task_index(), 1));
 
   // The leading rows hold the whole result if its last row precedes the best of the other rows.
   const GroupingSpec& spec = parameters.spec;
@@ -250,11 +316,11 @@ Bytes reduce_groups(TaskContext& context) {
 Bytes choose_group_splitters(TaskContext& context) {
   constexpr double kPreferredPartRowCount = 4e6;
   const auto parameters = decode_message<GroupSplitterParameters>(context.get_stage_parameters());
-  const size_t word_count = parameters.splitter_word_count;
+  const size_t word_count = parameters.get_retained_word_count();
   SortedInput input(context, parameters.input, {parameters.job, 0, 1}, parameters.key_bounds,
                     parameters.key_bounds.size(), parameters.sorter_bytes);
   // Retains every `interval`-th key, and doubles the interval whenever the array is full.
-  const size_t capacity = kRetainedKeysPerPart * parameters.max_part_count;
+  const size_t capacity = parameters.get_retained_key_count();
   Array<Word> keys(context.get_memory(), capacity * word_count);
   uint64_t key_count = 0;
   uint64_t interval = 1;
@@ -275,9 +341,18 @@ Bytes choose_group_splitters(TaskContext& context) {
   const Word* previous = keys.data();
   for (uint64_t part = 1; part < part_count; ++part) {
     const Word* key = &keys[key_count * part / part_count / interval * word_count];
-    if (!is_row_equal(std::exchange(previous, key), key, word_count)) splitters.append_range(Row(key, word_count));
+    if (!is_row_equal(std::exchange(previous, key), key, parameters.splitter_word_count))
+      splitters.append_range(Row(key, parameters.splitter_word_count));
   }
-  return encode_message(splitters);
+  if (const auto& policy = parameters.split_policy) {
+    const SampledKeys sampled_keys{.words = Row(keys.data(), divide_rounding_up(key_count, interval) * word_count),
+                                   .word_count = word_count,
+                                   .group_word_count = parameters.splitter_word_count,
+                                   .rows_per_key = parameters.rows_per_key * static_cast<double>(interval)};
+    if (const auto ranges = split_large_groups(sampled_keys, splitters, part_count, *policy))
+      return encode_message(*ranges);
+  }
+  return encode_message(GroupRanges{.splitters = std::move(splitters)});
 }
 
 }  // namespace
@@ -289,6 +364,8 @@ size_t get_group_reduce_bytes(const GroupReduceParameters& parameters) {
   size_t size = get_group_input_bytes(spec.list_row_bounds(parameters.has_items).size());
   if (spec.limit && parameters.has_whole_groups) size += TopRows::get_memory_bytes(spec);
   if (!spec.percentiles.empty()) size += get_block_bytes(get_ranked_word_count(spec) + 1);
+  // Reading slices takes less memory than writing them.
+  if (spec.slice_rank_count > 0) size += PieceWriter::get_memory_bytes(get_ranked_word_count(spec));
   if (parameters.part_layout) size += GroupWriter::get_memory_bytes(*parameters.part_layout);
   if (!spec.limit || parameters.part_layout || parameters.output) return size;
   // The report, and its encoding.

@@ -128,6 +128,11 @@ uint32_t RowCombiner::choose_partition(size_t row_index) const {
   }
   const Word* key = &rows_[row_index * word_count_];
   const auto get_word = [key](size_t word) { return key[word]; };
+  if (const auto& split = options_.split) {
+    if (!split->find_group(key)) return count_boundaries(options_.splitters, split->group_word_count, get_word);
+    return options_.splitters.size() / split->group_word_count + 1 +
+           count_boundaries(split->splitters, options_.key_word_count, get_word);
+  }
   if (!options_.splitters.empty())
     return count_boundaries(options_.splitters, options_.splitters.size() / (options_.partition_count - 1), get_word);
   const uint64_t hash = hash_key(options_.key_word_count, get_word);

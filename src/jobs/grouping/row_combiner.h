@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/page_pool.h"
-#include "jobs/grouping/grouping_spec.h"
+#include "jobs/grouping/group_split.h"
 
 namespace tercet {
 
@@ -16,7 +16,8 @@ struct CombinerOptions {
   std::vector<Word> splitters;
   uint64_t max_hash = UINT64_MAX;  // Keys with a greater hash are dropped, which samples the distinct keys.
   RunBufferOptions run_buffer;
-  uint32_t leading_row_count = 0;  // If positive, a row's position chooses its RankPartition.
+  uint32_t leading_row_count = 0;   // If positive, a row's position chooses its RankPartition.
+  std::optional<GroupSplit> split;  // The rows of its groups go to the partitions after those of `splitters`.
 };
 
 // The first `leading_row_count` rows, the next one, and the others.

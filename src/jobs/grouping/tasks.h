@@ -1,6 +1,7 @@
 // The parameters and reports of a grouped job's stages.
 #pragma once
 
+#include "jobs/grouping/group_pieces.h"
 #include "jobs/grouping/group_writer.h"
 #include "jobs/grouping/row_combiner.h"
 
@@ -12,7 +13,7 @@ struct GroupScanParameters {
   CombinerOptions output;  // Without values for a sample.
 };
 
-// The report is the splitters: a std::vector<Word>.
+// The report is a GroupRanges.
 struct GroupSplitterParameters {
   JobIndex job = 0;
   StageId input = 0;
@@ -22,6 +23,15 @@ struct GroupSplitterParameters {
   double rows_per_key = 1;  // The most rows that one sampled key stands for.
   uint32_t slot_count = 1;  // The tasks that the cluster runs at once.
   uint32_t max_part_count = 1;
+  std::optional<SplitPolicy> split_policy;
+
+  // These two describe the keys that the task retains, at most.
+  size_t get_retained_key_count() const {
+    constexpr size_t kKeysPerPart = 16;
+    constexpr size_t kMinSplitKeyCount = 1024;  // The groups that are not split can have a small share of the keys.
+    return std::max(kKeysPerPart * max_part_count, split_policy ? kMinSplitKeyCount : 0);
+  }
+  size_t get_retained_word_count() const { return split_policy ? key_bounds.size() : splitter_word_count; }
 };
 
 // A task passes its groups to the next round, writes them as a part, or with neither reports them.
@@ -33,7 +43,10 @@ struct GroupReduceParameters {
   uint64_t sorter_bytes = 0;     // Percentiles use two sorters of this size.
   std::optional<CombinerOptions> output;
   std::optional<GroupLayout> part_layout;
-  bool has_ranked_input = false;  // Whether the only task's input is divided by RankPartition.
+  bool has_ranked_input = false;        // Whether the only task's input is divided by RankPartition.
+  std::optional<GroupSplit> split;      // Set in the `pieces` round, whose tasks write and report pieces.
+  uint32_t first_partition = 0;         // That of task 0.
+  std::optional<StageId> pieces_stage;  // If set, a task's parameters are its part's std::vector<SplitGroup>.
 };
 
 struct GroupReport {
@@ -41,12 +54,11 @@ struct GroupReport {
   uint64_t output_row_count = 0;
   std::vector<std::vector<Word>> rows;
   std::vector<Word> negative_group;  // For percentiles: the key of a group with a negative net count.
+  std::vector<PieceReport> pieces;
 };
 
 // A further task pays off from this many rows on.
 inline constexpr double kMinGroupTaskRowCount = 32'768;
-// The keys per part that the splitter task retains, at most.
-inline constexpr size_t kRetainedKeysPerPart = 16;
 
 std::unique_ptr<ScanConsumer> create_group_scan(TaskContext& context);
 // Returns the memory of a scan's thread, apart from its RowCombiner.
