@@ -17,12 +17,12 @@ Found by the developer (a model) during this fix. The links of one device reach 
 each of three of eight workers, against a bound of 33.6 MB. The result was right, and the memory cap held.
 
 **Fix.** A hub adds at most V / g distinct links to a task whose mean is 2E / g(g + 1). So it can double the load only if
-E <= (g + 1)V / 2, and then a task's share of whole links has at most 2V / g devices anyway. In that range, `contraction` hashes whole
+E <= (g + 1)V / 2, and then a task's share of whole links has at most 2V / g devices anyway. In that range, `contraction` and `forests` hash whole
 links if a hub could exceed the bound.
 
 **Cost.** A device can appear in more tasks, so `contract` receives more pins. Not timed.
 
-**Not covered.** The forest plans keep group pairs: `two_level_forests` depends on them, and the last merge of `forests` receives the
-whole star anyway. Nor is a hub covered whose links are repeated so often that they dominate the log of a dense graph.
+**Not covered.** `two_level_forests` depends on group pairs, and the last merge of `forests` still receives each distinct link of a
+star. Nor is a hub covered whose links are repeated so often that they dominate the log of a dense graph.
 
 **Tests.** `test_skewed_round[dominant_device]` and `test_hashed_links_are_netted_in_both_directions`.
