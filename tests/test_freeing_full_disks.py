@@ -2,14 +2,25 @@
 
 import contextlib
 import shutil
-import subprocess
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from support.cluster import wait_until
 from support.data import build_table
 from support.disks import fill_disk, get_mounted_directory, limit_free_space, mount_small_disks
-from support.storage import assert_dataset_equals, build_sort_job, generate_rows, ingest_rows, read_parts
+from support.failpoint_gate import FailpointGate
+from support.storage import (
+    assert_dataset_equals,
+    build_sort_job,
+    configure_storage,
+    expire_before,
+    generate_rows,
+    ingest_rows,
+    list_groups,
+    read_parts,
+    select_from,
+)
 
 DISK_BYTES = 32 << 20
 BELOW_RESERVE_BYTES = DISK_BYTES * 19 // 1000
@@ -74,15 +85,121 @@ def test_a_link_log_expires_within_the_reserve(cluster):
     assert sorted(device for part in parts for device in part["src_device"].to_pylist()) == list(range(600, 1000))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an expiry writes all new segments before it frees any")
-def test_an_expiry_rewrites_more_than_the_free_space(cluster):
-    table = generate_rows(1_000_000, seed=1, day_count=2)
-    ingest_rows(cluster, "t", table.sort_by("value"))
+def ingest_mixed_days(cluster, row_count=500_000):
+    """Store segments that each span two days, and fill the disks. Return the records."""
+    table = generate_rows(row_count, seed=1, day_count=2).sort_by("value")
+    ingest_rows(cluster, "t", table)
     cluster.wait_until_healthy()
     limit_free_space(cluster, BELOW_RESERVE_BYTES)
+    return table
+
+
+def remove_fillers(cluster):
+    """Reverse limit_free_space, so that an export has space for its shuffle."""
+    for worker_id in cluster.list_process_ids("worker"):
+        (get_mounted_directory(cluster, worker_id) / "filler").unlink()
+
+    def is_reported():
+        workers = cluster.run_json("storage", "status")["workers"]
+        return all(worker["free_disk_bytes"] > DISK_BYTES / 3 for worker in workers)
+
+    wait_until(is_reported, "the workers report their free space")
+
+
+def read_leader_log(cluster):
+    return (cluster.cluster_directory / "logs/coordinator-0.log").read_text()
+
+
+def wait_for_collection(cluster):
+    """Wait until each worker has the live groups of dataset t and no others, so that its free space is constant."""
+
+    def is_collected():
+        expected_ids = {group["id"] for group in list_groups(cluster)}
+        directories = [get_mounted_directory(cluster, name) for name in cluster.list_process_ids("worker")]
+        patterns = ["segments/*", "groups/*", "trash/*"]
+        return all(
+            {path.stem for pattern in patterns for path in directory.glob(pattern)} == expected_ids
+            for directory in directories
+        )
+
+    wait_until(is_collected, "the replaced groups are deleted")
+
+
+def test_an_expiry_rewrites_more_than_the_free_space(cluster):
+    table = ingest_mixed_days(cluster, 1_000_000)
+    expected = select_from(table, 1)
+    assert expire_before(cluster, "t", 1)["removed_record_count"] == len(table) - len(expected)
+    cluster.wait_until_healthy()
+    remove_fillers(cluster)
+    assert_dataset_equals(cluster, "t", [expected])
+
+
+@pytest.mark.parametrize("failpoint", ["separation.before_commit", "rewrite.before_commit"])
+def test_an_expiry_on_full_disks_is_atomic_across_a_leader_crash(cluster, failpoint):
+    table = ingest_mixed_days(cluster, 300_000)
+    configure_storage(cluster, upload_lease_seconds=2)  # The first leader's uncommitted segments stay for this long.
+    gate = FailpointGate(cluster, "separation.before_commit")
     process = cluster.start_command("dataset", "expire", "t", "--before", SECOND_DAY)
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        process.wait(timeout=15)
+    gate.wait_for_thread()
     process.kill()
     process.communicate()
-    assert process.returncode == 0
+    failpoint_path = cluster.set_failpoint(failpoint, "once crash")
+    gate.release_thread()
+    cluster.wait_for_failpoint(failpoint_path)
+    cluster.kill_process("coordinator-0")
+    cluster.start_process("coordinator-0")
+    description = cluster.run_json("dataset", "describe", "t")
+    assert (description["record_count"], description["watermark"]) == (len(table), None)
+    expected = select_from(table, 1)
+    assert expire_before(cluster, "t", 1)["removed_record_count"] == len(table) - len(expected)
+    remove_fillers(cluster)
+    assert_dataset_equals(cluster, "t", [expected])
+
+
+def test_a_job_reads_every_record_during_an_expiry_on_full_disks(cluster):
+    table = ingest_mixed_days(cluster)
+    gate = FailpointGate(cluster, "separation.before_commit")
+    process = cluster.start_command("dataset", "expire", "t", "--before", SECOND_DAY)
+    gate.wait_for_thread()
+    cluster.set_failpoint("separation.suspend", "enable")
+    gate.release_thread()
+    remove_fillers(cluster)
+    assert "rows_separated" in read_leader_log(cluster)
+    assert_dataset_equals(cluster, "t", [table])
+    cluster.clear_failpoints()
+    cluster.finish_command(process)
+    assert_dataset_equals(cluster, "t", [select_from(table, 1)])
+
+
+def test_an_expiry_rewrites_groups_that_exceed_the_free_space(cluster):
+    # Some members lose all their rows, some none, and the others half.
+    day_ranges = [(0, 2), (0, 1), (0, 2), (1, 1)] * 4
+    tables = [generate_rows(30_000, seed, *days).sort_by("value") for seed, days in enumerate(day_ranges)]
+    for table in tables:
+        ingest_rows(cluster, "t", table)
+    configure_storage(cluster, groups_per_worker=1)
+    cluster.run_command("dataset", "compact", "t")
+    assert max(group["size_bytes"] for group in list_groups(cluster)) > BELOW_RESERVE_BYTES
+    wait_for_collection(cluster)
+    limit_free_space(cluster, BELOW_RESERVE_BYTES)
+    expire_before(cluster, "t", 1)
+    remove_fillers(cluster)
+    assert_dataset_equals(cluster, "t", [select_from(table, 1) for table in tables])
+
+
+def test_an_undo_rewrites_more_than_the_free_space(cluster):
+    # Compaction merges the three segments of each ingest by day, so each new segment has rows of all ingests.
+    tables = [
+        pa.concat_tables(generate_rows(row_count, 3 * index + day, first_day=day) for day in range(3))
+        for index, row_count in enumerate([4096, 12_288, 12_288])
+    ]
+    for index, table in enumerate(tables):
+        ingest_rows(cluster, "t", table, "--batch-id", index)
+    cluster.run_command("dataset", "compact", "t")
+    print(list_groups(cluster))
+    wait_for_collection(cluster)
+    limit_free_space(cluster, max(group["size_bytes"] for group in list_groups(cluster)) + (64 << 10))
+    assert cluster.run_json("dataset", "undo", "t", 0)["removed_record_count"] == len(tables[0])
+    assert "rows_separated" in read_leader_log(cluster)
+    remove_fillers(cluster)
+    assert_dataset_equals(cluster, "t", tables[1:])

@@ -112,6 +112,7 @@ struct RewriteTask {
   std::map<WorkerId, std::string> addresses;  // Of the inputs' holders.
   SegmentPlacement placement;
   uint32_t retry_count = 0;  // Each retry waits longer for the peer, which may be slow rather than paused.
+  bool is_inverted = false;  // The segment gets the rows that `rule` deletes instead.
 };
 
 // Makes the group `id` from the members of the worker's own `sources` that `rule` leaves whole. It copies no data, and
@@ -123,6 +124,7 @@ struct AssembleTask {
   // Of `slice_count` equal ranges of the sources' members, only this one is used.
   uint32_t slice_index = 0;
   uint32_t slice_count = 1;
+  bool is_inverted = false;  // The group gets the members that `rule` deletes whole instead.
 };
 
 using StorageTask = std::variant<CopyTask, VerifyTask, RewriteTask, AssembleTask>;
@@ -137,8 +139,9 @@ struct StorageTaskResult {
   std::vector<ReplicaReceipt> receipts;
   // Of an assembly: the members that `rule` deletes in part, which the new group lacks.
   std::vector<GroupMember> split_members;
-  bool is_source_unchanged = false;    // The rule deletes nothing from the only source, so no group was made.
-  uint64_t last_deleted_sequence = 0;  // Of the latest ingest that lost a row.
+  bool is_source_unchanged = false;             // The rule deletes nothing from the only source, so no group was made.
+  uint64_t last_deleted_sequence = 0;           // Of the latest ingest that lost a row.
+  ErrorCode error_code = ErrorCode::kInternal;  // Of `error`.
 };
 
 // A worker runs one task at a time, so a task that this request does not report was lost.

@@ -12,16 +12,16 @@ std::optional<uint32_t> find_time_word(const Schema& schema) {
 }
 
 size_t BlockPacker::append_rows(BlockView& source, size_t begin, size_t end) {
-  if (filter_.watermark == 0) {
+  if (filter_.selects_all_rows()) {
     copy_rows(source, begin, end);
     return end - begin;
   }
   const Word* times = source.get_words(filter_.time_word);
   size_t row_count = 0;
   while (begin < end) {
-    while (begin < end && times[begin] < filter_.watermark) ++begin;
+    while (begin < end && !filter_.selects_time(times[begin])) ++begin;
     size_t run_end = begin;
-    while (run_end < end && times[run_end] >= filter_.watermark) ++run_end;
+    while (run_end < end && filter_.selects_time(times[run_end])) ++run_end;
     copy_rows(source, begin, run_end);
     row_count += run_end - begin;
     begin = run_end;
@@ -31,10 +31,10 @@ size_t BlockPacker::append_rows(BlockView& source, size_t begin, size_t end) {
 
 size_t BlockPacker::append_unordered(BlockView& source) {
   const size_t row_count = source.get_row_count();
-  if (row_count != block_.get_capacity() ||
-      (filter_.watermark != 0 &&
-       compute_bounds({source.get_words(filter_.time_word), row_count}).minimum < filter_.watermark)) {
-    return append_rows(source, 0, row_count);
+  if (row_count != block_.get_capacity()) return append_rows(source, 0, row_count);
+  if (!filter_.selects_all_rows()) {
+    const auto [minimum, maximum] = compute_bounds({source.get_words(filter_.time_word), row_count});
+    if (!filter_.selects_time(minimum) || !filter_.selects_time(maximum)) return append_rows(source, 0, row_count);
   }
   consume_(source);
   return row_count;

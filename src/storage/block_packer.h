@@ -10,6 +10,10 @@ namespace tercet {
 struct TimeFilter {
   uint32_t time_word = 0;
   Word watermark = 0;
+  bool is_inverted = false;  // Selects the other rows.
+
+  bool selects_time(Word time) const { return (time < watermark) == is_inverted; }
+  bool selects_all_rows() const { return watermark == 0 && !is_inverted; }
 };
 
 // Returns the word of the first timestamp column, by which records expire.

@@ -8,6 +8,7 @@
 #include "base/failpoint.h"
 #include "base/parallel.h"
 #include "coordinator/storage/net_sort.h"
+#include "coordinator/storage/row_separation.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -93,18 +94,41 @@ Json DatasetOperations::commit_change(const OperationScope& scope, ReplaceGroups
 }
 
 // Ingest continues during a rewrite. Ingests with rows below a new watermark wait only from the second pass on.
-void DatasetOperations::delete_rows(const OperationScope& scope, const DeletionRule& rule, GroupRewriter& rewriter) {
+bool DatasetOperations::try_delete_rows(const OperationScope& scope, const DeletionRule& rule, GroupRewriter& rewriter,
+                                        bool stops_on_full_disks) {
   const boost::scope::scope_exit cleanup([&] { pending_watermarks_.erase(scope.dataset); });
   GroupSet examined;
   while (true) {
     for (const DatasetGroup& group : get_dataset(scope).groups) {
       if (rule.may_delete_rows(group) && examined.insert(group.info.id).second) rewriter.delete_rows(group, rule);
     }
-    if (rewriter.advance_steps()) return;
+    if (rewriter.advance_steps()) return true;
     const uint64_t sequence = catalog_.get_catalog().position.sequence;
     while (!rewriter.advance_steps()) {
+      if (stops_on_full_disks && rewriter.is_out_of_space()) return false;
     }
     if (rule.watermark && rule.sequences.last > sequence) pending_watermarks_[scope.dataset] = *rule.watermark;
+  }
+}
+
+std::unique_ptr<GroupRewriter> DatasetOperations::delete_rows(const OperationScope& scope, const DeletionRule& rule,
+                                                              const std::function<void(GroupRewriter&)>& add_rows) {
+  const auto try_rewrite = [&](bool stops_on_full_disks) {
+    auto rewriter = std::make_unique<GroupRewriter>(services_, scope.lock, scope.stop_token, get_dataset(scope));
+    if (add_rows) add_rows(*rewriter);
+    if (!try_delete_rows(scope, rule, *rewriter, stops_on_full_disks)) rewriter.reset();
+    return rewriter;
+  };
+  if (auto rewriter = try_rewrite(true)) return rewriter;
+  separate_deleted_rows(services_, scope.lock, scope.stop_token, scope.dataset, rule);
+  try {
+    return try_rewrite(false);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kIo || get_dataset(scope).removed_groups.empty()) throw;
+    throw_error(ErrorCode::kIo,
+                "{}; a batch keeps replaced segments of dataset \"{}\", so repeat the command after its end or after "
+                "`tercet batch delete`",
+                error.what(), scope.dataset);
   }
 }
 
@@ -129,9 +153,8 @@ Json DatasetOperations::undo_ingest(const OperationScope& scope, const std::stri
     throw_error(ErrorCode::kConflict, "batch \"{}\" cannot be undone: dataset \"{}\" was compacted to its net records",
                 ingest_id, scope.dataset);
   }
-  GroupRewriter rewriter(services_, scope.lock, scope.stop_token, dataset);
-  delete_rows(scope, {.sequences = {.first = ingest.sequence, .last = ingest.sequence}}, rewriter);
-  return commit_change(scope, {.dataset = scope.dataset, .undone_ingest = entry}, rewriter);
+  const auto rewriter = delete_rows(scope, {.sequences = {.first = ingest.sequence, .last = ingest.sequence}});
+  return commit_change(scope, {.dataset = scope.dataset, .undone_ingest = entry}, *rewriter);
 }
 
 Json DatasetOperations::replace_ingest(const OperationScope& scope, uint64_t sequence, std::vector<DatasetGroup> groups,
@@ -139,15 +162,15 @@ Json DatasetOperations::replace_ingest(const OperationScope& scope, uint64_t seq
   const SequenceRange sequences{.first = sequence, .last = sequence};
   const DeletionRule rule{.sequences = sequences};
   const uint32_t replica_count = get_max_replica_count(get_dataset(scope), rule);
-  GroupRewriter rewriter(services_, scope.lock, scope.stop_token, get_dataset(scope));
   for (DatasetGroup& group : groups) {
     group.ingest_sequences = sequences;
     group.placement.replica_count = replica_count;
-    rewriter.add_staged_group(std::move(group));
   }
-  delete_rows(scope, rule, rewriter);
+  const auto rewriter = delete_rows(scope, rule, [&](GroupRewriter& target) {
+    for (const DatasetGroup& group : groups) target.add_staged_group(group);
+  });
   check_groups();
-  return commit_change(scope, {.dataset = scope.dataset}, rewriter);
+  return commit_change(scope, {.dataset = scope.dataset}, *rewriter);
 }
 
 Json DatasetOperations::expire_records(const OperationScope& scope, const ExpiryRequest& request) {
@@ -160,9 +183,7 @@ Json DatasetOperations::expire_records(const OperationScope& scope, const Expiry
   if (is_link_log(dataset.schema) && dataset.totals.time_bounds.minimum < request.watermark) {
     return run_net_sort(scope, build_fold_sort(scope.dataset, dataset.schema, request.watermark), request.watermark);
   }
-  GroupRewriter rewriter(services_, scope.lock, scope.stop_token, dataset);
-  delete_rows(scope, rule, rewriter);
-  return commit_change(scope, {.dataset = scope.dataset, .watermark = request.watermark}, rewriter);
+  return commit_change(scope, {.dataset = scope.dataset, .watermark = request.watermark}, *delete_rows(scope, rule));
 }
 
 Json DatasetOperations::net_records(const OperationScope& scope) {
@@ -205,21 +226,21 @@ Json DatasetOperations::import_net_records(const OperationScope& scope, const st
                 scope.dataset, sequence);
   }
   const DeletionRule rule{.sequences = {.first = 0, .last = sequence}, .watermark = watermark};
-  GroupRewriter rewriter(services_, scope.lock, scope.stop_token, dataset);
   // Output parts have no sample, so they are rewritten.
   const std::optional<Word> net_time = watermark.transform([](Word time) { return time - 1; });
   const uint32_t replica_count = get_max_replica_count(dataset, rule);
-  for (const PlacedFile& part : output->second) rewriter.import_part(part.info, net_time, replica_count);
-  delete_rows(scope, rule, rewriter);
+  const auto rewriter = delete_rows(scope, rule, [&, parts = output->second](GroupRewriter& target) {
+    for (const PlacedFile& part : parts) target.import_part(part.info, net_time, replica_count);
+  });
   // Later ingests keep all their rows, and so can still be undone.
   const uint64_t netted_sequence =
-      watermark ? std::max(dataset.created_sequence, rewriter.get_last_deleted_sequence()) : sequence;
+      watermark ? std::max(dataset.created_sequence, rewriter->get_last_deleted_sequence()) : sequence;
   return commit_change(scope,
                        {.dataset = scope.dataset,
                         .watermark = watermark.value_or(0),
                         .netted_sequence = netted_sequence,
                         .netting_job_id = job_id},
-                       rewriter);
+                       *rewriter);
 }
 
 CompactionPlan DatasetOperations::plan_dataset_compaction(const std::string& name, bool is_requested,

@@ -60,8 +60,13 @@ class DatasetOperations {
   }
   JobGateway& get_gateway() const;
   Json describe_no_change() const;
-  // Returns once `rewriter` is complete and no other live group has a row that `rule` deletes.
-  void delete_rows(const OperationScope& scope, const DeletionRule& rule, GroupRewriter& rewriter);
+  // Returns a complete rewriter, once no other live group has a row that `rule` deletes. `add_rows`, if set, queues the
+  // rows that replace them, and can be called again for a second rewriter.
+  std::unique_ptr<GroupRewriter> delete_rows(const OperationScope& scope, const DeletionRule& rule,
+                                             const std::function<void(GroupRewriter&)>& add_rows = {});
+  // One attempt of delete_rows. Returns false if `stops_on_full_disks` and `rewriter` is out of space.
+  bool try_delete_rows(const OperationScope& scope, const DeletionRule& rule, GroupRewriter& rewriter,
+                       bool stops_on_full_disks);
   // Follows a change without a release of the lock, so that its receipt is in the same write. Returns the response.
   Json record_change(const OperationScope& scope, uint64_t removed_record_count);
   Json commit_change(const OperationScope& scope, ReplaceGroups change, const GroupRewriter& rewriter);

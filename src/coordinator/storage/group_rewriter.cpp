@@ -9,6 +9,7 @@ namespace tercet {
 namespace {
 
 constexpr Duration kProgressTimeout = 60s;
+constexpr Duration kFullDiskTimeout = 5s;
 constexpr size_t kRunningStepsPerWorker = 4;
 constexpr Duration kPollInterval = 10ms;
 constexpr size_t kStepsPerPollInterval = 500;
@@ -63,6 +64,18 @@ void GroupRewriter::delete_rows(const DatasetGroup& group, const DeletionRule& r
   }
 }
 
+void GroupRewriter::invert_last_step() {
+  std::visit([](auto& task) { task.is_inverted = true; }, steps_.back().task);
+}
+
+void GroupRewriter::separate_rows(const DatasetGroup& group, const DeletionRule& rule) {
+  if (rule.deletes_all_rows(group)) return;
+  delete_rows(group, rule);
+  // Only the first step replaces the group, which stays if it has no row to delete.
+  steps_.push_back({.task = steps_.back().task, .placement = steps_.back().placement});
+  invert_last_step();
+}
+
 void GroupRewriter::merge_segments(std::span<const DatasetGroup> segments) {
   std::vector<RewriteInput> inputs;
   std::vector<GroupId> replaced;
@@ -81,11 +94,13 @@ void GroupRewriter::merge_groups(std::vector<DatasetGroup> groups) {
   step.task = AssembleTask{.sources = std::move(groups)};
 }
 
-void GroupRewriter::split_group(const DatasetGroup& group, uint32_t slice_count) {
+void GroupRewriter::split_group(const DatasetGroup& group, uint32_t slice_count, bool keeps_copyset) {
   deleted_groups_.push_back(group.info.id);
   for (uint32_t index = 0; index < slice_count; ++index) {
     steps_.push_back({.task = AssembleTask{.sources = {group}, .slice_index = index, .slice_count = slice_count},
-                      .placement = services_.placement.choose_placement(group.placement.replica_count)});
+                      .placement = keeps_copyset
+                                       ? get_current_placement(group)
+                                       : services_.placement.choose_placement(group.placement.replica_count)});
   }
 }
 
@@ -168,6 +183,7 @@ void GroupRewriter::collect_attempts(Step& step) {
       is_running = true;
     } else if (attempt->result->error) {
       last_error_ = *attempt->result->error;
+      step.has_found_full_disk |= attempt->result->error_code == ErrorCode::kResourceExhausted;
     } else {
       success = &*attempt->result;
       receipts.append_range(success->receipts);
@@ -198,6 +214,7 @@ void GroupRewriter::finish_step(Step& step, const StorageTaskResult& result, std
   for (const GroupMember& member : result.split_members) {
     const auto& assembly = std::get<AssembleTask>(step.task);
     queue_rewrite({{.group = assembly.sources.front().info.id, .member = member}}, assembly.rule, step.placement, {});
+    if (assembly.is_inverted) invert_last_step();
   }
 }
 
@@ -281,6 +298,13 @@ bool GroupRewriter::advance_steps() {
   const bool is_stopped = !sleep_unless_stopped(kPollInterval * interval_count, stop_token_);
   if (is_stopped) throw Error(ErrorCode::kCancelled, "the rewrite was cancelled");
   return false;
+}
+
+bool GroupRewriter::is_out_of_space() const {
+  const auto is_blocked = [](const Step& step) {
+    return step.has_found_full_disk && step.state != StepState::kFinished;
+  };
+  return Clock::now() - progress_time_ > kFullDiskTimeout && std::ranges::any_of(steps_, is_blocked);
 }
 
 void GroupRewriter::describe_change(ReplaceGroups& change) const {

@@ -24,15 +24,17 @@ class GroupRewriter {
   GroupRewriter(const RewriteServices& services, Lock& lock, std::stop_token stop_token, const Dataset& dataset);
   GroupRewriter(const GroupRewriter&) = delete;
 
-  // The next six methods only queue their steps.
+  // The next seven methods only queue their steps.
   // Replaces `group` by the rows that `rule` keeps. Of a large group, only the members that lose rows are rewritten.
   void delete_rows(const DatasetGroup& group, const DeletionRule& rule);
+  // The same, but the rows that `rule` deletes stay, in groups of their own.
+  void separate_rows(const DatasetGroup& group, const DeletionRule& rule);
   // Replaces single segments by one.
   void merge_segments(std::span<const DatasetGroup> segments);
   // Replaces groups that the same workers hold by one, without copying data.
   void merge_groups(std::vector<DatasetGroup> groups);
-  // Replaces `group` by `slice_count` groups, each for another copyset.
-  void split_group(const DatasetGroup& group, uint32_t slice_count);
+  // Replaces `group` by `slice_count` groups, each for another copyset unless `keeps_copyset`.
+  void split_group(const DatasetGroup& group, uint32_t slice_count, bool keeps_copyset = false);
   // Adds the rows of a part of a job's output. See RewriteTask for `inserted_time`.
   void import_part(const SegmentInfo& part, std::optional<Word> inserted_time, uint32_t replica_count);
   // Adds a group that the caller has staged.
@@ -41,6 +43,8 @@ class GroupRewriter {
   // Returns true, without releasing the lock, if every step has finished and every new group has its copies now.
   // Otherwise it starts or repeats steps, and releases the lock for a moment. Throws after a minute without progress.
   bool advance_steps();
+  // Returns whether a step has found a full disk, and no step has finished for some seconds.
+  bool is_out_of_space() const;
   // Appends the replaced and the new groups to `change`. Valid right after advance_steps has returned true.
   void describe_change(ReplaceGroups& change) const;
   // Returns the sequence of the latest ingest that loses a row, or 0. Valid when describe_change is.
@@ -56,6 +60,7 @@ class GroupRewriter {
     StepState state = StepState::kWaiting;
     uint32_t start_count = 0;
     bool was_finished = false;
+    bool has_found_full_disk = false;
     std::vector<std::shared_ptr<const StorageAttempt>> attempts;  // An assembly has one on each replica.
     std::optional<Clock::time_point> success_time;                // Of the first of `attempts`, or when last durable.
     std::optional<DatasetGroup> output;
@@ -63,6 +68,7 @@ class GroupRewriter {
 
   void queue_rewrite(std::vector<RewriteInput> inputs, const DeletionRule& rule, const GroupPlacement& placement,
                      std::vector<GroupId> replaced);
+  void invert_last_step();
   GroupPlacement get_current_placement(const DatasetGroup& group) const;
   WorkerList list_up_holders(GroupId id);
   std::optional<WorkerId> choose_writer(const Step& step, std::span<const WorkerId> holders);

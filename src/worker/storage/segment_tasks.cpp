@@ -147,10 +147,12 @@ class TaskRunner {
       const size_t begin = members.size() * task.slice_index / task.slice_count;
       const size_t end = members.size() * (task.slice_index + 1) / task.slice_count;
       for (GroupMember& member : std::span(members).subspan(begin, end - begin)) {
-        if (!task.rule.may_delete_rows(member)) {
+        const bool is_intact = !task.rule.may_delete_rows(member);
+        const bool is_deleted = !is_intact && task.rule.deletes_all_rows(member);
+        if (task.is_inverted ? is_deleted : is_intact) {
           paths.push_back(local_.groups.get_member_path(source.info.id, member.info.id));
           kept.push_back(std::move(member));
-        } else if (!task.rule.deletes_all_rows(member)) {
+        } else if (!is_intact && !is_deleted) {
           result_.split_members.push_back(std::move(member));
         } else {
           for (const RowRun& run : member.runs) record_deletion(run.sequence);
@@ -293,7 +295,8 @@ class TaskRunner {
     };
     SegmentWriter writer(budget, task.placement.id, task.word_count, true, append_bytes, frame_bytes);
     GroupMember output{.time_bounds = kEmptyBounds};
-    const TimeFilter filter{.time_word = task.time_word, .watermark = task.rule.watermark.value_or(0)};
+    const TimeFilter filter{
+        .time_word = task.time_word, .watermark = task.rule.watermark.value_or(0), .is_inverted = task.is_inverted};
     BlockPacker packer(budget, task.word_count, filter, [&](BlockView& block) {
       const WordBounds bounds = compute_bounds({block.get_words(task.time_word), block.get_row_count()});
       output.time_bounds = merge_bounds(output.time_bounds, bounds);
@@ -311,13 +314,15 @@ class TaskRunner {
   }
 
   // Appends the kept rows in [`begin`, `end`), which came from the ingest with `sequence`.
-  void pack_rows(const DeletionRule& rule, uint64_t sequence, BlockView& block, size_t begin, size_t end,
+  void pack_rows(const RewriteTask& task, uint64_t sequence, BlockView& block, size_t begin, size_t end,
                  BlockPacker& packer, std::vector<RowRun>& output_runs) const {
-    size_t row_count = end - begin;
-    if (rule.sequences.has_sequence(sequence)) {
-      row_count = rule.watermark ? packer.append_rows(block, begin, end) : 0;
-    } else {
+    const bool is_covered = task.rule.sequences.has_sequence(sequence);
+    size_t row_count = 0;
+    if (is_covered && task.rule.watermark) {
+      row_count = packer.append_rows(block, begin, end);
+    } else if (is_covered == task.is_inverted) {
       packer.copy_rows(block, begin, end);
+      row_count = end - begin;
     }
     if (row_count < end - begin) record_deletion(sequence);
     if (row_count == 0) return;
@@ -333,7 +338,7 @@ class TaskRunner {
       for (size_t row = 0; row < block.get_row_count();) {
         if (run == input.runs.end()) throw_error(ErrorCode::kCorrupt, "segment {} has too many rows", input.info.id);
         const size_t count = std::min<uint64_t>(block.get_row_count() - row, run->row_count - run_offset);
-        pack_rows(task.rule, run->sequence, block, row, row + count, packer, output_runs);
+        pack_rows(task, run->sequence, block, row, row + count, packer, output_runs);
         row += count;
         run_offset += count;
         if (run_offset == run->row_count) {
@@ -380,7 +385,9 @@ StorageTaskResult run_storage_task(const LocalStorage& local, const StorageTask&
   try {
     std::visit(TaskRunner(local, control, stop_token, result), task);
   } catch (const std::exception& exception) {
-    result.error = convert_exception(exception).what();
+    const Error error = convert_exception(exception);
+    result.error = error.what();
+    result.error_code = error.get_code();
     spdlog::warn("storage_task_failed error={}", *result.error);
     sleep_unless_stopped(kFailureDelay, stop_token);
   }
