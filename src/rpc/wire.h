@@ -11,7 +11,7 @@
 namespace tercet {
 
 // Increment on any incompatible change to a frame or to a message of any method.
-inline constexpr uint32_t kProtocolVersion = 5;
+inline constexpr uint32_t kProtocolVersion = 6;
 inline constexpr uint32_t kClientMagic = 0x43435254;  // "TRCC"
 inline constexpr uint32_t kServerMagic = 0x53435254;  // "TRCS"
 inline constexpr size_t kMaxMethodBytes = 64;
