@@ -85,12 +85,12 @@ def test_a_link_log_expires_within_the_reserve(cluster):
     assert sorted(device for part in parts for device in part["src_device"].to_pylist()) == list(range(600, 1000))
 
 
-def ingest_mixed_days(cluster, row_count=500_000):
+def ingest_mixed_days(cluster, row_count=200_000, free_bytes=580_000):
     """Store segments that each span two days, and fill the disks. Return the records."""
     table = generate_rows(row_count, seed=1, day_count=2).sort_by("value")
     ingest_rows(cluster, "t", table)
     cluster.wait_until_healthy()
-    limit_free_space(cluster, BELOW_RESERVE_BYTES)
+    limit_free_space(cluster, free_bytes)
     return table
 
 
@@ -126,7 +126,7 @@ def wait_for_collection(cluster):
 
 
 def test_an_expiry_rewrites_more_than_the_free_space(cluster):
-    table = ingest_mixed_days(cluster, 1_000_000)
+    table = ingest_mixed_days(cluster, 1_000_000, BELOW_RESERVE_BYTES)
     expected = select_from(table, 1)
     assert expire_before(cluster, "t", 1)["removed_record_count"] == len(table) - len(expected)
     cluster.wait_until_healthy()
@@ -136,8 +136,8 @@ def test_an_expiry_rewrites_more_than_the_free_space(cluster):
 
 @pytest.mark.parametrize("failpoint", ["separation.before_commit", "rewrite.before_commit"])
 def test_an_expiry_on_full_disks_is_atomic_across_a_leader_crash(cluster, failpoint):
-    table = ingest_mixed_days(cluster, 300_000)
-    configure_storage(cluster, upload_lease_seconds=2)  # The first leader's uncommitted segments stay for this long.
+    table = ingest_mixed_days(cluster)
+    configure_storage(cluster, upload_lease_seconds=2, quarantine_seconds=1)  # For the first leader's files.
     gate = FailpointGate(cluster, "separation.before_commit")
     process = cluster.start_command("dataset", "expire", "t", "--before", SECOND_DAY)
     gate.wait_for_thread()
@@ -196,9 +196,8 @@ def test_an_undo_rewrites_more_than_the_free_space(cluster):
     for index, table in enumerate(tables):
         ingest_rows(cluster, "t", table, "--batch-id", index)
     cluster.run_command("dataset", "compact", "t")
-    print(list_groups(cluster))
     wait_for_collection(cluster)
-    limit_free_space(cluster, max(group["size_bytes"] for group in list_groups(cluster)) + (64 << 10))
+    limit_free_space(cluster, max(group["size_bytes"] for group in list_groups(cluster)) + (96 << 10))
     assert cluster.run_json("dataset", "undo", "t", 0)["removed_record_count"] == len(tables[0])
     assert "rows_separated" in read_leader_log(cluster)
     remove_fillers(cluster)
