@@ -11,6 +11,8 @@ from support.data import build_table
 from support.disks import fill_disk, get_mounted_directory, limit_free_space, mount_small_disks
 from support.failpoint_gate import FailpointGate
 from support.storage import (
+    DAY_MS,
+    SCHEMA,
     assert_dataset_equals,
     build_sort_job,
     configure_storage,
@@ -173,26 +175,28 @@ def test_a_job_reads_every_record_during_an_expiry_on_full_disks(cluster):
 
 def test_an_expiry_rewrites_groups_that_exceed_the_free_space(cluster):
     # Some members lose all their rows, some none, and the others half.
-    day_ranges = [(0, 2), (0, 1), (0, 2), (1, 1)] * 4
-    tables = [generate_rows(30_000, seed, *days).sort_by("value") for seed, days in enumerate(day_ranges)]
+    random = np.random.default_rng(1)
+    noon = DAY_MS // 2
+    tables = [
+        build_table(SCHEMA, {"time": random.integers(*times, 30_000), "value": random.integers(0, 2**63, 30_000)})
+        for times in [(0, DAY_MS), (0, noon), (0, DAY_MS), (noon, DAY_MS), (0, DAY_MS)] * 3
+    ]
     for table in tables:
         ingest_rows(cluster, "t", table)
     configure_storage(cluster, groups_per_worker=1)
     cluster.run_command("dataset", "compact", "t")
-    assert max(group["size_bytes"] for group in list_groups(cluster)) > BELOW_RESERVE_BYTES
+    assert any(group["segment_count"] > 1 for group in list_groups(cluster))
     wait_for_collection(cluster)
     limit_free_space(cluster, BELOW_RESERVE_BYTES)
-    expire_before(cluster, "t", 1)
+    cluster.run_command("dataset", "expire", "t", "--before", "1970-01-01T12:00:00Z")
     remove_fillers(cluster)
-    assert_dataset_equals(cluster, "t", [select_from(table, 1) for table in tables])
+    assert_dataset_equals(cluster, "t", [select_from(table, day=0.5) for table in tables])
 
 
 def test_an_undo_rewrites_more_than_the_free_space(cluster):
-    # Compaction merges the three segments of each ingest by day, so each new segment has rows of all ingests.
-    tables = [
-        pa.concat_tables(generate_rows(row_count, 3 * index + day, first_day=day) for day in range(3))
-        for index, row_count in enumerate([4096, 12_288, 12_288])
-    ]
+    # The first ingest has one block and segment per day, which compaction merges with that day's other ingests.
+    tables = [pa.concat_tables(generate_rows(4096, seed=day, first_day=day) for day in range(3))]
+    tables += [generate_rows(12_288, seed, first_day=seed % 3) for seed in range(3, 9)]
     for index, table in enumerate(tables):
         ingest_rows(cluster, "t", table, "--batch-id", index)
     cluster.run_command("dataset", "compact", "t")
