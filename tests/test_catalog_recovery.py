@@ -70,6 +70,16 @@ def test_settings_survive_a_loss_of_etcd_before_the_first_ingest(start_cluster):
     assert cluster.run_json("storage", "configure") == expected_settings
 
 
+def test_settings_on_one_worker_delay_no_job(start_cluster):
+    cluster = start_cluster(worker_count=2, coordinator_count=1)
+    cluster.kill_process("worker-1")
+    cluster.run_command("storage", "configure", "quarantine_seconds=1234")
+    cluster.kill_process("coordinator-0")
+    cluster.start_process("coordinator-0")
+    result = cluster.run_command("run", cluster.write_json({"jobs": [build_sort_job("t")]}), expected_status=None)
+    assert "does not exist" in result.stdout + result.stderr
+
+
 def test_recover_restores_acknowledged_changes_after_etcd_is_lost(start_cluster):
     cluster = start_cluster(worker_count=7)
     tables = [generate_rows(30_000, seed, first_day=seed, day_count=2) for seed in range(4)]
@@ -465,23 +475,46 @@ def test_recover_waits_for_the_recorder_that_was_not_rolled_back(start_cluster):
     assert_dataset_equals(cluster, "t", tables)
 
 
-def test_recover_gives_up_forked_batches_only_when_forced(start_cluster):
-    cluster = start_cluster(worker_count=4)
-    tables = [generate_rows(2_000, seed) for seed in range(3)]
-    ingest_rows(cluster, "t", tables[0])
+def fork_history(cluster, common_table, abandoned_tables, current_table):
+    """Ingest after a forced start from a backup, then start the two workers that were not restored."""
+    ingest_rows(cluster, "t", common_table)
     backups = back_up_processes(cluster, [*CONTROL_PLANE, "worker-2", "worker-3"])
     cluster.run_command("cluster", "up")
     kill_processes(cluster, ["worker-2", "worker-3"])
-    ingest_rows(cluster, "t", tables[1])
+    cluster.run_command("storage", "configure", "quarantine_seconds=1234")
+    for table in abandoned_tables:
+        ingest_rows(cluster, "t", table)
     roll_back_processes(cluster, backups)
     start_processes(cluster, [*CONTROL_PLANE, "worker-2", "worker-3"])
     cluster.run_command("cluster", "recover", "--force")
-    ingest_rows(cluster, "t", tables[2])
+    ingest_rows(cluster, "t", current_table)
     start_processes(cluster, ["worker-0", "worker-1"])
     assert "not in the catalog" in wait_for_refusal(cluster)
-    assert "change_count=1" in cluster.run_command("cluster", "recover", expected_status=1).stderr
+
+
+@pytest.mark.parametrize("keeps_current", [True, False], ids=["current", "abandoned"])
+def test_recover_gives_up_forked_batches_only_when_forced(start_cluster, keeps_current):
+    cluster = start_cluster(worker_count=4)
+    common_table, abandoned_table, current_table = tables = [generate_rows(2_000, seed) for seed in range(3)]
+    fork_history(cluster, common_table, [abandoned_table], current_table)
+    message = cluster.run_command("cluster", "recover", expected_status=1).stderr
+    assert "change_count=1" in message
+    stopped_ids = [] if keeps_current else ["worker-2", "worker-3"]
+    assert ", ".join(stopped_ids) in message
+    kill_processes(cluster, stopped_ids)
     cluster.run_command("cluster", "recover", "--force")
-    ingest_rows(cluster, "t", tables[2])
+    start_processes(cluster, stopped_ids)
+    kept_table, lost_table = (current_table, abandoned_table) if keeps_current else (abandoned_table, current_table)
+    assert_dataset_equals(cluster, "t", [common_table, kept_table])
+    ingest_rows(cluster, "t", lost_table)
+    assert_dataset_equals(cluster, "t", tables)
+
+
+def test_recover_keeps_the_ingests_after_a_forced_start(start_cluster):
+    cluster = start_cluster(worker_count=4)
+    tables = [generate_rows(2_000, seed) for seed in range(2)]
+    fork_history(cluster, tables[0], [], tables[1])
+    cluster.run_command("cluster", "recover")
     assert_dataset_equals(cluster, "t", tables)
 
 

@@ -7,6 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 from support.cluster import is_sanitized_build, read_process_state, wait_until
 from support.data import generate_flows
+from support.failpoint_gate import FailpointGate
 
 from bench.oracle import FLOW_SCHEMA
 
@@ -81,3 +82,24 @@ def test_a_new_plan_cannot_exceed_the_round_budget(start_cluster):
     client = revise_staged_sort(cluster, SORT | {"rounds": 2}, cluster.create_path(), "enable")
     (job,) = cluster.finish_batch(client, expected_status=4)["jobs"]
     assert "past the budget of rounds=2" in job["error"]
+
+
+def test_a_new_plan_replaces_the_committed_output_of_the_old_one(start_cluster):
+    cluster = start_cluster(worker_count=2, memory="512MiB")
+    cluster.ingest_table("flows", generate_flows(1_000_000), FLOW_SCHEMA)
+    cluster.wait_until_healthy()
+    failpoint_path = cluster.set_failpoint("job.before_store_outcome", "once crash")
+    cluster.start_command("run", cluster.write_json({"jobs": [SORT]}), "--run-id", "revised", "--no-wait")
+    cluster.wait_for_failpoint(failpoint_path)
+    cluster.stop_cluster()
+    failure_path = cluster.set_failpoint("task.scan.before_start", "bad_alloc")
+    gate = FailpointGate(cluster, "batch.after_revision")
+    cluster.run_command("cluster", "up", "--memory", "32MiB", "--threads", 1)
+    gate.wait_for_thread()
+    failure_path.unlink()
+    gate.release_thread()
+    report = cluster.run_json("batch", "wait", "revised")
+    assert cluster.run_json("storage", "status")["output_bytes"] == report["jobs"][0]["output_bytes"]
+    output_directory = cluster.create_path()
+    cluster.run_command("export", report["jobs"][0]["job_id"], "--output", output_directory / SORT["name"])
+    cluster.oracle.check_batch([SORT], report, output_directory)

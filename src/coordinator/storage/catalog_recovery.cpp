@@ -42,6 +42,24 @@ void check_complete(const DatasetCatalog& current, ReplicaMap& replicas, const D
   }
 }
 
+// Returns the running workers that have commit records of `catalog` above `sequence`.
+std::vector<WorkerDescription> list_holders(const DatasetCatalog& catalog, ReplicaMap& replicas,
+                                            uint64_t sequence = 0) {
+  std::vector<WorkerDescription> holders;
+  for (const StorageWorker& worker : replicas.get_workers() | std::views::values) {
+    const HistoryPosition& position = worker.commit_log.position;
+    if (position.sequence > sequence && catalog.shares_history(position) && !replicas.is_down_for(worker, 0s)) {
+      holders.push_back(worker.info.description);
+    }
+  }
+  return holders;
+}
+
+std::string join_worker_names(const std::vector<WorkerDescription>& workers) {
+  return workers | std::views::transform(&WorkerDescription::name) | std::views::join_with(std::string_view(", ")) |
+         std::ranges::to<std::string>();
+}
+
 // A directory of version 0.1.0 has no identity file, so only its history shows that it comes from another cluster.
 // But after `recover --force` on an empty etcd, the cluster's own earlier history looks the same.
 void check_related(const DatasetCatalog& current, ReplicaMap& replicas, const DatasetCatalog& recovered,
@@ -49,24 +67,13 @@ void check_related(const DatasetCatalog& current, ReplicaMap& replicas, const Da
   const auto& terms = current.terms;
   const auto get_hash = [](const auto& term) { return term.hash; };
   if (std::ranges::find_first_of(terms, recovered.terms, {}, get_hash, get_hash) != terms.end()) return;
-  const auto list_holders = [&](const DatasetCatalog& catalog) {
-    std::vector<std::string> names;
-    for (const StorageWorker& worker : replicas.get_workers() | std::views::values) {
-      const HistoryPosition& position = worker.commit_log.position;
-      if (position.sequence > 0 && catalog.shares_history(position) && !replicas.is_down_for(worker, 0s)) {
-        names.push_back(worker.info.description.name);
-      }
-    }
-    return names;
-  };
-  const std::vector<std::string> current_holders = list_holders(current);
-  if (current_holders.size() < std::max<size_t>(list_holders(recovered).size(), 1)) return;
+  const std::vector<WorkerDescription> current_holders = list_holders(current, replicas);
+  if (current_holders.size() < std::max<size_t>(list_holders(recovered, replicas).size(), 1)) return;
   throw_error(ErrorCode::kConflict,
               "{} holds the commit records of another cluster, or of this one from before its metadata was lost, so "
               "do not delete them; to keep the current catalog, stop it and move its data directory aside; to restore "
               "its history instead, stop {}, and pass --force",
-              source_name,
-              current_holders | std::views::join_with(std::string_view(", ")) | std::ranges::to<std::string>());
+              source_name, join_worker_names(current_holders));
 }
 
 }  // namespace
@@ -83,6 +90,27 @@ std::optional<DatasetCatalog> CatalogRecovery::read_catalog(const WorkerDescript
     spdlog::warn("commit_records_unreadable worker={} error={:?}", recorder.name, std::string_view(error.what()));
     return {};
   }
+}
+
+bool CatalogRecovery::is_superseded(Lock& lock, const DatasetCatalog& copy, const std::string& source_name,
+                                    bool is_forced) {
+  const DatasetCatalog& current = catalog_.get_catalog();
+  const uint64_t fork_sequence = std::min(current.position.sequence - current.count_forked_changes(copy),
+                                          copy.position.sequence - copy.count_forked_changes(current));
+  const std::vector<WorkerDescription> holders = list_holders(current, replicas_, fork_sequence);
+  if (holders.empty()) return false;
+  if (copy.position.sequence == fork_sequence) return true;
+  // A worker that has just stopped is not marked down yet. This throws kUnavailable, and the client repeats its
+  // request.
+  lock.unlock();
+  client_.start_call(holders.front().address, ReadCommitLogRequest{}).read_response<EmptyMessage>();
+  lock.lock();
+  if (is_forced) return true;
+  throw_error(ErrorCode::kConflict,
+              "after sequence={}, the catalog has change_count={} changes to datasets, and {} has {} others; to keep "
+              "the catalog's and give up the others, pass --force; for the reverse, stop {}, and pass --force",
+              fork_sequence, current.position.sequence - fork_sequence, source_name,
+              copy.position.sequence - fork_sequence, join_worker_names(holders));
 }
 
 void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
@@ -108,6 +136,7 @@ void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
     // The intact start of a damaged copy can be shorter than the catalog.
     if (!copy || catalog_.get_catalog().includes_position(copy->position)) continue;
     check_related(catalog_.get_catalog(), replicas_, *copy, recorder.name);
+    if (is_superseded(lock, *copy, recorder.name, is_forced)) continue;
     if (!newest_copy || rank_position(copy->position) > rank_position(newest_copy->position)) {
       newest_copy = std::move(copy);
     }

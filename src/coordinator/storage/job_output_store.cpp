@@ -11,6 +11,12 @@ namespace {
 constexpr Duration kReconciliationTimeout = 8s;
 constexpr UploadId kOutputUploadBit = UploadId{1} << 40;
 
+// Outputs with a common part come from one plan, and so are equal. Another plan divides the rows differently.
+bool has_common_part(std::span<const PlacedFile> parts, std::span<const StoredSegment> segments) {
+  return std::ranges::any_of(std::views::zip(parts, segments),
+                             [](const auto& pair) { return std::get<0>(pair).info.id == std::get<1>(pair).info.id; });
+}
+
 }  // namespace
 
 bool JobOutputStore::is_output_upload(UploadId upload) { return (upload & kOutputUploadBit) != 0; }
@@ -64,9 +70,11 @@ std::vector<size_t> JobOutputStore::commit_output(Lock& lock, const std::string&
   };
   for (const auto start_time = Clock::now();; catalog_.wait_for_progress(lock, 50ms)) {
     catalog_.check_serving();
-    if (catalog_.get_catalog().outputs.contains(output_id)) break;
+    const auto& outputs = catalog_.get_catalog().outputs;
+    if (outputs.contains(output_id) && has_common_part(outputs.at(output_id), segments)) break;
     std::vector<size_t> missing_indexes = stage_segments(output_id, segments);
     if (missing_indexes.empty()) {
+      if (outputs.contains(output_id)) catalog_.append_change(DeleteOutput{output_id});
       CommitOutput change{output_id};
       for (const StoredSegment& segment : segments) {
         change.parts.push_back({segment.info, replicas_.get_group(segment.info.id).placement});
