@@ -1,5 +1,6 @@
 """A running job whose plan fails under a lower --memory is planned again."""
 
+import shutil
 import signal
 
 import pyarrow.compute as pc
@@ -92,6 +93,8 @@ def test_a_new_plan_replaces_the_committed_output_of_the_old_one(start_cluster):
     cluster.start_command("run", cluster.write_json({"jobs": [SORT]}), "--run-id", "revised", "--no-wait")
     cluster.wait_for_failpoint(failpoint_path)
     cluster.stop_cluster()
+    for worker_id in ("worker-0", "worker-1"):  # The old plan could finish with the tasks' outputs.
+        shutil.rmtree(cluster.get_data_directory(worker_id) / "scratch")
     failure_path = cluster.set_failpoint("task.scan.before_start", "bad_alloc")
     gate = FailpointGate(cluster, "batch.after_revision")
     cluster.run_command("cluster", "up", "--memory", "32MiB", "--threads", 1)

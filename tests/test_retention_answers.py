@@ -33,6 +33,15 @@ def test_components_fails_after_events_expired_without_folding(cluster, is_old_e
     assert run_components(cluster, dataset, columns=OTHER_COLUMNS, where="time >= '1970-02-01'") == 2
 
 
+def test_a_filter_that_ends_among_folded_events_fails(cluster):
+    ingest_links(cluster, "past", [(0, 1, 2, 1), (1, 3, 4, 1), (20, 2, 3, 1)])
+    assert run_components(cluster, "past", where="time < '1970-01-05'") == 2
+    expire_before(cluster, "past", 10)
+    assert "have been folded" in str(run_components(cluster, "past", where="time < '1970-01-05'"))
+    assert run_components(cluster, "past", where="time < '1970-01-05'", allow_expired=True) == 0
+    assert run_components(cluster, "past", where="time < '1970-01-11'") == 2
+
+
 def test_a_link_log_stores_an_ingest_of_only_late_events(cluster):
     ingest_links(cluster, "late", [(0, 1, 2, 1), (0, 2, 3, 1), (20, 3, 4, 1)])
     expire_before(cluster, "late", 10)

@@ -5,6 +5,7 @@
 #include "planning/memory_cap.h"
 #include "planning/time_pruning.h"
 #include "record/filter.h"
+#include "record/link_log.h"
 #include "record/value.h"
 #include "task/worker_memory.h"
 
@@ -27,6 +28,14 @@ JobSpec resolve_job(JobSpec job, const DatasetProfile& dataset, TimePruner& prun
                 "field \"where\" starts at {}, but the records below the watermark {} have expired; set "
                 "\"allow_expired\" to accept the partial window",
                 format_time(bounds.minimum), format_time(*dataset.watermark));
+  }
+  // Folded events have the time 1 ms before the watermark.
+  if (!job.allows_expired && dataset.watermark && is_link_log(dataset.schema) && bounds.minimum <= bounds.maximum &&
+      bounds.maximum < *dataset.watermark - 1) {
+    throw_error(ErrorCode::kInvalidInput,
+                "field \"where\" ends at {}, but the events below the watermark {} have been folded and have lost "
+                "their times; end it at the watermark or later, or set \"allow_expired\" to omit them",
+                format_time(bounds.maximum), format_time(*dataset.watermark));
   }
   job.scanned_share = pruner.estimate_scanned_share(bounds);
   return job;

@@ -15,8 +15,6 @@ std::vector<std::string> list_column_names(const Schema& schema) {
 
 }  // namespace
 
-bool is_link_log(const Schema& schema) { return schema.find_column("src_device") && schema.find_column("dst_device"); }
-
 Json build_net_sort(const std::string& dataset, const Schema& schema) {
   return {{"name", "net"}, {"kind", "sort"},         {"dataset", dataset},
           {"net", true},   {"on_unmatched", "keep"}, {"key", {schema.columns.front().name}}};

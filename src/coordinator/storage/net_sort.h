@@ -3,11 +3,9 @@
 
 #include "coordinator/storage/catalog_log.h"
 #include "coordinator/storage/job_gateway.h"
+#include "record/link_log.h"
 
 namespace tercet {
-
-// In a link log, an event that ends a link need not repeat the time of the event that started it.
-bool is_link_log(const Schema& schema);
 
 // Returns a job that cancels each retraction of `dataset` against an equal record.
 Json build_net_sort(const std::string& dataset, const Schema& schema);

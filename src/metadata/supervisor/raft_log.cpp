@@ -4,18 +4,23 @@
 
 #include <fcntl.h>
 #include <nmmintrin.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <cstring>
 #include <format>
+#include <mutex>
 #include <optional>
 #include <ranges>
 #include <set>
 
 #include "base/error.h"
+#include "base/units.h"
 
 namespace tercet {
 namespace {
+
+constexpr size_t kReadBytes = 64 * kKiB;
 
 enum RecordType : uint8_t {
   kMetadataRecord = 1,
@@ -90,29 +95,50 @@ struct LogTail {
   uint32_t checksum = 0;
 };
 
-LogTail scan_log_file(const Path& path, RaftLogSummary& summary) {
+// Applies the records after `tail` to `summary`, and returns their end.
+LogTail scan_log_file(const Path& path, RaftLogSummary& summary, LogTail tail = {}) {
   const File file = File::open_for_reading(path);
   const uint64_t file_size = file.get_size();
-  LogTail tail;
   Bytes buffer;
-  for (std::array<uint64_t, 1> header{}; tail.offset + sizeof(header) <= file_size;) {
-    file.read_at(tail.offset, view_mutable_bytes(header));
+  uint64_t buffer_offset = 0;
+  const auto read_bytes = [&](uint64_t offset, uint64_t size) {
+    if (offset + size > buffer_offset + buffer.size()) {
+      buffer_offset = offset;
+      buffer.resize(std::clamp<uint64_t>(kReadBytes, size, file_size - offset));
+      file.read_at(offset, buffer);
+    }
+    return ByteSpan(buffer).subspan(offset - buffer_offset, size);
+  };
+  for (uint64_t header = 0; tail.offset + sizeof(header) <= file_size;) {
+    std::memcpy(&header, read_bytes(tail.offset, sizeof(header)).data(), sizeof(header));
     const uint64_t offset = tail.offset + sizeof(header);
-    const uint64_t size = header[0] & ((uint64_t{1} << 56) - 1);
+    const uint64_t size = header & ((uint64_t{1} << 56) - 1);
     if (size == 0 || size > file_size - offset) break;
-    buffer.resize(size);
-    file.read_at(offset, buffer);
-    const auto record = parse_protobuf(buffer);
+    const auto record = parse_protobuf(read_bytes(offset, size));
     if (!record) break;
     const uint32_t checksum =
         record->integers[1] == kChecksumRecord ? record->integers[2] : extend_crc32c(tail.checksum, record->bytes);
     const auto data = parse_protobuf(record->bytes);
     if (checksum != record->integers[2] || !data) break;
     apply_record(record->integers[1], *data, summary);
-    tail = {.offset = offset + size + (header[0] >> 56 & 7), .checksum = checksum};
+    tail = {.offset = offset + size + (header >> 56 & 7), .checksum = checksum};
   }
   return tail;
 }
+
+using FileVersion = std::tuple<Path, ino_t, time_t, int64_t>;
+
+FileVersion read_file_version(const Path& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) throw_error(ErrorCode::kIo, "{}: {}", path.string(), std::strerror(errno));
+  return {path, status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
+struct CachedScan {
+  FileVersion version;
+  RaftLogSummary summary;  // Includes the preceding file.
+  LogTail tail;
+};
 
 std::set<Path> list_log_files(const Path& etcd_directory) {
   std::set<Path> paths;
@@ -166,10 +192,25 @@ Bytes encode_promotion_entry(uint64_t member_id, uint64_t term, uint64_t index) 
 }  // namespace
 
 RaftLogSummary read_raft_log(const Path& etcd_directory) {
+  // Every status request calls this, and two files can hold a million records.
+  static std::mutex mutex;
+  static std::vector<CachedScan> cache;
+  const std::scoped_lock lock(mutex);
+  std::vector<CachedScan> scans = std::exchange(cache, {});  // A failed scan is not cached.
   const std::set<Path> paths = list_log_files(etcd_directory);
-  // The last file can hold no entry, or only the record of an older snapshot.
   RaftLogSummary summary;
-  for (const Path& path : paths | std::views::drop(std::max<size_t>(paths.size(), 2) - 2)) scan_log_file(path, summary);
+  // The last file can hold no entry, or only the record of an older snapshot.
+  for (size_t index = 0; const Path& path : paths | std::views::drop(std::max<size_t>(paths.size(), 2) - 2)) {
+    const FileVersion version = read_file_version(path);
+    if (index == scans.size() || scans[index].version != version) {
+      scans.resize(index);
+      scans.push_back({version, summary});
+    }
+    CachedScan& scan = scans[index++];
+    scan.tail = scan_log_file(path, scan.summary, scan.tail);  // An append within one clock tick keeps the version.
+    summary = scan.summary;
+  }
+  cache = std::move(scans);
   return summary;
 }
 
