@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "formats/export_layout.h"
+#include "formats/input/delta_check.h"
 #include "formats/input/export_check.h"
 #include "formats/input/table.h"
 
@@ -24,10 +25,18 @@ bool is_temporary_file(const Path& path) {
          path.filename().native().starts_with("nfcapd.current") || path.filename() == "aws-logs-write-test";
 }
 
+// Returns the table of which `directory` is a partition, or else `directory`.
+Path remove_partition_components(const std::string& directory) {
+  Path path = (filesystem::absolute(directory) / "").lexically_normal().parent_path();
+  while (path.filename().native().contains('=')) path = path.parent_path();
+  return path;
+}
+
 std::vector<std::string> list_directory(const std::string& directory, std::vector<std::string>& temporary_paths,
                                         std::set<Path>& manifest_paths) {
   std::vector<std::string> paths;
   std::set<Path> own_manifest_paths;
+  std::set<Path> table_directories = {remove_partition_components(directory)};
   for (filesystem::recursive_directory_iterator
            entry(directory, filesystem::directory_options::follow_directory_symlink),
        end;
@@ -35,6 +44,8 @@ std::vector<std::string> list_directory(const std::string& directory, std::vecto
     const std::string name = entry->path().filename();
     if (name.starts_with('.') || name.starts_with('_')) {
       entry.disable_recursion_pending();
+      if (name == kDeltaLogName)
+        table_directories.insert(filesystem::absolute(entry->path()).lexically_normal().parent_path());
       if (name == kExportManifestName)
         own_manifest_paths.insert(filesystem::absolute(entry->path()).lexically_normal());
     } else if (!entry->is_directory()) {
@@ -46,6 +57,10 @@ std::vector<std::string> list_directory(const std::string& directory, std::vecto
               "{}: the directory has no files, other than hidden and temporary ones", directory);
   manifest_paths.merge(own_manifest_paths);
   std::ranges::sort(paths);
+  for (const Path& table_directory : table_directories) {
+    if (std::error_code error; filesystem::is_directory(table_directory / kDeltaLogName, error))
+      check_delta_files(table_directory, paths);
+  }
   return paths;
 }
 
