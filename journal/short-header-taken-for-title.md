@@ -10,6 +10,8 @@ common field names, or a name above numbers. If the presumed header has only tex
 uncommon word stays a title, since `fqdn` has the form of `Inventory`.
 A `#` line counts if it has several single words, and the presumed header has a number, time or address.
 
+[YI2](title-taken-for-short-header.md) and [YI3](short-header-above-blank-line.md) refined these rules.
+
 **Cost.** `Author,alice` directly above a header of uncommon names is refused if all columns hold text.
 
 **Test.** In `tests/test_ambiguous_input.py`: `a_short_header_is_refused`, and `a_title_is_not_taken` for the titles.

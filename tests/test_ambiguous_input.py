@@ -11,6 +11,7 @@ from test_ingest_misreads import export_dataset, ingest_contents, read_records, 
 from test_storage_safety import post_operation
 
 TYPED_ROWS = "web,80,1500,6\ndb,5432,700,6\nmail,25,90,6\n"
+ADDRESS_ROWS = "gateway,80,1500,6\n10.0.0.2,5432,700,6\n10.0.0.3,25,90,6\n"
 TEXT_ROWS = "web,paris,dell,linux\ndb,lyon,hp,bsd\nmail,nice,ibm,aix\n"
 
 
@@ -87,6 +88,48 @@ def test_a_title_is_not_taken_for_a_short_header(cluster, text):
     assert read_records(cluster, dataset, ["fqdn"]) == ["db", "mail", "web"]
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"host,port\n\n{TEXT_ROWS}",
+        f"Host,Port\n\n{TEXT_ROWS}",
+        f"fqdn,rack\n\n{TEXT_ROWS}",
+        f"host,port\n----,----\n{TEXT_ROWS}",
+        f"host,port\n{ADDRESS_ROWS}",
+        f"fqdn,rack\n{ADDRESS_ROWS}",
+        "host,start\nweb,2024,2025,6\ndb,2020,2021,6\n",
+        "host,start\nweb,2026-01-05,1,6\ndb,2026-01-06,2,6\n",
+    ],
+)
+def test_a_short_header_is_refused_above_a_blank_line_or_an_untypical_record(cluster, text):
+    directory = write_files(cluster, text)
+    assert "name every field" in get_refusal(cluster, "ingest", directory.name, directory, "--header")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"hostname,site,vendor,model\n{TEXT_ROWS}",
+        f"Local Device,Local Intf,Remote Device,Remote Intf\n{TEXT_ROWS}",
+        f"fqdn,town,vendor,os\n{TEXT_ROWS}",
+        f"fqdn,2024,2025,2026\n{TYPED_ROWS}",
+        f"fqdn,2026-01-05,2026-01-06,2026-01-07\n{TYPED_ROWS}",
+        f"fqdn,2024,2025,2026\n{TYPED_ROWS}".replace(",", " "),
+    ],
+    ids=lambda text: text[:16],
+)
+def test_a_title_does_not_change_the_records(cluster, text):
+    titles = ["# nightly traffic export\n", "Device inventory\n"]
+    if "," in text:  # Above space-separated rows, one word is the header of a single column.
+        titles += ["Traffic\n\n", "Status\n\n", "=====\n"]
+        titles += ["Switch Port Status\n", "Interface Status,,,\n", "Site:,Paris\n", "Generated,2026-01-05\n"]
+    expected, *previews = [
+        ingest_contents(cluster, title + text, ["--header", "--dry-run"])[1] for title in ["", *titles]
+    ]
+    assert len(expected["records"]) == 3
+    assert [preview["records"] for preview in previews] == [expected["records"]] * len(titles)
+
+
 def test_an_undo_with_an_invalid_id_removes_only_its_ingest(cluster):
     latin1_id = os.fsdecode(b"caf\xe9")
     dataset, _ = ingest_contents(cluster, "n\n1\n", ["--batch-id", "caf\ufffd"])
@@ -120,6 +163,42 @@ def test_an_index_that_repeats_a_column_is_stored_once(cluster):
         client.ingest_table(f"indexed-{index}", indexed_frame)
         columns = client.describe_dataset(f"indexed-{index}")["schema"]["columns"]
         assert [column["name"] for column in columns] == list(frame.columns)
+
+
+def test_a_time_index_that_is_derived_from_its_column_is_ignored(cluster):
+    times = pd.to_datetime(["2026-01-01 00:00:01", "2026-01-13 11:00:00"], utc=True)
+    seconds = [int(time.timestamp()) for time in times]
+    frame = pd.DataFrame(
+        {"time": times, "s": seconds, "day": ["01/01/2026", "13/01/2026"], "date": [20260101, 20260113]}
+    )
+    frame["ms"] = frame.s * 1000
+    client = Client(cluster.cluster_directory, TERCET_PROGRAM)
+    client.ingest_table("times", frame, batch_id="first")
+    for index in [
+        pd.to_datetime(frame.ms, unit="ms"),
+        pd.to_datetime(frame.s, unit="s", utc=True).dt.tz_convert("-05:00"),
+        pd.to_datetime(frame.s, unit="s").dt.to_period("M"),
+        pd.to_datetime(frame.s, unit="s").dt.date,
+        pd.to_datetime(frame.day, dayfirst=True),
+        pd.to_datetime(frame.date, format="%Y%m%d"),
+        frame.time.dt.floor("D"),
+        frame.time.dt.floor("D").convert_dtypes(dtype_backend="pyarrow"),
+        frame.time.dt.date,
+        frame.time.dt.tz_localize(None),
+    ]:
+        assert client.ingest_table("times", frame.set_index(index), batch_id="first")["duplicate"]
+    with pytest.raises(ValueError, match="the index 'time' differs"):
+        client.ingest_table("counts", frame.groupby("time").agg({"time": "count"}))
+
+
+@pytest.mark.parametrize(
+    ("time", "notation"), [("31122022", "DDMMYYYY"), ("05012023", "DDMMYYYY"), ("12312022", "MMDDYYYY")]
+)
+def test_a_date_that_ends_with_its_year_is_not_read_as_milliseconds(cluster, time, notation):
+    dataset, _ = ingest_contents(cluster, "time,n\n2022-12-01T00:00:00Z,1\n2023-06-09T00:00:00Z,2\n", [])
+    assert notation in get_refusal(cluster, "dataset", "expire", dataset, "--before", time)
+    report = cluster.run_json("distinct", dataset, "--key", "n", "--where", f"time >= '{time}'", expected_status=None)
+    assert notation in str(report)
 
 
 @pytest.mark.parametrize("time", ["2023", "202301", "230105", "+20230105"])

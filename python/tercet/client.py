@@ -50,6 +50,25 @@ def _format_option(name: str, value: object) -> list[str]:
     return [f"--{name}={os.fspath(value) if isinstance(value, os.PathLike) else value}"]
 
 
+def _is_derived_time_index(index: Any, column: Any) -> bool:
+    """Return whether the pandas `index` has times that can be those of `column`, parsed, rounded or in another zone."""
+    import pandas as pd  # Optional, but the caller has a DataFrame.
+
+    if index.inferred_type not in ("datetime64", "datetime", "date", "period"):
+        return False
+    if not pd.api.types.is_numeric_dtype(column):
+        return True
+    # Numbers can also be an aggregate, as in groupby("time").agg({"time": "count"}).
+    years = (index if index.inferred_type == "period" else pd.to_datetime(index, utc=True)).year
+    notations: list[dict[str, Any]] = [{"unit": unit} for unit in ("D", "s", "ms", "us", "ns")]
+    notations += [{"format": pattern} for pattern in ("%Y", "%Y%m", "%Y%m%d", "%Y%m%d%H%M%S")]
+    for notation in notations:
+        with suppress(ArithmeticError, ValueError):
+            if (pd.to_datetime(column, **notation).dt.year - years.to_numpy()).abs().max() <= 1:
+                return True
+    return False
+
+
 def _convert_data_frame(frame: Any) -> pa.Table:
     """Return a pandas DataFrame's columns and named index levels, without the levels that repeat a column."""
     names = [name for name in frame.index.names if name is not None and name not in frame.columns]
@@ -60,6 +79,8 @@ def _convert_data_frame(frame: Any) -> pa.Table:
         with suppress(TypeError, ValueError):
             if index.array.equals(frame[name].astype(index.dtype).array):
                 continue
+        if _is_derived_time_index(index, frame[name]):
+            continue
         raise ValueError(f"the index {name!r} differs from the column {name!r}; rename one, or reset_index(drop=True)")
     return pa.Table.from_pandas(frame.reset_index(names) if names else frame, preserve_index=False)
 
@@ -86,7 +107,7 @@ class Client:
 
         `schema` is "flow", "edge" or a schema file. If reading `table` raises, nothing is stored.
         A named pandas index is stored as a column, and an unnamed one is ignored.
-        An index with a column's name but other values raises ValueError.
+        An index with a column's name but other values raises ValueError, unless it has that column's times.
         A column that the schema lacks gives a warning, unless `keep` adds it to the schema.
         """
         if hasattr(table, "reset_index"):

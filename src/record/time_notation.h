@@ -38,8 +38,10 @@ inline std::optional<std::string_view> find_other_time_bound_notation(int64_t va
   const auto ends_with_month = [](int64_t number) { return number % 100 >= 1 && number % 100 <= 12; };
   if (is_year(value)) return "YYYY";
   if (is_year(value / 100) && ends_with_month(value)) return "YYYYMM";
-  if (value >= 100'000 && value < 1'000'000 && ends_with_month(value / 100) && value % 100 >= 1 && value % 100 <= 31)
-    return "YYMMDD";
+  const auto is_date = [](int64_t month, int64_t day) { return month >= 1 && month <= 12 && day >= 1 && day <= 31; };
+  if (value >= 100'000 && value < 1'000'000 && is_date(value / 100 % 100, value % 100)) return "YYMMDD";
+  if (is_year(value % 10'000) && is_date(value / 10'000 % 100, value / 1'000'000)) return "DDMMYYYY";
+  if (is_year(value % 10'000) && is_date(value / 1'000'000, value / 10'000 % 100)) return "MMDDYYYY";
   return find_other_time_notation(value);
 }
 

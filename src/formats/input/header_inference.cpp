@@ -4,6 +4,7 @@
 #include <array>
 #include <ranges>
 
+#include "base/number.h"
 #include "formats/input/field_parser.h"
 #include "formats/input/flow_formats.h"
 #include "formats/input/table.h"
@@ -28,16 +29,6 @@ constexpr auto kMissingValueWords =
 bool is_typed_value(std::string_view text) { return classify_text(text) != TypeKind::kString; }
 bool has_digit(std::string_view text) { return std::ranges::any_of(text, is_digit); }
 bool is_long(std::string_view text) { return text.size() > 1; }
-
-// Splits at underscores and spaces, and within camel case. Returns the words in lower case.
-std::vector<std::string> split_words(std::string_view name) {
-  std::string text;
-  for (uint8_t previous = 0; const uint8_t character : name) {
-    if (std::islower(std::exchange(previous, character)) && std::isupper(character)) text += ' ';
-    text += character == '_' ? ' ' : static_cast<char>(std::tolower(character));
-  }
-  return split_names(text, ' ');
-}
 
 bool is_mostly_typed(Rows records, size_t field_index) {
   int balance = 0;
@@ -67,6 +58,15 @@ bool has_header_names(std::span<const std::string> names, Rows records) {
 
 }  // namespace
 
+std::vector<std::string> split_words(std::string_view name) {
+  std::string text;
+  for (uint8_t previous = 0; const uint8_t character : name) {
+    if (std::islower(std::exchange(previous, character)) && std::isupper(character)) text += ' ';
+    text += character == '_' ? ' ' : static_cast<char>(std::tolower(character));
+  }
+  return split_names(text, ' ');
+}
+
 bool has_distinct_name(Rows rows) {
   const auto has_name = [](size_t index, const std::vector<std::string>& fields) {
     return index < fields.size() && !fields[index].empty() &&
@@ -78,28 +78,49 @@ bool has_distinct_name(Rows rows) {
          });
 }
 
-bool has_name_above_typed_field(Rows rows) {
-  const std::vector<std::string>& names = rows[0];
-  for (size_t index = 0; index < names.size(); ++index) {
-    if (!is_typed_value(names[index]) && !std::ranges::contains(kMissingValueWords, normalize_name(names[index])) &&
-        is_mostly_typed(rows.subspan(1), index))
-      return true;
+size_t count_names_above_typed_fields(std::span<const std::string> names, Rows records) {
+  return std::ranges::count_if(std::views::iota(size_t{0}, names.size()), [&](size_t index) {
+    return !is_typed_value(names[index]) && !std::ranges::contains(kMissingValueWords, normalize_name(names[index])) &&
+           is_mostly_typed(records, index);
+  });
+}
+
+bool has_only_common_names(std::span<const std::string> names, Rows records) {
+  const auto header_words = list_header_words(records);
+  return std::ranges::all_of(names | std::views::transform(split_words) | std::views::join,
+                             [&](const std::string& word) { return header_words.contains(word); });
+}
+
+bool has_mostly_common_names(std::span<const std::string> names, Rows records) {
+  const auto header_words = list_header_words(records);
+  const auto has_header_word = [&](const std::string& name) {
+    return std::ranges::any_of(split_words(name), [&](const std::string& word) { return header_words.contains(word); });
+  };
+  return 2 * std::ranges::count_if(names, has_header_word) >= std::ssize(names);
+}
+
+bool has_period_names(std::span<const std::string> names, Rows records) {
+  for (size_t index = 1; index < names.size(); ++index) {
+    const auto has_period = [&](const auto& values) {
+      if (index >= values.size()) return false;
+      const int year = try_parse_number<uint16_t>(values[index]).value_or(0);
+      const int previous_year = try_parse_number<uint16_t>(values[index - 1]).value_or(0);
+      return (year >= 1900 && year < 2100 && std::abs(year - previous_year) == 1) ||
+             classify_text(values[index]) == TypeKind::kTimestamp;
+    };
+    if (has_period(names) && is_mostly_typed(records, index) && std::ranges::none_of(records, has_period)) return true;
   }
   return false;
 }
 
 bool is_unambiguous_header(Rows rows, std::span<const std::string> comment_names) {
   const std::vector<std::string>& names = rows[0];
+  const Rows records = rows.subspan(1);
   if (std::ranges::any_of(names, is_typed_value)) return false;
-  if (has_name_above_typed_field(rows)) return true;
-  const auto header_words = list_header_words(rows.subspan(1));
-  const auto has_common_names = [&](std::span<const std::string> fields) {
-    return std::ranges::all_of(fields | std::views::transform(split_words) | std::views::join,
-                               [&](const std::string& word) { return header_words.contains(word); });
-  };
-  if (!has_common_names(names)) return false;
+  if (count_names_above_typed_fields(names, records) > 0) return true;
+  if (!has_only_common_names(names, records)) return false;
   return comment_names.empty() || std::ranges::equal(comment_names, names, {}, normalize_name, normalize_name) ||
-         (!has_common_names(comment_names) && has_distinct_name(rows));
+         (!has_only_common_names(comment_names, records) && has_distinct_name(rows));
 }
 
 std::optional<bool> infer_has_header(Rows rows, char separator) {

@@ -231,20 +231,42 @@ std::optional<size_t> find_commented_header(const Candidate& candidate, const Ro
   return header - candidate.rows.begin();
 }
 
+// Returns true for a line that cannot be a header: one field of several words, a rule such as "=====", or "Site: a".
+bool is_unambiguous_title(const Row& row) {
+  return row.line.starts_with("sep=") || normalize_name(row.line).empty() || row.fields[0].ends_with(':') ||
+         std::ranges::any_of(row.fields, is_typed_value) ||
+         (row.count_values() == 1 && (row.is_comment || !std::ranges::all_of(row.fields, is_single_word)));
+}
+
 // `rows` start with the presumed `header`. Throws if it may be a record, and a line above it a header that lacks names.
-void check_titles(const Candidate& candidate, const Row& header, std::vector<std::vector<std::string>> rows) {
-  if (has_name_above_typed_field(rows) || is_unambiguous_header(rows, {})) return;
-  const bool has_typed_name = std::ranges::any_of(header.fields, is_typed_value);
-  rows.emplace(rows.begin());
+void check_titles(const Candidate& candidate, const Row& header, std::span<const std::vector<std::string>> rows) {
+  const auto records = rows.subspan(1);
+  const size_t typed_name_count = std::ranges::count_if(header.fields, is_typed_value);
+  const size_t name_count = count_names_above_typed_fields(header.fields, records);
+  if (name_count > typed_name_count || is_unambiguous_header(rows, {}) || has_period_names(header.fields, records))
+    return;
+  const bool is_likely_header = typed_name_count > 0 ? name_count > 0 : has_mostly_common_names(header.fields, records);
+  const bool is_space_separated = candidate.dialect.separator == ' ';
+  const auto may_be_header = [&](const Row& title) {
+    if (is_unambiguous_title(title) || (title.is_comment && typed_name_count == 0)) return false;
+    const bool has_common_names = has_only_common_names(title.fields, rows);
+    const bool has_single_words = std::ranges::all_of(title.fields, is_single_word);
+    const bool is_one_word = title.count_values() == 1;
+    const bool is_adjacent = title.line.end() + 1 == header.line.begin();
+    const bool is_capitalized = !std::islower(static_cast<uint8_t>(title.fields[0][0]));
+    const bool is_like_prose = is_capitalized && (!is_adjacent || is_space_separated);
+    if (title.is_comment)
+      return has_single_words &&
+             (has_common_names || (!is_likely_header && !(is_space_separated && title.line.starts_with("# "))));
+    if (is_likely_header && (is_one_word || is_like_prose)) return has_common_names && typed_name_count > 0;
+    if (typed_name_count > 0)
+      return has_common_names || has_single_words || count_names_above_typed_fields(title.fields, rows) > 0;
+    if (is_one_word) return has_common_names && !is_like_prose;
+    return has_common_names || (has_single_words && !is_like_prose && !is_likely_header);
+  };
   for (const Row& title : candidate.rows) {
     if (title.end_offset >= header.end_offset) break;
-    const bool is_adjacent = title.line.end() + 1 == header.line.begin();
-    if (title.line.starts_with("sep=") || (!has_typed_name && !is_adjacent)) continue;
-    rows[0] = title.fields;
-    while (rows[0].back().empty()) rows[0].pop_back();
-    const bool has_names = std::ranges::all_of(rows[0], is_single_word) && (has_typed_name || title.count_values() > 1);
-    if (title.is_comment && (!has_typed_name || !has_names || title.count_values() == 1)) continue;
-    check_input(!has_names && !is_unambiguous_header(rows, {}),
+    check_input(!may_be_header(title),
                 "cannot tell whether \"{:.80}\" is a title or a header that names only {} of {} fields; remove the "
                 "line, or name every field",
                 trim_spaces(title.line), title.count_values(), header.fields.size());
