@@ -10,9 +10,9 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kMaxNameSize = 16;
+constexpr size_t kMaxNameSize = 32;
 
-// Each number's IANA keyword, then the other names that nfdump, Argus, pmacct and /etc/protocols give it.
+// Each number's IANA keyword, then the other names that nfdump, Argus, pmacct, goflow2 and /etc/protocols give it.
 // clang-format off
 constexpr auto kProtocolNames = std::to_array<std::pair<uint8_t, std::string_view>>({
     {0, "hopopt,ip"}, {1, "icmp"}, {2, "igmp"}, {3, "ggp"}, {4, "ipv4,ipnip,ipencap,ip-encap,ipip,ip-in-ip"},
@@ -25,16 +25,19 @@ constexpr auto kProtocolNames = std::to_array<std::pair<uint8_t, std::string_vie
     {43, "ipv6-route,rte6"}, {44, "ipv6-frag,frag6"}, {45, "idrp"}, {46, "rsvp"}, {47, "gre"}, {48, "dsr,mhrp"},
     {49, "bna"}, {50, "esp,ipsec-esp"}, {51, "ah,ipsec-ah"}, {52, "i-nlsp,inlsp"}, {53, "swipe"}, {54, "narp"},
     {55, "min-ipv4,mobil,mobile"}, {56, "tlsp"}, {57, "skip"}, {58, "ipv6-icmp,icmp6,icmpv6"},
-    {59, "ipv6-nonxt,nohe6,ipv6-no"}, {60, "ipv6-opts,opts6"}, {61, "host"}, {62, "cftp"}, {63, "net"},
-    {64, "sat-expak,satnt"}, {65, "kryptolan,klan"}, {66, "rvd"}, {67, "ippc"}, {68, "fs"}, {69, "sat-mon,satm"},
+    {59, "ipv6-nonxt,nohe6,ipv6-no"}, {60, "ipv6-opts,opts6"}, {61, "host,any-host-internal-protocol"}, {62, "cftp"},
+    {63, "net,any-local-network"}, {64, "sat-expak,satnt"}, {65, "kryptolan,klan"}, {66, "rvd"}, {67, "ippc"},
+    {68, "fs,any-distributed-file-system"}, {69, "sat-mon,satm"},
     {70, "visa"}, {71, "ipcv"}, {72, "cpnx"}, {73, "cphb,rspf"}, {74, "wsn"}, {75, "pvp"}, {76, "br-sat-mon,bsatm"},
     {77, "sun-nd,sunnd"}, {78, "wb-mon,wbmon"}, {79, "wb-expak,wbexp"}, {80, "iso-ip,isoip"}, {81, "vmtp"},
     {82, "secure-vmtp,svmtp"}, {83, "vines"}, {84, "iptm,ttp"}, {85, "nsfnet-igp,nsigp"}, {86, "dgp"}, {87, "tcf"},
     {88, "eigrp"}, {89, "ospfigp,ospf"}, {90, "sprite-rpc,s-rpc"}, {91, "larp"}, {92, "mtp"}, {93, "ax.25"}, {94, "os"},
-    {95, "micp"}, {96, "scc-sp,sccsp,aes-sp3-d"}, {97, "etherip,ethip"}, {98, "encap"}, {99, "pri-enc"}, {100, "gmtp"},
+    {95, "micp"}, {96, "scc-sp,sccsp,aes-sp3-d"}, {97, "etherip,ethip"}, {98, "encap"},
+    {99, "pri-enc,any-private-encryption-scheme"}, {100, "gmtp"},
     {101, "ifmp"}, {102, "pnni"}, {103, "pim"}, {104, "aris"}, {105, "scps"}, {106, "qnx"}, {107, "a/n"},
     {108, "ipcomp,ipcmp"}, {109, "snp"}, {110, "compaq-peer,cpqpp"}, {111, "ipx-in-ip,ipxip,ipx-n-ip"},
-    {112, "vrrp,carp"}, {113, "pgm"}, {114, "0hop,zero"}, {115, "l2tp"}, {116, "ddx"}, {117, "iatp"}, {118, "stp"},
+    {112, "vrrp,carp"}, {113, "pgm"}, {114, "0hop,zero,any-0-hop-protocol"}, {115, "l2tp"}, {116, "ddx"},
+    {117, "iatp"}, {118, "stp"},
     {119, "srp"}, {120, "uti"}, {121, "smp"}, {122, "sm"}, {123, "ptp"}, {124, "isis over ipv4,isis4,isis"},
     {125, "fire"}, {126, "crtp"}, {127, "crudp"}, {128, "sscopmce,sccopmce"}, {129, "iplt"}, {130, "sps"},
     {131, "pipe"}, {132, "sctp"}, {133, "fc"}, {134, "rsvp-e2e-ignore"}, {135, "mobility header,mhead,mobility-header"},

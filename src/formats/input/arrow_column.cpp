@@ -240,13 +240,6 @@ std::optional<size_t> convert_array(const arrow::Array& array, ColumnType type, 
   return row;
 }
 
-std::shared_ptr<arrow::Array> cast_to_milliseconds(const arrow::Array& durations) {
-  const auto milliseconds = arrow::compute::Cast(durations, arrow::duration(arrow::TimeUnit::MILLI));
-  check_input(milliseconds.ok(), "a duration is not a whole number of milliseconds: {}",
-              milliseconds.status().message());
-  return *milliseconds;
-}
-
 std::optional<ColumnType> find_column_type(const arrow::DataType& type) {
   static const std::map<Type::type, TypeKind> kKinds = {
       {Type::UINT8, kU8},        {Type::UINT16, kU16}, {Type::UINT32, kU32},          {Type::UINT64, kU64},

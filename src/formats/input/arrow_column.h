@@ -24,9 +24,6 @@ std::vector<std::string_view> render_texts(const arrow::Array& array, std::strin
 std::optional<size_t> convert_array(const arrow::Array& array, ColumnType type, const ValueOptions& options,
                                     Word* words, size_t stride);
 
-// Returns an array of a duration type in milliseconds. Throws kInvalidInput if that would round a value.
-std::shared_ptr<arrow::Array> cast_to_milliseconds(const arrow::Array& durations);
-
 // Returns the column type that holds every value of `type`, or nothing if it depends on the values.
 std::optional<ColumnType> find_column_type(const arrow::DataType& type);
 

@@ -16,6 +16,7 @@ class SequentialTable final : public Table {
   SequentialTable(std::string name, std::shared_ptr<arrow::Schema> schema,
                   std::move_only_function<RecordBatchPointer()> read_rows)
       : schema_(std::move(schema)), read_rows_(std::move(read_rows)), first_rows_(read_rows_()) {
+    while (first_rows_ && first_rows_->num_rows() == 0) first_rows_ = read_rows_();  // As a filtered scan yields.
     is_empty = !first_rows_;
     format_name = std::move(name);
     set_field_names(schema_->field_names());

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "formats/input/arrow_column.h"
 #include "formats/input/arrow_text.h"
+#include "formats/input/duration_units.h"
 #include "formats/input/mapper.h"
 #include "record/decimal.h"
 #include "record/digit_scanner.h"
@@ -47,13 +48,13 @@ class ColumnMapper final : public RecordMapper {
       const Column& column = schema.columns[index];
       Source source{.type = column.type,
                     .first_word = schema.get_first_word(index),
-                    .is_protocol = column.name == "protocol" && column.type.is_unsigned(),
-                    .is_in_milliseconds = column.name.ends_with("_ms")};
+                    .is_protocol = column.name == "protocol" && column.type.is_unsigned()};
       if (const auto constant = options.constants.find(column.name); constant != options.constants.end()) {
         source.constant = parse_constant(column, constant->second, options);
         source.name = "constant " + constant->second;
       } else if (const auto field_index = select_column_field(table, schema, index)) {
         source.field_index = field_index;
+        column_fields_.push_back({column.name, *field_index});
         source.name = table.field_names[*source.field_index];
         table.has_label_in_first_field |= field_index == 0 && column.type.kind == TypeKind::kString;
       } else {
@@ -114,7 +115,6 @@ class ColumnMapper final : public RecordMapper {
     std::vector<Word> constant;
     std::string name;
     bool is_protocol = false;
-    bool is_in_milliseconds = false;
   };
 
   struct Failure {
@@ -164,10 +164,10 @@ class ColumnMapper final : public RecordMapper {
   }
 
   void prepare_arrays(FieldBatch& batch) const {
+    cast_durations(batch, column_fields_);
     for (const Source& source : sources_) {
       if (!source.field_index || batch.find_array(*source.field_index) == nullptr) continue;
       auto& array = batch.arrays[*source.field_index];
-      if (source.is_in_milliseconds && find_duration_unit(*array)) array = cast_to_milliseconds(*array);
       if (source.type.kind != TypeKind::kString && !is_export_part_)
         array = decode_text_values(array, source.type.kind);
     }
@@ -249,6 +249,7 @@ class ColumnMapper final : public RecordMapper {
   bool removes_formula_guards_;
 
   std::vector<Source> sources_;
+  std::vector<ColumnField> column_fields_;
   std::optional<Source> sign_;
   std::atomic<bool> has_dropped_zero_ = false;
 };

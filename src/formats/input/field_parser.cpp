@@ -207,15 +207,16 @@ void FieldParser::check_inferred_type(ColumnType type, std::string_view text) co
               format_column_type(type), type.kind == kF64 ? ", or an f64 column to round a fraction" : "");
 }
 
-ParsedTime FieldParser::parse_time(std::string_view text) {
+ParsedTime FieldParser::parse_time(std::string_view text, std::optional<TimeUnit> default_unit) {
   std::optional<ParsedTime> time = parse_iso_time(text);
   if (!time) {
-    const auto number = options_.infers_time_unit && !options_.time_unit
+    const std::optional<TimeUnit> unit = options_.time_unit ? options_.time_unit : default_unit;
+    const auto number = options_.infers_time_unit && !unit
                             ? parse_recent_time(text, options_)
-                            : parse_milliseconds(text, options_.time_unit.value_or(TimeUnit::kMilliseconds), options_);
+                            : parse_milliseconds(text, unit.value_or(TimeUnit::kMilliseconds), options_);
     if (number && number->value == static_cast<int64_t>(number->value)) {
       const auto milliseconds = static_cast<int64_t>(number->value);
-      if (!options_.time_unit && !options_.infers_time_unit) check_unit_is_milliseconds(milliseconds);
+      if (!unit && !options_.infers_time_unit) check_unit_is_milliseconds(milliseconds);
       check_input(number->exponent <= number->fraction_digit_count,
                   "the exponent form omits digits, so the time may be rounded; write it in full");
       return {.milliseconds = milliseconds, .has_offset = true, .is_truncated = number->is_truncated};

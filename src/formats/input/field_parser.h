@@ -31,7 +31,8 @@ class FieldParser {
   // Accepts spellings of a whole number such as 1810.0 and 1.5E7.
   Word parse_unsigned(TypeKind kind, std::string_view text) const;
   // Returns Unix milliseconds. Unless the options give or infer its unit, a number must be milliseconds beyond doubt.
-  ParsedTime parse_time(std::string_view text);
+  // `default_unit` applies if the options have no time_unit.
+  ParsedTime parse_time(std::string_view text, std::optional<TimeUnit> default_unit = std::nullopt);
   // Returns whole milliseconds, or 0 for a negative duration.
   int64_t parse_duration(std::string_view text, TimeUnit unit) const;
 

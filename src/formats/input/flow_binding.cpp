@@ -53,10 +53,16 @@ class FlowBinder {
   FlowBinding bind_schema(const Schema& schema) && {
     binding_.description.format_name = std::format("{}, {}", format_.name, table_.format_name);
     for (const auto& [index, column] : std::views::enumerate(schema.columns)) {
-      binding_.description.column_sources.emplace_back(column.name, bind_column(column, schema.get_first_word(index)));
+      binding_.description.column_sources.emplace_back(column.name,
+                                                       bind_column(schema, column, schema.get_first_word(index)));
     }
     select_supporting_fields();
     binding_.sign_field = select_sign_field(table_, options_);
+    for (const std::string& name : table_.field_names) {
+      const bool is_collector_time =
+          format_.time_unit && (contains_field(format_.start_time, name) || contains_field(format_.end_time, name));
+      binding_.time_units.push_back(is_collector_time ? format_.time_unit : std::nullopt);
+    }
     add_notes();
     return std::move(binding_);
   }
@@ -101,7 +107,7 @@ class FlowBinder {
   }
 
   // Each of these returns a description of the column's source.
-  std::string bind_column(const Column& column, size_t first_word) {
+  std::string bind_column(const Schema& schema, const Column& column, size_t first_word) {
     if (const auto constant = options_.constants.find(column.name); constant != options_.constants.end()) {
       for (const Word word : parse_constant(column, constant->second, options_))
         binding_.constant_words.emplace_back(first_word++, word);
@@ -109,6 +115,7 @@ class FlowBinder {
     }
     for (const auto& [index, flow_column] : std::views::enumerate(flow_schema_.columns)) {
       if (normalize_name(flow_column.name) != normalize_name(column.name)) continue;
+      if (flow_column.name != column.name && schema.find_column(flow_column.name)) break;
       if (can_cast(flow_column.type.kind, column.type.kind) && (fields_.*kFlowColumns[index].fields).empty()) {
         return bind_flow_column(column, first_word, index);
       }
@@ -122,7 +129,12 @@ class FlowBinder {
     FieldList& list = fields_.*flow_column.fields;
     // A field with the column's own name stands in for the collector's, if the file lacks those.
     const auto has_field = [&](const std::string& name) { return contains_field(default_list, name); };
-    const bool uses_own_name = table_.has_field(column.name) && std::ranges::none_of(known_names_, has_field);
+    // A column that is spelled as one alternative, such as AWS's srcaddr, reads only that one.
+    const auto is_column_name = [&](const std::string& name) { return equals_ignoring_case(name, column.name); };
+    const bool names_alternative = !is_column_name(flow_schema_.columns[flow_index].name) &&
+                                   std::ranges::any_of(split_names(default_list, '|'), is_column_name);
+    const bool uses_own_name =
+        table_.has_field(column.name) && (names_alternative || std::ranges::none_of(known_names_, has_field));
     list = select_column_fields(column.name, uses_own_name ? column.name : default_list, flow_column.is_required);
     const TypeKind flow_kind = flow_schema_.columns[flow_index].type.kind;
     if (column.type.kind == flow_kind || (column.type.is_unsigned() && column.type.kind > flow_kind)) {
@@ -151,8 +163,12 @@ class FlowBinder {
     const OptionalFlowColumn* optional_column = find_optional_flow_column(column.name);
     const bool has_field = table_.has_field(column.name) || options_.field_names.contains(column.name);
     // In a log of several event types, the first records need not have the keys of a flow.
-    check_column_has_field(has_field || optional_column != nullptr || !format_.event_type.empty(), column.name,
-                           column.name);
+    if (!has_field && optional_column == nullptr && format_.event_type.empty()) {
+      check_column_has_field(format_.omits_unset_keys && table_.has_optional_fields, column.name, column.name);
+      binding_.description.notes.insert(
+          std::format("the first records of a {} file have no key {}; a record without it stores 0 or an empty string",
+                      format_.name, column.name));
+    }
     const std::string_view default_list =
         has_field || optional_column == nullptr ? column.name : format_.*optional_column->fields;
     const FieldList list = select_column_fields(column.name, default_list, /*is_required=*/false);
@@ -161,6 +177,8 @@ class FlowBinder {
          .first_word = first_word,
          .fields = list,
          .conversion = list.empty() ? Conversion::kNone : choose_conversion(table_.field_names[list[0][0]], column)});
+    if (!list.empty() && binding_.extra_columns.back().conversion == Conversion::kNone)
+      binding_.unconverted_columns.push_back({column.name, list[0][0]});
     return describe_fields(list);
   }
 

@@ -1,6 +1,7 @@
 // Binds the columns of a schema to the fields of a collector's file.
 #pragma once
 
+#include "formats/input/duration_units.h"
 #include "formats/input/mapper.h"
 
 namespace tercet {
@@ -56,6 +57,8 @@ struct FlowBinding {
   std::vector<std::pair<uint32_t, uint32_t>> copied_words;  // A word of the schema, and its FlowWord.
   std::vector<std::pair<uint32_t, Word>> constant_words;    // A word of the schema, and its value.
   std::vector<ExtraColumn> extra_columns;
+  std::vector<ColumnField> unconverted_columns;     // The extra_columns with Conversion::kNone.
+  std::vector<std::optional<TimeUnit>> time_units;  // By field index. Only the collector's own fields have one.
   std::optional<size_t> sign_field;
   // False for a schema without addresses and counters, which also takes the rows that are not flows.
   bool selects_flows = false;

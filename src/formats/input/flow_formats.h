@@ -67,7 +67,8 @@ struct FlowFormat {
   bool has_base64_exporter = false;
   bool has_summary_trailer = false;
   bool has_close_line = false;
-  std::string_view note;  // Shown to the user.
+  bool omits_unset_keys = false;  // In JSON.
+  std::string_view note;          // Shown to the user.
 };
 
 // A u32 column that --keep can add to `flow`, under one name for all collectors.

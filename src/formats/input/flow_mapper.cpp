@@ -67,7 +67,6 @@ class FlowMapper final : public RecordMapper {
     description = binding_.description;
     note_unstored_fields(table, description);
     value_options = resolve_value_options(options, format.has_utc_times);
-    if (!value_options.time_unit) value_options.time_unit = format.time_unit;
     if (!value_options.date_order) value_options.date_order = format.date_order;
     value_options.infers_time_unit = true;
     table.requires_line_end = true;
@@ -140,6 +139,7 @@ class FlowMapper final : public RecordMapper {
  private:
   // Rows are read as text, which Arrow's own rendering of binary values, integer addresses and decimals does not give.
   void convert_arrays_to_text(FieldBatch& batch) const {
+    cast_durations(batch, binding_.unconverted_columns);
     std::vector<TypeKind> kinds(batch.arrays.size(), kU64);
     const auto set_kind = [&](const FieldList& list, TypeKind kind) {
       for (const auto& indexes : list) kinds[indexes[0]] = kind;

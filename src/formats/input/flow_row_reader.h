@@ -24,6 +24,7 @@ class FlowRowReader {
       : duration_unit(binding.format.duration_unit),
         format_(binding.format),
         fields_(binding.fields),
+        time_units_(binding.time_units),
         protocol_aliases_(protocol_aliases),
         texts_(texts),
         parser_(context.parser),
@@ -93,7 +94,7 @@ class FlowRowReader {
   std::optional<int64_t> read_time(const FieldList& list, int64_t min_time = 0) {
     const std::string_view text = read_text(list, /*is_zero_unset=*/true);
     if (text.empty()) return std::nullopt;
-    const int64_t time = parser_.parse_time(text).milliseconds;
+    const int64_t time = parser_.parse_time(text, time_units_[field_index]).milliseconds;
     constexpr int64_t kYear10000 = 253'402'300'800'000;
     check_input(time >= min_time && time < kYear10000,
                 "the time is outside the years 1970 to 9999; if it is a number, pass --time-unit s|ms|us|ns");
@@ -264,6 +265,7 @@ class FlowRowReader {
 
   const FlowFormat& format_;
   const FlowFields& fields_;
+  std::span<const std::optional<TimeUnit>> time_units_;
   const ProtocolAliases& protocol_aliases_;
   std::span<const std::span<const std::string_view>> texts_;
   FieldParser& parser_;
