@@ -253,6 +253,8 @@ Json LeaderLease::retry_call(std::string_view method, Json request) {
       if (evaluate_failpoint("metadata.lose_reply")) continue;
       return response;
     } catch (const Error& error) {
+      // No batch can end and free its memory while this call waits.
+      if (std::string_view(error.what()).ends_with("TLS failed: out of memory")) throw std::bad_alloc();
       // "Too many requests" passes by itself.
       const bool is_transient = error.get_code() != ErrorCode::kInternal &&
                                 !std::string_view(error.what()).contains("message larger than max");

@@ -10,14 +10,39 @@
 #include <unordered_map>
 
 #include "base/error.h"
+#include "base/failpoint.h"
 #include "base/hash.h"
 #include "rpc/socket.h"
 
 namespace tercet {
 namespace {
 
+// OpenSSL reports a failed allocation under many reasons, such as "internal error", and overwrites errno.
+thread_local bool has_allocation_failed = false;    // Since the start of this thread's latest transfer.
+thread_local bool should_fail_allocations = false;  // Set by a failpoint for one transfer.
+
+void* reallocate_memory(void* data, size_t size, const char* /*file*/, int /*line*/) {
+  if (size == 0) {
+    std::free(data);
+    return nullptr;
+  }
+  void* result = should_fail_allocations ? nullptr : std::realloc(data, size);
+  has_allocation_failed |= result == nullptr;
+  return result;
+}
+
+void* load_library() {
+  void* library = dlopen("libssl.so.3", RTLD_NOW | RTLD_LOCAL);
+  if (void* symbol = library != nullptr ? dlsym(library, "CRYPTO_set_mem_functions") : nullptr) {
+    reinterpret_cast<decltype(&CRYPTO_set_mem_functions)>(symbol)(
+        [](size_t size, const char* file, int line) { return reallocate_memory(nullptr, size, file, line); },
+        reallocate_memory, [](void* data, const char*, int) { std::free(data); });
+  }
+  return library;
+}
+
 void* load_symbol(const char* name) {
-  static void* const library = dlopen("libssl.so.3", RTLD_NOW | RTLD_LOCAL);
+  static void* const library = load_library();
   check_invariant(library != nullptr, "TLS needs libssl.so.3, which cannot be loaded");
   void* symbol = dlsym(library, name);
   check_invariant(symbol != nullptr, "libssl.so.3 has no symbol {}", name);
@@ -201,6 +226,7 @@ TlsSession::TlsSession(const TlsContext& context, int descriptor, std::string_vi
 bool TlsSession::is_resumed() const { return OPENSSL_FUNCTION(SSL_session_reused)(session_.get()) == 1; }
 
 Transfer TlsSession::read_some(MutableByteSpan output) {
+  has_allocation_failed = false;
   OPENSSL_FUNCTION(ERR_clear_error)();
   size_t size = 0;
   const int result = OPENSSL_FUNCTION(SSL_read_ex)(session_.get(), output.data(), output.size(), &size);
@@ -208,9 +234,13 @@ Transfer TlsSession::read_some(MutableByteSpan output) {
 }
 
 Transfer TlsSession::write_some(ByteSpan bytes) {
+  has_allocation_failed = false;
+  should_fail_allocations =
+      TlsContext::KeyCache::find_cache(session_.get()) == nullptr && evaluate_failpoint("tls.fail_http_allocations");
   OPENSSL_FUNCTION(ERR_clear_error)();
   size_t size = 0;
   const int result = OPENSSL_FUNCTION(SSL_write_ex)(session_.get(), bytes.data(), bytes.size(), &size);
+  should_fail_allocations = false;
   return finish_transfer(result, size);
 }
 
@@ -224,7 +254,10 @@ Transfer TlsSession::finish_transfer(int result, size_t size) {
 
 Transfer TlsSession::convert_failure(int result) const {
   const int system_error = errno;
-  switch (OPENSSL_FUNCTION(SSL_get_error)(session_.get(), result)) {
+  const int code = OPENSSL_FUNCTION(SSL_get_error)(session_.get(), result);
+  if (has_allocation_failed && (code == SSL_ERROR_SSL || code == SSL_ERROR_SYSCALL))
+    throw Error(ErrorCode::kUnavailable, "TLS failed: out of memory");
+  switch (code) {
     case SSL_ERROR_WANT_READ:
       return {Transfer::kNeedsReadable};
     case SSL_ERROR_WANT_WRITE:
