@@ -137,6 +137,11 @@ std::shared_ptr<const uint64_t> StorageService::hold_sequence(std::optional<uint
   return state_->collector.add_hold(sequence ? *sequence : catalog.wait_for_snapshot_sequence(lock));
 }
 
+std::shared_ptr<const uint64_t> StorageService::hold_snapshot(const std::string& name, uint64_t sequence) {
+  const Lock lock = state_->catalog.acquire_lock();
+  return state_->collector.add_hold(sequence, name);
+}
+
 void StorageService::hold_orphans(std::weak_ptr<const void> owner) {
   const Lock lock = state_->catalog.acquire_lock();
   state_->collector.hold_orphans(std::move(owner));

@@ -22,6 +22,8 @@ class StorageService {
   // Pins one dataset as of `sequence`, which a hold or another pin of that dataset must have kept readable. Returns
   // nullptr if the dataset did not exist then.
   std::shared_ptr<const DatasetSnapshot> pin_snapshot(const std::string& dataset, uint64_t sequence);
+  // Keeps a snapshot that is pinned now readable while the result exists, without the memory of its description.
+  std::shared_ptr<const uint64_t> hold_snapshot(const std::string& dataset, uint64_t sequence);
   // Keeps every dataset readable as of the pointed-to sequence while the pointer exists. The default is the latest
   // sequence, which includes every acknowledged ingest.
   std::shared_ptr<const uint64_t> hold_sequence(std::optional<uint64_t> sequence = {});

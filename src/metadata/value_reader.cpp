@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "base/memory_cap.h"
 #include "base/message.h"
 #include "base/parallel.h"
 
@@ -72,6 +73,8 @@ Json ValueReader::read_range(Json request) {
 
 // The entry count of a page adapts to the entries' sizes.
 void ValueReader::scan_entries(KeyRange& range, bool is_keys_only, const EntryVisitor& visit) {
+  // A page of small entries takes about 8 times its size as JSON text and tree.
+  const size_t max_page_bytes = std::min<uint64_t>(kPageBytes, get_usable_memory_bytes().value_or(UINT64_MAX) / 128);
   size_t entry_limit = kFirstPageEntryCount;
   for (bool has_more = true; has_more;) {
     Json request = make_range_request(range);
@@ -95,7 +98,7 @@ void ValueReader::scan_entries(KeyRange& range, bool is_keys_only, const EntryVi
       range.begin = make_key_range(stored_key).end;
     }
     has_more = page.value("more", false);
-    entry_limit = std::clamp<size_t>(entry_limit * kPageBytes / page_bytes, 1, kMaxPageEntryCount);
+    entry_limit = std::clamp<size_t>(entry_limit * max_page_bytes / page_bytes, 1, kMaxPageEntryCount);
   }
 }
 

@@ -19,6 +19,7 @@ constexpr uint64_t kFilterFactor = 6;
 constexpr uint64_t kResultFactor = 3;
 
 std::mutex budget_mutex;  // Makes a check and its reservation atomic.
+std::atomic<uint64_t> ended_batch_bytes = 0;
 
 // A job's plan and output layout copy each table that its terms name.
 uint64_t estimate_table_memory(const JobSpec& job) {
@@ -59,16 +60,21 @@ uint64_t estimate_execution_memory(const PlanningResult& planning) {
   return plan_bytes + kResultFactor * result_bytes;
 }
 
+void set_ended_batch_memory(uint64_t size) { ended_batch_bytes = size; }
+
 Reservation reserve_batch_memory(uint64_t size) {
   static MemoryBudget budget;
   check_batch_memory(size);
   const std::scoped_lock lock(budget_mutex);
-  const uint64_t total_bytes = budget.get_limit_bytes() - budget.get_available_bytes() + size;
+  const uint64_t total_bytes = budget.get_limit_bytes() - budget.get_available_bytes() + ended_batch_bytes + size;
   check_memory_cap(total_bytes + total_bytes / 3, "this batch beside those that are running");
   return {budget, size};
 }
 
-void check_batch_memory(uint64_t size) { check_memory_cap(size + size / 3, "this batch"); }
+void check_batch_memory(uint64_t size) {
+  size += ended_batch_bytes;
+  check_memory_cap(size + size / 3, "this batch");
+}
 
 void check_manifest_memory(const Json& document) {
   const size_t job_count = document.contains("jobs") ? document["jobs"].size() : 0;

@@ -14,6 +14,9 @@ uint64_t estimate_plan_memory(const Plan& plan, const PlanningResult& planning);
 // Returns what a batch needs for all its results and its largest plan.
 uint64_t estimate_execution_memory(const PlanningResult& planning);
 
+// Sets what the summaries of the ended batches take of the memory for running ones.
+void set_ended_batch_memory(uint64_t size);
+
 // These four throw MemoryLimitError, naming the cap that would do.
 Reservation reserve_batch_memory(uint64_t size);
 // Checks that a batch of `size` bytes fits if no other runs.

@@ -1,6 +1,8 @@
 // How long finished batches keep their results and their snapshots.
 #pragma once
 
+#include <generator>
+
 #include "coordinator/jobs/batch_records.h"
 
 namespace tercet {
@@ -14,12 +16,18 @@ bool is_within_rerun_period(const BatchSummary& summary, int64_t retention_time)
 bool holds_snapshot(const BatchSummary& summary, int64_t retention_time);
 
 struct RetentionDecision {
-  std::set<std::string> expired_ids;
-  bool is_full = false;  // Whether the batches that cannot be evicted exceed a limit.
+  // At most 4,096, which bounds their memory. A later decision has the rest.
+  std::vector<std::string> expired_ids;
+  std::vector<int64_t> expired_submit_times;  // The submit_unix_ms of each.
+  bool is_full = false;                       // Whether the batches that cannot be evicted exceed a limit.
+  // The leader's memory for the ended batches that do not expire.
+  uint64_t evictable_memory_bytes = 0;
+  uint64_t retained_memory_bytes = 0;
 };
 
-// Expires the batches past their retention, and the oldest evictable ones beyond the limits. `summaries` has the
-// newest first.
-RetentionDecision apply_retention(std::span<const BatchSummary> summaries, int64_t retention_time);
+// Expires the batches past their retention, and the oldest evictable ones beyond the limits or beyond
+// `max_evictable_memory_bytes`. `summaries` has the newest first.
+RetentionDecision apply_retention(std::generator<const BatchSummary&> summaries, int64_t retention_time,
+                                  uint64_t max_evictable_memory_bytes = UINT64_MAX);
 
 }  // namespace tercet

@@ -6,8 +6,8 @@
 
 #include "base/failpoint.h"
 #include "base/hash.h"
+#include "base/memory_cap.h"
 #include "coordinator/jobs/batch_memory.h"
-#include "coordinator/jobs/batch_retention.h"
 #include "coordinator/jobs/job_report.h"
 #include "coordinator/jobs/profiles.h"
 #include "coordinator/jobs/stored_outputs.h"
@@ -23,6 +23,8 @@ constexpr Duration kStopPollInterval = 200ms;
 // Loading a large ended batch can outlast a client's timeout, so the latest one stays in memory for the retry.
 constexpr size_t kMinCachedBatchBytes = 4 * kMiB;
 constexpr Duration kCachedBatchLifetime = 60s;
+// The evictable ended batches may take this fraction of the usable memory, and so may the others.
+constexpr uint64_t kRetentionMemoryDivisor = 3;
 
 void validate_batch_id(const std::string& id) {
   const auto is_allowed = [](unsigned char character) {
@@ -76,19 +78,15 @@ std::vector<std::string> list_unreadable_datasets(StorageService& storage, const
   return datasets;
 }
 
-// Dates the batches that an earlier release ended, so that the last of them ended when the retention clock started.
-void assign_retention_times(std::vector<BatchSummary>& summaries) {
-  const auto is_undated = [](const BatchSummary& summary) {
-    return summary.end_unix_ms != 0 && !summary.end_retention_time;
-  };
-  int64_t last_unix_ms = 0;
-  for (const BatchSummary& summary : summaries) {
-    if (is_undated(summary)) last_unix_ms = std::max(last_unix_ms, summary.end_unix_ms);
-  }
-  for (BatchSummary& summary : summaries) {
-    if (is_undated(summary)) summary.end_retention_time = summary.end_unix_ms - last_unix_ms;
-  }
+SnapshotHolds hold_snapshots(StorageService& storage, const DatasetSnapshots& snapshots, uint64_t sequence) {
+  SnapshotHolds holds;
+  for (const auto& [dataset, snapshot] : snapshots)
+    holds.emplace_back(dataset, storage.hold_snapshot(dataset, sequence));
+  return holds;
 }
+
+// Returns whether an earlier release ended the batch.
+bool is_undated(const BatchSummary& summary) { return summary.end_unix_ms != 0 && !summary.end_retention_time; }
 
 }  // namespace
 
@@ -96,17 +94,30 @@ BatchService::BatchService(const LeaderServices& services) : services_(services)
   const std::optional<uint64_t> stored_generation = store_.read_generation();
   generation_ = stored_generation.value_or(services_.storage.get_generation());
   if (!stored_generation) store_.write_generation(generation_);
-  std::vector<BatchSummary> summaries = store_.read_summaries();
+  std::vector<BatchSummary> summaries;  // Of the unfinished batches.
+  int64_t last_undated_unix_ms = 0;
+  store_.visit_summaries([&](const BatchSummary& summary) {
+    entries_[summary.id].summary = PackedSummary(summary);
+    if (summary.end_unix_ms == 0) summaries.push_back(summary);
+    if (is_undated(summary)) last_undated_unix_ms = std::max(last_undated_unix_ms, summary.end_unix_ms);
+  });
   migrate_outputs(services_.storage, [&](const std::string& id) -> std::unique_ptr<JobTable> {
-    if (!std::ranges::contains(summaries, id, &BatchSummary::id)) return nullptr;
+    if (!entries_.contains(id)) return nullptr;
     return std::make_unique<JobTable>(store_.read_batch(id), store_.read_jobs(id));
   });
-  assign_retention_times(summaries);
+  for (const auto& [id, entry] : entries_) {
+    BatchSummary summary = entry.get_summary(id);
+    // The last undated batch counts as having ended when the retention clock started.
+    if (is_undated(summary)) summary.end_retention_time = summary.end_unix_ms - last_undated_unix_ms;
+    if (summary.end_unix_ms != 0) restore_batch(std::move(summary));
+  }
   // The batches that had scratch space get it again.
   std::ranges::sort(summaries, {}, &BatchSummary::submit_unix_ms);
   // Another failure would replace the record of the last one.
   std::ranges::stable_partition(summaries, has_caused_memory_failure);
   for (BatchSummary& summary : summaries) restore_batch(std::move(summary));
+  // Last, so that batches which ended after the admission of a resumed one do not abort it.
+  update_retention(services_.storage.get_retention_time());
   services_.storage.set_job_gateway(*this);
 }
 
@@ -116,10 +127,11 @@ void BatchService::delete_outdated_batches() {
   const std::scoped_lock generation_lock(generation_mutex_);
   const uint64_t generation = services_.storage.get_generation();
   if (generation == generation_) return;
-  std::unique_lock lock(mutex_);
-  const std::map<std::string, Entry> entries = entries_;
-  lock.unlock();
-  for (const auto& [id, entry] : entries) {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (entries_.empty()) break;
+    const auto [id, entry] = *entries_.begin();
+    lock.unlock();
     if (entry.run) entry.run->cancel_jobs(std::nullopt);
     delete_batch(id, std::nullopt);
   }
@@ -153,7 +165,7 @@ void BatchService::resume_batch(const BatchSummary& summary) {
 }
 
 void BatchService::restore_batch(BatchSummary summary) {
-  if (summary.id.starts_with(kNetSortBatchPrefix)) orphaned_ids_.insert(summary.id);
+  if (summary.id.starts_with(kNetSortBatchPrefix)) orphaned_ids_[summary.id] = summary.submit_unix_ms;
   if (summary.end_unix_ms == 0) {
     try {
       return resume_batch(summary);
@@ -173,13 +185,17 @@ void BatchService::restore_batch(BatchSummary summary) {
       summary.state_counts.size() > summary.state_counts.count(get_outcome_name(OutcomeKind::kSucceeded))) {
     summary = load_batch(summary)->get_summary();
   }
-  Entry entry{.summary = summary};
-  if (holds_snapshot(summary, retention_time)) entry.snapshots = pin_readable_snapshots(services_.storage, summary);
+  Entry entry{.summary = PackedSummary(summary)};
+  if (holds_snapshot(summary, retention_time)) {
+    entry.holds =
+        hold_snapshots(services_.storage, pin_readable_snapshots(services_.storage, summary), summary.sequence);
+  }
   const std::scoped_lock lock(mutex_);
   entries_[summary.id] = std::move(entry);
 }
 
-void BatchService::start_batch(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots, bool is_resumed) {
+void BatchService::start_batch(const std::shared_ptr<BatchRun>& run, const DatasetSnapshots& snapshots,
+                               bool is_resumed) {
   std::promise<std::shared_ptr<BatchRun>> supervised_run = start_supervisor();
   try {
     run->add_plans(snapshots, is_resumed);
@@ -187,7 +203,7 @@ void BatchService::start_batch(const std::shared_ptr<BatchRun>& run, DatasetSnap
     supervised_run.set_value(nullptr);
     throw;
   }
-  register_batch(run, std::move(snapshots));
+  register_batch(run, snapshots);
   supervised_run.set_value(run);
 }
 
@@ -208,10 +224,11 @@ std::promise<std::shared_ptr<BatchRun>> BatchService::start_supervisor() {
   return supervised_run;
 }
 
-void BatchService::register_batch(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots) noexcept {
+void BatchService::register_batch(const std::shared_ptr<BatchRun>& run, const DatasetSnapshots& snapshots) noexcept {
+  SnapshotHolds holds = hold_snapshots(services_.storage, snapshots, run->get_table().get_submission().sequence);
   const std::string& id = run->get_table().get_submission().id;
   const std::scoped_lock lock(mutex_);
-  entries_[id] = {.summary = run->get_summary(), .run = run, .snapshots = std::move(snapshots)};
+  entries_[id] = {.summary = PackedSummary(run->get_summary()), .run = run, .holds = std::move(holds)};
   ++running_count_;
   run->start_plans();  // On this thread, so that the plans do not wait for the supervisor's thread to wake.
 }
@@ -220,21 +237,23 @@ void BatchService::supervise_batch(const std::shared_ptr<BatchRun>& run) {
   run->supervise_jobs();
   evaluate_failpoint("batch.after_end");
   const std::string& id = run->get_table().get_submission().id;
-  DatasetSnapshots released_snapshots;  // Destroyed after the lock is released.
+  SnapshotHolds released_holds;  // Destroyed after the lock is released.
   const std::scoped_lock lock(mutex_);
   --running_count_;
   if (!entries_.contains(id) || entries_.at(id).run != run) return;
   Entry& entry = entries_.at(id);
-  released_snapshots = std::move(entry.snapshots);
-  entry = {.summary = run->get_summary()};
-  for (const std::string& dataset : entry.summary.held_datasets)
-    entry.snapshots.insert(released_snapshots.extract(dataset));
+  released_holds = std::move(entry.holds);
+  const BatchSummary summary = run->get_summary();
+  entry = {.summary = PackedSummary(summary)};
+  for (const auto& hold : released_holds) {
+    if (std::ranges::contains(summary.held_datasets, hold.first)) entry.holds.push_back(hold);
+  }
 }
 
 void BatchService::check_capacity(const BatchSummary& summary) {
   const std::scoped_lock lock(mutex_);
   // Clients see a batch's end before its supervisor has left running_count_.
-  const auto is_running = [](const Entry& entry) { return entry.run && entry.get_summary().end_unix_ms == 0; };
+  const auto is_running = [](const Entry& entry) { return entry.run && entry.run->get_summary().end_unix_ms == 0; };
   if (running_count_ >= kMaxRunningBatchCount &&
       std::cmp_greater_equal(std::ranges::count_if(entries_ | std::views::values, is_running), kMaxRunningBatchCount)) {
     throw_error(ErrorCode::kResourceExhausted, "{} batches are running, which is the limit", kMaxRunningBatchCount);
@@ -245,6 +264,9 @@ void BatchService::check_capacity(const BatchSummary& summary) {
                 "shorter retention_seconds",
                 kMaxKeptBatchCount, kMaxKeptResultBytes / kMiB);
   }
+  if (!summary.is_evictable)
+    check_memory_cap(kRetentionMemoryDivisor * retained_memory_bytes_,
+                     "more retained batches (see `tercet batch delete`)");
 }
 
 double BatchService::estimate_pending_output_bytes() {
@@ -277,7 +299,7 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
                              .repaired_submit_unix_ms = request.repaired_submit_unix_ms};
   check_batch_memory(
       estimate_manifest_memory(manifest, submission.manifest_text.size(), services_.membership.list_workers().size()));
-  DatasetSnapshots snapshots = pin_manifest_snapshots(storage, manifest, submission.sequence);
+  const DatasetSnapshots snapshots = pin_manifest_snapshots(storage, manifest, submission.sequence);
   std::unique_lock planning_lock(output_planning_mutex_, std::defer_lock);
   if (request.repaired_submission) {
     submission.instance_id = request.repaired_submission->instance_id;
@@ -300,7 +322,7 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
   }
   auto run = std::make_shared<BatchRun>(services_, std::move(submission));
   check_capacity(run->get_summary());
-  start_batch(run, std::move(snapshots), false);
+  start_batch(run, snapshots, false);
   return run;
 }
 
@@ -337,7 +359,7 @@ std::shared_ptr<BatchRun> BatchService::get_batch(const std::string& id) {
     throw_error(ErrorCode::kNotFound, "batch \"{}\" does not exist or has expired", id);
   Entry& entry = entries_.at(id);
   if (entry.run) return entry.run;
-  const BatchSummary summary = entry.summary;
+  const BatchSummary summary = entry.get_summary(id);
   const auto cached = entry.cached ? entry.cached : std::make_shared<CachedBatch>();
   std::shared_ptr<CachedBatch> evicted_batch;
   if (summary.stored_bytes >= kMinCachedBatchBytes && !entry.cached) {
@@ -346,7 +368,7 @@ std::shared_ptr<BatchRun> BatchService::get_batch(const std::string& id) {
     }
     entry.cached = cached;
   }
-  entry.read_time = Clock::now();
+  cached->read_time = Clock::now();
   lock.unlock();
   evicted_batch.reset();
   const std::scoped_lock load_lock(cached->mutex);
@@ -354,14 +376,22 @@ std::shared_ptr<BatchRun> BatchService::get_batch(const std::string& id) {
   return cached->run;
 }
 
-std::vector<BatchSummary> BatchService::list_batches() {
-  if (is_generation_outdated()) return {};
-  const std::scoped_lock lock(mutex_);
-  std::vector<BatchSummary> summaries;
-  summaries.reserve(entries_.size());
-  for (const auto& [id, entry] : entries_) summaries.push_back(entry.get_summary());
-  std::ranges::sort(summaries, std::greater(), &BatchSummary::submit_unix_ms);
-  return summaries;
+std::generator<const BatchSummary&> BatchService::list_batches() {
+  if (is_generation_outdated()) co_return;
+  const std::scoped_lock listing_lock(listing_mutex_);
+  std::unique_lock lock(mutex_);
+  std::vector<std::pair<int64_t, decltype(entries_)::const_iterator>> order;
+  order.reserve(entries_.size());
+  for (auto entry = entries_.cbegin(); entry != entries_.cend(); ++entry)
+    order.emplace_back(entry->second.summary.get_submit_unix_ms(), entry);
+  lock.unlock();
+  std::ranges::sort(order, std::greater(), [](const auto& element) { return element.first; });
+  for (const auto& [submit_unix_ms, entry] : order) {
+    lock.lock();
+    const BatchSummary summary = entry->second.get_summary(entry->first);
+    lock.unlock();
+    co_yield summary;
+  }
 }
 
 void BatchService::delete_batch(const std::string& id, std::optional<int64_t> submit_unix_ms) {
@@ -372,11 +402,12 @@ void BatchService::delete_batch(const std::string& id, std::optional<int64_t> su
     if (!entries_.contains(id)) return;
     entry = entries_.at(id);
   }
-  const BatchSummary summary = entry.get_summary();
+  const BatchSummary summary = entry.get_summary(id);
   if (submit_unix_ms && submit_unix_ms != summary.submit_unix_ms) return;
   if (summary.end_unix_ms == 0) throw_error(ErrorCode::kConflict, "batch \"{}\" is running; cancel it first", id);
   delete_batch_outputs(services_.storage, id);
   store_.delete_batch(id);
+  const std::scoped_lock listing_lock(listing_mutex_);
   const std::scoped_lock lock(mutex_);
   entries_.erase(id);
 }
@@ -385,7 +416,17 @@ bool BatchService::owns_output(const std::string& id, JobIndex index) {
   const std::scoped_lock lock(mutex_);
   const auto entry = entries_.find(id);
   return entry != entries_.end() &&
-         (entry->second.run || std::ranges::binary_search(entry->second.summary.output_jobs, index));
+         (entry->second.run || std::ranges::binary_search(entry->second.get_summary(id).output_jobs, index));
+}
+
+RetentionDecision BatchService::update_retention(int64_t retention_time) {
+  RetentionDecision decision = apply_retention(
+      list_batches(), retention_time, get_usable_memory_bytes().value_or(UINT64_MAX) / kRetentionMemoryDivisor);
+  set_ended_batch_memory(decision.evictable_memory_bytes + decision.retained_memory_bytes);
+  const std::scoped_lock lock(mutex_);
+  is_retention_full_ = decision.is_full;
+  retained_memory_bytes_ = decision.retained_memory_bytes;
+  return decision;
 }
 
 void BatchService::expire_batches() {
@@ -396,27 +437,25 @@ void BatchService::expire_batches() {
     spdlog::debug("collection_postponed error={:?}", std::string_view(error.what()));
   }
   const int64_t retention_time = services_.storage.get_retention_time();
-  const std::vector<BatchSummary> summaries = list_batches();
-  const RetentionDecision decision = apply_retention(summaries, retention_time);
-  for (const BatchSummary& summary : summaries) {
-    if (decision.expired_ids.contains(summary.id) || orphaned_ids_.contains(summary.id)) {
-      try {
-        delete_batch(summary.id, summary.submit_unix_ms);
-      } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
-        spdlog::debug("expiry_postponed batch={} error={:?}", summary.id, std::string_view(error.what()));
-      }
-    } else if (!summary.held_datasets.empty() && !holds_snapshot(summary, retention_time)) {
-      DatasetSnapshots released_snapshots;
-      const std::scoped_lock lock(mutex_);
-      const auto entry = entries_.find(summary.id);
-      if (entry != entries_.end() && !entry->second.run) released_snapshots.swap(entry->second.snapshots);
+  const auto expire_batch = [&](const std::string& id, std::optional<int64_t> submit_unix_ms) {
+    try {
+      delete_batch(id, submit_unix_ms);
+    } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
+      spdlog::debug("expiry_postponed batch={} error={:?}", id, std::string_view(error.what()));
     }
-  }
-  std::vector<std::shared_ptr<CachedBatch>> evicted_batches;  // Destroyed after the lock is released.
+  };
+  const RetentionDecision decision = update_retention(retention_time);
+  for (const auto& [id, submit_unix_ms] : std::views::zip(decision.expired_ids, decision.expired_submit_times))
+    expire_batch(id, submit_unix_ms);
+  for (const auto& [id, submit_unix_ms] : orphaned_ids_) expire_batch(id, submit_unix_ms);
+  // These two are destroyed after the lock is released.
+  std::vector<SnapshotHolds> released_holds;
+  std::vector<std::shared_ptr<CachedBatch>> evicted_batches;
   const std::scoped_lock lock(mutex_);
-  is_retention_full_ = decision.is_full;
   for (auto& [id, entry] : entries_) {
-    if (entry.cached && Clock::now() - entry.read_time > kCachedBatchLifetime)
+    if (!entry.run && !entry.holds.empty() && !holds_snapshot(entry.get_summary(id), retention_time))
+      released_holds.push_back(std::exchange(entry.holds, {}));
+    if (entry.cached && Clock::now() - entry.cached->read_time > kCachedBatchLifetime)
       evicted_batches.push_back(std::move(entry.cached));
   }
 }

@@ -3,8 +3,11 @@
 #include <array>
 #include <atomic>
 #include <future>
+#include <generator>
 
+#include "coordinator/jobs/batch_retention.h"
 #include "coordinator/jobs/batch_run.h"
+#include "coordinator/jobs/packed_summary.h"
 #include "coordinator/storage/job_gateway.h"
 #include "rpc/http.h"
 
@@ -23,6 +26,8 @@ struct BatchRequest {
   uint64_t export_file_system_id = 0;                  // See read_file_system_id.
 };
 
+using SnapshotHolds = std::vector<std::pair<std::string, std::shared_ptr<const uint64_t>>>;  // With dataset names.
+
 // The leader's batches: submission, lookup, resumption after a leader change, and expiry. Thread-safe; it lives as
 // long as the process.
 class BatchService final : public JobGateway {
@@ -40,8 +45,8 @@ class BatchService final : public JobGateway {
   bool has_batch(const std::string& id);
   // Throws kNotFound.
   std::shared_ptr<BatchRun> get_batch(const std::string& id);
-  // Returns the newest first.
-  std::vector<BatchSummary> list_batches();
+  // Yields the newest first. Deletions and other listings wait until the generator is destroyed.
+  std::generator<const BatchSummary&> list_batches();
   // Deletes results and releases snapshots, as batch_retention.h decides. Deletes the output that no batch owns.
   void expire_batches();
 
@@ -53,16 +58,18 @@ class BatchService final : public JobGateway {
   struct CachedBatch {
     std::mutex mutex;
     std::shared_ptr<BatchRun> run;
+    Clock::time_point read_time;  // Guarded by BatchService::mutex_.
   };
 
   struct Entry {
-    BatchSummary summary;
+    PackedSummary summary;
     std::shared_ptr<BatchRun> run;        // While it runs.
-    DatasetSnapshots snapshots;           // Those of summary.held_datasets.
-    std::shared_ptr<CachedBatch> cached;  // Of an ended batch that was last read at `read_time`.
-    Clock::time_point read_time;
+    SnapshotHolds holds;                  // After its end, those of summary.held_datasets.
+    std::shared_ptr<CachedBatch> cached;  // Of an ended batch.
 
-    BatchSummary get_summary() const { return run ? run->get_summary() : summary; }
+    BatchSummary get_summary(const std::string& id) const {
+      return run ? run->get_summary() : summary.unpack_summary(id);
+    }
   };
   std::mutex& get_batch_mutex(const std::string& id);
   // Returns whether `cluster recover` has replaced the catalog. All batches are then from a rolled-back etcd, and
@@ -76,28 +83,33 @@ class BatchService final : public JobGateway {
   void restore_batch(BatchSummary summary);
   std::shared_ptr<BatchRun> load_batch(const BatchSummary& summary);
   std::shared_ptr<BatchRun> create_batch(BatchRequest request);
-  void start_batch(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots, bool is_resumed);
+  void start_batch(const std::shared_ptr<BatchRun>& run, const DatasetSnapshots& snapshots, bool is_resumed);
   // Starts a thread that supervises the promised batch, or exits if that is null. Throws MemoryLimitError.
   std::promise<std::shared_ptr<BatchRun>> start_supervisor();
   // The batch is stored, so a failure ends the process, and the next leader resumes or abandons the batch.
-  void register_batch(const std::shared_ptr<BatchRun>& run, DatasetSnapshots snapshots) noexcept;
+  void register_batch(const std::shared_ptr<BatchRun>& run, const DatasetSnapshots& snapshots) noexcept;
   void supervise_batch(const std::shared_ptr<BatchRun>& run);
   // Throws kResourceExhausted if the leader has no room for `summary`'s batch.
   // Returns the disk space that the output of the running jobs has yet to take.
   double estimate_pending_output_bytes();
   void check_capacity(const BatchSummary& summary);
+  // Calls apply_retention, and updates the limits for new batches.
+  RetentionDecision update_retention(int64_t retention_time);
 
   LeaderServices services_;
   std::mutex output_planning_mutex_;  // Keeps two submissions from reserving the same disk space for output.
   BatchStore store_;
   std::atomic<uint64_t> generation_ = 0;  // As stored.
   std::mutex generation_mutex_;           // Serializes delete_outdated_batches. Taken first.
-  std::set<std::string> orphaned_ids_;    // Of the dataset operations of earlier leaders. Constant after construction.
+  // Of the dataset operations of earlier leaders, with their submit_unix_ms. Constant after construction.
+  std::map<std::string, int64_t> orphaned_ids_;
   std::array<std::mutex, 251> batch_mutexes_;  // Serialize the creation and deletion of one ID.
+  std::mutex listing_mutex_;                   // Keeps iterators of entries_ valid without mutex_.
   std::mutex mutex_;                           // Taken after those, and before a JobTable's.
   std::map<std::string, Entry> entries_;
   size_t running_count_ = 0;
-  bool is_retention_full_ = false;  // Whether the batches that are not evictable reach a limit by themselves.
+  bool is_retention_full_ = false;      // Whether the batches that are not evictable reach a limit by themselves.
+  uint64_t retained_memory_bytes_ = 0;  // Of those batches.
 };
 
 }  // namespace tercet

@@ -44,12 +44,9 @@ std::optional<uint64_t> BatchStore::read_generation() {
   });
 }
 
-std::vector<BatchSummary> BatchStore::read_summaries() {
-  std::vector<BatchSummary> summaries;
-  store_.read_prefix(get_index_key(""), [&](const std::string&, const Bytes& value) {
-    summaries.push_back(decode_record<BatchSummary>(value));
-  });
-  return summaries;
+void BatchStore::visit_summaries(const std::function<void(const BatchSummary&)>& visit) {
+  store_.read_prefix(get_index_key(""),
+                     [&](const std::string&, const Bytes& value) { visit(decode_record<BatchSummary>(value)); });
 }
 
 BatchSubmission BatchStore::read_batch(const std::string& id) {

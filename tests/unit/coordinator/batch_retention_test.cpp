@@ -14,19 +14,33 @@ BatchSummary make_summary(std::string id, bool is_evictable) {
           .end_retention_time = 1000};
 }
 
+std::generator<const BatchSummary&> generate_summaries(std::vector<BatchSummary> summaries) {
+  for (const BatchSummary& summary : summaries) co_yield summary;
+}
+
+TEST(BatchRetentionTest, OnlyQueriesExpireBeyondTheMemoryLimit) {
+  std::vector summaries = {make_summary("new", true), make_summary("old", true), make_summary("second", false),
+                           make_summary("first", false)};
+  for (BatchSummary& summary : summaries) summary.stored_bytes = 0;
+  const RetentionDecision decision = apply_retention(generate_summaries(summaries), 2000, 500);
+  EXPECT_THAT(decision.expired_ids, testing::ElementsAre("old"));
+  EXPECT_LE(decision.evictable_memory_bytes, 500);
+  EXPECT_GT(decision.retained_memory_bytes, 500);
+}
+
 TEST(BatchRetentionTest, QueriesDisplaceOnlyOtherQueries) {
   const std::vector summaries = {make_summary("new", true), make_summary("old", true), make_summary("nightly", false)};
-  const RetentionDecision decision = apply_retention(summaries, 2000);
+  const RetentionDecision decision = apply_retention(generate_summaries(summaries), 2000);
   EXPECT_THAT(decision.expired_ids, testing::ElementsAre("old"));
   EXPECT_FALSE(decision.is_full);
 }
 
 TEST(BatchRetentionTest, NamedBatchesLastTheirWholeRetentionBeyondTheLimit) {
   const std::vector summaries = {make_summary("second", false), make_summary("first", false)};
-  EXPECT_THAT(apply_retention(summaries, 11'000).expired_ids, testing::IsEmpty());
-  EXPECT_TRUE(apply_retention(summaries, 11'000).is_full);
-  EXPECT_THAT(apply_retention(summaries, 11'001).expired_ids, testing::SizeIs(2));
-  EXPECT_FALSE(apply_retention(summaries, 11'001).is_full);
+  EXPECT_THAT(apply_retention(generate_summaries(summaries), 11'000).expired_ids, testing::IsEmpty());
+  EXPECT_TRUE(apply_retention(generate_summaries(summaries), 11'000).is_full);
+  EXPECT_THAT(apply_retention(generate_summaries(summaries), 11'001).expired_ids, testing::SizeIs(2));
+  EXPECT_FALSE(apply_retention(generate_summaries(summaries), 11'001).is_full);
 }
 
 }  // namespace
