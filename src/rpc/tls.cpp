@@ -4,6 +4,7 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <atomic>
 #include <csignal>
 #include <cstring>
 #include <mutex>
@@ -17,17 +18,25 @@
 namespace tercet {
 namespace {
 
+// If a thread's error state cannot be allocated, OpenSSL 3.6 reports that recursively until the stack overflows.
+constexpr size_t kMaxAllocationFailureCount = 200;
 // OpenSSL reports a failed allocation under many reasons, such as "internal error", and overwrites errno.
-thread_local bool has_allocation_failed = false;    // Since the start of this thread's latest transfer.
-thread_local bool should_fail_allocations = false;  // Set by a failpoint for one transfer.
+thread_local size_t allocation_failure_count = 0;     // Since the start of this thread's latest transfer.
+std::atomic<size_t> max_allocation_bytes = SIZE_MAX;  // A failpoint lowers it until the program restarts.
 
 void* reallocate_memory(void* data, size_t size, const char* /*file*/, int /*line*/) {
   if (size == 0) {
     std::free(data);
     return nullptr;
   }
-  void* result = should_fail_allocations ? nullptr : std::realloc(data, size);
-  has_allocation_failed |= result == nullptr;
+  void* result = size > max_allocation_bytes ? nullptr : std::realloc(data, size);
+  if (result == nullptr && ++allocation_failure_count == kMaxAllocationFailureCount) {
+    try {
+      throw std::bad_alloc();
+    } catch (const std::bad_alloc&) {
+      std::terminate();  // A coordinator restarts.
+    }
+  }
   return result;
 }
 
@@ -214,6 +223,7 @@ TlsContext::TlsContext(const Credentials& credentials, TlsRole role)
 
 TlsSession::TlsSession(const TlsContext& context, int descriptor, std::string_view server_address)
     : session_(OPENSSL_FUNCTION(SSL_new)(context.context_.get()), OPENSSL_FUNCTION(SSL_free)) {
+  allocation_failure_count = 0;
   if (!session_ || OPENSSL_FUNCTION(SSL_set_fd)(session_.get(), descriptor) != 1) throw std::bad_alloc();
   if (context.role_ == TlsRole::kServer) {
     OPENSSL_FUNCTION(SSL_set_accept_state)(session_.get());
@@ -226,7 +236,7 @@ TlsSession::TlsSession(const TlsContext& context, int descriptor, std::string_vi
 bool TlsSession::is_resumed() const { return OPENSSL_FUNCTION(SSL_session_reused)(session_.get()) == 1; }
 
 Transfer TlsSession::read_some(MutableByteSpan output) {
-  has_allocation_failed = false;
+  allocation_failure_count = 0;
   OPENSSL_FUNCTION(ERR_clear_error)();
   size_t size = 0;
   const int result = OPENSSL_FUNCTION(SSL_read_ex)(session_.get(), output.data(), output.size(), &size);
@@ -234,13 +244,14 @@ Transfer TlsSession::read_some(MutableByteSpan output) {
 }
 
 Transfer TlsSession::write_some(ByteSpan bytes) {
-  has_allocation_failed = false;
-  should_fail_allocations =
-      TlsContext::KeyCache::find_cache(session_.get()) == nullptr && evaluate_failpoint("tls.fail_http_allocations");
+  allocation_failure_count = 0;
+  if (TlsContext::KeyCache::find_cache(session_.get()) == nullptr) {  // An HTTP client.
+    if (evaluate_failpoint("tls.fail_large_allocations")) max_allocation_bytes = 16 * kKiB;
+    if (evaluate_failpoint("tls.fail_all_allocations")) max_allocation_bytes = 0;
+  }
   OPENSSL_FUNCTION(ERR_clear_error)();
   size_t size = 0;
   const int result = OPENSSL_FUNCTION(SSL_write_ex)(session_.get(), bytes.data(), bytes.size(), &size);
-  should_fail_allocations = false;
   return finish_transfer(result, size);
 }
 
@@ -255,7 +266,7 @@ Transfer TlsSession::finish_transfer(int result, size_t size) {
 Transfer TlsSession::convert_failure(int result) const {
   const int system_error = errno;
   const int code = OPENSSL_FUNCTION(SSL_get_error)(session_.get(), result);
-  if (has_allocation_failed && (code == SSL_ERROR_SSL || code == SSL_ERROR_SYSCALL))
+  if (allocation_failure_count > 0 && (code == SSL_ERROR_SSL || code == SSL_ERROR_SYSCALL))
     throw Error(ErrorCode::kUnavailable, "TLS failed: out of memory");
   switch (code) {
     case SSL_ERROR_WANT_READ:
