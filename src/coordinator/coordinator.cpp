@@ -7,6 +7,7 @@
 #include "coordinator/api_fence.h"
 #include "coordinator/control_view.h"
 #include "coordinator/isolation_detector.h"
+#include "coordinator/jobs/batch_memory.h"
 #include "coordinator/leader_watchdog.h"
 #include "coordinator/status_routes.h"
 #include "coordinator/storage/catalog_history.h"
@@ -35,9 +36,10 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
                         .max_request_bytes = server_memory_bytes / 4,
                         .unknown_method_code = ErrorCode::kNotLeader});
   add_process_probes(rpc_server, config);
-  HttpServer http_server(
-      config.http_address, config.credentials,
-      {.connection_memory_bytes = server_memory_bytes / 4, .unknown_route_code = ErrorCode::kNotLeader});
+  HttpServer http_server(config.http_address, config.credentials,
+                         {.max_thread_count = get_max_handler_count(),
+                          .connection_memory_bytes = server_memory_bytes / 4,
+                          .unknown_route_code = ErrorCode::kNotLeader});
   std::atomic<BatchService*> leader_batches = nullptr;
   add_standby_routes(http_server, leader_batches);
   ControlView control_view(config, rpc_server, http_server);

@@ -60,10 +60,10 @@ std::chrono::nanoseconds read_cpu_time(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-// Under a memory cap, the bodies of concurrent requests and their JSON trees may take half of the usable memory.
+// Under a memory cap, the bodies of concurrent requests and their JSON trees may take an eighth of the usable memory.
 size_t compute_body_budget_bytes(size_t max_body_bytes) {
   return std::min<uint64_t>(kMaxBufferedBodyCount * max_body_bytes,
-                            get_usable_memory_bytes().value_or(UINT64_MAX) / 2 / kBodyMemoryFactor);
+                            get_usable_memory_bytes().value_or(UINT64_MAX) / 8 / kBodyMemoryFactor);
 }
 
 // Returns the header, followed by `body_prefix`.

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/auxv.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -50,6 +51,19 @@ void configure_logging(const std::string& process_id) {
   _exit(EXIT_FAILURE);
 }
 
+// By default glibc keeps up to 40 MiB of ended threads' stacks, which count toward the cap and cannot serve the heap.
+// It reads this setting only at the start of a program.
+void disable_stack_cache(char** arguments) {
+  constexpr const char* kVariableName = "GLIBC_TUNABLES";
+  constexpr std::string_view kSettingName = "glibc.pthread.stack_cache_size";
+  const char* value = std::getenv(kVariableName);
+  const std::string prefix = value != nullptr ? std::format("{}:", value) : "";
+  // glibc removes the setting from the environment of a program with file capabilities.
+  if (prefix.contains(kSettingName) || getauxval(AT_SECURE) != 0) return;
+  if (setenv(kVariableName, std::format("{}{}=0", prefix, kSettingName).c_str(), 1) != 0) throw std::bad_alloc();
+  execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), arguments);  // On failure, the cache remains.
+}
+
 // No handler unwinds the stack first: a destructor could wait for a thread forever, while another renews the lease.
 [[noreturn]] void exit_on_exception() {
   if (restart_coordinator && try_record_memory_failure()) {
@@ -70,6 +84,7 @@ void configure_logging(const std::string& process_id) {
 [[noreturn]] void run_server(char** arguments) {
   const ProcessConfig config = read_process_config(arguments[1]);
   configure_logging(config.id);
+  if (config.role == "coordinator" && config.memory_bytes > 0) disable_stack_cache(arguments);
   load_memory_failure();
   umask(S_IRWXG | S_IRWXO);
   const File lock = lock_data_directory(config.data_directory);

@@ -23,17 +23,22 @@ class LongPoll {
   LongPoll() = default;
   LongPoll(const LongPoll&) = delete;
   ~LongPoll() {
-    if (has_permit_) permits_.release();
+    if (has_permit_) get_permits().release();
   }
 
   Duration limit_wait(uint64_t milliseconds) const {
-    return Duration(std::min(milliseconds, has_permit_ ? kMaxWaitMilliseconds : kShortWaitMilliseconds));
+    // Limits the rate at which clients repeat their requests. Fewer threads must serve the same queue.
+    const uint64_t short_wait_milliseconds = std::clamp<uint64_t>(get_max_handler_count() / 10, 10, 50);
+    return Duration(std::min(milliseconds, has_permit_ ? kMaxWaitMilliseconds : short_wait_milliseconds));
   }
 
  private:
-  static constexpr uint64_t kShortWaitMilliseconds = 50;  // Limits the rate at which clients repeat their requests.
-  static inline std::counting_semaphore<> permits_{HttpServerOptions().max_thread_count / 4 * 3};
-  const bool has_permit_ = permits_.try_acquire();
+  static std::counting_semaphore<>& get_permits() {
+    static std::counting_semaphore<> permits(static_cast<ptrdiff_t>(get_max_handler_count() / 4 * 3));
+    return permits;
+  }
+
+  const bool has_permit_ = get_permits().try_acquire();
 };
 
 uint64_t get_number_parameter(const HttpRequest& request, const std::string& name, uint64_t default_value) {
@@ -78,8 +83,8 @@ Json plan_manifest(const LeaderServices& services, const HttpRequest& request, c
   check_input(body.contains("manifest"), "field \"manifest\" is required");
   check_manifest_memory(body["manifest"]);
   const Manifest manifest = parse_manifest(body["manifest"]);
-  const Reservation memory = reserve_batch_memory(
-      estimate_manifest_memory(manifest, request.body.size(), services.membership.list_workers().size()));
+  const uint32_t worker_count = services.membership.list_workers().size();
+  Reservation memory = reserve_batch_memory(estimate_manifest_memory(manifest, request.body.size(), worker_count));
   evaluate_failpoint("plan.before_planning");
   while (evaluate_failpoint("plan.keep_planning")) continue;
   const auto sequence = services.storage.hold_sequence();
@@ -98,7 +103,10 @@ Json plan_manifest(const LeaderServices& services, const HttpRequest& request, c
     if (snapshots.contains(job.dataset)) continue;
     if (auto snapshot = services.storage.pin_snapshot(job.dataset, *sequence)) snapshots[job.dataset] = snapshot;
   }
-  return describe_plan(manifest, measure_dataset_profiles(snapshots), measure_cluster_profile(services, {}, rates));
+  const DatasetProfiles datasets = measure_dataset_profiles(snapshots);
+  memory = {};
+  memory = reserve_batch_memory(estimate_manifest_memory(manifest, request.body.size(), worker_count, datasets));
+  return describe_plan(manifest, datasets, measure_cluster_profile(services, {}, rates));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/memory_cap.h"
+#include "rpc/http.h"
 
 namespace tercet {
 namespace {
@@ -11,6 +12,12 @@ constexpr uint64_t kLoadedJobBytes = 8 * kKiB;
 constexpr uint64_t kRunningJobBytes = 24 * kKiB;
 constexpr uint64_t kJobBytesPerWorker = 64;
 constexpr uint64_t kRunningPlanBytes = 512 * kKiB;  // Half of it is the thread's stack.
+constexpr uint64_t kThreadBytes = 320 * kKiB;       // A supervisor's or a handler's stack and connection to etcd.
+constexpr uint64_t kBaseHandlerCount = 4;           // These are not part of the usable memory.
+// A rank's value or a percentile is in each copy of the manifest's tree, in its plan and in its result.
+constexpr uint64_t kOrderValueBytes = 272;
+// The plan has a rank's two boundaries twice, and its stage has them once more.
+constexpr uint64_t kRankWordBytes = 80;
 constexpr uint64_t kMaxPlanBudgetBytes = 512 * kMiB;
 // These are bytes of memory per byte of text: of a JSON tree with its source, of a filter in the manifest, the planner,
 // the plan and its stage, and of a result while it is stored or sent.
@@ -33,12 +40,31 @@ uint64_t estimate_table_memory(const JobSpec& job) {
   return kResultFactor * size;
 }
 
+size_t count_elements(const Json& fields, const char* name) {
+  return fields.contains(name) && fields[name].is_array() ? fields[name].size() : 0;
+}
+
+uint64_t estimate_order_memory(const Json& fields, size_t word_count) {
+  return count_elements(fields, "values") * (kOrderValueBytes + kRankWordBytes * word_count) +
+         count_elements(fields, "percentiles") * (kOrderValueBytes + kRankWordBytes);
+}
+
+size_t count_column_words(const JobSpec& job, const DatasetProfiles& datasets) {
+  if (!datasets.contains(job.dataset) || !job.fields.contains("column")) return 1;
+  for (const Column& column : datasets.at(job.dataset).schema.columns) {
+    if (job.fields["column"] == column.name) return column.type.get_word_count();
+  }
+  return 1;
+}
+
 }  // namespace
 
-uint64_t estimate_manifest_memory(const Manifest& manifest, size_t text_bytes, uint32_t worker_count) {
+uint64_t estimate_manifest_memory(const Manifest& manifest, size_t text_bytes, uint32_t worker_count,
+                                  const DatasetProfiles& datasets) {
   uint64_t size = 2 * kTreeFactor * text_bytes;
   for (const JobSpec& job : manifest.jobs) {
     size += kRunningJobBytes + kJobBytesPerWorker * worker_count + estimate_table_memory(job) +
+            estimate_order_memory(job.fields, count_column_words(job, datasets)) +
             kFilterFactor * (job.where.size() + job.batch_where.size());
   }
   return size;
@@ -50,14 +76,18 @@ uint64_t estimate_plan_memory(const Plan& plan, const PlanningResult& planning) 
   return kRunningPlanBytes + kTreeFactor * result_bytes;
 }
 
-uint64_t estimate_execution_memory(const PlanningResult& planning) {
+uint64_t estimate_execution_memory(const Manifest& manifest, const PlanningResult& planning) {
   uint64_t plan_bytes = 0;
   uint64_t result_bytes = 0;
   for (const Plan& plan : planning.plans) {
     plan_bytes = std::max(plan_bytes, estimate_plan_memory(plan, planning));
-    for (const JobIndex job : plan.jobs) result_bytes += planning.estimates.at(job).result_bytes;
+    for (const JobIndex job : plan.jobs) {
+      // The memory for an order job's values includes their results, except for the text of wide values.
+      const uint64_t size = kResultFactor * planning.estimates.at(job).result_bytes;
+      result_bytes += size - std::min(size, estimate_order_memory(manifest.jobs[job].fields, 1));
+    }
   }
-  return plan_bytes + kResultFactor * result_bytes;
+  return kThreadBytes + plan_bytes + result_bytes;
 }
 
 void set_ended_batch_memory(uint64_t size) { ended_batch_bytes = size; }
@@ -77,8 +107,12 @@ void check_batch_memory(uint64_t size) {
 }
 
 void check_manifest_memory(const Json& document) {
-  const size_t job_count = document.contains("jobs") ? document["jobs"].size() : 0;
-  check_batch_memory(2 * kTreeFactor * format_json(document).size() + kRunningJobBytes * job_count);
+  uint64_t size = 2 * kTreeFactor * format_json(document).size();
+  for (size_t index = 0; index < count_elements(document, "jobs"); ++index) {
+    const Json& job = document["jobs"][index];
+    size += kRunningJobBytes + estimate_order_memory(job, 1);
+  }
+  check_batch_memory(size);
 }
 
 void check_load_memory(const BatchSummary& summary) {
@@ -87,8 +121,15 @@ void check_load_memory(const BatchSummary& summary) {
   check_memory_cap(size, std::format("batch \"{}\"", summary.id));
 }
 
+size_t get_max_handler_count() {
+  return std::min<uint64_t>(kBaseHandlerCount + get_usable_memory_bytes().value_or(UINT64_MAX) / 8 / kThreadBytes,
+                            HttpServerOptions().max_thread_count);
+}
+
 std::optional<Reservation> try_reserve_plan_memory(uint64_t size) {
-  static MemoryBudget budget(std::min(get_usable_memory_bytes().value_or(UINT64_MAX) / 4, kMaxPlanBudgetBytes));
+  static const uint64_t handler_bytes = (get_max_handler_count() - kBaseHandlerCount) * kThreadBytes;
+  static MemoryBudget budget(
+      std::min(get_usable_memory_bytes().value_or(UINT64_MAX) / 4 - handler_bytes, kMaxPlanBudgetBytes));
   const std::scoped_lock lock(budget_mutex);
   if (size > budget.get_available_bytes()) return std::nullopt;
   return Reservation(budget, size);

@@ -1,5 +1,6 @@
-// The leader's memory for batches. Three quarters of what its cap leaves hold the running batches with one plan each,
-// and the rest holds the plans that run beside those. Thread-safe.
+// The leader's memory for batches. Three quarters of what its cap leaves hold the summaries of the ended batches, and
+// the running batches with one plan each. The rest holds the plans that run beside those, and the threads of HTTP
+// handlers. Thread-safe.
 #pragma once
 
 #include "base/memory.h"
@@ -7,12 +8,14 @@
 
 namespace tercet {
 
-// Returns what a batch needs for its manifest, its plans and its reports, without results.
-uint64_t estimate_manifest_memory(const Manifest& manifest, size_t text_bytes, uint32_t worker_count);
+// Returns what a batch needs for its manifest, its plans and its reports, without results. A column that `datasets`
+// lacks counts as one word.
+uint64_t estimate_manifest_memory(const Manifest& manifest, size_t text_bytes, uint32_t worker_count,
+                                  const DatasetProfiles& datasets = {});
 // Returns what `plan` needs while it runs.
 uint64_t estimate_plan_memory(const Plan& plan, const PlanningResult& planning);
-// Returns what a batch needs for all its results and its largest plan.
-uint64_t estimate_execution_memory(const PlanningResult& planning);
+// Returns what a batch needs for all its results, its supervisor and its largest plan.
+uint64_t estimate_execution_memory(const Manifest& manifest, const PlanningResult& planning);
 
 // Sets what the summaries of the ended batches take of the memory for running ones.
 void set_ended_batch_memory(uint64_t size);
@@ -26,6 +29,8 @@ void check_manifest_memory(const Json& document);
 // Checks that a stored batch can be loaded.
 void check_load_memory(const BatchSummary& summary);
 
+// Returns how many threads may run HTTP handlers. Their stacks count toward the cap.
+size_t get_max_handler_count();
 // For a plan that would run beside another plan of its batch.
 std::optional<Reservation> try_reserve_plan_memory(uint64_t size);
 

@@ -99,12 +99,12 @@ void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
     return;
   }
   const Manifest& manifest = table_->get_manifest();
-  const uint64_t manifest_bytes =
-      estimate_manifest_memory(manifest, table_->get_submission().manifest_text.size(), inputs->cluster.worker_count);
+  const uint64_t manifest_bytes = estimate_manifest_memory(manifest, table_->get_submission().manifest_text.size(),
+                                                           inputs->cluster.worker_count, inputs->datasets);
   memory_ = reserve_batch_memory(manifest_bytes);
   PlanningResult planning = plan_batch(manifest, inputs->datasets, inputs->cluster);
   memory_ = {};
-  const uint64_t batch_bytes = manifest_bytes + estimate_execution_memory(planning);
+  const uint64_t batch_bytes = manifest_bytes + estimate_execution_memory(manifest, planning);
   memory_ = reserve_batch_memory(batch_bytes);
   footprint_.emplace(get_summary(), batch_bytes);
   if (!is_resumed) BatchStore(services_.store).write_batch(table_->get_submission(), get_summary());

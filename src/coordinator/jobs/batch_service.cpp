@@ -297,7 +297,7 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
                              .instance_id = generate_random_id(),
                              .default_seed = request.default_seed ? *request.default_seed : storage.get_cluster_seed(),
                              .repaired_submit_unix_ms = request.repaired_submit_unix_ms};
-  check_batch_memory(
+  Reservation memory = reserve_batch_memory(
       estimate_manifest_memory(manifest, submission.manifest_text.size(), services_.membership.list_workers().size()));
   const DatasetSnapshots snapshots = pin_manifest_snapshots(storage, manifest, submission.sequence);
   std::unique_lock planning_lock(output_planning_mutex_, std::defer_lock);
@@ -322,6 +322,7 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
   }
   auto run = std::make_shared<BatchRun>(services_, std::move(submission));
   check_capacity(run->get_summary());
+  memory = {};  // The run reserves its own.
   start_batch(run, snapshots, false);
   return run;
 }

@@ -1,5 +1,7 @@
 #include "coordinator/jobs/plan_queue.h"
 
+#include <future>
+
 #include "base/failpoint.h"
 #include "base/memory_cap.h"
 #include "coordinator/jobs/batch_memory.h"
@@ -12,6 +14,8 @@ namespace {
 constexpr size_t kMaxRunningPlanCount = 128;
 // A plan that has been stalled for this share of the stall timeout does not count as running.
 constexpr double kMaxStallTimeoutShare = 0.1;
+// Other batches may end and free their stacks within this time, which makes a restart unnecessary.
+constexpr double kMinThreadWaitSeconds = 2;
 
 }  // namespace
 
@@ -53,26 +57,40 @@ void PlanQueue::start_plans() {
           std::make_unique<ScratchReservation>(scratch_owner_, first_job.priority, queued.plan.scratch_share);
     }
     if (!queued.scratch->try_acquire_share()) return;
-    start_plan(std::move(queued), std::move(*memory));
+    if (!try_start_plan(queued, std::move(*memory))) return;
   }
 }
 
-void PlanQueue::start_plan(QueuedPlan queued, Reservation memory) {
+bool PlanQueue::try_start_plan(QueuedPlan& queued, Reservation memory) {
   const std::vector<JobIndex> jobs = queued.plan.jobs;
   RunningPlan& plan = running_plans_.emplace_back();
   plan.memory = std::move(memory);
-  plan.scratch = std::move(queued.scratch);
+  std::promise<bool> should_run;
   try {
-    plan.run = std::make_unique<PlanRun>(services_, table_, std::move(queued.plan), queued.index, queued.revision,
-                                         std::move(queued.snapshot), queued.is_resumed);
-    evaluate_failpoint("plan.before_start");
-    plan.thread = std::jthread([&plan, signal = table_->get_signal()] {
-      plan.run->run_plan();
+    evaluate_failpoint("plan.before_start_thread");
+    plan.thread = std::jthread([&plan, future = should_run.get_future(), signal = table_->get_signal()]() mutable {
+      if (future.get()) plan.run->run_plan();
       plan.is_finished = true;
       signal->notify_change();
     });
+    thread_failure_time_.reset();
+    plan.scratch = std::move(queued.scratch);
+    plan.run = std::make_unique<PlanRun>(services_, table_, std::move(queued.plan), queued.index, queued.revision,
+                                         std::move(queued.snapshot), queued.is_resumed);
+    evaluate_failpoint("plan.before_start");
+    should_run.set_value(true);
   } catch (const std::exception& exception) {
-    if (plan.run) terminate_if_heap_fragmented();  // The thread's stack could not be mapped.
+    should_run.set_value(false);
+    if (!plan.thread.joinable()) {  // Its stack could not be mapped.
+      if (!thread_failure_time_) thread_failure_time_ = Clock::now();
+      const double wait_seconds = get_seconds_since(*thread_failure_time_);
+      if (wait_seconds >= kMinThreadWaitSeconds) terminate_if_heap_fragmented();
+      if (running_plans_.size() > 1 ||
+          wait_seconds < std::max(kMinThreadWaitSeconds, table_->get_manifest().stall_timeout_seconds)) {
+        running_plans_.pop_back();
+        return false;
+      }
+    }
     if (plan.run) services_.scheduler.remove_plan(plan.run->get_id());
     running_plans_.pop_back();
     const std::string message =
@@ -81,6 +99,7 @@ void PlanQueue::start_plan(QueuedPlan queued, Reservation memory) {
       if (JobEntry* job = table_->find_active_job(index)) job->lifecycle.end_with_error(OutcomeKind::kAborted, message);
     }
   }
+  return true;
 }
 
 void PlanQueue::visit_running_plans(void (PlanRun::*method)()) {

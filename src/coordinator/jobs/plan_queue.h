@@ -30,7 +30,8 @@ class PlanQueue {
   ~PlanQueue();
 
   void add_plan(QueuedPlan plan) { queued_plans_.push_back(std::move(plan)); }
-  // Frees the plans that have finished, and starts those that fit. A plan that cannot start aborts its jobs.
+  // Frees the plans that have finished, and starts those that fit. A plan waits for its thread up to the stall timeout.
+  // If it cannot start, it aborts its jobs.
   void start_plans();
   void set_scratch_suspended(bool is_suspended) { scratch_owner_.is_suspended = is_suspended; }
   void visit_running_plans(void (PlanRun::*method)());
@@ -40,13 +41,15 @@ class PlanQueue {
  private:
   struct RunningPlan;
 
-  void start_plan(QueuedPlan queued, Reservation memory);
+  // Returns false, and leaves `queued` unchanged, if the plan must wait for a thread.
+  bool try_start_plan(QueuedPlan& queued, Reservation memory);
 
   LeaderServices services_;
   std::shared_ptr<JobTable> table_;
   ScratchOwner scratch_owner_;
   std::deque<QueuedPlan> queued_plans_;
   std::list<RunningPlan> running_plans_;
+  std::optional<Clock::time_point> thread_failure_time_;  // The first since a thread has last started.
 };
 
 }  // namespace tercet
