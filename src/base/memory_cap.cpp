@@ -2,6 +2,9 @@
 
 #include <malloc.h>
 #include <sys/resource.h>
+#include <unistd.h>
+
+#include <fstream>
 
 #include "base/memory.h"
 
@@ -33,6 +36,15 @@ void check_free_memory(uint64_t required_bytes, std::string_view description) {
   if (!get_usable_memory_bytes()) return;
   const auto heap = mallinfo2();
   check_memory_cap(heap.uordblks + heap.hblkhd + required_bytes, description);
+}
+
+uint64_t read_mapped_memory_bytes() {
+  if (!get_usable_memory_bytes()) return 0;
+  constexpr int kDataFieldIndex = 5;
+  std::ifstream fields("/proc/self/statm");
+  uint64_t page_count = 0;
+  for (int index = 0; index <= kDataFieldIndex; ++index) fields >> page_count;
+  return std::max(page_count * getpagesize(), kBaseMemoryBytes) - kBaseMemoryBytes;
 }
 
 void terminate_if_heap_fragmented() {

@@ -15,6 +15,9 @@ void check_memory_cap(uint64_t required_bytes, std::string_view description);
 // The same for `required_bytes` beside everything that is allocated now.
 void check_free_memory(uint64_t required_bytes, std::string_view description);
 
+// Returns how much of the usable memory counts toward the cap now, with stacks and freed heap. Returns 0 without a cap.
+uint64_t read_mapped_memory_bytes();
+
 // Freed heap still counts toward the cap, and only a restart releases it. While a memory failure is being handled, this
 // calls the termination handler, which restarts a coordinator, if freed heap takes a quarter of the usable memory.
 void terminate_if_heap_fragmented();

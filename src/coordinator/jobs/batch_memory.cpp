@@ -13,6 +13,7 @@ constexpr uint64_t kRunningJobBytes = 24 * kKiB;
 constexpr uint64_t kJobBytesPerWorker = 64;
 constexpr uint64_t kRunningPlanBytes = 512 * kKiB;  // Half of it is the thread's stack.
 constexpr uint64_t kThreadBytes = 320 * kKiB;       // A supervisor's or a handler's stack and connection to etcd.
+constexpr uint64_t kStackReserveBytes = 2 * kMiB;   // For a new batch, and for threads that cannot wait.
 constexpr uint64_t kBaseHandlerCount = 4;           // These are not part of the usable memory.
 // A rank's value or a percentile is in each copy of the manifest's tree, in its plan and in its result.
 constexpr uint64_t kOrderValueBytes = 272;
@@ -115,6 +116,10 @@ void check_manifest_memory(const Json& document) {
   check_batch_memory(size);
 }
 
+void check_stack_memory() {
+  check_memory_cap(read_mapped_memory_bytes() + kStackReserveBytes, "this batch beside those that are running");
+}
+
 void check_load_memory(const BatchSummary& summary) {
   uint64_t size = kResultFactor * summary.stored_bytes;
   for (const auto& [state, job_count] : summary.state_counts) size += kLoadedJobBytes * job_count;
@@ -130,6 +135,8 @@ std::optional<Reservation> try_reserve_plan_memory(uint64_t size) {
   static const uint64_t handler_bytes = (get_max_handler_count() - kBaseHandlerCount) * kThreadBytes;
   static MemoryBudget budget(
       std::min(get_usable_memory_bytes().value_or(UINT64_MAX) / 4 - handler_bytes, kMaxPlanBudgetBytes));
+  if (size > 0 && read_mapped_memory_bytes() + 2 * kStackReserveBytes > get_usable_memory_bytes().value_or(UINT64_MAX))
+    return std::nullopt;
   const std::scoped_lock lock(budget_mutex);
   if (size > budget.get_available_bytes()) return std::nullopt;
   return Reservation(budget, size);

@@ -20,12 +20,14 @@ uint64_t estimate_execution_memory(const Manifest& manifest, const PlanningResul
 // Sets what the summaries of the ended batches take of the memory for running ones.
 void set_ended_batch_memory(uint64_t size);
 
-// These four throw MemoryLimitError, naming the cap that would do.
+// These five throw MemoryLimitError, naming the cap that would do.
 Reservation reserve_batch_memory(uint64_t size);
 // Checks that a batch of `size` bytes fits if no other runs.
 void check_batch_memory(uint64_t size);
 // The same from a lower bound, for a manifest that may not even fit while it is parsed.
 void check_manifest_memory(const Json& document);
+// Checks that a new batch can map its stacks beside running batches. Freed heap cannot hold a stack.
+void check_stack_memory();
 // Checks that a stored batch can be loaded.
 void check_load_memory(const BatchSummary& summary);
 

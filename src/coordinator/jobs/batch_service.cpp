@@ -258,6 +258,11 @@ void BatchService::check_capacity(const BatchSummary& summary) {
       std::cmp_greater_equal(std::ranges::count_if(entries_ | std::views::values, is_running), kMaxRunningBatchCount)) {
     throw_error(ErrorCode::kResourceExhausted, "{} batches are running, which is the limit", kMaxRunningBatchCount);
   }
+  try {
+    check_stack_memory();
+  } catch (const MemoryLimitError&) {  // An idle leader restarts instead if it has to; see start_supervisor.
+    if (std::ranges::any_of(entries_ | std::views::values, is_running)) throw;
+  }
   if (is_retention_full_ && !summary.is_evictable) {
     throw_error(ErrorCode::kResourceExhausted,
                 "the retained results exceed {} batches or {} MiB; delete some with `tercet batch delete`, and set a "
