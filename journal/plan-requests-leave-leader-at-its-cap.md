@@ -13,7 +13,7 @@ itself when a plan's thread cannot start, or when another thread or an allocatio
 as one run without a fix showed. Restarting instead of refusing a new batch aborted a running one, with 30 clients at 32 MiB.
 
 **Cost.** Such a restart is a failover for the running batches. The tester's script causes 5 to 9 restarts in each burst.
-With 30 clients on a busy host, a 32 MiB leader completed 12 to 16% fewer batches, and restarted in 7 of 8 runs (WE4).
+With 30 clients on a busy host, a 32 MiB leader completed 12 to 16% fewer batches, and restarted in 7 of 8 runs (WE4, since [fixed](burst-aborts-accepted-batches.md)).
 
 **Test.** `test_a_batch_runs_after_concurrent_plans_have_fragmented_the_heap` in `tests/test_request_memory.py`, which failed 4 of
 4 runs without the fix.
