@@ -15,6 +15,8 @@ constexpr auto kPausePerListedPart = 20us;
 constexpr auto kPausePerScheduledPart = 200ns;
 // How often a stored job's replicas are listed again.
 constexpr Duration kReplicaRefreshInterval = 1s;
+// Within this time, the holder of a directory's lock has its leases and creates its staging directory.
+constexpr Duration kConflictTimeout = 2 * kLeaseWaitTimeout + 8s;
 
 ExportTarget make_target(const Path& directory, const PartListing& job, const ExportOptions& options) {
   check_input(!options.output_directory.empty(), "the output directory is empty");
@@ -79,16 +81,24 @@ class BatchExport {
         if (job.state <= ExportState::kPublishing) {
           advance_job(job);
         } else if (ended_job_ids_.insert(job.job_id).second) {
+          conflicts_.erase(job.job_id);
           end_job(job);
         }
       }
       if (ended_job_ids_.size() == response.jobs.size()) return problems_;
+      if (ended_job_ids_.size() + conflicts_.size() == response.jobs.size())
+        throw Error(ErrorCode::kConflict, conflicts_.begin()->second.message);
       std::this_thread::sleep_for(get_listing_pause(response));
       request = collect_outcomes(response);
     }
   }
 
  private:
+  struct LockConflict {
+    std::string message;
+    Clock::time_point deadline = Clock::now() + kConflictTimeout;
+  };
+
   ExportTarget make_job_target(const PartListing& job) const {
     return make_target(options_.output_directory / job.name, job, options_);
   }
@@ -131,7 +141,11 @@ class BatchExport {
   }
 
   void advance_job(const PartListing& job) {
-    if (job.layout) export_parts(job);
+    if (conflicts_.contains(job.job_id)) {
+      resolve_conflict(job);
+    } else if (job.layout) {
+      export_parts(job);
+    }
     // A new leader may not have the request, so it is repeated until the job has ended.
     const auto request = publish_requests_.find(job.job_id);
     if (request != publish_requests_.end() && (job.state == ExportState::kPublishing || !request->second.error.empty()))
@@ -147,18 +161,42 @@ class BatchExport {
     if (job.is_publication_unconfirmed) send_publish_request(job, request);
   }
 
+  bool has_staging_directory(const PartListing& job) {
+    try {
+      return std::ranges::any_of(dispatcher_.list_sites(make_job_target(job)), &DirectoryInventory::has_temporary_files,
+                                 &DirectorySite::inventory);
+    } catch (const std::exception&) {
+      return false;  // A directory that cannot be read must not end the other jobs' exports.
+    }
+  }
+
+  // Other jobs can wait for this job's export, so it fails, unless the lock's holder may be a client of this batch.
+  // In that case, the next call of export_parts requests the lock again.
+  void resolve_conflict(const PartListing& job) {
+    const LockConflict& conflict = conflicts_.at(job.job_id);
+    if (Clock::now() < conflict.deadline && !evaluate_failpoint("export.expire_conflict")) return;
+    if (!has_staging_directory(job))
+      publish_requests_[job.job_id] = {.error = conflict.message, .export_id = job.export_id};
+    conflicts_.erase(job.job_id);
+  }
+
   void export_parts(const PartListing& job) {
     const bool is_decided = publish_requests_.contains(job.job_id);
     if (is_decided && !publish_requests_.at(job.job_id).error.empty()) return;
     JobExport& job_export = get_export(job);
     try {
       job_export.update_job(job);
+      has_acquired_lock_ = true;
       if (job.state != ExportState::kPublishing || is_decided) return;
       const Json manifest = job_export.publish_manifest(job, dispatcher_.has_running_tasks() ? 0ms : kOutcomeWait);
       if (!manifest.is_null()) publish_requests_[job.job_id] = make_publish_request(manifest);
     } catch (const std::exception& exception) {
-      // The holder of the lock may be another client of this batch, whose job must not fail.
-      if (convert_exception(exception).get_code() == ErrorCode::kConflict) throw;
+      if (convert_exception(exception).get_code() == ErrorCode::kConflict) {
+        if (!has_acquired_lock_ && has_staging_directory(job)) throw;  // Another client exports this batch.
+        exports_.erase(job.job_id);
+        conflicts_[job.job_id] = {.message = exception.what()};
+        return;
+      }
       job_export.abandon_export();
       exports_.erase(job.job_id);
       publish_requests_[job.job_id] = {.error = exception.what(), .export_id = job.export_id};
@@ -233,7 +271,9 @@ class BatchExport {
   const ExportOptions& options_;
   ExportDispatcher dispatcher_;
   bool is_repair_ = false;  // A repair that fails leaves the original export as it is.
-  // All four by job ID.
+  bool has_acquired_lock_ = false;
+  // All five by job ID.
+  std::map<std::string, LockConflict> conflicts_;
   std::map<std::string, std::string> export_ids_;
   std::map<std::string, JobExport> exports_;
   std::map<std::string, PublishRequest> publish_requests_;
