@@ -228,3 +228,29 @@ def test_silent_dns_for_a_dead_leader_does_not_block_the_takeover(start_machines
     table = generate_rows(200, seed=2)
     ingest_rows(administrator, "events", table)
     assert_dataset_equals(administrator, "events", [TABLE, table])
+
+
+@pytest.mark.parametrize("is_cold_start", [True, False])
+def test_a_forced_recovery_restores_an_empty_member_while_a_lost_host_has_no_address(start_machines, is_cold_start):
+    administrator, hosts, _ = start_machines(is_ipv6=False)
+    report = administrator.run_batch([{"name": "count", "kind": "totals", "dataset": "events"}])
+    hosts[0].stop_cluster()
+    for machine in [administrator, *hosts]:
+        machine.write_hosts(hosts[1:])
+    table = generate_rows(200, seed=2)
+    ingest_rows(administrator, "events", table)
+    hosts[1].run_command("cluster", "stop", "metadata-1")
+    shutil.rmtree(hosts[1].cluster_directory / "data/metadata-1")
+    if is_cold_start:
+        hosts[2].stop_cluster()
+    for host in hosts[1:]:
+        host.run_command("cluster", "up")
+    administrator.run_command("cluster", "recover", "--force")
+    assert_dataset_equals(administrator, "events", [TABLE, table])
+
+    for machine in [administrator, *hosts]:
+        machine.write_hosts(hosts)
+    hosts[0].run_command("cluster", "up")
+    administrator.wait_until_healthy()
+    (job,) = administrator.run_json("batch", "show", report["batch_id"])["jobs"]  # Only etcd's log has the result.
+    assert job["result"] == report["jobs"][0]["result"]

@@ -90,6 +90,10 @@ std::optional<uint32_t> choose_next_voter(size_t own_index, std::span<const Memb
   return fallback_index;
 }
 
+bool has_voter_log(const MemberView& member, uint64_t generation, uint64_t voter_id) {
+  return member.status.generation == generation && has_log(member) && member.status.log.member_id == voter_id;
+}
+
 bool can_become_sole_member(size_t own_index, std::span<const MemberView> members) {
   const std::vector<size_t> ranking = rank_members(members);
   if (has_suspect(members) || ranking.empty() || ranking[0] != own_index) return false;
@@ -178,9 +182,8 @@ StartDecision decide_start(size_t own_index, std::span<const MemberView> members
     }
   }
   if (best_index == own_index) return {StartAction::kStartOwnLog, "this member has the most recent log", own_index};
-  const bool is_current_identity = own_status.generation == generation && has_log(members[own_index]) &&
-                                   own_status.log.member_id == best.voter_ids[own_index];
-  return {is_current_identity ? StartAction::kStartOwnLog : StartAction::kStartEmpty,
+  return {has_voter_log(members[own_index], generation, best.voter_ids[own_index]) ? StartAction::kStartOwnLog
+                                                                                   : StartAction::kStartEmpty,
           "this member completes the quorum", best_index};
 }
 

@@ -69,4 +69,7 @@ StartDecision decide_start(size_t own_index, std::span<const MemberView> members
                            const std::function<CommitEvidence(const LogPosition&)>& collect_evidence,
                            bool is_forced = false);
 
+// Returns whether `member` can start on its own log as the voter `voter_id`. Otherwise, it must start empty.
+bool has_voter_log(const MemberView& member, uint64_t generation, uint64_t voter_id);
+
 }  // namespace tercet

@@ -22,6 +22,7 @@
 #include "metadata/supervisor/start_policy.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
+#include "rpc/socket.h"
 
 namespace tercet {
 namespace {
@@ -421,6 +422,12 @@ class Supervisor {
     state.next_voter_index = has_foreign_address(own_view.status.log.member_id) || has_too_few_voters
                                  ? std::nullopt
                                  : choose_next_voter(config_.index, views);
+    if (const auto index = state.next_voter_index;
+        index && !has_voter_log(views[*index], own_view.status.generation, own_view.voter_ids[*index]) &&
+        has_unresolvable_peer()) {
+      if (!is_first_voter_) return stop_etcd();  // Only a cold start can make this log the only member.
+      state.next_voter_index.reset();
+    }
     choice_time_ = Clock::now();
     set_state(state);
     if (state.next_voter_index || !is_first_voter_ || !can_become_sole_member(config_.index, views)) {
@@ -436,6 +443,13 @@ class Supervisor {
   bool has_foreign_address(uint64_t member_id) {
     const auto urls = read_peer_urls(etcd_, config_.index);
     return urls.contains(member_id) && urls.at(member_id) != get_peer_url(config_.metadata_members[config_.index]);
+  }
+
+  // An empty etcd 3.4 joins only if the host name of every member in the configuration resolves.
+  bool has_unresolvable_peer() {
+    return std::ranges::any_of(read_peer_urls(etcd_, config_.index) | std::views::values, [](const std::string& url) {
+      return !try_cache_address(url.substr(url.rfind('/') + 1), kSuspectDuration);
+    });
   }
 
   void restart_as_sole_member() {
