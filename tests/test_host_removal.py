@@ -4,6 +4,7 @@ import json
 import shutil
 
 from support.cluster import read_process_state, wait_until
+from support.http_api import send_request
 from support.removed_workers import list_members
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
 
@@ -107,3 +108,12 @@ def test_control_hosts_leave_a_shared_rack_one_at_a_time(deployment):
     deployment.run_init(lines, expected_status=2)
     move_control_host(deployment, lines, 3, 5)
     deployment.run_init(lines)
+
+
+def test_the_leader_omits_the_exporter_of_a_removed_machine(start_cluster, tmp_path):
+    (export_root := tmp_path / "exports").mkdir()
+    cluster = start_cluster(options=["--export-root", export_root])
+    ingest_rows(cluster, "events", generate_rows(100, 0))
+    cluster.run_command("cluster", "decommission", "worker-1")
+    exporters = json.loads(send_request(cluster, "get", "/v1/cluster")[1])["exporters"]
+    assert [exporter["machine"] for exporter in exporters] == ["worker-0", "worker-2"]

@@ -10,7 +10,8 @@ import threading
 import pytest
 from support.cluster import wait_until
 from support.etcd import EtcdHistory, encode_text
-from support.storage import assert_dataset_equals, generate_rows, ingest_rows
+from support.exports import check_manifest
+from support.storage import assert_dataset_equals, build_sort_job, generate_rows, ingest_rows
 
 
 @pytest.mark.parametrize("options", [[], ["--plaintext"]])
@@ -124,3 +125,26 @@ def test_a_coordinator_takes_no_lease_from_the_etcd_of_another_version(start_clu
             assert log_path.read_text().count("leadership_acquired") == term_count
         finally:
             supervisor.shutdown()
+
+
+@pytest.mark.parametrize("options", [[], ["--plaintext"]])
+def test_a_coordinator_and_an_exporter_with_old_credentials_are_skipped(deployment, tmp_path, options):
+    lines = ["1", "2", "3"]
+    (export_root := tmp_path / "exports").mkdir()
+    deployment.run_init(lines, "--memory", "64MiB", "--threads", 1, "--export-root", export_root, *options)
+    for number in (1, 2, 3):
+        deployment.start_host(number)
+    deployment.wait_until_healthy()
+    ingest_rows(deployment, "events", generate_rows(100, seed=1))
+    for host in deployment.hosts.values():
+        host.stop_cluster()
+    shutil.rmtree(deployment.cluster_directory / "credentials")
+    deployment.run_init(lines)
+    deployment.hosts[1].run_command("cluster", "up")
+    for number in (2, 3):
+        deployment.start_host(number)
+    deployment.run_command("cluster", "recover", "--force")
+    (deployment.cluster_directory / "leader-hint").write_text("0")
+    manifest_path = deployment.write_json({"jobs": [build_sort_job("events")]})
+    deployment.run_command("run", manifest_path, "--output", export_root, "--distributed")
+    assert check_manifest(export_root / "all")["record_count"] == 100

@@ -140,7 +140,7 @@ uint64_t find_export_file_system(ClusterClient& cluster, const ExportOptions& ou
           .call_method(exporters[index].at("address"), PingExporterRequest{}, {kPingTimeout})
           .file_system_id;
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kUnavailable) throw;
+      if (!is_exporter_unavailable(error)) throw;
     }
   }
   return 0;

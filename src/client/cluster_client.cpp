@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 #include <mutex>
 #include <thread>
 
@@ -125,6 +126,7 @@ Json ClusterClient::call_api(std::string_view method, const std::string& target,
   // One of several members can be blocked for a moment, until the others start.
   bool is_diagnosis_pending = state_->layout.count_role(kMetadataRole) == 1;
   std::string last_error;
+  std::map<size_t, std::string> authentication_errors;  // By coordinator index.
   for (size_t attempt_count = 1;; ++attempt_count) {
     const size_t index = state_->choose_coordinator();
     const auto start_time = Clock::now();
@@ -134,17 +136,26 @@ Json ClusterClient::call_api(std::string_view method, const std::string& target,
       state_->record_success(index);
       return response;
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kNotLeader) throw;
+      if (error.get_code() == ErrorCode::kUnauthenticated) {
+        authentication_errors[index] = error.what();
+      } else if (error.get_code() != ErrorCode::kUnavailable && error.get_code() != ErrorCode::kNotLeader) {
+        throw;
+      }
       if (last_error.empty() || error.get_code() == ErrorCode::kUnavailable) last_error = error.what();
       state_->record_failure(index, Clock::now() - start_time >= response_timeout);
     }
     if (attempt_count % coordinator_count != 0) continue;
+    // A minority may have missed a rotation of the credentials.
+    if (authentication_errors.size() > coordinator_count / 2)
+      throw Error(ErrorCode::kUnauthenticated, authentication_errors.begin()->second);
     if (Clock::now() >= deadline - kLeaderTimeout + kDiagnosisDelay && std::exchange(is_diagnosis_pending, false)) {
       if (const auto reason = find_blocked_member(state_->layout, state_->credentials)) {
         throw Error(ErrorCode::kConflict, *reason);
       }
     }
     if (Clock::now() >= deadline) {
+      for (const auto& [rejecting_index, message] : authentication_errors)
+        last_error += std::format("; {} has other credentials: {}", state_->addresses[rejecting_index], message);
       throw_error(ErrorCode::kUnavailable, "no coordinator served {} {} within {} s: {}", method, target,
                   kLeaderTimeout.count() / 1000,
                   find_blocked_member(state_->layout, state_->credentials).value_or(last_error));
@@ -156,6 +167,10 @@ Json ClusterClient::call_api(std::string_view method, const std::string& target,
 RpcClient& ClusterClient::get_rpc_client() { return state_->rpc_client; }
 const Credentials& ClusterClient::get_credentials() const { return state_->credentials; }
 const ClusterLayout& ClusterClient::get_layout() const { return state_->layout; }
+
+bool is_exporter_unavailable(const Error& error) {
+  return error.get_code() == ErrorCode::kUnavailable || error.get_code() == ErrorCode::kUnauthenticated;
+}
 
 Json list_exporters(ClusterClient& cluster) {
   Json status = cluster.call_api("GET", "/v1/cluster");

@@ -17,8 +17,9 @@ class ClusterClient {
   ~ClusterClient();
 
   // Sends an idempotent API request and returns the response's body. Retries on other coordinators through
-  // kUnavailable and kNotLeader until none has led for a minute; throws any other Error at once. The server must
-  // answer within `response_timeout`, which is also what a paused leader costs.
+  // kUnavailable and kNotLeader until none has led for a minute, and through kUnauthenticated from a minority; throws
+  // any other Error at once. The server must answer within `response_timeout`, which is also what a paused leader
+  // costs.
   Json call_api(std::string_view method, const std::string& target, const Json& body = nullptr,
                 Duration response_timeout = 3s);
   // For calls to workers.
@@ -34,5 +35,7 @@ class ClusterClient {
 
 // Returns the `machine` and `address` of each exporter process. Throws kInvalidInput if the cluster has none.
 Json list_exporters(ClusterClient& cluster);
+// The leader has accepted the client's credentials, so an exporter with other credentials counts as down.
+bool is_exporter_unavailable(const Error& error);
 
 }  // namespace tercet

@@ -17,6 +17,23 @@ constexpr unsigned char kOpenApiDocument[] = {
 
 constexpr Duration kConfirmationTimeout = 500ms;  // Below the timeout of `cluster status`.
 
+// `config` is from the process's start. An exporter is removed with its machine's last worker.
+Json describe_exporters(const ProcessConfig& config, const Membership& membership) {
+  std::set<std::string> removed_names;
+  for (const WorkerId id : membership.list_removed_workers()) removed_names.insert(std::format("worker-{}", id));
+  std::set<std::string> machines;
+  for (const WorkerEndpoint& worker : config.workers) {
+    if (!removed_names.contains(worker.id)) machines.insert(worker.machine);
+  }
+  for (const WorkerInfo& worker : membership.list_workers()) machines.insert(worker.description.machine);
+  Json exporters = Json::array();
+  for (const WorkerEndpoint& exporter : config.exporters) {
+    if (machines.contains(exporter.machine))
+      exporters.push_back({{"machine", exporter.machine}, {"address", exporter.address}});
+  }
+  return exporters;
+}
+
 Json describe_cluster(const ProcessConfig& config, const LeaderServices& services) {
   const auto start_time = Clock::now();
   const bool is_inventory_pending = services.storage.is_inventory_pending();  // Before the figures that it qualifies.
@@ -41,10 +58,6 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
          {"foreign_directory", worker.load.foreign_directory.empty() ? Json() : Json(worker.load.foreign_directory)},
          {"disk_error", worker.disk_error.empty() ? Json() : Json(worker.disk_error)}});
   }
-  Json exporters = Json::array();
-  for (const WorkerEndpoint& exporter : config.exporters) {
-    exporters.push_back({{"machine", exporter.machine}, {"address", exporter.address}});
-  }
   const bool is_confirmation_pending = services.storage.is_confirmation_pending();  // It can end in a refusal.
   const std::optional<std::string> refusal = services.storage.get_refusal();
   return {{"leader_id", config.id},
@@ -58,7 +71,7 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
           {"under_replicated_segment_count", services.storage.count_under_replicated_segments()},
           {"workers", workers},
           {"removed_workers", services.membership.list_removed_workers()},
-          {"exporters", exporters}};
+          {"exporters", describe_exporters(config, services.membership)}};
 }
 
 void collect_leader_metrics(MetricsPage& page, BatchService& batches) {

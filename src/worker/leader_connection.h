@@ -13,8 +13,8 @@ class LeaderConnection {
   LeaderConnection(const ProcessConfig& config, RpcClient& client)
       : addresses_(config.coordinator_addresses), client_(client) {}
 
-  // Calls the presumed leader once. If it is unreachable or does not lead, the next call tries another coordinator.
-  // Each response has an `epoch`; one below the highest seen throws kNotLeader.
+  // Calls the presumed leader once. If it is unreachable, has other credentials or does not lead, the next call tries
+  // another coordinator. Each response has an `epoch`; one below the highest seen throws kNotLeader.
   template <class Request>
   Request::Response call_leader(const Request& request, const CallOptions& options = {}) {
     size_t index = leader_index_;
@@ -23,7 +23,8 @@ class LeaderConnection {
       check_epoch(response.epoch);
       return response;
     } catch (const Error& error) {
-      if (error.get_code() == ErrorCode::kUnavailable || error.get_code() == ErrorCode::kNotLeader) {
+      if (error.get_code() == ErrorCode::kUnavailable || error.get_code() == ErrorCode::kNotLeader ||
+          error.get_code() == ErrorCode::kUnauthenticated) {
         leader_index_.compare_exchange_strong(index, (index + 1) % addresses_.size());
       }
       throw;

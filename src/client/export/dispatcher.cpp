@@ -216,7 +216,7 @@ std::vector<DirectorySite> ExportDispatcher::list_sites(const ExportTarget& targ
                            : call_directory_action(rpc_client_, exporter.address, request);
       exporter.timeout_time = Clock::time_point::min();
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::kUnavailable) {
+      if (!is_exporter_unavailable(error)) {
         has_failed = true;
         throw;
       }
