@@ -11,10 +11,12 @@ cases on workers of 32 MiB, for which the bound is 33.6 MB. Each case also check
 | The same among 50,001 | Above the bound | Fixed | `test_skewed_round[dominant_limit_per_value]` |
 | A dominant percentiles group | 44 | Fixed | `test_dominant_percentiles_group` |
 | The same with `rounds: 2` | 44 | Open | `test_documented_exception[percentiles_in_two_rounds]` |
+| A dominant group of often repeated values, with over half of the bytes on 4 workers | Above the bound | Open | `test_documented_exception[repeated_percentile_values]` |
 | `limit_per` with a `limit` of 10,000 wide rows, 16 workers | 41 | Open | `test_documented_exception[large_limit_per_value]` |
 | `distinct` with `limit_per`, on disks too small for `top` | 44 | Open | `test_documented_exception[limit_per_on_small_disks]` |
 | A hub in `forests`, with a bound of 47 MB | 63 | Fixed | `test_dominant_device_in_the_forests_plan` |
 | A hub in `two_level_forests`, with a bound of 38 MB | 48 | Open | `test_documented_exception[two_level_forests]` |
+| A hub with repeated links in a dense graph, with a bound of 55 MB | 70 | Open | `test_documented_exception[hub_in_a_dense_graph]` |
 | Totals without a limit, with `rounds: 2` | Within the bound | Not reproduced | `test_grouped_jobs_with_two_rounds` |
 | The last components merge | 63 | No known algorithm | `test_last_components_merge_keeps_the_memory_cap`, `test_documented_exception[last_components_merge]` |
 
@@ -39,11 +41,13 @@ rank. Unmatched retractions make the cumulative count non-monotonic, but only a 
 writes those values in slices by rank, and `groups` fetches one slice per percentile. With `sum_per` it fetches the netted bins, at most
 1,000,000. Other groups go from the scan to `groups` as before. `tests/test_split_groups.py` compares the results with DuckDB, also across crashes.
 
-Two rounds do not suffice for this method: the ranges depend on the sample, and the slices on the ranges' counts. From reading the code,
-the sample counts distinct keys, so it underestimates a group whose values each repeat far more than 64 times and exceed the scan's hash table.
+Two rounds do not suffice for this method: the ranges depend on the sample, and the slices on the ranges' counts.
+The sample counts distinct keys, so it underestimates a group whose values each repeat far more than 64 times and exceed the scan's hash table.
+Weighting the sampled keys by their records might cover that case, and was not attempted.
 
 **A hub in the forest plans.** `forests` now hashes whole links under the [same condition](link-netting-load.md) as `contraction`.
-`two_level_forests` cannot, because its second level is small only if each task's devices belong to two groups.
+`two_level_forests` cannot, because its second level is small only if each task's devices belong to two groups. In a dense graph,
+hashing would enlarge every task's forest, and so the last merge.
 
 **The last components merge.** A component can span any two workers' shares. No algorithm is known that tells one long cycle from two in
 a constant number of rounds when no worker can hold the devices; that none exists is a conjecture, not a theorem. A contraction round leaves about

@@ -217,12 +217,14 @@ def test_dominant_percentiles_group(start_cluster, tmp_path):
     cluster.check_peak_memory(CAP_BYTES)
 
 
-def run_repeated_hub_links(cluster, output_directory, plan="forests"):
+def run_repeated_hub_links(cluster, output_directory, plan="forests", other_link_count=0):
     """The graph fits one worker, but its events exceed the scan's cache and the cap."""
     leaves = generate_bytes(100_000, 64)
     events = pa.concat_arrays([leaves] * 30)
     hub = pa.repeat(generate_bytes(1, 64, seed=2)[0], len(events))
-    ingest_columns(cluster, {"src_device": "bytes(64)", "dst_device": "bytes(64)"}, hub, events)
+    sources, targets = map(leaves.take, np.random.default_rng(1).integers(0, len(leaves), (2, other_link_count)))
+    columns = pa.concat_arrays([hub, sources]), pa.concat_arrays([events, targets])
+    ingest_columns(cluster, {"src_device": "bytes(64)", "dst_device": "bytes(64)"}, *columns)
     (report,) = cluster.run_batch([make_job("components", plan=plan)], output_directory)["jobs"]
     assert (report["result"]["component_count"], report["result"]["device_count"]) == (1, len(leaves) + 1)
     return get_busiest_round(report)
@@ -232,6 +234,19 @@ def test_dominant_device_in_the_forests_plan(start_cluster, tmp_path):
     cluster = start_cluster(worker_count=8, memory="32MiB")
     check_load_bound(run_repeated_hub_links(cluster, tmp_path / "output"), 8)
     cluster.check_peak_memory(CAP_BYTES)
+
+
+def run_repeated_percentile_values(cluster, output_directory):
+    """Account 0 has most of the records, but few of the sample's distinct values."""
+    random = np.random.default_rng(1)
+    groups = [np.tile(random.integers(0, 2**64, 70_000, np.uint64), 300)]
+    groups += [random.integers(0, 2**64, 30_000, np.uint64) for _ in range(500)]
+    accounts = np.repeat(np.arange(len(groups), dtype=np.uint32), list(map(len, groups)))
+    ingest_columns(cluster, {"account": "u32", "value": "u64"}, accounts, np.concatenate(groups))
+    job = make_job("percentiles", group_by=["account"], column="value", percentiles=[100])
+    (report,) = cluster.run_batch([job], output_directory)["jobs"]
+    assert pq.read_table(output_directory / "job")["p100"].to_pylist() == [int(values.max()) for values in groups]
+    return get_busiest_round(report)
 
 
 def run_large_limit_per_value(cluster, output_directory):
@@ -254,9 +269,11 @@ def run_dominant_limit_per_value_on_small_disks(cluster, output_directory):
     ("run_job", "worker_count"),
     [
         pytest.param(partial(run_dominant_percentiles_group, round_budget=2), 4, id="percentiles_in_two_rounds"),
+        pytest.param(run_repeated_percentile_values, 4, id="repeated_percentile_values"),
         pytest.param(run_large_limit_per_value, 16, id="large_limit_per_value"),
         pytest.param(run_dominant_limit_per_value_on_small_disks, 4, id="limit_per_on_small_disks"),
         pytest.param(partial(run_repeated_hub_links, plan="two_level_forests"), 10, id="two_level_forests"),
+        pytest.param(partial(run_repeated_hub_links, other_link_count=200_000), 8, id="hub_in_a_dense_graph"),
         pytest.param(run_long_path, 6, id="last_components_merge"),
     ],
 )
