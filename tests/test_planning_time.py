@@ -4,8 +4,11 @@ import json
 import resource
 import subprocess
 
+import pyarrow as pa
 import pytest
 from support.cluster import TERCET_PROGRAM
+from support.failpoint_gate import FailpointGate
+from support.http_api import send_request
 
 JOB_FIELDS = {
     "sort": {"kind": "sort", "key": ["bytes"]},
@@ -35,3 +38,22 @@ def measure_planning_seconds(fields, job_count):
 def test_planning_time_is_linear(fields):
     # Quadratic time would give a factor of 2,500.
     assert measure_planning_seconds(fields, 10_000) < 250 * max(measure_planning_seconds(fields, 200), 0.1)
+
+
+@pytest.mark.parametrize("request_kind", ["sort", "delete"])
+def test_other_batches_are_served_during_planning(start_cluster, request_kind):
+    cluster = start_cluster()
+    cluster.ingest_table("records", pa.table({"key": pa.array([3, 1, 2], pa.uint64())}), {"key": "u64"})
+    job = {"name": "job", "kind": "sort", "dataset": "records", "key": ["key"]}
+    gate = FailpointGate(cluster, "batch.before_start_supervisor")
+    manifest_path = cluster.write_json({"jobs": [job | {"where": "key > 1"}]})
+    process = cluster.start_command("run", manifest_path, "--json", "--run-id", "blocked")
+    gate.wait_for_thread()
+    if request_kind == "sort":
+        assert cluster.run_batch([job])["jobs"][0]["result"]["record_count"] == 3
+    else:
+        # A deletion takes its batch ID's lock, as a submission does.
+        for index in range(1000):
+            send_request(cluster, "DELETE", f"/v1/batches/other-{index}")
+    gate.release_thread()
+    assert cluster.finish_batch(process)["jobs"][0]["result"]["record_count"] == 2

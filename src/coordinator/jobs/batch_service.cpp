@@ -139,10 +139,6 @@ void BatchService::delete_outdated_batches() {
   generation_ = generation;
 }
 
-std::mutex& BatchService::get_batch_mutex(const std::string& id) {
-  return batch_mutexes_[hash_bytes(view_bytes(id)) % batch_mutexes_.size()];
-}
-
 std::shared_ptr<BatchRun> BatchService::load_batch(const BatchSummary& summary) {
   check_load_memory(summary);
   // The submission is read last, which shows that the ID was not reused during the reads.
@@ -317,7 +313,9 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
                                             .may_use_reserve = request.id.starts_with(kNetSortBatchPrefix),
                                             .export_file_system_id = request.export_file_system_id});
     if ((cluster.stores_output || cluster.holds_exports) && std::ranges::any_of(manifest.jobs, &JobSpec::has_parts)) {
-      planning_lock.lock();
+      // A filtered job reserves no space for its output.
+      if (std::ranges::any_of(manifest.jobs, [](const JobSpec& job) { return job.has_parts && !job.has_filter(); }))
+        planning_lock.lock();
       subtract_free_disk_bytes(cluster, estimate_pending_output_bytes());
     }
     submission.planning_inputs = encode_planning_inputs(
@@ -335,7 +333,7 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
 BatchService::SubmitResult BatchService::submit_batch(BatchRequest request) {
   validate_batch_id(request.id);
   delete_outdated_batches();
-  const std::scoped_lock batch_lock(get_batch_mutex(request.id));
+  const KeyedMutex::Lock batch_lock(batch_mutexes_, request.id);
   if (!has_batch(request.id)) return {.batch = create_batch(std::move(request))};
   auto run = get_batch(request.id);
   const BatchSubmission& submission = run->get_table().get_submission();
@@ -401,7 +399,7 @@ std::generator<const BatchSummary&> BatchService::list_batches() {
 }
 
 void BatchService::delete_batch(const std::string& id, std::optional<int64_t> submit_unix_ms) {
-  const std::scoped_lock batch_lock(get_batch_mutex(id));
+  const KeyedMutex::Lock batch_lock(batch_mutexes_, id);
   Entry entry;  // Keeps the snapshots until the lock is released.
   {
     const std::scoped_lock lock(mutex_);

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <future>
 #include <generator>
 
+#include "base/keyed_mutex.h"
 #include "coordinator/jobs/batch_retention.h"
 #include "coordinator/jobs/batch_run.h"
 #include "coordinator/jobs/packed_summary.h"
@@ -71,7 +71,6 @@ class BatchService final : public JobGateway {
       return run ? run->get_summary() : summary.unpack_summary(id);
     }
   };
-  std::mutex& get_batch_mutex(const std::string& id);
   // Returns whether `cluster recover` has replaced the catalog. All batches are then from a rolled-back etcd, and
   // hidden.
   bool is_generation_outdated() const;
@@ -103,9 +102,9 @@ class BatchService final : public JobGateway {
   std::mutex generation_mutex_;           // Serializes delete_outdated_batches. Taken first.
   // Of the dataset operations of earlier leaders, with their submit_unix_ms. Constant after construction.
   std::map<std::string, int64_t> orphaned_ids_;
-  std::array<std::mutex, 251> batch_mutexes_;  // Serialize the creation and deletion of one ID.
-  std::mutex listing_mutex_;                   // Keeps iterators of entries_ valid without mutex_.
-  std::mutex mutex_;                           // Taken after those, and before a JobTable's.
+  KeyedMutex batch_mutexes_;  // Serialize the creation and deletion of one ID.
+  std::mutex listing_mutex_;  // Keeps iterators of entries_ valid without mutex_.
+  std::mutex mutex_;          // Taken after those, and before a JobTable's.
   std::map<std::string, Entry> entries_;
   size_t running_count_ = 0;
   bool is_retention_full_ = false;      // Whether the batches that are not evictable reach a limit by themselves.
