@@ -166,14 +166,24 @@ def test_a_grouped_output_that_cannot_fit_names_the_full_disk(cluster):
     assert "No space left" in report["error"] or "the disk of" in report["error"]
 
 
+def test_filtered_totals_with_fewer_groups_than_their_sample_suggests_are_accepted(cluster):
+    # The sample has one row of every 64, so all its values are distinct.
+    cluster.ingest_table("runs", build_table(SCHEMA, {"value": np.repeat(VALUES[:20_000], 64)}), SCHEMA)
+    cluster.wait_until_healthy()
+    leave_space_for_shuffles(cluster, 0.5)
+    (report,) = cluster.run_batch([SELECTIVE_TOTALS | {"dataset": "runs", "where": "value > 1000"}])["jobs"]
+    assert report["result"]["record_count"] == 20_000
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner knows neither selectivity nor group counts")
 @pytest.mark.parametrize(
     ("fields", "shuffle_count"),
     [
         ({"kind": "percentiles", "column": "value", "percentiles": [50], "rounds": 2, "where": "value > 1000"}, 0.1),
         ({"kind": "totals", "group_by": ["value"]}, 3.2),
+        ({"kind": "totals", "group_by": ["value"], "where": "value > 1000"}, 0.5),
     ],
-    ids=["filtered_shuffle", "grouped_output"],
+    ids=["filtered_shuffle", "grouped_output", "filtered_totals"],
 )
 def test_a_job_of_unknown_size_is_refused_if_it_cannot_fit(cluster, fields, shuffle_count):
     leave_space_for_shuffles(cluster, shuffle_count)

@@ -2,8 +2,9 @@
 
 import numpy as np
 import pytest
+from support.cluster import wait_until
 from support.data import build_table
-from support.disks import limit_free_space, mount_small_disks
+from support.disks import get_mounted_directory, limit_free_space, mount_small_disks
 from support.failpoint_gate import FailpointGate
 
 ROW_COUNT = 500_000
@@ -27,7 +28,21 @@ def test_a_sort_whose_output_compresses_worse_than_its_input_is_refused(start_cl
     assert report["state"] == "refused", report["error"]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only two copies of a stored output are reserved")
+def test_a_sort_whose_output_compresses_better_than_its_sample_is_accepted(start_cluster):
+    cluster = start_cluster(2, "64MiB")
+    mount_small_disks(cluster, cluster.list_process_ids("worker"), "96m")
+    random = np.random.default_rng(1)
+    # The sample has one row of every 64, so it resembles that of the previous test.
+    columns = {f"run_{index}": np.repeat(random.integers(0, 2**63, 10), ROW_COUNT // 10) for index in range(12)}
+    columns["key"] = np.repeat(random.integers(0, 2**24, ROW_COUNT // 64 + 1), 64)[:ROW_COUNT]
+    schema = dict.fromkeys(columns, "u64")
+    cluster.ingest_table("runs", build_table(schema, columns), schema)
+    cluster.wait_until_healthy()
+    limit_free_space(cluster, 8_000_000)
+    (report,) = cluster.run_batch([{"name": "sorted", "kind": "sort", "dataset": "runs", "key": ["key"]}])["jobs"]
+    assert report["result"]["record_count"] == ROW_COUNT
+
+
 def test_the_third_copy_of_another_output_leaves_space_for_an_accepted_sort(start_cluster):
     cluster = start_cluster(3, "64MiB")
     mount_small_disks(cluster, cluster.list_process_ids("worker"), "64m")
@@ -42,7 +57,17 @@ def test_the_third_copy_of_another_output_leaves_space_for_an_accepted_sort(star
     client = cluster.start_command("run", cluster.write_json({"stall_timeout_seconds": 5, "jobs": [job]}), "--json")
     gate.wait_for_thread()
     cluster.run_batch([job | {"priority": 1}])
-    cluster.wait_until_healthy()
+    log_path = cluster.cluster_directory / "logs/coordinator-0.log"
+    wait_until(
+        lambda: (
+            "output_copies_deferred" in log_path.read_text()
+            or cluster.get_status()["under_replicated_segment_count"] == 0
+        ),
+        "the third copy is deferred or complete",
+    )
     gate.release_thread()
     (report,) = cluster.finish_batch(client, expected_status=None)["jobs"]
     assert report["state"] == "succeeded", report["error"]
+    for worker_id in cluster.list_process_ids("worker"):
+        (get_mounted_directory(cluster, worker_id) / "filler").unlink()
+    cluster.wait_until_healthy()
