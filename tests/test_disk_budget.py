@@ -9,6 +9,7 @@ import pytest
 from support.cluster import wait_until
 from support.data import build_table
 from support.disks import get_mounted_directory, limit_free_space, mount_small_disks
+from support.failpoint_gate import FailpointGate
 from support.storage import read_parts
 
 SCHEMA = {"value": "u64"}
@@ -156,6 +157,29 @@ def test_a_long_batch_does_not_keep_the_scratch_space(cluster, priority):
     cluster.run_batch([SELECTIVE_TOTALS | {"priority": priority}])
     states = [job["state"] for job in cluster.run_json("batch", "show", "long", expected_status=None)["jobs"]]
     assert states.count("succeeded") < 30
+
+
+def test_ascending_priorities_neither_overcommit_the_disks_nor_block_a_small_job(cluster):
+    cluster.ingest_table("small", build_table(SCHEMA, {"value": VALUES[:100]}), SCHEMA)
+    cluster.wait_until_healthy()
+    leave_space_for_shuffles(cluster, 2.4)
+    clients, gates = [], []
+    for priority, dataset in enumerate(DATASETS[:3]):
+        if priority < 2:
+            gates.append(FailpointGate(cluster, "round.before_open"))
+        clients.append(cluster.start_batch([build_sort(dataset) | {"priority": priority}], cluster.create_path()))
+        if priority < 2:
+            gates[-1].wait_for_thread()
+    wait_until(lambda: len(cluster.run_json("batch", "list")["batches"]) == 3, "all sorts are planned")
+    last_batch_id = cluster.run_json("batch", "list")["batches"][0]["batch_id"]
+    cluster.run_batch([build_sort("small") | {"deadline_seconds": 60}], cluster.create_path())
+    (last_job,) = cluster.run_json("batch", "show", last_batch_id, expected_status=None)["jobs"]
+    assert last_job["rounds"]["used"] == 0
+    gates[-1].release_thread()
+    for client in clients[1:]:
+        cluster.finish_batch(client)
+    gates[0].release_thread()
+    cluster.finish_batch(clients[0])
 
 
 def test_a_grouped_output_that_cannot_fit_names_the_full_disk(cluster):

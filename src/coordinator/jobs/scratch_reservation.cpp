@@ -16,6 +16,8 @@ constexpr uint64_t kLargePlanTotalUnits = 90 * kUnitsPerPercent;
 constexpr uint64_t kMaxPlanUnits = 80 * kUnitsPerPercent;
 // Allows for parts that await their export, and for shuffles that are repeated after a fault.
 constexpr double kScratchMargin = 2;
+// A higher priority can take the margins of the lower ones.
+constexpr auto kAllPrioritiesTotalUnits = static_cast<uint64_t>(kScratchMargin * kTotalUnits);
 
 std::mutex reservation_mutex;
 std::vector<const ScratchReservation*> reservations;  // Oldest first.
@@ -38,13 +40,26 @@ ScratchReservation::~ScratchReservation() {
 bool ScratchReservation::try_acquire_share() {
   const std::scoped_lock lock(reservation_mutex);
   const bool is_small = units_ <= kMaxSmallPlanUnits;
-  uint64_t total_units = units_;
+  uint64_t small_plan_units = 0;
+  uint64_t large_plan_units = 0;
+  uint64_t lower_priority_units = 0;
   for (bool is_older = true; const ScratchReservation* other : reservations) {
     if (other == this) is_older = false;
-    if (&other->owner_ != &owner_ && (other->owner_.is_suspended || other->priority_ < priority_)) continue;
-    if (other->is_granted_ || (!is_small && (is_older || other->priority_ > priority_))) total_units += other->units_;
+    const bool has_other_owner = &other->owner_ != &owner_;
+    if (has_other_owner && other->owner_.is_suspended) continue;
+    if (has_other_owner && other->priority_ < priority_) {
+      if (other->is_granted_) lower_priority_units += other->units_;
+    } else if (other->is_granted_ || (!is_small && (is_older || other->priority_ > priority_))) {
+      (other->units_ <= kMaxSmallPlanUnits ? small_plan_units : large_plan_units) += other->units_;
+    }
   }
-  is_granted_ = units_ == 0 || total_units <= (is_small ? kTotalUnits : kLargePlanTotalUnits);
+  if (is_small) {
+    is_granted_ =
+        units_ == 0 || units_ + small_plan_units + std::min(large_plan_units, kLargePlanTotalUnits) <= kTotalUnits;
+  } else {
+    const uint64_t total_units = units_ + small_plan_units + large_plan_units;
+    is_granted_ = total_units <= kLargePlanTotalUnits && total_units + lower_priority_units <= kAllPrioritiesTotalUnits;
+  }
   return is_granted_;
 }
 

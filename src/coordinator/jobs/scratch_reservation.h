@@ -13,7 +13,8 @@ struct ScratchOwner {
 
 // A plan's request for a share of the workers' free disk space. The plans of all batches divide that space, because
 // plans that overcommit it each keep a partial shuffle, and none finishes. Requests are granted by priority and then
-// by age, and none waits for another batch's plan of a lower priority. Thread-safe.
+// by age. One waits for other batches' plans of lower priorities only if the shuffles would exceed the space even
+// without their margins. Thread-safe.
 class ScratchReservation {
  public:
   ScratchReservation(const ScratchOwner& owner, int64_t priority, double scratch_share);
