@@ -9,4 +9,7 @@ workers, and the second aborted with `No space left on device`.
   43 MB when sorted by a random key.
 - Considered, not implemented: reserving three copies, or the uncompressed size, would refuse sorts that fit. Third copies
   would have to wait for the reserved output of running sorts, and for their shuffles. The repair planner knows neither.
+- Failed attempt for the second cause: checking every sort after its sample, as filtered sorts are. It estimated 97.4 MiB for the sort that
+  cannot fit 11.4 MiB, but also 93.7 MiB for `test_a_sort_whose_output_compresses_better_than_its_sample_is_accepted`, which fits. The sample has
+  one row of every 64, so it cannot show shorter runs of equal values.
 - Tests: tests/test_stored_sort_space.py has an expected failure for each cause. The first showed in 11 of 15 runs.

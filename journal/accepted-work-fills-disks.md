@@ -14,6 +14,10 @@ of several datasets, percentiles, grouped jobs and exports to the workers' disks
   it would fit.
 - Still open: the size of a filtered job, and of a grouped job's output, is unknown up front. A filtered sort is checked after its sample, against its own plan's
   budget only. Other filtered jobs are not refused.
+- Considered, not implemented: a check of grouped jobs after their sample. The sample has one row of every 64, so distinct keys and runs of 64
+  equal keys look the same, although their shuffles differ 64-fold. It would refuse
+  `test_filtered_totals_with_fewer_groups_than_their_sample_suggests_are_accepted`, as the [same check for sorts](accepted-stored-sorts-fill-disks.md) did with a sort.
+  Only a further scan that counts the combined rows could tell them apart, and an output's size is known only after the shuffle.
 - Not a bug: a failed batch pins dropped data for 24 hours, or until `batch delete`. `batch rerun` needs that snapshot, and
   [the manual](../docs/batches.md#retention) says that the removed records take disk space until then.
 - Tests: tests/test_disk_budget.py. `test_a_job_of_unknown_size_is_refused_if_it_cannot_fit` is an expected failure.
