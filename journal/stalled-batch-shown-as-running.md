@@ -5,6 +5,8 @@
 **Cause.** Only the jobs' rows knew of the stall.
 
 **Fix.** The batch's title and row count its stalled jobs, and `remaining_seconds` is null while a job is stalled.
+The clients tester (a model) found that this covered only the selected batch. The list of batches now has `stalled_job_count`, which
+the page and `batch list` show, and `batch show` prints each stalled job's reason.
 
 **Cost.** None.
 

@@ -101,3 +101,17 @@ def test_progress_lines_are_printed_without_a_terminal(cluster):
     finally:
         cluster.clear_failpoints()
     assert re.search(r"^\d+ s: 0 of 1 jobs ended, .* 50% done, about \d+ s left$", errors, re.MULTILINE)
+
+
+def test_a_manifest_with_reordered_keys_reattaches(cluster):
+    jobs = [JOBS[0] | {"name": name} for name in ("first", "second")]
+
+    def run_manifest(manifest, expected_status=0):
+        return cluster.run_json(
+            "run", cluster.write_json(manifest), "--run-id", "reordered", expected_status=expected_status
+        )
+
+    run_manifest({"seed": 1, "jobs": jobs})
+    assert run_manifest({"jobs": [dict(reversed(job.items())) for job in jobs], "seed": 1})["is_replayed"]
+    for manifest in ({"jobs": jobs, "seed": 2}, {"seed": 1, "jobs": jobs[::-1]}, {"jobs": jobs}):
+        assert run_manifest(manifest, expected_status=None)["error"]["code"] == "conflict"

@@ -4,6 +4,9 @@ import signal
 import uuid
 
 import duckdb
+import pandas as pd
+import pyarrow as pa
+import pyarrow.dataset as ds
 import pytest
 from support.data import build_table
 from support.exports import MANIFEST_NAME, make_sort_job, read_manifest
@@ -60,3 +63,18 @@ def test_a_pattern_that_is_expanded_across_the_exchange_matches_every_partition(
     partitions = list(tmp_path.glob("sorted/*/"))
     cluster.run_batch([job | {"where": NEW_FILTER}], tmp_path)
     assert sum(count_rows(path) for partition in partitions for path in partition.glob("part-*")) in (0, 50, 75)
+
+
+NULL_PARTITION_FAILURE = pytest.mark.xfail(
+    strict=True, raises=pa.ArrowInvalid, reason="pyarrow cannot unify partition dictionaries with nulls"
+)
+
+
+@pytest.mark.parametrize(
+    "options", [{"partitioning": ds.partitioning(flavor="hive")}, pytest.param({}, marks=NULL_PARTITION_FAILURE)]
+)
+def test_pandas_reads_a_partition_with_an_empty_value(cluster, tmp_path, options):
+    schema, dataset = {"label": "string(8)"}, f"labels_{len(options)}"
+    cluster.ingest_table(dataset, build_table(schema, {"label": ["", "a"]}), schema)
+    cluster.run_batch([make_sort_job(dataset, key=["label"], partition_by=["label"])], tmp_path)
+    assert sorted(pd.read_parquet(tmp_path / "sorted", **options)["label"]) == ["", "a"]

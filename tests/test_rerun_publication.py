@@ -33,3 +33,13 @@ def test_rerun_repeats_only_an_unconfirmed_export(start_cluster, tmp_path):
     assert cluster.run_json("batch", "rerun", "old", *output_options)["jobs"] == []
     cluster.run_command("batch", "rerun", "new", "--run-id", "rerun", *output_options)
     assert read_manifest(tmp_path / "output/sorted")["batch_id"] == "rerun"
+
+
+def run_unconfirmed_batch(cluster, batch_id, output_directory):
+    cluster.ingest_table("flows", generate_flows(100), FLOW_SCHEMA)
+    manifest_path = cluster.write_json({"jobs": [make_sort_job()]})
+    cluster.set_failpoint("export.after_commit", "once crash")
+    cluster.run_command("run", manifest_path, "--run-id", batch_id, "--output", output_directory, expected_status=None)
+    cluster.set_failpoint("job.expire_client", "enable")
+    assert cluster.run_json("batch", "wait", batch_id, expected_status=1)["jobs"][0]["is_publication_unconfirmed"]
+    cluster.clear_failpoints()

@@ -10,8 +10,11 @@ import time
 import pytest
 from support.browser import Browser, import_credentials
 from support.cluster import wait_until
+from support.exports import read_manifest
 from support.http_api import get_http_address, get_token, send_request
 from support.storage import build_sort_job, generate_rows, ingest_rows, list_segment_files
+from test_export_faults import MACHINE_LOCAL_PATH, run_exporters_in
+from test_rerun_publication import run_unconfirmed_batch
 
 pytestmark = pytest.mark.skipif(not shutil.which("chromium"), reason="chromium is not installed")
 
@@ -230,6 +233,50 @@ def test_a_stalled_batch(start_cluster, start_browser):
     assert report["remaining_seconds"] is None
     browser.wait_for_text("#batch-title", "1 stalled")
     browser.wait_for_text("#batches", "1 stalled")
+    assert "1 stalled" in cluster.run_command("batch", "list").stdout
+    assert "is stalled: " in cluster.run_command("batch", "show", "night").stdout
+    run_jobs(cluster, [FAILING_JOB], "--run-id", "other")
+    browser.evaluate_script("location.hash = 'other'")
+    browser.wait_for_text("#batch-title", "Batch other")
+    browser.wait_for_text("#batches", run_jobs(cluster, [FAILING_JOB])["batch_id"])
+    assert "1 stalled" in browser.list_texts("#batches")[0]
+
+
+def test_one_off_queries_do_not_displace_a_named_batch(start_cluster, start_browser):
+    cluster = start_cluster(2)
+    ingest_rows(cluster, "events", generate_rows(10, seed=1))
+    run_jobs(cluster, [MAXIMUM_JOB], "--run-id", "night")
+    for index in range(200):
+        body = {"manifest": {"jobs": [FAILING_JOB]}, "request_id": f"query-{index}"}
+        assert send_request(cluster, "put", f"/v1/batches/query-{index}?wait_ms=1000", body)[0] == 200
+    browser = start_browser(cluster)
+    browser.wait_for_text("#batch-title", ": 1 job")
+    assert browser.list_texts("#batch-title")[0].startswith("Batch night")
+
+
+def test_an_unconfirmed_publication_is_shown_until_its_repair(start_cluster, start_browser, tmp_path):
+    cluster = start_cluster(2)
+    run_unconfirmed_batch(cluster, "night", tmp_path / "output")
+    browser = start_browser(cluster)
+    browser.wait_for_text("#batch-title", "Batch night")
+    assert browser.list_texts("#jobs td:nth-child(3)") == ["unconfirmed"]
+    cluster.run_command("batch", "repair", "night", "--output", tmp_path / "output")
+    browser.wait_for_text("#jobs td:nth-child(3)", "succeeded")
+
+
+def test_parts_that_are_lost_after_a_batch_has_finished(start_cluster, start_browser, tmp_path, monkeypatch):
+    (client_directory := tmp_path / "exports/client").mkdir(parents=True)
+    cluster = start_cluster(options=["--export-root", client_directory.parent])
+    ingest_rows(cluster, "events", generate_rows(1000, seed=1))
+    monkeypatch.chdir(client_directory)
+    with run_exporters_in(cluster, client_directory.parent):
+        run_jobs(cluster, [build_sort_job("events")], "--output", MACHINE_LOCAL_PATH, "--distributed")
+    browser = start_browser(cluster)
+    browser.wait_for_text("#jobs td:nth-child(3)", "succeeded")
+    browser.select_option("state-filter", "unsuccessful")
+    machine = read_manifest(client_directory / "output/all")["parts"][0]["machine"]
+    cluster.kill_process(machine)
+    browser.wait_for_text("#jobs", f"only on the lost machine {machine}")
 
 
 def test_a_new_leader_raises_no_alarm_before_the_workers_report(start_cluster, start_browser):

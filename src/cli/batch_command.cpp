@@ -33,8 +33,12 @@ void list_batches(CommandContext& context, size_t limit) {
   std::vector<std::vector<std::string>> rows = {{"BATCH", "SUBMITTED", "SECONDS", "JOBS"}};
   for (const Json& batch : response["batches"]) {
     std::vector<std::string> counts;
-    for (const auto& [state, count] : batch["state_counts"].items())
-      counts.push_back(std::format("{} {}", count.get<int>(), state));
+    const int stalled_count = batch.value("stalled_job_count", 0);
+    for (const auto& [state, value] : batch["state_counts"].items()) {
+      const int count = value.get<int>() - (state == "running" ? stalled_count : 0);
+      if (count > 0) counts.push_back(std::format("{} {}", count, state));
+    }
+    if (stalled_count > 0) counts.push_back(std::format("{} stalled", stalled_count));
     rows.push_back({batch["batch_id"], format_unix_time(batch["submit_unix_ms"]),
                     std::format("{:.1f}", batch["elapsed_seconds"].get<double>()), boost::join(counts, ", ")});
   }

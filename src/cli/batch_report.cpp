@@ -27,10 +27,21 @@ std::string summarize_result(const Json& job) {
              : "";
 }
 
+bool is_job_stalled(const Json& job) { return job.value("stall_reason", Json()).is_string(); }
+
+std::string format_job_state(const Json& job) {
+  return is_job_stalled(job) ? "stalled" : job["state"].get<std::string>();
+}
+
 std::string format_errors(const Json& jobs) {
   std::string text;
   for (const Json& job : jobs) {
     if (job["error"].is_string()) text += escape_control_characters(job["error"].get<std::string>()) + '\n';
+    if (is_job_stalled(job)) {
+      text += escape_control_characters(
+          std::format("job {} is stalled: {}", format_json(job["name"]), format_result_value(job["stall_reason"])));
+      text += '\n';
+    }
     if (const auto error = find_publication_error(job)) text += escape_control_characters(*error) + '\n';
     for (const Json& lost : job.value("lost_parts", Json::array())) {
       text += escape_control_characters(
@@ -127,7 +138,7 @@ std::string format_batch(const Json& batch, bool is_filtered) {
     double sent_bytes = 0;
     for (const Json& round : job["round_details"]) sent_bytes += round["bytes_sent"].get<double>();
     succeeded_count += job["state"] == "succeeded" ? 1 : 0;
-    rows.push_back({job["job_id"], job["name"], job["kind"], job["state"],
+    rows.push_back({job["job_id"], job["name"], job["kind"], format_job_state(job),
                     std::format("{} of {}", format_result_value(job["rounds"]["used"]),
                                 format_result_value(job["rounds"]["budget"])),
                     format_byte_size(sent_bytes), std::format("{:.60}", summarize_result(job))});
@@ -139,11 +150,11 @@ std::string format_batch(const Json& batch, bool is_filtered) {
 }
 
 std::string format_job(const Json& job) {
-  std::string text = escape_control_characters(std::format(
-      "Job {} ({}) {}: {} of {} rounds, {} records in snapshot {}", format_result_value(job["job_id"]),
-      format_result_value(job["name"]), format_result_value(job["state"]), format_result_value(job["rounds"]["used"]),
-      format_result_value(job["rounds"]["budget"]), format_result_value(job["snapshot"]["record_count"]),
-      format_result_value(job["snapshot"]["sequence"])));
+  std::string text = escape_control_characters(
+      std::format("Job {} ({}) {}: {} of {} rounds, {} records in snapshot {}", format_result_value(job["job_id"]),
+                  format_result_value(job["name"]), format_job_state(job), format_result_value(job["rounds"]["used"]),
+                  format_result_value(job["rounds"]["budget"]), format_result_value(job["snapshot"]["record_count"]),
+                  format_result_value(job["snapshot"]["sequence"])));
   text += '\n' + format_errors(Json::array({job}));
   if (job.contains("result")) text += format_result(get_labelled_result(job));
   Rows rows = {{"ROUND", "TASKS", "SENT", "SPILLED", "RETRIED", "BUSIEST WORKER", "DURATION"}};

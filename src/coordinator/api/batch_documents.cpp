@@ -69,16 +69,6 @@ std::string format_with_jobs(Json document, JobTable& table, bool has_results, c
   return text;
 }
 
-bool has_stalled_job(JobTable& table) {
-  const auto is_stalled = [](const RoundStage& stage) { return !stage.get_status().stall_reason.empty(); };
-  const auto lock = table.lock_jobs();
-  return std::ranges::any_of(table.list_jobs(), [&](const JobEntry& job) {
-    return !job.lifecycle.has_outcome() && std::ranges::any_of(job.rounds, [&](const auto& round) {
-      return std::ranges::any_of(round->stages, is_stalled);
-    });
-  });
-}
-
 double get_elapsed_seconds(const BatchSummary& summary) {
   return ((summary.end_unix_ms != 0 ? summary.end_unix_ms : get_unix_milliseconds()) - summary.submit_unix_ms) / 1e3;
 }
@@ -96,6 +86,16 @@ Json describe_slow_machines(const BatchSummary& summary) {
 }
 
 }  // namespace
+
+size_t count_stalled_jobs(JobTable& table) {
+  const auto is_stalled = [](const RoundStage& stage) { return !stage.get_status().stall_reason.empty(); };
+  const auto lock = table.lock_jobs();
+  return std::ranges::count_if(table.list_jobs(), [&](const JobEntry& job) {
+    return !job.lifecycle.has_outcome() && std::ranges::any_of(job.rounds, [&](const auto& round) {
+      return std::ranges::any_of(round->stages, is_stalled);
+    });
+  });
+}
 
 Json describe_batch_summary(const BatchSummary& summary, int64_t retention_time) {
   const bool has_snapshot = holds_snapshot(summary, retention_time);
@@ -127,7 +127,7 @@ std::string describe_batch(BatchRun& batch, bool has_details, bool is_replayed) 
                    {"submit_unix_ms", summary.submit_unix_ms},
                    {"elapsed_seconds", elapsed_seconds},
                    {"progress", progress},
-                   {"remaining_seconds", progress >= kMinProgressForEstimate && !has_stalled_job(table)
+                   {"remaining_seconds", progress >= kMinProgressForEstimate && count_stalled_jobs(table) == 0
                                              ? Json(elapsed_seconds * (1 - progress) / progress)
                                              : Json()},
                    {"io", summary.io_bytes},

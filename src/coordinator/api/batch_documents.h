@@ -5,6 +5,7 @@
 
 namespace tercet {
 
+size_t count_stalled_jobs(JobTable& table);
 Json describe_batch_summary(const BatchSummary& summary, int64_t retention_time);
 // The remaining functions return JSON text.
 // Without `has_details`, a batch that still runs lists only each job's name and state.

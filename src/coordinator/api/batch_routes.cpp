@@ -70,11 +70,21 @@ std::optional<int64_t> get_submit_time(const HttpRequest& request) {
 }
 
 Json list_batches(BatchService& batches, const HttpRequest& request) {
+  const bool is_named_only = get_number_parameter(request, "named_only", 0) != 0;
   Json documents = Json::array();
   for (const BatchSummary& summary : batches.list_batches()) {
     if (documents.size() >= get_number_parameter(request, "limit", 100)) break;
     if (request.parameters.contains("batch_id") && request.parameters.at("batch_id") != summary.id) continue;
+    if (summary.has_generated_id && is_named_only) continue;
     documents.push_back(describe_batch_summary(summary, batches.get_services().storage.get_retention_time()));
+  }
+  for (Json& document : documents) {
+    if (document["is_finished"] == true) continue;
+    try {
+      document["stalled_job_count"] = count_stalled_jobs(batches.get_batch(document["batch_id"])->get_table());
+    } catch (const Error&) {
+      continue;  // The batch has ended since the listing, and was deleted or cannot be loaded.
+    }
   }
   return {{"batches", documents}};
 }
