@@ -44,8 +44,10 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   add_standby_routes(http_server, leader_batches);
   ControlView control_view(config, rpc_server, http_server);
 
-  CatalogFollower follower(config);
-  IsolationDetector detector(rpc_server, config.path);
+  IsolationDetector detector(rpc_server);
+  CatalogFollower follower(config, [&](MetadataReader& reader, const DatasetCatalog& catalog) {
+    detector.refresh_members(reader, catalog.removed_workers);
+  });
   MetadataStore store(config, restart_process, [&](uint64_t epoch) { return detector.is_leader_isolated(epoch); });
   control_view.set_leader_epoch(store.get_epoch());
   Membership membership(store);

@@ -72,6 +72,15 @@ void check_not_removed(const std::set<WorkerId>& removed_ids, WorkerId id) {
 
 }  // namespace
 
+std::map<WorkerId, Duration> read_down_durations(MetadataReader& reader) {
+  std::map<WorkerId, Duration> durations;
+  reader.read_prefix(std::string(kKeyPrefix), [&](const std::string&, const Bytes& value) {
+    const WorkerInfo info = decode_record(value);
+    durations[info.description.id] = info.stored_down_duration;
+  });
+  return durations;
+}
+
 Membership::Membership(MetadataStore& store) : store_(store) {
   store.read_prefix(std::string(kKeyPrefix), [&](const std::string&, const Bytes& value) {
     const WorkerInfo info = decode_record(value);
@@ -235,11 +244,14 @@ void Membership::update_down_durations() {
   constexpr Duration kMaxInterval = 60s;
   constexpr Duration kMinDownDuration = 3s;
   const Clock::time_point now = Clock::now();
-  if (now < outage_write_time_) return;
-  outage_write_time_ = now + std::clamp<Clock::duration>((now - start_time_) / 8, kMinInterval, kMaxInterval);
+  const bool is_due = now >= outage_write_time_;
+  if (is_due)
+    outage_write_time_ = now + std::clamp<Clock::duration>((now - start_time_) / 8, kMinInterval, kMaxInterval);
   for (auto& [id, entry] : entries_) {
     const auto duration = std::chrono::duration_cast<Duration>(now - entry.state_time);
     if (entry.state != WorkerState::kDown || duration < kMinDownDuration) continue;
+    // The standbys need the start of an outage at once.
+    if (!is_due && entry.stored_down_duration != entry.inherited_down_duration) continue;
     entry.stored_down_duration = entry.inherited_down_duration + duration;
     changed_ids_.insert(id);
   }

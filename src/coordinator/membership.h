@@ -31,6 +31,9 @@ struct WorkerInfo {
   Duration stored_down_duration{};
 };
 
+// Returns each member's WorkerInfo::stored_down_duration, which is 0 unless it has been down for about 3 s.
+std::map<WorkerId, Duration> read_down_durations(MetadataReader& reader);
+
 // The workers that have joined and were not removed, and their liveness. WorkerRegistry keeps it consistent with the
 // catalog. Thread-safe; it calls no other component.
 class Membership {

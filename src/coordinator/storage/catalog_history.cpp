@@ -73,12 +73,14 @@ void CatalogHistory::read_updates(MetadataReader& reader) {
   *this = load_history(reader);
 }
 
-CatalogFollower::CatalogFollower(const ProcessConfig& config) {
+CatalogFollower::CatalogFollower(const ProcessConfig& config, UpdateHandler handle_update) {
   if (config.coordinator_addresses.size() == 1) return;
-  thread_ = std::jthread([this, reader = open_standby_reader(config)](const std::stop_token& stop_token) {
+  thread_ = std::jthread([this, reader = open_standby_reader(config),
+                          handle_update = std::move(handle_update)](const std::stop_token& stop_token) {
     while (sleep_unless_stopped(kFollowInterval, stop_token)) {
       try {
         history_.read_updates(*reader);
+        handle_update(*reader, history_.catalog);
         evaluate_failpoint("standby.after_update");
       } catch (const std::exception& exception) {
         // Only a failed read leaves the history consistent.

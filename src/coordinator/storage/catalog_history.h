@@ -32,7 +32,10 @@ struct CatalogHistory {
 // Keeps a standby's copy of the history current, so that a takeover does not have to load it.
 class CatalogFollower {
  public:
-  explicit CatalogFollower(const ProcessConfig& config);
+  // Called on the follower's thread after each successful read.
+  using UpdateHandler = std::function<void(MetadataReader&, const DatasetCatalog&)>;
+
+  CatalogFollower(const ProcessConfig& config, UpdateHandler handle_update);
   // Stops following. The result may be outdated or empty.
   CatalogHistory take_history();
 
