@@ -49,6 +49,7 @@ struct StorageService::State {
   void run_scheduling_loop(const std::stop_token& stop_token);
 
   const uint64_t default_repair_rate;
+  bool has_deferred_output_copy = false;
   ClusterActivity activity;
   ReplicaMap replicas;
   CatalogService catalog;
@@ -178,6 +179,13 @@ void StorageService::report_bad_replica(GroupId group, WorkerId worker) {
 }
 
 void StorageService::set_jobs_running(bool is_running) { state_->activity.set_jobs_running(is_running); }
+
+void StorageService::set_output_copy_budget(uint64_t byte_count) {
+  const Lock lock = state_->catalog.acquire_lock();
+  const bool has_deferred_copy = state_->planner.set_output_copy_budget(byte_count);
+  if (!std::exchange(state_->has_deferred_output_copy, has_deferred_copy) && has_deferred_copy)
+    spdlog::info("output_copies_deferred");
+}
 
 SegmentPlacement StorageService::place_output_segment(const std::string& output_id, WorkerId writer) {
   const Lock lock = state_->catalog.acquire_lock();

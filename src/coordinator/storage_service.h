@@ -43,6 +43,8 @@ class StorageService {
   void report_bad_replica(GroupId group, WorkerId worker);
   // Throttles repair and scrubbing while jobs run.
   void set_jobs_running(bool is_running);
+  // Limits the disk space that third copies of job output take until the next call.
+  void set_output_copy_budget(uint64_t byte_count);
   // Allocates a segment that `writer` will store as job output. It is safe from collection until commit_output or
   // delete_output of `output_id`, or for at least ten minutes after a leader change.
   SegmentPlacement place_output_segment(const std::string& output_id, WorkerId writer);

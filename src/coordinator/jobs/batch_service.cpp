@@ -270,19 +270,34 @@ void BatchService::check_capacity(const BatchSummary& summary) {
                      "more retained batches (see `tercet batch delete`)");
 }
 
-double BatchService::estimate_pending_output_bytes() {
+BatchService::PendingSpace BatchService::estimate_pending_space() {
   std::vector<std::shared_ptr<BatchRun>> runs;
   for (const std::scoped_lock lock(mutex_); const auto& [id, entry] : entries_) {
     if (entry.run) runs.push_back(entry.run);
   }
-  double size = 0;
+  PendingSpace space;
   for (const auto& run : runs) {
     for (const auto lock = run->get_table().lock_jobs(); JobEntry& job : run->get_table().list_jobs()) {
       if (job.estimate.retained_bytes == 0 || job.lifecycle.has_outcome()) continue;
-      size += job.estimate.retained_bytes * (1 - measure_job_progress(job, services_.scheduler));
+      space.scratch_bytes = std::max(space.scratch_bytes, job.estimate.disk_bytes);
+      space.output_bytes += job.estimate.retained_bytes * (1 - measure_job_progress(job, services_.scheduler));
     }
   }
-  return size;
+  return space;
+}
+
+void BatchService::update_output_copy_budget() {
+  const std::scoped_lock lock(copy_budget_mutex_);
+  uint64_t byte_count = UINT64_MAX;
+  if (const PendingSpace pending = estimate_pending_space(); pending.output_bytes > 0) {
+    try {
+      const double free_bytes = get_free_disk_bytes(measure_cluster_profile(services_, {.is_stored = true}));
+      byte_count = static_cast<uint64_t>(std::max(free_bytes - pending.output_bytes - pending.scratch_bytes, 0.0));
+    } catch (const Error&) {  // No worker has reported its free space to this leader yet.
+      byte_count = 0;
+    }
+  }
+  services_.storage.set_output_copy_budget(byte_count);
 }
 
 std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
@@ -316,7 +331,7 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
       // A filtered job reserves no space for its output.
       if (std::ranges::any_of(manifest.jobs, [](const JobSpec& job) { return job.has_parts && !job.has_filter(); }))
         planning_lock.lock();
-      subtract_free_disk_bytes(cluster, estimate_pending_output_bytes());
+      subtract_free_disk_bytes(cluster, estimate_pending_space().output_bytes);
     }
     submission.planning_inputs = encode_planning_inputs(
         {.cluster = cluster,
@@ -327,6 +342,7 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
   check_capacity(run->get_summary());
   memory = {};  // The run reserves its own.
   start_batch(run, snapshots, false);
+  if (planning_lock) update_output_copy_budget();
   return run;
 }
 
@@ -434,6 +450,7 @@ RetentionDecision BatchService::update_retention(int64_t retention_time) {
 }
 
 void BatchService::expire_batches() {
+  update_output_copy_budget();
   try {
     delete_outdated_batches();
     collect_outputs(services_.storage, std::bind_front(&BatchService::owns_output, this));

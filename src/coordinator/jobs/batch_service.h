@@ -76,6 +76,13 @@ class BatchService final : public JobGateway {
   bool is_generation_outdated() const;
   // Deletes those batches. Throws kUnavailable while one is still ending.
   void delete_outdated_batches();
+  struct PendingSpace {
+    double output_bytes = 0;   // What the reserved output of the running jobs has yet to take.
+    double scratch_bytes = 0;  // The largest shuffle of those jobs.
+  };
+  PendingSpace estimate_pending_space();
+  // Keeps the third copies of stored output out of that space.
+  void update_output_copy_budget();
   bool owns_output(const std::string& id, JobIndex index);
   // Throws MemoryLimitError, without having started anything, if the batch does not fit this leader.
   void resume_batch(const BatchSummary& summary);
@@ -89,14 +96,13 @@ class BatchService final : public JobGateway {
   void register_batch(const std::shared_ptr<BatchRun>& run, const DatasetSnapshots& snapshots) noexcept;
   void supervise_batch(const std::shared_ptr<BatchRun>& run);
   // Throws kResourceExhausted if the leader has no room for `summary`'s batch.
-  // Returns the disk space that the output of the running jobs has yet to take.
-  double estimate_pending_output_bytes();
   void check_capacity(const BatchSummary& summary);
   // Calls apply_retention, and updates the limits for new batches.
   RetentionDecision update_retention(int64_t retention_time);
 
   LeaderServices services_;
   std::mutex output_planning_mutex_;  // Keeps two submissions from reserving the same disk space for output.
+  std::mutex copy_budget_mutex_;      // Serializes update_output_copy_budget. Taken before `mutex_`.
   BatchStore store_;
   std::atomic<uint64_t> generation_ = 0;  // As stored.
   std::mutex generation_mutex_;           // Serializes delete_outdated_batches. Taken first.

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/failpoint.h"
+#include "coordinator/storage/job_output_store.h"
 
 namespace tercet {
 namespace {
@@ -20,6 +21,19 @@ uint64_t get_default_repair_rate(const DeclaredRates& rates) {
   uint64_t rate = rates.link_bytes_per_second != 0 ? rates.link_bytes_per_second : kAssumedLinkBytesPerSecond;
   if (rates.disk_bytes_per_second != 0) rate = std::min(rate, rates.disk_bytes_per_second);
   return rate / 3;
+}
+
+bool RepairPlanner::set_output_copy_budget(uint64_t byte_count) {
+  output_copy_budget_ = byte_count;
+  return std::exchange(has_deferred_output_copy_, false);
+}
+
+// A copy that replaces one on a down or draining worker never waits.
+uint64_t RepairPlanner::get_budgeted_bytes(GroupId id, const GroupState& group) const {
+  const auto is_keeping_copies = [&](WorkerId holder) { return replicas_.get_worker(holder).is_keeping_copies(); };
+  const bool can_wait = JobOutputStore::is_output_upload(get_upload_id(id)) && replicas_.is_durable(id) &&
+                        std::ranges::all_of(group.holders, is_keeping_copies);
+  return can_wait ? group.size : 0;
 }
 
 bool RepairPlanner::plan_repairs() {
@@ -146,6 +160,10 @@ bool RepairPlanner::converge_on_copyset(GroupId id, GroupState& group) {
   if (missing == targets.end()) {
     return targets.size() == required_count && trim_copies(id, group, targets) && !is_provisional;
   }
+  if (get_budgeted_bytes(id, group) > output_copy_budget_) {
+    has_deferred_output_copy_ = true;
+    return false;
+  }
   if (!replicas_.is_replicated(group, is_keeper)) {
     return queue_copy(id, group, *missing, group.is_new ? CopyPriority::kNewGroup : CopyPriority::kRepair);
   }
@@ -215,14 +233,17 @@ std::optional<CopyTask> RepairPlanner::get_next_copy(WorkerId target) {
         (priority == CopyPriority::kMove
              ? policy_.are_jobs_running
              : replicas_.is_durable(id) && replicas_.is_replicated(*group, &StorageWorker::is_keeping_copies));
-    if (is_needed && !is_outdated) {
+    if (is_needed && !is_outdated && get_budgeted_bytes(id, *group) <= output_copy_budget_) {
       CopyTask task{.id = id,
                     .size = group->size,
                     .is_single_segment = group->is_single_segment,
                     .sources = list_sources(id, *group, target),
                     .bytes_per_second = replicas_.is_durable(id) && !group->is_staged ? policy_.bytes_per_second : 0,
                     .may_use_reserve = priority == CopyPriority::kReplacement};
-      if (!task.sources.empty()) return task;
+      if (!task.sources.empty()) {
+        output_copy_budget_ -= get_budgeted_bytes(id, *group);
+        return task;
+      }
     }
     remove_copy(target, id);
   }

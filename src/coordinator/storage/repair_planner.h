@@ -24,6 +24,9 @@ class RepairPlanner {
   explicit RepairPlanner(ReplicaMap& replicas) : replicas_(replicas) {}
 
   void set_policy(const RepairPolicy& policy) { policy_ = policy; }
+  // From now on, third copies of job output may take `byte_count` of disk in total, and the others wait. Returns
+  // whether one had to wait under the previous budget.
+  bool set_output_copy_budget(uint64_t byte_count);
   // Examines a bounded number of changed groups. Returns whether more remain.
   bool plan_repairs();
   // Has the groups that had to wait examined again. Called about once a second.
@@ -57,11 +60,15 @@ class RepairPlanner {
   WorkerList list_presumed_holders(GroupId id, const GroupState& group);
   bool can_receive(const StorageWorker& worker, GroupId id, bool may_use_reserve = false) const;
   std::vector<ReplicaSource> list_sources(GroupId id, const GroupState& group, WorkerId target);
+  // Returns the part of the budget for job output that another copy of the group takes.
+  uint64_t get_budgeted_bytes(GroupId id, const GroupState& group) const;
   bool queue_copy(GroupId id, GroupState& group, WorkerId target, CopyPriority priority);
   void remove_copy(WorkerId target, GroupId id);
 
   ReplicaMap& replicas_;
   RepairPolicy policy_;
+  uint64_t output_copy_budget_ = UINT64_MAX;
+  bool has_deferred_output_copy_ = false;
   GroupSet deferred_groups_;
   boost::unordered_flat_map<WorkerId, CopyQueue> copy_queues_;  // None is empty.
 };
