@@ -20,6 +20,8 @@ namespace {
 constexpr size_t kMaxBatchIdBytes = 128;
 constexpr size_t kMaxRunningBatchCount = 1000;
 constexpr Duration kStopPollInterval = 200ms;
+// Output that was last seen as pending this long ago is included in the workers' reported disk use.
+constexpr Duration kFreeSpaceReportDelay = 5s;
 // Loading a large ended batch can outlast a client's timeout, so the latest one stays in memory for the retry.
 constexpr size_t kMinCachedBatchBytes = 4 * kMiB;
 constexpr Duration kCachedBatchLifetime = 60s;
@@ -288,11 +290,17 @@ BatchService::PendingSpace BatchService::estimate_pending_space() {
 
 void BatchService::update_output_copy_budget() {
   const std::scoped_lock lock(copy_budget_mutex_);
+  const PendingSpace pending = estimate_pending_space();
+  const double pending_bytes = pending.output_bytes + pending.scratch_bytes;
+  if (pending_bytes >= peak_pending_bytes_ || Clock::now() - peak_pending_time_ > kFreeSpaceReportDelay) {
+    peak_pending_bytes_ = pending_bytes;
+    peak_pending_time_ = Clock::now();
+  }
   uint64_t byte_count = UINT64_MAX;
-  if (const PendingSpace pending = estimate_pending_space(); pending.output_bytes > 0) {
+  if (peak_pending_bytes_ > 0) {
     try {
       const double free_bytes = get_free_disk_bytes(measure_cluster_profile(services_, {.is_stored = true}));
-      byte_count = static_cast<uint64_t>(std::max(free_bytes - pending.output_bytes - pending.scratch_bytes, 0.0));
+      byte_count = static_cast<uint64_t>(std::max(free_bytes - peak_pending_bytes_, 0.0));
     } catch (const Error&) {  // No worker has reported its free space to this leader yet.
       byte_count = 0;
     }

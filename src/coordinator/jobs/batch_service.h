@@ -103,6 +103,9 @@ class BatchService final : public JobGateway {
   LeaderServices services_;
   std::mutex output_planning_mutex_;  // Keeps two submissions from reserving the same disk space for output.
   std::mutex copy_budget_mutex_;      // Serializes update_output_copy_budget. Taken before `mutex_`.
+  // The recent maximum of the pending space, and when it was last seen. `copy_budget_mutex_` guards both.
+  double peak_pending_bytes_ = 0;
+  Clock::time_point peak_pending_time_;
   BatchStore store_;
   std::atomic<uint64_t> generation_ = 0;  // As stored.
   std::mutex generation_mutex_;           // Serializes delete_outdated_batches. Taken first.
