@@ -103,7 +103,6 @@ def test_progress_lines_are_printed_without_a_terminal(cluster):
     assert re.search(r"^\d+ s: 0 of 1 jobs ended, .* 50% done, about \d+ s left$", errors, re.MULTILINE)
 
 
-@pytest.mark.xfail(strict=True, reason="manifests are compared as text")
 def test_a_manifest_with_reordered_keys_reattaches(cluster):
     jobs = [JOBS[0] | {"name": name} for name in ("first", "second")]
 

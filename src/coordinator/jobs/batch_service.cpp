@@ -90,6 +90,15 @@ SnapshotHolds hold_snapshots(StorageService& storage, const DatasetSnapshots& sn
 // Returns whether an earlier release ended the batch.
 bool is_undated(const BatchSummary& summary) { return summary.end_unix_ms != 0 && !summary.end_retention_time; }
 
+bool is_equal_ignoring_key_order(const Json& left, const Json& right) {
+  if (left.is_array() && right.is_array()) return std::ranges::equal(left, right, is_equal_ignoring_key_order);
+  if (!left.is_object() || !right.is_object()) return format_json(left) == format_json(right);
+  for (const auto& [key, value] : left.items()) {
+    if (!right.contains(key) || !is_equal_ignoring_key_order(value, right[key])) return false;
+  }
+  return left.size() == right.size();
+}
+
 }  // namespace
 
 BatchService::BatchService(const LeaderServices& services) : services_(services), store_(services.store) {
@@ -361,7 +370,8 @@ BatchService::SubmitResult BatchService::submit_batch(BatchRequest request) {
   if (!has_batch(request.id)) return {.batch = create_batch(std::move(request))};
   auto run = get_batch(request.id);
   const BatchSubmission& submission = run->get_table().get_submission();
-  if (submission.manifest_text != format_json(request.manifest) || submission.is_streaming != request.is_streaming ||
+  if (!is_equal_ignoring_key_order(run->get_table().get_manifest_document(), request.manifest) ||
+      submission.is_streaming != request.is_streaming ||
       submission.repair.has_value() != request.repaired_submission.has_value()) {
     throw_error(ErrorCode::kConflict, "batch \"{}\" exists with another manifest or output mode", request.id);
   }
