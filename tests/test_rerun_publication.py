@@ -3,6 +3,7 @@
 from support.cluster import wait_until
 from support.data import generate_flows
 from support.exports import make_sort_job, read_manifest
+from support.http_api import read_metrics
 from support.storage import list_segment_files
 
 from bench.oracle import FLOW_SCHEMA
@@ -43,3 +44,16 @@ def run_unconfirmed_batch(cluster, batch_id, output_directory):
     cluster.set_failpoint("job.expire_client", "enable")
     assert cluster.run_json("batch", "wait", batch_id, expected_status=1)["jobs"][0]["is_publication_unconfirmed"]
     cluster.clear_failpoints()
+
+
+def test_metrics_count_a_publication_as_a_success_once_it_is_confirmed(start_cluster, tmp_path):
+    def read_metric(name):
+        return read_metrics(cluster, "coordinator-0")[f'tercet_batch_last_{name}{{batch="night"}}']
+
+    cluster = start_cluster(2)
+    run_unconfirmed_batch(cluster, "night-1", tmp_path / "output")
+    wait_until(lambda: read_metric("unsuccessful_jobs") == 1, "the job counts as unsuccessful", 60)
+    assert read_metric("success_timestamp_seconds") == 0
+    cluster.run_command("batch", "repair", "night-1", "--output", tmp_path / "output")
+    wait_until(lambda: read_metric("success_timestamp_seconds") > 0, "the batch counts as a success")
+    assert read_metric("unsuccessful_jobs") == 0

@@ -74,14 +74,14 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
           {"exporters", describe_exporters(config, services.membership)}};
 }
 
-void collect_leader_metrics(MetricsPage& page, BatchService& batches) {
+void collect_leader_metrics(MetricsPage& page, BatchService& batches, PublicationCache& publications) {
   const LeaderServices& services = batches.get_services();
   std::map<std::string, double> worker_counts = {{"up", 0}, {"down", 0}, {"recovering", 0}};
   for (const WorkerInfo& worker : services.membership.list_workers())
     ++worker_counts[std::string(get_worker_state_name(worker.state))];
   page.add_metric("epoch", "The leader's epoch.", services.store.get_epoch());
   page.add_metric("workers", "Workers by state.", "state", worker_counts);
-  add_batch_metrics(page, batches);
+  add_batch_metrics(page, batches, publications);
   std::map<std::string, double> ingest_seconds;
   for (const auto& [name, unix_ms] : services.storage.list_last_ingest_times()) ingest_seconds[name] = unix_ms / 1e3;
   page.add_metric("dataset_last_ingest_timestamp_seconds", "The Unix time of each dataset's last ingest.", "dataset",
@@ -98,9 +98,9 @@ void add_standby_routes(HttpServer& server, const std::atomic<BatchService*>& ba
   });
   server.add_route("GET", "/openapi.json",
                    [](const HttpRequest&) { return HttpResponse{.body = std::string(view_text(kOpenApiDocument))}; });
-  const auto collect_metrics = [&batches](MetricsPage& page) {
+  const auto collect_metrics = [&batches, publications = std::make_shared<PublicationCache>()](MetricsPage& page) {
     page.add_metric("is_leader", "1 on the leading coordinator.", batches != nullptr ? 1 : 0);
-    if (batches != nullptr) collect_leader_metrics(page, *batches);
+    if (batches != nullptr) collect_leader_metrics(page, *batches, *publications);
   };
   add_monitoring_routes(server, collect_metrics, [&batches] {
     return batches == nullptr ? "" : batches.load()->get_services().storage.get_refusal().value_or("");

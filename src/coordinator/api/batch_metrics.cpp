@@ -7,6 +7,7 @@ namespace {
 
 // Bounds the number of time series if run IDs have no common prefix.
 constexpr size_t kMaxSeriesCount = 100;
+constexpr Duration kPublicationReadTimeout = 2s;
 
 std::string get_series_name(const std::string& batch_id) {
   static const std::regex suffix("[._:-][0-9][0-9._:TZ-]*$");
@@ -15,7 +16,7 @@ std::string get_series_name(const std::string& batch_id) {
 
 }  // namespace
 
-void add_batch_metrics(MetricsPage& page, BatchService& batches) {
+void add_batch_metrics(MetricsPage& page, BatchService& batches, PublicationCache& publications) {
   using Samples = std::map<std::string, double>;
   Samples job_counts = {{kRunningStateName, 0}};
   using enum OutcomeKind;
@@ -23,6 +24,7 @@ void add_batch_metrics(MetricsPage& page, BatchService& batches) {
   Samples success_times;
   Samples durations;
   Samples unsuccessful_counts;
+  const Clock::time_point deadline = Clock::now() + kPublicationReadTimeout;
   for (const BatchSummary& summary : batches.list_batches()) {
     double unsuccessful_count = 0;
     for (const auto& [state, count] : summary.state_counts) {
@@ -32,6 +34,8 @@ void add_batch_metrics(MetricsPage& page, BatchService& batches) {
     if (summary.end_unix_ms == 0 || summary.has_generated_id) continue;
     const std::string series = get_series_name(summary.id);
     if (durations.size() == kMaxSeriesCount && !durations.contains(series)) continue;
+    if (!durations.contains(series) || (unsuccessful_count == 0 && summary.end_unix_ms / 1e3 > success_times[series]))
+      unsuccessful_count += publications.count_unconfirmed_jobs(batches, summary, deadline);
     durations.try_emplace(series, (summary.end_unix_ms - summary.submit_unix_ms) / 1e3);
     unsuccessful_counts.try_emplace(series, unsuccessful_count);
     success_times[series] = std::max(success_times[series], unsuccessful_count == 0 ? summary.end_unix_ms / 1e3 : 0);
