@@ -224,6 +224,17 @@ def test_memory_does_not_follow_the_row_group_size(cluster, tmp_path):
     assert ingest_within_memory_limit(cluster, "wide", tmp_path / "wide.parquet")["record_count"] == 2**20
 
 
+def test_memory_does_not_follow_the_string_length(cluster, tmp_path):
+    random = np.random.default_rng(1)
+    table = pa.table({f"s{index}": [random.bytes(8).hex() * 60 for _ in range(5000)] for index in range(4)})
+    with pq.ParquetWriter(tmp_path / "strings.parquet", table.schema) as writer:
+        for _ in range(20):
+            writer.write_table(table)
+    receipt = ingest_within_memory_limit(cluster, "strings", tmp_path / "strings.parquet", "--replicas", 2)
+    assert receipt["record_count"] == 100_000
+    cluster.run_command("dataset", "drop", "strings")
+
+
 def test_memory_does_not_follow_the_column_count(cluster, tmp_path):
     """Each column's reader needs over 3 MiB, so the row group is decoded in groups of columns."""
     values = np.random.default_rng(1).permutation(200_000)

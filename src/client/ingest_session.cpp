@@ -14,8 +14,6 @@
 namespace tercet {
 namespace {
 
-// A segment stays in memory until it is durable, so that any replica can be replaced. All threads share this limit.
-constexpr size_t kOpenSegmentBytes = 256 * kMiB;
 constexpr size_t kMaxSegmentBytes = 64 * kMiB;
 constexpr int64_t kDayMilliseconds = 86'400'000;
 constexpr size_t kTimeSampleCount = 15;
@@ -60,6 +58,7 @@ struct IngestSession::State {
                options.estimated_record_count,
                options.has_explicit_batch_id},
         word_count(options.schema.get_word_count()),
+        open_segment_bytes(options.open_segment_bytes),
         upload(call_upload_route(cluster, ingest)),
         filter{find_time_word(options.schema).value_or(0), upload.watermark} {
     if (upload.upload != 0) uploader.emplace(cluster, upload, ingest.replica_count);
@@ -117,7 +116,7 @@ struct IngestSession::State {
     if (segment.info.record_count >= choose_ingest_segment_row_count(expected_record_count,
                                                                      uploader->get_other_record_count(),
                                                                      upload.worker_count) ||
-        segment.chunks.size() * kSegmentChunkBytes >= std::min(kOpenSegmentBytes / encoder_count, kMaxSegmentBytes)) {
+        segment.chunks.size() * kSegmentChunkBytes >= std::min(open_segment_bytes / encoder_count, kMaxSegmentBytes)) {
       finish_segment(encoder);
     }
   }
@@ -131,6 +130,7 @@ struct IngestSession::State {
   ClusterClient& cluster;
   const OpenUploadRequest ingest;
   const size_t word_count;
+  const size_t open_segment_bytes;
   const OpenUploadRequest::Response upload;
   const TimeFilter filter;
   const bool has_time_word = find_time_word(ingest.schema).has_value();

@@ -13,6 +13,8 @@ struct IngestOptions {
   std::optional<uint32_t> replica_count;
   uint64_t estimated_record_count = 0;  // Sizes the segments; 0 if unknown.
   bool has_explicit_batch_id = true;    // If not, the leader refuses a file that a live ingest has stored.
+  // A segment stays in memory until it is durable, so that any replica can be replaced. All threads share this limit.
+  size_t open_segment_bytes = 128 * kMiB;
 };
 
 struct IngestReceipt {

@@ -1,4 +1,5 @@
 // `tercet ingest`.
+#include <malloc.h>
 #include <boost/algorithm/string/join.hpp>
 #include <ranges>
 
@@ -177,6 +178,21 @@ void preview_input(InputReader& reader, bool has_batch_id, const CommandContext&
                             report.record_count, skipped_text));
 }
 
+struct MemoryLimits {
+  size_t thread_count = kMaxThreadCount;
+  size_t open_segment_bytes = 0;
+};
+
+// Keeps the client under 512 MiB. Flows compress well, and wide records need the largest buffers per thread.
+MemoryLimits choose_memory_limits(const Schema& schema) {
+  constexpr size_t kMaxNarrowWordCount = 32;
+  if (schema.get_word_count() > kMaxNarrowWordCount) return {.thread_count = 6, .open_segment_bytes = 96 * kMiB};
+  const std::vector<Column> flow_columns = find_builtin_schema("flow").value().columns;
+  if (std::ranges::equal(schema.columns | std::views::take(flow_columns.size()), flow_columns))
+    return {.open_segment_bytes = 192 * kMiB};
+  return {.open_segment_bytes = 128 * kMiB};
+}
+
 void run_ingest(const IngestArguments& arguments, CommandContext& context) {
   InputReader reader(resolve_input_options(arguments, context));
   const bool has_batch_id = !arguments.batch_id.empty();
@@ -186,14 +202,20 @@ void run_ingest(const IngestArguments& arguments, CommandContext& context) {
   const std::string batch_id = has_batch_id ? arguments.batch_id : generate_random_id();
   if (!has_batch_id) print_diagnostic("batch_id: " + batch_id);
 
+  const MemoryLimits limits = choose_memory_limits(reader.get_schema());
+  const size_t thread_count = std::min(arguments.thread_count, limits.thread_count);
+  // Otherwise glibc raises its mmap threshold, and each thread's heap keeps the Parquet pages that it has freed.
+  mallopt(M_MMAP_THRESHOLD, 768 * kKiB);
+  mallopt(M_TRIM_THRESHOLD, 2 * kMiB);
   IngestSession session(context.get_cluster(), {.dataset = arguments.dataset,
                                                 .batch_id = batch_id,
                                                 .schema = reader.get_schema(),
                                                 .replica_count = arguments.replica_count,
                                                 .estimated_record_count = reader.estimate_record_count(),
-                                                .has_explicit_batch_id = has_batch_id});
+                                                .has_explicit_batch_id = has_batch_id,
+                                                .open_segment_bytes = limits.open_segment_bytes});
   FileDigests digests(reader.get_files());
-  const InputReport report = read_with_progress(reader, arguments.thread_count, [&](Block& block, size_t file_index) {
+  const InputReport report = read_with_progress(reader, thread_count, [&](Block& block, size_t file_index) {
     digests.add_block(file_index, block.get_row_count(), session.append_block(block));
   });
   if (!has_batch_id) digests.check_files_differ();
