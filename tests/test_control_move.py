@@ -97,3 +97,10 @@ def test_a_move_keeps_a_key_that_the_first_member_lacks(deployment, moves):
     hide_last_records(deployment.hosts[1].cluster_directory / "data" / FIRST, b"test/")
     move_control_hosts(deployment, moves)
     check_three_voters(deployment, history.acknowledged_keys, table)
+
+
+def test_a_new_control_host_gets_the_default_worker(deployment):
+    deployment.run_init("123", "--memory", "64MiB")
+    old_host, new_host = (f"{deployment.network}.{number}" for number in (2, 4))
+    deployment.run_init("1234", "--move-control", old_host, new_host)
+    assert len(list(deployment.cluster_directory.glob(f"hosts/{new_host}/config/worker-*.json"))) == 1

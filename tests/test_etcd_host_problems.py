@@ -2,6 +2,8 @@
 
 import base64
 import os
+import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -59,6 +61,30 @@ def test_two_members_serve_after_a_disk_fills_during_a_rejoin(cluster, failpoint
     wait_until(lambda: cluster.get_process(SECOND)["state"] == "up", f"{SECOND} rejoins")
     cluster.run_command("cluster", "up")
     check_three_voters(cluster, history.acknowledged_keys, table)
+
+
+def test_a_member_with_a_large_database_rejoins_with_the_free_space_that_it_names(cluster):
+    mount_small_disks(cluster, [SECOND], "600m")
+    history = EtcdHistory(cluster)
+    stop_coordinators(cluster)
+    for index in range(50):
+        request = {"key": encode_text(f"padding/{index}"), "value": base64.b64encode(bytes(1 << 20)).decode()}
+        history.call_until_answered(FIRST, "kv/put", request)
+    history.write_keys(FIRST, 600)  # After a snapshot, a joining member receives the database instead of the log.
+    history.check_member(SECOND)
+    filler_name = fill_disk(cluster, SECOND).name
+
+    def grow_database():
+        history.call_member(FIRST, "kv/put", request)
+        return re.search(r"needs ([\d.]+) MiB", cluster.get_process(SECOND)["detail"])
+
+    required_bytes = int(float(wait_until(grow_database, f"the etcd of {SECOND} exits")[1]) * 2**20)
+    directory = get_mounted_directory(cluster, SECOND)
+    wait_until(lambda: not any(directory.glob("etcd/member/wal/*.tmp")), "the preallocated log is deleted")
+    filler_path = directory / filler_name
+    os.truncate(filler_path, filler_path.stat().st_size + shutil.disk_usage(directory).free - required_bytes)
+    wait_until(lambda: cluster.get_process(SECOND)["state"] == "up", f"{SECOND} rejoins")
+    history.check_member(SECOND)
 
 
 def test_an_old_and_a_lagging_member_wait_for_one_that_cannot_start(cluster):

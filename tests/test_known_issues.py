@@ -8,7 +8,7 @@ import re
 
 import pytest
 from support.cluster import wait_until
-from support.data import generate_flows
+from support.data import build_table, generate_flows
 from support.etcd import MEMBER_IDS, EtcdHistory, encode_text
 from support.exports import make_sort_job, read_manifest
 from support.failpoint_gate import FailpointGate
@@ -100,3 +100,22 @@ def test_etcds_leader_frees_old_raft_entries_after_a_member_rejoins(start_cluste
     metrics = send_requests(1, "GET", "/metrics")
     heap_bytes = float(re.search(r"^go_memstats_heap_alloc_bytes (.+)", metrics, re.MULTILINE)[1])
     assert heap_bytes < 64 * 2**20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repair defines stages that the original plan skipped")
+def test_a_sort_is_repaired_after_an_earlier_sample_round_was_cancelled(start_cluster, tmp_path):
+    cluster = start_cluster(memory="128MiB")
+    schema = {f"c{index}": "u64" for index in range(17)}  # One sample round serves 16 sorts.
+    cluster.ingest_table("rows", build_table(schema, dict.fromkeys(schema, list(range(50_000)))), schema)
+    jobs = [{"name": name, "kind": "sort", "dataset": "rows", "key": [name], "columns": [name]} for name in schema]
+    gate = FailpointGate(cluster, "round.before_open")
+    manifest_path = cluster.write_json({"jobs": jobs})
+    client = cluster.start_command("run", manifest_path, "--run-id", "night", "--output", tmp_path / "output")
+    gate.wait_for_thread()
+    for index in range(16):
+        cluster.run_command("job", "cancel", f"night.{index}", expected_status=None)
+    gate.release_thread()
+    cluster.finish_command(client, expected_status=None)
+    next((tmp_path / "output/c16").glob("part-*")).unlink()
+    result = cluster.run_command("batch", "repair", "night", "--output", tmp_path / "output", expected_status=None)
+    assert result.returncode == 0, result.stderr

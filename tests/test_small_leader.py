@@ -147,3 +147,12 @@ def test_ranks_run_under_the_cap_that_the_refusals_name(start_cluster, job_count
         restart_with_cap(cluster, parse_required_cap(result.stderr))
     expected = [{"less": index, "equal": 1} for index in range(value_count)]
     assert [job["result"]["ranks"] == expected for job in json.loads(result.stdout)["jobs"]] == [True] * job_count
+
+
+def test_a_long_poll_does_not_keep_the_memory_of_a_large_body(start_cluster):
+    cluster = start_loaded_cluster(start_cluster)
+    cluster.set_failpoint("task.scan.before_start", "sleep 20000")
+    manifest = {"jobs": [COUNT_JOB | {"where": f"key in {tuple(range(2_000))}", "distinct": ["key"]}]}
+    status, text = send_request(cluster, "put", "/v1/batches/large?wait_ms=30000", {"manifest": manifest})
+    assert status == 200, text
+    assert not json.loads(text)["is_finished"]

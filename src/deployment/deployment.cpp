@@ -168,6 +168,7 @@ ClusterLayout provision_deployment(const Path& directory, std::span<const HostEn
     add_control_processes(layout, hosts, options);
   }
   check_fixed_options(layout, options.provisioning);
+  const std::set known_hosts(std::from_range, layout.processes | std::views::transform(&ProcessEntry::machine));
   if (options.control_move) move_control_processes(layout, options.control_move->first, options.control_move->second);
   const uint32_t base_port = get_port(layout.list_role(kCoordinatorRole).front().http_address);
   check_input(options.base_port.value_or(base_port) == base_port, "the cluster has --base-port={}, which cannot change",
@@ -176,10 +177,8 @@ ClusterLayout provision_deployment(const Path& directory, std::span<const HostEn
     check_input(std::ranges::contains(hosts, process.machine, &HostEntry::name),
                 "the host list lacks {}, which runs {}", process.machine, process.id);
   }
-  for (const HostEntry& host : hosts) {
-    add_host_workers(layout, host,
-                     is_new || !std::ranges::contains(layout.processes, host.name, &ProcessEntry::machine), options);
-  }
+  for (const HostEntry& host : hosts)
+    add_host_workers(layout, host, is_new || !known_hosts.contains(host.name), options);
   add_missing_exporters(layout,
                         [&](ProcessEntry& exporter) { assign_addresses(exporter, base_port + kExporterPortOffset); });
   check_input(layout.count_role(kWorkerRole) > 0, "the host list gives no host a worker");

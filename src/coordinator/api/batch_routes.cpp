@@ -3,6 +3,7 @@
 #include <semaphore>
 
 #include "base/failpoint.h"
+#include "base/memory_cap.h"
 #include "base/number.h"
 #include "coordinator/api/batch_documents.h"
 #include "coordinator/api/batch_lookup.h"
@@ -20,7 +21,8 @@ constexpr uint64_t kMaxWaitMilliseconds = 30'000;
 // A request that waits for a change. It occupies a handler thread, so a quarter of those serve only short waits.
 class LongPoll {
  public:
-  LongPoll() = default;
+  explicit LongPoll(const HttpRequest& request)
+      : has_large_body_(request.body.size() > kMaxSmallBodyBytes && get_usable_memory_bytes()) {}
   LongPoll(const LongPoll&) = delete;
   ~LongPoll() {
     if (has_permit_) get_permits().release();
@@ -29,6 +31,7 @@ class LongPoll {
   Duration limit_wait(uint64_t milliseconds) const {
     // Limits the rate at which clients repeat their requests. Fewer threads must serve the same queue.
     const uint64_t short_wait_milliseconds = std::clamp<uint64_t>(get_max_handler_count() / 10, 10, 50);
+    if (has_large_body_) milliseconds = std::min(milliseconds, kLargeBodyWaitMilliseconds);
     return Duration(std::min(milliseconds, has_permit_ ? kMaxWaitMilliseconds : short_wait_milliseconds));
   }
 
@@ -38,6 +41,11 @@ class LongPoll {
     return permits;
   }
 
+  // A waiting request keeps its share of the server's memory for bodies, which is small under a memory cap.
+  static constexpr size_t kMaxSmallBodyBytes = 4 * kKiB;
+  static constexpr uint64_t kLargeBodyWaitMilliseconds = 500;
+
+  const bool has_large_body_;
   const bool has_permit_ = get_permits().try_acquire();
 };
 
@@ -50,7 +58,7 @@ uint64_t get_number_parameter(const HttpRequest& request, const std::string& nam
 }
 
 std::string wait_and_describe(BatchRun& batch, const HttpRequest& request, bool is_replayed = false) {
-  const LongPoll long_poll;
+  const LongPoll long_poll(request);
   batch.wait_for_jobs(get_number_parameter(request, "ended_count", UINT32_MAX),
                       long_poll.limit_wait(get_number_parameter(request, "wait_ms", 0)));
   return describe_batch(batch, get_number_parameter(request, "details", 1) != 0, is_replayed);
@@ -157,9 +165,9 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
     batch.cancel_jobs(std::nullopt);
     return describe_batch(batch, true);
   });
-  add_batch_route("POST", "/parts", [](BatchRun& batch, Request, const Json& body) {
+  add_batch_route("POST", "/parts", [](BatchRun& batch, Request http_request, const Json& body) {
     auto request = parse_export_message<PartExchangeRequest>(body);
-    const LongPoll long_poll;
+    const LongPoll long_poll(http_request);
     request.wait_ms = long_poll.limit_wait(request.wait_ms).count();
     return format_json(format_export_message(batch.get_export_session().exchange_parts(request)));
   });

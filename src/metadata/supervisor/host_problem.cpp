@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/units.h"
 #include "metadata/supervisor/etcd_process.h"
+#include "metadata/supervisor/member_directory.h"
 #include "rpc/socket.h"
 
 namespace tercet {
@@ -15,6 +16,16 @@ namespace {
 
 // etcd allocates two log files of 64 MB in advance, and grows its database in steps of 16 MiB.
 constexpr uint64_t kRequiredFreeBytes = 144 * kMiB;
+constexpr uint64_t kIncludedDatabaseBytes = 5 * kMiB;
+
+// A member that joins again receives a copy of the database before its old one is deleted.
+uint64_t compute_rejoin_bytes(const ProcessConfig& config) {
+  std::error_code error;
+  const uint64_t database_bytes =
+      std::filesystem::file_size(MemberDirectory(config.data_directory).get_etcd_path() / "member/snap/db", error);
+  return kRequiredFreeBytes +
+         (error || database_bytes <= kIncludedDatabaseBytes ? 0 : divide_rounding_up(database_bytes, kMiB) * kMiB);
+}
 
 }  // namespace
 
@@ -36,16 +47,17 @@ bool is_disk_nearly_full(const ProcessConfig& config) {
 }
 
 std::string describe_host_problem(const ProcessConfig& config) {
+  const uint64_t required_bytes = compute_rejoin_bytes(config);
   try {
     // An allocation also observes quotas, which the file system's free space does not.
     const File file = File::create_temporary(config.data_directory);
-    if (fallocate(file.get_descriptor(), 0, 0, kRequiredFreeBytes) != 0 && (errno == ENOSPC || errno == EDQUOT)) {
+    if (fallocate(file.get_descriptor(), 0, 0, required_bytes) != 0 && (errno == ENOSPC || errno == EDQUOT)) {
       throw Error(ErrorCode::kResourceExhausted, "");
     }
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kResourceExhausted) return error.what();
     return std::format("the disk of {} is full: etcd needs {} of free space", config.data_directory.string(),
-                       format_byte_size(kRequiredFreeBytes));
+                       format_byte_size(required_bytes));
   }
   const MetadataMember& member = config.metadata_members.at(config.index);
   for (const std::string& address : {member.client_address, member.peer_address}) {
