@@ -205,8 +205,11 @@ void run_ingest(const IngestArguments& arguments, CommandContext& context) {
   const MemoryLimits limits = choose_memory_limits(reader.get_schema());
   const size_t thread_count = std::min(arguments.thread_count, limits.thread_count);
   // Otherwise glibc raises its mmap threshold, and each thread's heap keeps the Parquet pages that it has freed.
-  mallopt(M_MMAP_THRESHOLD, 768 * kKiB);
-  mallopt(M_TRIM_THRESHOLD, 2 * kMiB);
+  // Segment chunks of 256 KiB and text chunks of 512 KiB stay in the heap.
+  const bool is_parquet = reader.get_mapping().format_name.contains("Parquet");
+  mallopt(M_MMAP_THRESHOLD, is_parquet ? 300 * kKiB : 768 * kKiB);
+  mallopt(M_TRIM_THRESHOLD, is_parquet ? 512 * kKiB : 2 * kMiB);
+  if (is_parquet) mallopt(M_ARENA_MAX, 4);
   IngestSession session(context.get_cluster(), {.dataset = arguments.dataset,
                                                 .batch_id = batch_id,
                                                 .schema = reader.get_schema(),
