@@ -5,7 +5,9 @@ components.
 
 **Cause.** Folded events have the time 1 ms before the watermark, and only a filter's lower bound was checked.
 
-**Fix.** Any job on a link log fails if its upper bound excludes that time, unless `allow_expired` is set.
+**Fix.** Any job on a link log fails if a filter compares with an earlier time, unless `allow_expired` is set.
+
+**Failed attempt (YF2).** Checking only the upper bound missed `time < X or src_device = 9`.
 
 **Cost.** Such jobs now fail.
 

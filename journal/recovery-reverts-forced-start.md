@@ -12,6 +12,9 @@ datasets too, it needs `--force`, and names the workers to stop for the opposite
 **Failed attempt.** Trusting the workers' state alone kept the catalog although they had just been stopped, so recovery calls one.
 A new generation at the forced start was rejected on paper: it would silently discard a returning worker's ingests.
 
+**Second case (YF1).** If etcd was lost too, recovery took the workers' longer history without a message. It now refuses until the
+workers of one are stopped (`test_recover_does_not_choose_between_forked_histories_after_a_loss_of_etcd`).
+
 **Cost.** The leader still stops serving until `cluster recover`, which discards batches and their results. `--force` now keeps
 the other history than before.
 

@@ -476,7 +476,7 @@ def test_recover_waits_for_the_recorder_that_was_not_rolled_back(start_cluster):
 
 
 def fork_history(cluster, common_table, abandoned_tables, current_table):
-    """Ingest after a forced start from a backup, then start the two workers that were not restored."""
+    """Ingest after a forced start from a backup, without worker-0 and worker-1, which were not restored."""
     ingest_rows(cluster, "t", common_table)
     backups = back_up_processes(cluster, [*CONTROL_PLANE, "worker-2", "worker-3"])
     cluster.run_command("cluster", "up")
@@ -488,6 +488,9 @@ def fork_history(cluster, common_table, abandoned_tables, current_table):
     start_processes(cluster, [*CONTROL_PLANE, "worker-2", "worker-3"])
     cluster.run_command("cluster", "recover", "--force")
     ingest_rows(cluster, "t", current_table)
+
+
+def start_unrestored_workers(cluster):
     start_processes(cluster, ["worker-0", "worker-1"])
     assert "not in the catalog" in wait_for_refusal(cluster)
 
@@ -497,6 +500,7 @@ def test_recover_gives_up_forked_batches_only_when_forced(start_cluster, keeps_c
     cluster = start_cluster(worker_count=4)
     common_table, abandoned_table, current_table = tables = [generate_rows(2_000, seed) for seed in range(3)]
     fork_history(cluster, common_table, [abandoned_table], current_table)
+    start_unrestored_workers(cluster)
     message = cluster.run_command("cluster", "recover", expected_status=1).stderr
     assert "change_count=1" in message
     stopped_ids = [] if keeps_current else ["worker-2", "worker-3"]
@@ -514,8 +518,22 @@ def test_recover_keeps_the_ingests_after_a_forced_start(start_cluster):
     cluster = start_cluster(worker_count=4)
     tables = [generate_rows(2_000, seed) for seed in range(2)]
     fork_history(cluster, tables[0], [], tables[1])
+    start_unrestored_workers(cluster)
     cluster.run_command("cluster", "recover")
     assert_dataset_equals(cluster, "t", tables)
+
+
+def test_recover_does_not_choose_between_forked_histories_after_a_loss_of_etcd(start_cluster):
+    cluster = start_cluster(worker_count=4)
+    tables = [generate_rows(2_000, seed) for seed in range(4)]
+    fork_history(cluster, tables[0], tables[2:], tables[1])
+    roll_back_processes(cluster, {"metadata-0": None})
+    message = cluster.run_command("cluster", "recover", expected_status=1).stderr
+    assert "worker-0, worker-1 reached sequence=3, and worker-2, worker-3 reached sequence=2" in message
+    kill_processes(cluster, ["worker-0", "worker-1"])
+    cluster.run_command("cluster", "recover", "--force")
+    start_processes(cluster, ["worker-0", "worker-1"])
+    assert_dataset_equals(cluster, "t", tables[:2])
 
 
 @pytest.mark.parametrize("is_recorder_down", [False, True])

@@ -37,7 +37,13 @@ def test_a_filter_that_ends_among_folded_events_fails(cluster):
     ingest_links(cluster, "past", [(0, 1, 2, 1), (1, 3, 4, 1), (20, 2, 3, 1)])
     assert run_components(cluster, "past", where="time < '1970-01-05'") == 2
     expire_before(cluster, "past", 10)
-    assert "have been folded" in str(run_components(cluster, "past", where="time < '1970-01-05'"))
+    for where in (
+        "time < '1970-01-05'",
+        "time < '1970-01-05' or src_device = 9",
+        "not time between '1970-01-05' and '1970-03-01'",
+    ):
+        assert "have been folded" in str(run_components(cluster, "past", where=where))
+    assert run_components(cluster, "past") == 1
     assert run_components(cluster, "past", where="time < '1970-01-05'", allow_expired=True) == 0
     assert run_components(cluster, "past", where="time < '1970-01-11'") == 2
 

@@ -29,13 +29,14 @@ JobSpec resolve_job(JobSpec job, const DatasetProfile& dataset, TimePruner& prun
                 "\"allow_expired\" to accept the partial window",
                 format_time(bounds.minimum), format_time(*dataset.watermark));
   }
-  // Folded events have the time 1 ms before the watermark.
-  if (!job.allows_expired && dataset.watermark && is_link_log(dataset.schema) && bounds.minimum <= bounds.maximum &&
-      bounds.maximum < *dataset.watermark - 1) {
-    throw_error(ErrorCode::kInvalidInput,
-                "field \"where\" ends at {}, but the events below the watermark {} have been folded and have lost "
-                "their times; end it at the watermark or later, or set \"allow_expired\" to omit them",
-                format_time(bounds.maximum), format_time(*dataset.watermark));
+  if (!job.allows_expired && dataset.watermark && is_link_log(dataset.schema) && bounds.minimum == 0) {
+    const Word time = pruner.find_earliest_boundary(job);
+    if (time < *dataset.watermark) {
+      throw_error(ErrorCode::kInvalidInput,
+                  "field \"where\" has a time bound at {}, but the events below the watermark {} have been folded and "
+                  "have lost their times; use only later bounds, or set \"allow_expired\"",
+                  format_time(time), format_time(*dataset.watermark));
+    }
   }
   job.scanned_share = pruner.estimate_scanned_share(bounds);
   return job;

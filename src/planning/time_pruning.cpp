@@ -1,6 +1,7 @@
 #include "planning/time_pruning.h"
 
 #include "record/filter.h"
+#include "record/filter_graph.h"
 #include "storage/block_packer.h"
 
 namespace tercet {
@@ -21,6 +22,21 @@ WordBounds TimePruner::get_job_bounds(const JobSpec& job) {
   const WordBounds own = get_filter_bounds(job.where, "field \"where\"");
   const WordBounds batch = get_filter_bounds(job.batch_where, "the batch's field \"where\"");
   return {std::max(own.minimum, batch.minimum), std::min(own.maximum, batch.maximum)};
+}
+
+Word TimePruner::find_earliest_boundary(const JobSpec& job) const {
+  FilterGraph graph;
+  parse_filter(dataset_.schema, job.where, graph);
+  parse_filter(dataset_.schema, job.batch_where, graph);
+  const std::optional<uint32_t> time_word = find_time_word(dataset_.schema);
+  Word time = UINT64_MAX;
+  for (FilterNodeIndex index = 0; index < graph.get_node_count(); ++index) {
+    const FilterNode& node = graph.get_node(index);
+    if (node.operation != FilterNode::Operation::kSet || node.word != time_word) continue;
+    const auto boundary = std::ranges::upper_bound(node.boundaries, Word{0});
+    if (boundary != node.boundaries.end()) time = std::min(time, *boundary);
+  }
+  return time;
 }
 
 double TimePruner::estimate_scanned_share(WordBounds bounds) const {

@@ -14,6 +14,8 @@ class TimePruner {
   // Returns bounds on the times that pass both the job's filter and its batch's. If no time does, `minimum` is above
   // `maximum`. Throws kInvalidInput, naming the field, if a filter is invalid.
   WordBounds get_job_bounds(const JobSpec& job);
+  // Returns the earliest time at which a comparison in the job's filters changes its outcome, or UINT64_MAX.
+  Word find_earliest_boundary(const JobSpec& job) const;
   // Returns the share of the dataset's records that a scan of `bounds` reads.
   double estimate_scanned_share(WordBounds bounds) const;
 

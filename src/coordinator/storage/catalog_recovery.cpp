@@ -60,6 +60,25 @@ std::string join_worker_names(const std::vector<WorkerDescription>& workers) {
          std::ranges::to<std::string>();
 }
 
+// Returns the last sequence that the two histories have in common.
+uint64_t find_fork_sequence(const DatasetCatalog& left, const DatasetCatalog& right) {
+  return std::min(left.position.sequence - left.count_forked_changes(right),
+                  right.position.sequence - right.count_forked_changes(left));
+}
+
+// Throws kConflict if `copy` has changes to datasets that `newest_copy` lacks, as after a forced start.
+void check_not_forked(const DatasetCatalog& newest_copy, const DatasetCatalog& copy, ReplicaMap& replicas) {
+  const uint64_t fork_sequence = find_fork_sequence(newest_copy, copy);
+  if (newest_copy.includes_position(copy.position) || copy.position.sequence == fork_sequence || copy.datasets.empty())
+    return;
+  throw_error(ErrorCode::kConflict,
+              "the workers' histories differ after sequence={}: {} reached sequence={}, and {} reached sequence={}; "
+              "stop the workers whose changes are to be given up, and pass --force",
+              fork_sequence, join_worker_names(list_holders(newest_copy, replicas, fork_sequence)),
+              newest_copy.position.sequence, join_worker_names(list_holders(copy, replicas, fork_sequence)),
+              copy.position.sequence);
+}
+
 // A directory of version 0.1.0 has no identity file, so only its history shows that it comes from another cluster.
 // But after `recover --force` on an empty etcd, the cluster's own earlier history looks the same.
 void check_related(const DatasetCatalog& current, ReplicaMap& replicas, const DatasetCatalog& recovered,
@@ -95,8 +114,7 @@ std::optional<DatasetCatalog> CatalogRecovery::read_catalog(const WorkerDescript
 bool CatalogRecovery::is_superseded(Lock& lock, const DatasetCatalog& copy, const std::string& source_name,
                                     bool is_forced) {
   const DatasetCatalog& current = catalog_.get_catalog();
-  const uint64_t fork_sequence = std::min(current.position.sequence - current.count_forked_changes(copy),
-                                          copy.position.sequence - copy.count_forked_changes(current));
+  const uint64_t fork_sequence = find_fork_sequence(current, copy);
   const std::vector<WorkerDescription> holders = list_holders(current, replicas_, fork_sequence);
   if (holders.empty()) return false;
   if (copy.position.sequence == fork_sequence) return true;
@@ -128,7 +146,7 @@ void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
   std::ranges::stable_sort(sources, std::greater(), [](const auto& source) { return rank_position(source.first); });
   std::optional<DatasetCatalog> newest_copy;
   for (const auto& [reported_position, recorder] : sources) {
-    if (newest_copy && rank_position(newest_copy->position) >= rank_position(reported_position)) break;
+    if (newest_copy && newest_copy->includes_position(reported_position)) continue;
     lock.unlock();
     std::optional<DatasetCatalog> copy = read_catalog(recorder);
     lock.lock();
@@ -138,8 +156,9 @@ void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
     check_related(catalog_.get_catalog(), replicas_, *copy, recorder.name);
     if (is_superseded(lock, *copy, recorder.name, is_forced)) continue;
     if (!newest_copy || rank_position(copy->position) > rank_position(newest_copy->position)) {
-      newest_copy = std::move(copy);
+      std::swap(newest_copy, copy);
     }
+    if (copy) check_not_forked(newest_copy.value(), *copy, replicas_);
   }
   DatasetCatalog catalog = std::move(newest_copy).value_or(catalog_.get_catalog());
   if (!is_forced)
