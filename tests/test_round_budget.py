@@ -1,11 +1,12 @@
 """The round budget across restarts, and under a fixed interleaving of the leader's threads."""
 
+import concurrent.futures
 import shutil
 import time
 
 import pytest
 from support.cluster import wait_until
-from support.data import generate_flows, generate_links
+from support.data import build_table, generate_flows, generate_links
 from support.failpoint_gate import FailpointGate
 from support.http_api import send_request
 
@@ -84,3 +85,31 @@ def test_a_failover_just_before_the_outcome_is_stored_costs_no_round(start_clust
     cluster.start_process("coordinator-0")
     (report,) = cluster.finish_batch(process)["jobs"]
     assert (report["rounds"]["used"], report["result"]["record_count"]) == (2, 100_000)
+
+
+def test_jobs_succeed_after_a_failover_that_discards_their_cancellation(start_cluster):
+    cluster = start_cluster(memory="128MiB")
+    schema = {f"c{index}": "u64" for index in range(17)}  # One sample round serves 16 sorts.
+    cluster.ingest_table("rows", build_table(schema, dict.fromkeys(schema, list(range(5_000)))), schema)
+    jobs = [{"name": name, "kind": "sort", "dataset": "rows", "key": [name], "columns": [name]} for name in schema]
+    round_gate = FailpointGate(cluster, "round.before_open")
+    outcome_gate = FailpointGate(cluster, "job.before_store_outcome")
+    send_request(cluster, "put", "/v1/batches/night", {"manifest": {"jobs": jobs}})
+    round_gate.wait_for_thread()
+
+    def cancel_job(index):
+        return send_request(cluster, "post", f"/v1/jobs/night.{index}/cancel", {})[0]
+
+    with concurrent.futures.ThreadPoolExecutor(16) as pool:
+        assert set(pool.map(cancel_job, range(16))) == {503}
+    outcome_gate.wait_for_thread()
+    barrier_path = cluster.set_failpoint("round.after_barrier", "once sleep 0")
+    round_gate.release_thread()
+    cluster.wait_for_failpoint(barrier_path)
+    assert cancel_job(0) == 503  # During this timeout, the plan must not store the round without its reports.
+    cluster.kill_process("coordinator-0")
+    outcome_gate.release_thread()
+    cluster.start_process("coordinator-0")
+    reports = cluster.run_json("batch", "wait", "night", expected_status=None)["jobs"]
+    assert [report["error"] for report in reports if report["state"] != "succeeded"] == []
+    assert [report["result"]["record_count"] for report in reports] == [5_000] * len(jobs)

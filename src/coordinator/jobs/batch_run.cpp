@@ -152,6 +152,7 @@ void BatchRun::queue_plans(PlanningResult planning, uint32_t revision, bool is_r
     const auto lock = table_->lock_jobs();
     for (JobEntry& job : table_->list_jobs()) {
       if (job.revision != revision) continue;
+      job.durable_revision = revision;
       job.charge_retries();
       job.estimate = planning.estimates.at(job.spec.index);
       if (std::ranges::contains(inputs->unreadable_datasets, job.spec.dataset) &&

@@ -14,7 +14,8 @@ namespace tercet {
 struct JobEntry {
   const JobSpec& spec;
   JobLifecycle lifecycle{spec};
-  uint32_t revision = 0;  // Only a plan of this revision may change the entry.
+  uint32_t revision = 0;          // Only a plan of this revision may change the entry.
+  uint32_t durable_revision = 0;  // Below `revision` until that is stored.
   bool needs_revision = false;
   DiscardedWork discarded_work;
   JobEstimate estimate;

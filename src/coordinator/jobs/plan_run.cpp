@@ -101,11 +101,23 @@ bool PlanRun::have_all_jobs_ended() {
   });
 }
 
-bool PlanRun::is_stage_needed(const RoundStage& stage) {
+std::span<const JobIndex> PlanRun::get_dependent_jobs(const RoundStage& stage) const {
   // A repair derives the original parameters only if the plan sees the reports of the other jobs' earlier rounds too.
   const bool serves_whole_plan = submission_.repair && !part_stages_.contains(stage.get_id());
-  return std::ranges::any_of(serves_whole_plan ? plan_.jobs : stage.get_jobs(),
+  if (serves_whole_plan) return plan_.jobs;
+  return stage.get_jobs();
+}
+
+bool PlanRun::is_stage_needed(const RoundStage& stage) {
+  return std::ranges::any_of(get_dependent_jobs(stage),
                              [&](JobIndex index) { return find_active_job(index) != nullptr; });
+}
+
+bool PlanRun::is_stage_needed_after_failover(const RoundStage& stage) {
+  return std::ranges::any_of(get_dependent_jobs(stage), [&](JobIndex index) {
+    const JobEntry* job = table_->find_job(index);
+    return job != nullptr && !job->lifecycle.has_ended() && job->durable_revision <= revision_;
+  });
 }
 
 void PlanRun::check_stages() {
@@ -352,6 +364,8 @@ std::optional<std::vector<Bytes>> PlanRun::wait_for_round(StageId round) {
                measurement.jobs.size(), byte_count, measurement.report_bytes,
                measurement.end_unix_ms - measurement.start_unix_ms);
   evaluate_failpoint("round.after_barrier");
+  // The ledger may record a round without reports only once the outcomes or revisions of its jobs are durable.
+  if (!result.reports) table_->wait_until([&] { return !is_stage_needed_after_failover(*stages_.at(round)); });
   ledger_.close_stage(round, result);
   record_report_hashes(round, result.reports);
   return std::move(result.reports);

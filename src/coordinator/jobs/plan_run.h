@@ -56,7 +56,9 @@ class PlanRun final : public PlanContext {
   std::vector<uint32_t> read_report_hashes(const RoundSpec& round, StageId id) const;
   void record_report_hashes(StageId id, const std::optional<std::vector<Bytes>>& reports);
   void finish_repair(JobEntry& job);
+  std::span<const JobIndex> get_dependent_jobs(const RoundStage& stage) const;
   bool is_stage_needed(const RoundStage& stage);
+  bool is_stage_needed_after_failover(const RoundStage& stage);
   bool have_all_jobs_ended();
 
   std::shared_ptr<JobTable> table_;
