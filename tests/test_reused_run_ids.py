@@ -254,3 +254,12 @@ def test_recovery_discards_the_batches_of_a_rolled_back_etcd(start_cluster):
     cluster.kill_process("coordinator-0")
     cluster.start_process("coordinator-0")
     assert cluster.run_json(*command) == report | {"is_replayed": True}
+
+
+def test_a_cancellation_that_precedes_the_submission_reports_no_deletion(start_cluster):
+    cluster = start_cluster(worker_count=1)
+    manifest = {"jobs": [{"name": "count", "kind": "totals", "dataset": "absent"}]}
+    assert send_request(cluster, "put", "/v1/batches/night", {"manifest": manifest})[0] == 200
+    # `batch cancel` sends this query if its lookup found no batch.
+    status, text = send_request(cluster, "post", "/v1/batches/night/cancel?submit_unix_ms=0", {})
+    assert status == 404 and "did not exist yet" in text and "deleted" not in text

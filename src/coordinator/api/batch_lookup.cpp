@@ -32,6 +32,9 @@ std::string describe_match(const JobHandle& job, const std::string& ambiguous_id
 std::shared_ptr<BatchRun> find_batch(BatchService& batches, const std::string& batch_id,
                                      std::optional<int64_t> submit_unix_ms) {
   auto batch = batches.get_batch(batch_id);
+  if (submit_unix_ms == 0)  // The client's lookup found no batch.
+    throw_error(ErrorCode::kNotFound, "batch \"{}\" did not exist yet when the command started; repeat the command",
+                batch_id);
   if (!has_submit_time(*batch, submit_unix_ms)) {
     throw_error(ErrorCode::kNotFound, "batch \"{}\" with submit_unix_ms={} was deleted; another batch now has its ID",
                 batch_id, *submit_unix_ms);
