@@ -12,3 +12,5 @@ that their refusal named.
 uses 330.
 
 **Test.** `test_ranks_run_under_the_cap_that_the_refusals_name` in `tests/test_small_leader.py`.
+
+Expected failure: `test_ranks_run_under_the_cap_that_the_first_refusal_names`.

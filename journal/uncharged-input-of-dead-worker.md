@@ -19,4 +19,5 @@ counter per pair of producer and reader.
 
 **Test.** `retry_charges: the_input_of_a_task_is_charged_after_its_worker_dies`.
 
-Expected failure: `test_unreported_input_is_charged_after_its_worker_dies`.
+Expected failures: `test_unreported_input_is_charged_after_its_worker_dies` and
+`test_a_retry_is_charged_if_the_leader_dies_before_its_next_checkpoint`.

@@ -11,3 +11,5 @@ the others join it as learners. A member that lost its quorum while running stop
 still blocks the join.
 
 **Test.** `test_a_forced_recovery_restores_an_empty_member_while_a_lost_host_has_no_address` in `tests/test_named_hosts.py` failed without the fix.
+
+Expected failure: `test_a_forced_recovery_restores_an_empty_member_that_alone_cannot_resolve_a_lost_host`.

@@ -254,3 +254,21 @@ def test_a_forced_recovery_restores_an_empty_member_while_a_lost_host_has_no_add
     administrator.wait_until_healthy()
     (job,) = administrator.run_json("batch", "show", report["batch_id"])["jobs"]  # Only etcd's log has the result.
     assert job["result"] == report["jobs"][0]["result"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the host with the most recent log resolves the names"
+)
+def test_a_forced_recovery_restores_an_empty_member_that_alone_cannot_resolve_a_lost_host(start_machines):
+    administrator, hosts, _ = start_machines(is_ipv6=False)
+    hosts[0].stop_cluster()
+    hosts[1].write_hosts(hosts[1:])
+    ingest_rows(administrator, "events", generate_rows(200, seed=2))
+    hosts[1].run_command("cluster", "stop", "metadata-1")
+    shutil.rmtree(hosts[1].cluster_directory / "data/metadata-1")
+    hosts[1].run_command("cluster", "up")
+    with administrator.start_command("cluster", "recover", "--force") as process:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.communicate(timeout=30)
+        process.kill()
+    assert process.returncode == 0

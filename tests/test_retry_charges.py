@@ -185,3 +185,39 @@ def test_many_workers_retry_nothing_without_a_fault(start_cluster, request):
         reason = "an overloaded host delays heartbeats, which looks like a pause"
         request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
     assert sum(entry["retry_count"] for entry in report["round_details"]) == 0
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a ledger checkpoint makes retry_bytes durable")
+def test_a_retry_is_charged_if_the_leader_dies_before_its_next_checkpoint(start_cluster):
+    """The bug does not show if an overloaded host makes the new leader repeat another task."""
+    cluster = start_loaded_cluster(start_cluster, "flows")
+    # The invalid job's outcome blocks the thread that writes the checkpoints.
+    outcome_gate = FailpointGate(cluster, "job.before_store_outcome")
+    round_gate = FailpointGate(cluster, "round.after_open")
+    process = cluster.start_batch([SORT, SORT | {"name": "invalid", "dataset": "absent"}])
+    outcome_gate.wait_for_thread()
+    round_gate.wait_for_thread()
+    round_gate = hold_next_round(cluster, round_gate)
+    error_path = cluster.set_failpoint("task.round.before_report", "once error")
+    barrier_path = cluster.set_failpoint("round.after_barrier", "once sleep 0")
+    round_gate.release_thread()
+    cluster.wait_for_failpoint(error_path)
+    cluster.wait_for_failpoint(barrier_path)
+    cluster.kill_process("coordinator-0")
+    outcome_gate.release_thread()
+    cluster.start_process("coordinator-0")
+    assert cluster.finish_batch(process, expected_status=None)["jobs"][0]["retry_bytes"] > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drain waits for segments, but not for task outputs")
+def test_a_sort_without_a_spare_round_survives_a_decommission(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, "flows", worker_count=4)
+    manifest = {"jobs": [SORT | {"rounds": 2, "where": ONE_PART_FILTER}]}
+    # Without an exporter, the part waits on its worker.
+    send_request(cluster, "put", "/v1/batches/held", {"manifest": manifest, "is_streaming": True})
+    wait_until(lambda: (get_shuffle(cluster) or {}).get("finished_task_count"), "the part is ready")
+    wait_until(lambda: any(get_shuffle(cluster)["worker_bytes"]), "the report names the part's worker")
+    cluster.run_command("cluster", "decommission", f"worker-{np.argmax(get_shuffle(cluster)['worker_bytes'])}")
+    arguments = ["--run-id", "held", "--output", cluster.create_path()]
+    (report,) = cluster.run_json("run", cluster.write_json(manifest), *arguments, expected_status=None)["jobs"]
+    assert report["state"] == "succeeded", report["error"]

@@ -149,6 +149,20 @@ def test_ranks_run_under_the_cap_that_the_refusals_name(start_cluster, job_count
     assert [job["result"]["ranks"] == expected for job in json.loads(result.stdout)["jobs"]] == [True] * job_count
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the leader cannot estimate a manifest that it cannot parse"
+)
+def test_ranks_run_under_the_cap_that_the_first_refusal_names(start_cluster):
+    cluster = start_cluster(2, "256MiB", options=["--coordinator-memory", "32MiB"])
+    schema = {"key": "u64"}
+    cluster.ingest_table("keys", build_table(schema, {"key": [1]}), schema)
+    job = {"kind": "ranks", "dataset": "keys", "column": "key", "values": list(range(10_000))}
+    manifest_path = cluster.write_json({"jobs": [job | {"name": f"job-{index}"} for index in range(100)]})
+    restart_with_cap(cluster, parse_required_cap(cluster.run_command("run", manifest_path, expected_status=1).stderr))
+    result = cluster.run_command("run", manifest_path, expected_status=None)
+    assert result.returncode == 0, result.stderr
+
+
 def test_a_long_poll_does_not_keep_the_memory_of_a_large_body(start_cluster):
     cluster = start_loaded_cluster(start_cluster)
     cluster.set_failpoint("task.scan.before_start", "sleep 20000")
