@@ -15,6 +15,9 @@ A new generation at the forced start was rejected on paper: it would silently di
 **Second case (YF1).** If etcd was lost too, recovery took the workers' longer history without a message. It now refuses until the
 workers of one are stopped (`test_recover_does_not_choose_between_forked_histories_after_a_loss_of_etcd`).
 
+**Regression (YF3).** A history that began on empty disks, even with only a setting, displaced the one with all datasets. The new rule
+now needs a common sequence (`test_settings_after_a_forced_start_on_empty_disks_do_not_displace_the_datasets`).
+
 **Cost.** The leader still stops serving until `cluster recover`, which discards batches and their results. `--force` now keeps
 the other history than before.
 

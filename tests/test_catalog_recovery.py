@@ -523,6 +523,21 @@ def test_recover_keeps_the_ingests_after_a_forced_start(start_cluster):
     assert_dataset_equals(cluster, "t", tables)
 
 
+def test_settings_after_a_forced_start_on_empty_disks_do_not_displace_the_datasets(start_cluster):
+    cluster = start_cluster(worker_count=2)
+    table = generate_rows(2_000, 0)
+    ingest_rows(cluster, "t", table)
+    cluster.run_command("cluster", "up", "--workers", 4)
+    empty_ids = [*CONTROL_PLANE, "worker-2", "worker-3"]
+    roll_back_processes(cluster, dict.fromkeys(empty_ids))
+    start_processes(cluster, empty_ids)
+    cluster.run_command("cluster", "recover", "--force")
+    cluster.run_command("storage", "configure", "quarantine_seconds=1234")
+    start_unrestored_workers(cluster)
+    cluster.run_command("cluster", "recover", "--force")
+    assert_dataset_equals(cluster, "t", [table])
+
+
 def test_recover_does_not_choose_between_forked_histories_after_a_loss_of_etcd(start_cluster):
     cluster = start_cluster(worker_count=4)
     tables = [generate_rows(2_000, seed) for seed in range(4)]

@@ -50,6 +50,7 @@ struct DatasetCatalog {
   bool shares_history(const HistoryPosition& other) const;
   // The same, but also true if `other` precedes every dataset or the last recovery.
   bool includes_position(const HistoryPosition& other) const;
+  bool has_only_settings() const { return position.sequence == StartSequence{}.sequence && datasets.empty(); }
   // Counts the changes to datasets that this catalog's leaders made after its history left that of `other`.
   uint64_t count_forked_changes(const DatasetCatalog& other) const;
 };

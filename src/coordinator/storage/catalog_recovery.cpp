@@ -69,7 +69,8 @@ uint64_t find_fork_sequence(const DatasetCatalog& left, const DatasetCatalog& ri
 // Throws kConflict if `copy` has changes to datasets that `newest_copy` lacks, as after a forced start.
 void check_not_forked(const DatasetCatalog& newest_copy, const DatasetCatalog& copy, ReplicaMap& replicas) {
   const uint64_t fork_sequence = find_fork_sequence(newest_copy, copy);
-  if (newest_copy.includes_position(copy.position) || copy.position.sequence == fork_sequence || copy.datasets.empty())
+  if (newest_copy.includes_position(copy.position) || copy.position.sequence == fork_sequence ||
+      copy.has_only_settings())
     return;
   throw_error(ErrorCode::kConflict,
               "the workers' histories differ after sequence={}: {} reached sequence={}, and {} reached sequence={}; "
@@ -85,7 +86,9 @@ void check_related(const DatasetCatalog& current, ReplicaMap& replicas, const Da
                    const std::string& source_name) {
   const auto& terms = current.terms;
   const auto get_hash = [](const auto& term) { return term.hash; };
-  if (std::ranges::find_first_of(terms, recovered.terms, {}, get_hash, get_hash) != terms.end()) return;
+  if (current.has_only_settings() ||
+      std::ranges::find_first_of(terms, recovered.terms, {}, get_hash, get_hash) != terms.end())
+    return;
   const std::vector<WorkerDescription> current_holders = list_holders(current, replicas);
   if (current_holders.size() < std::max<size_t>(list_holders(recovered, replicas).size(), 1)) return;
   throw_error(ErrorCode::kConflict,
@@ -116,7 +119,7 @@ bool CatalogRecovery::is_superseded(Lock& lock, const DatasetCatalog& copy, cons
   const DatasetCatalog& current = catalog_.get_catalog();
   const uint64_t fork_sequence = find_fork_sequence(current, copy);
   const std::vector<WorkerDescription> holders = list_holders(current, replicas_, fork_sequence);
-  if (holders.empty()) return false;
+  if (holders.empty() || fork_sequence == 0) return false;  // check_related has decided for an unrelated history.
   if (copy.position.sequence == fork_sequence) return true;
   // A worker that has just stopped is not marked down yet. This throws kUnavailable, and the client repeats its
   // request.

@@ -127,7 +127,7 @@ bool CatalogService::wait_until_recorded(Lock& lock, uint64_t index) {
 // it. If it is a change of this leader, it has no receipt either, so a job can read the snapshot before it.
 uint64_t CatalogService::wait_for_snapshot_sequence(Lock& lock) {
   const HistoryPosition position = log_.get_durable_position();
-  if (position.sequence == StartSequence{}.sequence && get_catalog().datasets.empty()) return 0;  // Only settings.
+  if (get_catalog().has_only_settings()) return 0;
   if (recoverable_sequence_ < position.sequence) wait_until_recorded(lock, position.index);
   if (recoverable_sequence_ >= position.sequence) return recoverable_sequence_;
   const auto has_record = [&](const StorageWorker& worker) {
