@@ -1,14 +1,17 @@
 """Planning takes time in proportion to the number of jobs, and delays no other batch."""
 
+import contextlib
+import http.client
 import json
 import resource
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
 from support.cluster import TERCET_PROGRAM
 from support.failpoint_gate import FailpointGate
-from support.http_api import send_request
+from support.http_api import get_http_address, get_token, send_request
 
 JOB_FIELDS = {
     "sort": {"kind": "sort", "key": ["bytes"]},
@@ -40,20 +43,33 @@ def test_planning_time_is_linear(fields):
     assert measure_planning_seconds(fields, 10_000) < 250 * max(measure_planning_seconds(fields, 200), 0.1)
 
 
+def delete_absent_batches(cluster):
+    """A deletion takes its batch ID's lock, as a submission does."""
+    address, headers = get_http_address(cluster, "coordinator-0"), {"Authorization": f"Bearer {get_token(cluster)}"}
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=cluster.timeout_seconds)) as connection:
+        for index in range(1000):
+            connection.request("DELETE", f"/v1/batches/other-{index}", headers=headers)
+            connection.getresponse().read()
+
+
 @pytest.mark.parametrize("request_kind", ["sort", "delete"])
 def test_other_batches_are_served_during_planning(start_cluster, request_kind):
     cluster = start_cluster()
     cluster.ingest_table("records", pa.table({"key": pa.array([3, 1, 2], pa.uint64())}), {"key": "u64"})
     job = {"name": "job", "kind": "sort", "dataset": "records", "key": ["key"]}
     gate = FailpointGate(cluster, "batch.before_start_supervisor")
-    manifest_path = cluster.write_json({"jobs": [job | {"where": "key > 1"}]})
-    process = cluster.start_command("run", manifest_path, "--json", "--run-id", "blocked")
-    gate.wait_for_thread()
-    if request_kind == "sort":
-        assert cluster.run_batch([job])["jobs"][0]["result"]["record_count"] == 3
-    else:
-        # A deletion takes its batch ID's lock, as a submission does.
-        for index in range(1000):
-            send_request(cluster, "DELETE", f"/v1/batches/other-{index}")
-    gate.release_thread()
-    assert cluster.finish_batch(process)["jobs"][0]["result"]["record_count"] == 2
+    body = {"manifest": {"jobs": [job | {"where": "key > 1"}]}}
+    with ThreadPoolExecutor(1) as executor:
+        # Unlike the command-line client, this request has no timeout.
+        submission = executor.submit(send_request, cluster, "PUT", "/v1/batches/blocked", body)
+        gate.wait_for_thread()
+        try:
+            if request_kind == "sort":
+                assert cluster.run_batch([job])["jobs"][0]["result"]["record_count"] == 3
+            else:
+                delete_absent_batches(cluster)
+            assert not submission.done()
+        finally:
+            gate.release_thread()
+        assert submission.result()[0] == 200
+    assert cluster.run_json("batch", "wait", "blocked")["jobs"][0]["result"]["record_count"] == 2
