@@ -9,6 +9,7 @@ import pytest
 from support.cluster import is_sanitized_build, read_process_state, wait_until
 from support.http_api import send_request
 from support.storage import assert_dataset_equals, finish_ingest, generate_rows, ingest_rows, read_parts, start_ingest
+from test_small_leader import restart_with_cap, submit_empty_batches
 
 ROWS = generate_rows(1000, 1)
 
@@ -95,3 +96,15 @@ def test_an_operation_whose_thread_cannot_start_does_not_block_its_dataset(start
     assert not failpoint_path.exists()
     cluster.run_command("dataset", "undo", "rows", "undone")
     assert_dataset_equals(cluster, "rows", [ROWS])
+
+
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitized build has no memory cap")
+def test_freed_heap_does_not_refuse_a_batch_beside_a_running_one(start_cluster):
+    cluster = start_cluster(2, options=["--coordinator-memory", "256MiB"])
+    submit_empty_batches(cluster, [f"nightly-{index}" for index in range(12_000)])
+    restart_with_cap(cluster, "32MiB")
+    submit_waiting_sort(cluster)
+    for _ in range(3):
+        cluster.run_command("batch", "list", "--limit", 12_000, expected_status=None)  # Grows the heap to the cap.
+        (report,) = cluster.run_batch([{"name": "count", "kind": "totals", "dataset": "rows"}])["jobs"]
+        assert report["result"]["rows"] == [{"count": len(ROWS)}]

@@ -18,7 +18,11 @@ void check_free_memory(uint64_t required_bytes, std::string_view description);
 // Returns how much of the usable memory counts toward the cap now, with stacks and freed heap. Returns 0 without a cap.
 uint64_t read_mapped_memory_bytes();
 
-// Freed heap still counts toward the cap, and only a restart releases it. While a memory failure is being handled, this
+// Freed heap still counts toward the cap. While it takes a quarter of the usable memory, this returns its large blocks
+// to the kernel, until `required_bytes` can be mapped.
+void decommit_freed_heap(uint64_t required_bytes);
+
+// Only a restart releases all freed heap. While a memory failure is being handled, this
 // calls the termination handler, which restarts a coordinator, if freed heap takes a quarter of the usable memory.
 void terminate_if_heap_fragmented();
 

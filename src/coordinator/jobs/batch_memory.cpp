@@ -117,6 +117,7 @@ void check_manifest_memory(const Json& document) {
 }
 
 void check_stack_memory() {
+  decommit_freed_heap(2 * kStackReserveBytes);  // What try_reserve_plan_memory requires.
   check_memory_cap(read_mapped_memory_bytes() + kStackReserveBytes, "this batch beside those that are running");
 }
 
