@@ -19,6 +19,16 @@ def list_round_names(report):
     return [details["name"] for details in report["round_details"]]
 
 
+def wait_for_round(cluster, gate, round_index):
+    """Return the gate that blocks round `round_index`. `gate` is that of round 0."""
+    gate.wait_for_thread()
+    for _ in range(round_index):
+        previous_gate, gate = gate, FailpointGate(cluster, "round.after_open")
+        previous_gate.release_thread()
+        gate.wait_for_thread()
+    return gate
+
+
 def load_events(cluster, row_count=400_000):
     """Accounts 0, 500 and 501 have most rows. A tenth share one value, and a range of values has only retractions."""
     random = np.random.default_rng(1)
@@ -92,11 +102,24 @@ def test_crash_changes_no_split_group(start_cluster, role, round_index):
     gate = FailpointGate(cluster, "round.after_open")
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(run_checked_jobs, cluster, [LABEL_JOB])
-        gate.wait_for_thread()
-        for _ in range(round_index):
-            previous_gate, gate = gate, FailpointGate(cluster, "round.after_open")
-            previous_gate.release_thread()
-            gate.wait_for_thread()
+        gate = wait_for_round(cluster, gate, round_index)
         cluster.kill_process(process_id)
         gate.release_thread()
         assert list_round_names(future.result()["labels"]) == ["sample", "pieces", "groups"]
+
+
+@pytest.mark.parametrize(("round_index", "group_share"), [(1, 0.47), (2, 0.53)], ids=["pieces", "groups"])
+def test_retries_of_the_smaller_round_are_charged(start_cluster, round_index, group_share):
+    cluster = start_cluster(worker_count=6, memory="32MiB")
+    indexes = np.arange(400_000, dtype=np.uint32)
+    accounts = np.where(np.random.default_rng(1).random(len(indexes)) < group_share, 7, indexes % 1000)
+    labels = pa.array(f"{index:08}" * 32 for index in indexes.tolist())
+    cluster.ingest_table("events", pa.table([accounts, indexes.astype(np.int64), labels], names=list(SCHEMA)), SCHEMA)
+    gate = FailpointGate(cluster, "round.after_open")
+    process = cluster.start_batch([LABEL_JOB])
+    gate = wait_for_round(cluster, gate, round_index)
+    cluster.set_failpoint("task.round.before_report", "error")
+    gate.release_thread()
+    (report,) = cluster.finish_batch(process, expected_status=4)["jobs"]
+    assert list_round_names(report) == ["sample", "pieces", "groups"][: round_index + 1]
+    assert "past the budget of rounds=3" in report["error"]

@@ -96,6 +96,8 @@ struct RoundSpec {
   // the round and fixes their number. The others follow in order, for jobs of window 0, and are not charged.
   uint32_t window_index = 0;
   uint32_t window_count = 1;
+  // Two rounds of a job each read a part of one scan's output. Their retries are charged together, as one shuffle's.
+  bool shares_shuffle = false;
 };
 
 class PlanContext {

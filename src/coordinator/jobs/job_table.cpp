@@ -22,16 +22,16 @@ void JobEntry::set_report(Json final_report) {
 
 void JobEntry::poll_shuffles(Scheduler& scheduler) {
   for (const auto& round : rounds) {
-    if (!round->is_full_shuffle(spec.index)) continue;
+    if (!round->stages.front().get_meter().charges_retries(spec.index)) continue;
     for (RoundStage& stage : round->stages) stage.poll_usage(scheduler);
   }
 }
 
 void JobEntry::charge_retries() {
-  uint64_t repeated_shuffle_count = discarded_work.shuffle_count;
+  const uint64_t repeated_shuffle_count =
+      discarded_work.shuffle_count + count_repeated_shuffles(rounds, spec.index, &JobMeasurement::retry_bytes);
   std::string_view last_failure;
   for (const auto& round : rounds) {
-    repeated_shuffle_count += round->count_repeated_shuffles(spec.index);
     for (const RoundStage& stage : round->stages) {
       if (!stage.get_status().stall_reason.empty()) last_failure = stage.get_status().stall_reason;
     }
@@ -42,10 +42,8 @@ void JobEntry::charge_retries() {
 DiscardedWork JobEntry::measure_discarded_work(Scheduler& scheduler) {
   poll_shuffles(scheduler);
   DiscardedWork work = discarded_work;
-  for (const auto& round : rounds) {
-    work.retry_bytes += round->measure_job(spec.index).transferred_bytes;
-    work.shuffle_count += round->count_repeated_shuffles(spec.index, &JobMeasurement::transferred_bytes);
-  }
+  for (const auto& round : rounds) work.retry_bytes += round->measure_job(spec.index).transferred_bytes;
+  work.shuffle_count += count_repeated_shuffles(rounds, spec.index, &JobMeasurement::transferred_bytes);
   return work;
 }
 

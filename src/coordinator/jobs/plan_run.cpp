@@ -268,7 +268,7 @@ std::optional<uint32_t> PlanRun::count_spare_rounds(const RoundSpec& round, Stag
   // Nor does it count the loss of that leader's outputs, whose repetition can take one round.
   const uint32_t reserved_count = has_stored_traffic(ledger_, id, &JobMeasurement::transferred_bytes) ? 1 : 0;
   std::optional<uint32_t> min_count;
-  for (const JobIndex index : round.full_shuffle_jobs) {
+  for (const JobIndex index : round.shares_shuffle ? round.jobs : round.full_shuffle_jobs) {
     const JobEntry* job = find_active_job(index);
     if (job == nullptr) continue;
     const uint32_t count =

@@ -46,7 +46,7 @@ std::optional<LedgerCheckpoint> RoundStage::take_checkpoint() {
   if (!needs_checkpoint_) return std::nullopt;
   needs_checkpoint_ = false;
   LedgerCheckpoint checkpoint{.stage = id_, .measurement = meter_.get_measurement()};
-  std::erase_if(checkpoint.measurement.jobs, [&](const auto& entry) { return !meter_.is_full_shuffle(entry.first); });
+  std::erase_if(checkpoint.measurement.jobs, [&](const auto& entry) { return !meter_.charges_retries(entry.first); });
   for (auto& [job, measurement] : checkpoint.measurement.jobs) measurement.worker_bytes.clear();
   return checkpoint;
 }
@@ -74,6 +74,28 @@ uint64_t BudgetRound::count_repeated_shuffles(JobIndex job, uint64_t JobMeasurem
   }
   // A window whose input does not exist yet is taken to be as large as the others.
   return input_bytes == 0 ? 0 : retry_bytes * measured_window_count / (input_bytes * window_count);
+}
+
+uint64_t count_repeated_shuffles(std::span<const std::shared_ptr<BudgetRound>> rounds, JobIndex job,
+                                 uint64_t JobMeasurement::* repeated_bytes) {
+  uint64_t shuffle_count = 0;
+  JobMeasurement shared_total;
+  uint64_t shared_bytes = 0;
+  for (const auto& round : rounds) {
+    const StageMeter& meter = round->stages.front().get_meter();
+    if (!meter.shares_shuffle()) {
+      shuffle_count += round->count_repeated_shuffles(job, repeated_bytes);
+      continue;
+    }
+    const JobMeasurement measurement = round->measure_job(job);
+    add_measurement(shared_total, measurement);
+    // The first round's input_bytes is the scan's output. The second's adds the first's output, of which it reads only
+    // a part, so it serves as an upper bound until that round ends.
+    if (shared_bytes == 0 || meter.get_measurement().end_unix_ms == 0)
+      shared_bytes = std::max(shared_bytes, measurement.input_bytes);
+  }
+  if (shared_bytes == 0) return shuffle_count;
+  return shuffle_count + shared_total.*repeated_bytes / std::max(shared_bytes, shared_total.received_bytes);
 }
 
 }  // namespace tercet

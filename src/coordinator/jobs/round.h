@@ -51,8 +51,11 @@ struct BudgetRound {
   JobMeasurement measure_job(JobIndex job) const;
   // Returns how often retries have repeated the round, if it is a full shuffle for `job`.
   // `repeated_bytes` selects the bytes that count as repeated.
-  uint64_t count_repeated_shuffles(JobIndex job,
-                                   uint64_t JobMeasurement::* repeated_bytes = &JobMeasurement::retry_bytes) const;
+  uint64_t count_repeated_shuffles(JobIndex job, uint64_t JobMeasurement::* repeated_bytes) const;
 };
+
+// Returns the sum over a job's `rounds`, in which those that share a shuffle count as one round.
+uint64_t count_repeated_shuffles(std::span<const std::shared_ptr<BudgetRound>> rounds, JobIndex job,
+                                 uint64_t JobMeasurement::* repeated_bytes);
 
 }  // namespace tercet

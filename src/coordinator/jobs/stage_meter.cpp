@@ -25,6 +25,7 @@ void add_usage_share(JobMeasurement& measurement, const JobUsage& usage, size_t 
 StageMeter::StageMeter(const RoundSpec& round, StageMeasurement checkpoint, const StageResult* result)
     : jobs_(round.jobs),
       full_shuffle_jobs_(round.full_shuffle_jobs),
+      shares_shuffle_(round.shares_shuffle),
       is_all_traffic_shared_(round.part_outputs.size() > 1),
       checkpoint_(std::move(checkpoint)) {
   if (result != nullptr) closed_measurement_ = result->measurement;

@@ -16,13 +16,16 @@ class StageMeter {
   void update_usage(const RoundUsage& usage);
   const StageMeasurement& get_measurement() const { return measurement_; }
   bool is_full_shuffle(JobIndex job) const { return std::ranges::contains(full_shuffle_jobs_, job); }
-  bool has_full_shuffle() const { return !full_shuffle_jobs_.empty(); }
+  bool shares_shuffle() const { return shares_shuffle_; }
+  bool charges_retries(JobIndex job) const { return shares_shuffle_ || is_full_shuffle(job); }
+  bool has_full_shuffle() const { return shares_shuffle_ || !full_shuffle_jobs_.empty(); }
 
  private:
   JobMeasurement measure_job(const RoundUsage& usage, JobIndex job) const;
 
   std::vector<JobIndex> jobs_;
   std::vector<JobIndex> full_shuffle_jobs_;
+  bool shares_shuffle_;
   bool is_all_traffic_shared_;  // Sorts of one order read the same partitions.
   StageMeasurement checkpoint_;
   std::optional<StageMeasurement> closed_measurement_;

@@ -37,7 +37,8 @@ bool run_sample(PlanContext& context, GroupSample& sample, GroupingPlan& plan) {
   GroupRound& pieces_round = plan.pieces_round.value();
   pieces_round.task_count = ranges.split->splitters.size() / output.key_word_count + 1;
   pieces_round.parameters.first_partition = output.partition_count;
-  // The two rounds divide one shuffle, which counts for the round with most of it.
+  // The two rounds divide one shuffle, which is reported for the round with most of it.
+  pieces_round.shares_shuffle = plan.rounds.back().shares_shuffle = plan.rounds.back().is_full_shuffle;
   (ranges.split->row_share > 0.5 ? plan.rounds.back() : pieces_round).is_full_shuffle = false;
   pieces_round.parameters.split = output.split = ranges.split;
   output.partition_count += pieces_round.task_count;
@@ -52,7 +53,8 @@ StageId start_reduce_round(PlanContext& context, GroupRound& round, StageId inpu
                  .inputs = {input},
                  .stage = encode_stage(round),
                  .task_parameters = std::vector<Bytes>(round.task_count),
-                 .window_count = window_count};
+                 .window_count = window_count,
+                 .shares_shuffle = round.shares_shuffle};
   if (const auto stage = round.parameters.pieces_stage) {
     spec.inputs.push_back(*stage);
     spec.task_parameters.assign_range(round.split_groups |

@@ -17,6 +17,7 @@ struct GroupRound : PlannedStage<GroupReduceParameters> {
   uint32_t task_count = 1;  // An upper bound if a sample chooses the parts.
   double input_row_count = 0;
   bool is_full_shuffle = false;
+  bool shares_shuffle = false;                        // See RoundSpec.
   std::vector<std::vector<SplitGroup>> split_groups;  // By task, after a `pieces` round.
 };
 
