@@ -182,6 +182,21 @@ def test_ascending_priorities_neither_overcommit_the_disks_nor_block_a_small_job
     cluster.finish_batch(clients[0])
 
 
+def test_two_priorities_do_not_each_take_most_of_the_free_space(cluster):
+    leave_space_for_shuffles(cluster, 3)
+    job = {"name": "a", "kind": "percentiles", "dataset": "a", "column": "value", "percentiles": [50], "rounds": 2}
+    gate = FailpointGate(cluster, "round.before_open")
+    client = cluster.start_batch([job])
+    gate.wait_for_thread()
+    cluster.run_command("run", cluster.write_json({"jobs": [job | {"priority": 1}]}), "--run-id", "urgent", "--no-wait")
+    cluster.run_batch([{"name": "count", "kind": "totals", "dataset": "a"}])  # A started plan opens a round meanwhile.
+    (urgent_job,) = cluster.run_json("batch", "show", "urgent", expected_status=None)["jobs"]
+    assert urgent_job["rounds"]["used"] == 0
+    gate.release_thread()
+    cluster.finish_batch(client)
+    cluster.run_command("batch", "wait", "urgent")
+
+
 def test_a_grouped_output_that_cannot_fit_names_the_full_disk(cluster):
     leave_space_for_shuffles(cluster, 2.5)
     job = {"name": "large", "kind": "totals", "dataset": "a", "group_by": ["value"], "rounds": 2}

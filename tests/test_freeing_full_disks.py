@@ -112,17 +112,17 @@ def read_leader_log(cluster):
     return (cluster.cluster_directory / "logs/coordinator-0.log").read_text()
 
 
+def list_stored_ids(cluster, worker_id):
+    directory = get_mounted_directory(cluster, worker_id)
+    return {path.stem for pattern in ["segments/*", "groups/*", "trash/*"] for path in directory.glob(pattern)}
+
+
 def wait_for_collection(cluster):
     """Wait until each worker has the live groups of dataset t and no others, so that its free space is constant."""
 
     def is_collected():
         expected_ids = {group["id"] for group in list_groups(cluster)}
-        directories = [get_mounted_directory(cluster, name) for name in cluster.list_process_ids("worker")]
-        patterns = ["segments/*", "groups/*", "trash/*"]
-        return all(
-            {path.stem for pattern in patterns for path in directory.glob(pattern)} == expected_ids
-            for directory in directories
-        )
+        return all(list_stored_ids(cluster, name) == expected_ids for name in cluster.list_process_ids("worker"))
 
     wait_until(is_collected, "the replaced groups are deleted")
 
@@ -173,6 +173,25 @@ def test_a_job_reads_every_record_during_an_expiry_on_full_disks(cluster):
     assert_dataset_equals(cluster, "t", [select_from(table, 1)])
 
 
+def test_an_expiry_separates_no_segment_that_a_batch_keeps(cluster):
+    table = ingest_mixed_days(cluster)
+    manifest_path = cluster.write_json({"jobs": [build_sort_job("t") | {"rounds": 1}]})
+    cluster.run_command("run", manifest_path, "--run-id", "refused", expected_status=3)
+    gate = FailpointGate(cluster, "separation.suspend")
+    process = cluster.start_command("dataset", "expire", "t", "--before", SECOND_DAY)
+    for _ in range(20):  # Each pass could commit a step.
+        gate.wait_for_thread()
+        previous_gate, gate = gate, FailpointGate(cluster, "separation.suspend")
+        previous_gate.release_thread()
+    gate.wait_for_thread()
+    assert "rows_separated" not in read_leader_log(cluster)
+    gate.release_thread()
+    cluster.run_command("batch", "delete", "refused")
+    cluster.finish_command(process)
+    remove_fillers(cluster)
+    assert_dataset_equals(cluster, "t", [select_from(table, 1)])
+
+
 def test_an_expiry_rewrites_groups_that_exceed_the_free_space(cluster):
     # Some members lose all their rows, some none, and the others half.
     random = np.random.default_rng(1)
@@ -206,3 +225,22 @@ def test_an_undo_rewrites_more_than_the_free_space(cluster):
     assert "rows_separated" in read_leader_log(cluster)
     remove_fillers(cluster)
     assert_dataset_equals(cluster, "t", tables[1:])
+
+
+def test_an_expiry_needs_no_third_copy_on_disks_just_above_their_reserve(start_cluster):
+    cluster = start_cluster(4)
+    worker_ids = cluster.list_process_ids("worker")
+    mount_small_disks(cluster, worker_ids, "16m")
+    tables = [generate_rows(10_000, seed).sort_by("value") for seed in range(30)]
+    for table in tables:
+        ingest_rows(cluster, "t", table)
+    cluster.run_command("dataset", "compact", "t")
+    cluster.wait_until_healthy()
+    wait_until(
+        lambda: sum(len(list_stored_ids(cluster, name)) for name in worker_ids) == 3 * len(list_groups(cluster)),
+        "the replaced groups are deleted",
+    )
+    for worker_id in worker_ids[2:]:
+        fill_disk(cluster, worker_id, 400_000)  # The reserve is 335,544 bytes.
+    result = cluster.run_json("dataset", "expire", "t", "--before", "1970-01-01T03:00:00Z")
+    assert result["removed_record_count"] == sum(len(table) - len(select_from(table, 1 / 8)) for table in tables)

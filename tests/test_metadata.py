@@ -10,6 +10,7 @@ from faults.network import IsolatedCluster, has_network_namespaces
 from support.cluster import Cluster, read_process_state, wait_until
 from support.data import generate_links
 from support.etcd import MEMBER_IDS, EtcdHistory, encode_text
+from support.failpoint_gate import FailpointGate
 
 from bench.oracle import EDGE_SCHEMA
 
@@ -467,3 +468,20 @@ def test_a_lone_coordinator_rides_through_an_etcd_outage(start_cluster):
     start_members(cluster, [FIRST])
     cluster.finish_command(command)
     assert cluster.get_status()["epoch"] == epoch
+
+
+def test_compaction_keeps_the_revision_of_a_running_audit(cluster, history):
+    cluster.set_failpoint("metadata.maintain_often", "enable")
+    cluster.stop_cluster()
+    gate = FailpointGate(cluster, "metadata.before_compaction")
+    cluster.run_command("cluster", "up")
+    gate.wait_for_thread()
+    request = {"key": encode_text("test/0")}
+    request["revision"] = history.call_until_answered(FIRST, "kv/range", request)["header"]["revision"]
+    for _ in range(3):
+        history.write_keys(FIRST)
+        previous_gate, gate = gate, FailpointGate(cluster, "metadata.before_compaction")
+        previous_gate.release_thread()
+        gate.wait_for_thread()
+    assert history.call_until_answered(FIRST, "kv/range", request)["count"] == "1"
+    gate.release_thread()

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/scope/scope_exit.hpp>
 #include <condition_variable>
+#include <deque>
 #include <numeric>
 #include <set>
 
@@ -140,11 +141,18 @@ struct MetadataStore::State {
     });
   }
 
-  void compact_history() {
+  void compact_history(std::deque<uint64_t>& recent_revisions) {
+    // A member's audit reads all keys of each member at one revision, which can take several intervals.
+    constexpr size_t kRetainedIntervalCount = 6;
+    evaluate_failpoint("metadata.before_compaction");
     const uint64_t current_revision = get_revision(lease.run_fenced_transaction({}, make_padding_reads(), {}));
     std::unique_lock lock(mutex);
     min_read_revision = current_revision;
-    const uint64_t revision = held_revisions.empty() ? current_revision : *held_revisions.begin();
+    recent_revisions.push_back(current_revision);
+    if (recent_revisions.size() <= kRetainedIntervalCount) return;
+    const uint64_t revision =
+        std::min(recent_revisions.front(), held_revisions.empty() ? UINT64_MAX : *held_revisions.begin());
+    recent_revisions.pop_front();
     lock.unlock();
     etcd.call_cluster("kv/compaction", format_json({{"revision", revision}}), 5s);
   }
@@ -217,13 +225,14 @@ struct MetadataStore::State {
 
   void maintain_periodically(const std::stop_token& stop_token) {
     const Duration interval = evaluate_failpoint("metadata.maintain_often") ? 100ms : kMaintenanceInterval;
+    std::deque<uint64_t> recent_revisions;
     while (sleep_unless_stopped(interval, stop_token)) {
       try {
         if (unswept_bytes >= kSweepThresholdBytes) {
           unswept_bytes = 0;
           sweep_chunks();
         }
-        compact_history();
+        compact_history(recent_revisions);
       } catch (const Error& error) {
         spdlog::debug("compaction_skipped error={:?}", std::string_view(error.what()));
       }

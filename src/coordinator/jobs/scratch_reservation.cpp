@@ -27,7 +27,8 @@ std::vector<const ScratchReservation*> reservations;  // Oldest first.
 ScratchReservation::ScratchReservation(const ScratchOwner& owner, int64_t priority, double scratch_share)
     : owner_(owner),
       priority_(priority),
-      units_(static_cast<uint64_t>(std::min<double>(kScratchMargin * scratch_share * kTotalUnits, kMaxPlanUnits))) {
+      demand_units_(static_cast<uint64_t>(std::min(scratch_share, 1.0) * kAllPrioritiesTotalUnits)),
+      units_(std::min(demand_units_, kMaxPlanUnits)) {
   const std::scoped_lock lock(reservation_mutex);
   reservations.push_back(this);
 }
@@ -48,7 +49,7 @@ bool ScratchReservation::try_acquire_share() {
     const bool has_other_owner = &other->owner_ != &owner_;
     if (has_other_owner && other->owner_.is_suspended) continue;
     if (has_other_owner && other->priority_ < priority_) {
-      if (other->is_granted_) lower_priority_units += other->units_;
+      if (other->is_granted_) lower_priority_units += other->demand_units_;
     } else if (other->is_granted_ || (!is_small && (is_older || other->priority_ > priority_))) {
       (other->units_ <= kMaxSmallPlanUnits ? small_plan_units : large_plan_units) += other->units_;
     }
@@ -58,7 +59,9 @@ bool ScratchReservation::try_acquire_share() {
         units_ == 0 || units_ + small_plan_units + std::min(large_plan_units, kLargePlanTotalUnits) <= kTotalUnits;
   } else {
     const uint64_t total_units = units_ + small_plan_units + large_plan_units;
-    is_granted_ = total_units <= kLargePlanTotalUnits && total_units + lower_priority_units <= kAllPrioritiesTotalUnits;
+    is_granted_ = total_units <= kLargePlanTotalUnits &&
+                  (lower_priority_units == 0 ||
+                   total_units - units_ + demand_units_ + lower_priority_units <= kAllPrioritiesTotalUnits);
   }
   return is_granted_;
 }

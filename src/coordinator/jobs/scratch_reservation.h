@@ -27,7 +27,8 @@ class ScratchReservation {
  private:
   const ScratchOwner& owner_;
   int64_t priority_;
-  uint64_t units_;
+  uint64_t demand_units_;
+  uint64_t units_;  // The demand, limited so that plans of one priority can start.
   bool is_granted_ = false;
 };
 

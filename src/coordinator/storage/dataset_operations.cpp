@@ -124,9 +124,11 @@ std::unique_ptr<GroupRewriter> DatasetOperations::delete_rows(const OperationSco
   try {
     return try_rewrite(false);
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::kIo || get_dataset(scope).removed_groups.empty()) throw;
+    const bool is_held =
+        !get_dataset(scope).removed_groups.empty() || services_.get_max_held_sequence(scope.dataset) > 0;
+    if (error.get_code() != ErrorCode::kIo || !is_held) throw;
     throw_error(ErrorCode::kIo,
-                "{}; a batch keeps replaced segments of dataset \"{}\", so repeat the command after its end or after "
+                "{}; a batch keeps the segments of dataset \"{}\", so repeat the command after its end or after "
                 "`tercet batch delete`",
                 error.what(), scope.dataset);
   }

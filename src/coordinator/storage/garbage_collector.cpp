@@ -20,6 +20,14 @@ std::shared_ptr<const uint64_t> GarbageCollector::add_hold(uint64_t sequence, st
   return holds_.emplace_back(std::move(dataset), std::make_shared<const uint64_t>(sequence)).sequence;
 }
 
+uint64_t GarbageCollector::get_max_held_sequence(const std::string& dataset) const {
+  uint64_t sequence = 0;
+  for (const Hold& hold : holds_) {
+    if (hold.dataset == dataset && hold.sequence.use_count() > 1) sequence = std::max(sequence, *hold.sequence);
+  }
+  return sequence;
+}
+
 void GarbageCollector::start_collection() {
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
     while (sleep_unless_stopped(kCollectionInterval, stop_token)) {

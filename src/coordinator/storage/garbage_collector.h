@@ -14,6 +14,8 @@ class GarbageCollector {
   // Needs the catalog's lock. Keeps `dataset`, or by default every dataset, readable as of `sequence` while the pointer
   // exists.
   std::shared_ptr<const uint64_t> add_hold(uint64_t sequence, std::optional<std::string> dataset = {});
+  // Needs the catalog's lock. Returns the highest sequence of the holds that name `dataset`, or 0.
+  uint64_t get_max_held_sequence(const std::string& dataset) const;
   // Needs the catalog's lock. See StorageService.
   void hold_orphans(std::weak_ptr<const void> owner) { orphan_owners_.push_back(std::move(owner)); }
   void start_collection();

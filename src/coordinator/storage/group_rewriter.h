@@ -15,6 +15,7 @@ struct RewriteServices {
   PlacementService& placement;
   UploadTable& uploads;
   TaskDispatcher& dispatcher;
+  std::function<uint64_t(const std::string& dataset)> get_max_held_sequence;  // See GarbageCollector.
 };
 
 // Has the workers make new groups of one dataset from existing ones. The new groups are safe from collection while

@@ -325,7 +325,9 @@ bool ReplicaMap::replicate_staged_group(GroupId id, uint32_t replica_count) {
     const bool is_failing = worker.is_stalled || is_domain_failing(worker.domain) ||
                             (worker.failure_count >= kPersistentFailureCount && is_backing_off(worker));
     if (!is_failing) return false;
-    if (worker.has_free_space()) failing_domains.insert(worker.domain);
+    auto load = worker.info.load;  // As it would be with the copy.
+    load.free_disk_bytes -= std::min<uint64_t>(load.free_disk_bytes, group.size);
+    if (!load.is_disk_full()) failing_domains.insert(worker.domain);
   }
   return failing_domains.size() <= 1;
 }

@@ -38,7 +38,9 @@ class RowSeparator {
         wait_for_next_poll();
       } while (evaluate_failpoint("separation.suspend"));
       const bool has_removed_groups = !get_dataset().removed_groups.empty();
-      if (has_removed_groups || !services_.replicas.get_unreferenced_groups().empty()) release_time = Clock::now();
+      if (has_removed_groups || !services_.replicas.get_unreferenced_groups().empty() ||
+          services_.get_max_held_sequence(dataset_) > 0)
+        release_time = Clock::now();
       if (!has_removed_groups && try_replace_groups()) commit_time = release_time = Clock::now();
     }
   }
@@ -75,7 +77,9 @@ class RowSeparator {
     GroupRewriter slicer(services_, lock_, stop_token_, get_dataset());
     GroupRewriter separator(services_, lock_, stop_token_, get_dataset());
     std::map<WorkerId, uint64_t> planned_bytes;
+    const uint64_t held_sequence = services_.get_max_held_sequence(dataset_);
     const auto try_plan_group = [&](const DatasetGroup& group) {
+      if (group.added_sequence <= held_sequence) return false;  // Replacing it would only take more space.
       const GroupInfo& info = group.info;
       const WorkerList holders = services_.replicas.get_group(info.id).holders;
       const uint64_t free_bytes = get_free_bytes(holders);
@@ -110,6 +114,7 @@ class RowSeparator {
     services_.catalog.append_change(change);
     spdlog::info("rows_separated dataset={} removed={} added={} pending={}", dataset_, change.removed.size(),
                  change.added.size(), pending_groups_.size());
+    for (DatasetGroup& group : change.added) group.added_sequence = services_.catalog.get_catalog().position.sequence;
     return std::move(change.added);
   }
 
