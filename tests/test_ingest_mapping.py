@@ -65,6 +65,14 @@ def test_a_later_file_may_omit_a_kept_key(cluster, row):
     assert read_records(cluster, dataset, ["service"]) == [""] * 4001 + ["dns", "ssh"]
 
 
+@pytest.mark.parametrize("row", [ZEEK_ROW, NFDUMP_ROW], ids=["zeek", "nfdump"])
+def test_an_absent_key_is_refused_unless_its_column_extends_the_flow_schema(cluster, row):
+    dataset, _ = ingest_contents(cluster, "client,octets\n10.0.0.1,5\n", [{"client": "ip", "octets": "u64"}])
+    path = cluster.create_path()
+    path.write_text(format_lines(row))
+    assert "--map client=FIELD" in cluster.run_command("ingest", dataset, path, expected_status=2).stderr
+
+
 def make_duration_table(row, names, seconds, unit):
     durations = pa.array([datetime.timedelta(seconds=seconds)], pa.duration(unit))
     return pa.table({name: [value] for name, value in row.items()} | dict.fromkeys(names, durations))

@@ -120,7 +120,7 @@ class FlowBinder {
         return bind_flow_column(column, first_word, index);
       }
     }
-    return bind_extra_column(column, first_word);
+    return bind_extra_column(schema, column, first_word);
   }
 
   std::string bind_flow_column(const Column& column, size_t first_word, size_t flow_index) {
@@ -159,12 +159,21 @@ class FlowBinder {
     return describe_fields(fields_.end_time) + (fields_.end_time.empty() ? "" : " minus the start");
   }
 
-  std::string bind_extra_column(const Column& column, size_t first_word) {
+  // Whether `column` follows every column of the `flow` schema, as one that --keep adds.
+  bool is_kept_column(const Schema& schema, const Column& column) const {
+    return std::ranges::all_of(flow_schema_.columns, [&](const Column& flow_column) {
+      return std::ranges::contains(schema.columns.data(), &column, flow_column.name, &Column::name);
+    });
+  }
+
+  std::string bind_extra_column(const Schema& schema, const Column& column, size_t first_word) {
     const OptionalFlowColumn* optional_column = find_optional_flow_column(column.name);
     const bool has_field = table_.has_field(column.name) || options_.field_names.contains(column.name);
     // In a log of several event types, the first records need not have the keys of a flow.
     if (!has_field && optional_column == nullptr && format_.event_type.empty()) {
-      check_column_has_field(format_.omits_unset_keys && table_.has_optional_fields, column.name, column.name);
+      const bool is_optional = format_.omits_unset_keys && table_.has_optional_fields &&
+                               column.type.kind != kTimestamp && is_kept_column(schema, column);
+      check_column_has_field(is_optional, column.name, column.name);
       binding_.description.notes.insert(
           std::format("the first records of a {} file have no key {}; a record without it stores 0 or an empty string",
                       format_.name, column.name));
