@@ -10,7 +10,9 @@ K13, recorded by a developer (a model) and reproduced by the history tester (a m
 the last report of a lost attempt, and replaces it if the final status arrives after all.
 
 **Still not counted.** What a task received after its last report: a ninth of its input and 50 ms of transfer, on a responsive
-host. A leader crash still hides the retries since its last [checkpoint](retry-charges.md).
+host. A leader crash still hides the retries since its last [checkpoint](retry-charges.md). So does a restart (YF4, open):
+the tester of the fault fixes (a model) saw `retry_bytes` fall from 15.4 MB to 8.7-10.3 MB in 6 of 8 runs of consecutive
+`cluster restart` commands. By reading, the cause is the same, because a new leader never reports less than the checkpoint.
 
 **Rejected.** Charging a lost task's whole input would abort jobs whose task never started. Metering at the producers needs a
 counter per pair of producer and reader.

@@ -16,6 +16,9 @@ pytestmark = pytest.mark.skipif(is_sanitized_build(), reason="a sanitized build 
 
 SCHEMA = {"key": "u64"}
 COUNT_JOB = {"name": "count", "kind": "totals", "dataset": "keys"}
+F2_JOB = {"kind": "f2", "dataset": "keys", "key": ["key"]}
+LARGE_MANIFEST = {"jobs": [F2_JOB | {"name": f"job-{index}", "where": f"key >= {index}"} for index in range(500)]}
+QUERY_COUNT = 10_000
 
 
 def start_loaded_cluster(start_cluster, cap="32MiB"):
@@ -47,7 +50,7 @@ def test_a_leader_restarts_if_tls_has_no_memory_for_a_call_to_etcd(start_cluster
     assert count_leader_starts(cluster) == 2
 
 
-def submit_empty_batches(cluster, batch_ids):
+def submit_empty_batches(cluster, batch_ids, is_one_off=False):
     """Return each submission's status and response. A batch without jobs ends at once."""
     address, headers = get_http_address(cluster, "coordinator-0"), {"Authorization": f"Bearer {get_token(cluster)}"}
 
@@ -55,7 +58,7 @@ def submit_empty_batches(cluster, batch_ids):
         responses = []
         with contextlib.closing(http.client.HTTPConnection(address, timeout=cluster.timeout_seconds)) as connection:
             for batch_id in client_batch_ids:
-                body = {"manifest": {"jobs": []}}
+                body = {"manifest": {"jobs": []}} | ({"request_id": batch_id} if is_one_off else {})
                 connection.request("PUT", f"/v1/batches/{batch_id}?wait_ms=30000", json.dumps(body), headers)
                 response = connection.getresponse()
                 responses.append((response.status, response.read()))
@@ -170,3 +173,35 @@ def test_a_long_poll_does_not_keep_the_memory_of_a_large_body(start_cluster):
     status, text = send_request(cluster, "put", "/v1/batches/large?wait_ms=30000", {"manifest": manifest})
     assert status == 200, text
     assert not json.loads(text)["is_finished"]
+
+
+@pytest.fixture(scope="module")
+def cluster_with_queries(start_module_cluster):
+    """A leader of 32 MiB that ran `LARGE_MANIFEST`, and then `QUERY_COUNT` one-off queries."""
+    cluster = start_loaded_cluster(start_module_cluster)
+    result = cluster.run_command("run", cluster.write_json(LARGE_MANIFEST), expected_status=None)
+    result.check_returncode()  # An AssertionError would count as the expected failure.
+    responses = submit_empty_batches(cluster, [f"{index:0128}" for index in range(QUERY_COUNT)], is_one_off=True)
+    statuses = {status for status, _ in responses}
+    if statuses != {200}:
+        pytest.skip(f"the leader refused some of the concurrent queries: statuses={statuses}")
+    return cluster
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="admission evicts no one-off query for a batch")
+def test_one_off_queries_leave_memory_for_a_large_batch(cluster_with_queries):
+    """Not strict, because admission counts the queries only after the next retention pass."""
+    manifest_path = cluster_with_queries.write_json(LARGE_MANIFEST)
+    result = cluster_with_queries.run_command("run", manifest_path, "--run-id", "nightly", expected_status=None)
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the response of a batch listing has no memory budget")
+def test_the_smallest_leader_lists_all_retained_batches(cluster_with_queries):
+    """Not strict, because the heap's layout decides between success, an error and a restart."""
+    try:  # One request, because `batch list` retries for 60 s.
+        status, text = send_request(cluster_with_queries, "get", f"/v1/batches?limit={QUERY_COUNT}")
+    except (OSError, http.client.HTTPException) as error:
+        status, text = None, repr(error)
+    assert status == 200, text
+    assert count_leader_starts(cluster_with_queries) == 1
