@@ -211,3 +211,25 @@ def test_a_short_date_is_not_read_as_milliseconds(cluster, time):
         assert (
             cluster.run_json("dataset", "expire", dataset, "--before", milliseconds)["removed_record_count"] == expected
         )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the short header has the form of a title")
+@pytest.mark.parametrize("header", ["Server,Rack\n", "Host Name,Port Number"])
+def test_a_short_header_in_the_form_of_a_title_costs_no_record(cluster, header):
+    directory = write_files(cluster, f"{header}\n{TEXT_ROWS}")
+    preview = cluster.run_json("ingest", directory.name, directory, "--header", "--dry-run", expected_status=None)
+    assert "error" in preview or preview["record_count"] == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the header has the form of a record")
+def test_a_title_above_numeric_names_is_skipped(cluster):
+    directory = write_files(cluster, f"Report\nhost,50,95,99\n{TYPED_ROWS}")
+    preview = cluster.run_json("ingest", directory.name, directory, "--header", "--dry-run", expected_status=None)
+    assert preview.get("record_count") == 3
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="any time index counts as derived from its column")
+def test_a_time_index_with_the_name_of_an_unrelated_column_is_refused(cluster):
+    frame = pd.DataFrame({"time": ["morning", "evening"]}, pd.DatetimeIndex(["2026-01-05", "2026-01-06"], name="time"))
+    with pytest.raises(ValueError, match="the index 'time' differs"):
+        Client(cluster.cluster_directory, TERCET_PROGRAM).ingest_table("unrelated", frame)

@@ -1,11 +1,13 @@
 """A locked output directory affects only the job that writes to it."""
 
+import os
 import signal
 import uuid
 
 import pytest
 from support.data import build_table
 from support.exports import check_manifest, make_sort_job, store_sort
+from support.failpoint_gate import FailpointGate
 from test_export_commit import start_staged_client
 
 SCHEMA = {"n": "u64"}
@@ -48,3 +50,27 @@ def test_a_second_client_of_a_batch_fails_no_job(cluster, tmp_path):
     assert "another export" in cluster.run_command(*command, expected_status=1).stderr
     first_client.send_signal(signal.SIGCONT)
     cluster.finish_command(first_client)
+
+
+def test_a_lock_that_is_released_before_the_timeout_fails_no_job(cluster, tmp_path):
+    job_id = store_sort(cluster, JOB)["job_id"]
+    lock_holder = start_staged_client(cluster, ["export", job_id, "--output", tmp_path / "locked"])
+    gate = FailpointGate(cluster, "export.expire_conflict")
+    client = cluster.start_command(*make_run_command(cluster, ["locked", "second"], tmp_path))
+    gate.wait_for_thread()
+    lock_holder.send_signal(signal.SIGCONT)
+    cluster.finish_command(lock_holder)
+    os.write(gate.descriptor, b"enable")
+    gate.release_thread()
+    cluster.finish_command(client)
+    assert check_manifest(tmp_path / "locked")["job_id"] != job_id
+
+
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="within 30 s, a conflict ends the client before its report"
+)
+def test_a_locked_directory_does_not_hide_a_refusal(cluster, tmp_path):
+    start_staged_client(cluster, ["export", store_sort(cluster, JOB)["job_id"], "--output", tmp_path / "locked"])
+    manifest_path = cluster.write_json({"jobs": [JOB | {"name": "locked"}, JOB | {"name": "one_round", "rounds": 1}]})
+    result = cluster.run_command("run", manifest_path, "--output", tmp_path, expected_status=None)
+    assert "one_round" in result.stdout + result.stderr

@@ -17,7 +17,7 @@ def cluster(start_module_cluster):
 
 
 def write_delta_table(cluster, commits):
-    """Return the table's directory, its parent and its partition."""
+    """Return the table's directory, its parent, its partition and a link to that."""
     directory = cluster.create_path() / "table"
     (directory / "_delta_log").mkdir(parents=True)
     partition_directory = (directory / PATHS[0]).parent
@@ -26,7 +26,9 @@ def write_delta_table(cluster, commits):
         pq.write_table(pa.table({"n": [index]}), directory / path)
     for version, actions in enumerate([[{"add": FIRST_FILE}], *commits]):
         (directory / f"_delta_log/{version:020}.json").write_text(format_lines({"commitInfo": {}}, *actions))
-    return [directory, f"{directory}/", directory.parent, partition_directory]
+    link_path = cluster.create_path()
+    link_path.symlink_to(partition_directory)
+    return [directory, f"{directory}/", directory.parent, partition_directory, link_path]
 
 
 @pytest.mark.parametrize(

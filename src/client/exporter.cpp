@@ -170,13 +170,14 @@ class BatchExport {
     }
   }
 
-  // Other jobs can wait for this job's export, so it fails, unless the lock's holder may be a client of this batch.
-  // In that case, the next call of export_parts requests the lock again.
+  // Requests the lock again at the deadline. Other jobs can wait for this job's export, so another conflict fails it,
+  // unless the lock's holder may be a client of this batch.
   void resolve_conflict(const PartListing& job) {
-    const LockConflict& conflict = conflicts_.at(job.job_id);
-    if (Clock::now() < conflict.deadline && !evaluate_failpoint("export.expire_conflict")) return;
-    if (!has_staging_directory(job))
-      publish_requests_[job.job_id] = {.error = conflict.message, .export_id = job.export_id};
+    if (Clock::now() < conflicts_.at(job.job_id).deadline && !evaluate_failpoint("export.expire_conflict")) return;
+    conflicts_.erase(job.job_id);
+    export_parts(job);
+    if (!conflicts_.contains(job.job_id) || has_staging_directory(job)) return;
+    publish_requests_[job.job_id] = {.error = conflicts_.at(job.job_id).message, .export_id = job.export_id};
     conflicts_.erase(job.job_id);
   }
 

@@ -43,9 +43,10 @@ void check_delta_files(const filesystem::path& table_directory, std::span<const 
   }
   std::set<std::string> current_paths;
   for (const filesystem::path& commit_path : commit_paths) apply_commit(commit_path, current_paths);
-  const std::string prefix = (filesystem::absolute(table_directory) / "").lexically_normal();
+  const std::string prefix = filesystem::canonical(table_directory) / "";
   for (const std::string& path : paths) {
-    const std::string absolute_path = filesystem::absolute(path).lexically_normal();
+    const filesystem::path file = filesystem::absolute(path);
+    const std::string absolute_path = filesystem::canonical(file.parent_path()) / file.filename();
     check_input(!absolute_path.starts_with(prefix) || current_paths.contains(absolute_path.substr(prefix.size())),
                 "{}: the JSON commits in {} do not list this file as current, so its rows may be deleted or replaced; "
                 "read the table with a Delta Lake reader, or name its current files",

@@ -27,7 +27,7 @@ bool is_temporary_file(const Path& path) {
 
 // Returns the table of which `directory` is a partition, or else `directory`.
 Path remove_partition_components(const std::string& directory) {
-  Path path = (filesystem::absolute(directory) / "").lexically_normal().parent_path();
+  Path path = filesystem::canonical(directory);
   while (path.filename().native().contains('=')) path = path.parent_path();
   return path;
 }
