@@ -8,6 +8,9 @@ kept.
 
 **Fix.** It skips the groups that a snapshot can read.
 
-**Cost.** None.
+**Regression (YZ3).** Overlapping short jobs then prevented every step, so only snapshots older than 5 s count
+(`test_an_expiry_on_full_disks_finishes_beside_short_jobs`).
+
+**Cost.** A batch that starts during the expiry can still keep one step's segments.
 
 **Test.** `test_an_expiry_separates_no_segment_that_a_batch_keeps`.

@@ -197,6 +197,17 @@ def test_two_priorities_do_not_each_take_most_of_the_free_space(cluster):
     cluster.run_command("batch", "wait", "urgent")
 
 
+def test_a_filtered_job_does_not_block_a_higher_priority(cluster):
+    cluster.ingest_table("small", build_table(SCHEMA, {"value": VALUES[:20_000]}), SCHEMA)
+    leave_space_for_shuffles(cluster, 1.5)
+    gate = FailpointGate(cluster, "round.before_open")
+    client = cluster.start_batch([SELECTIVE_TOTALS])
+    gate.wait_for_thread()
+    cluster.run_batch([build_sort("small") | {"priority": 10, "deadline_seconds": 60}])
+    gate.release_thread()
+    cluster.finish_batch(client)
+
+
 def test_a_grouped_output_that_cannot_fit_names_the_full_disk(cluster):
     leave_space_for_shuffles(cluster, 2.5)
     job = {"name": "large", "kind": "totals", "dataset": "a", "group_by": ["value"], "rounds": 2}

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
@@ -190,6 +191,21 @@ def test_an_expiry_separates_no_segment_that_a_batch_keeps(cluster):
     cluster.finish_command(process)
     remove_fillers(cluster)
     assert_dataset_equals(cluster, "t", [select_from(table, 1)])
+
+
+def test_an_expiry_on_full_disks_finishes_beside_short_jobs(cluster):
+    table = ingest_mixed_days(cluster)
+    process = cluster.start_command("dataset", "expire", "t", "--before", SECOND_DAY)
+
+    def run_jobs():
+        while process.poll() is None:
+            (report,) = cluster.run_batch([{"name": "count", "kind": "totals", "dataset": "t"}])["jobs"]
+            assert report["result"]["rows"][0]["count"] in (len(table), len(select_from(table, 1)))
+
+    with ThreadPoolExecutor(6) as executor:
+        for future in [executor.submit(run_jobs) for _ in range(6)]:
+            future.result()
+    cluster.finish_command(process)
 
 
 def test_an_expiry_rewrites_groups_that_exceed_the_free_space(cluster):

@@ -9,6 +9,8 @@ from faults.network import TOOL_ENVIRONMENT, IsolatedCluster, has_network_namesp
 from support.cluster import Cluster, read_process_state, wait_until
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
 
+from bench.cluster import CommandError
+
 pytestmark = pytest.mark.skipif(not has_network_namespaces(), reason="network namespaces are not available")
 HOST_NAMES = ["node-0.test", "node-1.test", "node-2.test"]
 HOSTS_FILE_BYTES = 512
@@ -272,3 +274,18 @@ def test_a_forced_recovery_restores_an_empty_member_that_alone_cannot_resolve_a_
             process.communicate(timeout=30)
         process.kill()
     assert process.returncode == 0
+
+
+@pytest.mark.xfail(strict=False, raises=CommandError, reason="a starting supervisor waits for a lost host's lookup")
+def test_a_forced_recovery_succeeds_while_lookups_of_a_lost_host_time_out(start_machines):
+    def start_with_silent_name_server(is_ipv6):
+        administrator, hosts, spare = start_machines(is_ipv6=is_ipv6)
+        for machine in [administrator, *hosts]:
+            (path := machine.create_path()).write_text("nameserver 127.0.0.1\n")
+            rules = "table ip dns { chain input { type filter hook input priority 0; udp dport 53 drop; }; }"
+            run_script(machine, f"nft '{rules}' && mount --bind {path} /etc/resolv.conf")
+        return administrator, hosts, spare
+
+    test_a_forced_recovery_restores_an_empty_member_while_a_lost_host_has_no_address(
+        start_with_silent_name_server, is_cold_start=True
+    )

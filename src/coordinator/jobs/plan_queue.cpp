@@ -53,8 +53,8 @@ void PlanQueue::start_plans() {
     if (!memory) return;
     if (!queued.scratch) {
       const JobSpec& first_job = table_->get_manifest().jobs[queued.plan.jobs[0]];
-      queued.scratch =
-          std::make_unique<ScratchReservation>(scratch_owner_, first_job.priority, queued.plan.scratch_share);
+      queued.scratch = std::make_unique<ScratchReservation>(scratch_owner_, first_job.priority,
+                                                            queued.plan.scratch_share, first_job.has_filter());
     }
     if (!queued.scratch->try_acquire_share()) return;
     if (!try_start_plan(queued, std::move(*memory))) return;

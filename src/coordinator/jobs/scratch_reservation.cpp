@@ -24,11 +24,13 @@ std::vector<const ScratchReservation*> reservations;  // Oldest first.
 
 }  // namespace
 
-ScratchReservation::ScratchReservation(const ScratchOwner& owner, int64_t priority, double scratch_share)
+ScratchReservation::ScratchReservation(const ScratchOwner& owner, int64_t priority, double scratch_share,
+                                       bool has_filter)
     : owner_(owner),
       priority_(priority),
       demand_units_(static_cast<uint64_t>(std::min(scratch_share, 1.0) * kAllPrioritiesTotalUnits)),
       units_(std::min(demand_units_, kMaxPlanUnits)) {
+  if (has_filter) demand_units_ = units_;
   const std::scoped_lock lock(reservation_mutex);
   reservations.push_back(this);
 }

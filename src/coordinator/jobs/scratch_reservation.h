@@ -17,7 +17,8 @@ struct ScratchOwner {
 // without their margins. Thread-safe.
 class ScratchReservation {
  public:
-  ScratchReservation(const ScratchOwner& owner, int64_t priority, double scratch_share);
+  // With `has_filter`, `scratch_share` is only the worst case.
+  ScratchReservation(const ScratchOwner& owner, int64_t priority, double scratch_share, bool has_filter = false);
   ScratchReservation(const ScratchReservation&) = delete;
   ~ScratchReservation();
 

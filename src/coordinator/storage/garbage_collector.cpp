@@ -11,6 +11,7 @@ namespace tercet {
 namespace {
 
 constexpr Duration kCollectionInterval = 250ms;
+constexpr Duration kMinHoldAge = 5s;
 // A leader change can set the retention clock back by this much.
 constexpr Duration kRetentionTimeInterval = 10min;
 
@@ -23,7 +24,8 @@ std::shared_ptr<const uint64_t> GarbageCollector::add_hold(uint64_t sequence, st
 uint64_t GarbageCollector::get_max_held_sequence(const std::string& dataset) const {
   uint64_t sequence = 0;
   for (const Hold& hold : holds_) {
-    if (hold.dataset == dataset && hold.sequence.use_count() > 1) sequence = std::max(sequence, *hold.sequence);
+    if (hold.dataset == dataset && hold.sequence.use_count() > 1 && Clock::now() - hold.start_time >= kMinHoldAge)
+      sequence = std::max(sequence, *hold.sequence);
   }
   return sequence;
 }
@@ -48,7 +50,7 @@ void GarbageCollector::purge_history() {
   if (!stored_time || Duration(time - *stored_time) > kRetentionTimeInterval)
     catalog_.append_change(SetRetentionTime{time});
   PurgeHistory purge{.sequence = catalog_.get_recoverable_sequence(), .time = time};
-  for (const auto& [dataset, sequence] : holds_) {
+  for (const auto& [dataset, sequence, start_time] : holds_) {
     if (!dataset) {
       purge.sequence = std::min(purge.sequence, *sequence);
     } else if (auto& pins = purge.pinned_sequences[*dataset]; pins.empty() || pins.back() != *sequence) {

@@ -14,7 +14,8 @@ class GarbageCollector {
   // Needs the catalog's lock. Keeps `dataset`, or by default every dataset, readable as of `sequence` while the pointer
   // exists.
   std::shared_ptr<const uint64_t> add_hold(uint64_t sequence, std::optional<std::string> dataset = {});
-  // Needs the catalog's lock. Returns the highest sequence of the holds that name `dataset`, or 0.
+  // Needs the catalog's lock. Returns the highest sequence of the holds that name `dataset`, or 0. It ignores those
+  // of the last seconds, because short jobs can overlap without end.
   uint64_t get_max_held_sequence(const std::string& dataset) const;
   // Needs the catalog's lock. See StorageService.
   void hold_orphans(std::weak_ptr<const void> owner) { orphan_owners_.push_back(std::move(owner)); }
@@ -24,6 +25,7 @@ class GarbageCollector {
   struct Hold {
     std::optional<std::string> dataset;
     std::shared_ptr<const uint64_t> sequence;  // The hold is released when this is its only owner.
+    Clock::time_point start_time = Clock::now();
   };
 
   void purge_history();

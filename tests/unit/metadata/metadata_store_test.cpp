@@ -160,7 +160,7 @@ TEST_F(MetadataStoreTest, CompactsHistoryDuringOverlappingReads) {
   Json old_request = make_range_request(make_key_range("leader"));
   old_request["revision"] = get_revision(call_etcd("kv/range", old_request));
   store.commit_writes({.puts = {{"key", {2}}}});
-  std::this_thread::sleep_for(500ms);  // Several compactions, which must spare the revision of the first read.
+  std::this_thread::sleep_for(1500ms);  // Several compactions, which must spare the revision of the first read.
   EXPECT_NO_THROW(call_etcd("kv/range", old_request));
   const auto read_until_compacted = [&] {
     for (const auto deadline = Clock::now() + 60s; Clock::now() < deadline;) {
