@@ -181,10 +181,7 @@ def cluster_with_queries(start_module_cluster):
     cluster = start_loaded_cluster(start_module_cluster)
     result = cluster.run_command("run", cluster.write_json(LARGE_MANIFEST), expected_status=None)
     result.check_returncode()  # An AssertionError would count as the expected failure.
-    responses = submit_empty_batches(cluster, [f"{index:0128}" for index in range(QUERY_COUNT)], is_one_off=True)
-    statuses = {status for status, _ in responses}
-    if statuses != {200}:
-        pytest.skip(f"the leader refused some of the concurrent queries: statuses={statuses}")
+    submit_empty_batches(cluster, [f"{index:0128}" for index in range(QUERY_COUNT)], is_one_off=True)
     return cluster
 
 
