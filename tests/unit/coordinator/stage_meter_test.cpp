@@ -46,9 +46,9 @@ TEST(BudgetRoundTest, RepeatingOneWindowCostsOnlyItsShareOfTheRound) {
   const StageMeter repeated = run_leader(run_leader({}, kInputBytes).get_measurement(), kInputBytes);
   BudgetRound round{.window_count = 2};
   round.stages.emplace_back("plan", 1, kShuffle, repeated);
-  EXPECT_EQ(round.count_repeated_shuffles(0), 0);
+  EXPECT_EQ(round.count_repeated_shuffles(0, &JobMeasurement::retry_bytes), 0);
   round.stages.emplace_back("plan", 3, kShuffle, repeated);
-  EXPECT_EQ(round.count_repeated_shuffles(0), 1);
+  EXPECT_EQ(round.count_repeated_shuffles(0, &JobMeasurement::retry_bytes), 1);
 }
 
 }  // namespace
