@@ -102,7 +102,7 @@ class MockWorker {
   Path get_path(GroupId id) const { return directory_ / format_stored_name(id); }
 
   WorkerDescription describe_worker() const {
-    const std::string name = std::format("mock-{}", id_);
+    const std::string name = format_text("mock-{}", id_);
     return {.id = id_,
             .incarnation = kIncarnation,
             .name = name,
@@ -227,7 +227,7 @@ class MockWorker {
 void commit_ingest(ClusterClient& cluster, const MockOptions& options, const Dataset& dataset,
                    const std::map<std::string, MockWorker*>& workers, bool is_repeat) {
   const std::string id =
-      is_repeat ? std::format("file-{}", generate_random_bits() % dataset.ingests.ingest_count) : generate_random_id();
+      is_repeat ? format_text("file-{}", generate_random_bits() % dataset.ingests.ingest_count) : generate_random_id();
   CommitUploadRequest request{.ingest = {.dataset = "flows",
                                          .ingest_id = id,
                                          .schema = dataset.schema,

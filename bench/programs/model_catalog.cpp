@@ -82,7 +82,7 @@ class CatalogModel {
     const int64_t now = get_unix_milliseconds();
     ingests = {
         .ingest_count = options_.ingest_id_count, .periods = {{now, now, options_.ingest_id_count}}, .shards = {}};
-    const auto get_id = [](uint64_t ordinal) { return std::format("file-{}", ordinal); };
+    const auto get_id = [](uint64_t ordinal) { return format_text("file-{}", ordinal); };
     std::vector<IndexKey> keys(options_.ingest_id_count);
     for (uint64_t ordinal = 0; ordinal < keys.size(); ++ordinal) {
       keys[ordinal] = {hash_ingest_id(get_id(ordinal), ingests.hash_seed), ordinal};

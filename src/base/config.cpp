@@ -78,7 +78,7 @@ ProcessConfig read_process_config(const Path& path) {
 }
 
 std::string derive_cluster_id(std::string_view first_coordinator_address) {
-  return std::format("{:08x}", hash_bytes(view_bytes(first_coordinator_address)) >> 32);
+  return format_text("{:08x}", hash_bytes(view_bytes(first_coordinator_address)) >> 32);
 }
 
 void check_private_file(const Path& path) {

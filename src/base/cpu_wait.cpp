@@ -6,11 +6,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <format>
 #include <fstream>
 
 #include "base/file_system_id.h"
 #include "base/hash.h"
+#include "base/format.h"
 
 namespace tercet {
 namespace {
@@ -37,7 +37,7 @@ uint64_t read_cpu_pool_id() {
   sched_getaffinity(0, sizeof(cpus), &cpus);
   struct stat cgroup_namespace{};
   stat("/proc/self/ns/cgroup", &cgroup_namespace);
-  const std::string identity = std::format("{} {} {} {}", get_boot_id(), getpriority(PRIO_PROCESS, 0),
+  const std::string identity = format_text("{} {} {} {}", get_boot_id(), getpriority(PRIO_PROCESS, 0),
                                            cgroup_namespace.st_ino, read_proc_text("/proc/self/cgroup"));
   return hash_bytes({reinterpret_cast<const uint8_t*>(&cpus), sizeof(cpus)}, hash_bytes(view_bytes(identity)));
 }
@@ -60,7 +60,7 @@ CpuWaitMeter* CpuWaitMeter::get_thread_meter() { return thread_meter; }
 
 CpuWaitMeter::ThreadSample CpuWaitMeter::read_thread_sample(int thread_id, const ThreadSample& previous,
                                                             double interval_seconds) {
-  const std::string directory = std::format("/proc/self/task/{}/", thread_id);
+  const std::string directory = format_text("/proc/self/task/{}/", thread_id);
   ThreadSample sample = previous;
   uint64_t wait_nanoseconds = 0;
   if (!(std::ifstream(directory + "schedstat") >> sample.cpu_nanoseconds >> wait_nanoseconds)) return previous;

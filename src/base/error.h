@@ -1,10 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <format>
 #include <stdexcept>
 #include <string>
 #include <string_view>
+
+#include "base/format.h"
 
 namespace tercet {
 
@@ -41,7 +42,7 @@ Error convert_exception(const std::exception& exception);
 
 template <class... Arguments>
 [[noreturn]] void throw_error(ErrorCode code, std::format_string<Arguments...> format, Arguments&&... arguments) {
-  throw Error(code, std::format(format, std::forward<Arguments>(arguments)...));
+  throw Error(code, format_text(format, std::forward<Arguments>(arguments)...));
 }
 
 template <class... Arguments>

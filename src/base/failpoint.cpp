@@ -39,8 +39,8 @@ bool evaluate_failpoint(std::string_view name) {
   if (directory == nullptr) [[likely]] {
     return false;
   }
-  return execute_action(std::format("{}/{}@{}", directory, name, getpid()), name) ||
-         execute_action(std::format("{}/{}", directory, name), name);
+  return execute_action(format_text("{}/{}@{}", directory, name, getpid()), name) ||
+         execute_action(format_text("{}/{}", directory, name), name);
 }
 
 }  // namespace tercet

@@ -24,7 +24,7 @@ size_t call_system(std::string_view operation, const Path& path, auto system_cal
   if (result >= 0) return result;
   const int number = errno;
   const std::string message =
-      std::format("cannot {} {}: {}", operation, path.string(), std::generic_category().message(number));
+      format_text("cannot {} {}: {}", operation, path.string(), std::generic_category().message(number));
   if (number == ENOSPC || number == EDQUOT) throw DiskFullError(message);
   throw Error(number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIo, message);
 }
@@ -121,7 +121,7 @@ std::string read_file(const Path& path) {
 
 void write_file_durably(const Path& path, ByteSpan content, int mode) {
   const Path directory = std::filesystem::absolute(path).parent_path();
-  const Path temporary_path = directory / std::format(".{}.tmp", path.filename().string());
+  const Path temporary_path = directory / format_text(".{}.tmp", path.filename().string());
   File file = File::create_file(temporary_path, mode);
   file.write_at(0, content);
   file.sync_data();

@@ -43,6 +43,6 @@ uint64_t generate_random_bits() {
   return bits;
 }
 
-std::string generate_random_id() { return std::format("{:016x}", generate_random_bits()); }
+std::string generate_random_id() { return format_text("{:016x}", generate_random_bits()); }
 
 }  // namespace tercet

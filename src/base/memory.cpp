@@ -61,7 +61,7 @@ void MemoryBudget::reserve_bytes(size_t size) {
   size_t reserved_bytes = reserved_bytes_;
   do {
     if (size > limit_bytes_ - reserved_bytes) {
-      throw MemoryLimitError(std::format("cannot reserve {} bytes: {} of limit_bytes={} are reserved", size,
+      throw MemoryLimitError(format_text("cannot reserve {} bytes: {} of limit_bytes={} are reserved", size,
                                          reserved_bytes, limit_bytes_));
     }
   } while (!reserved_bytes_.compare_exchange_weak(reserved_bytes, reserved_bytes + size));
@@ -116,7 +116,7 @@ void limit_process_memory([[maybe_unused]] size_t cap_bytes) {
 }
 
 uint64_t read_peak_memory_bytes(int pid) {
-  std::ifstream status(std::format("/proc/{}/status", pid));
+  std::ifstream status(format_text("/proc/{}/status", pid));
   uint64_t peak_kibibytes = 0;
   for (std::string token; status >> token;) {
     if (token == "VmHWM:") status >> peak_kibibytes;

@@ -53,7 +53,7 @@ void check_memory_cap(uint64_t required_bytes, std::string_view description) {
   if (required_bytes <= usable_bytes) return;
   const uint64_t cap_bytes = (divide_rounding_up(kBaseMemoryBytes + required_bytes, kCapStepBytes) + 1) * kCapStepBytes;
   throw MemoryLimitError(
-      std::format("the coordinator's memory cap of {}MiB has no room for {}; it needs at least `tercet cluster up "
+      format_text("the coordinator's memory cap of {}MiB has no room for {}; it needs at least `tercet cluster up "
                   "--coordinator-memory {}MiB` and a restart of the coordinators",
                   (kBaseMemoryBytes + usable_bytes) / kMiB, description, cap_bytes / kMiB));
 }

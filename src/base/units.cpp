@@ -28,7 +28,7 @@ std::string format_byte_size(double size) {
   constexpr auto kUnits = std::to_array({"B", "KiB", "MiB", "GiB", "TiB", "PiB"});
   size_t index = 0;
   for (; size >= 1024 && index + 1 < kUnits.size(); ++index) size /= 1024;
-  return std::format("{:.{}f} {}", size, index == 0 ? 0 : 1, kUnits[index]);
+  return format_text("{:.{}f} {}", size, index == 0 ? 0 : 1, kUnits[index]);
 }
 
 }  // namespace tercet

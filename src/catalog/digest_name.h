@@ -2,11 +2,11 @@
 // Since that can collide, the name ends with the file's ingest checksum, which needs no second lookup.
 #pragma once
 
-#include <format>
 #include <optional>
 #include <string>
 
 #include "base/number.h"
+#include "base/format.h"
 
 namespace tercet {
 
@@ -22,7 +22,7 @@ struct DigestName {
 };
 
 inline std::string format_digest_name(const DigestName& name) {
-  return name.ingest_checksum ? std::format("{}{}{:016x}", name.path, '\0', *name.ingest_checksum) : name.path;
+  return name.ingest_checksum ? format_text("{}{}{:016x}", name.path, '\0', *name.ingest_checksum) : name.path;
 }
 
 inline DigestName parse_digest_name(std::string_view text) {

@@ -22,7 +22,7 @@ void ReplicaReader::read_file(const ReadGroupFileRequest& request, std::vector<R
                               const Consumer& consume) const {
   std::ranges::stable_partition(
       sources, [&](const ReplicaSource& source) { return !failures_.has_recent_failure(source.address); });
-  Error last_error(ErrorCode::kUnavailable, std::format("no worker that holds group {:016x} is up", request.group));
+  Error last_error(ErrorCode::kUnavailable, format_text("no worker that holds group {:016x} is up", request.group));
   for (const ReplicaSource& source : sources) {
     try {
       PendingCall call = client_.start_call(source.address, request, {kPeerTimeout, stop_token_});

@@ -25,22 +25,22 @@ CLI::App& add_id_command(CLI::App& parent, const std::string& name, const std::s
 std::string get_instance_query(CommandContext& context, const std::string& batch_id) {
   const Json batches =
       context.get_cluster().call_api("GET", "/v1/batches?batch_id=" + encode_url_component(batch_id)).at("batches");
-  return std::format("?submit_unix_ms={}", batches.empty() ? 0 : batches[0].at("submit_unix_ms").get<int64_t>());
+  return format_text("?submit_unix_ms={}", batches.empty() ? 0 : batches[0].at("submit_unix_ms").get<int64_t>());
 }
 
 void list_batches(CommandContext& context, size_t limit) {
-  const Json response = context.get_cluster().call_api("GET", std::format("/v1/batches?limit={}", limit));
+  const Json response = context.get_cluster().call_api("GET", format_text("/v1/batches?limit={}", limit));
   std::vector<std::vector<std::string>> rows = {{"BATCH", "SUBMITTED", "SECONDS", "JOBS"}};
   for (const Json& batch : response["batches"]) {
     std::vector<std::string> counts;
     const int stalled_count = batch.value("stalled_job_count", 0);
     for (const auto& [state, value] : batch["state_counts"].items()) {
       const int count = value.get<int>() - (state == "running" ? stalled_count : 0);
-      if (count > 0) counts.push_back(std::format("{} {}", count, state));
+      if (count > 0) counts.push_back(format_text("{} {}", count, state));
     }
-    if (stalled_count > 0) counts.push_back(std::format("{} stalled", stalled_count));
+    if (stalled_count > 0) counts.push_back(format_text("{} stalled", stalled_count));
     rows.push_back({batch["batch_id"], format_unix_time(batch["submit_unix_ms"]),
-                    std::format("{:.1f}", batch["elapsed_seconds"].get<double>()), boost::join(counts, ", ")});
+                    format_text("{:.1f}", batch["elapsed_seconds"].get<double>()), boost::join(counts, ", ")});
   }
   context.print_result(response, format_table(rows));
 }
@@ -113,13 +113,13 @@ void add_repair_command(CLI::App& batch, CommandContext& context) {
       } catch (const Error& error) {
         if (index == 0 || error.get_code() != ErrorCode::kNotFound) throw;
         problems.publication_errors.push_back(
-            std::format("cannot verify the exports of repair \"{}\": {}", batch_id, error.what()));
+            format_text("cannot verify the exports of repair \"{}\": {}", batch_id, error.what()));
       }
       if (!problems.incomplete_job_names.empty()) {
         if (request.is_null()) {
           request = {{"repair_of", batch_id}, {"only", problems.incomplete_job_names}};
         } else {
-          problems.publication_errors.push_back(std::format(
+          problems.publication_errors.push_back(format_text(
               "the exports of repair \"{0}\" lack parts too; `tercet batch repair {0} --output DIR` completes them",
               batch_id));
         }
@@ -155,7 +155,7 @@ void add_batch_commands(CLI::App& app, CommandContext& context) {
   const auto call_and_print = [&context](std::string_view method, std::string_view suffix) {
     return [=, &context](const std::string& id) {
       const Json document = context.get_cluster().call_api(
-          method, std::format("{}{}{}", get_batch_target(id), suffix, get_instance_query(context, id)));
+          method, format_text("{}{}{}", get_batch_target(id), suffix, get_instance_query(context, id)));
       context.print_result(document, document.empty() ? "" : format_batch(document));
     };
   };
@@ -184,7 +184,7 @@ void add_job_commands(CLI::App& app, CommandContext& context) {
       if (method != "GET") {
         const std::string job_id = document.at("job_id");
         const std::string query = get_instance_query(context, job_id.substr(0, job_id.rfind('.')));
-        document = context.get_cluster().call_api(method, std::format("{}{}{}", target, suffix, query));
+        document = context.get_cluster().call_api(method, format_text("{}{}{}", target, suffix, query));
       }
       context.print_result(document, document.empty() ? "" : format_job(document));
     };

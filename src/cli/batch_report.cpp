@@ -39,13 +39,13 @@ std::string format_errors(const Json& jobs) {
     if (job["error"].is_string()) text += escape_control_characters(job["error"].get<std::string>()) + '\n';
     if (is_job_stalled(job)) {
       text += escape_control_characters(
-          std::format("job {} is stalled: {}", format_json(job["name"]), format_result_value(job["stall_reason"])));
+          format_text("job {} is stalled: {}", format_json(job["name"]), format_result_value(job["stall_reason"])));
       text += '\n';
     }
     if (const auto error = find_publication_error(job)) text += escape_control_characters(*error) + '\n';
     for (const Json& lost : job.value("lost_parts", Json::array())) {
       text += escape_control_characters(
-          std::format("job {}: {} exported parts are only on the lost machine {}; `tercet batch repair` computes them "
+          format_text("job {}: {} exported parts are only on the lost machine {}; `tercet batch repair` computes them "
                       "again: {:.200}",
                       format_json(job["name"]), lost["indexes"].size(), format_result_value(lost["machine"]),
                       format_result_value(lost["indexes"])));
@@ -56,13 +56,13 @@ std::string format_errors(const Json& jobs) {
 }
 
 std::string format_seconds(double seconds) {
-  return seconds < 7200 ? std::format("{:.2f} s", seconds) : std::format("{:.1f} h", seconds / 3600);
+  return seconds < 7200 ? format_text("{:.2f} s", seconds) : format_text("{:.1f} h", seconds / 3600);
 }
 
 std::string format_slow_machines(const Json& machines) {
   std::string text;
   for (const Json& machine : machines) {
-    text += std::format("Slow machine {} ({}): its {} ran at {:.0f}% of the median rate, which cost it {}\n",
+    text += format_text("Slow machine {} ({}): its {} ran at {:.0f}% of the median rate, which cost it {}\n",
                         format_result_value(machine["machine"]), format_result_value(machine["worker"]),
                         format_result_value(machine["resource"]), 100 * machine["relative_speed"].get<double>(),
                         format_seconds(machine["cost_seconds"]));
@@ -76,7 +76,7 @@ std::string format_result(const Json& result) {
   std::string tables;
   for (const auto& [name, value] : result.items()) {
     if (!value.is_array() || value.empty() || !value[0].is_object()) {
-      lines += escape_control_characters(std::format("{}: {}", name, format_result_value(value))) + '\n';
+      lines += escape_control_characters(format_text("{}: {}", name, format_result_value(value))) + '\n';
       continue;
     }
     Rows rows(1);
@@ -92,7 +92,7 @@ std::string format_result(const Json& result) {
 
 std::optional<std::string> find_publication_error(const Json& job) {
   if (job["state"] != "succeeded" || !job.contains(kUnconfirmedPublicationField)) return std::nullopt;
-  return std::format(
+  return format_text(
       "job {} succeeded, but no client has confirmed its publication, so its directory may hold another export; "
       "repeat the command, or run `tercet batch repair`",
       format_json(job["name"]));
@@ -110,14 +110,14 @@ int get_exit_status(const Json& jobs) {
 }
 
 std::string format_unix_time(int64_t unix_ms) {
-  return std::format("{:%FT%TZ}", std::chrono::sys_seconds(std::chrono::seconds(unix_ms / 1000)));
+  return format_text("{:%FT%TZ}", std::chrono::sys_seconds(std::chrono::seconds(unix_ms / 1000)));
 }
 
 std::vector<std::string> list_batch_warnings(const Json& batch) {
   std::vector<std::string> warnings;
   const Json& jobs = batch["jobs"];
   if (batch["is_replayed"] == true && !jobs.empty()) {
-    warnings.push_back(std::format(
+    warnings.push_back(format_text(
         "batch {0} had already finished, and these are its results for the data of {1} (snapshot {2}); `tercet batch "
         "rerun {0} --all --current-data` runs it on the current data",
         format_result_value(batch["batch_id"]), format_unix_time(batch["submit_unix_ms"]),
@@ -125,7 +125,7 @@ std::vector<std::string> list_batch_warnings(const Json& batch) {
   }
   for (const Json& job : jobs) {
     if (job.value("has_negative_keys", Json()) != true) continue;
-    warnings.push_back(std::format("job {} has keys with a negative net weight, so some retractions match no record",
+    warnings.push_back(format_text("job {} has keys with a negative net weight, so some retractions match no record",
                                    format_json(job["name"])));
   }
   return warnings;
@@ -139,19 +139,19 @@ std::string format_batch(const Json& batch, bool is_filtered) {
     for (const Json& round : job["round_details"]) sent_bytes += round["bytes_sent"].get<double>();
     succeeded_count += job["state"] == "succeeded" ? 1 : 0;
     rows.push_back({job["job_id"], job["name"], job["kind"], format_job_state(job),
-                    std::format("{} of {}", format_result_value(job["rounds"]["used"]),
+                    format_text("{} of {}", format_result_value(job["rounds"]["used"]),
                                 format_result_value(job["rounds"]["budget"])),
-                    format_byte_size(sent_bytes), std::format("{:.60}", summarize_result(job))});
+                    format_byte_size(sent_bytes), format_text("{:.60}", summarize_result(job))});
   }
   std::string text = format_table(rows) + format_errors(batch["jobs"]) + format_slow_machines(batch["slow_machines"]);
   if (is_filtered) return text;
-  return std::format("{}{} of {} jobs succeeded in {}\n", text, succeeded_count, batch["jobs"].size(),
+  return format_text("{}{} of {} jobs succeeded in {}\n", text, succeeded_count, batch["jobs"].size(),
                      format_seconds(batch["elapsed_seconds"]));
 }
 
 std::string format_job(const Json& job) {
   std::string text = escape_control_characters(
-      std::format("Job {} ({}) {}: {} of {} rounds, {} records in snapshot {}", format_result_value(job["job_id"]),
+      format_text("Job {} ({}) {}: {} of {} rounds, {} records in snapshot {}", format_result_value(job["job_id"]),
                   format_result_value(job["name"]), format_job_state(job), format_result_value(job["rounds"]["used"]),
                   format_result_value(job["rounds"]["budget"]), format_result_value(job["snapshot"]["record_count"]),
                   format_result_value(job["snapshot"]["sequence"])));
@@ -161,7 +161,7 @@ std::string format_job(const Json& job) {
   for (const Json& round : job["round_details"]) {
     rows.push_back({round["name"], format_result_value(round["task_count"]), format_byte_size(round["bytes_sent"]),
                     format_byte_size(round["bytes_spilled"]), format_byte_size(round["retry_bytes"]),
-                    std::format("{:.1f}%", 100 * round["busiest_worker_share"].get<double>()),
+                    format_text("{:.1f}%", 100 * round["busiest_worker_share"].get<double>()),
                     format_seconds(round["duration_seconds"])});
   }
   return rows.size() > 1 ? text + '\n' + format_table(rows) : text;
@@ -176,7 +176,7 @@ std::string format_plan(const Json& plan) {
   Rows rows = {{"NAME", "STATE", "PLAN", "ROUNDS", "MEMORY", "SAMPLE", "SENT", "TIME", "EXPLANATION"}};
   for (const Json& job : plan["jobs"]) {
     rows.push_back({job["name"], job["state"], job["plan"],
-                    std::format("{} of {}", format_result_value(job["rounds"]["planned"]),
+                    format_text("{} of {}", format_result_value(job["rounds"]["planned"]),
                                 format_result_value(job["rounds"]["budget"])),
                     format_byte_size(job["memory_bytes"]), format_byte_size(job["sample_bytes"]),
                     format_byte_size(job["network_bytes"]), format_seconds(job["estimated_seconds"]),
@@ -184,7 +184,7 @@ std::string format_plan(const Json& plan) {
   }
   const Json& cluster = plan["cluster"];
   const Json& seconds = plan["resource_seconds"];
-  return std::format("{}{}Estimate for {} workers of {} and {} threads: {} sent in {} (CPU {}, network {}, disk {})\n",
+  return format_text("{}{}Estimate for {} workers of {} and {} threads: {} sent in {} (CPU {}, network {}, disk {})\n",
                      format_table(rows), format_errors(plan["jobs"]), format_result_value(cluster["worker_count"]),
                      format_byte_size(cluster["memory_bytes"]), format_result_value(cluster["thread_count"]),
                      format_byte_size(plan["io"]["network_bytes"]), format_seconds(plan["estimated_seconds"]),

@@ -50,10 +50,10 @@ int report_missing_results(const Json& jobs) {
   for (const Json& job : jobs) {
     if (job.contains("result")) continue;
     exit_status = std::max(exit_status, 1);
-    print_error(std::format("the table lacks {}",
+    print_error(format_text("the table lacks {}",
                             job["error"].is_string()
                                 ? job["error"].get<std::string>()
-                                : std::format("job \"{}\": it is still running", job["name"].get<std::string>())));
+                                : format_text("job \"{}\": it is still running", job["name"].get<std::string>())));
   }
   return exit_status;
 }
@@ -76,7 +76,7 @@ void write_batch_results(CommandContext& context, const std::string& batch_id, c
   check_input(!std::filesystem::exists(path) || std::filesystem::is_regular_file(path),
               "--output {} is not a regular file", options.output_path.string());
   write_file_durably(path, view_bytes(content), 0666);
-  context.print_result({{"row_count", table.get_row_count()}}, std::format("Wrote {} rows\n", table.get_row_count()));
+  context.print_result({{"row_count", table.get_row_count()}}, format_text("Wrote {} rows\n", table.get_row_count()));
 }
 
 }  // namespace tercet

@@ -30,7 +30,7 @@ bool is_running(const Json& job) { return job["state"] == "running"; }
 // Returns a random ID, and the same one after load_file_support has replaced the program.
 std::string generate_invocation_id() {
   constexpr const char* kVariableName = "TERCET_INVOCATION_ID";
-  const std::string prefix = std::format("{}:", getpid());
+  const std::string prefix = format_text("{}:", getpid());
   const char* value = std::getenv(kVariableName);
   if (value != nullptr && std::string_view(value).starts_with(prefix)) return value + prefix.size();
   std::string id = generate_random_id();
@@ -54,10 +54,10 @@ class BatchProgress {
     }
     const double elapsed_seconds = batch["elapsed_seconds"];
     const Json& remaining_seconds = batch["remaining_seconds"];
-    const std::string text = std::format(
+    const std::string text = format_text(
         "{:.0f} s: {} of {} jobs ended, {} records exported, {:.0f}% done, {} left", elapsed_seconds, ended_count_,
         jobs.size(), exported_record_count.load(), 100 * batch["progress"].get<double>(),
-        remaining_seconds.is_null() ? "unknown time" : std::format("about {:.0f} s", remaining_seconds.get<double>()));
+        remaining_seconds.is_null() ? "unknown time" : format_text("about {:.0f} s", remaining_seconds.get<double>()));
     line_.show_text(text);
     const double interval_seconds = std::clamp(elapsed_seconds / 10, kMinLogIntervalSeconds, kMaxLogIntervalSeconds);
     if (isatty(STDERR_FILENO) != 0 || get_seconds_since(log_time_) < interval_seconds) return;
@@ -86,7 +86,7 @@ ExportProblems wait_for_batch(ClusterClient& cluster, Json& batch, ExportOptions
   while (batch["is_finished"] == false) {
     progress.show_batch(batch);
     if (exporter.valid() && exporter.wait_for(0s) == std::future_status::ready) exporter.get();
-    batch = cluster.call_api("GET", std::format("{}?details=0&wait_ms={}&submit_unix_ms={}", get_batch_target(batch_id),
+    batch = cluster.call_api("GET", format_text("{}?details=0&wait_ms={}&submit_unix_ms={}", get_batch_target(batch_id),
                                                 kWaitMilliseconds, batch["submit_unix_ms"].get<int64_t>()));
   }
   return exporter.valid() ? exporter.get() : ExportProblems();
@@ -113,13 +113,13 @@ std::vector<std::string> list_output_errors(const Json& batch, const ExportProbl
     if (const auto error = find_publication_error(job); error && directory.empty()) errors.push_back(*error);
     if (batch["is_replayed"] == false || !job.contains("is_output_missing")) continue;
     errors.push_back(
-        std::format("job \"{}\" succeeded earlier, but its stored output no longer exists; "
+        format_text("job \"{}\" succeeded earlier, but its stored output no longer exists; "
                     "`tercet batch rerun {} --only NAME` computes it again",
                     job["name"].get<std::string>(), batch_id));
   }
   for (const std::string& name : problems.incomplete_job_names) {
     errors.push_back(
-        std::format("job \"{0}\" succeeded earlier, but {1} does not hold its whole export in this format; "
+        format_text("job \"{0}\" succeeded earlier, but {1} does not hold its whole export in this format; "
                     "`tercet batch repair {2} --output DIR` computes the missing parts",
                     name, (directory / name).string(), batch_id));
   }
@@ -191,7 +191,7 @@ void run_batch(CommandContext& context, Json request, RunOptions options) {
   request["is_streaming"] = is_streaming;
   const int wait_milliseconds = options.is_detached || is_streaming ? 0 : kWaitMilliseconds;
   Json batch = context.get_cluster().call_api(
-      "PUT", std::format("{}?details=0&wait_ms={}", get_batch_target(options.batch_id), wait_milliseconds), request);
+      "PUT", format_text("{}?details=0&wait_ms={}", get_batch_target(options.batch_id), wait_milliseconds), request);
   // The cluster works while the libraries load. The repeated command line reattaches to the batch.
   if (has_export) load_file_support();
   for (const std::string& warning : options.warnings) print_warning(warning);
@@ -206,7 +206,7 @@ void follow_batch(CommandContext& context, Json batch, const ExportOptions& outp
   if (!output.output_directory.empty() && std::ranges::any_of(batch["jobs"], is_unconfirmed)) {
     // This client may have confirmed the publication since it read the reports.
     batch["jobs"] =
-        context.get_cluster().call_api("GET", std::format("{}?submit_unix_ms={}", get_batch_target(batch["batch_id"]),
+        context.get_cluster().call_api("GET", format_text("{}?submit_unix_ms={}", get_batch_target(batch["batch_id"]),
                                                           batch["submit_unix_ms"].get<int64_t>()))["jobs"];
   }
   const Json& jobs = batch["jobs"];
@@ -217,7 +217,7 @@ void follow_batch(CommandContext& context, Json batch, const ExportOptions& outp
   for (const std::string& warning : list_batch_warnings(batch)) print_warning(warning);
   for (const auto& [name, job_id] : problems.stale_job_ids) {
     print_warning(
-        std::format("{} still holds the earlier export of job {}", (output.output_directory / name).string(), job_id));
+        format_text("{} still holds the earlier export of job {}", (output.output_directory / name).string(), job_id));
   }
   if (const auto errors = list_output_errors(batch, problems, output.output_directory); !errors.empty()) {
     std::ranges::for_each(errors, print_error);

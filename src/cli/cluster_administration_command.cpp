@@ -22,7 +22,7 @@ void run_init(CommandContext& context, const Path& host_list_path, const Deploym
        {"host_count", hosts.size()},
        {"worker_count", worker_count},
        {"url", url}},
-      std::format(
+      format_text(
           "Wrote the configuration of {} workers on {} hosts.\nCopy {}/HOST to each host, and there run `tercet "
           "cluster up --cluster COPY` or the systemd units.\nURL: {}\n",
           worker_count, hosts.size(), escape_control_characters(hosts_directory), url));
@@ -38,7 +38,7 @@ void run_decommission(CommandContext& context, const std::vector<std::string>& w
       {{"is_removed", running_ids.empty()}, {"running_workers", running_ids}},
       running_ids.empty()
           ? "Decommissioned. The workers' data directories can be deleted.\n"
-          : std::format("Drained. Stop {:n:s} on their hosts, then run this command again.\n", running_ids));
+          : format_text("Drained. Stop {:n:s} on their hosts, then run this command again.\n", running_ids));
 }
 
 void run_recover(CommandContext& context, bool is_forced) {
@@ -66,7 +66,7 @@ void add_administration_commands(CLI::App& cluster, CommandContext& context) {
       ->check(CLI::ExistingFile);
   add_provisioning_options(*init, options->provisioning, "Workers per host (default 1)", "required for a new cluster");
   init->add_option("--base-port", options->base_port,
-                   std::format("First port on each host (default {})", kDefaultBasePort))
+                   format_text("First port on each host (default {})", kDefaultBasePort))
       ->check(CLI::Range(1, UINT16_MAX));
   init->add_option("--move-control", options->control_move, "Move one coordinator and etcd member to another host")
       ->type_name("OLD_HOST NEW_HOST");

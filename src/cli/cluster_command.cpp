@@ -27,7 +27,7 @@ std::string format_status(const ClusterStatus& cluster) {
   }
   if (!cluster.refusal.empty()) return format_table(rows) + escape_control_characters(cluster.refusal) + '\n';
   if (cluster.leader_view.is_null()) return format_table(rows) + "No coordinator leads.\n";
-  return format_table(rows) + std::format("Under-replicated segments: {}\n",
+  return format_table(rows) + format_text("Under-replicated segments: {}\n",
                                           format_json(cluster.leader_view.at("under_replicated_segment_count")));
 }
 
@@ -52,10 +52,10 @@ void run_up(CommandContext& context, const ProvisioningOptions& options) {
   document["url"] = url;
   context.print_result(
       document, is_local
-                    ? std::format("Cluster {} is up: workers={} coordinators={}\nURL: {}\n"
+                    ? format_text("Cluster {} is up: workers={} coordinators={}\nURL: {}\n"
                                   "A browser shows the status page there; the password is in {}/credentials/token.\n",
                                   name, layout.count_role(kWorkerRole), layout.count_role(kCoordinatorRole), url, name)
-                    : std::format("The processes of host {} are running.\nURL: {}\n", layout.host, url));
+                    : format_text("The processes of host {} are running.\nURL: {}\n", layout.host, url));
 }
 
 void run_status(CommandContext& context) {
@@ -68,7 +68,7 @@ void run_start(CommandContext& context, const std::string& process_id) {
   const ClusterLayout layout = ClusterLayout::read_layout(get_cluster_directory(context));
   const ProcessStatus status = start_process(layout, layout.get_process(process_id));
   context.print_result(describe_process(layout, status),
-                       std::format("{} is {}{}{}\n", process_id, get_state_name(status.state),
+                       format_text("{} is {}{}{}\n", process_id, get_state_name(status.state),
                                    status.detail.empty() ? "" : ": ", escape_control_characters(status.detail)));
 }
 
@@ -77,7 +77,7 @@ void run_down(CommandContext& context) {
   const File lock = lock_cluster_directory(directory);
   const size_t stopped_count = stop_cluster(ClusterLayout::read_layout(directory));
   context.print_result({{"stopped_process_count", stopped_count}},
-                       std::format("Stopped {} processes.\n", stopped_count));
+                       format_text("Stopped {} processes.\n", stopped_count));
 }
 
 void run_stop(CommandContext& context, const std::string& process_id) {
@@ -172,7 +172,7 @@ void add_provisioning_options(CLI::App& command, ProvisioningOptions& options, c
         ->type_name("SIZE");
   };
   command.add_option("--workers", options.worker_count, workers_description);
-  add_size_option("--memory", options.memory_bytes, std::format("Each worker's memory cap ({})", default_memory));
+  add_size_option("--memory", options.memory_bytes, format_text("Each worker's memory cap ({})", default_memory));
   command.add_option("--threads", options.thread_count, "Each worker's task threads, within what its cap supports");
   command
       .add_option_function<std::string>(

@@ -62,7 +62,7 @@ void list_datasets(CommandContext& context) {
 void describe_dataset(CommandContext& context, const DatasetArguments& arguments) {
   const Json document = context.get_cluster().call_api("GET", get_dataset_target(arguments.name));
   context.print_result(
-      document, std::format("{}\n{}\n{}", format_scalar_fields(document),
+      document, format_text("{}\n{}\n{}", format_scalar_fields(document),
                             format_objects(document.at("schema").at("columns"), {{"COLUMN", "name"}, {"TYPE", "type"}}),
                             format_objects(document.at("batches"), {{"BATCH", "batch_id"},
                                                                     {"SEQUENCE", "sequence"},
@@ -82,7 +82,7 @@ void print_snapshot_holders(CommandContext& context, const std::string& dataset,
     }
   }
   if (batch_ids.empty()) return;
-  print_diagnostic(std::format(
+  print_diagnostic(format_text(
       "note: {} running or unsuccessful batches hold earlier snapshots, and so any removed files that they read; an "
       "unsuccessful one does for 24 hours, or until `tercet batch delete {}`",
       batch_ids.size(), batch_ids.back()));
@@ -95,14 +95,14 @@ void run_operation(CommandContext& context, const std::string& name, std::string
   const Clock::time_point start_time = Clock::now();
   Json result;
   while (true) {
-    result = context.get_cluster().call_api("POST", std::format("{}/{}", get_dataset_target(name), verb), body);
+    result = context.get_cluster().call_api("POST", format_text("{}/{}", get_dataset_target(name), verb), body);
     if (result.at("is_finished") == true) break;
-    progress.show_text(std::format("{:.0f} s: rewriting segments", get_seconds_since(start_time)));
+    progress.show_text(format_text("{:.0f} s: rewriting segments", get_seconds_since(start_time)));
   }
   progress.erase_line();
   result.erase("is_finished");
   if (result.at("removed_record_count") != 0) print_snapshot_holders(context, name, result.at("sequence"));
-  context.print_result(result, std::format("Removed {} records from {} at sequence {}\n",
+  context.print_result(result, format_text("Removed {} records from {} at sequence {}\n",
                                            result.at("removed_record_count").get<uint64_t>(),
                                            escape_control_characters(name), result.at("sequence").get<uint64_t>()));
 }
@@ -130,7 +130,7 @@ void compact_dataset(CommandContext& context, const DatasetArguments& arguments)
 
 void show_storage_status(CommandContext& context) {
   const Json document = context.get_cluster().call_api("GET", "/v1/storage");
-  context.print_result(document, std::format("{}\n{}", format_scalar_fields(document),
+  context.print_result(document, format_text("{}\n{}", format_scalar_fields(document),
                                              format_objects(document.at("workers"), {{"WORKER", "id"},
                                                                                      {"UP", "is_up"},
                                                                                      {"SEGMENTS", "segment_count"},

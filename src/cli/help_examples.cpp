@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <array>
-#include <format>
+
+#include "base/format.h"
 
 namespace tercet {
 namespace {
@@ -50,7 +51,7 @@ void add_subcommand_examples(CLI::App& parent, const std::string& parent_path) {
     const std::string path = parent_path + command->get_name() + ' ';
     std::string lines;
     for (const std::string_view example : kExamples) {
-      if (std::format("{} ", example).starts_with(path)) lines += std::format("\n  tercet {}", example);
+      if (format_text("{} ", example).starts_with(path)) lines += format_text("\n  tercet {}", example);
     }
     if (!lines.empty()) command->footer((std::ranges::count(lines, '\n') > 1 ? "Examples:" : "Example:") + lines);
     add_subcommand_examples(*command, path);

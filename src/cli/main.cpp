@@ -50,7 +50,7 @@ void reject_empty_values(CLI::App& command, std::span<char*> arguments) {
     if (option->nonpositional() && option->get_items_expected_min() > 0) {
       option->check([arguments](const std::string& text) {
         const bool is_option = text.starts_with("--") && std::ranges::contains(arguments, text);
-        return is_option ? std::format("has no value before {:?}; a value that starts with -- must follow an =", text)
+        return is_option ? format_text("has no value before {:?}; a value that starts with -- must follow an =", text)
                          : "";
       });
     }
@@ -74,10 +74,10 @@ std::string describe_usage_error(const CLI::App& app, const CLI::ParseError& err
     const std::vector<std::string> arguments = app.remaining(true);
     std::vector<std::string> names;
     for (const CLI::App* subcommand : command->get_subcommands({})) names.push_back(subcommand->get_name());
-    cause = std::format("expected one of the commands {}", boost::join(names, ", "));
-    if (!arguments.empty()) cause += std::format(", found {:?}", arguments.front());
+    cause = format_text("expected one of the commands {}", boost::join(names, ", "));
+    if (!arguments.empty()) cause += format_text(", found {:?}", arguments.front());
   }
-  return std::format("{}\nrun `{} --help` for more information", cause, path);
+  return format_text("{}\nrun `{} --help` for more information", cause, path);
 }
 
 // CLI11 reads the value [a,b] as a list, unless each character is doubled. Returns the arguments after the program's

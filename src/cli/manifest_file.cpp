@@ -94,7 +94,7 @@ Json read_manifest_file(const Path& path, const std::vector<std::string>& parame
   embed_tables(manifest, path.parent_path());
   for (const auto& [name, parameter] : values) {
     if (!parameter.is_used)
-      warnings.push_back(std::format("--param {0} is unused: the manifest has no ${{{0}}}", name));
+      warnings.push_back(format_text("--param {0} is unused: the manifest has no ${{{0}}}", name));
   }
   return manifest;
 }

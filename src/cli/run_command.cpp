@@ -46,7 +46,7 @@ void add_field_flag(CLI::App& command, const JobField& flag, const std::shared_p
 void add_job_command(CLI::App& app, CommandContext& context, const JobKind& kind) {
   const std::string name = boost::replace_all_copy(kind.name, "_", "-");
   CLI::App* command = app.add_subcommand(name, kind.description);
-  command->footer(std::format("Example:\n  tercet {} {}", name, kind.example));
+  command->footer(format_text("Example:\n  tercet {} {}", name, kind.example));
   const auto job = std::make_shared<Json>(Json{{"name", name}, {"kind", kind.name}});
   const auto options = std::make_shared<RunOptions>();
   command

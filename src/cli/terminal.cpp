@@ -13,7 +13,7 @@ namespace tercet {
 std::string escape_control_characters(std::string_view text) {
   std::string output;
   for (const unsigned char character : text) {
-    output += character < 0x20 || character == 0x7F ? std::format("\\x{:02x}", character) : std::string(1, character);
+    output += character < 0x20 || character == 0x7F ? format_text("\\x{:02x}", character) : std::string(1, character);
   }
   return output;
 }
@@ -27,8 +27,8 @@ void write_to_stdout(std::string_view text) {
 }
 
 void print_diagnostic(std::string_view line) { std::fputs((escape_control_characters(line) + '\n').c_str(), stderr); }
-void print_error(std::string_view message) { print_diagnostic(std::format("tercet: {}", message)); }
-void print_warning(std::string_view message) { print_error(std::format("warning: {}", message)); }
+void print_error(std::string_view message) { print_diagnostic(format_text("tercet: {}", message)); }
+void print_warning(std::string_view message) { print_error(format_text("warning: {}", message)); }
 
 std::string format_table(const std::vector<std::vector<std::string>>& rows) {
   std::vector<size_t> widths;
@@ -40,7 +40,7 @@ std::string format_table(const std::vector<std::vector<std::string>>& rows) {
   for (const auto& row : rows) {
     for (size_t index = 0; index < row.size(); ++index) {
       const std::string cell = escape_control_characters(row[index]);
-      output += index + 1 < row.size() ? std::format("{:{}}  ", cell, widths[index]) : cell;
+      output += index + 1 < row.size() ? format_text("{:{}}  ", cell, widths[index]) : cell;
     }
     output += '\n';
   }

@@ -56,7 +56,7 @@ std::optional<std::string> find_blocked_member(const ClusterLayout& layout, cons
   const ClusterStatus status = read_cluster_status(layout, credentials);
   const auto member = std::ranges::find_if(status.processes, &ProcessStatus::is_blocked);
   if (member == status.processes.end()) return std::nullopt;
-  return std::format("{} cannot start: {}", member->process.id, member->detail);
+  return format_text("{} cannot start: {}", member->process.id, member->detail);
 }
 
 }  // namespace
@@ -155,7 +155,7 @@ Json ClusterClient::call_api(std::string_view method, const std::string& target,
     }
     if (Clock::now() >= deadline) {
       for (const auto& [rejecting_index, message] : authentication_errors)
-        last_error += std::format("; {} has other credentials: {}", state_->addresses[rejecting_index], message);
+        last_error += format_text("; {} has other credentials: {}", state_->addresses[rejecting_index], message);
       throw_error(ErrorCode::kUnavailable, "no coordinator served {} {} within {} s: {}", method, target,
                   kLeaderTimeout.count() / 1000,
                   find_blocked_member(state_->layout, state_->credentials).value_or(last_error));

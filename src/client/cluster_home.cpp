@@ -33,7 +33,7 @@ bool has_only_older_files(const Path& directory) {
 
 std::string read_directory_id(const Path& directory) {
   const struct statx status = read_file_status(directory);
-  return std::format("{}:{}:{}:{}", status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
+  return format_text("{}:{}:{}:{}", status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
                      get_nanoseconds(status.stx_btime));
 }
 

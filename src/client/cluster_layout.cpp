@@ -170,7 +170,7 @@ bool ClusterLayout::has_live_process() const {
 std::vector<std::string> ClusterLayout::list_urls() const {
   std::vector<std::string> urls;
   for (const ProcessEntry& process : list_role(kCoordinatorRole)) {
-    urls.push_back(std::format("{}://{}", is_tls ? "https" : "http", process.http_address));
+    urls.push_back(format_text("{}://{}", is_tls ? "https" : "http", process.http_address));
   }
   return urls;
 }
@@ -190,7 +190,7 @@ ProcessEntry& ClusterLayout::add_process(std::string_view role, const std::strin
   uint32_t index = 0;
   for (const ProcessEntry& process : list_role(role)) index = process.index + 1;
   if (role == kWorkerRole) index = next_worker_index++;
-  const std::string id = std::format("{}-{}", role, index);
+  const std::string id = format_text("{}-{}", role, index);
   return processes.emplace_back(ProcessEntry{.id = id,
                                              .role = std::string(role),
                                              .index = index,

@@ -32,7 +32,7 @@ std::string read_first_line(const Path& path) {
 }
 
 std::optional<LiveProcess> read_live_process(int pid) {
-  const std::string line = read_first_line(std::format("/proc/{}/stat", pid));
+  const std::string line = read_first_line(format_text("/proc/{}/stat", pid));
   std::istringstream stream(line.substr(line.rfind(')') + 1));
   const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
   constexpr size_t kState = 0, kParentPid = 1, kFlags = 6, kThreadCount = 17, kStartTicks = 19, kPendingSignals = 28;
@@ -99,7 +99,7 @@ void spawn_process(const ClusterLayout& layout, const ProcessEntry& process, int
   const auto live_process = read_live_process(pid);
   if (!live_process) return;
   try {
-    pid_file.write_at(0, view_bytes(std::format("{} {} {}\n", pid, live_process->start_ticks, get_boot_id())));
+    pid_file.write_at(0, view_bytes(format_text("{} {} {}\n", pid, live_process->start_ticks, get_boot_id())));
   } catch (const Error&) {
     kill_and_wait({*live_process});  // Without its record, nothing could stop the process later.
     throw;
@@ -135,14 +135,14 @@ std::optional<LiveProcess> find_live_process(const ClusterLayout& layout, const 
   const auto live_process = pid > 0 && boot_id == get_boot_id() ? read_live_process(pid) : std::nullopt;
   if (!live_process || live_process->start_ticks != start_ticks) return {};
   std::error_code error;  // Set for a process that is exiting or belongs to another user.
-  const Path working_directory = std::filesystem::read_symlink(std::format("/proc/{}/cwd", pid), error);
+  const Path working_directory = std::filesystem::read_symlink(format_text("/proc/{}/cwd", pid), error);
   const bool is_from_other_directory = !error && working_directory != layout.directory &&
                                        !std::filesystem::equivalent(working_directory, layout.directory, error);
   return is_from_other_directory ? std::nullopt : live_process;
 }
 
 std::optional<LiveProcess> find_child_process(const LiveProcess& parent) {
-  if (std::ifstream children(std::format("/proc/{0}/task/{0}/children", parent.pid)); children) {
+  if (std::ifstream children(format_text("/proc/{0}/task/{0}/children", parent.pid)); children) {
     int pid = 0;
     return children >> pid ? read_live_process(pid) : std::nullopt;
   }

@@ -120,7 +120,7 @@ void apply_leader_view(const Json& worker, ProcessStatus& status) {
   if (status.state == ProcessState::kUp && !declared_rack.empty() && declared_rack != status.process.rack) {
     status.state = ProcessState::kRecovering;
     status.detail =
-        std::format("it has not loaded a configuration with rack={}, which cluster.json declares", declared_rack);
+        format_text("it has not loaded a configuration with rack={}, which cluster.json declares", declared_rack);
   }
   if (status.pid || status.state == ProcessState::kDown) return;
   status.pid = pid;

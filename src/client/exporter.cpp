@@ -47,7 +47,7 @@ Clock::duration get_listing_pause(const PartExchangeResponse& response) {
 }
 
 std::string get_job_target(const std::string& job_id, std::string_view action) {
-  return std::format("/v1/jobs/{}/{}", encode_url_component(job_id), action);
+  return format_text("/v1/jobs/{}/{}", encode_url_component(job_id), action);
 }
 
 void check_export_id(const PartListing& job, const std::string& expected_id) {
@@ -69,7 +69,7 @@ class BatchExport {
       : cluster_(cluster), options_(options), dispatcher_(cluster, options.is_distributed) {}
 
   ExportProblems export_jobs(const std::string& batch_id) {
-    const std::string target = std::format("/v1/batches/{}/parts", encode_url_component(batch_id));
+    const std::string target = format_text("/v1/batches/{}/parts", encode_url_component(batch_id));
     for (PartExchangeRequest request;;) {
       const auto response =
           parse_export_message<PartExchangeResponse>(cluster_.call_api("POST", target, format_export_message(request)));
@@ -220,7 +220,7 @@ class BatchExport {
       // The other jobs' exports go on. An unsuccessful job has its own error.
       if (job.state == ExportState::kSucceeded) {
         problems_.publication_errors.push_back(
-            std::format("job \"{}\" succeeded, but its export is not published or cannot be verified: {}; "
+            format_text("job \"{}\" succeeded, but its export is not published or cannot be verified: {}; "
                         "`tercet batch repair {} --output DIR` completes it",
                         job.name, exception.what(), job.provenance.at("batch_id").get<std::string>()));
       }
@@ -246,7 +246,7 @@ class BatchExport {
       return confirm_publication(job, make_publish_request(manifest));
     if (const std::optional<std::string> job_id = find_replacing_job(job, sites)) {
       problems_.replacement_messages.push_back(
-          std::format("job \"{}\" succeeded earlier, but {} now holds the export of job {:?}", job.name,
+          format_text("job \"{}\" succeeded earlier, but {} now holds the export of job {:?}", job.name,
                       target.directory, *job_id));
       for (const DirectorySite& site : sites) {
         const PublishedExport& published = site.inventory.published;

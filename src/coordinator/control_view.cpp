@@ -28,9 +28,9 @@ ControlView::ControlView(const ProcessConfig& config, RpcServer& rpc_server, Htt
 
 Json ControlView::describe_coordinator(size_t index) {
   const std::string_view scheme = config_.credentials.certificate_path.empty() ? "http" : "https";
-  Json document = {{"id", std::format("coordinator-{}", index)},
+  Json document = {{"id", format_text("coordinator-{}", index)},
                    {"state", "down"},
-                   {"url", std::format("{}://{}", scheme, config_.coordinator_http_addresses[index])},
+                   {"url", format_text("{}://{}", scheme, config_.coordinator_http_addresses[index])},
                    {"leader_epoch", 0}};
   try {
     document["leader_epoch"] =

@@ -43,7 +43,7 @@ Output copy_stored_fields(const auto& input) {
           .machine_memory_bytes = input.machine_memory_bytes};
 }
 
-std::string get_key(WorkerId id) { return std::format("{}{:010}", kKeyPrefix, id); }
+std::string get_key(WorkerId id) { return format_text("{}{:010}", kKeyPrefix, id); }
 
 std::pair<std::string, Bytes> encode_record(const WorkerInfo& info) {
   auto worker = copy_stored_fields<StoredWorker>(info.description);

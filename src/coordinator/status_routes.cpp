@@ -20,7 +20,7 @@ constexpr Duration kConfirmationTimeout = 500ms;  // Below the timeout of `clust
 // `config` is from the process's start. An exporter is removed with its machine's last worker.
 Json describe_exporters(const ProcessConfig& config, const Membership& membership) {
   std::set<std::string> removed_names;
-  for (const WorkerId id : membership.list_removed_workers()) removed_names.insert(std::format("worker-{}", id));
+  for (const WorkerId id : membership.list_removed_workers()) removed_names.insert(format_text("worker-{}", id));
   std::set<std::string> machines;
   for (const WorkerEndpoint& worker : config.workers) {
     if (!removed_names.contains(worker.id)) machines.insert(worker.machine);

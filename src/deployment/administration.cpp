@@ -37,7 +37,7 @@ void retry_members(ClusterClient& cluster) {
 std::string describe_missing_quorum(const ClusterStatus& status) {
   std::string text = "the etcd members are trying to restore a quorum";
   for (const ProcessStatus& member : list_members(status)) {
-    text += std::format("; {}: {}", member.process.id,
+    text += format_text("; {}: {}", member.process.id,
                         member.is_answering ? member.detail : "it does not answer, so start it");
   }
   return text;
@@ -123,7 +123,7 @@ std::vector<ProcessEntry> remove_workers(ClusterLayout& layout, std::span<const 
 
 Json call_worker_route(ClusterClient& cluster, std::string_view method, const ProcessEntry& worker,
                        std::string_view suffix, const Json& body = Json::object()) {
-  return cluster.call_api(method, std::format("/v1/workers/{}{}", worker.index, suffix), body);
+  return cluster.call_api(method, format_text("/v1/workers/{}{}", worker.index, suffix), body);
 }
 
 // Returns false if a failure since the drain has made segments depend on a worker again.
@@ -161,7 +161,7 @@ void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers
       is_finished &= state.at("is_finished").get<bool>();
     }
     if (is_finished) return;
-    show_progress(std::format("{} segments remain to be moved", segment_count));
+    show_progress(format_text("{} segments remain to be moved", segment_count));
   }
 }
 

@@ -26,7 +26,7 @@ void assign_addresses(ProcessEntry& process, uint32_t port) {
   const std::array addresses = {&process.http_address, &process.address, &process.peer_address};
   for (size_t index = 0; index < (process.role == kMetadataRole ? 3 : 2); ++index) {
     check_input(port + index <= UINT16_MAX, "{} needs port {}: lower --base-port", process.id, port + index);
-    *addresses[index] = std::format("{}:{}", host, port + index);
+    *addresses[index] = format_text("{}:{}", host, port + index);
   }
 }
 

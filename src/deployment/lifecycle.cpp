@@ -31,7 +31,7 @@ std::string read_last_log_line(const Path& path) {
 std::string describe_exit(const ClusterLayout& layout, const ProcessEntry& process) {
   if (find_live_process(layout, process)) return "";
   const Path log_path = layout.get_log_path(process);
-  return std::format("{} has exited; {} ends with: {}", process.id, log_path.string(), read_last_log_line(log_path));
+  return format_text("{} has exited; {} ends with: {}", process.id, log_path.string(), read_last_log_line(log_path));
 }
 
 // Describes the first of `processes` that has exited, or returns "". Throws if a local cluster lacks a required role.
@@ -73,7 +73,7 @@ std::string describe_unavailable_processes(const ClusterStatus& cluster) {
     return "the workers have not confirmed the catalog's history";
   if (pending.empty()) return cluster.leader_view.is_null() ? "no coordinator leads" : "";
   const ProcessStatus& first = pending.front();
-  return std::format("{} of {} processes are not up; {} is {}{}{}", std::ranges::distance(pending),
+  return format_text("{} of {} processes are not up; {} is {}{}{}", std::ranges::distance(pending),
                      cluster.processes.size(), first.process.id, get_state_name(first.state),
                      first.detail.empty() ? "" : ": ", first.detail);
 }
@@ -151,7 +151,7 @@ ClusterStatus start_cluster(const ClusterLayout& layout, const ProgressCallback&
           if (!blocked_reason.empty()) return elapsed < kDependencyTimeout ? blocked_reason : "";
           const auto blocked = std::ranges::find_if(cluster.processes, &ProcessStatus::is_blocked);
           if (layout.is_local && elapsed >= kBlockedTimeout && blocked != cluster.processes.end()) {
-            blocked_reason = std::format("{} cannot start: {}", blocked->process.id, blocked->detail);
+            blocked_reason = format_text("{} cannot start: {}", blocked->process.id, blocked->detail);
           }
           if (!cluster.refusal.empty()) {
             // The leader may be waiting for the workers in `started`.

@@ -49,7 +49,7 @@ void assign_local_racks(ClusterLayout& layout, std::optional<uint32_t> rack_coun
   const size_t worker_count = layout.count_role(kWorkerRole);
   check_input(rack_count.value_or(0) <= worker_count, "--racks={} exceeds the {} workers", rack_count.value_or(0),
               worker_count);
-  const auto format_rack = [](size_t index) { return std::format("rack-{}", index); };
+  const auto format_rack = [](size_t index) { return format_text("rack-{}", index); };
   std::map<std::string, std::string> racks_by_machine;
   for (ProcessEntry& process : layout.processes) {
     if (process.role == kWorkerRole) {

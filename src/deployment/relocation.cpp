@@ -150,7 +150,7 @@ void assign_loopback_addresses(ProcessEntry& process) {
     const uint64_t bits = generate_random_bits();
     uint32_t port = kMinLocalPort + (bits >> 40) % kLocalPortCount;
     for (std::string* address : addresses) {
-      *address = std::format("127.{}.{}.{}:{}", 1 + bits % 254, (bits >> 16) % 256, 1 + (bits >> 24) % 254, port++);
+      *address = format_text("127.{}.{}.{}:{}", 1 + bits % 254, (bits >> 16) % 256, 1 + (bits >> 24) % 254, port++);
     }
     if (std::ranges::none_of(addresses, [](const auto* address) { return bool(try_bind(*address)); })) return;
   }

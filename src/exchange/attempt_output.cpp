@@ -67,7 +67,7 @@ class AttemptOutput::ResidentChunks final : public PayloadSource {
 };
 
 Path AttemptOutput::get_file_path(size_t file_index) const {
-  return Path(path_prefix_).concat(std::format("-{}.chunks", file_index));
+  return Path(path_prefix_).concat(format_text("-{}.chunks", file_index));
 }
 
 void AttemptOutput::publish_output(const Coverage& coverage, std::vector<StoredRun> runs,

@@ -63,7 +63,7 @@ void OutputStore::load_outputs() {
 std::shared_ptr<AttemptOutput> OutputStore::create_output(uint64_t attempt_id, uint64_t parameter_hash) {
   const std::scoped_lock lock(mutex_);
   return outputs_[attempt_id] =
-             std::make_shared<AttemptOutput>(options_.directory / std::format("{:016x}", attempt_id),
+             std::make_shared<AttemptOutput>(options_.directory / format_text("{:016x}", attempt_id),
                                              compute_checksum_seed(parameter_hash, attempt_id), resources_);
 }
 

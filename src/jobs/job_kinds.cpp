@@ -17,7 +17,7 @@ enum ScheduleRank : uint8_t { kComponentsRank, kSortRank, kGroupingRank, kQuanti
 std::string format_member(const Json& result, const char* name) { return format_result_value(result.at(name)); }
 
 std::string summarize_parts(const Json& result) {
-  return std::format("{} records in {} parts", format_member(result, "record_count"),
+  return format_text("{} records in {} parts", format_member(result, "record_count"),
                      format_member(result, "part_count"));
 }
 
@@ -58,7 +58,7 @@ std::vector<JobKind> list_grouping_kinds() {
     if (!result.contains("rows")) return summarize_parts(result);
     const Json& rows = result["rows"];
     if (rows.size() == 1) return format_result_value(rows[0]);
-    return rows.empty() ? "0 rows" : std::format("{} rows, top {}", rows.size(), format_result_value(rows[0]));
+    return rows.empty() ? "0 rows" : format_text("{} rows, top {}", rows.size(), format_result_value(rows[0]));
   };
   return {{.name = "totals",
            .description = "Exact counts, sums and distinct counts per group",
@@ -80,7 +80,7 @@ std::string summarize_percentiles(const Json& result) {
   std::vector<std::string> elements;
   for (const Json& value : result.at("values")) {
     const Json& percentile = result["percentiles"].at(elements.size());
-    elements.push_back(std::format("p{}={}", format_result_value(percentile), format_result_value(value)));
+    elements.push_back(format_text("p{}={}", format_result_value(percentile), format_result_value(value)));
   }
   return boost::join(elements, ", ");
 }
@@ -119,8 +119,8 @@ std::vector<JobKind> list_sketch_kinds() {
   const auto summarize_estimate = [](const Json& result) { return format_member(result, "estimate"); };
   const auto summarize_items = [](const Json& result) -> std::string {
     const Json& items = result.at("items");
-    return items.empty() ? std::format("0 keys of total weight {}", format_member(result, "total_weight"))
-                         : std::format("{} keys, top {}", items.size(), format_member(items[0], "key"));
+    return items.empty() ? format_text("0 keys of total weight {}", format_member(result, "total_weight"))
+                         : format_text("{} keys, top {}", items.size(), format_member(items[0], "key"));
   };
   return {{.name = "f2",
            .description = "Estimate the sum of squared key weights",
@@ -148,7 +148,7 @@ std::vector<JobKind> list_graph_kinds() {
                                 .task_functions = list_components_task_functions(),
                                 .is_cost_proportional = true};
   const auto summarize_result = [](const Json& result) {
-    return std::format("{} components of {} devices", format_member(result, "component_count"),
+    return format_text("{} components of {} devices", format_member(result, "component_count"),
                        format_member(result, "device_count"));
   };
   return {{.name = "components",
@@ -199,7 +199,7 @@ std::string format_result_value(const Json& value) {
   std::vector<std::string> elements;
   for (const auto& [key, element] : value.items()) {
     const std::string text = format_result_value(element);
-    elements.push_back(value.is_array() ? text : std::format("{}={}", key, text));
+    elements.push_back(value.is_array() ? text : format_text("{}={}", key, text));
   }
   return boost::join(elements, value.is_array() ? ", " : " ");
 }

@@ -91,7 +91,7 @@ std::string describe_filter_refusal(const JobSpec& job, uint64_t batch_filter_by
   const uint64_t task_bytes = 2 * batch_filter_bytes;
   const bool has_task_memory = task_bytes <= cluster.task_memory_bytes;
   if (has_task_memory && parameter_bytes <= cluster.max_parameter_bytes) return {};
-  return std::format(
+  return format_text(
       "the {}'s filter takes {}, too much for the workers' memory cap of {}; a memory cap of {} MiB would do",
       has_task_memory ? "job" : "batch", format_byte_size(has_task_memory ? job.where.size() : batch_filter_bytes),
       format_byte_size(cluster.memory_cap_bytes), find_sufficient_cap(cluster, task_bytes, parameter_bytes) / kMiB);
@@ -138,7 +138,7 @@ Function find_function(std::string_view name) {
 }  // namespace
 
 std::string describe_round_refusal(const JobSpec& job, uint32_t planned_rounds) {
-  return std::format("rounds={} is below planned_rounds={}; set \"rounds\" to {} or more", job.round_budget,
+  return format_text("rounds={} is below planned_rounds={}; set \"rounds\" to {} or more", job.round_budget,
                      planned_rounds, planned_rounds);
 }
 
@@ -172,7 +172,7 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
   set_scratch_shares(result, get_free_disk_bytes(remaining_cluster));
   for (auto& [index, estimate] : result.estimates) {
     for (std::string* reason : {&estimate.invalid_reason, &estimate.refusal_reason}) {
-      if (!reason->empty()) *reason = std::format("job \"{}\": {}", manifest.jobs[index].name, *reason);
+      if (!reason->empty()) *reason = format_text("job \"{}\": {}", manifest.jobs[index].name, *reason);
     }
   }
   return result;

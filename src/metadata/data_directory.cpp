@@ -26,7 +26,7 @@ constexpr std::array kStateNames = {"commit_records", "catalog_position", "ackno
 constexpr Duration kLockTimeout = 3s;
 
 std::string format_identity(std::string_view cluster_id) {
-  return std::format("{} {:016x}\n", cluster_id, hash_bytes(view_bytes(cluster_id)));
+  return format_text("{} {:016x}\n", cluster_id, hash_bytes(view_bytes(cluster_id)));
 }
 
 void write_identity(const Path& directory, const std::string& cluster_id) {
@@ -56,7 +56,7 @@ std::vector<Path> list_foreign_directories(const Path& directory) {
 // destination gets its unique name last, so that the rest joins the first part.
 void move_foreign_files(const Path& directory, const std::string& owner_id) {
   const std::vector<Path> paths(std::filesystem::directory_iterator(directory), {});
-  const Path destination = directory / std::format("{}{}-partial", kForeignPrefix, owner_id);
+  const Path destination = directory / format_text("{}{}-partial", kForeignPrefix, owner_id);
   create_directories_durably(destination);
   for (const Path& path : paths) {
     if (is_foreign_directory(path) || path.filename() == kIdentityName || path.filename() == "lost+found") continue;
@@ -64,7 +64,7 @@ void move_foreign_files(const Path& directory, const std::string& owner_id) {
     evaluate_failpoint("identity.after_foreign_file");
   }
   sync_directory(destination);
-  const Path final_path = directory / std::format("{}{}-{}", kForeignPrefix, owner_id, get_unix_milliseconds());
+  const Path final_path = directory / format_text("{}{}-{}", kForeignPrefix, owner_id, get_unix_milliseconds());
   std::filesystem::rename(destination, final_path);
   sync_directory(directory);
   spdlog::error("foreign_files_moved owner_cluster_id={} destination={:?}", owner_id, final_path.string());

@@ -38,7 +38,7 @@ EtcdClient::EtcdClient(const ProcessConfig& config)
 Json EtcdClient::call_member(size_t member_index, std::string_view method, std::string_view body, Duration timeout) {
   const std::string& address = members_[member_index].client_address;
   try {
-    return parse_etcd_response(http_client_.send_request(address, "POST", std::format("/v3/{}", method), body, timeout),
+    return parse_etcd_response(http_client_.send_request(address, "POST", format_text("/v3/{}", method), body, timeout),
                                address, method);
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::kUnavailable) blocked_read_deadline_ = Clock::now() + kBlockedReadDuration;

@@ -55,7 +55,7 @@ Json make_lease_reads() { return Json::array({make_read_operation(kLeaderKey), m
 // The record is JSON in every format, so that any version can read its `format_version`.
 std::string compute_record_checksum(Json record) {
   record.erase("checksum");
-  return std::format("{:016x}", hash_bytes(view_bytes(format_json(record))));
+  return format_text("{:016x}", hash_bytes(view_bytes(format_json(record))));
 }
 
 void check_format_version(const Json& record) {

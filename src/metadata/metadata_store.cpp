@@ -103,7 +103,7 @@ struct MetadataStore::State {
       idle_lanes.push_back(lane);
       lane_condition.notify_one();
     });
-    const std::string key = std::format("{}lane/{}", kEpochScopedPrefix, lane);
+    const std::string key = format_text("{}lane/{}", kEpochScopedPrefix, lane);
     uint64_t& version = lane_versions[lane];
     const std::string content = std::to_string(version + 1);
     operations.push_back(make_sealed_put(key, content));

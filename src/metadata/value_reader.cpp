@@ -47,7 +47,7 @@ std::optional<ChunkedValue> parse_chunked_value(std::string_view content) {
 }
 
 std::string make_chunk_key(const std::string& blob_id, size_t index, const std::string& key) {
-  return std::format("{}{}{:0{}x}{}", kChunkPrefix, blob_id, index, kChunkIndexSize, key);
+  return format_text("{}{}{:0{}x}{}", kChunkPrefix, blob_id, index, kChunkIndexSize, key);
 }
 
 std::pair<std::string, std::string> parse_chunk_key(const std::string& chunk_key) {

@@ -1,8 +1,8 @@
 #include "planning/disk_demand.h"
 
-#include <format>
 
 #include "base/units.h"
+#include "base/format.h"
 
 namespace tercet {
 namespace {
@@ -29,7 +29,7 @@ double estimate_retained_bytes(double output_bytes, const ClusterProfile& cluste
 
 std::string describe_disk_refusal(const JobEstimate& estimate, const ClusterProfile& cluster) {
   if (estimate.disk_bytes <= get_free_disk_bytes(cluster)) return {};
-  return std::format("the shuffle needs {} of disk, but the workers have {} free beside other jobs' output",
+  return format_text("the shuffle needs {} of disk, but the workers have {} free beside other jobs' output",
                      format_byte_size(estimate.disk_bytes), format_byte_size(get_free_disk_bytes(cluster)));
 }
 

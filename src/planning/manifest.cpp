@@ -137,7 +137,7 @@ Json select_manifest_jobs(const Json& document, const Manifest& manifest, std::s
 std::string get_unambiguous_job_id(const std::string& batch_id, const Manifest& manifest, JobIndex index) {
   std::string suffix = std::to_string(index);
   while (manifest.job_indexes.contains(suffix) && manifest.job_indexes.at(suffix) != index) suffix.insert(0, "0");
-  return std::format("{}.{}", batch_id, suffix);
+  return format_text("{}.{}", batch_id, suffix);
 }
 
 Manifest parse_manifest(const Json& document, std::span<const JobKind> kinds, uint64_t default_seed) {
@@ -170,7 +170,7 @@ Manifest parse_manifest(const Json& document, std::span<const JobKind> kinds, ui
   LookupExpander lookups(defaults.tables);
   for (const Json& job_document : document["jobs"]) {
     const auto index = static_cast<JobIndex>(manifest.jobs.size());
-    JobSpec& job = manifest.jobs.emplace_back(index, std::format("jobs[{}]", index));
+    JobSpec& job = manifest.jobs.emplace_back(index, format_text("jobs[{}]", index));
     try {
       parse_job(job_document, kinds, defaults, lookups, job);
       check_input(!job_document.contains(kRepeatedNameField) && manifest.job_indexes.emplace(job.name, index).second,

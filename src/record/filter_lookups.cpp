@@ -99,7 +99,7 @@ std::string LookupExpander::replace_lookups(std::string_view where, size_t max_s
   std::string result;
   size_t offset = 0;
   for (const LookupCondition& condition : LookupFinder(where).list_conditions()) {
-    result += std::format("{} {} {}<<= @'{}' ", where.substr(offset, condition.begin_offset - offset), condition.column,
+    result += format_text("{} {} {}<<= @'{}' ", where.substr(offset, condition.begin_offset - offset), condition.column,
                           condition.is_negated ? "not " : "", get_address_set(condition.lookup));
     offset = condition.end_offset;
     check_expanded_size(result.size(), max_size);

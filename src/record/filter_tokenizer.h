@@ -90,7 +90,7 @@ class FilterTokenizer {
     if (condition) return;
     error_offset_ = token_.offset;
     throw_error(ErrorCode::kInvalidInput, "expected {}, found {}", expected,
-                token_.kind == TokenKind::kEnd ? "the end" : std::format("\"{:.80}\"", token_.text));
+                token_.kind == TokenKind::kEnd ? "the end" : format_text("\"{:.80}\"", token_.text));
   }
 
   // Consumes the keyword or symbol `text` if it is next.
@@ -101,7 +101,7 @@ class FilterTokenizer {
     return is_match;
   }
 
-  void expect_token(std::string_view text) { check_token(accept_token(text), std::format("\"{}\"", text)); }
+  void expect_token(std::string_view text) { check_token(accept_token(text), format_text("\"{}\"", text)); }
 
   std::string_view text_;
   Token token_;

@@ -78,7 +78,7 @@ ValueRange locate_double(std::string_view text, const Decimal& number) {
   const double value = decode_f64(word);
   if (number.exponent < 0 || !is_rounded(text, value)) return locate_value({word}, true);
   return locate_beside(value,
-                       get_magnitude(number) > get_magnitude(parse_decimal(std::format("{:.0f}", value)).value()));
+                       get_magnitude(number) > get_magnitude(parse_decimal(format_text("{:.0f}", value)).value()));
 }
 
 // Timestamps hold milliseconds, so further digits of the fraction put a literal between two values.
@@ -143,8 +143,8 @@ bool is_rounded(std::string_view text, double value) {
   const auto has_digits = [&](const std::string& printed) {
     return parse_decimal(printed).value_or(Decimal{}).digits == written->digits;
   };
-  return !has_digits(std::format("{}", value)) &&
-         !has_digits(std::format("{:.{}e}", value, written->digits.size() - 1));
+  return !has_digits(format_text("{}", value)) &&
+         !has_digits(format_text("{:.{}e}", value, written->digits.size() - 1));
 }
 
 Boundary compute_successor(std::vector<Word> value) {

@@ -55,7 +55,7 @@ ColumnType parse_column_type(std::string_view text) {
     const auto [name, size] = kTypes[index];
     ColumnType type{static_cast<TypeKind>(index)};
     if (size > 0 && text == name) return type;
-    if (size == 0 && text.starts_with(std::format("{}(", name)) && text.ends_with(')')) {
+    if (size == 0 && text.starts_with(format_text("{}(", name)) && text.ends_with(')')) {
       const std::string_view digits(text.begin() + name.size() + 1, text.end() - 1);
       type.length = try_parse_number<decltype(type.length)>(digits).value_or(0);
       check_input(type.length >= 1 && type.length <= kMaxValueBytes, "type \"{}\" needs a length from 1 to {}", text,
@@ -70,7 +70,7 @@ ColumnType parse_column_type(std::string_view text) {
 
 std::string format_column_type(ColumnType type) {
   const auto [name, size] = kTypes.at(static_cast<size_t>(type.kind));
-  return size > 0 ? std::string(name) : std::format("{}({})", name, type.length);
+  return size > 0 ? std::string(name) : format_text("{}({})", name, type.length);
 }
 
 size_t Schema::get_first_word(size_t column_index) const {

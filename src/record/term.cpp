@@ -109,7 +109,7 @@ Json format_term_value(const Schema& schema, const PrefixTables& tables, const C
   Json value = format_json_value(get_term_type(schema, term), words);
   if (term.kind != TermKind::kMaskedAddress) return value;
   const bool is_ipv4 = words.size() == 1 || is_ipv4_mapped(Uint128{words[0]} << 64 | words[1]);
-  return std::format("{}/{}", value.get<std::string>(), is_ipv4 ? term.ipv4_prefix_length : term.ipv6_prefix_length);
+  return format_text("{}/{}", value.get<std::string>(), is_ipv4 ? term.ipv4_prefix_length : term.ipv6_prefix_length);
 }
 
 std::vector<uint32_t> TermSet::add_term(const Schema& schema, const PrefixTables& tables, const ColumnTerm& term) {

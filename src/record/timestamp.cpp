@@ -1,8 +1,9 @@
 #include "record/timestamp.h"
 
 #include <array>
-#include <format>
 #include <utility>
+
+#include "base/format.h"
 
 namespace tercet {
 namespace {

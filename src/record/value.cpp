@@ -141,9 +141,9 @@ bool try_parse_value(ColumnType type, std::string_view text, Word* words, size_t
 std::string describe_type_values(ColumnType type) {
   switch (type.kind) {
     case kI32:
-      return std::format("an integer from {} to {}", INT32_MIN, INT32_MAX);
+      return format_text("an integer from {} to {}", INT32_MIN, INT32_MAX);
     case kI64:
-      return std::format("an integer from {} to {}", INT64_MIN, INT64_MAX);
+      return format_text("an integer from {} to {}", INT64_MIN, INT64_MAX);
     case kF64:
       return "a number within the range of a 64-bit float";
     case kTimestamp:
@@ -154,11 +154,11 @@ std::string describe_type_values(ColumnType type) {
     case kIp:
       return "an IPv4 or IPv6 address";
     case kBytes:
-      return std::format("{} bytes, written in text as {} hexadecimal digits", type.length, 2 * type.length);
+      return format_text("{} bytes, written in text as {} hexadecimal digits", type.length, 2 * type.length);
     case kString:
-      return std::format("at most {} bytes of UTF-8", type.length);
+      return format_text("at most {} bytes of UTF-8", type.length);
     default:
-      return std::format("an integer from 0 to {}", ~Word{0} >> (64 - type.get_word_bit_count(0)));
+      return format_text("an integer from 0 to {}", ~Word{0} >> (64 - type.get_word_bit_count(0)));
   }
 }
 

@@ -50,7 +50,7 @@ std::string format_alternative_name(const std::string& host) {
   ASN1_OCTET_STRING* address = a2i_IPADDRESS(host.c_str());
   const bool is_address = address != nullptr;
   ASN1_OCTET_STRING_free(address);
-  return std::format("{}:{}", is_address ? "IP" : "DNS", host);
+  return format_text("{}:{}", is_address ? "IP" : "DNS", host);
 }
 
 using Extensions = std::vector<std::pair<int, std::string>>;

@@ -26,7 +26,7 @@ std::string encode_url_component(std::string_view text) {
     if ((byte < 128 && std::isalnum(byte) != 0) || std::string_view("-._~").contains(character)) {
       encoded += character;
     } else {
-      encoded += std::format("%{:02X}", byte);
+      encoded += format_text("%{:02X}", byte);
     }
   }
   return encoded;

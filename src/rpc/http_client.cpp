@@ -59,7 +59,7 @@ struct HttpClient::State {
 HttpClient::HttpClient(const Credentials& credentials) : state_(std::make_unique<State>()) {
   check_input(is_header_safe(credentials.token), "the token must consist of printable ASCII characters");
   if (!credentials.token.empty()) {
-    state_->authorization_line = std::format("Authorization: Bearer {}\r\n", credentials.token);
+    state_->authorization_line = format_text("Authorization: Bearer {}\r\n", credentials.token);
   }
   state_->tls = TlsContext::create_context(credentials, TlsRole::kHttpClient);
 }
@@ -69,8 +69,8 @@ HttpClient::~HttpClient() = default;
 HttpResponse HttpClient::send_request(const std::string& address, std::string_view method, std::string_view target,
                                       std::string_view body, Duration timeout, const std::stop_token& stop_token) {
   check_input(is_header_safe(address) && is_header_safe(target), "URL {:?} has an unescaped character",
-              std::format("{}{}", address, target));
-  const std::string request = std::format(
+              format_text("{}{}", address, target));
+  const std::string request = format_text(
       "{} {} HTTP/1.1\r\nHost: {}\r\n{}Prefer: processing\r\nContent-Type: application/json\r\nContent-Length: "
       "{}\r\n\r\n{}",
       method, target, address, state_->authorization_line, body.size(), body);

@@ -55,7 +55,7 @@ HttpResponse convert_errors(const std::function<HttpResponse()>& create_response
   try {
     return create_response();
   } catch (const Json::exception& exception) {
-    return create_error_response({ErrorCode::kInvalidInput, std::format("invalid request body: {}", exception.what())});
+    return create_error_response({ErrorCode::kInvalidInput, format_text("invalid request body: {}", exception.what())});
   } catch (const std::exception& exception) {
     return create_error_response(convert_exception(exception));
   }

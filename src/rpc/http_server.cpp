@@ -68,7 +68,7 @@ size_t compute_body_budget_bytes(size_t max_body_bytes) {
 
 // Returns the header, followed by `body_prefix`.
 std::string encode_response(const HttpResponse& response, bool is_persistent, std::string_view body_prefix) {
-  return std::format(
+  return format_text(
       "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nCache-Control: no-store\r\n"
       "X-Content-Type-Options: nosniff\r\nX-Frame-Options: DENY\r\n{}Connection: {}\r\n\r\n{}",
       response.status, std::string_view(http::obsolete_reason(http::int_to_status(response.status))),
@@ -140,8 +140,8 @@ struct HttpServer::State {
         parser.get().clear();
         const bool is_too_large = error == http::error::body_limit;
         HttpResponse response = create_error_response(
-            {ErrorCode::kInvalidInput, is_too_large ? std::format("the body exceeds max_body_bytes={}", max_body_bytes)
-                                                    : std::format("invalid HTTP request: {}", error.message())});
+            {ErrorCode::kInvalidInput, is_too_large ? format_text("the body exceeds max_body_bytes={}", max_body_bytes)
+                                                    : format_text("invalid HTTP request: {}", error.message())});
         if (is_too_large) response.status = 413;
         co_await refuse_request(connection, std::move(response));
         co_return false;
@@ -167,7 +167,7 @@ struct HttpServer::State {
   static Awaitable<bool> admit_body(ServerConnection& connection, uint64_t size) {
     HttpResponse refusal;
     try {
-      check_memory_cap(kBodyMemoryFactor * size, std::format("a request of {} bytes", size));
+      check_memory_cap(kBodyMemoryFactor * size, format_text("a request of {} bytes", size));
       co_return true;
     } catch (const MemoryLimitError& error) {
       refusal = create_error_response(error);

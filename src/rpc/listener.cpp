@@ -30,7 +30,7 @@ Listener::Listener(const std::string& address, const Credentials& credentials, c
                    const ConnectionHandler& handler)
     : tls_(TlsContext::create_context(credentials, TlsRole::kServer)),
       socket_(Socket::open_listener(address)),
-      address_(std::format("{}:{}", address.substr(0, address.rfind(':')), socket_.get_local_port())) {
+      address_(format_text("{}:{}", address.substr(0, address.rfind(':')), socket_.get_local_port())) {
   check_input(!credentials.token.empty(), "the listener on {} needs a non-empty token", address);
   std::signal(SIGPIPE, SIG_IGN);  // sendfile has no MSG_NOSIGNAL.
   const size_t thread_count = std::max<size_t>(options.thread_count, 1);

@@ -9,19 +9,19 @@
 namespace tercet {
 
 void MetricsPage::add_header(std::string_view name, std::string_view description) {
-  text_ += std::format("# HELP tercet_{0} {1}\n# TYPE tercet_{0} {2}\n", name, description,
+  text_ += format_text("# HELP tercet_{0} {1}\n# TYPE tercet_{0} {2}\n", name, description,
                        name.ends_with("_total") ? "counter" : "gauge");
 }
 
 void MetricsPage::add_metric(std::string_view name, std::string_view description, double value) {
   add_header(name, description);
-  text_ += std::format("tercet_{} {}\n", name, value);
+  text_ += format_text("tercet_{} {}\n", name, value);
 }
 
 void MetricsPage::add_metric(std::string_view name, std::string_view description, std::string_view label,
                              const std::map<std::string, double>& values) {
   add_header(name, description);
-  for (const auto& [key, value] : values) text_ += std::format("tercet_{}{{{}=\"{}\"}} {}\n", name, label, key, value);
+  for (const auto& [key, value] : values) text_ += format_text("tercet_{}{{{}=\"{}\"}} {}\n", name, label, key, value);
 }
 
 void add_monitoring_routes(HttpServer& server, std::function<void(MetricsPage&)> collect_metrics,

@@ -108,7 +108,7 @@ struct Responder::State {
 void Responder::send_encoded(Bytes message, ResponsePayload payload) const {
   if (message.size() > kMaxResponseMessageBytes) {
     send_error({ErrorCode::kResourceExhausted,
-                std::format("the response has {} bytes; the limit is {}", message.size(), kMaxResponseMessageBytes)});
+                format_text("the response has {} bytes; the limit is {}", message.size(), kMaxResponseMessageBytes)});
     return;
   }
   state_->send_response({.message = std::move(message), .payload = std::move(payload)});
@@ -199,7 +199,7 @@ class RpcSession {
     const size_t limit_bytes = server_.options.max_request_bytes;
     if (header.payload_size > limit_bytes || header.message_size > limit_bytes - header.payload_size) {
       const Error error(ErrorCode::kResourceExhausted,
-                        std::format("a request with message_size={} and payload_size={} exceeds max_request_bytes={}",
+                        format_text("a request with message_size={} and payload_size={} exceeds max_request_bytes={}",
                                     header.message_size, header.payload_size, limit_bytes));
       const Bytes head = encode_head(create_error_response(error), request_index == 0);
       co_await connection_.send_refusal(head);
@@ -221,7 +221,7 @@ class RpcSession {
     auto handler = server_.find_handler(request.get_method());
     if (!handler) {
       responder.send_error({server_.options.unknown_method_code,
-                            std::format("this process does not serve method {}", request.get_method())});
+                            format_text("this process does not serve method {}", request.get_method())});
     } else if (handler->kind == HandlerKind::kInline) {
       run_handler(*handler, request, responder);
     } else {

@@ -57,10 +57,10 @@ void disable_stack_cache(char** arguments) {
   constexpr const char* kVariableName = "GLIBC_TUNABLES";
   constexpr std::string_view kSettingName = "glibc.pthread.stack_cache_size";
   const char* value = std::getenv(kVariableName);
-  const std::string prefix = value != nullptr ? std::format("{}:", value) : "";
+  const std::string prefix = value != nullptr ? format_text("{}:", value) : "";
   // glibc removes the setting from the environment of a program with file capabilities.
   if (prefix.contains(kSettingName) || getauxval(AT_SECURE) != 0) return;
-  if (setenv(kVariableName, std::format("{}{}=0", prefix, kSettingName).c_str(), 1) != 0) throw std::bad_alloc();
+  if (setenv(kVariableName, format_text("{}{}=0", prefix, kSettingName).c_str(), 1) != 0) throw std::bad_alloc();
   execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), arguments);  // On failure, the cache remains.
 }
 

@@ -87,7 +87,7 @@ void ModelPlan::advance_plan(TaskGraph& graph, SimulationResult& result) {
   }
   const auto record_event = [&](size_t& step_count, std::string_view event) {
     result.timeline.push_back(
-        std::format("{:8.1f} s  plan {} step {}: {}", result.seconds, get_id(), step_count, event));
+        format_text("{:8.1f} s  plan {} step {}: {}", result.seconds, get_id(), step_count, event));
     ++step_count;
   };
   if (scanned_step_count_ < scan_ids_.size() &&

@@ -15,8 +15,8 @@ ModelWorker::ModelWorker(WorkerId id, const MachineModel& machine, ModelExchange
     : machine_(machine),
       exchange_(exchange),
       description_{.id = id,
-                   .name = std::format("worker-{}", id),
-                   .machine = std::format("machine-{}", id),
+                   .name = format_text("worker-{}", id),
+                   .machine = format_text("machine-{}", id),
                    .thread_count = machine.thread_count,
                    .memory_cap_bytes = machine.memory_cap_bytes} {
   crash_process();

@@ -38,7 +38,7 @@ class Simulation {
       apply_faults();
       run_step();
       if (result_.seconds > scenario_.max_seconds) {
-        result_.failure = std::format("the plans did not finish within max_seconds={}", scenario_.max_seconds);
+        result_.failure = format_text("the plans did not finish within max_seconds={}", scenario_.max_seconds);
       }
     }
     record_batch_usage();

@@ -108,7 +108,7 @@ class StoredBlock final : public BlockView {
 }  // namespace
 
 SegmentError::SegmentError(const Error& cause, ScanSegment segment)
-    : Error(cause.get_code(), std::format("cannot scan {}: {}", segment.path.string(), cause.what())),
+    : Error(cause.get_code(), format_text("cannot scan {}: {}", segment.path.string(), cause.what())),
       segment(std::move(segment)) {}
 
 struct SegmentReader::State {

@@ -36,7 +36,7 @@ void delete_files_older_than(const Path& directory, std::chrono::seconds age) {
 
 }  // namespace
 
-std::string format_stored_name(uint64_t id, std::string_view suffix) { return std::format("{:016x}{}", id, suffix); }
+std::string format_stored_name(uint64_t id, std::string_view suffix) { return format_text("{:016x}{}", id, suffix); }
 
 std::optional<uint64_t> parse_stored_name(const std::string& name, std::string_view suffix) {
   uint64_t id = 0;
@@ -60,7 +60,7 @@ SegmentStore::SegmentStore(const Path& data_directory, Verifier verifier)
 Path SegmentStore::get_segment_path(SegmentId id) const { return segment_directory_ / format_stored_name(id); }
 
 Path SegmentStore::get_incoming_path(SegmentId id, uint64_t attempt_id) const {
-  return incoming_directory_ / std::format("{:016x}-{:016x}", id, attempt_id);
+  return incoming_directory_ / format_text("{:016x}-{:016x}", id, attempt_id);
 }
 
 void SegmentStore::verify_identity(const Path& path, SegmentId id) const {
@@ -100,7 +100,7 @@ void SegmentStore::check_free_space(uint64_t size, bool may_use_reserve) const {
   const fs::space_info space = fs::space(segment_directory_);
   const uint64_t reserve_bytes = get_disk_reserve_bytes(space.capacity) / (may_use_reserve ? 2 : 1);
   if (space.available < reserve_bytes || space.available - reserve_bytes < size) {
-    throw DiskFullError(std::format("the disk of {} has {} free, too little for {} and a reserve of {}",
+    throw DiskFullError(format_text("the disk of {} has {} free, too little for {} and a reserve of {}",
                                     segment_directory_.string(), format_byte_size(space.available),
                                     format_byte_size(size), format_byte_size(reserve_bytes)));
   }

@@ -27,14 +27,14 @@ File open_memory_file() {
   const int descriptor = memfd_create("part", MFD_CLOEXEC);
   if (descriptor < 0) throw_error(ErrorCode::kIo, "memfd_create failed: {}", std::generic_category().message(errno));
   const std::unique_ptr<const int, void (*)(const int*)> closer(&descriptor, [](const int* value) { close(*value); });
-  return {std::format("{}{}", kMemoryFilePrefix, descriptor), O_RDWR};
+  return {format_text("{}{}", kMemoryFilePrefix, descriptor), O_RDWR};
 }
 
 // Other processes of this user can open the returned path, although a memory file has no name.
 FileLocation locate_part_file(const File& file) {
   FileLocation location = get_file_location(file);
   if (file.get_path().native().starts_with(kMemoryFilePrefix))
-    location.path = std::format("/proc/{}/fd/{}", getpid(), file.get_descriptor());
+    location.path = format_text("/proc/{}/fd/{}", getpid(), file.get_descriptor());
   return location;
 }
 
@@ -148,7 +148,7 @@ std::shared_ptr<File> PartStore::create_memory_file() {
 }
 
 Path PartStore::get_disk_path(AttemptId id, uint32_t output_index) const {
-  return directory_ / std::format("{:016x}-{}.part", id, output_index);
+  return directory_ / format_text("{:016x}-{}.part", id, output_index);
 }
 
 bool PartStore::can_create_memory_file() const { return memory_file_count_ < get_max_open_file_count(); }

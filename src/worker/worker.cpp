@@ -36,7 +36,7 @@ void fail_large_report(AttemptStatus& status) {
   if (size <= kMaxBatchedReportBytes) return;
   status.state = AttemptState::kFailed;
   status.error_message =
-      std::format("a report of {} is too large for the coordinators' memory cap; it needs a cap of at least {} MiB",
+      format_text("a report of {} is too large for the coordinators' memory cap; it needs a cap of at least {} MiB",
                   format_byte_size(static_cast<double>(size)), kCoordinatorRequestDivisor * (size / kMiB + 1));
   status.report = Bytes();
 }

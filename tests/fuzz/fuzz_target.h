@@ -33,7 +33,7 @@ inline std::string write_input_file(ByteSpan content) {
   check_invariant(::ftruncate(kDescriptor, 0) == 0 &&
                       ::pwrite(kDescriptor, content.data(), content.size(), 0) == std::ssize(content),
                   "cannot write the input file");
-  return std::format("/proc/self/fd/{}", kDescriptor);
+  return format_text("/proc/self/fd/{}", kDescriptor);
 }
 
 }  // namespace tercet

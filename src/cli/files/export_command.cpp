@@ -11,14 +11,14 @@ namespace {
 void run_export(CommandContext& context, const std::string& job_id, ExportOptions options) {
   ProgressLine progress;
   options.report_progress = [&](uint64_t record_count) {
-    progress.show_text(std::format("exported {} records", record_count));
+    progress.show_text(format_text("exported {} records", record_count));
   };
   const Json manifest = export_job(context.get_cluster(), job_id, options);
   progress.erase_line();
   double size = 0;
   for (const Json& part : manifest.at("parts")) size += part.at("size_bytes").get<double>();
   context.print_result(
-      manifest, std::format("Exported {} records in {} parts ({}) to {}\n", manifest.at("record_count").get<uint64_t>(),
+      manifest, format_text("Exported {} records in {} parts ({}) to {}\n", manifest.at("record_count").get<uint64_t>(),
                             manifest.at("parts").size(), format_byte_size(size),
                             escape_control_characters(options.output_directory.string())));
 }

@@ -32,7 +32,7 @@ struct Dataset {
 
 void write_part(const GenerateArguments& arguments, const Dataset& dataset, uint64_t file_index,
                 const std::function<void(size_t)>& report_rows) {
-  const std::string name = std::format("part-{:06}.{}", file_index, arguments.format);
+  const std::string name = format_text("part-{:06}.{}", file_index, arguments.format);
   const Path temporary_path = dataset.directory / ('.' + name);
   const auto writer = create_record_writer(parse_output_format(arguments.format), dataset.schema, /*has_sign=*/true);
   writer->open_file(temporary_path);
@@ -72,7 +72,7 @@ void run_generate(const GenerateArguments& arguments, const CommandContext& cont
   run_in_parallel(std::min(get_cpu_count(), kMaxThreadCount), [&](size_t) {
     for (size_t index = next_part_index++; index < parts.size(); index = next_part_index++) {
       write_part(arguments, *parts[index].first, parts[index].second, [&](size_t row_count) {
-        progress_line.show_text(std::format("generate: {} of {} records", written_count += row_count,
+        progress_line.show_text(format_text("generate: {} of {} records", written_count += row_count,
                                             arguments.flow_count + arguments.link_event_count));
       });
     }
@@ -82,7 +82,7 @@ void run_generate(const GenerateArguments& arguments, const CommandContext& cont
       {{"flow_count", arguments.flow_count},
        {"link_event_count", arguments.link_event_count},
        {"file_count", parts.size()}},
-      std::format("Wrote {} flows and {} link events under {}.\n", arguments.flow_count, arguments.link_event_count,
+      format_text("Wrote {} flows and {} link events under {}.\n", arguments.flow_count, arguments.link_event_count,
                   escape_control_characters(arguments.output_directory.string())));
 }
 

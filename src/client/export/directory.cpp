@@ -46,7 +46,7 @@ std::vector<std::string> list_names(const Path& directory) {
 }
 
 // Within the output directory, an assembled file has a name that no reader's pattern for parts or extensions matches.
-Path get_hidden_path(const Path& path) { return path.parent_path() / std::format("_{}.tmp", path.filename().native()); }
+Path get_hidden_path(const Path& path) { return path.parent_path() / format_text("_{}.tmp", path.filename().native()); }
 
 bool is_part_or_hidden_name(const std::string& name) {
   return is_part_name(name.starts_with('_') && name.ends_with(".tmp") ? Path(name.substr(1)).stem().string() : name);
@@ -77,7 +77,7 @@ void remove_staging_tree(const Path& staging) {
 }
 
 std::string format_export_key(std::string_view export_id, std::string_view format_name) {
-  return std::format("{:016x}", hash_bytes(view_bytes(std::format("{}.{}", export_id, format_name))));
+  return format_text("{:016x}", hash_bytes(view_bytes(format_text("{}.{}", export_id, format_name))));
 }
 
 Path get_staging_path(const Path& directory, std::string_view export_id, std::string_view format_name) {
@@ -270,7 +270,7 @@ void remove_manifest(const Path& directory) {
 Path get_exchange_path(const Path& directory) {
   const Path canonical = fs::canonical(directory);
   const uint64_t name_hash = hash_bytes(view_bytes(canonical.filename().string()));
-  return canonical.parent_path() / std::format(".exchange-{:016x}", name_hash) / "directory";
+  return canonical.parent_path() / format_text(".exchange-{:016x}", name_hash) / "directory";
 }
 
 // If an exchange was interrupted after it moved an assembly to the exchange path, returns the assembly's former path.
@@ -339,7 +339,7 @@ std::string shorten_partition(std::string_view partition) {
   for (const auto level : std::views::split(partition, '/')) {
     std::string_view name(level);
     if (name.empty()) continue;
-    const std::string suffix = name.size() > NAME_MAX ? std::format("~{:016x}", hash_bytes(view_bytes(name))) : "";
+    const std::string suffix = name.size() > NAME_MAX ? format_text("~{:016x}", hash_bytes(view_bytes(name))) : "";
     if (!suffix.empty()) {
       size_t size = NAME_MAX - suffix.size();
       // Neither a UTF-8 sequence nor an escape is cut.
@@ -353,7 +353,7 @@ std::string shorten_partition(std::string_view partition) {
 
 std::string format_part_name(uint32_t index, const ExportTarget& target) {
   const auto format_name = get_format_name(target.format);
-  return std::format("part-{:06}-{}.{}", index, format_export_key(target.export_id, format_name), format_name);
+  return format_text("part-{:06}-{}.{}", index, format_export_key(target.export_id, format_name), format_name);
 }
 
 uint32_t get_part_index(const Json& manifest_part) {
@@ -463,13 +463,13 @@ DirectoryInventory ExportDirectory::read_inventory() const {
 }
 
 Path ExportDirectory::get_temporary_path(uint64_t task_id) const {
-  return staging_ / std::format("{:016x}.tmp", task_id);
+  return staging_ / format_text("{:016x}.tmp", task_id);
 }
 
 void ExportDirectory::stage_part(uint64_t task_id, uint32_t index, uint64_t record_count, uint32_t report_hash) const {
   const Path temporary_path = get_temporary_path(task_id);
   try {
-    fs::rename(temporary_path, staging_ / std::format("{}-{}-{}", index, record_count, report_hash));
+    fs::rename(temporary_path, staging_ / format_text("{}-{}-{}", index, record_count, report_hash));
   } catch (const fs::filesystem_error& error) {
     // Another task has staged the same partitioned part.
     if (error.code() != std::errc::directory_not_empty && error.code() != std::errc::file_exists) throw;

@@ -175,7 +175,7 @@ void JobExport::update_job(const PartListing& job) {
   }
   for (const ReadyPart* part : startable_parts) {
     if (part->replicas.empty())
-      record_stall(std::format("part {}: every replica of segment {} is down", part->index, part->segment_id));
+      record_stall(format_text("part {}: every replica of segment {} is down", part->index, part->segment_id));
     PartTask task{.task_id = generate_random_bits(),
                   .target = target_,
                   .layout = *job.layout,
@@ -203,7 +203,7 @@ void JobExport::handle_outcome(const PartOutcome& outcome) {
     parts_.record_source_failure(*index, outcome.error_code != ErrorCode::kUnavailable, Clock::now());
   } else {
     parts_.record_failure(*index, Clock::now());
-    record_stall(std::format("part {}: {}", *index, outcome.error_message));
+    record_stall(format_text("part {}: {}", *index, outcome.error_message));
     if (outcome.status == PartStatus::kOutputFailed) output_error_.emplace(outcome.error_code, stall_reason_);
   }
 }

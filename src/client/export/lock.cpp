@@ -68,7 +68,7 @@ std::string ExportLock::get_owner_id() const {
   struct stat status{};
   if (fstat(file_.get_descriptor(), &status) != 0)
     throw_error(ErrorCode::kIo, "cannot stat {}", file_.get_path().string());
-  return std::format("{}-{}.{}", status.st_ino, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+  return format_text("{}-{}.{}", status.st_ino, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
 }
 
 ExportLeaseTable::LockPointer ExportLeaseTable::assign_lease(const std::string& directory, const std::string& owner_id,

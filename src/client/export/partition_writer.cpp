@@ -12,7 +12,7 @@ std::string escape_path_name(std::string_view text) {
   for (const unsigned char character : text) {
     const bool is_escaped = character < 0x20 || std::string_view("\"#%'*/:=?\\\x7F{[]^").contains(character) ||
                             (name.empty() && text == kEmptyValueName);
-    name += is_escaped ? std::format("%{:02X}", character) : std::string(1, character);
+    name += is_escaped ? format_text("%{:02X}", character) : std::string(1, character);
   }
   return name;
 }
@@ -25,7 +25,7 @@ std::string format_partition(const PartLayout& layout, std::span<const Word> wor
                            ? Json(labels.at(words[0]))
                            : format_term_value(layout.schema, {}, term, words.first(type.get_word_count()));
     // Readers skip a directory whose name starts with an underscore.
-    path += std::format("{}={}/", name.starts_with('_') ? "%5F" + name.substr(1) : name,
+    path += format_text("{}={}/", name.starts_with('_') ? "%5F" + name.substr(1) : name,
                         escape_path_name(value.is_string() ? value.get<std::string>() : format_json(value)));
     words = words.subspan(type.get_word_count());
   }

@@ -24,7 +24,7 @@ std::string describe_match(const JobHandle& job, const std::string& ambiguous_id
   const JobTable& table = job.batch->get_table();
   std::string job_id = get_unambiguous_job_id(table.get_submission().id, table.get_manifest(), job.index);
   if (job_id == ambiguous_id) job_id.insert(job_id.rfind('.') + 1, "0");
-  return std::format("{} for the job named {:?}", job_id, table.get_manifest().jobs[job.index].name);
+  return format_text("{} for the job named {:?}", job_id, table.get_manifest().jobs[job.index].name);
 }
 
 }  // namespace

@@ -133,7 +133,7 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
   const LeaderServices& services = batches.get_services();
   using Request = const HttpRequest&;
   const auto add_batch_route = [&](std::string_view method, std::string_view suffix, auto handle) {
-    server.add_json_text_route(method, std::format("/v1/batches/{{batch_id}}{}", suffix),
+    server.add_json_text_route(method, format_text("/v1/batches/{{batch_id}}{}", suffix),
                                [&batches, handle](Request request, const Json& body) {
                                  return handle(
                                      *find_batch(batches, request.parameters.at("batch_id"), get_submit_time(request)),
@@ -142,7 +142,7 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
   };
   const auto add_job_route = [&](std::string_view method, std::string_view suffix, auto handle) {
     server.add_json_text_route(
-        method, std::format("/v1/jobs/{{job_id}}{}", suffix), [&batches, handle](Request request, const Json& body) {
+        method, format_text("/v1/jobs/{{job_id}}{}", suffix), [&batches, handle](Request request, const Json& body) {
           const auto [batch, index] = find_job(batches, request.parameters.at("job_id"), get_submit_time(request));
           return handle(*batch, index, body);
         });

@@ -124,7 +124,7 @@ void check_stack_memory() {
 void check_load_memory(const BatchSummary& summary) {
   uint64_t size = kResultFactor * summary.stored_bytes;
   for (const auto& [state, job_count] : summary.state_counts) size += kLoadedJobBytes * job_count;
-  check_memory_cap(size, std::format("batch \"{}\"", summary.id));
+  check_memory_cap(size, format_text("batch \"{}\"", summary.id));
 }
 
 size_t get_max_handler_count() {

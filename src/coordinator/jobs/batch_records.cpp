@@ -136,7 +136,7 @@ void migrate_record(ByteSpan bytes, BatchSubmission& submission) {
                 .is_streaming = prefix.is_streaming,
                 .sequence = prefix.sequence,
                 .submit_unix_ms = prefix.submit_unix_ms,
-                .instance_id = std::format("{:016x}", prefix.submit_unix_ms)};
+                .instance_id = format_text("{:016x}", prefix.submit_unix_ms)};
 }
 
 void migrate_record(ByteSpan bytes, BatchSummary& summary) {

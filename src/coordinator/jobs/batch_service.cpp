@@ -224,7 +224,7 @@ std::promise<std::shared_ptr<BatchRun>> BatchService::start_supervisor() {
   } catch (const std::exception& exception) {
     restart_if_idle_and_fragmented();
     throw MemoryLimitError(
-        std::format("the leader cannot start a thread for this batch: {}; submit it after other batches have ended, or "
+        format_text("the leader cannot start a thread for this batch: {}; submit it after other batches have ended, or "
                     "raise --coordinator-memory or the thread limit",
                     convert_exception(exception).what()));
   }

@@ -10,7 +10,7 @@ namespace {
 constexpr const char* kGenerationKey = "batches/v2/generation";
 
 std::string get_index_key(const std::string& id) { return "batches/v2/index/" + id; }
-std::string get_data_prefix(const std::string& id) { return std::format("batches/v2/data/{}/", id); }
+std::string get_data_prefix(const std::string& id) { return format_text("batches/v2/data/{}/", id); }
 std::string get_placement_prefix(const std::string& id) { return get_data_prefix(id) + "placements/"; }
 std::string get_commit_prefix(const std::string& id) { return get_data_prefix(id) + "commits/"; }
 std::string get_publication_prefix(const std::string& id) { return get_data_prefix(id) + "publications/"; }
@@ -25,7 +25,7 @@ std::vector<JobRecord> read_job_records(MetadataStore& store, const std::string&
 
 }  // namespace
 
-std::string get_job_id(const std::string& batch_id, JobIndex index) { return std::format("{}.{}", batch_id, index); }
+std::string get_job_id(const std::string& batch_id, JobIndex index) { return format_text("{}.{}", batch_id, index); }
 
 std::pair<std::string, JobIndex> parse_job_id(const std::string& job_id) {
   const size_t separator = job_id.rfind('.');
@@ -99,7 +99,7 @@ void BatchStore::write_submission(const BatchSubmission& record) {
 void BatchStore::write_jobs(const std::vector<JobRecord>& jobs, const BatchSummary& summary) {
   WriteBatch batch{.puts = {{get_index_key(summary.id), encode_record(summary)}}};
   if (!jobs.empty()) {
-    batch.puts.emplace_back(std::format("{}results/{}", get_data_prefix(summary.id), jobs[0].index),
+    batch.puts.emplace_back(format_text("{}results/{}", get_data_prefix(summary.id), jobs[0].index),
                             encode_record(jobs));
   }
   if (summary.end_unix_ms != 0) batch.deleted_prefixes = {get_ledger_prefix(summary.id), get_commit_prefix(summary.id)};

@@ -47,15 +47,15 @@ void JobLifecycle::end_job(JobOutcome outcome) {
 void JobLifecycle::commit_result(Json result) { committed_outcome_ = JobOutcome{.result = std::move(result)}; }
 
 void JobLifecycle::end_with_error(OutcomeKind kind, std::string_view message) {
-  end_job({.kind = kind, .error = std::format("job \"{}\": {}", spec_->name, message)});
+  end_job({.kind = kind, .error = format_text("job \"{}\": {}", spec_->name, message)});
 }
 
 void JobLifecycle::check_round_budget(std::string_view round_name) {
   if (get_used_round_count() < spec_->round_budget) return;
   const std::string cause =
-      has_retry_charge() ? std::format("retries repeated its full shuffle {} times, so ", charged_round_count_) : "";
+      has_retry_charge() ? format_text("retries repeated its full shuffle {} times, so ", charged_round_count_) : "";
   end_with_error(OutcomeKind::kAborted,
-                 std::format("{}round \"{}\" would be round {}, past the budget of rounds={}", cause, round_name,
+                 format_text("{}round \"{}\" would be round {}, past the budget of rounds={}", cause, round_name,
                              get_used_round_count() + 1, spec_->round_budget));
 }
 
@@ -70,7 +70,7 @@ void JobLifecycle::charge_retries(uint64_t repeated_shuffle_count, std::string_v
   if (charged_round_count_ == repeated_shuffle_count) return;
   end_with_error(
       OutcomeKind::kAborted,
-      std::format("retries repeated its full shuffle {} times, which is past the budget of rounds={}{}{}",
+      format_text("retries repeated its full shuffle {} times, which is past the budget of rounds={}{}{}",
                   repeated_shuffle_count, spec_->round_budget, last_failure.empty() ? "" : ": ", last_failure));
 }
 
@@ -79,11 +79,11 @@ void JobLifecycle::check_timeouts(const JobTimes& times) {
   if (times.exporter_silence_seconds > exporter_timeout_seconds ||
       (times.exporter_silence_seconds > 0 && evaluate_failpoint("job.expire_client"))) {
     end_with_error(OutcomeKind::kAborted,
-                   std::format("no client has fetched its parts for {} seconds", exporter_timeout_seconds));
+                   format_text("no client has fetched its parts for {} seconds", exporter_timeout_seconds));
   }
   if (!committed_outcome_ && spec_->deadline_seconds > 0 &&
       (times.elapsed_seconds > spec_->deadline_seconds || evaluate_failpoint("job.expire_deadline"))) {
-    end_with_error(OutcomeKind::kAborted, std::format("it passed deadline_seconds={}", spec_->deadline_seconds));
+    end_with_error(OutcomeKind::kAborted, format_text("it passed deadline_seconds={}", spec_->deadline_seconds));
   }
 }
 

@@ -95,7 +95,7 @@ ClusterProfile JobTable::get_cluster_profile(uint32_t revision) const {
 
 std::string JobTable::get_export_id(const JobEntry& job) const {
   return get_job_id(submission_.instance_id, job.spec.index) +
-         (job.revision > 0 ? std::format(".{}", job.revision) : "");
+         (job.revision > 0 ? format_text(".{}", job.revision) : "");
 }
 
 JobEntry* JobTable::find_job(JobIndex index) {

@@ -24,7 +24,7 @@ std::list<BatchFootprint::Entry> footprints;  // The newest first.
 std::array<char, 256> environment_entry;      // The environment refers to it, so that execv passes on its content.
 
 std::string format_batch_name(const BatchSummary& summary) {
-  return std::format("{}/{}", summary.id, summary.submit_unix_ms);
+  return format_text("{}/{}", summary.id, summary.submit_unix_ms);
 }
 
 // Leaves the variable's name untouched, since getenv compares it without the lock.

@@ -94,7 +94,7 @@ bool PlanQueue::try_start_plan(QueuedPlan& queued, Reservation memory) {
     if (plan.run) services_.scheduler.remove_plan(plan.run->get_id());
     running_plans_.pop_back();
     const std::string message =
-        std::format("the leader cannot start its plan: {}", convert_exception(exception).what());
+        format_text("the leader cannot start its plan: {}", convert_exception(exception).what());
     for (const auto lock = table_->lock_jobs(); const JobIndex index : jobs) {
       if (JobEntry* job = table_->find_active_job(index)) job->lifecycle.end_with_error(OutcomeKind::kAborted, message);
     }

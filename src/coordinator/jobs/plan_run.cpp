@@ -39,10 +39,10 @@ PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table
       dataset_(table_->get_planning_inputs()->datasets.at(table_->get_manifest().jobs.at(plan.jobs.at(0)).dataset)),
       plan_(std::move(plan)),
       // The submission time tells apart two batches that reuse an expired ID.
-      id_(std::format("{}/{}/{}", submission_.id, submission_.submit_unix_ms, plan_index)),
+      id_(format_text("{}/{}/{}", submission_.id, submission_.submit_unix_ms, plan_index)),
       scheduler_(services.scheduler),
       ledger_(services.store,
-              std::format("{}{}/{}/", get_ledger_prefix(submission_.id), submission_.instance_id, plan_index),
+              format_text("{}{}/{}/", get_ledger_prefix(submission_.id), submission_.instance_id, plan_index),
               is_resumed) {
   const Manifest& manifest = table_->get_manifest();
   TimePruner pruner(dataset_);
@@ -401,7 +401,7 @@ void PlanRun::record_selected_count(JobIndex job, int64_t net_record_count) {
     if (min_count == 0 || std::cmp_greater_equal(net_record_count, min_count)) return;
     entry.lifecycle.end_with_error(
         OutcomeKind::kFailed,
-        std::format("it selected {} records, net of retractions, which is below min_record_count={}", net_record_count,
+        format_text("it selected {} records, net of retractions, which is below min_record_count={}", net_record_count,
                     min_count));
   });
 }

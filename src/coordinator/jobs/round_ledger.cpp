@@ -38,7 +38,7 @@ void RoundLedger::open_stage(StageId stage, uint64_t parameter_hash) {
   const std::scoped_lock lock(write_mutex_);
   if (is_closed_) throw Error(ErrorCode::kCancelled, "the batch has ended");
   const LedgerEntry entry{stage, parameter_hash, std::exchange(unwritten_results_, {})};
-  store_.commit_writes({.puts = {{std::format("{}{}", key_prefix_, stage), encode_record(entry)}}});
+  store_.commit_writes({.puts = {{format_text("{}{}", key_prefix_, stage), encode_record(entry)}}});
 }
 
 std::optional<std::vector<Bytes>> RoundLedger::read_reports(StageId stage) const {
@@ -57,7 +57,7 @@ void RoundLedger::write_checkpoints(std::span<const LedgerCheckpoint> checkpoint
   for (const auto chunk : std::views::chunk(checkpoints, kMaxCheckpointsPerWrite)) {
     WriteBatch writes;
     for (const LedgerCheckpoint& checkpoint : chunk) {
-      writes.puts.emplace_back(std::format("{}{}{}", key_prefix_, checkpoint.stage, kCheckpointSuffix),
+      writes.puts.emplace_back(format_text("{}{}{}", key_prefix_, checkpoint.stage, kCheckpointSuffix),
                                encode_record(checkpoint));
     }
     store_.commit_writes(writes);

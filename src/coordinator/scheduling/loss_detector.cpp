@@ -76,7 +76,7 @@ void LossDetector::check_sources(AttemptId reader, const InputProgress& input) {
       } else if (is_lost) {
         const std::string& name = workers_.get_worker(producer->worker).description.name;
         graph_.record_failure(
-            stage, std::format("{}: an output is missing or corrupt", name),
+            stage, format_text("{}: an output is missing or corrupt", name),
             std::max(graph_.get_tasks().get_attempt_task(reader).advance_time, producer->assign_time));
         graph_.record_damaged_output(source);
         graph_.abandon_attempt(source);
@@ -119,7 +119,7 @@ void LossDetector::check_unreachable_source(AttemptId reader, AttemptId source) 
   if (!is_explained && !links_.require_survey(failure.first_time - time.get_fetch_timeout())) return;
   links_.record_fetch_failure({reader_id, producer.description.id});
   const std::string cause =
-      std::format("{} cannot reach {}", reader_worker.description.name, producer.description.name);
+      format_text("{} cannot reach {}", reader_worker.description.name, producer.description.name);
   // An unreachable replacement is a further failure. Otherwise one reader could outlive any number of them.
   graph_.record_failure(*location.stage, cause,
                         std::max(location.assign_time, graph_.find_attempt(source)->assign_time));

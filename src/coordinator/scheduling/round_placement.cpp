@@ -173,7 +173,7 @@ std::optional<std::string> find_missing_workers(const WorkerTable& table, const 
     if (domains.size() > (stage.has_stored_parts() ? 1 : 0)) return std::nullopt;
   }
   if (domains.empty()) return "no worker is up";
-  return std::format("storing its output needs workers {}, and only 1 is up",
+  return format_text("storing its output needs workers {}, and only 1 is up",
                      has_racks ? "in 2 racks" : "on 2 machines");
 }
 

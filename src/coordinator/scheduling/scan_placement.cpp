@@ -194,7 +194,7 @@ void place_scan(TaskGraph& graph, const SharedScan& scan) {
   for (const uint32_t unit : unplaced_units) groups.insert(scan.stages[0]->get_scan_input()->get_group(unit).id);
   for (const Stage* stage : scan.stages) {
     graph.record_blockage(*stage,
-                          std::format("every replica of segment group {:016x} is down or damaged ({} such groups)",
+                          format_text("every replica of segment group {:016x} is down or damaged ({} such groups)",
                                       *groups.begin(), groups.size()));
   }
 }

@@ -74,7 +74,7 @@ void StallDetector::check_listed_tasks(const ScheduledWorker& worker, WorkerActi
     const TimePoint start_time = std::max({listed_task.heartbeat_time, task->assign_time, worker.return_time});
     if (activity.heartbeat_time - start_time <= kMaxInactivity) continue;
     // Each repetition may advance first, so only a series of failures ends the stage.
-    const std::string cause = std::format("{}: a task's report does not arrive", worker.description.name);
+    const std::string cause = format_text("{}: a task's report does not arrive", worker.description.name);
     for (const auto& [id, stage] : task->attempts) graph_.record_failure(*stage, cause, task->assign_time);
     withdraw_task(*task);
   }
@@ -113,7 +113,7 @@ void StallDetector::check_queue(const ScheduledWorker& worker, WorkerActivity& a
     if (is_exporting && task->get_first_stage().has_parts()) continue;
     spdlog::warn("queued_task_withdrawn worker={} task={:016x}", worker.description.name, task->id);
     for (const Stage* stage : task->attempts | std::views::values)
-      graph_.record_blockage(*stage, std::format("{}: a queued task does not start", worker.description.name));
+      graph_.record_blockage(*stage, format_text("{}: a queued task does not start", worker.description.name));
     withdraw_task(*task);
   }
 }
@@ -128,7 +128,7 @@ void StallDetector::check_stage(const Stage& stage) {
     const InputProgress& input = tasks[0]->progress.input;
     std::string cause = stage.get_retry_policy().get_blockage_cause();
     if (cause.empty() || (input.awaited_source == 0 && !input.has_failed_source()))
-      cause = std::format("{}: a running task does not advance", name);
+      cause = format_text("{}: a running task does not advance", name);
     return graph_.record_blockage(stage, cause);
   }
   // A blockage has ended if it no longer recurs, and the stage waits behind work that advances.

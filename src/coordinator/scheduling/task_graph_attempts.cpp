@@ -299,7 +299,7 @@ void TaskGraph::apply_failure(Stage& stage, WorkerId worker, const AttemptStatus
   if (status.state == AttemptState::kCancelled) return;
   stage.record_repeated_task();
 
-  const std::string cause = std::format("{}: {}", workers_.get_worker(worker).description.name, status.error_message);
+  const std::string cause = format_text("{}: {}", workers_.get_worker(worker).description.name, status.error_message);
   record_failure(stage, cause, assign_time);
   RetryPolicy& policy = stage.get_retry_policy();
   if (status.state == AttemptState::kSourceLost) {

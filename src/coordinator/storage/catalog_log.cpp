@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMinLogBytes = 64 * kKiB;
 constexpr size_t kMaxKeyPrefixCount = 32;
 
-std::string get_key_prefix(uint64_t index) { return std::format("{}{:016x}/", kChangePrefix, index); }
+std::string get_key_prefix(uint64_t index) { return format_text("{}{:016x}/", kChangePrefix, index); }
 
 // The first value is the checkpoint's record.
 WriteBatch make_checkpoint_batch(const DatasetCatalog& catalog) {
@@ -98,7 +98,7 @@ void CatalogLog::run_write_loop(const std::stop_token& stop_token) {
   Lock lock(mutex_);
   while (append_condition_.wait(lock, stop_token, [&] { return stream_.size() > durable_size_; })) {
     const HistoryPosition position = catalog_.position;
-    const WriteBatch batch{.puts = {{std::format("{}{:016x}", *key_prefixes_.rbegin(), position.index),
+    const WriteBatch batch{.puts = {{format_text("{}{:016x}", *key_prefixes_.rbegin(), position.index),
                                      Bytes(stream_.begin() + durable_size_, stream_.end())}}};
     const bool has_dataset_change = position.sequence != durable_position_.sequence;
     lock.unlock();

@@ -93,7 +93,7 @@ std::string CatalogService::describe_missing_confirmation() {
   if (is_history_accepted_ || continuity_.is_continuous()) return "";
   const std::string missing = describe_missing_witnesses(get_catalog(), replicas_, configured_names_);
   if (missing.empty()) return "";
-  return std::format(
+  return format_text(
       "etcd is new or has restarted, and {} must confirm that it was not lost or rolled back; start them, or run "
       "`tercet cluster recover --force` to proceed without the batches that only they may have recorded",
       missing);
@@ -105,7 +105,7 @@ void CatalogService::check_serving() const {
 
 void CatalogService::report_divergence(std::string_view source, uint64_t sequence) {
   if (divergence_) return;
-  divergence_ = std::format(
+  divergence_ = format_text(
       "{} has a commit record with sequence={} that is not in the catalog, whose history ends at sequence={}; "
       "the metadata was lost or rolled back, so run `tercet cluster recover`",
       source, sequence, get_catalog().position.sequence);
@@ -164,7 +164,7 @@ void CatalogService::check_worker_history(const SyncStorageRequest& request) {
   worker.has_matching_history =
       catalog.includes_position(request.known_position) && catalog.includes_position(request.commit_log.position);
   if (!worker.has_matching_history) {
-    report_divergence(std::format("worker {}", request.worker),
+    report_divergence(format_text("worker {}", request.worker),
                       std::max(request.known_position.sequence, request.commit_log.position.sequence));
   }
   advance_recoverable_sequence(request.known_position);

@@ -81,7 +81,7 @@ Json describe_dataset(const std::string& name, const Dataset& dataset) {
                        {"sequence", ingest.sequence},
                        {"commit_time", format_time(encode_i64(ingest.commit_time))},
                        {"record_count", ingest.record_count},
-                       {"checksum", std::format("{:016x}", ingest.input_checksum)},
+                       {"checksum", format_text("{:016x}", ingest.input_checksum)},
                        {"is_undone", ingest.is_undone},
                        {"can_be_undone", !ingest.is_undone && ingest.sequence > dataset.netted_sequence}});
   }
@@ -92,7 +92,7 @@ Json list_groups(const Dataset& dataset, ReplicaMap& replicas) {
   Json groups = Json::array();
   for (const DatasetGroup& group : dataset.groups) {
     const WorkerList& holders = replicas.get_group(group.info.id).holders;
-    groups.push_back({{"id", std::format("{:016x}", group.info.id)},
+    groups.push_back({{"id", format_text("{:016x}", group.info.id)},
                       {"segment_count", group.info.member_count},
                       {"record_count", group.info.record_count},
                       {"size_bytes", group.info.size},
@@ -106,7 +106,7 @@ using Action = std::function<Json(const OperationScope& scope, const Json& body)
 // The optional fields `request_id` and `created_sequence` identify the request and its dataset.
 Json poll_request(CatalogService& catalog, OperationRunner& runner, const std::string& name, std::string_view verb,
                   const Json& body, const Action& action) {
-  const std::string key = std::format("{} {}", verb, format_json(body));
+  const std::string key = format_text("{} {}", verb, format_json(body));
   const std::optional<uint64_t> created_sequence = find_number(body, "created_sequence");
   std::optional<uint64_t> request_hash;
   if (body.contains("request_id")) {
@@ -169,7 +169,7 @@ void add_dataset_operations(HttpServer& server, CatalogService& catalog, Operati
                             DatasetOperations& operations) {
   const auto add_operation = [&](std::string_view verb, const std::set<std::string>& field_names,
                                  const Action& action) {
-    server.add_json_route("POST", std::format("/v1/datasets/{{name}}/{}", verb),
+    server.add_json_route("POST", format_text("/v1/datasets/{{name}}/{}", verb),
                           [&catalog, &runner, verb, field_names, action](const HttpRequest& request, const Json& body) {
                             check_field_names(body, field_names);
                             return poll_request(catalog, runner, request.parameters.at("name"), verb, body, action);

@@ -117,7 +117,7 @@ WorkerList GroupRewriter::list_up_holders(GroupId id) {
     std::ranges::copy_if(group->holders, std::back_inserter(holders),
                          [&](WorkerId holder) { return services_.replicas.get_worker(holder).is_up; });
   }
-  if (holders.empty()) last_error_ = std::format("no worker that holds group {:016x} is up", id);
+  if (holders.empty()) last_error_ = format_text("no worker that holds group {:016x} is up", id);
   return holders;
 }
 
@@ -224,7 +224,7 @@ bool GroupRewriter::check_output(Step& step) {
     step.success_time = Clock::now();
     return true;
   }
-  last_error_ = std::format("the new group {:016x} has no second copy", step.output->info.id);
+  last_error_ = format_text("the new group {:016x} has no second copy", step.output->info.id);
   GroupState& group = replicas.get_group(step.output->info.id);
   const bool is_rewrite = std::holds_alternative<RewriteTask>(step.task);
   if (replicas.count_up_copies(group) == 0 || (is_rewrite && Clock::now() - *step.success_time > kSecondCopyTimeout)) {
@@ -247,7 +247,7 @@ bool GroupRewriter::replicate_outputs() {
     if (replicas.replicate_staged_group(output.info.id, output.placement.replica_count)) return;
     if (is_copy_advancing(replicas, group)) progress_time_ = Clock::now();
     if (!std::exchange(is_complete, false)) return;
-    last_error_ = std::format("the new group {:016x} has {} of {} copies", output.info.id,
+    last_error_ = format_text("the new group {:016x} has {} of {} copies", output.info.id,
                               replicas.count_up_copies(group), replicas.get_required_copy_count(group));
   };
   for (const Step& step : steps_) {

@@ -308,7 +308,7 @@ std::optional<RepeatedFile> IngestLookup::find_repeated_file(std::span<const Inp
   for (const InputFileDigest& file : files) {
     if (auto repeat = find_live_file(file)) return repeat;
     if (!has_single_digests) continue;
-    prefix = {.name = std::format("the input from {} to {}", parse_digest_name(files.front().name).path,
+    prefix = {.name = format_text("the input from {} to {}", parse_digest_name(files.front().name).path,
                                   parse_digest_name(file.name).path),
               .record_count = prefix.record_count + file.record_count,
               .checksum = prefix.checksum + file.checksum};

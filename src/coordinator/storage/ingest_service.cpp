@@ -268,7 +268,7 @@ void IngestService::append_ingest(CommitIngest change) {
                 ingest.input_record_count, format_json(format_time(watermark)), change.dataset);
   }
   const size_t file_count = change.provenance.files.size();
-  check_free_memory(kCommitBytesPerFile * file_count, std::format("an ingest of {} files", file_count));
+  check_free_memory(kCommitBytesPerFile * file_count, format_text("an ingest of {} files", file_count));
   evaluate_failpoint("commit.before_catalog");
   catalog_.append_change(SetRetentionTime{catalog_.get_log().get_retention_time()});
   catalog_.append_change(std::move(change));
@@ -322,7 +322,7 @@ std::optional<IndexEntry> IngestService::try_commit(Lock& lock, IngestLookup& lo
                                                     const CommitUploadRequest& request) {
   const std::string& name = request.ingest.dataset;
   const auto poll_operation = [&](void (IngestService::*method)(const OperationScope&, const CommitUploadRequest&)) {
-    runner_.poll_operation(lock, name, std::format("ingest {}", request.upload),
+    runner_.poll_operation(lock, name, format_text("ingest {}", request.upload),
                            [this, method, request](Lock& operation_lock, const std::stop_token& stop_token) {
                              (this->*method)({operation_lock, stop_token, request.ingest.dataset}, request);
                              return Json();

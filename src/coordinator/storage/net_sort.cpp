@@ -27,7 +27,7 @@ Json build_fold_sort(const std::string& dataset, const Schema& schema, Word wate
   Json job = build_net_sort(dataset, schema);
   job["key"] = job["columns"] = columns;
   job["net_by"] = "columns";
-  job["where"] = std::format("\"{}\" < '{}'", time.name,
+  job["where"] = format_text("\"{}\" < '{}'", time.name,
                              format_json_value(time.type, std::span(&watermark, 1)).get<std::string>());
   job["allow_expired"] = true;
   return job;
@@ -51,7 +51,7 @@ void check_complete_net_sort(const std::string& job_id, const JobOrigin& origin,
 }
 
 NetSortBatch::NetSortBatch(JobGateway& gateway, Lock& lock)
-    : gateway_(gateway), lock_(lock), batch_id_(std::format("{}{}", kNetSortBatchPrefix, generate_random_id())) {}
+    : gateway_(gateway), lock_(lock), batch_id_(format_text("{}{}", kNetSortBatchPrefix, generate_random_id())) {}
 
 NetSortBatch::~NetSortBatch() {
   const ScopedUnlock unlock(lock_);

@@ -104,7 +104,7 @@ void PlacementService::check_capacity() {
   throw_error(
       has_full_disk && !replicas_.is_inventory_pending() ? ErrorCode::kResourceExhausted : ErrorCode::kUnavailable,
       "ingest needs workers {}, but only {} {}",
-      std::format("{} {} {}", has_racks ? "in" : "on", kAcknowledgedCopyCount, has_racks ? "racks" : "machines"),
+      format_text("{} {} {}", has_racks ? "in" : "on", kAcknowledgedCopyCount, has_racks ? "racks" : "machines"),
       domains.size(), has_full_disk ? "have free disk space; expire or drop data, or add workers" : "is up");
 }
 

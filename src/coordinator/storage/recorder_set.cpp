@@ -120,13 +120,13 @@ std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap
     std::string names;
     for (const WorkerId id : ids) {
       if (catalog.removed_workers.contains(id) || replicas.get_worker(id).has_reported()) continue;
-      names += std::format("{}worker-{}", names.empty() ? "" : ", ", id);
+      names += format_text("{}worker-{}", names.empty() ? "" : ", ", id);
     }
     if (!names.empty()) return names;
   }
   // The configuration can be older than a removal.
   std::set<std::string> required_names = configured_names;
-  for (const WorkerId id : catalog.removed_workers) required_names.erase(std::format("worker-{}", id));
+  for (const WorkerId id : catalog.removed_workers) required_names.erase(format_text("worker-{}", id));
   // Recorders in two domains can have witnessed a change to any other workers before they lost their disks.
   const auto is_emptied = [](const StorageWorker& worker) { return worker.has_reported() && !has_history(worker); };
   const bool is_every_worker_required =
@@ -140,7 +140,7 @@ std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap
         count_members(replicas, [&](const StorageWorker& worker) { return has_history(worker) && is_counted(worker); });
     if (reported_count >= worker_count) return "";
     if (!is_every_worker_required && witness_count >= (worker_count + 1) / 2 + old_disk_count) return "";
-    return std::format("{} of {} workers", worker_count - reported_count, worker_count);
+    return format_text("{} of {} workers", worker_count - reported_count, worker_count);
   };
   // After a rollback, the members include decommissioned workers, whose reports prove nothing. A configured worker
   // may never have started, so this count has no margin for old disks.

@@ -133,7 +133,7 @@ void TaskDispatcher::abandon_tasks(StorageWorker& worker) {
   const auto entry = tasks_.find(worker.id);
   if (entry == tasks_.end()) return;
   const StorageTaskResult result{
-      .error = std::format("worker {} {}", worker.id,
+      .error = format_text("worker {} {}", worker.id,
                            worker.is_stalled ? "makes no progress on its storage tasks" : "is down")};
   if (entry->second.running) finish_task(worker, entry->second, result);
   for (const auto& attempt : entry->second.queue) attempt->result = result;

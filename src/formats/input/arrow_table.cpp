@@ -77,7 +77,7 @@ std::unique_ptr<Table> open_raw_table(std::shared_ptr<ByteStream> stream, const 
     fields.push_back(arrow::field(column.name, arrow::fixed_size_binary(column.type.length)));
   const auto arrow_schema = arrow::schema(fields);
   const int64_t record_size = schema.get_raw_record_size() - 1;  // There is no sign.
-  auto table = std::make_unique<SequentialTable>(std::format("raw {}-byte records", record_size), arrow_schema, [=] {
+  auto table = std::make_unique<SequentialTable>(format_text("raw {}-byte records", record_size), arrow_schema, [=] {
     const auto buffer = take_read_result(stream->Read(std::bit_floor(kMiB / 2 / record_size) * record_size));
     check_input(buffer->size() % record_size == 0, "the last record has {} of its {} bytes; the file is truncated",
                 buffer->size() % record_size, record_size);

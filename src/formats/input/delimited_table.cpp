@@ -30,7 +30,7 @@ class DelimitedTable final : public TextTable {
     line_end_ = dialect_.line_end;
     format_name = dialect_.separator == ' '    ? "space-separated text"
                   : dialect_.separator == '\t' ? "tab-separated text"
-                                               : std::format("text separated by '{}'", dialect_.separator);
+                                               : format_text("text separated by '{}'", dialect_.separator);
     set_field_names(std::move(layout.field_names));
     estimated_row_size = static_cast<double>(head.size()) / (count_character(head, line_end_) + 1);
     if (layout.title_line_count > 0) preamble_counts_["above the header"] = layout.title_line_count;

@@ -92,7 +92,7 @@ bool is_printed_double(std::string_view text, double value) {
   const Decimal decimal = parse_decimal(text).value_or(Decimal{});
   const auto scale = static_cast<int>(1 - decimal.exponent);
   const auto written = parse_scaled_number(text, scale, '.');
-  const auto printed = parse_scaled_number(std::format("{:.{}e}", value, decimal.digits.size()), scale, '.');
+  const auto printed = parse_scaled_number(format_text("{:.{}e}", value, decimal.digits.size()), scale, '.');
   return written && printed && !written->is_truncated && written->value - printed->value <= 6 &&
          printed->value - written->value <= 6;
 }
@@ -140,7 +140,7 @@ void reject_value(ColumnType type, std::string_view text) {
   } else if (type.kind <= kF64 && std::isalpha(static_cast<uint8_t>(text[0]))) {
     cause = "; text needs a string column";
   } else if (type.kind == kString && text.size() > type.length) {
-    cause = std::format("; the value has {} bytes, so it needs a --schema with a longer string", text.size());
+    cause = format_text("; the value has {} bytes, so it needs a --schema with a longer string", text.size());
   } else if (type.kind == kString) {
     cause = "; convert the file to UTF-8, for example with iconv";
   }
@@ -153,7 +153,7 @@ void validate_value_options(const ValueOptions& options) { const FieldParser par
 Word FieldParser::parse_integer(ColumnType type, std::string_view text) const {
   const auto decimal = parse_scaled_number(text, 0, options_.has_decimal_comma ? ',' : '.');
   Word word = 0;
-  if (!decimal || decimal->is_truncated || !try_parse_value(type, std::format("{}", decimal->value), &word)) {
+  if (!decimal || decimal->is_truncated || !try_parse_value(type, format_text("{}", decimal->value), &word)) {
     reject_value(type, text);
   }
   check_input(

@@ -51,7 +51,7 @@ class FlowBinder {
       : table_(table), options_(options), binding_{.format = format} {}
 
   FlowBinding bind_schema(const Schema& schema) && {
-    binding_.description.format_name = std::format("{}, {}", format_.name, table_.format_name);
+    binding_.description.format_name = format_text("{}, {}", format_.name, table_.format_name);
     for (const auto& [index, column] : std::views::enumerate(schema.columns)) {
       binding_.description.column_sources.emplace_back(column.name,
                                                        bind_column(schema, column, schema.get_first_word(index)));
@@ -175,7 +175,7 @@ class FlowBinder {
                                column.type.kind != kTimestamp && is_kept_column(schema, column);
       check_column_has_field(is_optional, column.name, column.name);
       binding_.description.notes.insert(
-          std::format("the first records of a {} file have no key {}; a record without it stores 0 or an empty string",
+          format_text("the first records of a {} file have no key {}; a record without it stores 0 or an empty string",
                       format_.name, column.name));
     }
     const std::string_view default_list =
@@ -234,14 +234,14 @@ class FlowBinder {
     }
     auto& notes = binding_.description.notes;
     if (!zero_columns.empty())
-      notes.insert(std::format("the {} input has no {}; stored as 0", format_.name, boost::join(zero_columns, ", ")));
+      notes.insert(format_text("the {} input has no {}; stored as 0", format_.name, boost::join(zero_columns, ", ")));
     if (format_.has_local_times && !fields_.start_time.empty() && options_.values.timezone.empty()) {
-      notes.insert(std::format("{} writes local times, which were read as {}; pass --timezone if they are not",
+      notes.insert(format_text("{} writes local times, which were read as {}; pass --timezone if they are not",
                                format_.name, options_.dataset_timezone.empty() ? "UTC" : options_.dataset_timezone));
     }
     if (!fields_.sampling_rate.empty()) {
       notes.insert(
-          std::format("packets and bytes are multiplied by a non-zero {}; --no-sampling-rate stores them as written",
+          format_text("packets and bytes are multiplied by a non-zero {}; --no-sampling-rate stores them as written",
                       describe_fields(fields_.sampling_rate)));
     }
     if (!format_.note.empty()) notes.emplace(format_.note);

@@ -129,11 +129,11 @@ class FlowMapper final : public RecordMapper {
         !fields_.bytes.empty() && !options_.field_names.contains("bytes") && totals.record_count == totals.row_count;
     trailer_.check_summary(totals, has_all_bytes, options_.allows_truncation);
     if (format_.has_close_line && has_header_line_ && !trailer_.has_close_line())
-      notes.insert(std::format("a {} has no #close line, so it may be incomplete", format_.name));
+      notes.insert(format_text("a {} has no #close line, so it may be incomplete", format_.name));
     if (statistics_.has_unknown_protocol)
-      notes.insert(std::format("some {} rows do not identify their protocol; stored as 0", format_.name));
+      notes.insert(format_text("some {} rows do not identify their protocol; stored as 0", format_.name));
     if (statistics_.has_missing_counter)
-      notes.insert(std::format("some {} rows lack their packet count, or the counter of one direction", format_.name));
+      notes.insert(format_text("some {} rows lack their packet count, or the counter of one direction", format_.name));
   }
 
  private:
@@ -166,7 +166,7 @@ class FlowMapper final : public RecordMapper {
     if (!fields_.event_type.empty()) {
       const std::string_view type = reader.read_text(fields_.event_type);
       statistics.has_fallback_event |= !type.empty() && equals_ignoring_case(type, format_.fallback_event_type);
-      if (!equals_ignoring_case(type, format_.flow_event_type)) return std::format("not a flow ({:.32})", type);
+      if (!equals_ignoring_case(type, format_.flow_event_type)) return format_text("not a flow ({:.32})", type);
     }
     const std::string_view status = reader.read_text(fields_.status);
     if (!std::ranges::contains(empty_statuses_, status)) return {};
@@ -182,7 +182,7 @@ class FlowMapper final : public RecordMapper {
     // With -nn, Argus prints the Ethernet type.
     const bool is_ethernet_type =
         format_.port_layout == PortLayout::kArgus && try_parse_number<uint16_t>(protocol) > UINT8_MAX;
-    if (is_ethernet_type || is_link_layer_protocol(protocol)) return std::format("not IP ({})", protocol);
+    if (is_ethernet_type || is_link_layer_protocol(protocol)) return format_text("not IP ({})", protocol);
     if (is_mac_address(reader.read_text(fields_.src_addr))) return "not IP";
     for (const FieldList* list : {&fields_.src_addr, &fields_.dst_addr}) {
       if (std::array<Word, 2> words{}; reader.try_read_address(*list, words.data())) continue;

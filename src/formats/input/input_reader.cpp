@@ -81,7 +81,7 @@ struct InputReader::State {
     // Arrow and Parquet throw their own exceptions for some damaged files.
     const Error original = convert_exception(exception);
     const ErrorCode code = original.get_code() == ErrorCode::kInternal ? ErrorCode::kInvalidInput : original.get_code();
-    return {code, std::format("{}: {}", path == "-" ? "stdin" : path, original.what())};
+    return {code, format_text("{}: {}", path == "-" ? "stdin" : path, original.what())};
   }
 
   bool is_known_header(std::span<const std::string> names) const {
@@ -343,7 +343,7 @@ InputReport InputReader::read_blocks(size_t thread_count, const BlockConsumer& c
   if (!state_->unstored_keys.empty())
     report.notes.insert(describe_unstored_fields({std::from_range, state_->unstored_keys}));
   if (const auto& paths = state_->input.temporary_paths; !paths.empty())
-    report.notes.insert(std::format("temporary files not read: {:.1000}", boost::join(paths, ", ")));
+    report.notes.insert(format_text("temporary files not read: {:.1000}", boost::join(paths, ", ")));
   report.exporter_names = state_->exporters.take_names();
   return std::move(report);
 }

@@ -75,7 +75,7 @@ void list_nested_keys(ondemand::value value, const std::string& path, size_t dep
   if (depth == kMaxNestingDepth || value.type() != ondemand::json_type::object) return;
   for (Member field : value.get_object()) {
     if (paths.size() == kMaxNestedFieldCount) return;
-    const std::string& nested_path = *paths.insert(std::format("{}.{}", path, field.unescaped_key().value())).first;
+    const std::string& nested_path = *paths.insert(format_text("{}.{}", path, field.unescaped_key().value())).first;
     list_nested_keys(field.value(), nested_path, depth + 1, paths);
   }
 }

@@ -109,7 +109,7 @@ class LinkMapper final : public RecordMapper {
       } else if (const Field* state_field = find_state_other_than_up(batch, row)) {
         mapper_->map_rows(context, begin, row, block);  // An error in an earlier row takes precedence.
         reject_field(batch, row, state_field->name, batch.get_texts(state_field->index)[row],
-                     std::format("this field may say whether a link is up or down; pass --map sign={} if each down "
+                     format_text("this field may say whether a link is up or down; pass --map sign={} if each down "
                                  "event retracts one up event, or --set sign=1 to store every row as a link",
                                  state_field->name));
       }

@@ -71,7 +71,7 @@ ValueOptions resolve_value_options(const InputOptions& options, bool has_utc_tim
 std::string describe_unstored_fields(const std::vector<std::string>& field_names) {
   constexpr size_t kMaxListSize = 2000;
   const std::string list = boost::join(field_names, ", ");
-  return std::format("fields not stored: {:.{}}{}", list, kMaxListSize, list.size() > kMaxListSize ? "..." : "");
+  return format_text("fields not stored: {:.{}}{}", list, kMaxListSize, list.size() > kMaxListSize ? "..." : "");
 }
 
 void note_unstored_fields(const Table& table, MappingDescription& description) {
@@ -129,7 +129,7 @@ void reject_field(const FieldBatch& batch, size_t row, std::string_view field_na
   constexpr size_t kMaxShownSize = 100;
   const std::string value = text.data() == nullptr ? "the key is absent"
                             : is_null(text)        ? "value null"
-                                                   : std::format("value {:?}{}", text.substr(0, kMaxShownSize),
+                                                   : format_text("value {:?}{}", text.substr(0, kMaxShownSize),
                                                                  text.size() > kMaxShownSize ? "..." : "");
   throw_error(ErrorCode::kInvalidInput, "{}, column \"{}\", {}: {}", batch.describe_row(row), field_name, value,
               reason);

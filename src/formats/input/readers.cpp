@@ -97,7 +97,7 @@ bool is_empty_interval(std::string_view content) {
 std::unique_ptr<Table> open_embedded_table(const EmbeddedRows& rows) {
   if (!rows.stream) return std::make_unique<EmptyTable>(/*is_collector_output=*/true);
   auto table = open_delimited_table(rows.stream, {}, [&](std::string_view /*head*/) { return rows.layout; });
-  table->format_name += std::format(" in \"{}\"", rows.field_name);
+  table->format_name += format_text(" in \"{}\"", rows.field_name);
   return table;
 }
 

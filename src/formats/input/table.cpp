@@ -58,8 +58,8 @@ bool FieldBatch::has_texts(size_t field_index) const {
 }
 
 std::string FieldBatch::describe_row(size_t row) const {
-  return line_numbers.empty() ? std::format("row {}", first_row_number + row)
-                              : std::format("line {}", line_numbers[row]);
+  return line_numbers.empty() ? format_text("row {}", first_row_number + row)
+                              : format_text("line {}", line_numbers[row]);
 }
 
 std::optional<size_t> Table::find_field(std::string_view name) const {

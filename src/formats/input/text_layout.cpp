@@ -171,7 +171,7 @@ TextLayout build_headerless_layout(const Candidate& candidate, const Row& first_
   }
   layout.has_header = !layout.field_names.empty();
   for (size_t index = layout.field_names.size(); index < first_row.fields.size(); ++index) {
-    layout.field_names.push_back(std::format("column{}", index + 1));
+    layout.field_names.push_back(format_text("column{}", index + 1));
   }
   return layout;
 }
@@ -323,7 +323,7 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, cons
     const auto comment =
         std::ranges::find_if(with_comments.rows, [&](const Row& row) { return has_header_form(row, *first_row); });
     if (comment != with_comments.rows.end()) {
-      layout.note = std::format("\"{:.80}\" was read as a comment, and \"{:.80}\" as the header",
+      layout.note = format_text("\"{:.80}\" was read as a comment, and \"{:.80}\" as the header",
                                 trim_spaces(comment->line), layout.header_line);
     }
     return layout;

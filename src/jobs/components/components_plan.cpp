@@ -52,7 +52,7 @@ class ComponentsExecution {
       if (const SketchFailure failure = graphs_.begin()->second.sketch_failure; failure != SketchFailure::kNone) {
         if (!plan_.fallback_method) {
           context_.fail_job(plan_.jobs[0],
-                            std::format("the sketches cannot certify the components: {}; set \"rounds\" to 3 "
+                            format_text("the sketches cannot certify the components: {}; set \"rounds\" to 3 "
                                         "to allow the exact plan as a fallback",
                                         describe_failure(failure)));
           return;

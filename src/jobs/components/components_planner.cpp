@@ -288,11 +288,11 @@ class JobPlanner {
     // The last merge is one task, so it can use the shares of all workers on its file system.
     const uint64_t free_disk_bytes = cluster_.free_disk_bytes * cluster_.file_system_worker_count;
     if (cost.last_disk_bytes > free_disk_bytes) {
-      return std::format("needs {} of disk on one worker, which has {}", format_byte_size(cost.last_disk_bytes),
+      return format_text("needs {} of disk on one worker, which has {}", format_byte_size(cost.last_disk_bytes),
                          format_byte_size(free_disk_bytes));
     }
     if (job_.deadline_seconds > 0 && cost.serial_seconds > 4 * job_.deadline_seconds) {
-      return std::format("takes about {:.3g} s on one worker, and deadline_seconds={}", cost.serial_seconds,
+      return format_text("takes about {:.3g} s on one worker, and deadline_seconds={}", cost.serial_seconds,
                          job_.deadline_seconds);
     }
     return {};
@@ -301,7 +301,7 @@ class JobPlanner {
   std::string find_refusal(ComponentsMethod method, const MethodCost& cost) const {
     if (cost.round_count > job_.round_budget) return describe_round_refusal(job_, cost.round_count);
     if (method == kSketches && pass_column_count_ == 0) {
-      return std::format(
+      return format_text(
           "one sketch column of {} devices takes {}, and a task has {}; raise the memory cap or use another plan",
           shape_.max_device_count, format_byte_size(LinkSketch::get_memory_bytes(get_width(), shape_, 1)),
           format_byte_size(cluster_.task_memory_bytes));
@@ -310,10 +310,10 @@ class JobPlanner {
     if (excess.empty()) return {};
     for (uint32_t budget = std::max(job_.round_budget + 1, 3U); budget <= 2 + count_contraction_rounds(); ++budget) {
       if (!find_last_task_excess(compute_cost(kContraction, budget)).empty()) continue;
-      return std::format("with rounds={} the last merge {}; set \"rounds\" to {} or more for the contraction plan",
+      return format_text("with rounds={} the last merge {}; set \"rounds\" to {} or more for the contraction plan",
                          job_.round_budget, excess, budget);
     }
-    return std::format("the last merge {}", excess);
+    return format_text("the last merge {}", excess);
   }
 
   std::string explain_method(const ComponentsPlan& plan, const MethodCost& cost) const {
@@ -323,7 +323,7 @@ class JobPlanner {
          "Workers net the links and then eliminate devices in parallel; one merges the rest.",
          "One worker decodes the sum of per-device sketches, usually from the first few columns."});
     std::string text =
-        std::format("{} at most {:.3g} devices and {:.3g} links; a worker's memory holds {:.3g} devices. {}{}",
+        format_text("{} at most {:.3g} devices and {:.3g} links; a worker's memory holds {:.3g} devices. {}{}",
                     has_estimates_ ? "The dataset has an estimated" : "The plan assumes", profile_.device_count,
                     profile_.link_count, capacity_, plan.is_forced ? "The job forces the plan. " : "",
                     kDescriptions[static_cast<size_t>(plan.method)]);
@@ -334,7 +334,7 @@ class JobPlanner {
       text += " The last merge uses that worker's disk if the remaining devices do not fit its memory.";
     }
     if (cost.merged_bytes > cluster_.memory_cap_bytes) {
-      text += std::format(" Exception to the load bound: the last task can receive {}.",
+      text += format_text(" Exception to the load bound: the last task can receive {}.",
                           format_byte_size(cost.merged_bytes));
     }
     return text;

@@ -84,7 +84,7 @@ Json format_rows(const GroupingPlan& plan, std::vector<std::vector<Word>> rows) 
     for (size_t column = plan.job.group_terms.size(); const Figure figure : spec.figures) {
       const Int128 value = spec.compute_figure(figure, row.subspan(spec.group_bounds.size()));
       object[plan.job.output_schema.columns[column++].name] =
-          figure.is_sum ? Json(std::format("{}", value)) : Json(static_cast<int64_t>(value));
+          figure.is_sum ? Json(format_text("{}", value)) : Json(static_cast<int64_t>(value));
     }
     objects.push_back(std::move(object));
   };
@@ -150,7 +150,7 @@ void run_grouping_plan(PlanContext& context, GroupingPlan plan) {
     if (&round == &plan.rounds.front()) context.record_selected_count(job, report.net_record_count);
   }
   if (!report.negative_group.empty()) {
-    context.fail_job(job, std::format("the group {} has a negative net count, so it has no percentiles",
+    context.fail_job(job, format_text("the group {} has a negative net count, so it has no percentiles",
                                       format_json(format_group_key(plan, report.negative_group))));
   } else if (plan.job.has_parts) {
     const Json result = {{"record_count", report.output_row_count}, {"part_count", plan.rounds.back().task_count}};

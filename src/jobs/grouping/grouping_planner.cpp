@@ -365,7 +365,7 @@ class GroupingPlanner {
   std::string describe_memory_refusal(uint64_t task_bytes, uint64_t parameter_bytes) const {
     const bool has_parameter_memory = parameter_bytes <= cluster_.max_parameter_bytes;
     if (has_parameter_memory && task_bytes <= cluster_.task_memory_bytes) return {};
-    std::string reason = std::format(
+    std::string reason = format_text(
         "a task needs {} of {}, but workers with a memory cap of {} allow {}; use larger workers, or smaller tables "
         "and rows",
         format_byte_size(has_parameter_memory ? task_bytes : parameter_bytes),
@@ -374,12 +374,12 @@ class GroupingPlanner {
     // The margins are for the scan's buffers and the splitters, which grow with the cap.
     parameter_bytes += parameter_bytes / (kSplitterParameterDivisor - 1);
     if (parameter_bytes > kMaxParameterBytes) return reason;
-    return std::format("{}; a memory cap of {} MiB would do", reason,
+    return format_text("{}; a memory cap of {} MiB would do", reason,
                        find_sufficient_cap(cluster_, task_bytes + task_bytes / 4, parameter_bytes) / kMiB);
   }
 
   std::string explain_plan() const {
-    return std::format("The scan combines the records into about {:.0f} rows at most, which up to {} tasks add up{}",
+    return format_text("The scan combines the records into about {:.0f} rows at most, which up to {} tasks add up{}",
                        plan_.rounds.front().input_row_count, plan_.rounds.front().task_count,
                        spec_.percentiles.empty() ? ""
                        : plan_.pieces_round

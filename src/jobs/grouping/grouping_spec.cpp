@@ -19,7 +19,7 @@ std::string format_percentile_name(const Decimal& percentile) {
   if (percentile.exponent >= 0) return 'p' + percentile.digits + std::string(percentile.exponent, '0');
   check_input(percentile.exponent >= -kMaxFractionDigitCount,
               "field \"percentiles\": a percentile has more than {} decimal places", kMaxFractionDigitCount);
-  std::string name = std::format("p{:0>{}}", percentile.digits, 1 - percentile.exponent);
+  std::string name = format_text("p{:0>{}}", percentile.digits, 1 - percentile.exponent);
   return name.insert(name.size() + percentile.exponent, 1, '_');
 }
 
@@ -185,7 +185,7 @@ class GroupedJobParser {
 
   void select_times(size_t column, Word from, Word to) {
     std::string& where = parsed_.source.where;
-    where = std::format("{0}{1} >= '{2}' and {1} < '{3}'", where.empty() ? "" : '(' + where + ") and ",
+    where = format_text("{0}{1} >= '{2}' and {1} < '{3}'", where.empty() ? "" : '(' + where + ") and ",
                         schema_.columns[column].name, format_time(from), format_time(to));
     const size_t word = schema_.get_first_word(column);
     const Word first_time = compute_filter_bounds(schema_, where, word).minimum;

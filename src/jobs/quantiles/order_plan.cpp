@@ -215,7 +215,7 @@ class OrderExecution {
         continue;
       }
       states_[index].layout = {};
-      const std::string message = std::format(
+      const std::string message = format_text(
           "the shuffle needs at least {} of disk, but the workers have {} free beside smaller jobs; with rounds=3, "
           "percentiles need no full shuffle",
           format_byte_size(shuffle_bytes), format_byte_size(free_bytes));
@@ -350,7 +350,7 @@ class OrderExecution {
       if (series.method == kCounters) {
         context_.finish_job(job.index, {{"count", count}, {"ranks", format_ranks(job, state)}});
       } else if (count < 0) {
-        context_.fail_job(job.index, std::format("count={} is negative: the selected records have more retractions "
+        context_.fail_job(job.index, format_text("count={} is negative: the selected records have more retractions "
                                                  "than insertions, so percentiles are undefined",
                                                  count));
       } else {

@@ -200,7 +200,7 @@ class OrderPlanner {
   }
 
   std::string describe_memory_refusal(const JobSpec& job, PlannedSeries series) const {
-    const std::string reason = std::format("the job's filter and values do not fit workers of {}",
+    const std::string reason = format_text("the job's filter and values do not fit workers of {}",
                                            format_byte_size(cluster_.memory_cap_bytes));
     // A larger cap can enable more scan threads, each with its own buckets, and another method.
     for (uint64_t cap_mib = cluster_.memory_cap_bytes / kMiB + 1; cap_mib * kMiB <= kMaxSuggestedCapBytes;
@@ -208,14 +208,14 @@ class OrderPlanner {
       const ClusterProfile cluster = replace_memory_cap(cluster_, cap_mib * kMiB);
       const OrderPlanner planner(dataset_, cluster);
       if (series.method != kCounters) series = planner.choose_method(job, std::move(series.jobs[0]));
-      if (planner.count_scans(series) > 0) return std::format("{}; a memory cap of {} MiB would do", reason, cap_mib);
+      if (planner.count_scans(series) > 0) return format_text("{}; a memory cap of {} MiB would do", reason, cap_mib);
     }
     return reason + "; use a shorter filter";
   }
 
   void add_divided_job(const JobSpec& job, PlannedSeries series, size_t scan_count) {
     JobEstimate& estimate = result_.estimates[job.index];
-    estimate.explanation += std::format(" The values are divided among {} scans.", scan_count);
+    estimate.explanation += format_text(" The values are divided among {} scans.", scan_count);
     estimate.scanned_bytes = kPassColumnShare * dataset_.stored_bytes * scan_count;
     estimate.cpu_seconds *= scan_count;
     // Encoded values can be far larger than their text, so only a running plan has them.

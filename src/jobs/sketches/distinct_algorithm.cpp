@@ -25,7 +25,7 @@ class DistinctAlgorithm final : public Algorithm {
     const double entry_count = max_sample_size_ * std::min<double>(get_resources().producer_count, 8);
     return {.plan_name = "key-sample",
             .explanation =
-                std::format("A pilot of {} keys sets the rate of a sample with up to {} live keys. The sample is a "
+                format_text("A pilot of {} keys sets the rate of a sample with up to {} live keys. The sample is a "
                             "full shuffle only if it includes much of the dataset.",
                             kPilotKeyCount, max_sample_size_),
             .planned_rounds = round_count_,
@@ -57,7 +57,7 @@ class DistinctAlgorithm final : public Algorithm {
     }
     if (round_ == round_count_) {
       return Failure{
-          std::format("the last sample has {} live keys but epsilon={} needs {}; run again with another seed",
+          format_text("the last sample has {} live keys but epsilon={} needs {}; run again with another seed",
                       sample.live_key_count, get_query().epsilon, std::ceil(required_count))};
     }
     return build_sample_step(choose_max_hash(sample, get_query().epsilon, sample_delta_, round_ + 1 == round_count_),

@@ -55,21 +55,21 @@ class F2Algorithm final : public Algorithm {
         1.0 * CounterTable::get_counter_bytes(get_query().weight_bit_count) * shape_.get_counter_count();
     const double excess = sketch_bytes / kMaxMedianScanCount / get_resources().get_max_table_bytes(get_query());
     if (!should_net_all_keys(record_count) && shape_.bucket_count > kMaxRowBucketCount) {
-      return {.refusal_reason = std::format("epsilon={} needs sketch rows of {} buckets, above the limit of {}",
+      return {.refusal_reason = format_text("epsilon={} needs sketch rows of {} buckets, above the limit of {}",
                                             get_query().epsilon, shape_.bucket_count, kMaxRowBucketCount)};
     }
     if (!should_net_all_keys(record_count) && excess > 1) {
       return {.refusal_reason =
-                  std::format("epsilon={} needs a sketch of {}, which takes over {} scans; a memory cap of {} would do",
+                  format_text("epsilon={} needs a sketch of {}, which takes over {} scans; a memory cap of {} would do",
                               get_query().epsilon, format_byte_size(sketch_bytes), kMaxMedianScanCount,
                               format_byte_size(std::ceil(excess) * get_resources().cluster.memory_cap_bytes))};
     }
     const std::string median =
-        std::format("the median of {} rows of {} buckets", shape_.row_count, shape_.bucket_count);
+        format_text("the median of {} rows of {} buckets", shape_.row_count, shape_.bucket_count);
     if (!can_split()) return {.plan_name = "fast-ams", .explanation = "Takes " + median + ".", .planned_rounds = 1};
     return {
         .plan_name = "split-count-sketch",
-        .explanation = std::format("Sums one row of {} buckets and nets its heavy buckets exactly. If that does not "
+        .explanation = format_text("Sums one row of {} buckets and nets its heavy buckets exactly. If that does not "
                                    "certify epsilon, takes {} rows that agree, or {}.",
                                    bucket_count_, agreement_shape_.row_count, median),
         .planned_rounds = 3,

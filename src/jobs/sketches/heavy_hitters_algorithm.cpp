@@ -40,7 +40,7 @@ class HeavyHittersAlgorithm final : public Algorithm {
                                heavy_count * get_resources().producer_count;
     return {
         .plan_name = "count-min-filter",
-        .explanation = std::format("A sampled Count-Min of {} x {} counters filters the keys, which are then netted "
+        .explanation = format_text("A sampled Count-Min of {} x {} counters filters the keys, which are then netted "
                                    "exactly. That is a full shuffle only if most of the weight is retracted.",
                                    rows_.row_count, rows_.bucket_count),
         .planned_rounds = can_resample() ? 3U : 2U,
@@ -64,7 +64,7 @@ class HeavyHittersAlgorithm final : public Algorithm {
   Outcome process_reports(std::span<const Report> reports) override {
     if (!total_weight_) total_weight_ = reports[0].totals.net_weight;
     if (*total_weight_ < 0) {
-      return Failure{std::format("total_weight={} is negative: the selected retractions outweigh the selected records",
+      return Failure{format_text("total_weight={} is negative: the selected retractions outweigh the selected records",
                                  *total_weight_)};
     }
 
@@ -171,7 +171,7 @@ class HeavyHittersAlgorithm final : public Algorithm {
       keys.append_range(report.heavy_keys);
       if (keys.size() > max_item_count_ || report.heavy_keys.size() == max_list_size_) {
         return Failure{
-            std::format("the keys that reach phi={} of total_weight={} exceed the limit of {} items; raise phi",
+            format_text("the keys that reach phi={} of total_weight={} exceed the limit of {} items; raise phi",
                         get_query().phi, *total_weight_, max_item_count_)};
       }
     }
@@ -182,10 +182,10 @@ class HeavyHittersAlgorithm final : public Algorithm {
     std::vector<std::pair<Int128, std::vector<Word>>> items;  // The negated weight, then the key.
     for (const HeavyKey& key : keys) items.emplace_back(-key.weight, key_layout_.unpack_key(key.packed_key));
     std::ranges::sort(items);
-    Json result = {{"total_weight", std::format("{}", *total_weight_)}, {"items", Json::array()}, {"confidence", 1.0}};
+    Json result = {{"total_weight", format_text("{}", *total_weight_)}, {"items", Json::array()}, {"confidence", 1.0}};
     for (const auto& [negated_weight, key] : items) {
       result["items"].push_back({{"key", key_layout_.format_key(get_resources().schema, get_query().job.tables, key)},
-                                 {"weight", std::format("{}", -negated_weight)}});
+                                 {"weight", format_text("{}", -negated_weight)}});
     }
     return result;
   }

@@ -90,7 +90,7 @@ Query parse_query(const JobSpec& job, const DatasetProfile& dataset, size_t thre
 // Heavy hitters are exact, so they meet any epsilon and delta.
 std::string describe_limit_violation(const Query& query) {
   const auto describe_minimum = [](std::string_view name, double value, double minimum) {
-    return value < minimum ? std::format("{}={} is below the limit of {:g}", name, value, minimum) : "";
+    return value < minimum ? format_text("{}={} is below the limit of {:g}", name, value, minimum) : "";
   };
   if (query.phi > 0) return describe_minimum("phi", query.phi, kMinPhi);
   return query.epsilon < kMinEpsilon ? describe_minimum("epsilon", query.epsilon, kMinEpsilon)
@@ -109,7 +109,7 @@ JobEstimate estimate_query(const Query& query, const Resources& resources, std::
   const uint64_t max_table_bytes = get_max_round_bytes(resources.cluster) - query.job.where.size();
   if (const uint64_t size = get_prefix_table_bytes(query); size > max_table_bytes) {
     return {
-        .refusal_reason = std::format(
+        .refusal_reason = format_text(
             "the key's prefix tables take {}, and workers of {} accept {}; use fewer prefixes or a larger memory cap",
             format_byte_size(size), format_byte_size(resources.cluster.memory_cap_bytes),
             format_byte_size(max_table_bytes))};
@@ -143,7 +143,7 @@ JobEstimate estimate_query(const Query& query, const Resources& resources, std::
     const uint64_t task_bytes = std::max(required_bytes, query.scan_overhead_bytes / 3 * 4 * cluster.thread_count);
     const uint64_t cap_bytes = cluster.memory_cap_bytes + 2 * (task_bytes - cluster.task_memory_bytes);
     estimate.refusal_reason =
-        std::format("a task needs {} but has {}; a memory cap of {} MiB would do", format_byte_size(required_bytes),
+        format_text("a task needs {} but has {}; a memory cap of {} MiB would do", format_byte_size(required_bytes),
                     format_byte_size(cluster.task_memory_bytes), cap_bytes / kMiB + 1);
     return estimate;
   }
@@ -152,7 +152,7 @@ JobEstimate estimate_query(const Query& query, const Resources& resources, std::
   estimate.temporary_bytes = estimate.network_bytes;
   if (step.is_full_shuffle && estimate.disk_bytes / cluster.worker_count > cluster.free_disk_bytes) {
     estimate.refusal_reason =
-        std::format("{}; one round needs {} of disk per worker", describe_round_refusal(query.job, 2),
+        format_text("{}; one round needs {} of disk per worker", describe_round_refusal(query.job, 2),
                     format_byte_size(estimate.disk_bytes / cluster.worker_count));
     return estimate;
   }

@@ -39,16 +39,16 @@ std::expected<void, std::string> DiskBudget::reserve_bytes(double shuffle_bytes,
     deferred_bytes_ += deferred_bytes;
     return {};
   }
-  const std::string requirement = std::format("even in {} key windows, the shuffle needs {} of disk", kMaxWindowCount,
+  const std::string requirement = format_text("even in {} key windows, the shuffle needs {} of disk", kMaxWindowCount,
                                               format_byte_size(scratch_bytes));
   if (output_bytes + output_bytes_ == 0)
-    return std::unexpected(std::format("{}, but the workers have {} free", requirement, format_byte_size(free_bytes_)));
+    return std::unexpected(format_text("{}, but the workers have {} free", requirement, format_byte_size(free_bytes_)));
   const std::string_view advice =
       cluster_.stores_output ? "; `run --output` stores no output"
       : has_rank             ? "; with \"rank_column\", all parts and shuffle files stay on disk until the last window"
       : cluster_.holds_exports ? "; the output directory is on the workers' file system"
                                : "";
-  return std::unexpected(std::format(
+  return std::unexpected(format_text(
       "{}, the {}output {} and the batch's other sorts {}, but the workers have {} free{}", requirement,
       cluster_.stores_output ? "stored " : "", format_byte_size(output_bytes),
       format_byte_size(output_bytes_ + min_scratch_bytes - scratch_bytes), format_byte_size(free_bytes_), advice));

@@ -68,11 +68,11 @@ class SortPlanner {
     const size_t min_parameter_bytes = encode_message(spec).size() * 4 / 3;
     if (min_task_bytes <= cluster_.task_memory_bytes && min_parameter_bytes <= cluster_.max_parameter_bytes) return {};
     if (min_parameter_bytes > kMaxParameterBytes) {
-      return std::format("the tables of \"partition_by\" take {}, above the limit of {}",
+      return format_text("the tables of \"partition_by\" take {}, above the limit of {}",
                          format_byte_size(0.75 * min_parameter_bytes), format_byte_size(0.75 * kMaxParameterBytes));
     }
     const uint64_t cap_bytes = find_sufficient_cap(cluster_, min_task_bytes, min_parameter_bytes);
-    return std::format("the workers' memory cap of {} is too small; the sort needs {} MiB",
+    return format_text("the workers' memory cap of {} is too small; the sort needs {} MiB",
                        format_byte_size(static_cast<double>(cluster_.memory_cap_bytes)), cap_bytes / kMiB);
   }
 

@@ -16,13 +16,13 @@ std::string find_violation(std::span<const PartReport> parts) {
     accounted.add_totals(part.removed);
     if (part.first_record.empty()) continue;
     if (previous_record != nullptr && part.first_record < *previous_record) {
-      return std::format("part {} starts below the end of the part before it", index);
+      return format_text("part {} starts below the end of the part before it", index);
     }
     previous_record = &part.last_record;
   }
   const RecordTotals& input = parts.front().input;
   if (accounted == input) return {};
-  return std::format("the input has record_count={} and checksum={:016x}, but the parts account for {} and {:016x}",
+  return format_text("the input has record_count={} and checksum={:016x}, but the parts account for {} and {:016x}",
                      input.record_count, input.checksum, accounted.record_count, accounted.checksum);
 }
 
@@ -82,7 +82,7 @@ void finish_sort_job(PlanContext& context, const SortSpec& spec, const SortOutpu
   const RecordTotals& input = parts.front().input;
   context.record_selected_count(sort_output.job, static_cast<int64_t>(input.record_count - 2 * input.retraction_count));
   if (const uint64_t count = count_partitions(spec, parts); count > kMaxPartitionCount) {
-    return context.fail_job(sort_output.job, std::format("\"partition_by\" gives {} directories, above the limit of {}",
+    return context.fail_job(sort_output.job, format_text("\"partition_by\" gives {} directories, above the limit of {}",
                                                          count, kMaxPartitionCount));
   }
   RecordTotals output;
@@ -101,14 +101,14 @@ void finish_sort_job(PlanContext& context, const SortSpec& spec, const SortOutpu
   if (unmatched_count > 0 && sort_output.unmatched_policy == UnmatchedPolicy::kFail) {
     return context.fail_job(
         sort_output.job,
-        std::format("unmatched_count={} retractions have no equal record, such as {}; set \"on_unmatched\" to "
+        format_text("unmatched_count={} retractions have no equal record, such as {}; set \"on_unmatched\" to "
                     "\"drop\" or \"keep\" to accept them",
                     unmatched_count, format_json(examples)));
   }
   Json result = {{"record_count", output.record_count},
                  {"retraction_count", output.retraction_count},
                  {"part_count", parts.size()},
-                 {"checksum", std::format("{:016x}", output.checksum)}};
+                 {"checksum", format_text("{:016x}", output.checksum)}};
   if (sort_output.unmatched_policy != UnmatchedPolicy::kFail) {
     result["unmatched_count"] = unmatched_count;
     result["unmatched_examples"] = examples;

@@ -325,14 +325,14 @@ JobEstimate SortSizing::estimate_job(uint32_t window_count) const {
                        .planned_rounds = kSortRoundCount,
                        .full_shuffle_count = 1,
                        .window_count = window_count};
-  estimate.explanation = std::format(
+  estimate.explanation = format_text(
       "{} a sample of {} records divides the data into {} parts of about {}, sorted {}",
       has_filter_ ? "If the filter selects every record," : "In round 1,", shape.sample_count, counts.part_count,
       format_byte_size(part_bytes),
       is_spilled ? "with a second pass on disk"
-                 : std::format("in memory as {} ranges each", std::max(part.range_count, part.refined_range_count)));
+                 : format_text("in memory as {} ranges each", std::max(part.range_count, part.refined_range_count)));
   if (window_count > 1)
-    estimate.explanation += std::format(". Scratch space is short, so it runs in {} key windows", window_count);
+    estimate.explanation += format_text(". Scratch space is short, so it runs in {} key windows", window_count);
   if (2 * counts.part_count < cluster_.worker_count && part_bytes > static_cast<double>(cluster_.memory_cap_bytes)) {
     estimate.explanation +=
         ". Records this wide limit the number of parts, so a worker can receive more than its cap and twice the mean";

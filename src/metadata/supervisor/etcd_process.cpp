@@ -33,8 +33,8 @@ std::vector<std::string> list_arguments(const ProcessConfig& config, const EtcdS
   std::string initial_cluster;
   for (const auto& [index, url] : std::views::enumerate(options.peer_urls)) {
     const auto peer = std::ranges::find(config.metadata_members, url, get_peer_url);
-    const std::string name = peer == config.metadata_members.end() ? std::format("moved-{}", index) : peer->id;
-    initial_cluster += std::format("{}{}={}", initial_cluster.empty() ? "" : ",", name, url);
+    const std::string name = peer == config.metadata_members.end() ? format_text("moved-{}", index) : peer->id;
+    initial_cluster += format_text("{}{}={}", initial_cluster.empty() ? "" : ",", name, url);
   }
   // A single member has no rival, but waits for one election timeout when it starts.
   const int heartbeat_milliseconds = config.metadata_members.size() == 1 ? 20 : 70;
@@ -48,16 +48,16 @@ std::vector<std::string> list_arguments(const ProcessConfig& config, const EtcdS
       "--listen-peer-urls=https://" + get_listen_address(member.peer_address),
       "--initial-advertise-peer-urls=" + get_peer_url(member),
       "--initial-cluster=" + initial_cluster,
-      std::format("--initial-cluster-state={}", options.is_new_cluster ? "new" : "existing"),
-      std::format("--initial-cluster-token=tercet-{}", options.generation),
-      std::format("--heartbeat-interval={}", heartbeat_milliseconds),
-      std::format("--election-timeout={}", election_milliseconds),
-      std::format("--force-new-cluster={}", options.is_sole_member_forced),
+      format_text("--initial-cluster-state={}", options.is_new_cluster ? "new" : "existing"),
+      format_text("--initial-cluster-token=tercet-{}", options.generation),
+      format_text("--heartbeat-interval={}", heartbeat_milliseconds),
+      format_text("--election-timeout={}", election_milliseconds),
+      format_text("--force-new-cluster={}", options.is_sole_member_forced),
       // No quota: only defragmentation ends an exceeded one, and that can corrupt a running etcd before 3.4.38.
       // Compaction frees pages for reuse, so the file stays at its largest size.
       "--quota-backend-bytes=-1",
       // etcd keeps in memory the raft entries since its last snapshot, and a fixed 5,000 before it.
-      std::format("--snapshot-count={}", has_small_limits() ? 20 : 500),
+      format_text("--snapshot-count={}", has_small_limits() ? 20 : 500),
       "--max-txn-ops=4096",
       "--pre-vote=true",
       // The supervisor proves a quorum with a write; etcd's own check would delay each rejoin by 5 seconds.
@@ -69,10 +69,10 @@ std::vector<std::string> list_arguments(const ProcessConfig& config, const EtcdS
       "--log-level=error",
   };
   for (const std::string_view prefix : {"--", "--peer-"}) {
-    arguments.push_back(std::format("{}client-cert-auth=true", prefix));
-    arguments.push_back(std::format("{}trusted-ca-file={}", prefix, credentials.authority_path));
-    arguments.push_back(std::format("{}cert-file={}", prefix, credentials.certificate_path));
-    arguments.push_back(std::format("{}key-file={}", prefix, credentials.key_path));
+    arguments.push_back(format_text("{}client-cert-auth=true", prefix));
+    arguments.push_back(format_text("{}trusted-ca-file={}", prefix, credentials.authority_path));
+    arguments.push_back(format_text("{}cert-file={}", prefix, credentials.certificate_path));
+    arguments.push_back(format_text("{}key-file={}", prefix, credentials.key_path));
   }
   return arguments;
 }

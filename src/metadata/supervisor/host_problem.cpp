@@ -56,7 +56,7 @@ std::string describe_host_problem(const ProcessConfig& config) {
     }
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kResourceExhausted) return error.what();
-    return std::format("the disk of {} is full: etcd needs {} of free space", config.data_directory.string(),
+    return format_text("the disk of {} is full: etcd needs {} of free space", config.data_directory.string(),
                        format_byte_size(required_bytes));
   }
   const MetadataMember& member = config.metadata_members.at(config.index);
@@ -64,7 +64,7 @@ std::string describe_host_problem(const ProcessConfig& config) {
     try {
       Socket::open_listener(get_listen_address(address));
     } catch (const Error& error) {
-      return std::format("etcd {}", error.what());
+      return format_text("etcd {}", error.what());
     }
   }
   return "";

@@ -1,10 +1,10 @@
 #include "metadata/supervisor/member_directory.h"
 
 #include <cstdlib>
-#include <format>
 
 #include "base/directory.h"
 #include "base/hash.h"
+#include "base/format.h"
 
 namespace tercet {
 namespace {
@@ -16,7 +16,7 @@ constexpr const char* kRelocatedName = "relocated";
 
 std::string format_generation(uint64_t generation) {
   const std::string digits = std::to_string(generation);
-  return std::format("{} {:016x}\n", digits, hash_bytes(view_bytes(digits)));
+  return format_text("{} {:016x}\n", digits, hash_bytes(view_bytes(digits)));
 }
 
 void write_generation(const Path& directory, uint64_t generation) {
@@ -67,7 +67,7 @@ void MemberDirectory::remove_preallocated_logs() const {
 }
 
 void MemberDirectory::prepare_bootstrap(uint64_t generation) const {
-  replace_state(std::format("before-{}", generation), generation);
+  replace_state(format_text("before-{}", generation), generation);
   write_file_durably(path_ / kBootstrapName, {});
 }
 

@@ -8,7 +8,6 @@
 
 #include <array>
 #include <cstring>
-#include <format>
 #include <mutex>
 #include <optional>
 #include <ranges>
@@ -16,6 +15,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "base/format.h"
 
 namespace tercet {
 namespace {
@@ -184,7 +184,7 @@ void append_record(File& file, LogTail& tail, RecordType type, ByteSpan data) {
 Bytes encode_promotion_entry(uint64_t member_id, uint64_t term, uint64_t index) {
   constexpr uint64_t kConfigurationEntryType = 1;
   constexpr uint64_t kAddVoterChangeType = 0;
-  const std::string context = std::format(R"({{"id":{},"isPromote":true}})", member_id);
+  const std::string context = format_text(R"({{"id":{},"isPromote":true}})", member_id);
   return encode_protobuf({kConfigurationEntryType, term, index},
                          encode_protobuf({0, kAddVoterChangeType, member_id}, view_bytes(context)));
 }

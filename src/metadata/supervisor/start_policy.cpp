@@ -1,8 +1,9 @@
 #include "metadata/supervisor/start_policy.h"
 
 #include <algorithm>
-#include <format>
 #include <ranges>
+
+#include "base/format.h"
 
 namespace tercet {
 namespace {
@@ -49,11 +50,11 @@ StartDecision block_start(BlockCause cause, std::string reason) {
 StartDecision block_for_lost_log(std::string_view problem, bool is_member_silent, const CommitEvidence& evidence) {
   if (is_member_silent && evidence.silent_worker_count > 0) {
     return block_start(BlockCause::kMissingProcess,
-                       std::format("{}: start the missing member; or start the {} workers that do not answer, and "
+                       format_text("{}: start the missing member; or start the {} workers that do not answer, and "
                                    "run `tercet cluster recover`",
                                    problem, evidence.silent_worker_count));
   }
-  return block_start(BlockCause::kLostLog, std::format("{}: {}run `tercet cluster recover`", problem,
+  return block_start(BlockCause::kLostLog, format_text("{}: {}run `tercet cluster recover`", problem,
                                                        is_member_silent ? "start the missing member, or " : ""));
 }
 

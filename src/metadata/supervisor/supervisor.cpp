@@ -179,7 +179,7 @@ class Supervisor {
 
   std::string describe_wait(const StartDecision& decision) const {
     if (!host_problem_.empty()) return host_problem_;
-    if (!damage_.empty()) return std::format("its database is damaged: {}; {}", damage_, decision.reason);
+    if (!damage_.empty()) return format_text("its database is damaged: {}; {}", damage_, decision.reason);
     return is_log_hidden_ ? "etcd exits on its directory; " + decision.reason : decision.reason;
   }
 

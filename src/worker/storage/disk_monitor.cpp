@@ -31,7 +31,7 @@ DiskMonitor::DiskMonitor(const Path& data_directory, std::function<void()> resca
 std::string DiskMonitor::get_error() const {
   const std::scoped_lock lock(mutex_);
   const bool is_stalled = probe_start_time_ && Clock::now() - *probe_start_time_ > kProbeTimeout;
-  return is_stalled ? std::format("the disk has not responded for {}", kProbeTimeout) : error_;
+  return is_stalled ? format_text("the disk has not responded for {}", kProbeTimeout) : error_;
 }
 
 // Opens and allocates nothing, so a lack of descriptors or of space cannot make it fail.

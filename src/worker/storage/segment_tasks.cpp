@@ -44,7 +44,7 @@ ReplicaReceipt copy_to_peer(const LocalStorage& local, const File& file, const S
   std::ranges::stable_partition(
       addresses, [&](const std::string& address) { return !local.peer_failures.has_recent_failure(address); });
   const WriteSegmentRequest request{.id = info.id, .size = info.size, .may_use_reserve = policy.may_use_reserve};
-  Error error(ErrorCode::kUnavailable, std::format("no other machine can store a copy of segment {}", info.id));
+  Error error(ErrorCode::kUnavailable, format_text("no other machine can store a copy of segment {}", info.id));
   for (const Duration timeout : policy.timeouts) {
     for (const std::string& address : addresses) {
       const auto outcomes = write_replicas(local.client, request, {&address, 1}, read_chunk, {timeout, stop_token});

@@ -15,7 +15,7 @@ TEST(SpillFileTest, ReadsReturnTheWrittenBytesOrReportDamage) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     std::mt19937_64 random(seed);
     File raw_file = File::create_temporary(testing::TempDir());
-    SpillFile file(File(std::format("/proc/self/fd/{}", raw_file.get_descriptor()), O_RDWR));
+    SpillFile file(File(format_text("/proc/self/fd/{}", raw_file.get_descriptor()), O_RDWR));
     Bytes expected;
     for (int step = 0; step < 20; ++step) {
       Bytes bytes(1 + random() % (size_t{1} << (random() % 18)));

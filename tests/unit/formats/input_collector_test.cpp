@@ -18,7 +18,7 @@ const std::string kPmacctHeader = "TIMESTAMP_START,SRC_IP,DST_IP,BYTES,PROTOCOL,
 
 // Returns a file with one flow of 40 bytes. `values` are its fields from the protocol on.
 std::string make_flow_file(std::string_view header, std::string_view values) {
-  return std::format("{}\n2024-02-03 16:05,10.0.0.1,10.0.0.2,40,{}\n", header, values);
+  return format_text("{}\n2024-02-03 16:05,10.0.0.1,10.0.0.2,40,{}\n", header, values);
 }
 
 // One flow as each collector writes it.
@@ -149,7 +149,7 @@ TEST_F(InputTest, ProtocolNamesFollowTheCollector) {
       {kPmacctHeader, "isis", 124},   {kArgusHeader, "ipnip", 4},
       {kArgusHeader, "ipip", 94},     {kArgusHeader, "rtp", 17}};
   for (const auto& [header, name, number] : cases)
-    EXPECT_THAT(read_text(make_flow_file(header, name + ",0,0")), ElementsAre(std::format("{}|40|+", number))) << name;
+    EXPECT_THAT(read_text(make_flow_file(header, name + ",0,0")), ElementsAre(format_text("{}|40|+", number))) << name;
   for (const std::string name : {"", "unas"}) {
     EXPECT_THAT(read_text(make_flow_file(kArgusHeader, name + ",0,0")), ElementsAre("0|40|+"));
     EXPECT_THAT(report.notes, Contains(HasSubstr("do not identify their protocol")));
@@ -287,7 +287,7 @@ TEST_F(InputTest, FileWithoutACompleteFlowIsRefused) {
 TEST_F(InputTest, UnitOfAUnixTimeFollowsFromItsMagnitude) {
   options.schema = make_schema("start_time:timestamp");
   const auto make_file = [](std::string_view time) {
-    return std::format("{}\n{},::1,::2,40,6,1,2\n", kZeekHeader, time);
+    return format_text("{}\n{},::1,::2,40,6,1,2\n", kZeekHeader, time);
   };
   for (const char* time : {"1706976300.25", "1706976300250", "1706976300250000", "1706976300250000999"})
     EXPECT_THAT(read_text(make_file(time)), ElementsAre("2024-02-03T16:05:00.250Z|+")) << time;
@@ -305,9 +305,9 @@ TEST_F(InputTest, TwoExportersWithOneHashAreRefused) {
   std::unordered_map<uint32_t, std::string> names;
   std::string content;
   while (content.empty()) {
-    const std::string name = std::format("eni-{}", names.size());
+    const std::string name = format_text("eni-{}", names.size());
     const auto [entry, is_new] = names.emplace(hash_bytes(view_bytes(name)), name);
-    if (!is_new) content = std::format("2 1 {0}{2}\n2 1 {1}{2}\n", entry->second, name, kVpcRow.substr(5));
+    if (!is_new) content = format_text("2 1 {0}{2}\n2 1 {1}{2}\n", entry->second, name, kVpcRow.substr(5));
   }
   EXPECT_THAT(read_error(content), HasSubstr("both have exporter_id")) << content;
   options = {.constants = {{"exporter_id", "0"}}, .kept_fields = {"interface-id"}};

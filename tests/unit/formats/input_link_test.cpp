@@ -59,9 +59,9 @@ TEST_F(InputTest, UpDownFieldNeedsADecision) {
       {"action", "add", "remove"}, {"is_up", "true", "false"},     {"status", "1", "0"},
       {"what", "+", "-"}};
   for (const auto& [name, up, down] : cases) {
-    const auto content = std::format("src_device,dst_device,{0}\nr1,r2,{1}\nr2,r3,{1}\nr1,r2,{2}\n", name, up, down);
+    const auto content = format_text("src_device,dst_device,{0}\nr1,r2,{1}\nr2,r3,{1}\nr1,r2,{2}\n", name, up, down);
     options = {};
-    EXPECT_THAT(read_error(content), HasSubstr(std::format("line 4, column \"{}\"", name)));
+    EXPECT_THAT(read_error(content), HasSubstr(format_text("line 4, column \"{}\"", name)));
     options = {.field_names = {{"sign", name}}};
     EXPECT_THAT(read_text(content), ElementsAre("r1|r2|+", "r2|r3|+", "r1|r2|-")) << name;
     options = {.constants = {{"sign", "1"}}};

@@ -32,7 +32,7 @@ TEST_F(InputTest, TimeSpellingsGiveTheSameInstant) {
   for (const char* time :
        {"2024-02-03T16:05:00Z", "2024-02-03 16:05", "2024/02/03T16:05:00.000", "03.02.2024 16:05:00",
         "3 Feb 2024 4:05 PM", "February 3, 2024 16:05:00", "2024-02-03 17:05:00+01:00", "1706976300000"}) {
-    EXPECT_THAT(read_text(std::format("time\n{}\n", time)), ElementsAre("2024-02-03T16:05:00.000Z|+")) << time;
+    EXPECT_THAT(read_text(format_text("time\n{}\n", time)), ElementsAre("2024-02-03T16:05:00.000Z|+")) << time;
   }
   EXPECT_THAT(read_error("time\n03/02/2024 16:05\n"), HasSubstr("--date-order"));
   EXPECT_THAT(read_error("time\n1706976300\n"), HasSubstr("Unix seconds"));
@@ -47,7 +47,7 @@ TEST_F(InputTest, DateOrderAppliesToEverySeparator) {
   EXPECT_EQ(read_text("time\n17/01/2024\n1/17/2024\n17-Jan-2024\n2024.1.17 0:00\n"),
             Records(4, "2024-01-17T00:00:00.000Z|+"));
   for (const char* time : {"30/02/2024", "17/01/24", "17/01/20245", "17/01/2024 25:00"})
-    EXPECT_THAT(read_error(std::format("time\n17/01/2024\n{}\n", time)), HasSubstr("line 3")) << time;
+    EXPECT_THAT(read_error(format_text("time\n17/01/2024\n{}\n", time)), HasSubstr("line 3")) << time;
   const std::string content = "time\n01.02.2024\n01/02/2024\n01-02-2024 12:00 AM\n";
   options.values.date_order = DateOrder::kMonthFirst;
   EXPECT_EQ(read_text(content), Records(3, "2024-01-02T00:00:00.000Z|+"));
@@ -230,7 +230,7 @@ TEST_F(InputTest, InfersSchemas) {
 TEST_F(InputTest, EveryTruncationOfACompressedFileIsRejected) {
   options.schema = make_schema("a:u32");
   std::string text = "a\n";
-  for (int value = 0; value < 200; ++value) text += std::format("{}\n", value);
+  for (int value = 0; value < 200; ++value) text += format_text("{}\n", value);
   for (const auto compression : {arrow::Compression::GZIP, arrow::Compression::ZSTD}) {
     std::string content(4 * kKiB, '\0');
     content.resize(
@@ -287,8 +287,8 @@ TEST_F(InputTest, JsonArraySpansChunks) {
   Records expected;
   for (int id = 0; id < 50'000; ++id) {
     content +=
-        std::format(R"({}{{"text": "}}\"{{\\", "nested": {{"id": [1]}},{}"id": {}}})", id > 0 ? "," : "", '\n', id);
-    expected.push_back(std::format("}}\"{{\\|{}|+", id));
+        format_text(R"({}{{"text": "}}\"{{\\", "nested": {{"id": [1]}},{}"id": {}}})", id > 0 ? "," : "", '\n', id);
+    expected.push_back(format_text("}}\"{{\\|{}|+", id));
   }
   EXPECT_TRUE(read_text(content + "]") == expected);
   EXPECT_THAT(read_error(content + R"(,{"text": "", "id": -1}])", 4), HasSubstr("line 50001, column \"id\""));
@@ -306,7 +306,7 @@ TEST_F(InputTest, ReportsTheFirstBadRowOnAnyThreadCount) {
 TEST_F(InputTest, ReadsDirectoriesAndPassesOnTheConsumersError) {
   create_directories(directory / "day/.hidden");
   for (int index = 0; index < 40; ++index)
-    write_input(std::format("id,size\n{},1\n", index), std::format("day/{:02}.csv", index));
+    write_input(format_text("id,size\n{},1\n", index), format_text("day/{:02}.csv", index));
   write_input("ignored", "_SUCCESS");
   write_input("ignored", "day/.hidden/file");
   EXPECT_EQ(read_paths({directory}, 8).size(), 40);

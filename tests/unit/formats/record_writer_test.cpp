@@ -22,7 +22,7 @@ constexpr SegmentId kStreamId = 7;
 Schema make_schema(const std::vector<std::string>& types) {
   Schema schema;
   for (const std::string& type : types) {
-    schema.columns.push_back({std::format("c{}", schema.columns.size()), parse_column_type(type)});
+    schema.columns.push_back({format_text("c{}", schema.columns.size()), parse_column_type(type)});
   }
   return schema;
 }

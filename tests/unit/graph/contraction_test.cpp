@@ -134,7 +134,7 @@ TEST(ContractionTest, RangeLimitsFitTheirMemory) {
     const size_t width = 1 + random() % (size_t{1} << random() % 9);
     const size_t memory_bytes = get_min_range_memory_bytes(width) + random() % (size_t{1} << random() % 36);
     const uint64_t device_count = random() % (uint64_t{1} << random() % 45);
-    SCOPED_TRACE(std::format("width={} memory_bytes={} device_count={}", width, memory_bytes, device_count));
+    SCOPED_TRACE(format_text("width={} memory_bytes={} device_count={}", width, memory_bytes, device_count));
     const RangeLimits limits = choose_range_limits(width, memory_bytes, device_count, 3 * device_count);
     ASSERT_LE(limits.get_memory_bytes(width), memory_bytes);
     ASSERT_GE(limits.page_row_count, 1);
@@ -150,7 +150,7 @@ TEST(ContractionTest, RangesSpillAPathAFewTimesAndReuseTheirPages) {
   const Rows rows = convert_to_rows(context, generate_links(0, kDeviceCount, random));
   const File spill_file = context.create_spill_file();
   context.create_spill_file = [&] {
-    return File::create_file(std::format("/proc/self/fd/{}", spill_file.get_descriptor()));
+    return File::create_file(format_text("/proc/self/fd/{}", spill_file.get_descriptor()));
   };
   uint64_t spilled_bytes = 0;
   context.record_spilled_bytes = [&](uint64_t size) { spilled_bytes += size; };

@@ -43,7 +43,7 @@ TEST(PercentileRankTest, IsExactAtAnyCount) {
   EXPECT_EQ(compute_rank("1e-2000000000", kProductionRecordCount), 1);
   for (uint64_t thousandths = 1; thousandths <= 100000; thousandths += 7) {
     for (const uint64_t count : {uint64_t{1000}, uint64_t{99999}, kProductionRecordCount + 1}) {
-      ASSERT_EQ(compute_rank(std::format("{}e-3", thousandths), count),
+      ASSERT_EQ(compute_rank(format_text("{}e-3", thousandths), count),
                 divide_rounding_up(thousandths * count, 100000));
     }
   }
@@ -130,7 +130,7 @@ TEST(GraphOrderPlannerTest, StagesFitTheWorkerAndSmallJobsAreInteractive) {
          {build_cluster_profile(3, 1, 32 * kMiB), build_cluster_profile(1000, 4, 32 * kMiB),
           build_cluster_profile(1000, 32, 64 * kGiB)}) {
       for (const auto& [kind, fields] : jobs) {
-        SCOPED_TRACE(std::format("{} {} record_count={} worker_count={}", kind, format_json(fields), record_count,
+        SCOPED_TRACE(format_text("{} {} record_count={} worker_count={}", kind, format_json(fields), record_count,
                                  cluster.worker_count));
         const JobSpec job{.kind = kind, .fields = fields};
         const auto plan_jobs = kind == "components" ? plan_components_jobs : plan_order_jobs;

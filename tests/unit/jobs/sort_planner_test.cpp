@@ -39,7 +39,7 @@ TEST(SortPlannerTest, FitsEveryClusterAndDatasetSize) {
             build_cluster_profile(3, 4, 32 * kMiB), build_cluster_profile(4, 4, 420 * kMiB),
             build_cluster_profile(1000, 32, 64 * kGiB)}) {
         for (const bool is_net : {false, true}) {
-          SCOPED_TRACE(std::format("word_count={} record_count={} worker_count={} thread_count={} is_net={}",
+          SCOPED_TRACE(format_text("word_count={} record_count={} worker_count={} thread_count={} is_net={}",
                                    schema.get_word_count(), record_count, cluster.worker_count, cluster.thread_count,
                                    is_net));
           const DatasetProfile dataset = build_dataset(schema, record_count, schema.get_raw_record_size() / 2);

@@ -67,7 +67,7 @@ TEST(StatisticsJobsTest, ResultsAreCorrectAndIndependentOfTheClusterAndBatch) {
     EXPECT_EQ(list_results(log.run_jobs(jobs, build_cluster_profile(1, 4, kGiB))), results);
     EXPECT_EQ(list_results(log.run_jobs(jobs, build_cluster_profile(100, 1, 32 * kMiB))), results);
     for (size_t index = 0; index < jobs.size(); ++index) {
-      SCOPED_TRACE(std::format("retraction_percent={} job={}", retraction_percent, index));
+      SCOPED_TRACE(format_text("retraction_percent={} job={}", retraction_percent, index));
       expect_correct_result(log, jobs[index], results[index]);
       EXPECT_EQ(log.run_jobs({jobs[index]}, kSmallCluster).at(0).result, results[index]);
     }
@@ -404,7 +404,7 @@ TEST(StatisticsPlannerTest, FitsEveryClusterAndDatasetSize) {
          {kSmallCluster, build_cluster_profile(1000, 1, 32 * kMiB), build_cluster_profile(2, 8, 32 * kMiB),
           build_cluster_profile(1000, 32, 64 * kGiB)}) {
       for (const std::string kind : {"f2", "distinct", "heavy_hitters"}) {
-        SCOPED_TRACE(std::format("{} record_count={} worker_count={}", kind, record_count, cluster.worker_count));
+        SCOPED_TRACE(format_text("{} record_count={} worker_count={}", kind, record_count, cluster.worker_count));
         const Json fields = kind == "heavy_hitters" ? Json{{"phi", 0.001}} : Json::object();
         const JobEstimate estimate = estimate_flow_job(kind, 2, fields, record_count, cluster);
         EXPECT_EQ(estimate.invalid_reason + estimate.refusal_reason, "");

@@ -45,9 +45,9 @@ class WeightedLog {
     for (const auto& [key, weight] : net_weights_) {
       if (total_weight > 0 && weight * inverse_phi >= total_weight) items.emplace(-weight, key);
     }
-    Json result = {{"total_weight", std::format("{}", total_weight)}, {"items", Json::array()}, {"confidence", 1}};
+    Json result = {{"total_weight", format_text("{}", total_weight)}, {"items", Json::array()}, {"confidence", 1}};
     for (const auto& [weight, key] : items) {
-      result["items"].push_back({{"key", Json::array({key})}, {"weight", std::format("{}", -weight)}});
+      result["items"].push_back({{"key", Json::array({key})}, {"weight", format_text("{}", -weight)}});
     }
     return result;
   }

@@ -16,7 +16,7 @@ class EtcdTest : public testing::Test {
  protected:
   void SetUp() override {
     const uint64_t bits = generate_random_bits();
-    const std::string host = std::format("127.{}.{}.{}", 1 + bits % 254, (bits >> 16) % 256, 1 + (bits >> 32) % 254);
+    const std::string host = format_text("127.{}.{}.{}", 1 + bits % 254, (bits >> 16) % 256, 1 + (bits >> 32) % 254);
     std::filesystem::create_directories(directory);
     const CertifiedKey authority = generate_authority("test");
     const CertifiedKey identity = issue_certificate(authority, "test", {host});

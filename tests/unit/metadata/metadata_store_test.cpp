@@ -73,7 +73,7 @@ TEST_F(MetadataStoreTest, ConcurrentWritersMatchAModelDuringMaintenance) {
   arm_failpoint("metadata.maintain_often", "enable");
   MetadataStore store = open_store();
   run_in_parallel(6, [&](size_t index) {
-    const std::string prefix = std::format("writer-{}/", index);
+    const std::string prefix = format_text("writer-{}/", index);
     const Contents expected = write_random_batches(store, prefix, index);
     EXPECT_TRUE(read_contents(store, prefix) == expected);
   });
@@ -86,7 +86,7 @@ TEST_F(MetadataStoreTest, ReadsPagesOfGrowingValues) {
   for (int batch_index = 0; batch_index < 24; ++batch_index) {
     WriteBatch batch;
     for (int index = 0; index < (batch_index < 10 ? 100 : 1); ++index) {
-      batch.puts.emplace_back(std::format("{:02}/{}", batch_index, index),
+      batch.puts.emplace_back(format_text("{:02}/{}", batch_index, index),
                               generate_bytes(random, batch_index < 10 ? 8 : 500 * kKiB));
     }
     expected.insert_range(batch.puts);

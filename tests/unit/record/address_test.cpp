@@ -4,8 +4,9 @@
 #include <gtest/gtest.h>
 
 #include <bit>
-#include <format>
 #include <random>
+
+#include "base/format.h"
 
 namespace tercet {
 namespace {
@@ -23,8 +24,8 @@ TEST(AddressTest, AgreesWithLibcOnValidAndMutatedAddresses) {
   for (int iteration = 0; iteration < 100'000; ++iteration) {
     std::string text;
     for (int index = 0; index < (iteration % 2 == 0 ? 4 : 8); ++index) {
-      text += iteration % 2 == 0 ? std::format("{}.", random() % 270 >> random() % 6)
-                                 : std::format("{:x}:", random() % 70000 >> random() % 16);
+      text += iteration % 2 == 0 ? format_text("{}.", random() % 270 >> random() % 6)
+                                 : format_text("{:x}:", random() % 70000 >> random() % 16);
     }
     text.pop_back();
     for (size_t count = random() % 3; count > 0; --count) {

@@ -213,7 +213,7 @@ class RandomFilter {
       const Expression left = generate_expression(depth - 1);
       const Expression right = generate_expression(depth - 1);
       const Expression last = generate_predicate();
-      return {std::format("not ({}) and ({}) or {}", left.text, right.text, last.text), [=](const Record& record) {
+      return {format_text("not ({}) and ({}) or {}", left.text, right.text, last.text), [=](const Record& record) {
                 return (!left.is_match(record) && right.is_match(record)) || last.is_match(record);
               }};
     }
@@ -241,7 +241,7 @@ class RandomFilter {
     if (column < 2 && random_() % 6 == 0) {
       const auto mask = static_cast<Word>(generate_value(column));
       const auto value = static_cast<Word>(generate_value(column) & mask);
-      return {std::format("{} & {:#x} = {}", name, mask, value),
+      return {format_text("{} & {:#x} = {}", name, mask, value),
               [=](const Record& record) { return (record[column] & mask) == value; }};
     }
     if (random_() % 3 == 0) {
@@ -251,13 +251,13 @@ class RandomFilter {
         value = generate_value(column);
         list += "," + format_literal(column, value);
       }
-      return {std::format("{} in ({})", name, list.substr(1)),
+      return {format_text("{} in ({})", name, list.substr(1)),
               [=](const Record& record) { return std::ranges::contains(values, record[column]); }};
     }
     const size_t outcomes = 1 + random_() % 6;  // Bits 0, 1 and 2 accept less, equal and greater.
     const bool compares_columns = column == 0 && random_() % 2 == 0;
     const Uint128 literal = generate_value(column);
-    return {std::format("{} {} {}", name, std::array{"", "<", "=", "<=", ">", "!=", ">="}[outcomes],
+    return {format_text("{} {} {}", name, std::array{"", "<", "=", "<=", ">", "!=", ">="}[outcomes],
                         compares_columns ? "b" : format_literal(column, literal)),
             [=](const Record& record) {
               const Uint128 other = compares_columns ? record[1] : literal;

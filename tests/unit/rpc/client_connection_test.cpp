@@ -30,7 +30,7 @@ class SlowPeerTest : public testing::Test {
         }
       }
     });
-    ClientConnection connection(std::format("127.0.0.1:{}", listener.get_local_port()), nullptr);
+    ClientConnection connection(format_text("127.0.0.1:{}", listener.get_local_port()), nullptr);
     const WaitLimits limits{.timeout = 4s};
     connection.write_bytes(Bytes(kRequestBytes), limits);
     Bytes response(1);

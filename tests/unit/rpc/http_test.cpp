@@ -28,7 +28,7 @@ class HttpTest : public TransportTest {
     return exchange_raw_bytes(
         server_.get_address(),
         view_bytes(
-            std::format("POST /items/a HTTP/1.1\r\nHost: h:1\r\nConnection: close\r\n{}\r\n\r\n{}", headers, body)));
+            format_text("POST /items/a HTTP/1.1\r\nHost: h:1\r\nConnection: close\r\n{}\r\n\r\n{}", headers, body)));
   }
 
   HttpServer server_{"127.0.0.1:0", credentials_, {.max_body_bytes = 4 * kMiB}};
@@ -39,7 +39,7 @@ TEST_P(HttpTest, DecodesParametersAndBodies) {
   const std::string name = "a/b c?d=%é+\r\n";
   const Json body = std::string(3 * kMiB, 'x');
   const std::string encoded = encode_url_component(name);
-  const Json response = post_json(std::format("/items/{0}?query={0}&name=ignored&flag", encoded), format_json(body));
+  const Json response = post_json(format_text("/items/{0}?query={0}&name=ignored&flag", encoded), format_json(body));
   EXPECT_EQ(response["parameters"], (Json{{"flag", ""}, {"name", name}, {"query", name}}));
   EXPECT_TRUE(response["body"] == body);
   EXPECT_THAT(
@@ -83,7 +83,7 @@ TEST_P(HttpTest, RunsBlockingHandlersConcurrently) {
 
 TEST_P(HttpTest, TimesOut) {
   const Socket listener = Socket::open_listener("127.0.0.1:0");
-  const std::string address = std::format("127.0.0.1:{}", listener.get_local_port());
+  const std::string address = format_text("127.0.0.1:{}", listener.get_local_port());
   EXPECT_THAT([&] { client_.send_request(address, "GET", "/", "", 20ms); },
               throws_error(ErrorCode::kUnavailable, address));
 }

@@ -158,7 +158,7 @@ TEST_P(RpcTest, ConnectsToEachPortOfOneHostName) {
   const std::string address = host + address_.substr(address_.rfind(':'));
   const Socket other_listener = Socket::open_listener("127.0.0.1:0");
   const Socket other_connection =
-      Socket::open_connection(std::format("{}:{}", host, other_listener.get_local_port()), nullptr);
+      Socket::open_connection(format_text("{}:{}", host, other_listener.get_local_port()), nullptr);
   EXPECT_EQ(client_.call_method(address, EchoRequest{"text"}, kOptions), "text");
 }
 
@@ -347,7 +347,7 @@ TEST_P(RpcTest, ServesClientsDespiteSilentPeers) {
 TEST(RpcVersionTest, NamesBothVersions) {
   const Socket listener = Socket::open_listener("127.0.0.1:0");
   RpcClient client({.token = "secret"}, 0);
-  PendingCall call = client.start_call(std::format("127.0.0.1:{}", listener.get_local_port()), EchoRequest{}, kOptions);
+  PendingCall call = client.start_call(format_text("127.0.0.1:{}", listener.get_local_port()), EchoRequest{}, kOptions);
   std::optional<Socket> peer;
   ASSERT_TRUE(wait_until([&] {
     if (auto socket = listener.accept_connection(nullptr)) peer.emplace(std::move(*socket));
@@ -356,7 +356,7 @@ TEST(RpcVersionTest, NamesBothVersions) {
   peer->write_some(view_frame(ServerGreeting{.version = 99}));
   EXPECT_THAT(
       [&] { call.read_response<std::string>(); },
-      throws_error(ErrorCode::kConflict, std::format("version 99 and this program has version {}", kProtocolVersion)));
+      throws_error(ErrorCode::kConflict, format_text("version 99 and this program has version {}", kProtocolVersion)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Transports, RpcTest, testing::Bool());

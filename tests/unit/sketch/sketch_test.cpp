@@ -210,7 +210,7 @@ TEST(SampledCountMinTest, RowsAreSampledInProportionToTheirWeightOnEveryTarget) 
         const double count = match_bytes_at_most(rarities.data(), kUnitRarity - exponent, all_rows, sample.data());
         const double expected = kMaxBlockRowCount * std::min(1.0, std::ldexp(weight, -exponent));
         EXPECT_TRUE(count >= expected && count <= expected + 1.01)
-            << std::format("weight={} exponent={} count={} {}", weight, exponent, count, hwy::TargetName(target));
+            << format_text("weight={} exponent={} count={} {}", weight, exponent, count, hwy::TargetName(target));
       }
     }
   }

@@ -8,7 +8,7 @@ namespace tercet {
 namespace {
 
 TEST(FileLocationTest, OpensOnlyItsOwnFile) {
-  const Path path = Path(testing::TempDir()) / std::format("location-{:x}", generate_random_bits());
+  const Path path = Path(testing::TempDir()) / format_text("location-{:x}", generate_random_bits());
   const File file = File::create_file(path);
   const FileLocation location = get_file_location(file);
   EXPECT_TRUE(try_open_location(location));
