@@ -9,8 +9,8 @@
 #include <fstream>
 
 #include "base/file_system_id.h"
-#include "base/hash.h"
 #include "base/format.h"
+#include "base/hash.h"
 
 namespace tercet {
 namespace {

@@ -1,7 +1,6 @@
 #include "base/json_text.h"
 #include "base/format.h"
 
-
 namespace tercet {
 
 void append_json_object(std::string& text, const Json& object, std::string_view name, std::string_view value_text) {

@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
-#include "base/number.h"
 #include "base/format.h"
+#include "base/number.h"
 
 namespace tercet {
 

@@ -1,8 +1,7 @@
 #include "planning/disk_demand.h"
 
-
-#include "base/units.h"
 #include "base/format.h"
+#include "base/units.h"
 
 namespace tercet {
 namespace {

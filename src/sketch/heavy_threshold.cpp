@@ -2,9 +2,9 @@
 
 #include <limits>
 
+#include "base/format.h"
 #include "record/literal.h"
 #include "sketch/bounds.h"
-#include "base/format.h"
 
 namespace tercet {
 

@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "cli/command.h"
 #include "cli/files/ingest_digests.h"
+#include "cli/files/input_arguments.h"
 #include "cli/terminal.h"
 #include "client/ingest_session.h"
 #include "formats/input/input_reader.h"
@@ -23,16 +24,13 @@ constexpr size_t kPreviewRowCount = 10;
 constexpr size_t kMaxReportedExporterCount = 4096;
 constexpr size_t kMaxReportedExporterSize = 64;
 
-struct IngestArguments {
+struct IngestArguments : InputArguments {
   std::string dataset;
   std::string batch_id;
   std::string schema_name;
   std::optional<uint32_t> replica_count;
-  std::vector<std::string> mappings;
-  std::vector<std::string> constants;
   size_t thread_count = std::min(get_cpu_count(), kMaxThreadCount);
   bool is_dry_run = false;
-  InputOptions input;
 };
 
 Schema load_schema(const std::string& name) {
@@ -106,8 +104,8 @@ InputReport read_with_progress(InputReader& reader, size_t thread_count, const B
     consume_block(block, file_index);
     const uint64_t total_count = record_count += block.get_row_count();
     const auto fraction = reader.get_progress();
-    progress_line.show_text(std::format("ingest: {}{} records, {:.1f}M/s",
-                                        fraction ? std::format("{:.0f}%, ", 100 * *fraction) : "", total_count,
+    progress_line.show_text(format_text("ingest: {}{} records, {:.1f}M/s",
+                                        fraction ? format_text("{:.0f}%, ", 100 * *fraction) : "", total_count,
                                         total_count / 1e6 / get_seconds_since(start_time)));
   });
 }
@@ -119,13 +117,13 @@ std::string report_input(const InputReport& report, Json& document) {
   std::vector<std::string> reasons;
   for (const auto& [reason, count] : report.skipped_row_counts) {
     skipped_row_count += count;
-    reasons.push_back(std::format("{} {}", count, escape_control_characters(reason)));
+    reasons.push_back(format_text("{} {}", count, escape_control_characters(reason)));
   }
   document["skipped_row_count"] = skipped_row_count;
   document["skipped_rows"] = Json::object();
   for (const auto& [reason, count] : report.skipped_row_counts) document["skipped_rows"][reason] = count;
   document["notes"] = report.notes;
-  return reasons.empty() ? "" : std::format("Skipped {} rows: {}.\n", skipped_row_count, boost::join(reasons, ", "));
+  return reasons.empty() ? "" : format_text("Skipped {} rows: {}.\n", skipped_row_count, boost::join(reasons, ", "));
 }
 
 Json format_record(const Schema& schema, Block& block, size_t row) {
@@ -173,7 +171,7 @@ void preview_input(InputReader& reader, bool has_batch_id, const CommandContext&
   }
   const std::string skipped_text = report_input(report, document);
   context.print_result(
-      document, std::format("Format: {}\n\n{}\n{}{} records are valid; nothing was stored.\n{}", mapping.format_name,
+      document, format_text("Format: {}\n\n{}\n{}{} records are valid; nothing was stored.\n{}", mapping.format_name,
                             format_table(mapping_rows), records.empty() ? "" : format_table(record_rows) + '\n',
                             report.record_count, skipped_text));
 }
@@ -234,71 +232,14 @@ void run_ingest(const IngestArguments& arguments, CommandContext& context) {
                    {"duplicate", receipt.is_duplicate},
                    {"restored", receipt.is_restored},
                    {"expired_record_count", receipt.expired_record_count}};
-  std::string text = std::format("{} {} records in {} as batch {}, sequence {}.\n",
+  std::string text = format_text("{} {} records in {} as batch {}, sequence {}.\n",
                                  receipt.is_duplicate ? "Already stored:" : "Stored", receipt.record_count,
                                  arguments.dataset, escape_control_characters(batch_id), receipt.sequence);
   if (receipt.is_restored) text += "Restored the records of this batch that the cluster had lost.\n";
   text += report_input(report, document);
   if (receipt.expired_record_count > 0)
-    text += std::format("Skipped {} records below the dataset's expiry watermark.\n", receipt.expired_record_count);
+    text += format_text("Skipped {} records below the dataset's expiry watermark.\n", receipt.expired_record_count);
   context.print_result(document, text);
-}
-
-// Adds an option that sets `target` to the value of one of `choices`.
-template <class Value>
-CLI::Option* add_choice(CLI::App& command, const std::string& name, std::optional<Value>& target,
-                        const std::map<std::string, Value>& choices, const std::string& description) {
-  return command
-      .add_option_function<std::string>(
-          name, [&target, choices](const std::string& key) { target = choices.at(key); }, description)
-      ->check(CLI::IsMember(choices));
-}
-
-void add_input_options(CLI::App& command, IngestArguments& arguments) {
-  InputOptions& input = arguments.input;
-  ValueOptions& values = input.values;
-  command.option_defaults()->group("Input");
-  command.add_option("--format", input.format, "File format; by default, recognized from the content")
-      ->check(CLI::IsMember({"csv", "json", "parquet", "arrow", "gensort", "raw"}));
-  command
-      .add_option("--map", arguments.mappings,
-                  "Read a column from a field of another name, or from a nested key such as a.b")
-      ->type_name("COLUMN=FIELD")
-      ->allow_extra_args(false);
-  command.add_option("--set", arguments.constants, "Give a column one value in every record")
-      ->type_name("COLUMN=VALUE")
-      ->allow_extra_args(false);
-  command
-      .add_option("--keep", input.kept_fields,
-                  "Also store src_as, dst_as, in_if or out_if, or other fields by their names")
-      ->type_name("FIELD,...")
-      ->delimiter(',')
-      ->allow_extra_args(false);
-  command.add_flag("--allow-truncated", input.allows_truncation,
-                   "Store the complete rows of a collector's unfinished file");
-  add_choice<char>(command, "--separator", input.separator,
-                   {{",", ','}, {";", ';'}, {"|", '|'}, {"tab", '\t'}, {"space", ' '}},
-                   "Field separator; by default, recognized");
-  command.add_flag("--header,!--no-header", input.has_header,
-                   "Whether the first row names the fields; by default, recognized");
-  command.add_option("--timezone", values.timezone,
-                     "Zone of times without an offset, such as Europe/Paris or +05:30; the dataset remembers it");
-  add_choice(command, "--repeated-hour", values.repeated_hour,
-             {{"first", std::chrono::choose::earliest}, {"second", std::chrono::choose::latest}},
-             "Meaning of a local time that occurs twice");
-  add_choice(command, "--time-unit", values.time_unit,
-             {{"s", TimeUnit::kSeconds},
-              {"ms", TimeUnit::kMilliseconds},
-              {"us", TimeUnit::kMicroseconds},
-              {"ns", TimeUnit::kNanoseconds}},
-             "Unit of times written as numbers");
-  add_choice(command, "--date-order", values.date_order,
-             {{"dmy", DateOrder::kDayFirst}, {"mdy", DateOrder::kMonthFirst}}, "Order in dates such as 01/02/2024");
-  command.add_option("--year", values.year, "Year of dates without one")->check(CLI::Range(1970, 9999));
-  command.add_flag("--decimal-comma", values.has_decimal_comma, "Numbers are written as 1,5");
-  command.add_flag("!--no-sampling-rate", input.applies_sampling_rate, "Store sampled counters as written");
-  command.add_flag("--remove-apostrophes,!--keep-apostrophes", input.removes_formula_guards,
-                   "Whether a CSV string such as '=1 loses its apostrophe; by default, only in Tercet's exports");
 }
 
 void add_ingest_command(CLI::App& app, CommandContext& context) {

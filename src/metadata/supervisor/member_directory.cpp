@@ -3,8 +3,8 @@
 #include <cstdlib>
 
 #include "base/directory.h"
-#include "base/hash.h"
 #include "base/format.h"
+#include "base/hash.h"
 
 namespace tercet {
 namespace {

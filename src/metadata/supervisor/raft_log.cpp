@@ -14,8 +14,8 @@
 #include <set>
 
 #include "base/error.h"
-#include "base/units.h"
 #include "base/format.h"
+#include "base/units.h"
 
 namespace tercet {
 namespace {

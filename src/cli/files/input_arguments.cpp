@@ -1,0 +1,65 @@
+#include "cli/files/input_arguments.h"
+
+namespace tercet {
+namespace {
+
+// Adds an option that sets `target` to the value of one of `choices`.
+template <class Value>
+CLI::Option* add_choice(CLI::App& command, const std::string& name, std::optional<Value>& target,
+                        const std::map<std::string, Value>& choices, const std::string& description) {
+  return command
+      .add_option_function<std::string>(
+          name, [&target, choices](const std::string& key) { target = choices.at(key); }, description)
+      ->check(CLI::IsMember(choices));
+}
+
+}  // namespace
+
+void add_input_options(CLI::App& command, InputArguments& arguments) {
+  InputOptions& input = arguments.input;
+  ValueOptions& values = input.values;
+  command.option_defaults()->group("Input");
+  command.add_option("--format", input.format, "File format; by default, recognized from the content")
+      ->check(CLI::IsMember({"csv", "json", "parquet", "arrow", "gensort", "raw"}));
+  command
+      .add_option("--map", arguments.mappings,
+                  "Read a column from a field of another name, or from a nested key such as a.b")
+      ->type_name("COLUMN=FIELD")
+      ->allow_extra_args(false);
+  command.add_option("--set", arguments.constants, "Give a column one value in every record")
+      ->type_name("COLUMN=VALUE")
+      ->allow_extra_args(false);
+  command
+      .add_option("--keep", input.kept_fields,
+                  "Also store src_as, dst_as, in_if or out_if, or other fields by their names")
+      ->type_name("FIELD,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_flag("--allow-truncated", input.allows_truncation,
+                   "Store the complete rows of a collector's unfinished file");
+  add_choice<char>(command, "--separator", input.separator,
+                   {{",", ','}, {";", ';'}, {"|", '|'}, {"tab", '\t'}, {"space", ' '}},
+                   "Field separator; by default, recognized");
+  command.add_flag("--header,!--no-header", input.has_header,
+                   "Whether the first row names the fields; by default, recognized");
+  command.add_option("--timezone", values.timezone,
+                     "Zone of times without an offset, such as Europe/Paris or +05:30; the dataset remembers it");
+  add_choice(command, "--repeated-hour", values.repeated_hour,
+             {{"first", std::chrono::choose::earliest}, {"second", std::chrono::choose::latest}},
+             "Meaning of a local time that occurs twice");
+  add_choice(command, "--time-unit", values.time_unit,
+             {{"s", TimeUnit::kSeconds},
+              {"ms", TimeUnit::kMilliseconds},
+              {"us", TimeUnit::kMicroseconds},
+              {"ns", TimeUnit::kNanoseconds}},
+             "Unit of times written as numbers");
+  add_choice(command, "--date-order", values.date_order,
+             {{"dmy", DateOrder::kDayFirst}, {"mdy", DateOrder::kMonthFirst}}, "Order in dates such as 01/02/2024");
+  command.add_option("--year", values.year, "Year of dates without one")->check(CLI::Range(1970, 9999));
+  command.add_flag("--decimal-comma", values.has_decimal_comma, "Numbers are written as 1,5");
+  command.add_flag("!--no-sampling-rate", input.applies_sampling_rate, "Store sampled counters as written");
+  command.add_flag("--remove-apostrophes,!--keep-apostrophes", input.removes_formula_guards,
+                   "Whether a CSV string such as '=1 loses its apostrophe; by default, only in Tercet's exports");
+}
+
+}  // namespace tercet
