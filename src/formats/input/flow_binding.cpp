@@ -219,7 +219,7 @@ class FlowBinder {
     select_if(has_ports, fields_.icmp_type, format_.icmp_type);
     select_if(has_ports, fields_.icmp_code, format_.icmp_code);
     select_if(has_addresses, fields_.ethernet_type, format_.ethernet_type);
-    select_if(has_counters && options_.applies_sampling_rate, fields_.sampling_rate, format_.sampling_rate);
+    select_if(has_counters && options_.applies_sampling_rate != false, fields_.sampling_rate, format_.sampling_rate);
     select_if(!fields_.sampling_rate.empty(), fields_.export_protocol, format_.export_protocol);
     select_if(!fields_.duration.empty(), fields_.packet_rate, format_.packet_rate);
     select_if(!fields_.packet_rate.empty(), fields_.packets, format_.packets);
