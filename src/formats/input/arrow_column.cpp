@@ -242,10 +242,10 @@ std::optional<size_t> convert_array(const arrow::Array& array, ColumnType type, 
 
 std::optional<ColumnType> find_column_type(const arrow::DataType& type) {
   static const std::map<Type::type, TypeKind> kKinds = {
-      {Type::UINT8, kU8},        {Type::UINT16, kU16}, {Type::UINT32, kU32},          {Type::UINT64, kU64},
-      {Type::INT8, kI32},        {Type::INT16, kI32},  {Type::INT32, kI32},           {Type::INT64, kI64},
-      {Type::FLOAT, kF64},       {Type::DOUBLE, kF64}, {Type::TIMESTAMP, kTimestamp}, {Type::DATE32, kTimestamp},
-      {Type::DATE64, kTimestamp}};
+      {Type::UINT8, kU8},         {Type::UINT16, kU16},  {Type::UINT32, kU32},          {Type::UINT64, kU64},
+      {Type::INT8, kI32},         {Type::INT16, kI32},   {Type::INT32, kI32},           {Type::INT64, kI64},
+      {Type::FLOAT, kF64},        {Type::DOUBLE, kF64},  {Type::TIMESTAMP, kTimestamp}, {Type::DATE32, kTimestamp},
+      {Type::DATE64, kTimestamp}, {Type::DURATION, kI64}};
   if (type.id() == Type::FIXED_SIZE_BINARY) return ColumnType{kBytes, static_cast<uint32_t>(type.byte_width())};
   const auto entry = kKinds.find(type.id());
   return entry == kKinds.end() ? std::nullopt : std::optional(ColumnType{entry->second});

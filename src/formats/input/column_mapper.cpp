@@ -65,7 +65,8 @@ class ColumnMapper final : public RecordMapper {
     }
     check_input(
         missing_names.empty() || table.has_header || !options.field_names.empty(),
-        "the file has no header with the columns {:.1000}; to read {} or {} fields by position, pass --no-header",
+        "the file has no header with the columns {:.1000}; to read {} or {} fields by position, pass --no-header; "
+        "if its first row names the fields, pass --header and --map",
         boost::join(missing_names, ", "), schema.columns.size(), schema.columns.size() + 1);
     check_input(missing_names.empty(),
                 "no field matches the column {:.1000}; the fields are {:.1000}\nname one with --map COLUMN=FIELD, or "

@@ -145,7 +145,8 @@ Schema infer_schema(Table& table, const InputOptions& options) {
   FieldBatch sample = table.read_sample();
   if (auto schema = infer_edge_schema(table, sample, options)) return *schema;
   check_input(table.has_header || options.has_header == false,
-              "the file has no header; pass --no-header, and --schema to name its columns");
+              "the first row has a number, time or address; pass --header if it names the fields, or else "
+              "--no-header, and --schema to name the columns");
   check_input(sample.row_count > 0 || !sample.arrays.empty(),
               "the file has no rows from which to infer a schema; pass --schema");
 
