@@ -39,6 +39,7 @@ def _convert_numpy_value(value: Any) -> Any:
 
 def _format_option(name: str, value: object) -> list[str]:
     """Return the arguments for an option. A list repeats it, and a mapping repeats it with KEY=VALUE."""
+    name = name.replace("_", "-")
     if value is None or (value is False and name.startswith(("no-", "keep-"))):
         return []
     if isinstance(value, bool):
@@ -102,6 +103,7 @@ class Client:
         retract: bool = False,
         keep: Sequence[str] = (),
         timezone: str | None = None,
+        **options: object,
     ) -> IngestReceipt:
         """Store an Arrow table or stream, or a pandas or Polars DataFrame, as one atomic batch.
 
@@ -109,6 +111,7 @@ class Client:
         A named pandas index is stored as a column, and an unnamed one is ignored.
         An index with a column's name but other values raises ValueError, unless it has that column's times.
         A column that the schema lacks gives a warning, unless `keep` adds it to the schema.
+        `options` are those of `ingest_files`.
         """
         if hasattr(table, "reset_index"):
             table = _convert_data_frame(table)
@@ -120,7 +123,7 @@ class Client:
                 writer.write_batch(batch)
             writer.close()
 
-        options = {"schema": schema, "batch-id": batch_id, "retract": retract, "keep": keep, "timezone": timezone}
+        options |= {"schema": schema, "batch_id": batch_id, "retract": retract, "keep": keep, "timezone": timezone}
         receipt = cast(IngestReceipt, self._run_command(["ingest"], [dataset, "-"], options, write_records))
         for note in receipt["notes"]:
             if note.startswith("fields not stored"):
@@ -145,8 +148,7 @@ class Client:
         path_list = [paths] if isinstance(paths, str | os.PathLike) else paths
         arguments = [dataset, *(os.fspath(path) for path in path_list)]
         options |= {"schema": schema, "batch_id": batch_id, "retract": retract}
-        flags = {name.replace("_", "-"): value for name, value in options.items()}
-        return cast(IngestReceipt, self._run_command(["ingest"], arguments, flags))
+        return cast(IngestReceipt, self._run_command(["ingest"], arguments, options))
 
     def list_datasets(self) -> list[dict[str, Any]]:
         return cast(list[dict[str, Any]], self._run_command(["dataset", "list"], [])["datasets"])

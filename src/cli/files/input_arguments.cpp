@@ -13,6 +13,12 @@ CLI::Option* add_choice(CLI::App& command, const std::string& name, std::optiona
       ->check(CLI::IsMember(choices));
 }
 
+// Adds an option whose values are separated by commas.
+void add_list(CLI::App& command, const std::string& name, std::vector<std::string>& target,
+              const std::string& type_name, const std::string& description) {
+  command.add_option(name, target, description)->type_name(type_name)->delimiter(',')->allow_extra_args(false);
+}
+
 }  // namespace
 
 void add_input_options(CLI::App& command, InputArguments& arguments) {
@@ -29,12 +35,9 @@ void add_input_options(CLI::App& command, InputArguments& arguments) {
   command.add_option("--set", arguments.constants, "Give a column one value in every record")
       ->type_name("COLUMN=VALUE")
       ->allow_extra_args(false);
-  command
-      .add_option("--keep", input.kept_fields,
-                  "Also store src_as, dst_as, in_if or out_if, or other fields by their names")
-      ->type_name("FIELD,...")
-      ->delimiter(',')
-      ->allow_extra_args(false);
+  add_list(command, "--keep", input.kept_fields, "FIELD,...",
+           "Also store src_as, dst_as, in_if or out_if, or other fields by their names");
+  add_list(command, "--drop", input.dropped_fields, "FIELD,...", "Leave fields out of an inferred schema");
   command.add_flag("--allow-truncated", input.allows_truncation,
                    "Store the complete rows of a collector's unfinished file");
   add_choice<char>(command, "--separator", input.separator,
@@ -57,7 +60,14 @@ void add_input_options(CLI::App& command, InputArguments& arguments) {
              {{"dmy", DateOrder::kDayFirst}, {"mdy", DateOrder::kMonthFirst}}, "Order in dates such as 01/02/2024");
   command.add_option("--year", values.year, "Year of dates without one")->check(CLI::Range(1970, 9999));
   command.add_flag("--decimal-comma", values.has_decimal_comma, "Numbers are written as 1,5");
-  command.add_flag("!--no-sampling-rate", input.applies_sampling_rate, "Store sampled counters as written");
+  command.add_flag("--apply-sampling-rate,!--no-sampling-rate", input.applies_sampling_rate,
+                   "Whether to multiply counters by the sampling rate field; by default, only in a collector's file");
+  command.add_flag("--clamp-duration", input.clamps_duration,
+                   "Store a flow of more than 49.7 days with duration_ms = 4294967295");
+  add_list(command, "--store-type", input.stored_row_types, "NAME,...",
+           "Store the rows of these Zeek logs or firewall events as flows");
+  add_list(command, "--skip-type", input.skipped_row_types, "NAME,...",
+           "Skip the rows of these Zeek logs or firewall events");
   command.add_flag("--remove-apostrophes,!--keep-apostrophes", input.removes_formula_guards,
                    "Whether a CSV string such as '=1 loses its apostrophe; by default, only in Tercet's exports");
 }

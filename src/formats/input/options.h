@@ -28,6 +28,7 @@ struct InputOptions {
   std::string format;              // csv, json, parquet, arrow or gensort; empty to recognize each file.
   std::optional<char> separator;
   std::optional<bool> has_header;
+  std::optional<uint32_t> skipped_line_count;      // Of each text file. The next line is its header or first record.
   std::map<std::string, std::string> field_names;  // The input field of a column.
   std::map<std::string, std::string> constants;    // The value of a column in every record.
   std::vector<std::string> kept_fields;            // Stored as further columns.
@@ -36,7 +37,14 @@ struct InputOptions {
   bool has_inferred_types = false;  // Set by the reader if it chose the types from the first rows.
   bool allows_truncation = false;
   bool is_retraction = false;
-  bool applies_sampling_rate = true;
+  // Whether to multiply counters by a sampling rate field. By default, the file's writer decides.
+  std::optional<bool> applies_sampling_rate;
+  bool clamps_duration = false;                // Store a duration above 2^32 - 1 ms as that value.
+  std::vector<std::string> stored_row_types;   // Zeek logs or firewall events whose rows are flows,
+  std::vector<std::string> skipped_row_types;  // and those whose rows are not.
+  std::vector<std::string> dropped_fields;     // Left out of an inferred schema.
+  // Whether the device names of LLDP tables lose their domain. By default, names that may be one device's are an error.
+  std::optional<bool> removes_domains;
   // Whether to remove the apostrophe that a CSV export writes before =, +, - or @. By default, only in an export.
   std::optional<bool> removes_formula_guards;
 };
