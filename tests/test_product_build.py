@@ -7,7 +7,7 @@ import pytest
 from support.cluster import TERCET_PROGRAM
 from support.data import REPOSITORY_DIRECTORY
 
-FAILPOINT_PATTERN = re.compile(rb"TERCET_FAILPOINT_DIRECTORY|(?<![a-z])bug\.[a-z]+_[a-z_]+")
+FAILPOINT_PATTERN = re.compile(rb"TERCET_(?:FAILPOINT|THROTTLE)_DIRECTORY|(?<![a-z])bug\.[a-z]+_[a-z_]+")
 
 
 def test_only_test_builds_have_failpoints():

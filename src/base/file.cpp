@@ -10,6 +10,7 @@
 #include "base/disk_full_error.h"
 #include "base/error.h"
 #include "base/failpoint.h"
+#include "base/throttle.h"
 #include "base/write_pacing.h"
 
 namespace tercet {
@@ -32,8 +33,9 @@ size_t call_system(std::string_view operation, const Path& path, auto system_cal
 }  // namespace
 
 File::File(const Path& path, int flags, int mode)
-    : descriptor_(call_system("open", path, [&] { return open(path.c_str(), flags | O_CLOEXEC, mode); })),
-      path_(path) {}
+    : descriptor_(call_system("open", path, [&] { return open(path.c_str(), flags | O_CLOEXEC, mode); })), path_(path) {
+  reset_preload(descriptor_);
+}
 
 File File::open_for_reading(const Path& path) { return {path, O_RDONLY}; }
 File File::create_file(const Path& path, int mode) { return {path, O_RDWR | O_CREAT | O_TRUNC, mode}; }
@@ -50,6 +52,7 @@ File::~File() {
 }
 
 void File::read_at(uint64_t offset, MutableByteSpan output) const {
+  throttle_read(*this, output.size());
   while (!output.empty()) {
     const size_t size =
         call_system("read", path_, [&] { return pread(descriptor_, output.data(), output.size(), offset); });
@@ -61,6 +64,7 @@ void File::read_at(uint64_t offset, MutableByteSpan output) const {
 
 void File::write_at(uint64_t offset, ByteSpan bytes) {
   evaluate_failpoint("file.write");
+  throttle_write(*this, bytes.size());
   const bool is_paced = should_pace_write(descriptor_);
   while (!bytes.empty()) {
     const size_t piece_size = is_paced ? std::min(bytes.size(), kPacedWriteBytes) : bytes.size();

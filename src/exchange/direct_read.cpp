@@ -6,6 +6,7 @@
 #include <cstring>
 #include <ranges>
 
+#include "base/throttle.h"
 #include "exchange/scratch_file.h"
 
 namespace tercet {
@@ -113,6 +114,7 @@ std::vector<ByteSpan> DirectReads::execute_reads() {
     if (std::cmp_less(result, skipped_size + read.size)) {
       throw_error(ErrorCode::kCorrupt, "{} ends before offset={}", path, read.offset + read.size);
     }
+    throttle_read(*read.file, result);
     uint64_t remaining_size = read.size;
     for (const iovec& block : read.blocks) {
       spans.emplace_back(static_cast<const uint8_t*>(block.iov_base) + skipped_size,

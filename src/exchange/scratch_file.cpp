@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/throttle.h"
 #include "base/write_pacing.h"
 
 namespace tercet {
@@ -64,6 +65,7 @@ std::shared_ptr<File> ScratchFile::open_direct_file() {
 
 // One call covers up to 2 MiB, so that the disk gets large requests. All its vectors name one small buffer.
 void load_into_page_cache(const File& file, uint64_t offset, uint64_t size) {
+  throttle_preload(file, size);
   if (is_cached(file, offset, size) && offset + size <= file.get_size()) return;
   std::array<uint8_t, 16 * kKiB> discarded_bytes;
   std::array<iovec, 128> vectors;

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include "base/error.h"
+#include "base/throttle.h"
 
 namespace tercet {
 namespace {
@@ -19,6 +20,7 @@ void check_not_stopped(const WaitLimits& limits) {
 }  // namespace
 
 bool ClientConnection::write_bytes(ByteSpan bytes, const WaitLimits& limits, bool has_more) {
+  throttle_transfer(socket_.get_descriptor(), TransferDirection::kSend, bytes.size(), limits.stop_token);
   check_not_stopped(limits);
   while (!bytes.empty()) {
     const Transfer transfer = socket_.write_some(bytes, has_more);
@@ -33,6 +35,7 @@ size_t ClientConnection::read_some(MutableByteSpan output, const WaitLimits& lim
   check_not_stopped(limits);
   while (true) {
     const Transfer transfer = socket_.read_some(output);
+    throttle_transfer(socket_.get_descriptor(), TransferDirection::kReceive, transfer.size, limits.stop_token);
     if (transfer.status == Transfer::kDone || transfer.status == Transfer::kClosed) return transfer.size;
     wait_until_ready(transfer.status, limits);
   }

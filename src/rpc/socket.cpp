@@ -19,6 +19,7 @@
 
 #include "base/error.h"
 #include "base/number.h"
+#include "base/throttle.h"
 
 namespace tercet {
 namespace {
@@ -164,7 +165,10 @@ Transfer convert_result(ssize_t result, Transfer::Status blocked_status) {
 
 }  // namespace
 
-void set_source_host(const std::string& host) { source_endpoint = resolve_address(host + ":0"); }
+void set_source_host(const std::string& host) {
+  source_endpoint = resolve_address(host + ":0");
+  set_throttled_host(host);
+}
 
 bool try_cache_address(const std::string& address, Duration timeout) {
   try {
@@ -281,6 +285,7 @@ Transfer Socket::send_file(const File& file, uint64_t offset, size_t size) {
   auto position = static_cast<off_t>(offset);
   const ssize_t result = sendfile(descriptor_, file.get_descriptor(), &position, size);
   if (result == 0) throw_error(ErrorCode::kCorrupt, "{} ends before offset={}", file.get_path().string(), offset);
+  if (result > 0) throttle_read(file, result);
   return convert_result(result, Transfer::kNeedsWritable);
 }
 

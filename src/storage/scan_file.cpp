@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "base/throttle.h"
 
 namespace tercet {
 namespace {
@@ -37,6 +38,7 @@ ScanFile::~ScanFile() { munmap(mapping_, size_ + 1); }
 uint64_t ScanFile::count_uncached_bytes(FileRange range) const {
   const uint64_t begin = range.begin / kPageBytes * kPageBytes;
   std::vector<uint8_t> pages(divide_rounding_up(range.end - begin, kPageBytes));
+  if (is_disk_throttled(file_)) return pages.size() * kPageBytes;
   if (mincore(static_cast<uint8_t*>(mapping_) + begin, range.end - begin, pages.data()) != 0) {
     throw_io_error("query the cached pages of", file_);
   }
@@ -60,6 +62,7 @@ bool ScanFile::enable_direct_reads() try {
 
 void ScanFile::read_direct(FileRange range, uint8_t* output) const {
   const ssize_t size = pread(direct_file_.get_descriptor(), output, range.get_size(), static_cast<off_t>(range.begin));
+  if (size > 0) throttle_read(direct_file_, size);
   // The buffered read completes a short or refused one, or reports the error.
   const uint64_t offset = range.begin + std::max<ssize_t>(size, 0);
   const uint64_t end = std::min(range.end, size_);
