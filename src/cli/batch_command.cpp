@@ -69,7 +69,7 @@ void add_results_command(CLI::App& batch, CommandContext& context) {
                      [&context, options](const std::string& id) { write_batch_results(context, id, *options); });
   command.add_option("--format", options->format, "By default csv, or json with --json")
       ->check(CLI::IsMember({"csv", "json", "parquet"}));
-  command.add_option("--output", options->output_path, "Write to this file instead of stdout")->type_name("FILE");
+  command.add_option("--output", options->output_path, "The file; by default -, which is stdout")->type_name("FILE|-");
 }
 
 void add_rerun_command(CLI::App& batch, CommandContext& context) {

@@ -63,7 +63,7 @@ int report_missing_results(const Json& jobs) {
 void write_batch_results(CommandContext& context, const std::string& batch_id, const ResultOptions& options) {
   const std::string default_format = context.is_json ? "json" : "csv";
   const std::string& format = options.format.empty() ? default_format : options.format;
-  check_input(format != "parquet" || !options.output_path.empty() || isatty(STDOUT_FILENO) == 0,
+  check_input(format != "parquet" || options.output_path != kStdoutPath || isatty(STDOUT_FILENO) == 0,
               "--format parquet writes binary data; pass --output FILE or redirect stdout");
   if (format == "parquet") load_file_support();
   const Json document = context.get_cluster().call_api("GET", get_batch_target(batch_id) + "/results?compact=1");
@@ -71,7 +71,7 @@ void write_batch_results(CommandContext& context, const std::string& batch_id, c
   const ResultTable table([&](const ResultTable::Visitor& visit) { std::ranges::for_each(jobs, visit); });
   const std::string content = encode_table(format, table);
   context.exit_status = report_missing_results(jobs);
-  if (options.output_path.empty()) return write_to_stdout(content);
+  if (options.output_path == kStdoutPath) return write_to_stdout(content);
   const Path path = std::filesystem::weakly_canonical(std::filesystem::absolute(options.output_path));
   check_input(!std::filesystem::exists(path) || std::filesystem::is_regular_file(path),
               "--output {} is not a regular file", options.output_path.string());

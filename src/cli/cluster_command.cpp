@@ -3,6 +3,7 @@
 
 #include "base/units.h"
 #include "cli/cluster_options.h"
+#include "cli/output_path.h"
 #include "cli/terminal.h"
 #include "client/cluster_processes.h"
 
@@ -160,6 +161,8 @@ std::string format_url(const ClusterLayout& layout) {
 Path get_cluster_directory(const CommandContext& context) {
   const std::string& location = context.get_cluster_location();
   check_input(!location.contains("://"), "this command needs a cluster directory, not the URL {}", location);
+  const std::string error = describe_output_path_error(location);
+  check_input(error.empty(), "--cluster: {}", error);
   return location;
 }
 

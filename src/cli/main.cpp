@@ -11,6 +11,7 @@
 #include "cli/command.h"
 #include "cli/file_support.h"
 #include "cli/help_examples.h"
+#include "cli/output_path.h"
 #include "cli/terminal.h"
 #include "record/vector_target.h"
 
@@ -146,6 +147,7 @@ int main(int argument_count, char** arguments) {
   app.fallthrough();
   for (const auto& [order, add_commands] : get_registrations()) add_commands(app, context);
   add_help_examples(app);
+  add_output_path_checks(app);
   for (CLI::App* command : app.get_subcommands({})) reject_empty_values(*command, std::span(arguments, argument_count));
   app.require_subcommand(1);
   try {
