@@ -10,4 +10,4 @@ removed, uncommitted or has a deletion vector. Files that are named one by one a
 
 **Cost.** Checkpoints are not read, so a table is also refused once the commits that added its files have expired.
 
-**Test.** `tests/test_ingest_delta_tables.py`.
+**Test.** `tests/test_ingest_table_formats.py`.

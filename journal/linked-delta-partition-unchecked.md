@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/test_ingest_delta_tables.py`, in each case.
+**Test.** `tests/test_ingest_table_formats.py`, in each case.

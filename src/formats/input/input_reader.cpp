@@ -344,6 +344,9 @@ InputReport InputReader::read_blocks(size_t thread_count, const BlockConsumer& c
     report.notes.insert(describe_unstored_fields({std::from_range, state_->unstored_keys}));
   if (const auto& paths = state_->input.temporary_paths; !paths.empty())
     report.notes.insert(format_text("temporary files not read: {:.1000}", boost::join(paths, ", ")));
+  if (const auto& paths = state_->input.obsolete_paths; !paths.empty())
+    report.notes.insert(format_text("files not read, since _delta_log does not list them as current: {:.1000}",
+                                    boost::join(paths, ", ")));
   report.exporter_names = state_->exporters.take_names();
   return std::move(report);
 }

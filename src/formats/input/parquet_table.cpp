@@ -36,8 +36,10 @@ class ParquetTable final : public Table {
     if (stream.is_regular_file() && !stream.is_compressed()) progress_bytes_ = &progress_bytes;
     const auto reader = open_reader(kArrowChunkRowCount);
     metadata_ = reader->parquet_reader()->metadata();
-    check_single_file(*file_, find_data_end(*metadata_),
-                      take_read_result(file_->GetSize()) - metadata_->size() - kTrailerSize, "PAR1PAR1\x15");
+    // The footer is that of the last file, so the files before it are within the bytes that it does not account for.
+    const int64_t unaccounted_size =
+        take_read_result(file_->GetSize()) - metadata_->size() - kTrailerSize - find_data_end(*metadata_);
+    check_single_file(*file_, 0, unaccounted_size, "PAR1PAR1\x15");
     check_read_status(reader->GetSchema(&schema_));
     format_name = "Parquet";
     set_field_names(schema_->field_names());

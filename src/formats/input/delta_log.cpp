@@ -1,0 +1,218 @@
+#include "formats/input/delta_log.h"
+
+#include <arrow/api.h>
+#include <arrow/io/file.h>
+#include <arrow/util/uri.h>
+#include <parquet/arrow/reader.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "base/number.h"
+#include "formats/input/byte_stream.h"
+#include "formats/input/table.h"
+
+namespace tercet {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kVersionDigitCount = 20;
+
+// Omits the null fields of a struct, as a JSON commit does.
+json convert_to_json(const arrow::Array& array, int64_t row) {
+  if (array.IsNull(row)) return nullptr;
+  if (const auto* fields = dynamic_cast<const arrow::StructArray*>(&array)) {
+    json object = json::object();
+    for (const auto& [field, values] : std::views::zip(array.type()->fields(), fields->fields())) {
+      if (values->IsValid(row)) object[field->name()] = convert_to_json(*values, row);
+    }
+    return object;
+  }
+  if (const auto* list = dynamic_cast<const arrow::ListArray*>(&array)) {
+    const auto* map = dynamic_cast<const arrow::MapArray*>(list);
+    json items = map != nullptr ? json::object() : json::array();
+    for (int64_t index = list->value_offset(row); index < list->value_offset(row + 1); ++index) {
+      if (map != nullptr) {
+        items[convert_to_json(*map->keys(), index).get<std::string>()] = convert_to_json(*map->items(), index);
+      } else {
+        items.push_back(convert_to_json(*list->values(), index));
+      }
+    }
+    return items;
+  }
+  const std::string text = take_read_result(array.GetScalar(row))->ToString();
+  return arrow::is_integer(array.type_id()) ? json::parse(text) : json(text);
+}
+
+void read_actions(const Path& path, const std::function<void(const json&)>& consume_action) {
+  if (path.extension() == ".json") {
+    std::ifstream stream(path);
+    for (std::string line; std::getline(stream >> std::ws, line);) consume_action(json::parse(line));
+    return check_input(stream.eof(), "the file cannot be read");
+  }
+  const auto reader = take_read_result(
+      parquet::arrow::OpenFile(take_read_result(arrow::io::ReadableFile::Open(path)), arrow::system_memory_pool()));
+  const auto batches = take_read_result(reader->GetRecordBatchReader());
+  while (const auto batch = take_read_result(batches->Next())) {
+    const auto actions = take_read_result(batch->ToStructArray());
+    for (int64_t row = 0; row < actions->length(); ++row) consume_action(convert_to_json(*actions, row));
+  }
+}
+
+// Returns null if `object` lacks `key`.
+json get_member(const json& object, std::string_view key) { return object.contains(key) ? object[key] : json(); }
+
+void check_protocol(const json& protocol) {
+  constexpr int kMaxReaderVersion = 3;
+  const json version = get_member(protocol, "minReaderVersion");
+  check_input(version <= kMaxReaderVersion, "minReaderVersion={} is not supported", version.dump());
+  for (const json& feature : get_member(protocol, "readerFeatures")) {
+    check_input(
+        contains_word({"columnMapping", "deletionVectors", "timestampNtz", "typeWidening", "typeWidening-preview",
+                       "v2Checkpoint", "vacuumProtocolCheck", "variantType", "variantType-preview"},
+                      feature.get<std::string>()),
+        "the reader feature {} is not supported", feature.dump());
+  }
+}
+
+// Returns the number of fields within `type`. Throws if the files have another name for one.
+size_t check_physical_names(const json& type) {
+  if (!type.is_object()) return 0;
+  size_t field_count = 0;
+  for (const json& field : get_member(type, "fields")) {
+    const json physical_name = get_member(get_member(field, "metadata"), "delta.columnMapping.physicalName");
+    check_input(physical_name == field.at("name"), "column mapping stores the column {} under the name {}",
+                field.at("name").dump(), physical_name.dump());
+    field_count += 1 + check_physical_names(field.at("type"));
+  }
+  for (const char* key : {"elementType", "keyType", "valueType"})
+    field_count += check_physical_names(get_member(type, key));
+  return field_count;
+}
+
+void check_column_mapping(const json& metadata) {
+  const json configuration = get_member(metadata, "configuration");
+  const json mode = get_member(configuration, "delta.columnMapping.mode");
+  if (mode.is_null() || mode == "none") return;
+  const size_t field_count = check_physical_names(json::parse(metadata.at("schemaString").get<std::string>()));
+  check_input(get_member(configuration, "delta.columnMapping.maxColumnId") == std::to_string(field_count),
+              "column mapping hides dropped columns that the files still have");
+}
+
+// The files of a log, by version.
+struct LogFiles {
+  std::map<uint64_t, Path> commits;
+  std::map<uint64_t, std::vector<Path>> checkpoints;  // Those that have all their parts.
+  uint64_t last_version = 0;
+};
+
+LogFiles list_log_files(const Path& directory) {
+  LogFiles log;
+  std::map<std::pair<uint64_t, uint64_t>, std::vector<Path>> parts;  // By version and part count.
+  for (const Path& path : std::filesystem::directory_iterator(directory)) {
+    const std::string name = path.filename();
+    if (name == "_last_checkpoint") {
+      const json version = get_member(json::parse(read_file(path), nullptr, /*allow_exceptions=*/false), "version");
+      if (version.is_number_unsigned()) log.last_version = std::max(log.last_version, version.get<uint64_t>());
+    }
+    const auto words = name | std::views::split('.') | std::ranges::to<std::vector<std::string>>();
+    const std::optional<uint64_t> version = try_parse_number<uint64_t>(words[0]);
+    if (!version || words[0].size() != kVersionDigitCount || !contains_word({"json", "parquet"}, words.back()))
+      continue;
+    log.last_version = std::max(log.last_version, *version);
+    if (words.size() == 2) log.commits[*version] = path;
+    if (words[1] != "checkpoint") continue;
+    // VERSION.checkpoint.PART.PART_COUNT.parquet
+    const uint64_t part_count = words.size() == 5 ? try_parse_number<uint64_t>(words[3]).value_or(0) : 1;
+    std::vector<Path>& paths = parts[{*version, part_count}];
+    paths.push_back(path);
+    if (paths.size() == part_count) log.checkpoints[*version] = paths;
+  }
+  return log;
+}
+
+class LogReplay {
+ public:
+  explicit LogReplay(Path table_directory) : table_directory_(std::move(table_directory)) {}
+
+  void apply_file(const Path& path) try {
+    std::map<Path, DeltaFile> added_files;  // A commit can remove and add one path, in either order.
+    read_actions(path, [&](const json& action) {
+      if (const json file = get_member(action, "add"); !file.is_null())
+        added_files[resolve_path(table_directory_, file)] = parse_file(file);
+      if (const json file = get_member(action, "remove"); !file.is_null() && !is_in_checkpoint_) {
+        snapshot_.files.erase(resolve_path(table_directory_, file));
+        snapshot_.is_append_only = false;
+      }
+      if (const json file = get_member(action, "sidecar"); !file.is_null())
+        sidecar_paths_.push_back(resolve_path(table_directory_ / kDeltaLogName / "_sidecars", file));
+      if (!get_member(action, "protocol").is_null()) protocol_ = action["protocol"];
+      if (!get_member(action, "metaData").is_null()) metadata_ = action["metaData"];
+    });
+    for (auto& [file_path, file] : added_files) snapshot_.files[file_path] = std::move(file);
+  } catch (const std::exception& error) {
+    throw_error(ErrorCode::kInvalidInput, "{}: {}", path.native(), error.what());
+  }
+
+  void apply_checkpoint(std::span<const Path> paths) {
+    snapshot_.is_append_only = false;
+    is_in_checkpoint_ = true;
+    for (const Path& path : paths) apply_file(path);
+    for (const Path& path : std::exchange(sidecar_paths_, {})) apply_file(path);
+    is_in_checkpoint_ = false;
+  }
+
+  DeltaSnapshot take_snapshot() {
+    check_protocol(protocol_);
+    check_column_mapping(metadata_);
+    return std::move(snapshot_);
+  }
+
+ private:
+  static Path resolve_path(const Path& directory, const json& file) {
+    const std::string uri = file.at("path");
+    const bool is_local_url = uri.starts_with("file:/");
+    if (!is_local_url && uri.contains("://")) return uri;
+    const Path path = arrow::util::UriUnescape(is_local_url ? uri.substr(uri.find('/')) : uri);
+    return path.is_absolute() ? std::filesystem::weakly_canonical(path) : (directory / path).lexically_normal();
+  }
+
+  static DeltaFile parse_file(const json& action) {
+    DeltaFile file{.has_deletion_vector = !get_member(action, "deletionVector").is_null()};
+    if (action.contains("size")) file.size = action["size"].get<uint64_t>();
+    const json values = get_member(action, "partitionValues");
+    for (const auto& [name, value] : values.items()) {
+      const std::string text = value.is_null() ? "" : value.get<std::string>();
+      file.partition_fields.emplace_back(name, text.empty() ? std::nullopt : std::optional(text));
+    }
+    return file;
+  }
+
+  Path table_directory_;
+  DeltaSnapshot snapshot_;
+  json protocol_;
+  json metadata_;
+  std::vector<Path> sidecar_paths_;
+  bool is_in_checkpoint_ = false;  // Its `remove` actions are already applied.
+};
+
+}  // namespace
+
+DeltaSnapshot read_delta_snapshot(const Path& table_directory) {
+  const LogFiles log = list_log_files(table_directory / kDeltaLogName);
+  LogReplay replay(table_directory);
+  uint64_t version = 0;
+  if (log.commits.size() <= log.last_version && !log.checkpoints.empty()) {
+    replay.apply_checkpoint(log.checkpoints.rbegin()->second);
+    version = log.checkpoints.rbegin()->first + 1;
+  }
+  for (; version <= log.last_version; ++version) {
+    check_input(log.commits.contains(version), "{} lacks the commit {:020}.json", kDeltaLogName, version);
+    replay.apply_file(log.commits.at(version));
+  }
+  return replay.take_snapshot();
+}
+
+}  // namespace tercet

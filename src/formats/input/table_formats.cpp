@@ -1,0 +1,111 @@
+#include "formats/input/table_formats.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace tercet {
+namespace {
+
+namespace filesystem = std::filesystem;
+
+constexpr std::string_view kDeltaFormatName = "Delta Lake";
+
+// Returns the format of the table whose root is `directory`, or an empty name.
+std::string_view detect_table_format(const Path& directory) {
+  std::error_code error;
+  if (filesystem::is_directory(directory / kDeltaLogName, error)) return kDeltaFormatName;
+  if (filesystem::is_directory(directory / ".hoodie", error)) return "Hudi";
+  if (filesystem::exists(directory / "schema/schema-0", error)) return "Paimon";
+  for (const Path& path : filesystem::directory_iterator(directory / "metadata", error)) {
+    // v1.metadata.json or 00001-UUID.metadata.json, either with an optional .gz.
+    const std::string name = path.filename();
+    if (name.contains(".metadata.json") && name.find_first_of("0123456789") == (name.starts_with('v') ? 1 : 0))
+      return "Iceberg";
+  }
+  return {};
+}
+
+}  // namespace
+
+TableResolver::LoggedTable* TableResolver::find_table(const Path& directory) {
+  const auto [entry, is_new] = tables_.try_emplace(directory);
+  if (!is_new) return entry->second.get();
+  if (const std::string_view format_name = detect_table_format(directory); !format_name.empty()) {
+    entry->second = std::make_shared<LoggedTable>(directory, format_name);
+  } else if (directory.has_relative_path() && find_table(directory.parent_path()) != nullptr) {
+    entry->second = tables_.at(directory.parent_path());
+  }
+  return entry->second.get();
+}
+
+void TableResolver::refuse_table(const LoggedTable& table, std::string_view reason) {
+  throw_error(ErrorCode::kInvalidInput,
+              "cannot read the {} table {}: {}; export it as Parquet files to another directory, with a {} reader such "
+              "as Spark, and ingest those",
+              table.format_name, table.directory.native(), reason, table.format_name);
+}
+
+const DeltaSnapshot& TableResolver::load_snapshot(LoggedTable& table) {
+  if (table.format_name != kDeltaFormatName) refuse_table(table, "its files can have deleted or replaced rows");
+  try {
+    if (!table.snapshot) table.snapshot = read_delta_snapshot(table.directory);
+    return *table.snapshot;
+  } catch (const std::exception& error) {
+    refuse_table(table, error.what());
+  }
+}
+
+void TableResolver::add_directory(const Path& directory) {
+  const Path path = filesystem::canonical(directory);
+  if (LoggedTable* table = find_table(path)) {
+    load_snapshot(*table);
+    added_directories_[table->directory].insert(path);
+  }
+}
+
+bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
+  // A table's file can be a link to elsewhere, and a link elsewhere can lead to a table's file.
+  const Path named_path = filesystem::absolute(file.path);
+  const Path entry_path = filesystem::canonical(named_path.parent_path()) / named_path.filename();
+  for (const Path& path : {entry_path, Path(file.canonical_path)}) {
+    LoggedTable* table = find_table(path.parent_path());
+    if (table == nullptr) continue;
+    const DeltaSnapshot& snapshot = load_snapshot(*table);
+    const auto entry = snapshot.files.find(path);
+    if (entry == snapshot.files.end()) {
+      check_input(is_directory_entry && path == entry_path,
+                  "{}: {} does not list this file as current, so its rows may be deleted or replaced; ingest the Delta "
+                  "Lake table's directory, {}",
+                  file.path, kDeltaLogName, table->directory.native());
+      return false;
+    }
+    const DeltaFile& logged_file = entry->second;
+    if (logged_file.has_deletion_vector)
+      refuse_table(*table, format_text("{} has a deletion vector in {}", file.path, kDeltaLogName));
+    if (const uint64_t size = filesystem::file_size(path); logged_file.size && *logged_file.size != size)
+      refuse_table(*table, format_text("{} has {} bytes, but size={} in the log", file.path, size, *logged_file.size));
+    file.partition_fields = logged_file.partition_fields;
+    file.may_be_rewritten = !snapshot.is_append_only;
+    resolved_paths_.insert(path);
+    break;
+  }
+  return true;
+}
+
+void TableResolver::check_completeness() const {
+  for (const auto& [table_directory, directories] : added_directories_) {
+    LoggedTable& table = *tables_.at(table_directory);
+    for (const auto& [path, file] : load_snapshot(table).files) {
+      if (resolved_paths_.contains(path)) continue;
+      // A shallow clone has files outside its directory.
+      bool is_required = directories.contains(table_directory);
+      for (Path parent = path; !is_required && parent.has_relative_path(); parent = parent.parent_path())
+        is_required = directories.contains(parent);
+      if (is_required)
+        refuse_table(table, format_text("{} lists {}, which is not among its files", kDeltaLogName, path.native()));
+    }
+  }
+}
+
+}  // namespace tercet
