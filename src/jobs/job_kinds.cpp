@@ -24,6 +24,7 @@ std::string summarize_parts(const Json& result) {
 std::vector<JobKind> list_sort_kinds() {
   static const JobFamily family{.schedule_rank = kSortRank,
                                 .plan_jobs = plan_sort_jobs,
+                                .describe_input = describe_sort_input,
                                 .task_functions = list_sort_task_functions(),
                                 .is_cost_proportional = true};
   return {{.name = "sort",
@@ -44,6 +45,7 @@ std::vector<JobKind> list_sort_kinds() {
 const JobFamily& get_grouping_family() {
   static const JobFamily family{.schedule_rank = kGroupingRank,
                                 .plan_jobs = plan_grouped_jobs,
+                                .describe_input = describe_grouped_input,
                                 .task_functions = list_grouping_task_functions(),
                                 .expected_byte_share = kPartialFillShare};
   return family;
@@ -86,8 +88,10 @@ std::string summarize_percentiles(const Json& result) {
 }
 
 std::vector<JobKind> list_quantile_kinds() {
-  static const JobFamily family{
-      .schedule_rank = kQuantilesRank, .plan_jobs = plan_order_jobs, .task_functions = list_order_task_functions()};
+  static const JobFamily family{.schedule_rank = kQuantilesRank,
+                                .plan_jobs = plan_order_jobs,
+                                .describe_input = describe_order_input,
+                                .task_functions = list_order_task_functions()};
   const JobField column{"column", kText, "The column"};
   return {{.name = "percentiles",
            .description = "Exact percentiles of a column",
@@ -109,6 +113,7 @@ std::vector<JobKind> list_quantile_kinds() {
 std::vector<JobKind> list_sketch_kinds() {
   static const JobFamily family{.schedule_rank = kSketchesRank,
                                 .plan_jobs = plan_statistics_jobs,
+                                .describe_input = describe_statistics_input,
                                 .task_functions = list_statistics_task_functions(),
                                 .expected_byte_share = kPartialFillShare,
                                 .has_own_disk_check = true};
@@ -145,6 +150,7 @@ std::vector<JobKind> list_sketch_kinds() {
 std::vector<JobKind> list_graph_kinds() {
   static const JobFamily family{.schedule_rank = kComponentsRank,
                                 .plan_jobs = plan_components_jobs,
+                                .describe_input = describe_components_input,
                                 .task_functions = list_components_task_functions(),
                                 .is_cost_proportional = true};
   const auto summarize_result = [](const Json& result) {

@@ -2,47 +2,23 @@
 
 #include "base/units.h"
 #include "planning/disk_demand.h"
+#include "planning/expiry_check.h"
 #include "planning/memory_cap.h"
 #include "planning/time_pruning.h"
 #include "record/filter.h"
-#include "record/link_log.h"
-#include "record/value.h"
 #include "task/worker_memory.h"
 
 namespace tercet {
 namespace {
 
+const JobFamily& get_family(const JobSpec& job) { return get_job_kind(job.kind).get_family(job.fields); }
+
 // Validates the job against its dataset, and sets its scanned_share.
 JobSpec resolve_job(JobSpec job, const DatasetProfile& dataset, TimePruner& pruner) {
-  const WordBounds bounds = pruner.get_job_bounds(job);
-  const auto format_time = [](Word time) { return format_json(format_json_value({TypeKind::kTimestamp}, {&time, 1})); };
-  // A link's state depends on all its events, however old.
-  if (!job.allows_expired && job.kind == "components" && bounds.minimum == 0 && dataset.truncation_watermark != 0) {
-    throw_error(ErrorCode::kInvalidInput,
-                "events of dataset \"{}\" below {} may have expired without being folded, so live links can be "
-                "missing; start \"where\" at the watermark or set \"allow_expired\" to use only the remaining events",
-                job.dataset, format_time(dataset.truncation_watermark));
-  }
-  if (!job.allows_expired && dataset.watermark && bounds.minimum > 0 && bounds.minimum < *dataset.watermark) {
-    throw_error(ErrorCode::kInvalidInput,
-                "field \"where\" starts at {}, but the records below the watermark {} have expired; set "
-                "\"allow_expired\" to accept the partial window",
-                format_time(bounds.minimum), format_time(*dataset.watermark));
-  }
-  if (!job.allows_expired && dataset.watermark && is_link_log(dataset.schema) && bounds.minimum == 0) {
-    const Word time = pruner.find_earliest_boundary(job);
-    if (time < *dataset.watermark) {
-      throw_error(ErrorCode::kInvalidInput,
-                  "field \"where\" has a time bound at {}, but the events below the watermark {} have been folded and "
-                  "have lost their times; use only later bounds, or set \"allow_expired\"",
-                  format_time(time), format_time(*dataset.watermark));
-    }
-  }
-  job.scanned_share = pruner.estimate_scanned_share(bounds);
+  job.scanned_share = pruner.estimate_scanned_share(pruner.get_job_bounds(job));
+  check_expiry(job, get_family(job), dataset, pruner);
   return job;
 }
-
-const JobFamily& get_family(const JobSpec& job) { return get_job_kind(job.kind).get_family(job.fields); }
 
 // Plans jobs of one family and dataset, refuses those that do not fit the disks, and subtracts the output of the others
 // from the free space of `cluster`.

@@ -14,12 +14,27 @@ struct JobField {
   std::string description;
 };
 
+// What a job's answer depends on.
+struct JobInput {
+  std::string where;                 // The job's filter, with any that its other fields imply.
+  std::vector<uint32_t> words;       // Of a record. Includes the first word of each column that the job uses.
+  bool needs_whole_history = false;  // A record's effect depends on all earlier ones, however old.
+};
+
+// Each throws kInvalidInput if the job's fields are invalid.
+JobInput describe_sort_input(const JobSpec& job, const DatasetProfile& dataset);
+JobInput describe_grouped_input(const JobSpec& job, const DatasetProfile& dataset);
+JobInput describe_order_input(const JobSpec& job, const DatasetProfile& dataset);
+JobInput describe_statistics_input(const JobSpec& job, const DatasetProfile& dataset);
+JobInput describe_components_input(const JobSpec& job, const DatasetProfile& dataset);
+
 // The kinds whose jobs are planned together, so that they can share rounds.
 struct JobFamily {
   // Within one priority, the plans of a family with a lower rank are scheduled first.
   int schedule_rank = 0;
   // Plans the family's jobs on one dataset. Plans copy what they need.
   PlanningResult (*plan_jobs)(std::span<const JobSpec>, const DatasetProfile&, const ClusterProfile&) = nullptr;
+  JobInput (*describe_input)(const JobSpec&, const DatasetProfile&) = nullptr;
   TaskFunctionTable task_functions;
   // Whether the cost is proportional to the selected records. Estimates assume that a filter selects all of them.
   bool is_cost_proportional = false;

@@ -1,42 +1,25 @@
 #include "planning/time_pruning.h"
 
 #include "record/filter.h"
-#include "record/filter_graph.h"
 #include "storage/block_packer.h"
 
 namespace tercet {
 
-WordBounds TimePruner::get_filter_bounds(const std::string& where, std::string_view field) {
-  if (const auto entry = filter_bounds_.find(where); entry != filter_bounds_.end()) return entry->second;
+const SelectedRanges& TimePruner::get_filter_times(const std::string& where, std::string_view field) {
+  if (const auto entry = filter_times_.find(where); entry != filter_times_.end()) return entry->second;
   try {
     if (const std::optional<uint32_t> time_word = find_time_word(dataset_.schema))
-      return filter_bounds_[where] = compute_filter_bounds(dataset_.schema, where, *time_word);
+      return filter_times_[where] = compute_selected_ranges(dataset_.schema, where, *time_word);
     validate_filter(dataset_.schema, where);
-    return filter_bounds_[where] = WordBounds();
+    return filter_times_[where] = SelectedRanges();
   } catch (const Error& error) {
     throw_error(error.get_code(), "{}: {}", field, error.what());
   }
 }
 
-WordBounds TimePruner::get_job_bounds(const JobSpec& job) {
-  const WordBounds own = get_filter_bounds(job.where, "field \"where\"");
-  const WordBounds batch = get_filter_bounds(job.batch_where, "the batch's field \"where\"");
-  return {std::max(own.minimum, batch.minimum), std::min(own.maximum, batch.maximum)};
-}
-
-Word TimePruner::find_earliest_boundary(const JobSpec& job) const {
-  FilterGraph graph;
-  parse_filter(dataset_.schema, job.where, graph);
-  parse_filter(dataset_.schema, job.batch_where, graph);
-  const std::optional<uint32_t> time_word = find_time_word(dataset_.schema);
-  Word time = UINT64_MAX;
-  for (FilterNodeIndex index = 0; index < graph.get_node_count(); ++index) {
-    const FilterNode& node = graph.get_node(index);
-    if (node.operation != FilterNode::Operation::kSet || node.word != time_word) continue;
-    const auto boundary = std::ranges::upper_bound(node.boundaries, Word{0});
-    if (boundary != node.boundaries.end()) time = std::min(time, *boundary);
-  }
-  return time;
+SelectedRanges TimePruner::get_selected_times(const std::string& where, const std::string& batch_where) {
+  const SelectedRanges& job_times = get_filter_times(where, "field \"where\"");
+  return intersect_ranges(job_times, get_filter_times(batch_where, "the batch's field \"where\""));
 }
 
 double TimePruner::estimate_scanned_share(WordBounds bounds) const {

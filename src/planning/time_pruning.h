@@ -2,6 +2,7 @@
 #pragma once
 
 #include "planning/plan.h"
+#include "record/filter_bounds.h"
 
 namespace tercet {
 
@@ -11,19 +12,18 @@ class TimePruner {
   // `dataset` must outlive this object.
   explicit TimePruner(const DatasetProfile& dataset) : dataset_(dataset) {}
 
-  // Returns bounds on the times that pass both the job's filter and its batch's. If no time does, `minimum` is above
-  // `maximum`. Throws kInvalidInput, naming the field, if a filter is invalid.
-  WordBounds get_job_bounds(const JobSpec& job);
-  // Returns the earliest time at which a comparison in the job's filters changes its outcome, or UINT64_MAX.
-  Word find_earliest_boundary(const JobSpec& job) const;
+  // Returns the times that pass both a job's filter and its batch's. Throws kInvalidInput, naming the field, if a
+  // filter is invalid.
+  SelectedRanges get_selected_times(const std::string& where, const std::string& batch_where);
+  WordBounds get_job_bounds(const JobSpec& job) { return get_selected_times(job.where, job.batch_where).get_bounds(); }
   // Returns the share of the dataset's records that a scan of `bounds` reads.
   double estimate_scanned_share(WordBounds bounds) const;
 
  private:
-  WordBounds get_filter_bounds(const std::string& where, std::string_view field);
+  const SelectedRanges& get_filter_times(const std::string& where, std::string_view field);
 
   const DatasetProfile& dataset_;
-  std::map<std::string, WordBounds> filter_bounds_;
+  std::map<std::string, SelectedRanges> filter_times_;
 };
 
 // Returns disjoint, ascending and non-empty intervals that cover `bounds`: at least one, unless they cover all times.

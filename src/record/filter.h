@@ -18,10 +18,6 @@ using RowBitmap = std::array<uint64_t, kMaxBlockRowCount / 64>;
 // Throws kInvalidInput, with the position and cause, unless `where` is valid for `schema`.
 void validate_filter(const Schema& schema, std::string_view where);
 
-// Returns bounds of word `word` that hold for every row that `where` selects. If no value of the word can be selected,
-// `minimum` exceeds `maximum`.
-WordBounds compute_filter_bounds(const Schema& schema, std::string_view where, size_t word);
-
 // Evaluates many `where` expressions over one block at a time, each distinct subexpression at most once and only
 // on demand. A comparison that the block's bounds decide decodes nothing. An empty expression selects every row.
 // Not thread-safe.

@@ -1,35 +1,68 @@
-// Derives from a filter the values of one word that it can select, for pruning by time.
-#include "record/filter.h"
+#include "record/filter_bounds.h"
+
 #include "record/filter_graph.h"
 
 namespace tercet {
 namespace {
 
-// Ascending boundaries. A value is a member if an odd number of them are at or below it.
+// Like SelectedRanges::boundaries.
 using WordSet = std::vector<Word>;
 
+bool contains_value(const WordSet& set, Word value) {
+  return (std::ranges::upper_bound(set, value) - set.begin()) % 2 == 1;
+}
+
 WordSet combine_sets(const WordSet& left, const WordSet& right, auto is_member) {
-  const auto contains = [](const WordSet& set, Word value) {
-    return (std::ranges::upper_bound(set, value) - set.begin()) % 2 == 1;
-  };
   WordSet candidates;
   std::ranges::set_union(left, right, std::back_inserter(candidates));
   WordSet result;
   for (const Word value : candidates) {
-    if (is_member(contains(left, value), contains(right, value)) != (result.size() % 2 == 1)) result.push_back(value);
+    if (is_member(contains_value(left, value), contains_value(right, value)) != (result.size() % 2 == 1))
+      result.push_back(value);
   }
   return result;
 }
 
 // The values of the word for which a node can hold, and those for which it can fail.
 struct PossibleValues {
-  WordSet if_true{0};
+  SelectedRanges if_true;
   WordSet if_false{0};
 };
 
+PossibleValues describe_set(const WordSet& set) {
+  PossibleValues values{.if_true = {.boundaries = set}, .if_false = combine_sets({0}, set, std::not_equal_to())};
+  for (size_t index = 0; index < set.size(); index += 2) values.if_true.first_values.push_back(set[index]);
+  for (size_t index = 1; index < set.size(); index += 2) values.if_true.last_values.push_back(set[index] - 1);
+  return values;
+}
+
+PossibleValues negate_values(const PossibleValues& child) {
+  PossibleValues values{
+      .if_true = {.boundaries = child.if_false, .has_column_comparison = child.if_true.has_column_comparison},
+      .if_false = child.if_true.boundaries};
+  for (const Word last : child.if_true.last_values) values.if_true.first_values.push_back(last + 1);
+  for (const Word first : child.if_true.first_values) values.if_true.last_values.push_back(first - 1);
+  return values;
+}
+
 }  // namespace
 
-WordBounds compute_filter_bounds(const Schema& schema, std::string_view where, size_t word) {
+WordBounds SelectedRanges::get_bounds() const {
+  if (boundaries.empty()) return {.minimum = ~Word{0}, .maximum = 0};
+  return {.minimum = boundaries.front(), .maximum = boundaries.size() % 2 == 1 ? ~Word{0} : boundaries.back() - 1};
+}
+
+SelectedRanges intersect_ranges(SelectedRanges left, const SelectedRanges& right) {
+  left.boundaries = combine_sets(left.boundaries, right.boundaries, std::logical_and());
+  for (const auto member : {&SelectedRanges::first_values, &SelectedRanges::last_values}) {
+    (left.*member).append_range(right.*member);
+    std::erase_if(left.*member, [&](Word value) { return !contains_value(left.boundaries, value); });
+  }
+  left.has_column_comparison |= right.has_column_comparison;
+  return left;
+}
+
+SelectedRanges compute_selected_ranges(const Schema& schema, std::string_view where, size_t word) {
   using enum FilterNode::Operation;
   FilterGraph graph;
   const FilterNodeIndex root = parse_filter(schema, where, graph);
@@ -38,22 +71,20 @@ WordBounds compute_filter_bounds(const Schema& schema, std::string_view where, s
     const FilterNode& node = graph.get_node(index);
     auto& [if_true, if_false] = values[index];
     if (node.operation == kSet && node.word == word && node.word_count == 1) {
-      if_true = node.boundaries;
-      if_false = combine_sets(if_false, if_true, std::not_equal_to());
+      values[index] = describe_set(node.boundaries);  // The graph has no such set that starts at 0.
+    } else if (node.operation == kLess) {
+      if_true.has_column_comparison = node.word == word || node.other_word == word;
     } else if (node.operation == kNot) {
-      if_true = values[node.children[0]].if_false;
-      if_false = values[node.children[0]].if_true;
+      values[index] = negate_values(values[node.children[0]]);
     } else if (node.operation == kAnd) {
       if_false.clear();
       for (const FilterNodeIndex child : node.children) {
-        if_true = combine_sets(if_true, values[child].if_true, std::logical_and());
+        if_true = intersect_ranges(std::move(if_true), values[child].if_true);
         if_false = combine_sets(if_false, values[child].if_false, std::logical_or());
       }
     }
   }
-  const WordSet& selected = values[root].if_true;
-  if (selected.empty()) return {.minimum = ~Word{0}, .maximum = 0};
-  return {.minimum = selected.front(), .maximum = selected.size() % 2 == 1 ? ~Word{0} : selected.back() - 1};
+  return std::move(values[root].if_true);
 }
 
 }  // namespace tercet

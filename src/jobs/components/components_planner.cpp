@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "jobs/components/components_plan.h"
 #include "jobs/word_bounds.h"
+#include "planning/job_kind.h"
 #include "planning/time_estimate.h"
 
 namespace tercet {
@@ -364,6 +365,13 @@ bool can_share_plan(const ComponentsPlan& group, const ComponentsPlan& plan) {
 }
 
 }  // namespace
+
+JobInput describe_components_input(const JobSpec& job, const DatasetProfile& dataset) {
+  JobInput input{.where = job.where, .needs_whole_history = true};
+  for (const size_t column : parse_components_job(job, dataset.schema).columns)
+    input.words.append_range(dataset.schema.list_words(column));
+  return input;
+}
 
 PlanningResult plan_components_jobs(std::span<const JobSpec> jobs, const DatasetProfile& dataset,
                                     const ClusterProfile& cluster) {

@@ -2,7 +2,7 @@
 
 #include "jobs/quantiles/order_job.h"
 #include "jobs/word_bounds.h"
-#include "storage/block_packer.h"
+#include "planning/job_kind.h"
 
 namespace tercet {
 namespace {
@@ -187,12 +187,6 @@ class GroupedJobParser {
     std::string& where = parsed_.source.where;
     where = format_text("{0}{1} >= '{2}' and {1} < '{3}'", where.empty() ? "" : '(' + where + ") and ",
                         schema_.columns[column].name, format_time(from), format_time(to));
-    const size_t word = schema_.get_first_word(column);
-    const Word first_time = compute_filter_bounds(schema_, where, word).minimum;
-    if (job_.allows_expired || !dataset_.watermark || find_time_word(schema_) != word) return;
-    check_input(first_time >= *dataset_.watermark,
-                "the records below the watermark {} have expired; set \"allow_expired\" to count their bins as empty",
-                format_time(*dataset_.watermark));
   }
 
   const JobSpec& job_;
@@ -220,6 +214,13 @@ bool has_totals_parts(const Json& fields) {
 
 GroupedJob parse_grouped_job(const JobSpec& job, const DatasetProfile& dataset) {
   return GroupedJobParser(job, dataset).parse_job();
+}
+
+JobInput describe_grouped_input(const JobSpec& job, const DatasetProfile& dataset) {
+  const RecordMapping source = parse_grouped_job(job, dataset).source;
+  JobInput input{.where = source.where, .words = source.terms.list_source_words(dataset.schema, source.key_words)};
+  for (const Limb& limb : source.limbs) input.words.push_back(limb.source_word);
+  return input;
 }
 
 }  // namespace tercet

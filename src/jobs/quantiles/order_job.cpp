@@ -1,5 +1,7 @@
 #include "jobs/quantiles/order_job.h"
 
+#include "planning/job_kind.h"
+
 namespace tercet {
 namespace {
 
@@ -93,6 +95,10 @@ int64_t sum_net_counts(std::span<const BucketCount> counts) {
   int64_t sum = 0;
   for (const BucketCount& count : counts) sum += count.get_net_count();
   return sum;
+}
+
+JobInput describe_order_input(const JobSpec& job, const DatasetProfile& dataset) {
+  return {.where = job.where, .words = dataset.schema.list_words(parse_order_job(job, dataset.schema).column)};
 }
 
 }  // namespace tercet

@@ -9,6 +9,7 @@
 #include "jobs/sketches/round_builder.h"
 #include "jobs/sketches/tasks.h"
 #include "jobs/word_bounds.h"
+#include "planning/job_kind.h"
 #include "planning/result_table.h"
 #include "planning/time_estimate.h"
 
@@ -271,6 +272,14 @@ class BatchRunner {
 
 }  // namespace
 }  // namespace statistics
+
+JobInput describe_statistics_input(const JobSpec& job, const DatasetProfile& dataset) {
+  const statistics::Query query = statistics::parse_query(job, dataset, /*thread_count=*/1);
+  JobInput input{.where = job.where};
+  for (const ColumnTerm& term : query.key) input.words.append_range(dataset.schema.list_words(term.column_index));
+  if (query.weight.word) input.words.push_back(*query.weight.word);
+  return input;
+}
 
 PlanningResult plan_statistics_jobs(std::span<const JobSpec> jobs, const DatasetProfile& dataset,
                                     const ClusterProfile& cluster) {

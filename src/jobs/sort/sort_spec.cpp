@@ -5,6 +5,7 @@
 
 #include "base/message.h"
 #include "jobs/word_bounds.h"
+#include "planning/job_kind.h"
 #include "record/filter_graph.h"
 
 namespace tercet {
@@ -185,6 +186,11 @@ SortJob parse_sort_job(const JobSpec& job, const DatasetProfile& dataset) {
           .has_filter = job.has_filter(),
           .has_spare_round = job.round_budget > kSortRoundCount,
           .scanned_share = job.scanned_share};
+}
+
+JobInput describe_sort_input(const JobSpec& job, const DatasetProfile& dataset) {
+  const SortSpec spec = parse_sort_job(job, dataset).spec;
+  return {.where = job.where, .words = spec.terms.list_source_words(dataset.schema, spec.source_words)};
 }
 
 std::optional<SortSpec> merge_sort_jobs(std::span<const SortJob> jobs, const SortJob& added_job,

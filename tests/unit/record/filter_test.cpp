@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "record/codec.h"
+#include "record/filter_bounds.h"
 #include "record/filter_lookups.h"
 #include "record/value.h"
 
@@ -97,7 +98,7 @@ TEST(FilterTest, DerivesBoundsOfOneWord) {
       {"src_device in (3, 7) or src_device = 20 and dst_device < src_device", 3, 20},
       {"src_device < 5 and src_device > 7", kMax, 0}};
   for (const auto& [where, minimum, maximum] : cases) {
-    const WordBounds bounds = compute_filter_bounds(*find_builtin_schema("edge"), where, 0);
+    const WordBounds bounds = compute_selected_ranges(*find_builtin_schema("edge"), where, 0).get_bounds();
     EXPECT_EQ(std::pair(bounds.minimum, bounds.maximum), std::pair(minimum, maximum)) << where;
   }
 }
@@ -290,7 +291,7 @@ TEST(FilterTest, MatchesReferenceOnEveryTarget) {
         if (expression.is_match(record)) expected_rows.push_back(row);
       }
       ASSERT_EQ(select_rows(schema, block, expression.text), expected_rows) << expression.text;
-      const auto [minimum, maximum] = compute_filter_bounds(schema, expression.text, 0);
+      const auto [minimum, maximum] = compute_selected_ranges(schema, expression.text, 0).get_bounds();
       for (const uint16_t row : expected_rows) {
         const Word value = block.get_words(0)[row];
         ASSERT_TRUE(value >= minimum && value <= maximum) << expression.text;

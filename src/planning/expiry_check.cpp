@@ -1,0 +1,47 @@
+#include "planning/expiry_check.h"
+
+#include "record/link_log.h"
+#include "record/value.h"
+#include "storage/block_packer.h"
+
+namespace tercet {
+namespace {
+
+std::string format_time(Word time) { return format_json_value({TypeKind::kTimestamp}, {&time, 1}); }
+
+// Returns what a job that can select times below `watermark` would miss, or an empty string.
+std::string describe_loss(const JobInput& input, const SelectedRanges& times, const DatasetProfile& dataset,
+                          Word watermark) {
+  const bool is_folded = is_link_log(dataset.schema);
+  const bool is_truncated = dataset.truncation_watermark != 0;
+  std::vector<Word> bounds = times.last_values;
+  // A range that ends here includes every folded event.
+  if (is_folded && !is_truncated) std::erase(bounds, watermark - 1);
+  bounds.append_range(times.first_values);
+  if (!bounds.empty() && std::ranges::min(bounds) < watermark) {
+    return format_text("it has a time bound at {}, but the records below the watermark have {}",
+                       format_time(std::ranges::min(bounds)), is_folded ? "been folded" : "expired");
+  }
+  if (input.needs_whole_history && is_truncated)
+    return "events may have expired without being folded, so live links can be missing";
+  if (is_folded && (times.has_column_comparison || std::ranges::contains(input.words, find_time_word(dataset.schema))))
+    return "it uses the time column of events that have been folded and have lost their times";
+  return {};
+}
+
+}  // namespace
+
+void check_expiry(const JobSpec& job, const JobFamily& family, const DatasetProfile& dataset, TimePruner& pruner) {
+  const Word watermark = dataset.watermark.value_or(0);
+  if (job.allows_expired || pruner.get_job_bounds(job).minimum >= watermark) return;
+  const JobInput input = family.describe_input(job, dataset);
+  const SelectedRanges times = pruner.get_selected_times(input.where, job.batch_where);
+  if (times.get_bounds().minimum >= watermark) return;
+  const std::string loss = describe_loss(input, times, dataset, watermark);
+  check_input(loss.empty(),
+              "{}; start \"where\" at the watermark {} of dataset \"{}\", or set \"allow_expired\" to read the records "
+              "as the expiry left them",
+              loss, format_time(watermark), job.dataset);
+}
+
+}  // namespace tercet
