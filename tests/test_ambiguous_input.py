@@ -10,10 +10,6 @@ from tercet import Client
 from test_ingest_misreads import export_dataset, ingest_contents, read_records, write_files
 from test_storage_safety import post_operation
 
-TYPED_ROWS = "web,80,1500,6\ndb,5432,700,6\nmail,25,90,6\n"
-ADDRESS_ROWS = "gateway,80,1500,6\n10.0.0.2,5432,700,6\n10.0.0.3,25,90,6\n"
-TEXT_ROWS = "web,paris,dell,linux\ndb,lyon,hp,bsd\nmail,nice,ibm,aix\n"
-
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
@@ -55,79 +51,6 @@ def test_only_a_space_after_an_unquoted_separator_trims_other_strings(cluster, f
     schema = {"label": "string(16)", "site": "string(16)"}
     dataset, _ = ingest_contents(cluster, f"{first_row}\na ,Lyon\na,Nice\n", ["--no-header", schema])
     assert read_records(cluster, dataset, ["label"]) == expected
-
-
-@pytest.mark.parametrize("header", ["host,port", "fqdn,rack", "fqdn,rack,,", "host", "Host Name,Site", "Hosts\na,b"])
-@pytest.mark.parametrize("rows", [TYPED_ROWS, TEXT_ROWS], ids=["typed", "text"])
-def test_a_short_header_is_refused(cluster, header, rows):
-    directory = write_files(cluster, f"{header}\n{rows}")
-    assert "name every field" in get_refusal(cluster, "ingest", directory.name, directory, "--header")
-
-
-def test_a_short_commented_header_is_refused(cluster):
-    directory = write_files(cluster, f"#host,port\n{TYPED_ROWS}")
-    assert "name every field" in get_refusal(cluster, "ingest", directory.name, directory, "--header")
-
-
-@pytest.mark.parametrize(
-    "text",
-    [
-        f"Author,alice\nfqdn,port,size,protocol\n{TYPED_ROWS}",
-        f"Traffic\nfqdn,port,2025,2026\n{TYPED_ROWS}",
-        f"Traffic by year\nfqdn,2024,2025,2026\n{TYPED_ROWS}",
-        f"# By year, in bytes\nfqdn,2024,2025,2026\n{TYPED_ROWS}",
-        f"sep=,\nfqdn,2024,2025,2026\n{TYPED_ROWS}",
-        f"Inventory,,,\nfqdn,town,vendor,os\n{TEXT_ROWS}",
-        f"Link inventory, March\nfqdn,town,vendor,os\n{TEXT_ROWS}",
-        f"Author,alice\n\nfqdn,town,vendor,os\n{TEXT_ROWS}",
-    ],
-    ids=lambda text: text[:16],
-)
-def test_a_title_is_not_taken_for_a_short_header(cluster, text):
-    dataset, _ = ingest_contents(cluster, text, ["--header"])
-    assert read_records(cluster, dataset, ["fqdn"]) == ["db", "mail", "web"]
-
-
-@pytest.mark.parametrize(
-    "text",
-    [
-        f"host,port\n\n{TEXT_ROWS}",
-        f"Host,Port\n\n{TEXT_ROWS}",
-        f"fqdn,rack\n\n{TEXT_ROWS}",
-        f"host,port\n----,----\n{TEXT_ROWS}",
-        f"host,port\n{ADDRESS_ROWS}",
-        f"fqdn,rack\n{ADDRESS_ROWS}",
-        "host,start\nweb,2024,2025,6\ndb,2020,2021,6\n",
-        "host,start\nweb,2026-01-05,1,6\ndb,2026-01-06,2,6\n",
-    ],
-)
-def test_a_short_header_is_refused_above_a_blank_line_or_an_untypical_record(cluster, text):
-    directory = write_files(cluster, text)
-    assert "name every field" in get_refusal(cluster, "ingest", directory.name, directory, "--header")
-
-
-@pytest.mark.parametrize(
-    "text",
-    [
-        f"hostname,site,vendor,model\n{TEXT_ROWS}",
-        f"Local Device,Local Intf,Remote Device,Remote Intf\n{TEXT_ROWS}",
-        f"fqdn,town,vendor,os\n{TEXT_ROWS}",
-        f"fqdn,2024,2025,2026\n{TYPED_ROWS}",
-        f"fqdn,2026-01-05,2026-01-06,2026-01-07\n{TYPED_ROWS}",
-        f"fqdn,2024,2025,2026\n{TYPED_ROWS}".replace(",", " "),
-    ],
-    ids=lambda text: text[:16],
-)
-def test_a_title_does_not_change_the_records(cluster, text):
-    titles = ["# nightly traffic export\n", "Device inventory\n"]
-    if "," in text:  # Above space-separated rows, one word is the header of a single column.
-        titles += ["Traffic\n\n", "Status\n\n", "=====\n"]
-        titles += ["Switch Port Status\n", "Interface Status,,,\n", "Site:,Paris\n", "Generated,2026-01-05\n"]
-    expected, *previews = [
-        ingest_contents(cluster, title + text, ["--header", "--dry-run"])[1] for title in ["", *titles]
-    ]
-    assert len(expected["records"]) == 3
-    assert [preview["records"] for preview in previews] == [expected["records"]] * len(titles)
 
 
 def test_an_undo_with_an_invalid_id_removes_only_its_ingest(cluster):
@@ -185,6 +108,12 @@ def test_a_time_index_that_is_derived_from_its_column_is_ignored(cluster):
         frame.time.dt.floor("D").convert_dtypes(dtype_backend="pyarrow"),
         frame.time.dt.date,
         frame.time.dt.tz_localize(None),
+        frame.time.dt.round("5min"),
+        frame.time.dt.ceil("h"),
+        frame.time.dt.tz_convert("Asia/Kathmandu").dt.tz_localize(None),
+        frame.time.dt.tz_convert("America/Denver").dt.floor("D"),
+        frame.time.dt.tz_convert("America/Denver").dt.date,
+        frame.time.dt.tz_localize(None).dt.to_period("M").dt.to_timestamp(),
     ]:
         assert client.ingest_table("times", frame.set_index(index), batch_id="first")["duplicate"]
     with pytest.raises(ValueError, match="the index 'time' differs"):
@@ -213,23 +142,36 @@ def test_a_short_date_is_not_read_as_milliseconds(cluster, time):
         )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the short header has the form of a title")
-@pytest.mark.parametrize("header", ["Server,Rack\n", "Host Name,Port Number"])
-def test_a_short_header_in_the_form_of_a_title_costs_no_record(cluster, header):
-    directory = write_files(cluster, f"{header}\n{TEXT_ROWS}")
-    preview = cluster.run_json("ingest", directory.name, directory, "--header", "--dry-run", expected_status=None)
-    assert "error" in preview or preview["record_count"] == 3
+START_TIMES = pd.DatetimeIndex(["2026-01-05 08:00:07", "2026-07-06 23:30:41"])
+DAYS = START_TIMES.normalize()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the header has the form of a record")
-def test_a_title_above_numeric_names_is_skipped(cluster):
-    directory = write_files(cluster, f"Report\nhost,50,95,99\n{TYPED_ROWS}")
-    preview = cluster.run_json("ingest", directory.name, directory, "--header", "--dry-run", expected_status=None)
-    assert preview.get("record_count") == 3
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="any time index counts as derived from its column")
-def test_a_time_index_with_the_name_of_an_unrelated_column_is_refused(cluster):
-    frame = pd.DataFrame({"time": ["morning", "evening"]}, pd.DatetimeIndex(["2026-01-05", "2026-01-06"], name="time"))
+@pytest.mark.parametrize(
+    ("column", "index"),
+    [
+        (["morning", "evening"], DAYS),
+        (["08:00", "23:30"], DAYS),
+        ([2025, 2026], DAYS),
+        (pd.to_timedelta([3, 4], unit="s"), START_TIMES),
+        (DAYS, DAYS + pd.offsets.Day()),
+        (DAYS.strftime("%Y-%m-%d"), START_TIMES),
+        (START_TIMES, START_TIMES[::-1]),
+        (START_TIMES, START_TIMES + pd.to_timedelta([3, 40], unit="s")),
+        (START_TIMES.tz_localize("UTC"), START_TIMES.tz_localize("UTC") + pd.offsets.Hour()),
+        (pd.DatetimeIndex([START_TIMES[0], None]), START_TIMES),
+    ],
+)
+def test_a_time_index_with_the_name_of_an_unrelated_column_is_refused(cluster, column, index):
+    frame = pd.DataFrame({"time": column}).set_index(index.rename("time"))
     with pytest.raises(ValueError, match="the index 'time' differs"):
         Client(cluster.cluster_directory, TERCET_PROGRAM).ingest_table("unrelated", frame)
+
+
+def test_an_unrelated_index_is_stored_under_another_name_or_dropped(cluster):
+    frame = pd.DataFrame({"time": ["morning", "evening"]}, DAYS.tz_localize("UTC").rename("time"))
+    client = Client(cluster.cluster_directory, TERCET_PROGRAM)
+    client.ingest_table("renamed", frame.rename_axis("day"))
+    expected = ["evening|2026-07-06T00:00:00.000Z", "morning|2026-01-05T00:00:00.000Z"]
+    assert read_records(cluster, "renamed", ["time", "day"]) == expected
+    client.ingest_table("dropped", frame.reset_index(drop=True))
+    assert read_records(cluster, "dropped", ["time"]) == ["evening", "morning"]

@@ -14,6 +14,7 @@ from typing import IO, Any, cast
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from tercet._data_frames import convert_data_frame
 from tercet.documents import BatchReport, IngestReceipt
 
 PathLike = str | os.PathLike[str]
@@ -51,41 +52,6 @@ def _format_option(name: str, value: object) -> list[str]:
     return [f"--{name}={os.fspath(value) if isinstance(value, os.PathLike) else value}"]
 
 
-def _is_derived_time_index(index: Any, column: Any) -> bool:
-    """Return whether the pandas `index` has times that can be those of `column`, parsed, rounded or in another zone."""
-    import pandas as pd  # Optional, but the caller has a DataFrame.
-
-    if index.inferred_type not in ("datetime64", "datetime", "date", "period"):
-        return False
-    if not pd.api.types.is_numeric_dtype(column):
-        return True
-    # Numbers can also be an aggregate, as in groupby("time").agg({"time": "count"}).
-    years = (index if index.inferred_type == "period" else pd.to_datetime(index, utc=True)).year
-    notations: list[dict[str, Any]] = [{"unit": unit} for unit in ("D", "s", "ms", "us", "ns")]
-    notations += [{"format": pattern} for pattern in ("%Y", "%Y%m", "%Y%m%d", "%Y%m%d%H%M%S")]
-    for notation in notations:
-        with suppress(ArithmeticError, ValueError):
-            if (pd.to_datetime(column, **notation).dt.year - years.to_numpy()).abs().max() <= 1:
-                return True
-    return False
-
-
-def _convert_data_frame(frame: Any) -> pa.Table:
-    """Return a pandas DataFrame's columns and named index levels, without the levels that repeat a column."""
-    names = [name for name in frame.index.names if name is not None and name not in frame.columns]
-    for level, name in enumerate(frame.index.names):
-        if name is None or name in names:
-            continue
-        index = frame.index.get_level_values(level)
-        with suppress(TypeError, ValueError):
-            if index.array.equals(frame[name].astype(index.dtype).array):
-                continue
-        if _is_derived_time_index(index, frame[name]):
-            continue
-        raise ValueError(f"the index {name!r} differs from the column {name!r}; rename one, or reset_index(drop=True)")
-    return pa.Table.from_pandas(frame.reset_index(names) if names else frame, preserve_index=False)
-
-
 class Client:
     """`cluster` is a cluster directory or URL, by default TERCET_CLUSTER. `program` is looked up in PATH."""
 
@@ -114,7 +80,7 @@ class Client:
         `options` are those of `ingest_files`.
         """
         if hasattr(table, "reset_index"):
-            table = _convert_data_frame(table)
+            table = convert_data_frame(table)
         reader = pa.RecordBatchReader.from_stream(table)
 
         def write_records(stream: IO[bytes]) -> None:
@@ -138,16 +104,18 @@ class Client:
         schema: PathLike | None = None,
         batch_id: str | None = None,
         retract: bool = False,
+        skip_stored: bool = False,
         **options: object,
     ) -> IngestReceipt:
         """Store files and directories as one atomic batch.
 
+        `skip_stored` leaves out the files that the dataset has already.
         `options` are those of `tercet ingest`, with underscores: timezone="Europe/Paris", keep=["src_as"],
         map={"bytes": "octets"} or allow_truncated=True.
         """
         path_list = [paths] if isinstance(paths, str | os.PathLike) else paths
         arguments = [dataset, *(os.fspath(path) for path in path_list)]
-        options |= {"schema": schema, "batch_id": batch_id, "retract": retract}
+        options |= {"schema": schema, "batch_id": batch_id, "retract": retract, "skip_stored": skip_stored or None}
         return cast(IngestReceipt, self._run_command(["ingest"], arguments, options))
 
     def list_datasets(self) -> list[dict[str, Any]]:
