@@ -18,3 +18,5 @@ that are not plain words, so a refusal would also refuse every such list below a
 
 **Test.** In `test_ingest_misreads.py`: `record_of_field_names`, which replaces the expected failure, the four cases after it, and
 `test_comment_that_could_be_the_header_is_noted`.
+
+This fix was later replaced: see [lines-above-the-header.md](lines-above-the-header.md).

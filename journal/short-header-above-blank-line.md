@@ -11,3 +11,5 @@ than numbers.
 **Cost.** `Server,Rack`, a blank line and rows of text have the form of a title and a header, and are read as those.
 
 **Test.** In `tests/test_ambiguous_input.py`: `refused_above_a_blank_line`.
+
+This fix was later replaced: see [lines-above-the-header.md](lines-above-the-header.md).

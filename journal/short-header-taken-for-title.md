@@ -15,3 +15,5 @@ A `#` line counts if it has several single words, and the presumed header has a 
 **Cost.** `Author,alice` directly above a header of uncommon names is refused if all columns hold text.
 
 **Test.** In `tests/test_ambiguous_input.py`: `a_short_header_is_refused`, and `a_title_is_not_taken` for the titles.
+
+This fix was later replaced: see [lines-above-the-header.md](lines-above-the-header.md).

@@ -9,3 +9,5 @@
 **Cost.** A link above the header that differs from the last sampled row in those traits is again skipped, and counted.
 
 **Test.** `title_above_named_links` in `tests/test_ingest_misreads.py` failed without the fix.
+
+This fix was later replaced: see [lines-above-the-header.md](lines-above-the-header.md).

@@ -11,3 +11,5 @@ years or dates above other numbers make a header. Mostly common names make one t
 **Cost.** `Site,Paris` directly above `fqdn,town,vendor,os` and rows of text stays ambiguous.
 
 **Test.** In `tests/test_ambiguous_input.py`: `title_does_not_change`.
+
+This fix was later replaced: see [lines-above-the-header.md](lines-above-the-header.md).

@@ -1,4 +1,4 @@
-# Some titles and short headers look alike (YV6, open)
+# Some titles and short headers look alike (YV6)
 
 **Found by** tester of the client fixes (a model). With `--header`, `Host Name,Port Number` above four text fields costs the first
 record. `Report` above `host,50,95,99` is refused, which 0.3.0 read.
@@ -10,4 +10,4 @@ such line refused ordinary titles.
 
 **Cost.** None.
 
-**Test.** Two expected failures in `tests/test_ambiguous_input.py`.
+**Later.** [`--skip-lines`](lines-above-the-header.md) made the refusal affordable.

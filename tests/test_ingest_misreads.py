@@ -189,10 +189,7 @@ STORED_CASES = {
     "disabled_link": ("a,b\n#c,d\ne,f\n", ["--no-header"], "src_device", ["a", "e"], 1),
     "signed_code": ("x\n-1\n-007\n", ["--header"], "x", ["'-007", "'-1"], 0),
     "quotes_in_comments": ('# rack "A\n1 2\n# width 19"\n3 4\n# "as-733", v2\n', [], "src_device", ["1", "3"], 3),
-    "comment_above_one_column": ("#hosts\nhost\nr1\n", ["--header"], "host", ["r1"], 1),
-    "title_above_header_and_words": ("# my hosts\nhost\nalpha\nbeta\n", [], "host", ["alpha", "beta"], 1),
     "comment_that_repeats_the_header": ("#host,site\nhost,site\nalpha,lyon\n", [], "host", ["alpha"], 1),
-    "units_above_header": ("#text,bytes\nfqdn,volume\nalpha,5\n", [], "fqdn volume", ["alpha|5"], 1),
     "prose_above_the_header": ("#exported by netbox, do not edit\nhost,site\nr1,a\n", ["--header"], "host", ["r1"], 1),
     "value_like_the_header": ("user\nUSER\nbob\n", ["--header"], "user", ["USER", "bob"], 0),
     "title_above_named_links": (f"Link inventory, March\n{NAMED_LINKS}r1,r2\n", [], "src_device", ["r1"], 1),
@@ -347,7 +344,7 @@ REFUSED_CASES = {
         [],
         "is text or opens a field",
     ),
-    "row_number_field_with_spaces": ("# host bytes\n1 r1 500\n2 r2 600\n", ["--header"], "a comment or the header"),
+    "row_number_field_with_spaces": ("# host bytes\n1 r1 500\n2 r2 600\n", ["--header"], "names only 2 of 3"),
     "commented_header_below_plain_header": ("port,size\n80,1\n22,2\n# size,port\n9000,443\n", [], "another order"),
     "row_numbers_or_weighted_links": (
         "#\tsource\ttarget\n1\t10\t20\n2\t30\t40\n",
@@ -436,18 +433,6 @@ def test_input_that_would_be_misread_is_refused(cluster, name):
     contents, options, expected_message = REFUSED_CASES[name]
     _, document = ingest_contents(cluster, contents, options, expected_status=2)
     assert expected_message in document["error"]["message"]
-
-
-def test_comment_that_could_be_the_header_is_noted(cluster):
-    directory = write_files(cluster, "#fqdn\nrouter\nsw1.example.org\n")
-    result = cluster.run_command("ingest", directory.name, directory, "--header")
-    assert '"#fqdn" was read as a comment, and "router" as the header' in result.stderr
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has the form of a title above a header")
-def test_a_common_field_name_below_a_commented_header_is_stored_or_refused(cluster):
-    _, document = ingest_contents(cluster, "#fqdn\nrouter\nsw1.example.org\n", [], expected_status=None)
-    assert document.get("record_count") == 2 or "a comment or the header" in str(document.get("error"))
 
 
 def test_typed_times_use_the_zone_that_the_dataset_remembers(cluster):

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/text_encoding.h"
 
 namespace tercet {
 
@@ -29,7 +30,8 @@ Json parse_json(std::string_view text, std::string_view description) {
       return true;
     });
   } catch (const Json::exception& exception) {
-    throw_error(ErrorCode::kInvalidInput, "{} is not valid JSON: {}", description, exception.what());
+    throw_error(ErrorCode::kInvalidInput, "{} is not valid JSON: {}{}", description, exception.what(),
+                get_encoding_advice(text));
   }
 }
 

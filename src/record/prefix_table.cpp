@@ -3,6 +3,7 @@
 #include <boost/algorithm/string.hpp>
 #include <climits>
 
+#include "base/text_encoding.h"
 #include "record/address.h"
 #include "record/literal.h"
 #include "record/value.h"
@@ -31,6 +32,15 @@ struct LabelUse {
 
 Uint128 shift_right(Uint128 value, unsigned bit_count) { return bit_count < kIpv6BitCount ? value >> bit_count : 0; }
 Uint128 shift_left(Uint128 value, unsigned bit_count) { return bit_count < kIpv6BitCount ? value << bit_count : 0; }
+
+std::string_view get_first_line(std::string_view text) { return text.substr(0, text.find_first_of("\r\n")); }
+
+// Consumes one line from `text`, and returns it without its line ending.
+std::string_view read_line(std::string_view& text) {
+  const std::string_view line = get_first_line(text);
+  text.remove_prefix(std::min(text.size(), line.size() + (text.substr(line.size()).starts_with("\r\n") ? 2 : 1)));
+  return line;
+}
 
 // Consumes one RFC 4180 row from `text`.
 void read_csv_row(std::string_view& text, char separator, bool is_padded, std::vector<std::string>& fields) {
@@ -71,10 +81,9 @@ struct TableLayout {
 // Consumes the header from `text`, with any title and blank rows above it.
 TableLayout read_header(std::string_view& text) {
   constexpr uint32_t kMaxHeaderRowNumber = 30;
-  const std::string_view first_line = text.substr(0, text.find_first_of("\r\n"));
+  const std::string_view content = text;
   for (uint32_t row_number = 1; row_number <= kMaxHeaderRowNumber && !text.empty(); ++row_number) {
-    const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
-    text.remove_prefix(std::min(text.size(), line.size() + (text.substr(line.size()).starts_with("\r\n") ? 2 : 1)));
+    const std::string_view line = read_line(text);
     for (const char separator : std::string_view(",;\t|")) {
       std::vector<std::string> names;
       boost::split(names, line, [&](char character) { return character == separator; });
@@ -93,8 +102,8 @@ TableLayout read_header(std::string_view& text) {
           row_number};
     }
   }
-  throw_error(ErrorCode::kInvalidInput, "no header has the fields prefix and label; the first row is {:.80?}",
-              first_line);
+  throw_error(ErrorCode::kInvalidInput, "no header has the fields prefix and label; the first row is {:.80?}{}",
+              get_first_line(content), get_encoding_advice(content));
 }
 
 Prefix parse_prefix(std::string_view text) {
@@ -161,6 +170,12 @@ PrefixTable parse_prefix_table(std::string_view text) {
   std::vector<LabelUse> label_uses;
   std::vector<Word> label_words(kLabelType.get_word_count());
   for (uint32_t row_number = layout.header_row_number + 1; !text.empty(); ++row_number) {
+    const std::string_view row = text;
+    // No prefix starts with '#', but a label or another field can.
+    if (row.starts_with('#') && (layout.prefix_index == 0 || !get_first_line(row).contains(layout.separator))) {
+      read_line(text);
+      continue;
+    }
     try {
       read_csv_row(text, layout.separator, layout.is_padded, fields);
       if (std::ranges::all_of(fields, [](const std::string& field) { return boost::all(field, boost::is_space()); }))
@@ -174,7 +189,8 @@ PrefixTable parse_prefix_table(std::string_view text) {
       label_uses.push_back({std::move(label), prefixes.size()});
       prefixes.emplace_back(parse_prefix(fields[layout.prefix_index])).row_number = row_number;
     } catch (const Error& error) {
-      throw_error(error.get_code(), "row {}: {}", row_number, error.what());
+      throw_error(error.get_code(), "row {}: {}{}", row_number, error.what(),
+                  get_encoding_advice(row.substr(0, row.size() - text.size())));
     }
   }
 

@@ -1,13 +1,13 @@
 #include "record/value.h"
 
 #include <array>
-#include <boost/nowide/utf/utf.hpp>
 #include <charconv>
 #include <cmath>
 #include <cstring>
 
 #include "base/error.h"
 #include "base/number.h"
+#include "base/text_encoding.h"
 #include "record/address.h"
 #include "record/ascii.h"
 #include "record/decimal.h"
@@ -40,16 +40,6 @@ bool parse_number_word(std::string_view text, Word* word, Word (*encode)(Number)
   return true;
 }
 
-bool is_utf8(std::string_view text) {
-  namespace utf = boost::nowide::utf;
-  if (is_ascii(text)) return true;
-  for (const char* cursor = text.begin(); cursor != text.end();) {
-    const utf::code_point code_point = utf::utf_traits<char>::decode(cursor, text.end());
-    if (code_point == utf::illegal || code_point == utf::incomplete) return false;
-  }
-  return true;
-}
-
 bool parse_hexadecimal_bytes(ColumnType type, std::string_view text, Word* words, size_t stride) {
   if (text.starts_with("0x") || text.starts_with("\\x")) text.remove_prefix(2);
   if (text.size() != 2 * size_t{type.length}) return false;
@@ -64,7 +54,9 @@ bool parse_hexadecimal_bytes(ColumnType type, std::string_view text, Word* words
 }  // namespace
 
 bool encode_bytes(ColumnType type, std::string_view bytes, Word* words, size_t stride) {
-  if (type.kind == kString ? bytes.size() > type.length || !is_utf8(bytes) : bytes.size() != type.length) return false;
+  if (type.kind == kString ? bytes.size() > type.length || (!is_ascii(bytes) && !is_utf8(bytes))
+                           : bytes.size() != type.length)
+    return false;
   size_t offset = 0;
   for (; offset < bytes.size(); offset += sizeof(Word), words += stride) {
     Word word = 0;

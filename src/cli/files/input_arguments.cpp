@@ -45,6 +45,12 @@ void add_input_options(CLI::App& command, InputArguments& arguments) {
                    "Field separator; by default, recognized");
   command.add_flag("--header,!--no-header", input.has_header,
                    "Whether the first row names the fields; by default, recognized");
+  command
+      .add_option("--skip-lines", input.skipped_line_count,
+                  "Skip this many lines of each text file; the next is its header or first record")
+      ->type_name("N");
+  add_choice(command, "--device-names", input.removes_domains, {{"short", true}, {"exact", false}},
+             "Store the names in LLDP tables without their domain, or as written");
   command.add_option("--timezone", values.timezone,
                      "Zone of times without an offset, such as Europe/Paris or +05:30; the dataset remembers it");
   add_choice(command, "--repeated-hour", values.repeated_hour,

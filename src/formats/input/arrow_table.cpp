@@ -2,9 +2,8 @@
 #include <arrow/api.h>
 #include <arrow/ipc/reader.h>
 
-#include <ranges>
-
 #include "formats/input/arrow_batches.h"
+#include "formats/input/lldp_table.h"
 #include "formats/input/readers.h"
 
 namespace tercet {
@@ -96,37 +95,15 @@ std::unique_ptr<Table> open_raw_table(std::shared_ptr<ByteStream> stream, const 
   return table;
 }
 
-std::unique_ptr<Table> open_lldp_table(ByteStream& stream) {
+std::unique_ptr<Table> open_lldp_table(ByteStream& stream, const InputOptions& options,
+                                       DeviceNameRegistry& device_names) {
   constexpr size_t kMaxSize = 16 * kMiB;
   const std::string_view text = stream.peek_bytes(kMaxSize + 1);
   check_input(text.size() <= kMaxSize, "an LLDP table is limited to {} bytes", kMaxSize);
   arrow::LargeStringBuilder local_devices;
   arrow::LargeStringBuilder neighbors;
-  const char line_end = trim_spaces(text).contains('\n') ? '\n' : '\r';
-  std::string_view local_device;
-  std::optional<size_t> entry_count;  // Set within a table.
-  for (const auto [index, range] : std::views::split(text, line_end) | std::views::enumerate) {
-    const std::string_view line(range);
-    if (line.find(" lldp", line.find('#')) != line.npos) {  // The command may be abbreviated.
-      check_input(!entry_count, "line {}: the previous LLDP table has no total; it is truncated", index + 1);
-      local_device = trim_spaces(line.substr(0, std::min(line.find('#'), line.find("(config"))));
-    } else if (line.starts_with("Device ID")) {
-      check_input(!local_device.empty(), "line {}: the LLDP table has no prompt that names its device", index + 1);
-      entry_count = 0;
-    } else if (line.starts_with("Total entries displayed:")) {
-      const std::string_view total = trim_spaces(line.substr(line.find(':') + 1));
-      check_input(total == std::to_string(entry_count.value_or(0)),
-                  "line {}: the LLDP table has {} entries, but its total is {}", index + 1, entry_count.value_or(0),
-                  total);
-      entry_count.reset();
-      local_device = {};
-    } else if (entry_count && !trim_spaces(line).empty() && line[0] != ' ') {  // An indented line continues an entry.
-      check_read_status(local_devices.Append(local_device) &
-                        neighbors.Append(trim_spaces(line.substr(0, line.find(' ')))));
-      ++*entry_count;
-    }
-  }
-  check_input(!entry_count, "the LLDP table has no total; it is truncated");
+  for (const auto& [local_device, neighbor] : parse_lldp_links(text, options, device_names))
+    check_read_status(local_devices.Append(local_device) & neighbors.Append(neighbor));
   const auto schema = arrow::schema({{"src_device", arrow::large_utf8()}, {"dst_device", arrow::large_utf8()}});
   const int64_t row_count = neighbors.length();
   auto rows = arrow::RecordBatch::Make(

@@ -89,6 +89,17 @@ std::string_view ByteStream::peek_bytes(size_t size) {
   return std::string_view(lookahead_).substr(0, size);
 }
 
+void ByteStream::skip_lines(size_t line_count, char line_end) {
+  constexpr size_t kStepSize = 4 * kKiB;
+  while (skipped_line_count_ < line_count) {
+    const std::string_view text = peek_bytes(kStepSize);
+    check_input(!text.empty(), "--skip-lines {} exceeds the file's {} lines", line_count, skipped_line_count_);
+    const size_t offset = text.find(line_end);
+    skip_bytes(offset == text.npos ? text.size() : offset + 1);
+    skipped_line_count_ += offset != text.npos || peek_bytes(1).empty() ? 1 : 0;
+  }
+}
+
 size_t ByteStream::read_bytes(char* output, size_t size) {
   size_t total_size = lookahead_.copy(output, size);
   skip_bytes(total_size);

@@ -39,6 +39,9 @@ class ByteStream final : public arrow::io::InputStream {
   std::string_view peek_bytes(size_t size);
   // Consumes bytes that peek_bytes returned.
   void skip_bytes(size_t size) { lookahead_.erase(0, size); }
+  // Consumes `line_count` lines. Throws kInvalidInput if there are fewer.
+  void skip_lines(size_t line_count, char line_end);
+  size_t get_skipped_line_count() const { return skipped_line_count_; }
   // Returns less than `size` only at the end.
   size_t read_bytes(char* output, size_t size);
   // Returns true once a read has returned fewer bytes than requested.
@@ -65,6 +68,7 @@ class ByteStream final : public arrow::io::InputStream {
   std::atomic<uint64_t>* progress_bytes_ = nullptr;
   std::string lookahead_;
   size_t decompressor_size_ = 0;  // Estimated from the window of the first frame.
+  size_t skipped_line_count_ = 0;
   int64_t position_ = 0;
   bool is_regular_file_ = false;
   bool has_short_read_ = false;

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/text_encoding.h"
 #include "formats/input/readers.h"
 #include "formats/input/text_table.h"
 
@@ -23,7 +24,6 @@ class DelimitedTable final : public TextTable {
     dialect_ = layout.dialect;
     header_line_ = layout.header_line;
     has_header = layout.has_header;
-    layout_note = layout.note;
     has_header_line = !header_line_.empty();
     is_empty = trim_spaces(head.substr(layout.data_offset)).empty();
     is_delimited_text = true;
@@ -217,9 +217,9 @@ class DelimitedTable final : public TextTable {
       context.count_skipped_row(kTruncatedRowReason);
       return false;
     }
-    check_input(has_field_count, "expected {} fields of {}, found {}: \"{:.80}\"", field_count, format_name,
-                fields.size(), trim_spaces(row));
-    return true;
+    if (has_field_count) return true;
+    throw_error(ErrorCode::kInvalidInput, "expected {} fields of {}, found {}: \"{:.80}\"{}", field_count, format_name,
+                fields.size(), trim_spaces(row.substr(0, row.find('\0'))), get_encoding_advice(row));
   }
 
   Dialect dialect_;

@@ -76,6 +76,11 @@ size_t split_at_spaces(const Dialect& dialect, std::string_view& text, std::vect
 
 }  // namespace
 
+char detect_line_end(std::string_view text) {
+  const std::string_view content = trim_spaces(text);
+  return !content.contains('\n') && (content.contains('\r') || text.ends_with('\r')) ? '\r' : '\n';
+}
+
 size_t Dialect::split_row(std::string_view& text, std::vector<std::string_view>& fields,
                           std::deque<std::string>& text_storage) const {
   fields.clear();

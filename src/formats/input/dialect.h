@@ -24,6 +24,9 @@ struct Dialect {
   std::string_view get_first_line(std::string_view text) const { return text.substr(0, text.find(line_end)); }
 };
 
+// Returns '\r' if that alone ends the lines of `text`, and otherwise '\n'.
+char detect_line_end(std::string_view text);
+
 struct TextLayout {
   Dialect dialect;
   std::vector<std::string> field_names;
@@ -31,13 +34,13 @@ struct TextLayout {
   std::string header_line;
   size_t data_offset = 0;
   size_t title_line_count = 0;  // Lines above the header, other than comments and blank lines.
-  std::string note;             // An assumption that the user should know, or empty.
 };
 
 // Returns true if `field_names` is a header that the caller can map.
 using HeaderPredicate = std::function<bool(std::span<const std::string> field_names)>;
 
-// Determines the layout from the first lines of a file. Throws kInvalidInput if it is ambiguous.
+// Determines the layout from the first lines of a file, after any --skip-lines. Throws kInvalidInput if it is
+// ambiguous.
 TextLayout detect_text_layout(std::string_view head, const InputOptions& options,
                               const HeaderPredicate& is_known_header);
 

@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "base/error.h"
+#include "base/text_encoding.h"
 #include "formats/input/table.h"
 #include "record/address.h"
 #include "record/digit_scanner.h"
@@ -135,14 +136,14 @@ void reject_value(ColumnType type, std::string_view text) {
   std::string cause;
   if (is_null(text) || trim_spaces(text).empty()) {
     cause = "; Tercet has no nulls";
+  } else if (!get_encoding_advice(text).empty()) {
+    cause = get_encoding_advice(text);
   } else if (type.kind <= kTimestamp && has_number_separators(text)) {
     cause = "; remove thousands separators, or pass --decimal-comma";
   } else if (type.kind <= kF64 && std::isalpha(static_cast<uint8_t>(text[0]))) {
     cause = "; text needs a string column";
   } else if (type.kind == kString && text.size() > type.length) {
     cause = format_text("; the value has {} bytes, so it needs a --schema with a longer string", text.size());
-  } else if (type.kind == kString) {
-    cause = "; convert the file to UTF-8, for example with iconv";
   }
   throw_error(ErrorCode::kInvalidInput, "expected {}, which is {}{}", format_column_type(type),
               describe_type_values(type), cause);

@@ -4,7 +4,6 @@
 #include <array>
 #include <ranges>
 
-#include "base/number.h"
 #include "formats/input/field_parser.h"
 #include "formats/input/flow_formats.h"
 #include "formats/input/table.h"
@@ -17,7 +16,8 @@ using Rows = std::span<const std::vector<std::string>>;
 
 // Words that are common in the names of fields, and rare in the names of devices.
 constexpr std::string_view kHeaderWords =
-    "category child city class code comment country customer description dest destination device dst end first from "
+    "address category child city class code comment country customer description dest destination device domain dst "
+    "end first fqdn from "
     "group host hostname id interface item key kind label left local message name neighbor neighbour node note owner "
     "parent peer port region remote right role router second service site source src start state status switch tag "
     "target text title to type user value word";
@@ -26,7 +26,6 @@ constexpr std::string_view kHeaderWords =
 constexpr auto kMissingValueWords =
     std::to_array<std::string_view>({"", "na", "nat", "nil", "none", "null", "unknown"});
 
-bool is_typed_value(std::string_view text) { return classify_text(text) != TypeKind::kString; }
 bool has_digit(std::string_view text) { return std::ranges::any_of(text, is_digit); }
 bool is_long(std::string_view text) { return text.size() > 1; }
 
@@ -37,6 +36,14 @@ bool is_mostly_typed(Rows records, size_t field_index) {
       balance += is_typed_value(values[field_index]) ? 1 : -1;
   }
   return balance > 0;
+}
+
+// Returns true if one of `names` is text, while most values below it are numbers, times or addresses.
+bool has_name_above_typed_field(std::span<const std::string> names, Rows records) {
+  return std::ranges::any_of(std::views::iota(size_t{0}, names.size()), [&](size_t index) {
+    return !is_typed_value(names[index]) && !std::ranges::contains(kMissingValueWords, normalize_name(names[index])) &&
+           is_mostly_typed(records, index);
+  });
 }
 
 // Returns the kHeaderWords that no value of `records` contains.
@@ -67,73 +74,56 @@ std::vector<std::string> split_words(std::string_view name) {
   return split_names(text, ' ');
 }
 
-bool has_distinct_name(Rows rows) {
-  const auto has_name = [](size_t index, const std::vector<std::string>& fields) {
-    return index < fields.size() && !fields[index].empty() &&
-           std::ranges::all_of(
-               fields[index], [](uint8_t character) { return std::isalpha(character) || character == '_'; });
-  };
-  return rows.size() > 1 && std::ranges::any_of(std::views::iota(size_t{0}, rows[0].size()), [&](size_t index) {
-           return has_name(index, rows[0]) && std::ranges::none_of(rows.subspan(1), std::bind_front(has_name, index));
-         });
-}
-
-size_t count_names_above_typed_fields(std::span<const std::string> names, Rows records) {
-  return std::ranges::count_if(std::views::iota(size_t{0}, names.size()), [&](size_t index) {
-    return !is_typed_value(names[index]) && !std::ranges::contains(kMissingValueWords, normalize_name(names[index])) &&
-           is_mostly_typed(records, index);
-  });
-}
-
 bool has_only_common_names(std::span<const std::string> names, Rows records) {
   const auto header_words = list_header_words(records);
   return std::ranges::all_of(names | std::views::transform(split_words) | std::views::join,
                              [&](const std::string& word) { return header_words.contains(word); });
 }
 
-bool has_mostly_common_names(std::span<const std::string> names, Rows records) {
-  const auto header_words = list_header_words(records);
-  const auto has_header_word = [&](const std::string& name) {
-    return std::ranges::any_of(split_words(name), [&](const std::string& word) { return header_words.contains(word); });
-  };
-  return 2 * std::ranges::count_if(names, has_header_word) >= std::ssize(names);
-}
+bool is_typed_value(std::string_view text) { return classify_text(text) != TypeKind::kString; }
 
-bool has_period_names(std::span<const std::string> names, Rows records) {
-  for (size_t index = 1; index < names.size(); ++index) {
-    const auto has_period = [&](const auto& values) {
-      if (index >= values.size()) return false;
-      const int year = try_parse_number<uint16_t>(values[index]).value_or(0);
-      const int previous_year = try_parse_number<uint16_t>(values[index - 1]).value_or(0);
-      return (year >= 1900 && year < 2100 && std::abs(year - previous_year) == 1) ||
-             classify_text(values[index]) == TypeKind::kTimestamp;
+bool has_field_types(std::span<const std::string> values, Rows records) {
+  const auto classify_value = [](std::string_view text) { return std::max(classify_text(text), TypeKind::kF64); };
+  int balance = 0;
+  for (size_t index = 0; index < values.size(); ++index) {
+    const auto has_same_kind = [&](const std::vector<std::string>& record) {
+      return index < record.size() && classify_value(record[index]) == classify_value(values[index]);
     };
-    if (has_period(names) && is_mostly_typed(records, index) && std::ranges::none_of(records, has_period)) return true;
+    if (is_mostly_typed(records, index))
+      balance += is_typed_value(values[index]) && std::ranges::any_of(records, has_same_kind) ? 1 : -1;
   }
-  return false;
+  return balance >= 0;
 }
 
-bool is_unambiguous_header(Rows rows, std::span<const std::string> comment_names) {
-  const std::vector<std::string>& names = rows[0];
-  const Rows records = rows.subspan(1);
-  if (std::ranges::any_of(names, is_typed_value)) return false;
-  if (count_names_above_typed_fields(names, records) > 0) return true;
-  if (!has_only_common_names(names, records)) return false;
-  return comment_names.empty() || std::ranges::equal(comment_names, names, {}, normalize_name, normalize_name) ||
-         (!has_only_common_names(comment_names, records) && has_distinct_name(rows));
+RowKind classify_first_row(Rows rows) {
+  if (std::ranges::any_of(rows[0], is_typed_value)) return RowKind::kValues;
+  if (has_name_above_typed_field(rows[0], rows.subspan(1))) return RowKind::kHeader;
+  return has_only_common_names(rows[0], rows.subspan(1)) ? RowKind::kCommonNames : RowKind::kText;
 }
 
 std::optional<bool> infer_has_header(Rows rows, char separator) {
   const std::vector<std::string>& names = rows[0];
   const Rows records = rows.subspan(1);
-  // pandas writes ",0,1" above an index and unnamed columns.
-  if (std::ranges::any_of(names, is_typed_value)) return names[0].empty() ? std::nullopt : std::optional(false);
+  const auto is_repeated = [&](const std::string& name) {
+    return std::ranges::any_of(
+        records, [&](const auto& values) { return values != names && std::ranges::contains(values, name); });
+  };
+  if (std::ranges::any_of(names, is_typed_value)) {
+    // Only an edge list is read without a header, so the row must start with a device. A header can have numbers as
+    // names, and pandas writes ",0,1" above an index and unnamed columns.
+    const auto devices = std::span(names).first(std::min<size_t>(names.size(), 2));
+    const bool has_record_types =
+        records.empty() || std::ranges::all_of(std::views::iota(size_t{0}, devices.size()), [&](size_t index) {
+          return is_typed_value(devices[index]) == is_mostly_typed(records, index);
+        });
+    const bool is_link = !names[0].empty() && has_record_types && std::ranges::any_of(devices, [&](const auto& name) {
+      return has_digit(name) || is_repeated(name);
+    });
+    return is_link ? std::optional(false) : std::nullopt;
+  }
   if (std::ranges::any_of(std::views::iota(size_t{0}, names.size()), std::bind_front(is_mostly_typed, records)))
     return true;
-  const bool has_repeated_name = std::ranges::any_of(records, [&](const auto& values) {
-    return values != names && std::ranges::find_first_of(values, names) != values.end();
-  });
-  if (has_repeated_name || separator == ' ') return std::nullopt;
+  if (std::ranges::any_of(names, is_repeated) || separator == ' ') return std::nullopt;
   const bool may_be_link =
       names.size() == 2 || (names.size() > 2 && names.size() <= kMaxEdgeListFieldCount && has_digit(names[0]));
   return may_be_link && !has_header_names(names, records) ? std::nullopt : std::optional(true);

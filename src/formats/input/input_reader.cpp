@@ -10,6 +10,7 @@
 #include <ranges>
 
 #include "base/parallel.h"
+#include "base/text_encoding.h"
 #include "formats/export_layout.h"
 #include "formats/input/input_files.h"
 #include "formats/input/readers.h"
@@ -61,6 +62,7 @@ struct InputReader::State {
   uint64_t estimated_record_count = 0;
   std::atomic<uint64_t> progress_bytes = 0;
   ExporterRegistry exporters;
+  DeviceNameRegistry device_names;
 
   std::mutex mutex;  // Guards the rest.
   std::condition_variable condition;
@@ -81,7 +83,8 @@ struct InputReader::State {
     // Arrow and Parquet throw their own exceptions for some damaged files.
     const Error original = convert_exception(exception);
     const ErrorCode code = original.get_code() == ErrorCode::kInternal ? ErrorCode::kInvalidInput : original.get_code();
-    return {code, format_text("{}: {}", path == "-" ? "stdin" : path, original.what())};
+    return {code, format_text("{}: {}{}", path == "-" ? "stdin" : path, original.what(),
+                              get_encoding_advice(original.what()))};
   }
 
   bool is_known_header(std::span<const std::string> names) const {
@@ -93,14 +96,14 @@ struct InputReader::State {
 
   std::shared_ptr<OpenFile> open_file(size_t index) {
     return std::make_shared<OpenFile>(
-        index,
-        open_table(input.files[index], options, [this](auto names) { return is_known_header(names); }, progress_bytes));
+        index, open_table(
+                   input.files[index], options, [this](auto names) { return is_known_header(names); }, progress_bytes,
+                   device_names));
   }
 
   void attach_mapper(OpenFile& file) const {
     if (!file.has_content()) return;
     file.mapper = create_mapper(*file.table, *options.schema, options);
-    if (!file.table->layout_note.empty()) file.mapper->description.notes.insert(file.table->layout_note);
   }
 
   void resolve_schema(Table& table) {

@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
+#include "base/text_encoding.h"
 #include "formats/input/flow_formats.h"
 #include "formats/input/readers.h"
 #include "formats/input/text_table.h"
@@ -115,7 +116,7 @@ class JsonTable final : public TextTable {
     std::set<std::string> known_keys;  // In lower case.
     std::set<std::string> nested_keys;
     ChunkContext context;
-    for (uint64_t line_number = 1; !text.empty(); ++record_count) {
+    for (uint64_t line_number = line_number_; !text.empty(); ++record_count) {
       size_t position = 0;
       visit_record(text, line_number, context, [&](Member& field) {
         const std::string_view key = field.unescaped_key();
@@ -188,7 +189,8 @@ class JsonTable final : public TextTable {
       for (Member field : document.get_object().value()) visit_field(field);
       if (!document.at_end()) throw simdjson::simdjson_error(simdjson::TRAILING_CONTENT);
     } catch (const simdjson::simdjson_error& error) {
-      throw_error(ErrorCode::kInvalidInput, "line {}: invalid or truncated JSON ({})", line_number, error.what());
+      throw_error(ErrorCode::kInvalidInput, "line {}: invalid or truncated JSON ({}){}", line_number, error.what(),
+                  get_encoding_advice(record));
     }
     text.remove_prefix(record.size());
     return std::exchange(line_number, line_number + (is_line_delimited_ ? 0 : count_character(record, '\n')));

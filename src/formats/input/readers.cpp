@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <array>
 
+#include "base/text_encoding.h"
 #include "formats/input/embedded_rows.h"
 #include "formats/input/flow_formats.h"
+#include "formats/input/lldp_table.h"
+#include "formats/input/text_table.h"
 
 namespace tercet {
 namespace {
@@ -12,7 +15,6 @@ namespace {
 using namespace std::string_view_literals;
 
 constexpr size_t kProbeSize = 4 * kKiB;
-constexpr std::string_view kUtf16Advice = "the file is UTF-16; convert it with: iconv -f UTF-16 -t UTF-8 FILE";
 
 // Formats that cannot be read, by their first bytes.
 constexpr auto kUnsupportedFormats = std::to_array<std::pair<std::string_view, std::string_view>>({
@@ -20,8 +22,6 @@ constexpr auto kUnsupportedFormats = std::to_array<std::pair<std::string_view, s
     {"Date first seen ", "nfdump's default output rounds counters and shortens addresses; use: nfdump -r FILE -o csv"},
     {"Date flow start ", "nfdump's default output rounds counters and shortens addresses; use: nfdump -r FILE -o csv"},
     {"\xde\xad\xbe\xef", "this is a binary SiLK file; convert it with: rwcut FILE"},
-    {"\xff\xfe", kUtf16Advice},
-    {"\xfe\xff", kUtf16Advice},
     {"PK\x03\x04", "this is a ZIP archive or a spreadsheet; extract it, or save it as CSV"},
     {"BZh91AY", "the file is compressed with bzip2; pipe it in with: bzcat FILE | tercet ingest DATASET -"},
     {"\xfd"
@@ -41,6 +41,7 @@ bool is_raw_schema(const std::optional<Schema>& schema) {
                                        [](const Column& column) { return column.type.kind == TypeKind::kBytes; });
 }
 
+// Returns "text" for any text format.
 std::string_view detect_format(const Path& path, std::string_view head, const InputOptions& options) {
   const Path extension = path.extension();
   if (is_gensort_record(head) || extension == ".raw") return "raw";
@@ -53,10 +54,31 @@ std::string_view detect_format(const Path& path, std::string_view head, const In
     check_input(!head.starts_with(magic) && !text.starts_with(magic), "{}", advice);
   }
   if (head.starts_with("PAR1") && head.contains('\0')) return "parquet";
-  const std::string_view first_line = text.substr(0, text.find_first_of("\r\n"));
+  return "text";
+}
+
+// Consumes a byte order mark and the lines of --skip-lines. Throws if the file does not start as UTF-8 text does.
+void skip_text_prefix(ByteStream& stream, const InputOptions& options) {
+  const std::string_view head = trim_spaces(stream.peek_bytes(kProbeSize));
+  check_input(!head.starts_with("\0\0\0\0"sv),
+              "the file starts with NUL bytes, from damage or from logrotate's copytruncate; store the rest with: "
+              "tr -d '\\0' < FILE | tercet ingest DATASET -");
+  // The line ending of UTF-16 has two bytes.
+  const std::string_view first_line = head.substr(0, std::min(head.find_first_of("\r\n"), head.size()) + 2);
   check_input(!first_line.contains('\0'),
-              "the file is binary, in no recognized format; for Sort Benchmark records pass --format gensort");
-  if (first_line.contains("# show lldp")) return "lldp";
+              "the file is neither UTF-8 text nor in a recognized binary format (Sort Benchmark records need --format "
+              "gensort){}",
+              get_encoding_advice(first_line));
+  const bool is_blank = head.empty();
+  if (stream.peek_bytes(kByteOrderMark.size()) == kByteOrderMark) stream.skip_bytes(kByteOrderMark.size());
+  if (options.skipped_line_count && !is_blank)
+    stream.skip_lines(*options.skipped_line_count, detect_line_end(stream.peek_bytes(kHeadSize)));
+}
+
+std::string_view detect_text_format(const Path& path, std::string_view head) {
+  const Path extension = path.extension();
+  const std::string_view text = trim_spaces(head);
+  if (is_lldp_output(text)) return "lldp";
   const std::string_view first_element = trim_spaces(text.substr(text.starts_with('[') ? 1 : 0));
   const bool is_json =
       first_element.starts_with('{') || (text.starts_with('[') && first_element.find_first_of("[]") == 0);
@@ -103,24 +125,25 @@ std::unique_ptr<Table> open_embedded_table(const EmbeddedRows& rows) {
 
 std::unique_ptr<Table> open_content(const std::shared_ptr<ByteStream>& stream, const InputFile& file,
                                     const InputOptions& options, const HeaderPredicate& is_known_header,
-                                    std::atomic<uint64_t>& progress_bytes) {
-  const std::string_view head = stream->peek_bytes(kProbeSize);
-  const bool has_byte_order_mark = head.starts_with(kByteOrderMark);
-  const std::string_view format = options.format.empty() ? detect_format(file.path, head, options) : options.format;
+                                    std::atomic<uint64_t>& progress_bytes, DeviceNameRegistry& device_names) {
+  std::string_view format = options.format;
+  if (format.empty()) format = detect_format(file.path, stream->peek_bytes(kProbeSize), options);
   if (format == "gensort" || format == "raw") {
     if (file.export_schema && is_raw_schema(*file.export_schema)) return open_raw_table(stream, *file.export_schema);
     const Schema gensort_schema{{{"key", {TypeKind::kBytes, 10}}, {"value", {TypeKind::kBytes, 90}}}};
     return open_raw_table(stream, is_raw_schema(options.schema) ? *options.schema : gensort_schema);
   }
+  if (format != "parquet" && format != "arrow") skip_text_prefix(*stream, options);
+  if (format == "text") format = detect_text_format(file.path, stream->peek_bytes(kHeadSize));
+  const std::string_view head = stream->peek_bytes(kProbeSize);
   if (head.size() < kProbeSize) {
-    const std::string_view content = trim_spaces(head.substr(has_byte_order_mark ? kByteOrderMark.size() : 0));
+    const std::string_view content = trim_spaces(head);
     check_input(!content.empty() || file.may_be_empty || stream->is_compressed(), "the file is empty");
     if (content.empty() || is_empty_interval(content)) return std::make_unique<EmptyTable>(!content.empty());
   }
   if (format == "parquet") return open_parquet_table(*stream, options, progress_bytes);
   if (format == "arrow") return open_ipc_table(stream);
-  if (has_byte_order_mark) stream->skip_bytes(kByteOrderMark.size());
-  if (format == "lldp") return open_lldp_table(*stream);
+  if (format == "lldp") return open_lldp_table(*stream, options, device_names);
   if (const auto rows = format == "json" ? extract_json_rows(*stream, file, options) : std::nullopt)
     return open_embedded_table(*rows);
   const auto detect_layout = [&](std::string_view text) { return detect_text_layout(text, options, is_known_header); };
@@ -134,7 +157,8 @@ std::unique_ptr<Table> open_content(const std::shared_ptr<ByteStream>& stream, c
 }  // namespace
 
 std::unique_ptr<Table> open_table(const InputFile& file, const InputOptions& options,
-                                  const HeaderPredicate& is_known_header, std::atomic<uint64_t>& progress_bytes) {
+                                  const HeaderPredicate& is_known_header, std::atomic<uint64_t>& progress_bytes,
+                                  DeviceNameRegistry& device_names) {
   const auto is_known_with_partitions = [&](std::span<const std::string> header) {
     std::vector<std::string> names(std::from_range, header);
     for (const PartitionField& field : file.partition_fields) names.push_back(field.name);
@@ -142,7 +166,8 @@ std::unique_ptr<Table> open_table(const InputFile& file, const InputOptions& opt
   };
   const bool is_raw_part = file.export_schema && file.path.ends_with(".raw");  // It can start with any bytes.
   const auto stream = ByteStream::open_path(file.path, progress_bytes, !is_raw_part);
-  std::unique_ptr<Table> table = open_content(stream, file, options, is_known_with_partitions, progress_bytes);
+  std::unique_ptr<Table> table =
+      open_content(stream, file, options, is_known_with_partitions, progress_bytes, device_names);
   table->decompressor_size = stream->get_decompressor_size();
   if (const auto rows = file.export_schema ? std::nullopt : extract_table_rows(*table, file, options))
     table = open_embedded_table(*rows);

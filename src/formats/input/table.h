@@ -110,7 +110,6 @@ class Table {
   virtual ChunkStream open_stream(size_t stream_index) = 0;
 
   std::string format_name;
-  std::string layout_note;  // Delimited text only. See TextLayout::note.
   std::vector<std::string> field_names;
   std::vector<bool> is_field_selected;
   size_t stored_field_count = 0;                // The first field_names, which the file itself has.

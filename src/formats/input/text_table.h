@@ -24,7 +24,11 @@ class TextTable : public Table {
       "complete rows";
 
   TextTable(std::shared_ptr<ByteStream> stream, bool allows_truncation)
-      : stream_(std::move(stream)), allows_truncation_(allows_truncation) {}
+      : stream_(std::move(stream)),
+        allows_truncation_(allows_truncation),
+        line_number_(1 + stream_->get_skipped_line_count()) {
+    if (line_number_ > 1) preamble_counts_["--skip-lines"] = line_number_ - 1;
+  }
 
   FieldBatch read_first_rows() override;
 
@@ -39,7 +43,7 @@ class TextTable : public Table {
 
   std::shared_ptr<ByteStream> stream_;
   bool allows_truncation_;
-  uint64_t line_number_ = 1;  // Of the next unread byte.
+  uint64_t line_number_;  // Of the next unread byte.
   char line_end_ = '\n';
   SkippedRowCounts preamble_counts_;
 

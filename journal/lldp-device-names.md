@@ -1,0 +1,17 @@
+# LLDP tables joined and split devices
+
+**Symptom.** With exit status 0, `Rack Server 11` and `Rack Server 12` became the device `Rack`. A name of 20 characters from IOS
+included the interface. The prompt `sw2#` and the neighbor `sw2.example.org` were two devices. Another vendor's table gave no links.
+
+**Cause.** A name ended at the first space, and lines outside Cisco's tables were ignored.
+
+**Fix.** `lldp_table.cpp` cuts a name at the header's `Local Intf` column if the hold time is aligned, and otherwise at a gap of two
+spaces. Columns alone fail on a public sample whose names were edited, and gaps alone on IOS. Unread output of the command is an
+error. One parser of prompts also recognizes the format, so `sh lldp nei` works on the first line.
+
+Removing every domain by default would rename the devices of existing datasets, and join `sw.paris` with `sw.lyon`. So
+`DeviceNameRegistry` refuses names that may be one device's, over all files of an ingest, and `--device-names` selects the reading.
+
+**Not covered.** Names in separate ingests are not compared.
+
+**Test.** `tests/test_ingest_lldp.py`.

@@ -1,0 +1,162 @@
+#include "formats/input/lldp_table.h"
+
+#include <ranges>
+
+#include "base/error.h"
+#include "base/text_encoding.h"
+#include "formats/input/dialect.h"
+#include "record/digit_scanner.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kNotFound = std::string_view::npos;
+constexpr std::string_view kDeviceHeading = "Device ID";
+constexpr std::string_view kInterfaceHeading = "Local Intf";
+constexpr std::string_view kTotalPrefix = "Total entries displayed:";
+
+struct Prompt {
+  std::string_view device;
+  bool lists_neighbors = false;
+};
+
+// Parses "sw1# sh lldp nei", "sw1(config)#", "sw1>" or "RP/0/RP0/CPU0:sw1#".
+std::optional<Prompt> parse_prompt(std::string_view line) {
+  const size_t end = line.find_first_of("#>");
+  std::string_view device = trim_spaces(line.substr(0, std::min(end, line.find('('))));
+  if (end == kNotFound || device.empty() || device.find_first_of(" \t,;|\"") != kNotFound) return std::nullopt;
+  device.remove_prefix(device.rfind(':') + 1);
+  const std::string command = normalize_name(line.substr(end));
+  return Prompt{device, command.contains("lldpn") || command.ends_with("lldptable")};
+}
+
+bool is_column_header(std::string_view line) {
+  return line.starts_with(kDeviceHeading) && !line.contains('\t') &&
+         trim_spaces(line.substr(kDeviceHeading.size())).starts_with(kInterfaceHeading);
+}
+
+// Reads a log line by line. Its errors do not name the line.
+class LldpParser {
+ public:
+  LldpParser(const InputOptions& options, DeviceNameRegistry& device_names)
+      : options_(options), device_names_(device_names) {}
+
+  void read_line(std::string_view line) {
+    check_input(!line.contains('\0'), "the line is not text{}", get_encoding_advice(line));
+    const std::string_view content = trim_spaces(line);
+    if (content.empty()) return;
+    // Within a table, a name can contain '#'.
+    if (const auto prompt = parse_prompt(line); prompt && (header_.empty() || prompt->lists_neighbors)) {
+      finish_command();
+      prompt_ = *prompt;
+    } else if (is_column_header(line)) {
+      check_input(header_.empty(), "the previous LLDP table has no total; it is truncated");
+      check_input(prompt_.lists_neighbors, "the LLDP table has no prompt that names its device");
+      header_ = line;
+      first_link_index_ = links.size();
+      has_unread_output_ = false;
+    } else if (header_.empty()) {
+      // The other lines are a device's error message, as when it has no neighbors.
+      has_unread_output_ |=
+          prompt_.lists_neighbors && content != "^" && !content.starts_with('%') && !content.starts_with("ERROR");
+    } else if (content.starts_with(kTotalPrefix)) {
+      finish_table(trim_spaces(content.substr(kTotalPrefix.size())));
+    } else {
+      read_entry(line, content);
+    }
+  }
+
+  void finish_command() const {
+    check_input(header_.empty(), "the LLDP table of {} has no total; it is truncated", prompt_.device);
+    check_input(!has_unread_output_,
+                "the LLDP output of {} has no table with Cisco's columns \"{}\" and \"{}\"; convert it to CSV with the "
+                "header src_device,dst_device",
+                prompt_.device, kDeviceHeading, kInterfaceHeading);
+  }
+
+  std::vector<std::array<std::string_view, 2>> links;
+
+ private:
+  void finish_table(std::string_view total) {
+    const size_t entry_count = links.size() - first_link_index_;
+    check_input(wrapped_name_.empty() && total == std::to_string(entry_count),
+                "the LLDP table has {} complete entries, but its total is {}", entry_count, total);
+    header_ = {};
+    prompt_ = {};
+  }
+
+  // A name can have spaces. NX-OS puts a long one on its own line, and IOS truncates it at the next column.
+  void read_entry(std::string_view line, std::string_view content) {
+    const size_t interface_offset = header_.find(kInterfaceHeading);
+    const size_t hold_time_offset = header_.find("Hold-time");
+    const bool is_aligned =
+        hold_time_offset < line.size() && line[hold_time_offset - 1] == ' ' && is_digit(line[hold_time_offset]);
+    if (line.data() != content.data()) {
+      // Any other indented line continues a port's name.
+      if (!wrapped_name_.empty() || is_aligned) add_link(std::exchange(wrapped_name_, {}), /*fills_column=*/false);
+      return;
+    }
+    check_input(wrapped_name_.empty(), "\"{:.80}\" above is not an entry of `show lldp neighbors`", wrapped_name_);
+    const size_t gap_offset = std::min(content.find("  "), content.find('\t'));
+    if (gap_offset == kNotFound) {
+      wrapped_name_ = content;
+    } else if (is_aligned) {
+      add_link(trim_spaces(line.substr(0, interface_offset)), !line.substr(interface_offset - 1, 2).contains(' '));
+    } else {
+      // A hold time follows the first gap if only one space, or none, follows the name.
+      const bool ends_at_gap = gap_offset <= interface_offset || !is_digit(trim_spaces(content.substr(gap_offset))[0]);
+      check_input(ends_at_gap || line.substr(interface_offset - 1, 2).contains(' '),
+                  "the entry \"{:.80}\" is not aligned with its header; put two spaces after the device's name",
+                  content);
+      add_link(trim_spaces(line.substr(0, ends_at_gap ? gap_offset : interface_offset)), /*fills_column=*/false);
+    }
+  }
+
+  void add_link(std::string_view neighbor, bool fills_column) {
+    links.push_back({device_names_.resolve_name(prompt_.device, /*may_be_truncated=*/false, options_.removes_domains),
+                     device_names_.resolve_name(neighbor, fills_column, options_.removes_domains)});
+  }
+
+  const InputOptions& options_;
+  DeviceNameRegistry& device_names_;
+  Prompt prompt_;
+  std::string_view header_;        // Empty outside a table.
+  std::string_view wrapped_name_;  // Its other columns are on the next line.
+  size_t first_link_index_ = 0;    // Of the current table.
+  bool has_unread_output_ = false;
+};
+
+}  // namespace
+
+bool is_lldp_output(std::string_view head) {
+  bool is_first_line = true;
+  for (const auto characters : std::views::split(trim_spaces(head), detect_line_end(head))) {
+    const std::string_view line(characters);
+    if (is_column_header(line)) return true;
+    if (std::exchange(is_first_line, false) && parse_prompt(line).value_or(Prompt{}).lists_neighbors) return true;
+    // The next lines can be a quoted field of delimited text.
+    if (std::ranges::count(line, '"') % 2 != 0) break;
+  }
+  return false;
+}
+
+std::vector<std::array<std::string_view, 2>> parse_lldp_links(std::string_view text, const InputOptions& options,
+                                                              DeviceNameRegistry& device_names) {
+  LldpParser parser(options, device_names);
+  size_t line_number = options.skipped_line_count.value_or(0);
+  try {
+    for (const auto characters : std::views::split(text, detect_line_end(text))) {
+      ++line_number;
+      std::string_view line(characters);
+      // Each of several concatenated files can have the mark.
+      if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+      parser.read_line(line);
+    }
+  } catch (const Error& error) {
+    throw_error(error.get_code(), "line {}: {}", line_number, error.what());
+  }
+  parser.finish_command();
+  return std::move(parser.links);
+}
+
+}  // namespace tercet

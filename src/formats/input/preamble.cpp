@@ -1,0 +1,123 @@
+#include "formats/input/preamble.h"
+
+#include <ranges>
+
+#include "base/error.h"
+#include "formats/input/header_inference.h"
+
+namespace tercet {
+namespace {
+
+bool is_single_word(std::string_view text) { return !text.contains(' ') && !is_typed_value(text); }
+
+// Returns true if no value of `row` has more than two words, or is a number, a time, an address or a setting.
+bool is_name_list(const SampleRow& row) {
+  return std::ranges::none_of(row.fields, [](const std::string& field) {
+    return std::ranges::count(field, ' ') > 1 || is_typed_value(field) || field.find_first_of("=:") != field.npos;
+  });
+}
+
+// Returns true if `comment`, and not `first_row` below it, can be the header.
+bool can_comment_be_header(const SampleRow& comment, const SampleRow& first_row, RowKind first_row_kind) {
+  if (std::ranges::equal(comment.fields, first_row.fields, {}, normalize_name, normalize_name)) return false;
+  const bool has_field_count = comment.count_values() <= first_row.fields.size() &&
+                               (comment.count_values() >= first_row.count_values() ||
+                                (comment.fields.size() == first_row.fields.size() && !comment.fields.back().empty()));
+  if (first_row_kind == RowKind::kHeader)
+    return has_field_count && is_name_list(comment) && std::ranges::all_of(comment.fields, is_single_word);
+  if (first_row_kind == RowKind::kCommonNames) return has_field_count && is_name_list(comment);
+  // The # can itself name a field of row numbers.
+  const size_t name_count = comment.count_values() + (is_typed_value(first_row.fields[0]) ? 1 : 0);
+  return has_field_count ||
+         (is_name_list(comment) && name_count > 1 && comment.count_values() <= first_row.fields.size());
+}
+
+// Returns true if `title` can be a header that lacks names, and `first_row` below it a record.
+bool can_title_be_header(const SampleRow& title, const SampleRow& first_row, RowKind first_row_kind) {
+  if (first_row_kind == RowKind::kHeader || title.line.starts_with("sep=")) return false;
+  if (title.count_values() > 1 || title.fields[0].empty()) return true;
+  const std::string& text = title.fields[0];
+  const bool is_heading = text[0] != convert_to_lower(text[0]) && first_row.line_number > title.line_number + 1;
+  return is_single_word(text) && !is_heading &&
+         (first_row_kind == RowKind::kValues ||
+          (first_row_kind == RowKind::kText && has_only_common_names(title.fields, {})));
+}
+
+// Throws if `rows[0]`, although it has a row's field count, can be a title above the header.
+void check_second_row(std::span<const SampleRow> rows) {
+  const auto second_row = std::ranges::find(rows.subspan(1), false, &SampleRow::is_comment);
+  if (second_row == rows.end()) return;
+  const bool is_like_title =
+      !std::ranges::all_of(rows[0].fields, is_single_word) || second_row->line_number > rows[0].line_number + 1;
+  check_input(!is_like_title || classify_first_row(list_row_fields({second_row, rows.end()})) != RowKind::kCommonNames,
+              "line {0}: cannot tell whether \"{2:.80}\" is a title or the header; pass --skip-lines {0} for a title, "
+              "or --skip-lines {1} for the header",
+              rows[0].line_number, rows[0].line_number - 1, trim_spaces(rows[0].line));
+}
+
+}  // namespace
+
+std::vector<std::vector<std::string>> list_row_fields(std::span<const SampleRow> rows) {
+  return rows | std::views::filter(std::not_fn(&SampleRow::is_comment)) | std::views::transform(&SampleRow::fields) |
+         std::ranges::to<std::vector>();
+}
+
+size_t select_header(std::span<const SampleRow> rows, size_t first_row_index, const InputOptions& options) {
+  const SampleRow& first_row = rows[first_row_index];
+  const RowKind kind = classify_first_row(list_row_fields(rows.subspan(first_row_index)));
+  const auto can_be_header = [&](const SampleRow& row) {
+    return !normalize_name(row.line).empty() &&
+           (row.is_comment ? can_comment_be_header(row, first_row, kind) : can_title_be_header(row, first_row, kind));
+  };
+  const auto preamble = rows.first(first_row_index);
+  const auto header = std::ranges::find_last_if(preamble, can_be_header).begin();
+  if (header == preamble.end()) {
+    if (kind == RowKind::kText && !options.skipped_line_count) check_second_row(rows.subspan(first_row_index));
+    return first_row_index;
+  }
+  check_input(
+      header->fields.size() >= first_row.count_values() && (header->is_comment || !header->fields.back().empty()),
+      "line {0}: cannot tell whether \"{1:.80}\" is a title or a header that names only {2} of {3} fields; pass "
+      "--skip-lines {4} for a title, or name every field",
+      header->line_number, trim_spaces(header->line), header->count_values(), first_row.fields.size(),
+      first_row.line_number - 1);
+  const bool is_selected = options.skipped_line_count && header == preamble.begin();
+  // As numpy.savetxt writes it.
+  const bool is_only_text = std::ranges::all_of(first_row.fields, is_typed_value) &&
+                            std::ranges::all_of(header->fields, is_single_word) &&
+                            std::ranges::count_if(preamble, can_be_header) == 1;
+  check_input(is_selected || is_only_text,
+              "line {0}: cannot tell whether \"{1:.80}\" is a {2} or the header; pass --skip-lines {3} for a {2}, or "
+              "--skip-lines {4} for the header; a file without a header needs --no-header",
+              header->line_number, trim_spaces(header->line), header->is_comment ? "comment" : "title",
+              first_row.line_number - 1, header->line_number - 1);
+  return header - preamble.begin();
+}
+
+void check_titles(std::span<const SampleRow> rows, size_t header_index, char separator) {
+  const SampleRow& header = rows[header_index];
+  const auto records = list_row_fields(rows.subspan(header_index + 1));
+  // A line with this spacing is prose, unless the table has it too.
+  const std::string spacing = header.fields.size() == 1 ? " " : std::string{separator, ' '};
+  const bool has_spacing =
+      separator == ' ' || records.empty() || std::ranges::any_of(rows.subspan(header_index), [&](const SampleRow& row) {
+        return !row.is_comment && row.line.contains(spacing);
+      });
+  const auto is_name = [&](const std::string& value) {
+    return !value.empty() && std::ranges::contains(header.fields, value);
+  };
+  for (const SampleRow& row : rows.first(header_index)) {
+    const size_t value_count = row.count_values();
+    if (row.is_comment || row.line.starts_with("sep=") || normalize_name(row.line).empty() ||
+        (value_count == 1 && header.count_values() > 1))
+      continue;
+    const bool can_be_record = row.fields.size() >= header.count_values() && value_count <= header.fields.size() &&
+                               (has_spacing || !row.line.contains(spacing)) && has_field_types(row.fields, records);
+    check_input(!can_be_record && !is_typed_value(row.fields[0]) && std::ranges::count_if(row.fields, is_name) < 2,
+                "line {}: \"{:.80}\" precedes the header, but can be part of a table; pass --skip-lines {} if the "
+                "lines above the header hold no records, or move the header above them",
+                row.line_number, trim_spaces(row.line), header.line_number - 1);
+  }
+}
+
+}  // namespace tercet
