@@ -50,8 +50,8 @@ package: build
 	deploy/package.sh $(BUILD_DIRECTORY) $(ENV_DIRECTORY) dist
 
 # The directories of src/, in the order of docs/architecture.md. None includes a header of a later one.
-LAYERS := base record sketch sort graph storage pages rpc task protocol exchange planning jobs metadata catalog worker \
-  coordinator server simulation formats client deployment cli
+LAYERS := base record sketch sort graph storage pages rpc task protocol exchange planning jobs metadata catalog \
+  migrations worker coordinator server simulation formats client deployment cli
 lint-layers:
 	@for layer in $$(ls src); do \
 	  allowed=$$(echo $(LAYERS) | grep -oP ".*\b$$layer\b" | tr ' ' '|'); \

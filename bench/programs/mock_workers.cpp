@@ -8,8 +8,8 @@
 #include <print>
 #include <ranges>
 
-#include "catalog/dataset_catalog.h"
 #include "client/ingest_uploader.h"
+#include "migrations/catalog_migration.h"
 #include "modelled_group.h"
 #include "protocol/worker_protocol.h"
 #include "record/value.h"

@@ -109,11 +109,13 @@ struct DeleteOutput {
   std::string output_id;
 };
 struct RenameOutput {
+  static constexpr FeatureVersion kSinceVersion = 4;
   std::string old_id;
   std::string new_id;
 };
 // The response to the request that made the preceding change, for a client that repeats the request.
 struct OperationReceipt {
+  static constexpr FeatureVersion kSinceVersion = 4;
   uint64_t request_hash = 0;
   uint64_t sequence = 0;
   uint64_t removed_record_count = 0;
@@ -125,6 +127,7 @@ struct SetRecorders {
 };
 // A worker has joined, or its location has changed.
 struct RegisterWorker {
+  static constexpr FeatureVersion kSinceVersion = 4;
   WorkerId id = 0;
   std::string name;
   std::string machine;
@@ -133,22 +136,30 @@ struct RegisterWorker {
   bool operator==(const RegisterWorker&) const = default;
 };
 struct RemoveWorker {
+  static constexpr FeatureVersion kSinceVersion = 4;
   WorkerId id = 0;
 };
 // Stores the *retention clock*: the milliseconds for which the cluster has had a leader, by the leaders' monotonic
 // clocks. It never runs faster than real time, so no wall clock can end a retention early.
 struct SetRetentionTime {
+  static constexpr FeatureVersion kSinceVersion = 4;
   int64_t time = 0;
 };
 // A history with sequence 0 counts as empty, so this precedes any other change to it that recovery must restore.
 struct StartSequence {
+  static constexpr FeatureVersion kSinceVersion = 5;
   uint64_t sequence = 1;
+};
+// The first commit record of `version`.
+struct RaiseFeatureVersion {
+  static constexpr FeatureVersion kSinceVersion = 6;
+  FeatureVersion version = 0;
 };
 
 // The order of the alternatives is part of the stored format.
 using CatalogChange = std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups,
                                    DropDataset, PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput,
                                    StorageSettings, SetRecorders, CopysetTable, RenameOutput, OperationReceipt,
-                                   RegisterWorker, RemoveWorker, SetRetentionTime, StartSequence>;
+                                   RegisterWorker, RemoveWorker, SetRetentionTime, StartSequence, RaiseFeatureVersion>;
 
 }  // namespace tercet

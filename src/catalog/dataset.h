@@ -82,7 +82,7 @@ struct Dataset {
   std::vector<SummaryPartition> summaries;
   IngestHistory ingests;
 
-  // Version 3 ends here.
+  SinceVersion<4> since_version_4;
   // From this sequence on, records below `truncation_watermark` are missing and were not folded.
   uint64_t truncation_sequence = kNeverRemoved;
   Word truncation_watermark = 0;

@@ -118,6 +118,8 @@ struct ChangeApplier {
 
   void operator()(const StartSequence& change) const { catalog.position.sequence = change.sequence; }
 
+  void operator()(const RaiseFeatureVersion& change) const { catalog.feature_version = change.version; }
+
   void operator()(const CopysetTable& table) const { catalog.copyset_table = table; }
 
   void operator()(const StorageSettings& settings) const { catalog.settings = settings; }
@@ -128,14 +130,12 @@ struct ChangeApplier {
   }
 };
 
-DatasetCatalog take_checkpoint(ByteSpan& stream) {
-  const uint32_t version = get_first_record_version(stream);
-  if (version == 2) return replay_version_2(stream);
-  const ByteSpan body = take_commit_record(stream).body;
-  return version == 3 ? decode_version_3_checkpoint(body) : decode_message<DatasetCatalog>(body);
-}
-
 }  // namespace
+
+Bytes DatasetCatalog::encode_change(const CatalogChange& change) const {
+  const auto* raise = std::get_if<RaiseFeatureVersion>(&change);
+  return encode_for_version(change, raise != nullptr ? raise->version : feature_version);
+}
 
 void DatasetCatalog::apply_change(const CatalogChange& change, ByteSpan body, const GroupObserver& observer) {
   ++position.index;
@@ -202,15 +202,21 @@ uint64_t DatasetCatalog::count_forked_changes(const DatasetCatalog& other) const
 void replay_changes(DatasetCatalog& catalog, ByteSpan stream) {
   while (!stream.empty()) {
     const CommitRecord record = take_commit_record(stream);
-    replay_record(record, catalog.position,
-                  [&] { catalog.apply_change(decode_message<CatalogChange>(record.body), record.body, ignore_group); });
+    replay_record(record, catalog.position, [&] {
+      catalog.apply_change(decode_for_version<CatalogChange>(record.body, record.header.get_version()), record.body,
+                           ignore_group);
+    });
   }
 }
 
-DatasetCatalog replay_history(ByteSpan stream) {
-  DatasetCatalog catalog = take_checkpoint(stream);
-  replay_changes(catalog, stream);
-  return catalog;
+DatasetCatalog take_checkpoint(ByteSpan& stream) {
+  const CommitRecord record = take_commit_record(stream);
+  return decode_for_version<DatasetCatalog>(record.body, record.header.get_version());
+}
+
+void append_checkpoint(Bytes& stream, const DatasetCatalog& catalog) {
+  append_commit_record(stream, catalog.position, encode_for_version(catalog, catalog.feature_version),
+                       catalog.feature_version);
 }
 
 }  // namespace tercet

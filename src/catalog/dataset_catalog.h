@@ -1,8 +1,6 @@
 // The catalog of datasets and stored job output, as a deterministic state machine. It does no I/O.
 //
-// DatasetCatalog, CatalogChange and every type inside them are stored by field order, as version 4 of the commit
-// records. To change one, freeze a copy of the types as catalog_version_2.cpp does, and raise kCommitRecordVersion.
-// tests/unit/catalog/stored_format_test.cpp fails if the encoding changes.
+// DatasetCatalog, CatalogChange and every type inside them are stored. docs/formats.md says how to change one.
 #pragma once
 
 #include <cereal/types/set.hpp>
@@ -31,12 +29,16 @@ struct DatasetCatalog {
   std::set<UploadId> open_uploads;
   std::multimap<std::string, Dataset> datasets;  // A dropped dataset stays until it is purged.
   std::map<std::string, std::vector<PlacedFile>> outputs;
-  // Version 3 ends here.
+  SinceVersion<4> since_version_4;
   std::vector<OperationReceipt> receipts;  // The latest ones, oldest first.
   std::map<WorkerId, RegisterWorker> members;
   std::set<WorkerId> removed_workers;     // They are never admitted again.
   std::optional<int64_t> retention_time;  // Of the last SetRetentionTime.
+  SinceVersion<6> since_version_6;
+  FeatureVersion feature_version = 5;  // Of the commit records that are written now.
 
+  // Returns the body of the commit record of `change`. Throws kConflict if it needs a higher `feature_version`.
+  Bytes encode_change(const CatalogChange& change) const;
   // Applies `change`, whose encoding is `body`. The caller has validated it against this state.
   void apply_change(const CatalogChange& change, ByteSpan body, const GroupObserver& observer);
   // Returns the dataset that had this name at `sequence`, by default now.
@@ -60,11 +62,8 @@ inline void ignore_group(const GroupInfo& /*info*/, const GroupPlacement& /*plac
 
 // Applies the commit records of `stream`, which continue the history of `catalog`. Throws kCorrupt.
 void replay_changes(DatasetCatalog& catalog, ByteSpan stream);
-// Returns the catalog after a checkpoint record and the records that follow it. The stream may start with records of
-// versions 2 and 3. Throws kCorrupt.
-DatasetCatalog replay_history(ByteSpan stream);
-// Removes the checkpoint and the changes of version 2 from `stream`, and returns their catalog.
-DatasetCatalog replay_version_2(ByteSpan& stream);
-DatasetCatalog decode_version_3_checkpoint(ByteSpan body);
+// Removes the checkpoint record from `stream`, and returns its catalog. Throws kCorrupt.
+DatasetCatalog take_checkpoint(ByteSpan& stream);
+void append_checkpoint(Bytes& stream, const DatasetCatalog& catalog);
 
 }  // namespace tercet

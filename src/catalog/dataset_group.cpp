@@ -4,28 +4,6 @@
 #include "storage/block_packer.h"
 
 namespace tercet {
-namespace {
-
-constexpr auto kVisitFields = [](const auto& function) {
-  function([](auto& group) -> auto& { return group.info.id; });
-  function([](auto& group) -> auto& { return group.info.member_count; });
-  function([](auto& group) -> auto& { return group.info.size; });
-  function([](auto& group) -> auto& { return group.info.record_count; });
-  function([](auto& group) -> auto& { return group.info.retraction_count; });
-  function([](auto& group) -> auto& { return group.info.time_bounds.minimum; });
-  function([](auto& group) -> auto& { return group.info.time_bounds.maximum; });
-  function([](auto& group) -> auto& { return group.info.digest; });
-  function([](auto& group) -> auto& { return group.placement.copyset_index; });
-  function([](auto& group) -> auto& { return group.placement.copyset_count; });
-  function([](auto& group) -> auto& { return group.placement.replica_count; });
-  function([](auto& group) -> auto& { return group.ingest_sequences.first; });
-  function([](auto& group) -> auto& { return group.ingest_sequences.last; });
-  function([](auto& group) -> auto& { return group.run_count; });
-  function([](auto& group) -> auto& { return group.added_sequence; });
-  function([](auto& group) -> auto& { return group.removed_sequence; });
-};
-
-}  // namespace
 
 GroupMember DatasetGroup::get_single_member() const {
   return {.info = info.get_segment(),
@@ -53,11 +31,9 @@ DatasetGroup summarize_members(GroupId id, std::span<const GroupMember> members)
   return group;
 }
 
-void save(MessageWriter& writer, const std::vector<DatasetGroup>& groups) {
-  save_packed_list(writer, groups, kVisitFields);
-}
+void save(MessageWriter& writer, const std::vector<DatasetGroup>& groups) { save_packed_list(writer, groups); }
 
-void load(MessageReader& reader, std::vector<DatasetGroup>& groups) { load_packed_list(reader, groups, kVisitFields); }
+void load(MessageReader& reader, std::vector<DatasetGroup>& groups) { load_packed_list(reader, groups); }
 
 bool DeletionRule::may_delete_rows(const GroupMember& member) const {
   return (!watermark || member.time_bounds.minimum < *watermark) &&

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <ranges>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -10,13 +9,8 @@
 namespace tercet {
 namespace {
 
-constexpr uint32_t kOldestReadableVersion = 2;
-constexpr uint64_t kVersionZeroFormat = 0x3030'544D'4354'4354;  // "TCTCMT00"
-constexpr size_t kVersionShift = 56;
-
-constexpr uint64_t get_format(uint64_t version) { return kVersionZeroFormat + (version << kVersionShift); }
-
-constexpr uint64_t kCommitRecordFormat = get_format(kCommitRecordVersion);
+constexpr VersionedMagic kMagic("TCTCMT0");
+constexpr uint64_t kNewestFormat = kMagic.make_magic(kNewestFeatureVersion);
 
 std::string_view view_format(const uint64_t& format) { return view_text(view_bytes(std::span(&format, 1))); }
 
@@ -47,10 +41,10 @@ uint64_t hash_commit_record_body(ByteSpan body, uint64_t hash_of_earlier_pieces)
 
 bool is_header_valid(const CommitRecordHeader& header) {
   if (header.header_hash != hash_header(header)) return false;
-  check_input(std::ranges::contains(std::views::iota(kOldestReadableVersion, kCommitRecordVersion + 1), header.format,
-                                    get_format),
+  check_input(kMagic.matches_magic(header.format) && header.get_version() >= kOldestFeatureVersion &&
+                  header.get_version() <= kNewestFeatureVersion,
               "a commit record has format={:?}, but this program reads format={:?}", view_format(header.format),
-              view_format(kCommitRecordFormat));
+              view_format(kNewestFormat));
   return true;
 }
 
@@ -59,8 +53,8 @@ void reserve_commit_record(Bytes& stream, ByteSpan body) {
   if (size > stream.capacity()) stream.reserve(size + stream.size() / 2);
 }
 
-void append_commit_record(Bytes& stream, const HistoryPosition& position, ByteSpan body) {
-  CommitRecordHeader header{kCommitRecordFormat, body.size(), hash_commit_record_body(body), position};
+void append_commit_record(Bytes& stream, const HistoryPosition& position, ByteSpan body, FeatureVersion version) {
+  CommitRecordHeader header{kMagic.make_magic(version), body.size(), hash_commit_record_body(body), position};
   header.header_hash = hash_header(header);
   for (const ByteSpan bytes : {view_header(header), body}) stream.insert(stream.end(), bytes.begin(), bytes.end());
 }
@@ -75,9 +69,7 @@ CommitRecord take_commit_record(ByteSpan& stream) {
   return record;
 }
 
-uint32_t get_first_record_version(ByteSpan stream) {
-  return static_cast<uint32_t>((read_header(stream).format - kVersionZeroFormat) >> kVersionShift);
-}
+FeatureVersion get_first_record_version(ByteSpan stream) { return read_header(stream).get_version(); }
 
 ByteSpan find_gapless_prefix(ByteSpan stream) {
   size_t size = 0;

@@ -4,13 +4,10 @@
 
 #include <functional>
 
+#include "base/feature_version.h"
 #include "base/types.h"
 
 namespace tercet {
-
-// The version of the bodies that this program writes. It also reads versions 2 and 3. The header is the same in all
-// versions.
-inline constexpr uint32_t kCommitRecordVersion = 5;
 
 struct HistoryPosition {
   uint64_t generation = 0;    // Raised by `cluster recover`.
@@ -21,13 +18,16 @@ struct HistoryPosition {
   bool operator==(const HistoryPosition&) const = default;
 };
 
-// Precedes each record's body. Stored as it is in memory, little-endian.
+// Precedes each record's body. Stored as it is in memory, little-endian, and the same in all versions.
 struct CommitRecordHeader {
   uint64_t format = 0;
   uint64_t body_size = 0;
   uint64_t body_hash = 0;
   HistoryPosition position;
   uint64_t header_hash = 0;
+
+  // Returns the feature version of the body.
+  FeatureVersion get_version() const { return VersionedMagic::get_version(format); }
 };
 
 // A body is hashed in pieces of this size, so that a worker can verify it in bounded memory.
@@ -38,7 +38,8 @@ uint64_t hash_commit_record_body(ByteSpan body, uint64_t hash_of_earlier_pieces 
 bool is_header_valid(const CommitRecordHeader& header);
 // Ensures that appending a record with `body` allocates nothing.
 void reserve_commit_record(Bytes& stream, ByteSpan body);
-void append_commit_record(Bytes& stream, const HistoryPosition& position, ByteSpan body);
+void append_commit_record(Bytes& stream, const HistoryPosition& position, ByteSpan body,
+                          FeatureVersion version = get_cluster_feature_version());
 
 struct CommitRecord {
   CommitRecordHeader header;
@@ -48,7 +49,7 @@ struct CommitRecord {
 // Removes the first record from `stream`. Throws kCorrupt, or as is_header_valid.
 CommitRecord take_commit_record(ByteSpan& stream);
 // Throws as take_commit_record, but does not verify the body.
-uint32_t get_first_record_version(ByteSpan stream);
+FeatureVersion get_first_record_version(ByteSpan stream);
 // Returns the records before the first missing index. Throws as get_first_record_version.
 ByteSpan find_gapless_prefix(ByteSpan stream);
 // Calls `apply_body`, which advances `position`. Throws kCorrupt unless `record` continues that history.

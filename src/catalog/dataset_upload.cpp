@@ -7,7 +7,7 @@
 namespace tercet {
 namespace {
 
-constexpr int kUploadProtocolVersion = 3;
+constexpr int kUploadProtocolVersion = 4;
 constexpr uint64_t kMaxSegmentRowCount = 1 << 20;
 // Below this size a segment's fixed costs, two fsyncs per copy among them, exceed the cost of its rows.
 constexpr uint64_t kEfficientSegmentRowCount = 1 << 15;

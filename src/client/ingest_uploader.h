@@ -15,8 +15,8 @@ namespace tercet {
 
 template <class Request>
 Request::Response call_upload_route(ClusterClient& cluster, const Request& request) {
-  return decode_message<typename Request::Response>(
-      unwrap_message(cluster.call_api("POST", std::string(Request::kRoute), wrap_message(encode_message(request)))));
+  return decode_rpc_message<typename Request::Response>(unwrap_message(
+      cluster.call_api("POST", std::string(Request::kRoute), wrap_message(encode_rpc_message(request)))));
 }
 
 struct EncodedSegment {

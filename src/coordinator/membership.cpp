@@ -2,29 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/message.h"
+#include "migrations/worker_record.h"
 
 namespace tercet {
 namespace {
 
 constexpr std::string_view kKeyPrefix = "workers/v1/";
-
-// The stored record of version 1. Version 2 appends the rack, and version 3 the milliseconds of an outage.
-struct StoredWorker {
-  WorkerId id = 0;
-  uint64_t incarnation = 0;
-  std::string name;
-  std::string machine;
-  std::string address;
-  std::string data_directory;
-  int32_t pid = 0;
-  uint32_t thread_count = 0;
-  uint64_t memory_cap_bytes = 0;
-  uint64_t file_system_id = 0;
-  uint32_t machine_core_count = 0;
-  uint64_t machine_memory_bytes = 0;
-  bool is_draining = false;
-};
 
 // Converts between StoredWorker and WorkerDescription.
 template <class Output>
@@ -40,7 +23,8 @@ Output copy_stored_fields(const auto& input) {
           .memory_cap_bytes = input.memory_cap_bytes,
           .file_system_id = input.file_system_id,
           .machine_core_count = input.machine_core_count,
-          .machine_memory_bytes = input.machine_memory_bytes};
+          .machine_memory_bytes = input.machine_memory_bytes,
+          .rack = input.rack};
 }
 
 std::string get_key(WorkerId id) { return format_text("{}{:010}", kKeyPrefix, id); }
@@ -48,21 +32,16 @@ std::string get_key(WorkerId id) { return format_text("{}{:010}", kKeyPrefix, id
 std::pair<std::string, Bytes> encode_record(const WorkerInfo& info) {
   auto worker = copy_stored_fields<StoredWorker>(info.description);
   worker.is_draining = info.is_draining;
-  return {get_key(worker.id),
-          encode_message(std::pair(worker, std::pair(info.description.rack, info.stored_down_duration.count())))};
+  worker.down_milliseconds = info.stored_down_duration.count();
+  return {get_key(worker.id), encode_stored_record(worker)};
 }
 
 WorkerInfo decode_record(ByteSpan value) {
-  MessageReader reader(value);
-  StoredWorker worker;
-  reader(worker);
+  const StoredWorker worker = decode_worker_record(value);
   WorkerInfo info{.description = copy_stored_fields<WorkerDescription>(worker),
                   .state_time = Clock::now(),
                   .is_draining = worker.is_draining};
-  if (reader.get_remaining_size() > 0) reader(info.description.rack);
-  int64_t down_milliseconds = 0;
-  if (reader.get_remaining_size() > 0) reader(down_milliseconds);
-  info.inherited_down_duration = info.stored_down_duration = Duration(down_milliseconds);
+  info.inherited_down_duration = info.stored_down_duration = Duration(worker.down_milliseconds);
   return info;
 }
 

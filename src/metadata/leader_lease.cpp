@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "base/failpoint.h"
+#include "base/feature_version.h"
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "metadata/value_reader.h"
@@ -14,8 +15,8 @@
 namespace tercet {
 namespace {
 
-// Increment on any incompatible change to a value in etcd.
-constexpr int kFormatVersion = 4;
+// Keeps every coordinator that cannot run beside this program from leading.
+constexpr int kFormatVersion = kMinRunningFeatureVersion;
 constexpr int kUnsealedFormatVersion = 2;  // That of version 0.1.0.
 constexpr const char* kRenewalKey = "renewal";
 constexpr Duration kRenewalInterval = 250ms;

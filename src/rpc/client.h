@@ -35,7 +35,7 @@ class PendingCall {
   // Waits for the response's message, or throws the server's error.
   template <class Response>
   Response read_response() {
-    return decode_message<Response>(read_encoded_response());
+    return decode_rpc_message<Response>(read_encoded_response());
   }
   // Returns the number of payload bytes not yet read. Valid after read_response.
   uint64_t get_remaining_payload_size() const;
@@ -60,7 +60,7 @@ class RpcClient {
   template <class Request>
   PendingCall start_call(const std::string& address, const Request& request, const CallOptions& options = {},
                          ByteSpan payload = {}) {
-    PendingCall call = begin_encoded_call(address, Request::kMethod, encode_message(request), options, payload);
+    PendingCall call = begin_encoded_call(address, Request::kMethod, encode_rpc_message(request), options, payload);
     call.finish_request();
     return call;
   }
@@ -69,7 +69,7 @@ class RpcClient {
   // advance_request or read_response sends the rest of the request.
   template <class Request>
   PendingCall begin_call(const std::string& address, const Request& request, const CallOptions& options = {}) {
-    PendingCall call = begin_encoded_call(address, Request::kMethod, encode_message(request), options, {});
+    PendingCall call = begin_encoded_call(address, Request::kMethod, encode_rpc_message(request), options, {});
     call.advance_request();
     return call;
   }

@@ -47,7 +47,7 @@ class Responder {
 
   template <class Response>
   void send_response(const Response& response, ResponsePayload payload = {}) const {
-    send_encoded(encode_message(response), std::move(payload));
+    send_encoded(encode_rpc_message(response), std::move(payload));
   }
   void send_error(const Error& error) const;
   // Calls `callback` on an I/O thread when this request's connection closes, also after the response. It replaces the
@@ -84,7 +84,7 @@ class RpcServer {
   template <class Request>
   void add_handler(HandlerKind kind, std::function<void(Request, ByteSpan payload, Responder)> handler) {
     add_encoded_handler(Request::kMethod, kind, [handler](ByteSpan message, ByteSpan payload, Responder responder) {
-      handler(decode_message<Request>(message), payload, std::move(responder));
+      handler(decode_rpc_message<Request>(message), payload, std::move(responder));
     });
   }
 

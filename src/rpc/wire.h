@@ -10,8 +10,8 @@
 
 namespace tercet {
 
-// Increment on any incompatible change to a frame or to a message of any method.
-inline constexpr uint32_t kProtocolVersion = 6;
+// Increment on any incompatible change to a frame. Messages change through base/feature_version.h.
+inline constexpr uint32_t kProtocolVersion = 7;
 inline constexpr uint32_t kClientMagic = 0x43435254;  // "TRCC"
 inline constexpr uint32_t kServerMagic = 0x53435254;  // "TRCS"
 inline constexpr size_t kMaxMethodBytes = 64;

@@ -1,138 +1,14 @@
-// What the leader stores about batches. These types are a disk format: they hold only each other and standard types,
-// and a change of their fields needs a new kBatchRecordVersion and a migration in batch_records.cpp.
+// The encoding of what the leader stores about batches.
 #pragma once
 
-#include <array>
-
+#include "catalog/stored_batch.h"
 #include "jobs/planner.h"
 #include "protocol/export_protocol.h"
 
 namespace tercet {
 
-inline constexpr uint32_t kBatchRecordVersion = 4;
-
-struct JobOutputRecord {
-  std::string layout_text;                            // The JSON of format_part_layout.
-  std::vector<std::array<uint64_t, 2>> rank_offsets;  // Each part's first_rank and record_offset.
-  std::vector<uint64_t> stage_hashes;                 // The parameter hashes of the stages that wrote the parts.
-  // Version 3 ends here.
-  std::vector<uint32_t> report_hashes;  // Each streamed part's compute_report_hash.
-};
-
-struct JobRecord {
-  JobIndex index = 0;
-  std::string report_text;
-  std::optional<JobOutputRecord> output;
-};
-
-// Makes a batch compute only the parts that are missing from the exports of another batch's jobs.
-struct ExportRepair {
-  std::string batch_id;
-  int64_t submit_unix_ms = 0;
-  std::map<JobIndex, JobRecord> jobs;
-};
-
-// What a job transferred under the plans that were replaced.
-struct DiscardedWork {
-  uint64_t retry_bytes = 0;
-  uint64_t shuffle_count = 0;
-};
-
-// Replaces the plans of `jobs` by plans for a lower memory cap.
-struct PlanRevision {
-  Bytes planning_inputs;  // Only its cluster profile is set.
-  std::map<JobIndex, DiscardedWork> jobs;
-};
-
-struct BatchSubmission {
-  std::string id;
-  std::string manifest_text;
-  bool is_streaming = false;
-  uint64_t sequence = 0;
-  int64_t submit_unix_ms = 0;
-  std::string request_id;   // Chosen by the client, which repeats it when it retries the submission.
-  std::string instance_id;  // Tells apart the output of two batches that have the same `id`.
-  uint64_t default_seed = 0;
-  Bytes planning_inputs;
-  std::optional<ExportRepair> repair;
-  // Version 3 ends here.
-  std::vector<PlanRevision> revisions;  // Numbered from 1. Revision 0 is the original.
-  // Set if the batch repairs another version's exports by running their jobs whole: that batch's export time.
-  std::optional<int64_t> repaired_submit_unix_ms;
-
-  bool is_repair() const { return repair || repaired_submit_unix_ms; }
-  // Returns the submit_unix_ms of the exports' manifests, which orders them.
-  int64_t get_export_submit_unix_ms() const {
-    return repair ? repair->submit_unix_ms : repaired_submit_unix_ms.value_or(submit_unix_ms);
-  }
-};
-
-struct SlowMachineRecord {
-  std::string worker;
-  std::string machine;
-  std::string resource;
-  double relative_speed = 0;
-  double cost_seconds = 0;
-};
-
-struct BatchSummary {
-  std::string id;
-  uint64_t sequence = 0;
-  int64_t submit_unix_ms = 0;
-  int64_t end_unix_ms = 0;  // 0 while the batch runs.
-  double retention_seconds = 0;
-  bool is_evictable = false;  // Whether newer results may displace it before `retention_seconds`.
-  uint64_t stored_bytes = 0;
-  std::map<std::string, uint32_t> state_counts;
-  std::vector<JobIndex> output_jobs;       // The jobs that may have stored output.
-  std::vector<std::string> held_datasets;  // Those whose snapshot a rerun or a repair would read.
-  std::map<std::string, uint64_t> io_bytes;
-  std::vector<SlowMachineRecord> slow_machines;
-  // Version 3 ends here.
-  bool has_generated_id = false;  // Whether the batch was submitted under its request ID, and not under a run ID.
-  std::optional<int64_t> end_retention_time;  // See SetRetentionTime. Absent while the batch runs, and in version 3.
-};
-
-// What one stage moved for one job, with the job's share of the data that served several.
-struct JobMeasurement {
-  uint64_t input_bytes = 0;
-  uint64_t received_bytes = 0;
-  uint64_t network_bytes = 0;
-  uint64_t spilled_bytes = 0;
-  uint64_t retry_bytes = 0;
-  uint64_t transferred_bytes = 0;  // Received by all attempts, under all leaders.
-  uint64_t busiest_worker_bytes = 0;
-  std::vector<uint64_t> worker_bytes;  // By worker index, for a full shuffle.
-};
-
-struct StageMeasurement {
-  std::map<JobIndex, JobMeasurement> jobs;
-  uint64_t parameter_bytes = 0;
-  uint64_t report_bytes = 0;
-  uint64_t retry_count = 0;
-  int64_t start_unix_ms = 0;
-  int64_t end_unix_ms = 0;
-};
-
-struct StageResult {
-  std::optional<std::vector<Bytes>> reports;  // Absent if the stage was cancelled.
-  StageMeasurement measurement;
-};
-
-struct LedgerEntry {
-  StageId stage = 0;
-  uint64_t parameter_hash = 0;
-  std::map<StageId, StageResult> earlier_results;
-};
-
-struct LedgerCheckpoint {
-  StageId stage = 0;
-  StageMeasurement measurement;
-};
-
 // Both are defined for BatchSubmission, BatchSummary, std::vector<JobRecord>, PartPlacement, LedgerEntry and
-// LedgerCheckpoint. decode_record migrates all from version 3 and the first three from version 2, and throws kCorrupt
-// for another version.
+// LedgerCheckpoint. decode_record reads the records of every release.
 template <class Record>
 Bytes encode_record(const Record& record);
 template <class Record>

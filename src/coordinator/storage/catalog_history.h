@@ -4,8 +4,8 @@
 #include <set>
 #include <thread>
 
-#include "catalog/dataset_catalog.h"
 #include "metadata/metadata_store.h"
+#include "migrations/catalog_migration.h"
 
 namespace tercet {
 

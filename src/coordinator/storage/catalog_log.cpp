@@ -16,7 +16,7 @@ std::string get_key_prefix(uint64_t index) { return format_text("{}{:016x}/", kC
 // The first value is the checkpoint's record.
 WriteBatch make_checkpoint_batch(const DatasetCatalog& catalog) {
   WriteBatch batch{.puts = {{kCheckpointKey, {}}, {kCheckpointHashKey, encode_message(catalog.position.history_hash)}}};
-  append_commit_record(batch.puts[0].second, catalog.position, encode_message(catalog));
+  append_checkpoint(batch.puts[0].second, catalog);
   return batch;
 }
 
@@ -35,17 +35,19 @@ void CatalogLog::adopt_history(CatalogHistory history) {
   history.read_updates(store_);
   if (history.stream.empty()) {
     catalog_.position.history_hash = generate_random_bits();
+    catalog_.feature_version = kNewestFeatureVersion;
     store_.commit_writes(make_checkpoint_batch(catalog_));
     history.read_updates(store_);
   }
   catalog_ = std::move(history.catalog);
+  observe_cluster_feature_version(catalog_.feature_version);
   resume_retention_clock();
   stream_ = std::move(history.stream);
   checkpoint_size_ = history.checkpoint_size;
   checkpoint_hash_ = history.checkpoint_position.history_hash;
   key_prefixes_ = std::move(history.key_prefixes);
   // Changes of this version may follow older records, so a migration is only an early checkpoint.
-  if (get_first_record_version(stream_) != kCommitRecordVersion) {
+  if (get_first_record_version(stream_) < kMinRunningFeatureVersion) {
     migration_index_ = catalog_.position.index;
     evaluate_failpoint("migration.after_load");
   }
@@ -66,7 +68,7 @@ int64_t CatalogLog::get_retention_time() const {
 }
 
 void CatalogLog::append_change(const CatalogChange& change) {
-  const Bytes body = encode_message(change);
+  const Bytes body = catalog_.encode_change(change);
   evaluate_failpoint("catalog.before_apply");
   reserve_commit_record(stream_, body);
   apply_change(change, body);
@@ -75,8 +77,18 @@ void CatalogLog::append_change(const CatalogChange& change) {
 void CatalogLog::apply_change(const CatalogChange& change, ByteSpan body) noexcept {
   catalog_.apply_change(change, body, observer_);
   evaluate_failpoint("catalog.after_apply");
-  append_commit_record(stream_, catalog_.position, body);
+  append_commit_record(stream_, catalog_.position, body, catalog_.feature_version);
   append_condition_.notify_all();
+}
+
+void CatalogLog::raise_feature_version(Lock& lock, FeatureVersion version) {
+  if (catalog_.feature_version >= version) return;
+  evaluate_failpoint("migration.before_raise");
+  append_change(RaiseFeatureVersion{version});
+  wait_until_durable(lock);
+  observe_cluster_feature_version(version);
+  spdlog::info("feature_version_raised version={}", version);
+  evaluate_failpoint("migration.after_raise");
 }
 
 void CatalogLog::wait_until_durable(Lock& lock) {
@@ -164,6 +176,7 @@ void CatalogLog::replace_catalog(Lock& lock, DatasetCatalog catalog) noexcept {
   catalog_ = std::move(catalog);
   resume_retention_clock();
   write_checkpoint(lock, true);
+  observe_cluster_feature_version(catalog_.feature_version);
   evaluate_failpoint("catalog.after_replacement");
 }
 

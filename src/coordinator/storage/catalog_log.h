@@ -40,6 +40,8 @@ class CatalogLog {
   int64_t get_retention_time() const;
   // Waits for all changes appended so far.
   void wait_until_durable(Lock& lock);
+  // Lets the whole cluster write the formats of `version`, once that is durable. It never lowers the version.
+  void raise_feature_version(Lock& lock, FeatureVersion version);
 
   // Returns what a worker's copy lacks of the durable stream.
   std::optional<CommitLogChunk> get_next_chunk(const CommitLogStatus& log, const CommitLogStatus& partial_log) const;

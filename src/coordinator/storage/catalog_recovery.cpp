@@ -170,8 +170,13 @@ void CatalogRecovery::rebuild_catalog(Lock& lock, bool is_forced) {
   const uint64_t generation =
       std::max({catalog.position.generation, newest_position.generation, catalog_.get_catalog().position.generation,
                 static_cast<uint64_t>(get_unix_milliseconds())});
-  const CatalogChange change = StartTerm{generate_random_bits(), generation + 1};
-  catalog.apply_change(change, encode_message(change), ignore_group);
+  const auto apply_change = [&](const CatalogChange& change) {
+    catalog.apply_change(change, catalog.encode_change(change), ignore_group);
+  };
+  apply_change(StartTerm{generate_random_bits(), generation + 1});
+  if (const FeatureVersion version = get_cluster_feature_version(); catalog.feature_version < version) {
+    apply_change(RaiseFeatureVersion{version});
+  }
   evaluate_failpoint("recover.before_write");
   catalog_.install_catalog(lock, std::move(catalog));
   was_rebuilt_ = true;

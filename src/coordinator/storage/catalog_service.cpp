@@ -26,11 +26,12 @@ CatalogService::CatalogService(const ProcessConfig& config, MetadataStore& store
         const Lock lock(mutex_);
         return is_serving();
       }) {
-  const Lock lock(mutex_);
+  Lock lock(mutex_);
   if (const HistoryPosition& position = position_file_.get_position(); !get_catalog().includes_position(position)) {
     report_divergence("the leading coordinator", position.sequence);
   }
   append_change(StartTerm{generate_random_bits()});
+  log_.raise_feature_version(lock, kMinRunningFeatureVersion);
   start_catalog();
   advance_recoverable_sequence(position_file_.get_position());
 }

@@ -35,7 +35,7 @@ template <class Request>
 void add_upload_route(HttpServer& server, IngestService* service,
                       typename Request::Response (IngestService::*method)(const Request&)) {
   server.add_json_route("POST", Request::kRoute, [service, method](const HttpRequest&, const Json& body) {
-    return wrap_message(encode_message((service->*method)(decode_message<Request>(unwrap_message(body)))));
+    return wrap_message(encode_rpc_message((service->*method)(decode_rpc_message<Request>(unwrap_message(body)))));
   });
 }
 

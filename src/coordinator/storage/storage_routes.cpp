@@ -11,10 +11,16 @@ namespace {
 constexpr uint64_t kMaxSettingValue = 1'000'000'000;
 constexpr uint64_t kMaxRate = 1'000'000'000'000;
 
+// Calls `visit(name, value)` with each setting.
+void visit_settings(auto& settings, const auto& visit) {
+  boost::pfr::for_each_field_with_name(settings, [&]<class Field>(std::string_view name, Field& value) {
+    if constexpr (kMarkerVersion<std::remove_const_t<Field>> == 0) visit(name, value);
+  });
+}
+
 Json format_settings(const StorageSettings& settings) {
   Json document;
-  boost::pfr::for_each_field_with_name(settings,
-                                       [&](std::string_view name, uint64_t value) { document[name] = value; });
+  visit_settings(settings, [&](std::string_view name, uint64_t value) { document[name] = value; });
   return document;
 }
 
@@ -52,8 +58,7 @@ Json StorageRoutes::update_settings(const Json& changes) {
     check_input(value.is_number_unsigned() && value >= minimum && value <= maximum,
                 "{}={} must be an integer from {} to {}", name, format_json(value), minimum, maximum);
   }
-  boost::pfr::for_each_field_with_name(
-      settings, [&](std::string_view name, uint64_t& value) { value = changes.value(name, value); });
+  visit_settings(settings, [&](std::string_view name, uint64_t& value) { value = changes.value(name, value); });
   if (!changes.empty()) {
     if (catalog_.get_catalog().position.sequence == 0) catalog_.append_change(StartSequence{});
     catalog_.append_change(settings);

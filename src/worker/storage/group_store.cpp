@@ -13,29 +13,34 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kMemberListName = "members";
-constexpr uint64_t kMemberListMagic = 0x3130'5052'4754'4354;  // "TCTGRP01"
+constexpr VersionedMagic kMemberListMagic("TCTGRP0");
 
 // The stored form of a member list.
 struct MemberListFile {
-  uint64_t magic = kMemberListMagic;
-  uint64_t checksum = 0;  // Of `members`, seeded with the group's ID.
+  uint64_t magic = 0;
+  uint64_t checksum = 0;
   Bytes members;
+
+  uint64_t compute_checksum(GroupId id) const {
+    return hash_bytes(members, id + VersionedMagic::get_checksum_seed(magic));
+  }
 };
 
 }  // namespace
 
 Bytes encode_member_list(GroupId id, const std::vector<GroupMember>& members) {
-  MemberListFile file{.members = encode_message(members)};
-  file.checksum = hash_bytes(file.members, id);
+  const FeatureVersion version = get_cluster_feature_version();
+  MemberListFile file{.magic = kMemberListMagic.make_magic(version), .members = encode_for_version(members, version)};
+  file.checksum = file.compute_checksum(id);
   return encode_message(file);
 }
 
 std::vector<GroupMember> decode_member_list(GroupId id, ByteSpan file) {
   const auto list = decode_message<MemberListFile>(file);
-  if (list.magic != kMemberListMagic || list.checksum != hash_bytes(list.members, id)) {
+  if (!kMemberListMagic.matches_magic(list.magic) || list.checksum != list.compute_checksum(id)) {
     throw_error(ErrorCode::kCorrupt, "the member list of group {:016x} is damaged", id);
   }
-  return decode_message<std::vector<GroupMember>>(list.members);
+  return decode_for_version<std::vector<GroupMember>>(list.members, VersionedMagic::get_version(list.magic));
 }
 
 GroupStore::GroupStore(const Path& data_directory, SegmentStore& segments)

@@ -13,6 +13,12 @@ DatasetGroup make_group(GroupId id) {
           .placement = {.replica_count = 3}};
 }
 
+DatasetCatalog replay_history(ByteSpan stream) {
+  DatasetCatalog catalog = take_checkpoint(stream);
+  replay_changes(catalog, stream);
+  return catalog;
+}
+
 // A catalog with its stream of commit records and the segments that it references.
 struct History {
   History() { append_commit_record(stream, catalog.position, encode_message(catalog)); }

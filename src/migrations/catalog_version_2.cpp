@@ -1,8 +1,8 @@
 // The catalog as release 0.1.0 stored it, and its migration. The types in `version_2` must not change.
 #include <ranges>
 
-#include "catalog/dataset_catalog.h"
 #include "catalog/packed_list.h"
+#include "migrations/catalog_migration.h"
 
 namespace tercet {
 namespace version_2 {
@@ -26,19 +26,7 @@ struct Segment {
   std::vector<RowRun> runs;  // Empty if all rows came from the ingest with `added_sequence`.
 };
 
-void load(MessageReader& reader, std::vector<Segment>& segments) {
-  load_packed_list(reader, segments, [](const auto& function) {
-    function([](auto& segment) -> auto& { return segment.info.id; });
-    function([](auto& segment) -> auto& { return segment.info.size; });
-    function([](auto& segment) -> auto& { return segment.info.record_count; });
-    function([](auto& segment) -> auto& { return segment.info.retraction_count; });
-    function([](auto& segment) -> auto& { return segment.time_bounds.minimum; });
-    function([](auto& segment) -> auto& { return segment.time_bounds.maximum; });
-    function([](auto& segment) -> auto& { return segment.replica_count; });
-    function([](auto& segment) -> auto& { return segment.added_sequence; });
-    function([](auto& segment) -> auto& { return segment.removed_sequence; });
-  });
-}
+void load(MessageReader& reader, std::vector<Segment>& segments) { load_packed_list(reader, segments); }
 
 struct Ingest {
   std::string id;
@@ -202,7 +190,7 @@ class CatalogMigration {
   DatasetCatalog& get_catalog() { return catalog_; }
 
   void apply_change(ByteSpan body) {
-    const auto old_change = decode_message<version_2::Change>(body);
+    const auto old_change = decode_for_version<version_2::Change>(body, 2);
     catalog_.apply_change(std::visit([&](const auto& change) { return convert_change(change); }, old_change), body,
                           ignore_group);
     if (const auto* commit = std::get_if<version_2::CommitIngest>(&old_change)) {
@@ -304,7 +292,7 @@ class CatalogMigration {
 }  // namespace
 
 DatasetCatalog replay_version_2(ByteSpan& stream) {
-  CatalogMigration migration(decode_message<version_2::Catalog>(take_commit_record(stream).body));
+  CatalogMigration migration(decode_for_version<version_2::Catalog>(take_commit_record(stream).body, 2));
   while (!stream.empty() && get_first_record_version(stream) == 2) {
     const CommitRecord record = take_commit_record(stream);
     replay_record(record, migration.get_catalog().position, [&] { migration.apply_change(record.body); });

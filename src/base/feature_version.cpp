@@ -1,0 +1,35 @@
+#include "base/feature_version.h"
+
+#include <atomic>
+
+#include "base/error.h"
+
+namespace tercet {
+namespace {
+
+std::atomic<FeatureVersion> cluster_feature_version = kMinRunningFeatureVersion;
+
+}  // namespace
+
+FeatureVersion get_cluster_feature_version() { return cluster_feature_version; }
+
+void observe_cluster_feature_version(FeatureVersion version) {
+  FeatureVersion known_version = cluster_feature_version;
+  while (known_version < version && !cluster_feature_version.compare_exchange_weak(known_version, version)) {
+  }
+}
+
+void check_feature_enabled(std::string_view feature, FeatureVersion required_version, FeatureVersion version) {
+  if (version < required_version) {
+    throw_error(ErrorCode::kConflict, "{} needs feature_version={}, but the cluster has feature_version={}", feature,
+                required_version, version);
+  }
+}
+
+void check_version_readable(std::string_view subject, FeatureVersion version) {
+  check_input(kOldestFeatureVersion <= version && version <= kNewestFeatureVersion,
+              "{} has feature_version={}, but this program reads feature_version={} to {}", subject, version,
+              kOldestFeatureVersion, kNewestFeatureVersion);
+}
+
+}  // namespace tercet
