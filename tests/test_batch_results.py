@@ -42,7 +42,7 @@ def test_results_are_one_table_in_each_format(cluster, tmp_path):
         ("sizes", 99.9, 3, None, None, None),
         ("labels", 0, "=1+1", None, None, None),
         ("labels", 100, 'a,"b\n', None, None, None),
-        ("ranks.v2", None, None, 2, None, None),
+        ("ranks.v2", None, 2, 2, None, None),
         ("top", None, None, None, ["=1+1"], None),
         ("count", None, None, None, None, 4),
     ]
@@ -50,7 +50,7 @@ def test_results_are_one_table_in_each_format(cluster, tmp_path):
 
     text = cluster.run_command("batch", "results", BATCH_ID, "--format", "csv", expected_status=1).stdout
     csv_rows = list(csv.DictReader(io.StringIO(text)))
-    assert [row["value"] for row in csv_rows] == ["-5", "3", "'=1+1", 'a,"b\n', "", "", ""]
+    assert [row["value"] for row in csv_rows] == ["-5", "3", "'=1+1", 'a,"b\n', "2", "", ""]
     assert [row["parameters"] for row in csv_rows] == [row["parameters"] for row in rows]
 
     cluster.run_command(
@@ -58,7 +58,7 @@ def test_results_are_one_table_in_each_format(cluster, tmp_path):
     )
     table = pq.read_table(tmp_path / "results.parquet")
     assert table.column_names == list(rows[0]) == list(csv_rows[0])
-    assert table["value"].to_pylist() == ["-5", "3", "=1+1", 'a,"b\n', None, None, None]
+    assert table["value"].to_pylist() == ["-5", "3", "=1+1", 'a,"b\n', "2", None, None]
     assert (table["percentile"].type, table["less"].type) == (pa.float64(), pa.int64())
 
 

@@ -66,9 +66,6 @@ def test_a_lock_that_is_released_before_the_timeout_fails_no_job(cluster, tmp_pa
     assert check_manifest(tmp_path / "locked")["job_id"] != job_id
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="within 30 s, a conflict ends the client before its report"
-)
 def test_a_locked_directory_does_not_hide_a_refusal(cluster, tmp_path):
     start_staged_client(cluster, ["export", store_sort(cluster, JOB)["job_id"], "--output", tmp_path / "locked"])
     manifest_path = cluster.write_json({"jobs": [JOB | {"name": "locked"}, JOB | {"name": "one_round", "rounds": 1}]})

@@ -24,6 +24,7 @@ def test_results_keep_columns_that_are_named_like_the_tables_own(cluster):
     (row,) = cluster.run_json("batch", "results", batch_id)
     assert json.loads(send_request(cluster, "get", f"/v1/batches/{batch_id}/results")[1]) == {"rows": [row]}
     assert json.loads(row.pop("parameters")) == job
+    assert row.pop("batch_id") == batch_id
     assert row == {"job": "top", "result_result_job": 1, "result_parameters": 2, "result_job": 3, "count": 1}
 
 

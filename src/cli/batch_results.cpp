@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <boost/algorithm/string.hpp>
+#include <ranges>
 
 #include "base/number.h"
 #include "cli/batch_report.h"
@@ -14,6 +15,8 @@
 namespace tercet {
 namespace {
 
+constexpr size_t kMaxStoredRowCount = 10'000;
+
 // As in a sort's CSV export, text that a spreadsheet would evaluate gains an apostrophe. A decimal string is a number.
 std::string format_csv_cell(const Json& value) {
   if (value.is_null()) return "";
@@ -24,24 +27,72 @@ std::string format_csv_cell(const Json& value) {
   return '"' + boost::replace_all_copy(text, "\"", "\"\"") + '"';
 }
 
+void append_csv_line(std::string& text, const Json& values) {
+  std::vector<std::string> cells;
+  for (const Json& value : values) cells.push_back(format_csv_cell(value));
+  text += boost::join(cells, ",") + '\n';
+}
+
 std::string encode_csv_table(const ResultTable& table) {
+  Json names = Json::array();
+  for (const ResultColumn& column : table.get_columns()) names.push_back(column.name);
   std::string text;
-  const auto append_row = [&](const Json& values) {
-    std::vector<std::string> cells;
-    for (const Json& value : values) cells.push_back(format_csv_cell(value));
-    text += boost::join(cells, ",") + '\n';
-  };
-  append_row(table.list_columns());
-  table.visit_rows(append_row);
+  append_csv_line(text, names);
+  table.visit_rows([&](const Json& row) { append_csv_line(text, row); });
+  return text;
+}
+
+std::string encode_json_table(const ResultTable& table) {
+  std::string text;
+  table.visit_rows([&](const Json& row) { text.append(text.empty() ? "[\n " : ",\n ").append(format_json(row)); });
+  text += text.empty() ? "[]\n" : "\n]\n";
   return text;
 }
 
 std::string encode_table(const std::string& format, const ResultTable& table) {
   if (format == "csv") return encode_csv_table(table);
-  Json rows = Json::array();
-  table.visit_rows([&](const Json& row) { rows.push_back(row); });
-  return format == "json" ? format_json(rows, 1) + '\n'
-                          : load_file_support().encode_parquet_table(table.list_columns(), rows);
+  return format == "json" ? encode_json_table(table) : load_file_support().encode_parquet_table(table);
+}
+
+// Adds the stored rows of a grouped job to its result. Returns what the table then lacks of a job that has parts.
+std::optional<std::string> add_stored_rows(ClusterClient& cluster, Json& job, int64_t submit_unix_ms) {
+  const std::string name = job["name"];
+  if (!job["parameters"].contains("group_by"))
+    return format_text("the table omits the rows of job \"{}\": only an export has those of a {} job", name,
+                       job["parameters"]["kind"].get<std::string>());
+  try {
+    Json rows = load_file_support().read_grouped_rows(cluster, job, submit_unix_ms, kMaxStoredRowCount);
+    job["result"]["rows"] = std::move(rows);
+  } catch (const Error& error) {
+    // These two mean that the output was exported instead of stored, or was deleted.
+    if (error.get_code() != ErrorCode::kInvalidInput && error.get_code() != ErrorCode::kNotFound) throw;
+    return format_text("the table omits the rows of job \"{}\": {}", name, error.what());
+  }
+  const uint64_t row_count = job["result"].at("record_count");
+  if (row_count <= kMaxStoredRowCount) return std::nullopt;
+  return format_text(
+      "the table has the first {} of the {} rows of job \"{}\"; `tercet export {} --output -` prints all",
+      kMaxStoredRowCount, row_count, name, job["job_id"].get<std::string>());
+}
+
+// Calls add_stored_rows for each job that has parts, names those whose rows are incomplete, and returns the exit
+// status.
+int complete_results(ClusterClient& cluster, Json& document) {
+  auto jobs = std::views::filter(document.at("jobs"), [](const Json& job) { return job.contains("job_id"); });
+  // This can run the command again, so it precedes every message.
+  if (std::ranges::any_of(jobs, [](const Json& job) { return job["parameters"].contains("group_by"); }))
+    load_file_support();
+  int exit_status = 0;
+  for (Json& job : jobs) {
+    try {
+      if (const auto warning = add_stored_rows(cluster, job, document.at("submit_unix_ms"))) print_warning(*warning);
+    } catch (const Error& error) {
+      print_error(
+          format_text("the table lacks the rows of job \"{}\": {}", job["name"].get<std::string>(), error.what()));
+      exit_status = 1;
+    }
+  }
+  return exit_status;
 }
 
 // Names each job that has no result, and returns the exit status.
@@ -60,17 +111,24 @@ int report_missing_results(const Json& jobs) {
 
 }  // namespace
 
+std::string encode_csv_result(const Json& job) {
+  std::string text = boost::join(list_result_fields(job), ",") + '\n';
+  visit_result_rows(job, [&](const Json& row) { append_csv_line(text, row); });
+  return text;
+}
+
 void write_batch_results(CommandContext& context, const std::string& batch_id, const ResultOptions& options) {
   const std::string default_format = context.is_json ? "json" : "csv";
   const std::string& format = options.format.empty() ? default_format : options.format;
   check_input(format != "parquet" || options.output_path != kStdoutPath || isatty(STDOUT_FILENO) == 0,
               "--format parquet writes binary data; pass --output FILE or redirect stdout");
   if (format == "parquet") load_file_support();
-  const Json document = context.get_cluster().call_api("GET", get_batch_target(batch_id) + "/results?compact=1");
+  Json document = context.get_cluster().call_api("GET", get_batch_target(batch_id) + "/results?compact=1");
+  const int row_exit_status = complete_results(context.get_cluster(), document);
   const Json& jobs = document.at("jobs");
-  const ResultTable table([&](const ResultTable::Visitor& visit) { std::ranges::for_each(jobs, visit); });
+  const ResultTable table(batch_id, [&](const JsonVisitor& visit) { std::ranges::for_each(jobs, visit); });
   const std::string content = encode_table(format, table);
-  context.exit_status = report_missing_results(jobs);
+  context.exit_status = std::max(row_exit_status, report_missing_results(jobs));
   if (options.output_path == kStdoutPath) return write_to_stdout(content);
   const Path path = std::filesystem::weakly_canonical(std::filesystem::absolute(options.output_path));
   check_input(!std::filesystem::exists(path) || std::filesystem::is_regular_file(path),

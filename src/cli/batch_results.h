@@ -11,6 +11,9 @@ struct ResultOptions {
   Path output_path = kStdoutPath;
 };
 
+// Returns the rows of one job of a ResultTable, with only their own columns.
+std::string encode_csv_result(const Json& job);
+
 void write_batch_results(CommandContext& context, const std::string& batch_id, const ResultOptions& options);
 
 }  // namespace tercet

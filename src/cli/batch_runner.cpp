@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <boost/algorithm/string/join.hpp>
 #include <future>
 
 #include "base/directory.h"
@@ -11,7 +12,6 @@
 #include "cli/batch_report.h"
 #include "cli/file_support.h"
 #include "cli/terminal.h"
-#include "cli/utf8_check.h"
 #include "client/export/service.h"
 #include "jobs/job_kinds.h"
 #include "rpc/http.h"
@@ -74,34 +74,16 @@ class BatchProgress {
   std::vector<bool> is_reported_;
 };
 
-ExportProblems wait_for_batch(ClusterClient& cluster, Json& batch, ExportOptions output) {
-  const std::string batch_id = batch["batch_id"];
-  BatchProgress progress;
-  output.report_progress = [&](uint64_t record_count) { progress.exported_record_count = record_count; };
-  std::shared_future<ExportProblems> exporter;
-  if (!output.output_directory.empty()) {
-    check_input(batch["is_streaming"] == true, "batch {} stores its output; use `tercet export`", batch_id);
-    exporter = std::async(std::launch::async, load_file_support().export_batch, std::ref(cluster), batch_id, output);
-  }
-  while (batch["is_finished"] == false) {
-    progress.show_batch(batch);
-    if (exporter.valid() && exporter.wait_for(0s) == std::future_status::ready) exporter.get();
-    batch = cluster.call_api("GET", format_text("{}?details=0&wait_ms={}&submit_unix_ms={}", get_batch_target(batch_id),
-                                                kWaitMilliseconds, batch["submit_unix_ms"].get<int64_t>()));
-  }
-  return exporter.valid() ? exporter.get() : ExportProblems();
-}
-
 // Like wait_for_batch, and also computes the parts that an interrupted publication lacks.
 ExportProblems complete_batch(ClusterClient& cluster, Json& batch, const ExportOptions& output) {
   ExportProblems problems = wait_for_batch(cluster, batch, output);
-  if (problems.interrupted_job_names.empty()) return problems;
+  if (problems.interrupted_job_names.empty() || !problems.lock_errors.empty()) return problems;
   const std::string repair_id = generate_random_id();
   Json repair = cluster.call_api(
       "PUT", get_batch_target(repair_id) + "?details=0",
       {{"repair_of", batch["batch_id"]}, {"only", problems.interrupted_job_names}, {"request_id", repair_id}});
-  wait_for_batch(cluster, repair, output);
-  return wait_for_batch(cluster, batch, output);
+  problems = wait_for_batch(cluster, repair, output);
+  return problems.lock_errors.empty() ? wait_for_batch(cluster, batch, output) : problems;
 }
 
 // Returns why the output of successful jobs is not where the command was to put it.
@@ -166,15 +148,35 @@ void add_run_options(CLI::App& command, RunOptions& options) {
 
 std::string get_batch_target(const std::string& batch_id) { return "/v1/batches/" + encode_url_component(batch_id); }
 
-void run_batch(CommandContext& context, Json request, RunOptions options) {
-  if (request.contains("manifest")) {
-    for (const auto& [name, value] : request["manifest"].items()) {
-      // A prefix table's unused fields may have any encoding.
-      check_input(name == "tables" || !has_invalid_utf8(value), "a job option or a --param value is not UTF-8");
-    }
+ExportProblems wait_for_batch(ClusterClient& cluster, Json& batch, ExportOptions output) {
+  const std::string batch_id = batch["batch_id"];
+  BatchProgress progress;
+  output.report_progress = [&](uint64_t record_count) { progress.exported_record_count = record_count; };
+  std::shared_future<ExportProblems> exporter;
+  if (!output.output_directory.empty()) {
+    check_input(batch["is_streaming"] == true, "batch {} stores its output; use `tercet export`", batch_id);
+    exporter = std::async(std::launch::async, load_file_support().export_batch, std::ref(cluster), batch_id, output);
   }
-  request["request_id"] = generate_invocation_id();
-  if (options.batch_id.empty()) options.batch_id = request["request_id"];
+  while (batch["is_finished"] == false) {
+    progress.show_batch(batch);
+    if (exporter.valid() && exporter.wait_for(0s) == std::future_status::ready && !exporter.get().lock_errors.empty())
+      break;
+    batch = cluster.call_api("GET", format_text("{}?details=0&wait_ms={}&submit_unix_ms={}", get_batch_target(batch_id),
+                                                kWaitMilliseconds, batch["submit_unix_ms"].get<int64_t>()));
+  }
+  return exporter.valid() ? exporter.get() : ExportProblems();
+}
+
+Json submit_batch(CommandContext& context, Json request, const RunOptions& options) {
+  const std::string request_id = generate_invocation_id();
+  request["request_id"] = request_id;
+  const std::string target = get_batch_target(options.batch_id.empty() ? request_id : options.batch_id);
+  const int wait_milliseconds = options.is_detached || request.at("is_streaming") == true ? 0 : kWaitMilliseconds;
+  return context.get_cluster().call_api("PUT", format_text("{}?details=0&wait_ms={}", target, wait_milliseconds),
+                                        request);
+}
+
+void run_batch(CommandContext& context, Json request, RunOptions options) {
   const bool is_streaming = !options.output.output_directory.empty();
   const bool has_export =
       is_streaming && (!request.contains("manifest") ||
@@ -189,41 +191,51 @@ void run_batch(CommandContext& context, Json request, RunOptions options) {
   // Fails before a batch exists that nothing could export.
   if (has_export) request["export_file_system_id"] = find_export_file_system(context.get_cluster(), options.output);
   request["is_streaming"] = is_streaming;
-  const int wait_milliseconds = options.is_detached || is_streaming ? 0 : kWaitMilliseconds;
-  Json batch = context.get_cluster().call_api(
-      "PUT", format_text("{}?details=0&wait_ms={}", get_batch_target(options.batch_id), wait_milliseconds), request);
+  Json batch = submit_batch(context, std::move(request), options);
+  const std::string batch_id = batch["batch_id"];
   // The cluster works while the libraries load. The repeated command line reattaches to the batch.
   if (has_export) load_file_support();
   for (const std::string& warning : options.warnings) print_warning(warning);
-  if (options.is_detached) return context.print_result(batch, options.batch_id + '\n');
-  if (batch["is_finished"] == false && !context.is_json) print_diagnostic("Running batch " + options.batch_id);
+  if (options.is_detached) return context.print_result(batch, batch_id + '\n');
+  if (batch["is_finished"] == false && !context.is_json) print_diagnostic("Running batch " + batch_id);
   follow_batch(context, std::move(batch), has_export ? options.output : ExportOptions());
 }
 
-void follow_batch(CommandContext& context, Json batch, const ExportOptions& output) {
+void finish_batch(CommandContext& context, Json& batch, const ExportOptions& output, bool prints_job_errors) {
   const ExportProblems problems = complete_batch(context.get_cluster(), batch, output);
   const auto is_unconfirmed = [](const Json& job) { return find_publication_error(job).has_value(); };
-  if (!output.output_directory.empty() && std::ranges::any_of(batch["jobs"], is_unconfirmed)) {
-    // This client may have confirmed the publication since it read the reports.
+  // A running batch was read without its reports, and this client may have confirmed a publication since it read them.
+  if (!problems.lock_errors.empty() ||
+      (!output.output_directory.empty() && std::ranges::any_of(batch["jobs"], is_unconfirmed))) {
     batch["jobs"] =
         context.get_cluster().call_api("GET", format_text("{}?submit_unix_ms={}", get_batch_target(batch["batch_id"]),
                                                           batch["submit_unix_ms"].get<int64_t>()))["jobs"];
   }
-  const Json& jobs = batch["jobs"];
-  context.exit_status = get_exit_status(jobs);
-  for (const Json& job : jobs) {
-    if (context.is_json && job["error"].is_string()) print_error(job["error"].get<std::string>());
+  std::vector<std::string> job_errors;
+  for (const Json& job : batch["jobs"]) {
+    if (const Json error = job.value("error", Json()); error.is_string()) job_errors.push_back(error);
   }
   for (const std::string& warning : list_batch_warnings(batch)) print_warning(warning);
   for (const auto& [name, job_id] : problems.stale_job_ids) {
     print_warning(
         format_text("{} still holds the earlier export of job {}", (output.output_directory / name).string(), job_id));
   }
-  if (const auto errors = list_output_errors(batch, problems, output.output_directory); !errors.empty()) {
-    std::ranges::for_each(errors, print_error);
-    context.exit_status = std::max(context.exit_status, 1);
-    batch["output_errors"] = errors;
+  const std::vector<std::string> output_errors = list_output_errors(batch, problems, output.output_directory);
+  if (!problems.lock_errors.empty()) {
+    // The batch has no final report, so this error carries the others.
+    std::vector<std::string> errors = problems.lock_errors;
+    errors.append_range(job_errors);
+    errors.append_range(output_errors);
+    throw Error(ErrorCode::kConflict, boost::join(errors, "\n"));
   }
+  if (prints_job_errors) std::ranges::for_each(job_errors, print_error);
+  std::ranges::for_each(output_errors, print_error);
+  context.exit_status = std::max(get_exit_status(batch["jobs"]), output_errors.empty() ? 0 : 1);
+  if (!output_errors.empty()) batch["output_errors"] = output_errors;
+}
+
+void follow_batch(CommandContext& context, Json batch, const ExportOptions& output) {
+  finish_batch(context, batch, output, context.is_json);
   context.print_result(batch, context.is_json ? "" : format_run(batch));
 }
 

@@ -18,9 +18,15 @@ void add_run_options(CLI::App& command, RunOptions& options);
 
 std::string get_batch_target(const std::string& batch_id);
 
-// Submits `request` (a manifest, a rerun or a repair), then follows the batch unless `options.is_detached`.
-void run_batch(CommandContext& context, Json request, RunOptions options);
-// Exports and waits until `batch` ends, prints its report and sets the exit status.
+// Submits `request`, which has `is_streaming` and a manifest, a rerun or a repair. Returns the batch.
+Json submit_batch(CommandContext& context, Json request, const RunOptions& options);
+// Exports, and updates `batch` until it ends or only exports to locked directories remain.
+ExportProblems wait_for_batch(ClusterClient& cluster, Json& batch, ExportOptions output);
+// Also reports the problems on stderr and sets the exit status. Throws kConflict for a locked directory.
+void finish_batch(CommandContext& context, Json& batch, const ExportOptions& output, bool prints_job_errors);
+// Also prints the batch's report.
 void follow_batch(CommandContext& context, Json batch, const ExportOptions& output);
+// Submits `request`, then follows the batch unless `options.is_detached`.
+void run_batch(CommandContext& context, Json request, RunOptions options);
 
 }  // namespace tercet

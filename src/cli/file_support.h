@@ -2,6 +2,8 @@
 // by `tercet-files`, which has every command, when it needs a file format.
 #pragma once
 
+#include "cli/files/job_rows.h"
+#include "cli/files/result_table.h"
 #include "client/exporter.h"
 
 namespace tercet {
@@ -9,8 +11,10 @@ namespace tercet {
 struct FileSupport {
   void (*validate_output_format)(std::string_view name);
   decltype(tercet::export_batch)* export_batch;
-  // `rows` is an array of objects that all have the members `columns`.
-  std::string (*encode_parquet_table)(const std::vector<std::string>& columns, const Json& rows);
+  decltype(tercet::print_stored_rows)* print_stored_rows;
+  decltype(tercet::print_streamed_rows)* print_streamed_rows;
+  decltype(tercet::read_grouped_rows)* read_grouped_rows;
+  decltype(tercet::encode_parquet_table)* encode_parquet_table;
 };
 
 // In `tercet-core` this runs the command line again in `tercet-files`, so what precedes it must be idempotent.

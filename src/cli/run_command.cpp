@@ -5,6 +5,9 @@
 #include "cli/batch_runner.h"
 #include "cli/file_support.h"
 #include "cli/manifest_file.h"
+#include "cli/output_path.h"
+#include "cli/row_printer.h"
+#include "cli/utf8_check.h"
 #include "jobs/job_kinds.h"
 
 namespace tercet {
@@ -43,6 +46,23 @@ void add_field_flag(CLI::App& command, const JobField& flag, const std::shared_p
   }
 }
 
+// Unlike a rerun, a manifest can print its rows.
+void add_manifest_options(CLI::App& command, RunOptions& options) {
+  add_run_options(command, options);
+  CLI::Option* output = command.get_option("--output");
+  output->type_name("DIR|-")->description(output->get_description() + "; - prints one job's rows as CSV");
+}
+
+void run_manifest(CommandContext& context, const CLI::App& command, const Json& manifest, const RunOptions& options) {
+  for (const auto& [name, value] : manifest.items()) {
+    // A prefix table's unused fields may have any encoding.
+    check_input(name == "tables" || !has_invalid_utf8(value), "a job option or a --param value is not UTF-8");
+  }
+  if (options.output.output_directory != kStdoutPath) return run_batch(context, {{"manifest", manifest}}, options);
+  check_stdout_options(context, command, options.output);
+  run_and_print_job(context, manifest, options);
+}
+
 void add_job_command(CLI::App& app, CommandContext& context, const JobKind& kind) {
   const std::string name = boost::replace_all_copy(kind.name, "_", "-");
   CLI::App* command = app.add_subcommand(name, kind.description);
@@ -55,11 +75,13 @@ void add_job_command(CLI::App& app, CommandContext& context, const JobKind& kind
       ->required();
   for (const JobField& field : kind.fields) add_field_flag(*command, field, job);
   for (const JobField& field : list_common_job_fields()) add_field_flag(*command, field, job);
-  add_run_options(*command, *options);
-  command->callback([&context, &kind, job, options] {
-    check_input(options->output.output_directory.empty() || (kind.has_parts != nullptr && kind.has_parts(*job)),
-                "--output: this job has no rows to export; `tercet batch results` writes its result to a file");
-    run_batch(context, {{"manifest", {{"jobs", Json::array({*job})}}}}, *options);
+  add_manifest_options(*command, *options);
+  command->callback([&context, &kind, command, job, options] {
+    const Path& output_path = options->output.output_directory;
+    check_input(
+        output_path.empty() || output_path == kStdoutPath || (kind.has_parts != nullptr && kind.has_parts(*job)),
+        "--output: this job has no rows to export; `tercet batch results` writes its result to a file");
+    run_manifest(context, *command, {{"jobs", Json::array({*job})}}, *options);
   });
 }
 
@@ -77,15 +99,15 @@ void add_run_commands(CLI::App& app, CommandContext& context) {
   command->add_option("--param", arguments->parameters, "Replace ${NAME} in the manifest")
       ->type_name("NAME=VALUE")
       ->allow_extra_args(false);
-  add_run_options(*command, arguments->options);
-  command->callback([&context, arguments] {
+  add_manifest_options(*command, arguments->options);
+  command->callback([&context, command, arguments] {
     // A pipe cannot be read again by the program that has file support.
     if (!arguments->options.output.output_directory.empty() &&
         !std::filesystem::is_regular_file(arguments->manifest_path))
       load_file_support();
     RunOptions& options = arguments->options;
     const Json manifest = read_manifest_file(arguments->manifest_path, arguments->parameters, options.warnings);
-    run_batch(context, {{"manifest", manifest}}, options);
+    run_manifest(context, *command, manifest, options);
   });
   for (const JobKind& kind : list_job_kinds()) add_job_command(app, context, kind);
 }

@@ -18,13 +18,16 @@ std::string escape_control_characters(std::string_view text) {
   return output;
 }
 
-void write_to_stdout(std::string_view text) {
+bool try_write_to_stdout(std::string_view text) {
   const bool is_written = std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0;
   // A reader that has closed its pipe, such as `head`, expects no more output.
   if (!is_written && errno != EPIPE) {
     throw_error(ErrorCode::kIo, "cannot write to stdout: {}", std::generic_category().message(errno));
   }
+  return is_written;
 }
+
+void write_to_stdout(std::string_view text) { try_write_to_stdout(text); }
 
 void print_diagnostic(std::string_view line) { std::fputs((escape_control_characters(line) + '\n').c_str(), stderr); }
 void print_error(std::string_view message) { print_diagnostic(format_text("tercet: {}", message)); }

@@ -46,10 +46,6 @@ Clock::duration get_listing_pause(const PartExchangeResponse& response) {
   return std::min<Clock::duration>(pause, kLeaderWait);
 }
 
-std::string get_job_target(const std::string& job_id, std::string_view action) {
-  return format_text("/v1/jobs/{}/{}", encode_url_component(job_id), action);
-}
-
 void check_export_id(const PartListing& job, const std::string& expected_id) {
   if (job.export_id != expected_id)
     throw_error(ErrorCode::kNotFound, "job {} was deleted during its export, and its ID was used again", job.job_id);
@@ -85,9 +81,10 @@ class BatchExport {
           end_job(job);
         }
       }
-      if (ended_job_ids_.size() == response.jobs.size()) return problems_;
-      if (ended_job_ids_.size() + conflicts_.size() == response.jobs.size())
-        throw Error(ErrorCode::kConflict, conflicts_.begin()->second.message);
+      if (ended_job_ids_.size() + conflicts_.size() == response.jobs.size()) {
+        for (const auto& [job_id, conflict] : conflicts_) problems_.lock_errors.push_back(conflict.message);
+        return problems_;
+      }
       std::this_thread::sleep_for(get_listing_pause(response));
       request = collect_outcomes(response);
     }

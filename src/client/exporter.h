@@ -29,12 +29,14 @@ struct ExportProblems {
   std::vector<std::string> repair_batch_ids;
   // One for each job that succeeded, but whose export could not be verified or published.
   std::vector<std::string> publication_errors;
+  // One for each job that is still running, because another export has locked its directory.
+  std::vector<std::string> lock_errors;
   // For each unsuccessful job whose directory still holds an earlier export, that export's job ID.
   std::map<std::string, std::string> stale_job_ids;
 };
 
 // Exports each job of a streaming batch into `output_directory`/JOB_NAME as its parts finish, and returns when
-// every job that has parts has ended.
+// every job that has parts has ended, or has a locked directory.
 ExportProblems export_batch(ClusterClient& cluster, const std::string& batch_id, const ExportOptions& options);
 
 }  // namespace tercet

@@ -1,6 +1,9 @@
 // `tercet export` and `tercet exporter`.
 #include "base/units.h"
 #include "cli/command.h"
+#include "cli/files/job_rows.h"
+#include "cli/output_path.h"
+#include "cli/row_printer.h"
 #include "cli/terminal.h"
 #include "client/export/service.h"
 #include "client/exporter.h"
@@ -26,12 +29,20 @@ void run_export(CommandContext& context, const std::string& job_id, ExportOption
 void add_export_commands(CLI::App& app, CommandContext& context) {
   const auto job_id = std::make_shared<std::string>();
   const auto options = std::make_shared<ExportOptions>();
-  CLI::App* command = app.add_subcommand("export", "Write a finished job's stored output to files");
+  CLI::App* command = app.add_subcommand("export", "Write a finished job's stored output to files or stdout");
   command->add_option("job_id", *job_id, "The job's ID")->required();
-  command->add_option("--output", options->output_directory, "Directory for the parts and _manifest.json")->required();
+  command
+      ->add_option("--output", options->output_directory,
+                   "Directory for the parts and _manifest.json, or - for CSV on stdout")
+      ->type_name("DIR|-")
+      ->required();
   command->add_option("--format", options->format, "parquet, csv or raw")->capture_default_str();
   command->add_flag("--distributed", options->is_distributed, "Encode each part on the machine that holds it");
-  command->callback([&context, job_id, options] { run_export(context, *job_id, *options); });
+  command->callback([&context, command, job_id, options] {
+    if (options->output_directory != kStdoutPath) return run_export(context, *job_id, *options);
+    check_stdout_options(context, *command, *options);
+    print_stored_rows(context.get_cluster(), *job_id, std::nullopt);
+  });
 
   const auto config_path = std::make_shared<Path>();
   command = app.add_subcommand("exporter", "Serve one machine's share of distributed exports");

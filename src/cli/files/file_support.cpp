@@ -1,12 +1,15 @@
 #include "cli/file_support.h"
 
-#include "cli/files/result_table.h"
 #include "formats/output/record_writer.h"
 
 namespace tercet {
 
 const FileSupport& load_file_support() {
-  static const FileSupport support{[](std::string_view name) { parse_output_format(name); }, export_batch,
+  static const FileSupport support{[](std::string_view name) { parse_output_format(name); },
+                                   export_batch,
+                                   print_stored_rows,
+                                   print_streamed_rows,
+                                   read_grouped_rows,
                                    encode_parquet_table};
   return support;
 }

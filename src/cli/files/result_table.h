@@ -1,11 +1,11 @@
 #pragma once
 
-#include "base/json.h"
+#include "planning/result_table.h"
 
 namespace tercet {
 
-// Returns a Parquet file of `rows`, an array of objects that all have the members `columns`. A column whose values have
-// no common type is text.
-std::string encode_parquet_table(const std::vector<std::string>& columns, const Json& rows);
+// Returns a Parquet file. Each column has the first of the types bool, int64, uint64, double, decimal and string that
+// holds all its values exactly. A column with a decimal string is at least a decimal, so that its type is stable.
+std::string encode_parquet_table(const ResultTable& table);
 
 }  // namespace tercet

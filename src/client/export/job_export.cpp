@@ -4,17 +4,15 @@
 #include <unistd.h>
 
 #include "base/failpoint.h"
-#include "base/hash.h"
+#include "client/export/part_reader.h"
 #include "client/export/partition_writer.h"
+#include "rpc/http.h"
 
 namespace tercet {
 namespace {
 
 // Six digits keep the order of names equal to the order of indexes.
 constexpr size_t kMaxPartCount = 1'000'000;
-
-// The export fails once it has had failures for this long, and no staged part.
-Duration get_stall_timeout() { return evaluate_failpoint("export.shorten_stall_timeout") ? 5s : 60s; }
 
 // A failed clean-up must not hide the error that caused it.
 void try_clean_up(const std::function<void()>& clean_up) {
@@ -33,21 +31,15 @@ std::vector<uint32_t> list_exporter_user_ids(ExportDispatcher& dispatcher, const
   return {std::from_range, user_ids};
 }
 
-// A new leader may have verified another computation of a part than the staged one. Assembled parts have no hashes,
-// and were checked before.
+// Assembled parts have no hashes, and were checked before.
 void check_report_digest(const PartListing& job, const std::vector<DirectorySite>& sites) {
-  if (job.report_digest == 0) return;
   std::vector<uint32_t> hashes;
   for (const auto& [index, site_index] : locate_parts(sites)) {
     const std::map<uint32_t, uint32_t>& site_hashes = sites[site_index].inventory.report_hashes;
     if (!site_hashes.contains(index)) return;
     hashes.push_back(site_hashes.at(index));
   }
-  if (const uint32_t digest = compute_report_digest(hashes); digest != job.report_digest) {
-    throw_error(ErrorCode::kCorrupt,
-                "a staged part differs from its verified computation: report_digest={}; expected {}", digest,
-                job.report_digest);
-  }
+  check_report_hashes(job, hashes);
 }
 
 Json build_manifest(const PartListing& job, const ExportTarget& target, const std::vector<DirectorySite>& sites,
@@ -91,6 +83,26 @@ Json build_manifest(const PartListing& job, const ExportTarget& target, const st
 }
 
 }  // namespace
+
+std::string get_job_target(const std::string& job_id, std::string_view action) {
+  return format_text("/v1/jobs/{}/{}", encode_url_component(job_id), action);
+}
+
+Duration get_export_stall_timeout() { return evaluate_failpoint("export.shorten_stall_timeout") ? 5s : 60s; }
+
+void throw_export_stall(const std::string& reason) {
+  throw_error(ErrorCode::kUnavailable, "the export made no progress for {} s; {}", get_export_stall_timeout() / 1s,
+              reason);
+}
+
+void check_report_hashes(const PartListing& job, std::span<const uint32_t> hashes) {
+  if (job.report_digest == 0) return;
+  if (const uint32_t digest = compute_report_digest(hashes); digest != 0 && digest != job.report_digest) {
+    throw_error(ErrorCode::kCorrupt,
+                "a staged part differs from its verified computation: report_digest={}; expected {}", digest,
+                job.report_digest);
+  }
+}
 
 JobExport::JobExport(ExportDispatcher& dispatcher, ExportTarget target, ExportKind kind, CommitHandler commit_export)
     : dispatcher_(dispatcher), target_(std::move(target)), kind_(kind), commit_export_(std::move(commit_export)) {}
@@ -163,29 +175,19 @@ void JobExport::update_job(const PartListing& job) {
   part_count_ = job.part_count;
   check_input(part_count_ <= kMaxPartCount, "part_count={} exceeds the limit of {}", part_count_, kMaxPartCount);
   if (!is_locked_) open_directory(job);
-  const bool is_stored = kind_ == ExportKind::kStored;
   const std::vector<const ReadyPart*> startable_parts = parts_.update_listing(job, Clock::now());
   // While the cluster computes the remaining parts, the leader's stall timeout bounds the wait.
   if (job.state == ExportState::kRunning && job.parts.empty()) stall_time_.reset();
   // After the timeout no part starts, but a long one that is running can still end the stall.
-  if (stall_time_ && failure_time_ - *stall_time_ >= get_stall_timeout()) {
+  if (stall_time_ && failure_time_ - *stall_time_ >= get_export_stall_timeout()) {
     if (parts_.has_tasks() || is_publishing()) return;
-    throw_error(ErrorCode::kUnavailable, "the export made no progress for {} s; {}", get_stall_timeout() / 1s,
-                stall_reason_);
+    throw_export_stall(stall_reason_);
   }
   for (const ReadyPart* part : startable_parts) {
     if (part->replicas.empty())
       record_stall(format_text("part {}: every replica of segment {} is down", part->index, part->segment_id));
-    PartTask task{.task_id = generate_random_bits(),
-                  .target = target_,
-                  .layout = *job.layout,
-                  .index = part->index,
-                  .record_count = part->record_count,
-                  .rank_offsets = {part->first_rank, part->record_offset},
-                  .is_stored = is_stored,
-                  .source_id = is_stored ? part->segment_id : part->attempt_id,
-                  .output_index = part->output_index,
-                  .report_hash = part->report_hash};
+    PartTask task = make_part_task(*job.layout, *part, kind_ == ExportKind::kStored);
+    task.target = target_;
     if (dispatcher_.try_submit_task(task, part->replicas, stop_source_.get_token()))
       parts_.start_task(part->index, task.task_id);
   }

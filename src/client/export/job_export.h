@@ -9,6 +9,16 @@
 
 namespace tercet {
 
+std::string get_job_target(const std::string& job_id, std::string_view action);
+
+// An export fails once it has had failures for this long, and no progress.
+Duration get_export_stall_timeout();
+[[noreturn]] void throw_export_stall(const std::string& reason);
+
+// Throws kCorrupt unless `hashes` are those of the verified parts, or one is 0. A new leader may have verified another
+// computation of a part than the exported one.
+void check_report_hashes(const PartListing& job, std::span<const uint32_t> hashes);
+
 enum class ExportKind : uint8_t {
   kStored,
   kStreamed,

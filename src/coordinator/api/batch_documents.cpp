@@ -23,7 +23,7 @@ ExportUpdates read_export_updates(BatchRun& batch) {
   return {batch.get_export_session().list_lost_parts(), batch.get_export_session().list_late_publications()};
 }
 
-// The caller of these four holds the table's lock.
+// The caller of these five holds the table's lock.
 std::string_view get_result_text(const JobEntry& job) {
   return job.lifecycle.has_ended() ? job.result_text : std::string_view();
 }
@@ -33,10 +33,23 @@ Json describe_job_state(const JobEntry& job) {
           {"state", job.lifecycle.has_ended() ? job.report["state"] : Json(kRunningStateName)}};
 }
 
+void append_job_state(std::string& list_text, const JobEntry& job) {
+  if (!list_text.empty()) list_text += ',';
+  list_text += format_json(describe_job_state(job));
+}
+
 Json describe_job_outcome(const JobTable& table, const JobEntry& job) {
   Json outcome = describe_job_state(job);
   outcome["error"] = job.lifecycle.has_ended() ? job.report["error"] : Json();
   outcome["parameters"] = table.get_manifest_document()["jobs"][job.spec.index];
+  if (get_result_text(job).empty()) return outcome;
+  if (job.spec.has_parts)
+    outcome["job_id"] = get_unambiguous_job_id(table.get_submission().id, table.get_manifest(), job.spec.index);
+  if (const auto& inputs = table.get_planning_inputs(); inputs && job.spec.kind == "ranks") {
+    const Schema& schema = inputs->datasets.at(job.spec.dataset).schema;
+    const size_t column_index = schema.get_column_index(outcome["parameters"].at("column").get<std::string>());
+    outcome["column_type"] = format_column_type(schema.columns[column_index].type);
+  }
   return outcome;
 }
 
@@ -148,7 +161,8 @@ std::string describe_job(BatchRun& batch, JobIndex index) {
 
 std::string list_job_results(BatchRun& batch) {
   JobTable& table = batch.get_table();
-  return format_with_jobs(Json::object(), table, true, [&](std::string& text, const JobEntry& job) {
+  const Json document = {{"submit_unix_ms", table.get_submission().submit_unix_ms}};
+  return format_with_jobs(document, table, true, [&](std::string& text, const JobEntry& job) {
     append_json_object(text, describe_job_outcome(table, job), "result", get_result_text(job));
   });
 }
@@ -158,22 +172,23 @@ std::string list_result_rows(BatchRun& batch) {
   std::vector<std::pair<Json, std::string_view>> results;
   uint64_t size = kTypicalReportBytes;
   std::string omitted_jobs;
+  std::string truncated_jobs;
   for (const auto lock = table.lock_jobs(); const JobEntry& job : table.list_jobs()) {
     if (get_result_text(job).empty()) {
-      if (!omitted_jobs.empty()) omitted_jobs += ',';
-      omitted_jobs += format_json(describe_job_state(job));
+      append_job_state(omitted_jobs, job);
       continue;
     }
+    if (job.spec.has_parts) append_job_state(truncated_jobs, job);
     results.emplace_back(describe_job_outcome(table, job), job.result_text);
     size += job.result_text.size();
   }
-  const ResultTable result_table([&](const ResultTable::Visitor& visit) {
+  const ResultTable result_table(table.get_submission().id, [&](const JsonVisitor& visit) {
     for (auto [job, result_text] : results) {
       job["result"] = Json::parse(result_text);
       visit(job);
     }
   });
-  size += result_table.get_repeated_bytes() + omitted_jobs.size();
+  size += result_table.get_repeated_bytes() + omitted_jobs.size() + truncated_jobs.size();
   if (size > kMaxResultTableBytes) {
     throw_error(ErrorCode::kResourceExhausted,
                 "the rows take {} bytes, above the limit of {}; pass compact=1, or use `tercet batch results`", size,
@@ -187,6 +202,7 @@ std::string list_result_rows(BatchRun& batch) {
     text += format_json(row);
   });
   if (!omitted_jobs.empty()) text.append(R"(],"omitted_jobs":[)").append(omitted_jobs);
+  if (!truncated_jobs.empty()) text.append(R"(],"truncated_jobs":[)").append(truncated_jobs);
   text += "]}";
   return text;
 }
