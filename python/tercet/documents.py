@@ -4,12 +4,13 @@ from typing import Any, Literal, TypedDict
 
 
 class IngestReceipt(TypedDict):
-    batch_id: str
-    sequence: int
+    batch_id: str | None  # None, as is `sequence`, if `skip_stored` left no file to store.
+    sequence: int | None
     record_count: int
     duplicate: bool
     restored: bool
     expired_record_count: int
+    skipped_file_count: int
     skipped_row_count: int
     skipped_rows: dict[str, int]
     notes: list[str]
