@@ -20,6 +20,9 @@ The refusals were narrow because their only remedy was to edit the file.
 had an empty field. `customer,site,2024` was stored as a link. The first fix of that asked only for a digit in a device's name, and
 the seeded test then found `asset,2024,vendor`; the first two fields must also have the types of the rows below.
 
+Comparing 0.3.1 on 15 titles above 13 tables showed that a title above one column became the header. That is refused if the
+next line is a common name.
+
 **Cost.** These now need `--skip-lines`: `Link inventory, March` above an unknown header and only text; `#hosts` or `# my hosts`
 above `host`; a comment above one text column with an uncommon name; one word directly above `fqdn,2024,2025`. The 58 sample and
 regression inputs give the same records or refusals as with 0.3.1.

@@ -52,6 +52,15 @@ def test_a_plain_title_needs_no_option(separator, header, rows):
         assert read_rows(f"{title}{header}\n{rows}".replace(",", separator)) == rows.split(), title
 
 
+def test_a_trailing_separator_needs_no_option():
+    assert read_rows(f"asset,town,vendor,os\n{TEXT_ROWS}".replace("\n", ",\n")) == TEXT_ROWS.split()
+
+
+def test_a_mapped_position_means_that_there_is_no_header():
+    text = "paris,lyon,5\nnice,metz,6\n"
+    assert read_rows(text, "--map=src_device=column2", "--map=dst_device=column1") == ["lyon,paris", "metz,nice"]
+
+
 @pytest.mark.parametrize("header", NUMERIC_HEADERS)
 def test_numeric_names_need_the_header_option(header):
     assert "pass --header" in read_error(f"{header}\n{TYPED_ROWS}")
@@ -91,7 +100,7 @@ def test_a_short_header_is_refused(rows):
     for header in headers:
         assert "name every field" in read_error(f"{header}\n{rows}", "--header"), header
         assert "header" in read_error(f"{header}\n{rows}"), header
-    assert read_rows(f"a,b,c,d\n{rows}".replace("gateway", "10.0.0.1"))[1:] == rows.split()[1:]
+    assert read_rows(f"host,site,role,kind\n{rows}".replace("gateway", "10.0.0.1"))[1:] == rows.split()[1:]
 
 
 @pytest.mark.parametrize(
@@ -112,6 +121,7 @@ def test_a_title_of_several_values_needs_skip_lines_only_above_text(title):
         "# my hosts\nhost\nalpha\nbeta\n",
         "# fqdn,place\nrouter,local\nsw1.example.org,rack-4\n",
         "#asset,town,maker\nweb,paris,dell\ndb,lyon,hp\n",
+        "Report\nhostname\nsw1\n",
         "Server list\nhost\nalpha\n",
         "Device inventory,March 2026\nhost,site\nr1,paris\n",
     ],

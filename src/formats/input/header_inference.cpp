@@ -102,11 +102,12 @@ RowKind classify_first_row(Rows rows) {
 }
 
 std::optional<bool> infer_has_header(Rows rows, char separator) {
-  const std::vector<std::string>& names = rows[0];
+  const bool has_trailing_separator = std::ranges::all_of(rows, [](const auto& row) { return row.back().empty(); });
+  const auto names = std::span(rows[0]).first(rows[0].size() - (has_trailing_separator ? 1 : 0));
   const Rows records = rows.subspan(1);
   const auto is_repeated = [&](const std::string& name) {
     return std::ranges::any_of(
-        records, [&](const auto& values) { return values != names && std::ranges::contains(values, name); });
+        records, [&](const auto& values) { return values != rows[0] && std::ranges::contains(values, name); });
   };
   if (std::ranges::any_of(names, is_typed_value)) {
     // Only an edge list is read without a header, so the row must start with a device. A header can have numbers as

@@ -10,6 +10,10 @@ namespace {
 
 bool is_single_word(std::string_view text) { return !text.contains(' ') && !is_typed_value(text); }
 
+bool has_same_names(const SampleRow& left, const SampleRow& right) {
+  return std::ranges::equal(left.fields, right.fields, {}, normalize_name, normalize_name);
+}
+
 // Returns true if no value of `row` has more than two words, or is a number, a time, an address or a setting.
 bool is_name_list(const SampleRow& row) {
   return std::ranges::none_of(row.fields, [](const std::string& field) {
@@ -19,7 +23,7 @@ bool is_name_list(const SampleRow& row) {
 
 // Returns true if `comment`, and not `first_row` below it, can be the header.
 bool can_comment_be_header(const SampleRow& comment, const SampleRow& first_row, RowKind first_row_kind) {
-  if (std::ranges::equal(comment.fields, first_row.fields, {}, normalize_name, normalize_name)) return false;
+  if (has_same_names(comment, first_row)) return false;
   const bool has_field_count = comment.count_values() <= first_row.fields.size() &&
                                (comment.count_values() >= first_row.count_values() ||
                                 (comment.fields.size() == first_row.fields.size() && !comment.fields.back().empty()));
@@ -46,10 +50,8 @@ bool can_title_be_header(const SampleRow& title, const SampleRow& first_row, Row
 // Throws if `rows[0]`, although it has a row's field count, can be a title above the header.
 void check_second_row(std::span<const SampleRow> rows) {
   const auto second_row = std::ranges::find(rows.subspan(1), false, &SampleRow::is_comment);
-  if (second_row == rows.end()) return;
-  const bool is_like_title =
-      !std::ranges::all_of(rows[0].fields, is_single_word) || second_row->line_number > rows[0].line_number + 1;
-  check_input(!is_like_title || classify_first_row(list_row_fields({second_row, rows.end()})) != RowKind::kCommonNames,
+  if (second_row == rows.end() || has_same_names(*second_row, rows[0])) return;
+  check_input(classify_first_row(list_row_fields({second_row, rows.end()})) != RowKind::kCommonNames,
               "line {0}: cannot tell whether \"{2:.80}\" is a title or the header; pass --skip-lines {0} for a title, "
               "or --skip-lines {1} for the header",
               rows[0].line_number, rows[0].line_number - 1, trim_spaces(rows[0].line));
@@ -72,7 +74,7 @@ size_t select_header(std::span<const SampleRow> rows, size_t first_row_index, co
   const auto preamble = rows.first(first_row_index);
   const auto header = std::ranges::find_last_if(preamble, can_be_header).begin();
   if (header == preamble.end()) {
-    if (kind == RowKind::kText && !options.skipped_line_count) check_second_row(rows.subspan(first_row_index));
+    if (kind < RowKind::kCommonNames && !options.skipped_line_count) check_second_row(rows.subspan(first_row_index));
     return first_row_index;
   }
   check_input(

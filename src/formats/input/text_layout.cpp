@@ -82,7 +82,7 @@ Candidate split_head(std::string_view head, char separator, size_t row_count, co
     }
     if (is_comment) text = next_text;  // Its quotes join no lines.
     SampleRow row{{fields.begin(), fields.end()}, line, line_number, head.size() - text.size(), is_comment};
-    line_number += std::count(line.data(), text.data(), line_end);
+    line_number += std::count(line.begin(), text.begin(), line_end);
     if (row.count_values() == 0) continue;
     row_count -= row.is_comment ? 0 : 1;
     candidate.rows.push_back(std::move(row));
