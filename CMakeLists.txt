@@ -56,11 +56,7 @@ function(add_layer name)
     add_executable(${name}_test ${test_sources})
     target_include_directories(${name}_test PRIVATE tests/unit)
     target_link_libraries(${name}_test tercet_${name} GTest::gtest_main GTest::gmock)
-    if(name STREQUAL jobs)  # Its seeded tests take minutes under a sanitizer, so they run in parallel.
-      gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
-    else()
-      add_test(NAME ${name} COMMAND ${name}_test)
-    endif()
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 TEST_PREFIX ${name}.)
   endif()
 endfunction()
 

@@ -7,11 +7,16 @@ FAILPOINTS := OFF
 TEST_BUILD := --no-print-directory FAILPOINTS=ON BUILD_DIRECTORY=$(BUILD_DIRECTORY)-test
 TESTS ?= tests
 JOBS ?= $(shell nproc)
+# A cluster test waits for most of its time, and uses about half a core.
+TEST_PROCESSES ?= $(shell echo $$(((3 * $(JOBS) + 1) / 4)))
+# Compilers and linters yield to the tests of a target that runs beside them.
+LOW_PRIORITY := nice -n 19
 CONDA ?= $(firstword $(foreach name,micromamba mamba conda,$(shell command -v $(name))))
 ENV_STAMP := $(ENV_DIRECTORY)/.installed-$(firstword $(shell cksum environment.yml))
 export PATH := $(ENV_DIRECTORY)/bin:$(PATH)
 
-.PHONY: build environment configure test run-tests soak demo package lint lint-layers run-linters sanitize format clean
+.PHONY: build environment configure test build-tests build-all run-tests soak demo package lint lint-layers lint-quick \
+  run-clang-tidy sanitize format clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
@@ -32,10 +37,17 @@ configure: environment
 test: build
 	TERCET_PRODUCT_BUILD_DIRECTORY=$(BUILD_DIRECTORY) $(MAKE) run-tests $(TEST_BUILD)
 
-run-tests: configure
-	cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
-	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure
-	TERCET_BUILD_DIRECTORY=$(BUILD_DIRECTORY) python -m pytest -n $$(( ($(JOBS) + 3) / 4 )) $(TESTS)
+build-tests: environment
+	$(MAKE) build-all $(TEST_BUILD)
+
+build-all: configure
+	$(LOW_PRIORITY) cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
+
+# The JUnit reports have each test's time.
+run-tests: build-all
+	ctest --test-dir $(BUILD_DIRECTORY) -j $(TEST_PROCESSES) --output-on-failure --output-junit unit-tests.xml
+	TERCET_BUILD_DIRECTORY=$(BUILD_DIRECTORY) python -m pytest -n $(TEST_PROCESSES) --durations 10 \
+	  --junitxml $(BUILD_DIRECTORY)/cluster-tests.xml $(TESTS)
 
 SOAK_SEEDS ?= 0:200
 soak:
@@ -58,14 +70,16 @@ lint-layers:
 	  grep -rnP "^#include \"(?!($$allowed)/)" src/$$layer; \
 	done | sed 's/$$/ breaks the order of LAYERS/' | (! grep .)
 
-lint:
-	$(MAKE) run-linters $(TEST_BUILD)
+lint: lint-quick
+	$(MAKE) run-clang-tidy --no-print-directory FAILPOINTS=ON BUILD_DIRECTORY=$(BUILD_DIRECTORY)-lint
 
-run-linters: configure lint-layers
+run-clang-tidy: configure
+	$(LOW_PRIORITY) run-clang-tidy -quiet -p $(BUILD_DIRECTORY) -j $(JOBS) -extra-arg=-Wno-error -hide-progress
+
+lint-quick: environment lint-layers
 	git ls-files '*.cpp' '*.h' | xargs clang-format --dry-run --Werror
 	@# Two layers that define one type name would link, and break the one-definition rule.
 	! grep -rhoP '^(class|struct|enum class) \K\w+(?=( final)? [:{])' src --include='*.h' | sort | uniq -d | grep .
-	run-clang-tidy -quiet -p $(BUILD_DIRECTORY) -j $(JOBS) -extra-arg=-Wno-error -hide-progress
 	ruff check .
 	ruff format --check .
 	mypy

@@ -7,13 +7,18 @@ import pytest
 from support.cluster import Cluster
 from support.deployment import Deployment
 
+pytest_plugins = ["support.scheduling"]
+module_clusters = []  # Those that the current module's tests share.
+
 
 @contextlib.contextmanager
-def manage_clusters(create_directory):
+def manage_clusters(create_directory, clusters):
     with contextlib.ExitStack() as stack:
 
         def start_cluster(worker_count=3, memory="64MiB", thread_count=1, coordinator_count=1, options=()):
             cluster = Cluster(create_directory())
+            clusters.append(cluster)
+            stack.callback(clusters.remove, cluster)
             stack.callback(cluster.close_cluster)
             cluster.start_cluster(worker_count, memory, thread_count, "--coordinators", coordinator_count, *options)
             cluster.get_status()
@@ -25,7 +30,7 @@ def manage_clusters(create_directory):
 @pytest.fixture
 def start_cluster(tmp_path):
     """A function that starts a cluster, which is stopped after the test."""
-    with manage_clusters(lambda: tmp_path / f"cluster-{len(list(tmp_path.glob('cluster-*')))}") as function:
+    with manage_clusters(lambda: tmp_path / f"cluster-{len(list(tmp_path.glob('cluster-*')))}", []) as function:
         yield function
 
 
@@ -42,13 +47,20 @@ def remove_module_directories(request, tmp_path_factory):
 @pytest.fixture(scope="module")
 def start_module_cluster(tmp_path_factory):
     """A function that starts a cluster, which is stopped after the module's last test."""
-    with manage_clusters(lambda: tmp_path_factory.mktemp("cluster")) as function:
+    with manage_clusters(lambda: tmp_path_factory.mktemp("cluster"), module_clusters) as function:
         yield function
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_runtest_teardown(item):
+    """End the module's fixtures after a fault in a shared cluster, so that the next test gets new ones."""
+    if any(cluster.has_injected_fault for cluster in module_clusters):
+        item.session._setupstate.teardown_exact(None)
 
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
-    """Three workers of 64 MiB that a module's tests share. Use distinct dataset names, and inject no faults."""
+    """Three workers of 64 MiB that a module's tests share. Use distinct dataset names."""
     return start_module_cluster()
 
 

@@ -11,7 +11,6 @@ from support.cluster import (
     TERCET_PROGRAM,
     Cluster,
     is_sanitized_build,
-    read_process_identity,
     read_process_state,
     wait_until,
 )
@@ -209,11 +208,11 @@ def test_replacing_every_worker_keeps_the_data(start_cluster):
 def test_a_rolling_restart_fails_no_job(start_cluster):
     cluster = start_cluster(coordinator_count=3)
     ingest_links(cluster)
-    old_identities = set(map(read_process_identity, list_pids(cluster)))
+    old_identities = {(pid, pid.start_ticks) for pid in list_pids(cluster)}
     restart = cluster.start_command("cluster", "restart")
     while restart.poll() is None:
         ingest_links(cluster)
         cluster.run_checked_batch([SORT_JOB])
     cluster.finish_command(restart)
-    assert old_identities.isdisjoint(map(read_process_identity, list_pids(cluster)))
+    assert old_identities.isdisjoint((pid, pid.start_ticks) for pid in list_pids(cluster))
     assert len(cluster.tables["links"]) > 5000

@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from support.cluster import TERCET_PROGRAM, read_process_identity, read_process_state, wait_until
+from support.cluster import TERCET_PROGRAM, ProcessId, read_process_state, wait_until
 from support.data import generate_flows
 from support.exports import MANIFEST_NAME, check_export, make_sort_job, read_manifest, store_sort
 
@@ -144,7 +144,7 @@ def run_exporters_in(cluster, parent_directory):
             stack.enter_context(process)
             stack.callback(process.kill)
             assert b"started" in process.stdout.readline()
-            cluster.process_identities[exporter["id"]] = read_process_identity(process.pid)
+            cluster.known_processes[exporter["id"]]["pid"] = ProcessId(process.pid)
         yield
 
 

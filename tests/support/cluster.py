@@ -7,7 +7,6 @@ import shutil
 import signal
 import time
 from pathlib import Path
-from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -41,6 +40,8 @@ def read_stat_fields(pid):
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     except (FileNotFoundError, ProcessLookupError):
         return None
+    if isinstance(pid, ProcessId) and fields[19] != pid.start_ticks:
+        return None
     # The main thread is a zombie while the other threads still hold the process's files.
     return None if fields[0] in "ZX" and int(fields[17]) <= 1 else fields
 
@@ -50,16 +51,12 @@ def read_process_state(pid):
     return fields[0] if (fields := read_stat_fields(pid)) else None
 
 
-class ProcessIdentity(NamedTuple):
-    """Distinguishes a process from a later process or thread that reuses its PID."""
+class ProcessId(int):
+    """A PID that remembers its process's start time. A loaded host reuses a PID within seconds."""
 
-    pid: int
-    start_ticks: int
-
-
-def read_process_identity(pid):
-    """Return the identity of `pid`, or None if it has exited."""
-    return ProcessIdentity(pid, int(fields[19])) if (fields := read_stat_fields(pid)) else None
+    def __init__(self, pid):
+        fields = read_stat_fields(int(pid))
+        self.start_ticks = fields and fields[19]
 
 
 def are_all_threads_stopped(pid):
@@ -89,7 +86,7 @@ class Cluster(LocalCluster):
         self.tables = {}  # The records that ingest_table has stored, by dataset.
         self.commands = []
         self.known_processes = {}  # The latest status by process ID, so that a fault needs no working cluster.
-        self.process_identities = {}  # By process ID, as of the latest status.
+        self.has_injected_fault = False
 
     def start_command(self, *arguments):
         self.commands.append(super().start_command(*arguments))
@@ -99,7 +96,7 @@ class Cluster(LocalCluster):
         status = super().get_status()
         self.known_processes |= {process["id"]: process for process in status["processes"]}
         for process in status["processes"]:
-            self.process_identities[process["id"]] = read_process_identity(process["pid"])
+            process |= {field: ProcessId(process[field]) for field in ["pid", "supervisor_pid"] if process.get(field)}
         return status
 
     def close_cluster(self):
@@ -151,9 +148,8 @@ class Cluster(LocalCluster):
         return self.known_processes[process_id]
 
     def get_pid(self, process_id):
-        identity = self.process_identities.get(process_id)
-        is_running = identity and read_process_identity(identity.pid) == identity
-        return identity.pid if is_running else self.get_process(process_id)["pid"]
+        pid = self.known_processes.get(process_id, {}).get("pid")
+        return pid if read_process_state(pid) else self.get_process(process_id)["pid"]
 
     def check_peak_memory(self, cap_bytes, role="worker"):
         """Check that no process of `role` has reached `cap_bytes`. A sanitized build has no cap."""
@@ -181,6 +177,7 @@ class Cluster(LocalCluster):
 
     def signal_process(self, process_id, signal_number):
         """Signal the process if it is running, and return its PID."""
+        self.has_injected_fault = True
         pid = self.get_pid(process_id)
         with contextlib.suppress(ProcessLookupError):
             if pid:
@@ -224,6 +221,7 @@ class Cluster(LocalCluster):
     def set_failpoint(self, name, action, process_id=None):
         """Arm a failpoint (see src/base/failpoint.h) in every process or in one. Return the file that arms it."""
         path = self.failpoint_directory / (f"{name}@{self.get_pid(process_id)}" if process_id else name)
+        self.has_injected_fault = True
         staging_path = self.create_path()
         staging_path.write_text(action)
         return staging_path.replace(path)
