@@ -1,6 +1,8 @@
 #include "rpc/socket.h"
 
 #include <arpa/inet.h>
+#include <ifaddrs.h>
+#include <net/if.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -156,6 +158,20 @@ bool has_ipv6_support() {
   return descriptor >= 0 && close(descriptor) == 0;
 }
 
+// A loopback interface has every IPv4 address of its prefix.
+bool has_ip_address(const ifaddrs& interface, const sockaddr& address) {
+  if (interface.ifa_addr == nullptr || interface.ifa_addr->sa_family != address.sa_family) return false;
+  if (address.sa_family == AF_INET6) {
+    return IN6_ARE_ADDR_EQUAL(&reinterpret_cast<const sockaddr_in6*>(interface.ifa_addr)->sin6_addr,
+                              &reinterpret_cast<const sockaddr_in6&>(address).sin6_addr);
+  }
+  const auto get_bits = [](const sockaddr* ipv4) {
+    return reinterpret_cast<const sockaddr_in*>(ipv4)->sin_addr.s_addr;
+  };
+  const in_addr_t mask = (interface.ifa_flags & IFF_LOOPBACK) != 0 ? get_bits(interface.ifa_netmask) : ~in_addr_t{0};
+  return ((get_bits(interface.ifa_addr) ^ get_bits(&address)) & mask) == 0;
+}
+
 std::optional<Endpoint> source_endpoint;
 
 Transfer convert_result(ssize_t result, Transfer::Status blocked_status) {
@@ -190,11 +206,16 @@ bool is_local_ip_address(const std::string& ip_address) {
   const addrinfo hints{.ai_flags = AI_NUMERICHOST, .ai_socktype = SOCK_DGRAM};
   addrinfo* match = nullptr;
   if (getaddrinfo(ip_address.c_str(), nullptr, &hints, &match) != 0) return false;
-  const int descriptor = socket(match->ai_family, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  const bool is_bound = descriptor >= 0 && bind(descriptor, match->ai_addr, match->ai_addrlen) == 0;
-  if (descriptor >= 0) close(descriptor);
+  // A successful bind proves nothing: with ip_nonlocal_bind=1, every address binds.
+  bool is_local = false;
+  if (ifaddrs* interfaces = nullptr; getifaddrs(&interfaces) == 0) {
+    for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
+      is_local |= has_ip_address(*entry, *match->ai_addr);
+    }
+    freeifaddrs(interfaces);
+  }
   freeaddrinfo(match);
-  return is_bound;
+  return is_local;
 }
 
 Transfer convert_socket_error(int error_number, Transfer::Status blocked_status) {
