@@ -1,8 +1,13 @@
 #include "worker/storage/reserved_space.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "storage/segment_store.h"
 
 namespace tercet {
@@ -18,7 +23,26 @@ uint64_t get_size_or_zero(const Path& path) {
   return error ? 0 : size;
 }
 
+// Appends blocks of random bytes until the file has `size` bytes. ZFS reserves nothing for fallocate, and a compressing
+// or deduplicating file system nothing for repeated bytes.
+bool try_extend_file(const File& file, uint64_t size) {
+  std::array<uint64_t, kWriteOverheadBytes / sizeof(uint64_t)> block{};
+  uint64_t counter = generate_random_bits();
+  for (uint64_t offset = file.get_size(); offset < size;) {
+    for (uint64_t& word : block) word = mix_bits(++counter);
+    const ssize_t written_size = write(file.get_descriptor(), block.data(), std::min(sizeof(block), size - offset));
+    if (written_size <= 0) return false;
+    offset += written_size;
+  }
+  return true;
+}
+
 }  // namespace
+
+ReservedSpace::ReservedSpace(Path path) : path_(std::move(path)) {
+  struct stat status{};
+  if (stat(path_.c_str(), &status) == 0 && status.st_blocks * S_BLKSIZE < status.st_size) unlink(path_.c_str());
+}
 
 bool ReservedSpace::try_reserve_bytes(uint64_t size) const {
   std::error_code error;
@@ -30,7 +54,7 @@ bool ReservedSpace::try_reserve_bytes(uint64_t size) const {
   if (old_size >= size) return true;
   if (space.available < size - old_size + kWriteOverheadBytes) return false;
   try {
-    return posix_fallocate(File(path_, O_RDWR | O_CREAT).get_descriptor(), 0, static_cast<off_t>(size)) == 0;
+    return try_extend_file(File(path_, O_WRONLY | O_CREAT | O_APPEND), size);
   } catch (const Error&) {
     return false;
   }

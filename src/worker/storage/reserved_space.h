@@ -7,7 +7,8 @@ namespace tercet {
 // A file that occupies disk blocks, and releases them for writes that must succeed on a full disk. Not thread-safe.
 class ReservedSpace {
  public:
-  explicit ReservedSpace(Path path) : path_(std::move(path)) {}
+  // Deletes the file if it is sparse.
+  explicit ReservedSpace(Path path);
 
   // Extends the file to `size` bytes plus a margin. Returns false if the disk is too full for that.
   bool try_reserve_bytes(uint64_t size) const;
