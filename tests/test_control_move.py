@@ -11,7 +11,7 @@ from support.cluster import read_process_state, wait_until
 from support.etcd import MEMBER_IDS, EtcdHistory
 from support.storage import assert_dataset_equals
 from test_member_convergence import FIRST, check_three_voters, move_control_hosts, start_deployment
-from test_restore_missing_records import hide_last_records
+from test_restore_missing_records import hide_last_records, wait_until_damage_is_reported
 
 
 def stop_coordinators(deployment):
@@ -72,18 +72,8 @@ def test_a_control_host_with_its_old_directory_does_not_stop_a_moved_one(deploym
     assert_dataset_equals(deployment, "t", [data[1]])
 
 
-@pytest.mark.parametrize(
-    "moves",
-    [
-        pytest.param({2: 4}, id="one"),
-        pytest.param(
-            {2: 4, 3: 5},
-            id="two",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sole member's keys are not compared"),
-        ),
-    ],
-)
-def test_a_move_keeps_a_key_that_the_first_member_lacks(deployment, moves):
+def move_with_hidden_keys(deployment, moves):
+    """Return the acknowledged etcd keys, of which the first member lacks some, and the ingested table."""
     keys, table = start_deployment(deployment)
     stop_coordinators(deployment)
     history = EtcdHistory(deployment)
@@ -96,7 +86,18 @@ def test_a_move_keeps_a_key_that_the_first_member_lacks(deployment, moves):
         host.stop_cluster()
     hide_last_records(deployment.hosts[1].cluster_directory / "data" / FIRST, b"test/")
     move_control_hosts(deployment, moves)
-    check_three_voters(deployment, history.acknowledged_keys, table)
+    return history.acknowledged_keys, table
+
+
+def test_a_move_keeps_a_key_that_the_first_member_lacks(deployment):
+    check_three_voters(deployment, *move_with_hidden_keys(deployment, {2: 4}))
+
+
+def test_the_only_database_after_two_moves_is_not_served_if_it_lacks_a_key(deployment):
+    _, table = move_with_hidden_keys(deployment, {2: 4, 3: 5})
+    wait_until_damage_is_reported(deployment)
+    assert deployment.run_json("cluster", "recover")["is_metadata_replaced"]
+    check_three_voters(deployment, set(), table)
 
 
 def test_a_new_control_host_gets_the_default_worker(deployment):

@@ -9,8 +9,6 @@ from faults.network import TOOL_ENVIRONMENT, IsolatedCluster, has_network_namesp
 from support.cluster import Cluster, read_process_state, wait_until
 from support.storage import assert_dataset_equals, generate_rows, ingest_rows
 
-from bench.cluster import CommandError
-
 pytestmark = pytest.mark.skipif(not has_network_namespaces(), reason="network namespaces are not available")
 HOST_NAMES = ["node-0.test", "node-1.test", "node-2.test"]
 HOSTS_FILE_BYTES = 512
@@ -156,9 +154,12 @@ def wait_until_address_is_stored(hosts):
     wait_until(lambda: path.exists() and path.read_text().split()[-1] == hosts[1].ip_address, f"{path} is current")
 
 
-def test_a_replaced_host_stops_while_its_replacement_is_down(start_machines):
-    administrator, hosts, replacement = start_machines(is_ipv6=False)
+@pytest.mark.parametrize("nonlocal_bind_family", [None, "ipv4", "ipv6"])
+def test_a_replaced_host_stops_while_its_replacement_is_down(start_machines, nonlocal_bind_family):
+    administrator, hosts, replacement = start_machines(is_ipv6=nonlocal_bind_family == "ipv6")
     replaced = hosts[1]
+    if nonlocal_bind_family:  # The setting belongs to the machine's network namespace.
+        run_script(replaced, f"echo 1 > /proc/sys/net/{nonlocal_bind_family}/ip_nonlocal_bind")
     wait_until_address_is_stored(hosts)
     replaced.stop_cluster()
     assign_name(administrator, hosts, replacement)
@@ -258,9 +259,6 @@ def test_a_forced_recovery_restores_an_empty_member_while_a_lost_host_has_no_add
     assert job["result"] == report["jobs"][0]["result"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the host with the most recent log resolves the names"
-)
 def test_a_forced_recovery_restores_an_empty_member_that_alone_cannot_resolve_a_lost_host(start_machines):
     administrator, hosts, _ = start_machines(is_ipv6=False)
     hosts[0].stop_cluster()
@@ -276,7 +274,6 @@ def test_a_forced_recovery_restores_an_empty_member_that_alone_cannot_resolve_a_
     assert process.returncode == 0
 
 
-@pytest.mark.xfail(strict=False, raises=CommandError, reason="a starting supervisor waits for a lost host's lookup")
 def test_a_forced_recovery_succeeds_while_lookups_of_a_lost_host_time_out(start_machines):
     def start_with_silent_name_server(is_ipv6):
         administrator, hosts, spare = start_machines(is_ipv6=is_ipv6)

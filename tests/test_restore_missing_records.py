@@ -1,12 +1,13 @@
 """A backup starts at another path although the database of its most recent etcd log lacks a record."""
 
 import mmap
+import re
 import shutil
 import signal
 import struct
 
 import pytest
-from support.cluster import Cluster
+from support.cluster import Cluster, wait_until
 from support.etcd import MEMBER_IDS, EtcdHistory
 from test_member_convergence import FIRST, THIRD, check_three_voters, stop_coordinators, store_data
 from test_metadata import kill_members
@@ -35,17 +36,16 @@ def compact_history(history, member_id):
     assert history.call_member(member_id, "kv/compaction", {"revision": revision, "physical": True}, timeout_seconds=60)
 
 
-@pytest.mark.parametrize(
-    "case",
-    [
-        "last_revision",
-        "compacted",
-        pytest.param(
-            "two_databases",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the comparison needs three databases"),
-        ),
-    ],
-)
+def wait_until_damage_is_reported(cluster):
+    def is_damage_reported():
+        member = cluster.get_process(FIRST)
+        assert member["state"] != "up"
+        return re.search("database is damaged.*tercet cluster recover", member["detail"] or "")
+
+    wait_until(is_damage_reported, f"{FIRST} reports the damage")
+
+
+@pytest.mark.parametrize("case", ["last_revision", "compacted", "two_databases"])
 def test_a_backup_keeps_a_key_that_its_first_member_lacks(start_cluster, tmp_path, case):
     cluster = start_cluster(coordinator_count=3)
     history = EtcdHistory(cluster)

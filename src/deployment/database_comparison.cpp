@@ -143,7 +143,7 @@ bool is_record_missing(std::span<const DatabaseRecords> databases, size_t index)
 
 }  // namespace
 
-std::optional<size_t> find_incomplete_database(std::span<const Path> etcd_directories) {
+std::vector<bool> find_incomplete_databases(std::span<const Path> etcd_directories) {
   if (etcd_directories.size() < 3) return {};
   std::vector<DatabaseRecords> databases;
   try {
@@ -151,10 +151,13 @@ std::optional<size_t> find_incomplete_database(std::span<const Path> etcd_direct
   } catch (const Error&) {
     return {};  // The supervisors replace a database on which etcd exits.
   }
+  const uint64_t min_revision = std::ranges::min(databases | std::views::transform(&DatabaseRecords::revision));
+  std::vector<bool> results;
   for (size_t index = 0; index < databases.size(); ++index) {
-    if (is_record_missing(databases, index)) return index;
+    if (databases[index].compacted_revision > min_revision) return {};
+    results.push_back(is_record_missing(databases, index));
   }
-  return {};
+  return results;
 }
 
 }  // namespace tercet

@@ -1,15 +1,17 @@
-// Compares the databases of stopped etcd members. A relocated member starts alone, so its audit finds no missing key.
+// Compares the databases of stopped etcd members. A relocated member starts alone, so its audit finds a missing key
+// only in a history with key seals.
 #pragma once
 
-#include <optional>
 #include <span>
+#include <vector>
 
 #include "base/file.h"
 
 namespace tercet {
 
-// Returns the index of an etcd directory whose database lacks a record that it has applied and not compacted, and that
-// all others have. Returns nothing unless there are at least three databases and all of them can be parsed.
-std::optional<size_t> find_incomplete_database(std::span<const Path> etcd_directories);
+// Returns, for each etcd directory, whether its database lacks a record that it has applied and not compacted, and that
+// all others have. The result is empty unless there are at least three databases, all of them can be parsed, and none
+// ends before another's compaction.
+std::vector<bool> find_incomplete_databases(std::span<const Path> etcd_directories);
 
 }  // namespace tercet

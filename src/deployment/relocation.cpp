@@ -1,6 +1,7 @@
 #include "deployment/relocation.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -71,7 +72,9 @@ void discard_incomplete_member(const ClusterLayout& layout) {
     generations.insert(member.read_generation());
   }
   if (generations.size() != 1) return;
-  if (const auto index = find_incomplete_database(etcd_directories)) members[*index].prepare_join(*generations.begin());
+  for (const auto& [member, is_incomplete] : std::views::zip(members, find_incomplete_databases(etcd_directories))) {
+    is_incomplete ? member.prepare_join(*generations.begin()) : member.mark_compared();
+  }
 }
 
 // etcd stores its members' addresses, so a log can only start alone. The supervisors choose it, and keep the other logs

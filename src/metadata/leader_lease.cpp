@@ -18,7 +18,6 @@ namespace {
 // Keeps every coordinator that cannot run beside this program from leading.
 constexpr int kFormatVersion = kMinRunningFeatureVersion;
 constexpr int kUnsealedFormatVersion = 2;  // That of version 0.1.0.
-constexpr const char* kRenewalKey = "renewal";
 constexpr Duration kRenewalInterval = 250ms;
 constexpr Duration kPollInterval = 100ms;
 // The lease lasts for this many consecutive answered polls. Counting polls instead of time extends the lease when

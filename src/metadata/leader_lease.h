@@ -14,6 +14,7 @@
 namespace tercet {
 
 inline constexpr const char* kLeaderKey = "leader";
+inline constexpr const char* kRenewalKey = "renewal";
 // Keys under this prefix belong to one epoch; a takeover deletes them.
 inline constexpr std::string_view kEpochScopedPrefix = "epoch/";
 

@@ -14,6 +14,7 @@
 #include "base/hash.h"
 #include "base/message.h"
 #include "base/parallel.h"
+#include "metadata/key_seal.h"
 #include "metadata/leader_lease.h"
 #include "metadata/value_reader.h"
 
@@ -103,9 +104,9 @@ struct MetadataStore::State {
       idle_lanes.push_back(lane);
       lane_condition.notify_one();
     });
-    const std::string key = format_text("{}lane/{}", kEpochScopedPrefix, lane);
+    const std::string key = make_lane_key(lane);
     uint64_t& version = lane_versions[lane];
-    const std::string content = std::to_string(version + 1);
+    const std::string content = describe_transaction(version + 1, operations);
     operations.push_back(make_sealed_put(key, content));
     Json response;
     try {
@@ -145,7 +146,11 @@ struct MetadataStore::State {
     // A member's audit reads all keys of each member at one revision, which can take several intervals.
     constexpr size_t kRetainedIntervalCount = 6;
     evaluate_failpoint("metadata.before_compaction");
-    const uint64_t current_revision = get_revision(lease.run_fenced_transaction({}, make_padding_reads(), {}));
+    Json reads = make_padding_reads();
+    reads.insert(reads.begin(), make_key_count_read());
+    const Json response = lease.run_fenced_transaction({}, std::move(reads), {});
+    commit_operations(Json::array({make_key_count_put(response)}));
+    const uint64_t current_revision = get_revision(response);
     std::unique_lock lock(mutex);
     min_read_revision = current_revision;
     recent_revisions.push_back(current_revision);

@@ -93,6 +93,7 @@ void check_own_address(const ProcessConfig& config) {
   for (size_t count = 0; count < coordinators.size(); ++count) {
     const std::string& address = coordinators[(config.index + count) % coordinators.size()];
     if (get_address_host(address) == get_address_host(config.address)) continue;
+    if (!try_cache_address(address, kProbeTimeout)) continue;  // The lookup goes on, for the next check.
     ProbeAddressRequest::Response response;
     // A busy coordinator is skipped, unless it last reached this host at another machine.
     for (;; std::this_thread::sleep_for(kBusyRetryDelay)) {

@@ -41,6 +41,12 @@ std::optional<std::string> try_unseal_value(std::string_view stored_key, std::st
   return std::string(content);
 }
 
+std::string unseal_value(const std::string& stored_key, std::string_view stored_value) {
+  std::optional<std::string> content = try_unseal_value(stored_key, stored_value);
+  if (!content) throw_damaged(stored_key);
+  return std::move(*content);
+}
+
 std::optional<ChunkedValue> parse_chunked_value(std::string_view content) {
   if (!content.starts_with(kChunkedTag)) return {};
   return decode_message<ChunkedValue>(view_bytes(content).subspan(1));
@@ -110,9 +116,7 @@ std::string ValueReader::unseal_entry(const std::string& stored_key, const Json&
     }
     if (!*has_sealed_marker_) return stored_value;
   }
-  std::optional<std::string> content = try_unseal_value(stored_key, stored_value);
-  if (!content) throw_damaged(stored_key);
-  return std::move(*content);
+  return unseal_value(stored_key, stored_value);
 }
 
 Bytes ValueReader::read_whole_value(const std::string& stored_key, const Json& entry) {

@@ -1,4 +1,4 @@
-// The layout in etcd, beside the keys of leader_lease.h:
+// The layout in etcd, beside the keys of leader_lease.h and key_seal.h:
 //   value/KEY                   sealed: 'i' and the value; or 'c' and a ChunkedValue
 //   chunk/BLOB_ID INDEX KEY     one chunk of a large value, written before the value/ entry that refers to it
 //   sealed                      exists once no entry is left that version 0.1.0 wrote without a seal
@@ -28,6 +28,8 @@ struct ChunkedValue {
 Json make_sealed_put(std::string_view stored_key, std::string_view content);
 // Returns what follows the seal, or nothing if `stored_value` has no intact one.
 std::optional<std::string> try_unseal_value(std::string_view stored_key, std::string_view stored_value);
+// The same, but throws kCorrupt.
+std::string unseal_value(const std::string& stored_key, std::string_view stored_value);
 std::optional<ChunkedValue> parse_chunked_value(std::string_view content);
 std::string make_chunk_key(const std::string& blob_id, size_t index, const std::string& key);
 // Returns the blob ID and the key.

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "metadata/key_seal.h"
 #include "metadata/leader_lease.h"
 #include "metadata/value_reader.h"
 
@@ -95,7 +96,7 @@ Comparison compare_member(EtcdClient& etcd, size_t own_index, size_t index, cons
 
 }  // namespace
 
-std::optional<size_t> audit_own_member(const ProcessConfig& config, bool is_rebuilt) {
+AuditResult audit_own_member(const ProcessConfig& config, bool is_rebuilt) {
   EtcdClient etcd(config);
   verify_entries(etcd, config.index);
   const EntrySummary own = summarize_entries(etcd, config.index, 0, true);
@@ -111,14 +112,14 @@ std::optional<size_t> audit_own_member(const ProcessConfig& config, bool is_rebu
   const auto is_different = [](Comparison comparison) { return comparison > Comparison::kEqual; };
   if (std::ranges::contains(comparisons, Comparison::kEqual)) {
     const auto outvoted = std::ranges::find_if(comparisons, is_different);
-    return outvoted == comparisons.end() ? std::optional<size_t>() : outvoted - comparisons.begin();
+    return {outvoted == comparisons.end() ? std::optional<size_t>() : outvoted - comparisons.begin()};
   }
   // Rebuilding a rebuilt member would give the same entries again, so it leaves the decision to the third one.
   if (std::ranges::count_if(comparisons, is_different) > 1 ||
       (!is_rebuilt && std::ranges::contains(comparisons, Comparison::kOwnLacksEntry))) {
     throw_error(ErrorCode::kCorrupt, "its entries at revision={} differ from those of the other members", own.revision);
   }
-  return {};
+  return {.is_complete = verify_key_seals(etcd, config.index)};
 }
 
 void check_own_revision(const ProcessConfig& config, EtcdClient& etcd) {

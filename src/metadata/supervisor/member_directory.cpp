@@ -13,6 +13,7 @@ constexpr const char* kGenerationName = "generation";
 constexpr const char* kBootstrapName = "bootstrap";
 constexpr const char* kReplacedName = "replaced";
 constexpr const char* kRelocatedName = "relocated";
+constexpr const char* kComparedName = "compared";
 
 std::string format_generation(uint64_t generation) {
   const std::string digits = std::to_string(generation);
@@ -41,8 +42,7 @@ bool MemberDirectory::has_bootstrap_marker() const { return std::filesystem::exi
 // The log leaves before the generation changes, so that an old log never carries a new generation.
 void MemberDirectory::replace_state(const std::string& backup_name, uint64_t generation) const {
   create_directories_durably(path_);
-  std::filesystem::remove(path_ / kBootstrapName);
-  std::filesystem::remove(path_ / kRelocatedName);
+  for (const char* name : {kBootstrapName, kRelocatedName, kComparedName}) std::filesystem::remove(path_ / name);
   if (std::filesystem::exists(get_etcd_path())) {
     std::filesystem::remove_all(path_ / backup_name);
     std::filesystem::rename(get_etcd_path(), path_ / backup_name);
@@ -61,6 +61,10 @@ void MemberDirectory::prepare_relocation() const { write_file_durably(path_ / kR
 
 bool MemberDirectory::is_relocated() const { return std::filesystem::exists(path_ / kRelocatedName); }
 
+void MemberDirectory::mark_compared() const { write_file_durably(path_ / kComparedName, {}); }
+
+bool MemberDirectory::is_compared() const { return std::filesystem::exists(path_ / kComparedName); }
+
 void MemberDirectory::remove_preallocated_logs() const {
   std::error_code error;  // describe_host_problem reports a disk that is not writable.
   for (const char* name : {"0.tmp", "1.tmp"}) std::filesystem::remove(get_etcd_path() / "member/wal" / name, error);
@@ -75,8 +79,9 @@ void MemberDirectory::prepare_join(uint64_t generation) const { replace_state(kR
 
 void MemberDirectory::mark_serving() const {
   write_generation(path_, read_generation());
-  if (std::filesystem::remove(path_ / kBootstrapName)) sync_directory(path_);
-  if (std::filesystem::remove(path_ / kRelocatedName)) sync_directory(path_);
+  for (const char* name : {kBootstrapName, kRelocatedName, kComparedName}) {
+    if (std::filesystem::remove(path_ / name)) sync_directory(path_);
+  }
   std::filesystem::remove_all(path_ / kReplacedName);
 }
 

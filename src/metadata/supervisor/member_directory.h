@@ -9,6 +9,7 @@ namespace tercet {
 //   generation    the generation that etcd/ belongs to, and its checksum
 //   bootstrap     exists from the creation of a generation until the member first serves
 //   relocated     the log's addresses are outdated, so it starts as the only member; exists until it serves
+//   compared      the stopped database was compared with both others; exists until the member serves
 //   replaced/     the previous etcd/, until the member serves again
 //   before-N/     the etcd/ that `cluster recover` set aside when it began generation N
 class MemberDirectory {
@@ -22,6 +23,8 @@ class MemberDirectory {
   void prepare_first_bootstrap() const;
   void prepare_relocation() const;
   bool is_relocated() const;
+  void mark_compared() const;
+  bool is_compared() const;
   // Frees the empty log file of 64 MB that etcd allocates in advance. etcd must be stopped.
   void remove_preallocated_logs() const;
   // These two leave no etcd/. etcd must be stopped.

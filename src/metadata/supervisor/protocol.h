@@ -30,6 +30,7 @@ struct MemberStatus {
   BlockCause block_cause = BlockCause::kNone;
   bool has_host_problem = false;  // etcd cannot start for a cause other than its directory, such as a full disk.
   bool had_initial_host_problem = false;  // Found when the supervisor started, so etcd may exit soon after a start.
+  bool has_unresolvable_peer = false;     // The member could not start empty, because a host name did not resolve.
   // Without a quorum, the running member with the most recent log names the one member that may start.
   std::optional<uint32_t> next_voter_index;
   RaftLogSummary log;          // Empty while the member serves, and for a directory on which etcd cannot start.

@@ -42,6 +42,14 @@ constexpr Duration kDamageRetryDelay = 30s;
 constexpr Duration kAuditInterval = 10min;
 constexpr Duration kRevisionCheckInterval = 1s;
 
+constexpr const char* kUnsealedReason =
+    "its database starts alone and has no key seals (version 0.3.1 or earlier wrote it), so a key that damage hid "
+    "would go unnoticed: run `tercet cluster recover --force` to accept it, or restore the backup at its original path "
+    "and hosts";
+
+// Whether a log that starts alone is known to have every key.
+enum class KeyEvidence : uint8_t { kRequired, kMissing, kWaived };
+
 class Supervisor {
  public:
   explicit Supervisor(const ProcessConfig& config)
@@ -114,6 +122,7 @@ class Supervisor {
     MemberStatus status = state_;
     status.generation = directory_.read_generation();
     status.had_initial_host_problem = had_initial_host_problem_;
+    status.has_unresolvable_peer = has_unresolvable_peer_;
     if (status.is_serving) return status;
     status.log = read_raft_log(directory_.get_etcd_path());
     if (is_log_hidden_) status.hidden_log_end = std::exchange(status.log, {}).end;
@@ -196,6 +205,18 @@ class Supervisor {
         directory_.is_relocated()) {
       decision.action = StartAction::kStartEmpty;
     }
+    if (decision.action == StartAction::kStartOwnLog && key_evidence_ == KeyEvidence::kMissing) {
+      if (is_forced) {
+        key_evidence_ = KeyEvidence::kWaived;
+      } else {
+        decision = {
+            .action = StartAction::kBlock, .reason = kUnsealedReason, .block_cause = BlockCause::kUnconfirmedLog};
+      }
+    }
+    if (decision.action == StartAction::kStartEmpty && has_unresolvable_peer(decision.source_index)) {
+      has_unresolvable_peer_ = true;
+      decision = {StartAction::kWait, "a member's host name does not resolve, so the most recent log starts alone"};
+    }
     // A member that cannot start keeps its log, which the others may yet need.
     const bool is_log_discarded =
         decision.action == StartAction::kRejoin || decision.action == StartAction::kStartEmpty;
@@ -249,8 +270,11 @@ class Supervisor {
   void discard_log(uint64_t generation) {
     const std::scoped_lock lock(mutex_);
     directory_.prepare_join(generation);
+    key_evidence_ = KeyEvidence::kRequired;
     clear_failures();
   }
+
+  bool is_sole_member_forced() const { return directory_.is_relocated() && config_.metadata_members.size() > 1; }
 
   // An empty member must name exactly the configuration of the member `source_index` that it joins.
   void start_etcd(bool is_new_cluster, std::optional<size_t> source_index, std::vector<uint64_t> joined_run_ids = {}) {
@@ -260,7 +284,7 @@ class Supervisor {
     } else {
       options.peer_urls.assign_range(config_.metadata_members | std::views::transform(get_peer_url));
     }
-    options.is_sole_member_forced = directory_.is_relocated() && config_.metadata_members.size() > 1;
+    options.is_sole_member_forced = is_sole_member_forced();
     if (options.is_sole_member_forced) {
       const std::scoped_lock lock(mutex_);
       prepare_sole_member_log(directory_.get_etcd_path());
@@ -272,6 +296,7 @@ class Supervisor {
     process_.emplace(config_, options);
     has_served_ = false;
     is_first_voter_ = false;
+    has_unresolvable_peer_ = false;
     probe_count_ = 0;
     promotion_time_.reset();
     no_voter_time_.reset();
@@ -336,7 +361,7 @@ class Supervisor {
     }
   }
 
-  // Returns false after stopping a damaged member, whose log then counts as empty.
+  // Returns false after stopping a damaged member, whose log then counts as empty, or one that cannot be verified.
   bool verify_member() {
     const uint64_t suspicion_count = suspicion_count_;
     const bool is_audit_due =
@@ -346,7 +371,14 @@ class Supervisor {
       revision_check_time_ = Clock::now();
       check_own_revision(config_, revision_client_);
       if (!is_audit_due) return true;
-      if (const std::optional<size_t> outvoted_index = audit_own_member(config_, is_rebuilt_)) {
+      const auto [outvoted_index, is_complete] = audit_own_member(config_, is_rebuilt_);
+      if (!is_complete && is_sole_member_forced() && !directory_.is_compared() &&
+          key_evidence_ != KeyEvidence::kWaived) {
+        key_evidence_ = KeyEvidence::kMissing;
+        stop_etcd();
+        return false;
+      }
+      if (outvoted_index) {
         rpc_client_.call_method(config_.metadata_members[*outvoted_index].supervisor_address,
                                 VerifyMemberRequest{.is_damage_suspected = true}, {.timeout = kCallTimeout});
       }
@@ -376,6 +408,7 @@ class Supervisor {
       if (status.contains("errors")) clear_quota_alarms(config_, etcd_);
       if (directory_.is_relocated()) update_own_address(config_, etcd_);
       directory_.mark_serving();
+      key_evidence_ = KeyEvidence::kRequired;
       has_served_ = true;
       is_bootstrapping_ = false;
       clear_failures();
@@ -424,7 +457,7 @@ class Supervisor {
                                  : choose_next_voter(config_.index, views);
     if (const auto index = state.next_voter_index;
         index && !has_voter_log(views[*index], own_view.status.generation, own_view.voter_ids[*index]) &&
-        has_unresolvable_peer()) {
+        (views[*index].status.has_unresolvable_peer || has_unresolvable_peer(config_.index))) {
       if (!is_first_voter_) return stop_etcd();  // Only a cold start can make this log the only member.
       state.next_voter_index.reset();
     }
@@ -446,8 +479,8 @@ class Supervisor {
   }
 
   // An empty etcd 3.4 joins only if the host name of every member in the configuration resolves.
-  bool has_unresolvable_peer() {
-    return std::ranges::any_of(read_peer_urls(etcd_, config_.index) | std::views::values, [](const std::string& url) {
+  bool has_unresolvable_peer(size_t source_index) {
+    return std::ranges::any_of(read_peer_urls(etcd_, source_index) | std::views::values, [](const std::string& url) {
       return !try_cache_address(url.substr(url.rfind('/') + 1), kSuspectDuration);
     });
   }
@@ -487,6 +520,7 @@ class Supervisor {
   std::optional<Clock::time_point> no_voter_time_;        // Since when this first voter has had no other voter to name.
   std::optional<Clock::time_point> blocked_quorum_time_;  // Since when is_quorum_blocked_by_host_problem has held.
   RaftWatchdog raft_watchdog_;
+  KeyEvidence key_evidence_ = KeyEvidence::kRequired;
   int failure_count_ = 0;
   Clock::time_point choice_time_;  // When state_.next_voter_index was set.
   std::vector<uint64_t> previous_voter_ids_;
@@ -497,7 +531,8 @@ class Supervisor {
   std::string serving_detail_;
   std::string last_error_;
   std::atomic<bool> is_bootstrapping_ = false;
-  std::atomic<bool> is_log_hidden_ = false;  // The directory counts as empty.
+  std::atomic<bool> is_log_hidden_ = false;          // The directory counts as empty.
+  std::atomic<bool> has_unresolvable_peer_ = false;  // Since etcd last started.
   std::atomic<bool> is_retry_requested_ = false;
   std::atomic<bool> is_start_forced_ = false;
   // Counts etcd's starts and the coordinators' reports of damage, and how many of them preceded the last audit.
