@@ -270,7 +270,6 @@ def test_a_backup_in_place_of_a_running_cluster_gets_no_acknowledged_segment(ori
     assert_dataset_equals(renamed, "late", [TABLE])
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="commit records can reach the backup before a probe")
 def test_a_backup_in_place_of_a_running_cluster_opens(original, create_cluster):
     renamed = replace_running_cluster(original, create_cluster)
     stop_after_command(renamed, renamed.start_command("dataset", "drop", "events"))

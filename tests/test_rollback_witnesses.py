@@ -73,11 +73,29 @@ def test_a_cold_start_tolerates_an_empty_recorder_and_a_missing_worker(start_clu
     assert_dataset_equals(cluster, "t", TABLES)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running process has state from after the backup")
 def test_two_old_recorders_do_not_confirm_a_rollback(start_cluster):
     cluster = start_loaded_cluster(start_cluster, 6)
     roll_back_recorder_change(cluster, [2, 3, 4], [0, 1], [])
     assert_leader_waits(cluster, "must confirm")
+    cluster.start_process("worker-5")
+    assert cluster.run_json("cluster", "recover")["was_rebuilt"]
+    assert_dataset_equals(cluster, "t", TABLES)
+
+
+def test_only_the_first_start_of_a_restored_backup_needs_every_worker(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 6)
+    process_ids = CONTROL_PLANE + list_worker_ids(range(5))
+    roll_back_processes(cluster, back_up_processes(cluster, process_ids))
+    paths = [cluster.get_data_directory(worker_id) / "catalog_position" for worker_id in list_worker_ids(range(5))]
+    restored_contents = {path: path.read_bytes() for path in paths}
+    start_processes(cluster, process_ids)
+    assert_leader_waits(cluster, "1 of 6 workers must confirm")
+    assert not cluster.run_json("cluster", "recover", "--force")["was_rebuilt"]
+    wait_until(lambda: all(path.read_bytes() != restored_contents[path] for path in paths), "new positions are stored")
+    cluster.stop_cluster()
+    start_processes(cluster, process_ids)
+    ingest_rows(cluster, "t", TABLES[1])
+    assert_dataset_equals(cluster, "t", TABLES)
 
 
 def test_two_recorders_from_a_forced_recovery_do_not_confirm_a_rollback(start_cluster):

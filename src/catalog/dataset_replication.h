@@ -65,6 +65,7 @@ struct SyncStorageRequest {
   uint64_t reported_change_count = 0;  // Of the worker's SegmentStore, in this request and all earlier ones.
   uint64_t task_progress_count = 0;    // Increases while a storage task advances.
   bool can_record = true;              // False if the disk is full, or a commit record could not be written.
+  bool is_directory_copied = false;    // `known_position` is in a copy of its file, as after a restore from a backup.
 };
 
 // Replaces the heartbeats of a worker whose disk has failed, so that the worker is down and its copies do not count.

@@ -161,6 +161,7 @@ void CatalogService::check_worker_history(const SyncStorageRequest& request) {
   StorageWorker& worker = replicas_.get_worker(request.worker);
   worker.known_position = request.known_position;
   worker.commit_log = request.commit_log;
+  worker.is_directory_copied = request.is_directory_copied;
   const DatasetCatalog& catalog = get_catalog();
   worker.has_matching_history =
       catalog.includes_position(request.known_position) && catalog.includes_position(request.commit_log.position);

@@ -7,7 +7,8 @@
 
 namespace tercet {
 
-PositionFile::PositionFile(const Path& data_directory) : path_(data_directory / "acknowledged_position") {
+PositionFile::PositionFile(const Path& data_directory)
+    : directory_(data_directory, O_RDONLY | O_DIRECTORY), path_(data_directory / "acknowledged_position") {
   try {
     Bytes record(sizeof(CommitRecordHeader));
     File::open_for_reading(path_).read_at(0, record);
@@ -25,6 +26,7 @@ void PositionFile::store_position(const HistoryPosition& position) {
   Bytes record;
   append_commit_record(record, position, {});
   try {
+    directory_.check_path();  // A backup can have replaced the directory of a running coordinator.
     File(path_, O_WRONLY | O_CREAT).write_at(0, record);
   } catch (const Error& error) {
     spdlog::warn("position_not_stored path={} error={}", path_.string(), error.what());

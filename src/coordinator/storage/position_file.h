@@ -16,6 +16,7 @@ class PositionFile {
   void store_position(const HistoryPosition& position);
 
  private:
+  File directory_;
   Path path_;
   HistoryPosition position_;
 };

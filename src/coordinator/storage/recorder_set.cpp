@@ -84,7 +84,8 @@ size_t count_max_machine_witnesses(ReplicaMap& replicas) {
 }  // namespace
 
 bool has_history(const StorageWorker& worker) {
-  return worker.has_reported() && (worker.commit_log.checkpoint_hash != 0 || worker.known_position.sequence > 0);
+  return worker.has_reported() && !worker.is_directory_copied &&
+         (worker.commit_log.checkpoint_hash != 0 || worker.known_position.sequence > 0);
 }
 
 std::optional<SetRecorders> plan_recorder_change(const DatasetCatalog& catalog, ReplicaMap& replicas) {
@@ -127,11 +128,12 @@ std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap
   // The configuration can be older than a removal.
   std::set<std::string> required_names = configured_names;
   for (const WorkerId id : catalog.removed_workers) required_names.erase(format_text("worker-{}", id));
-  // Recorders in two domains can have witnessed a change to any other workers before they lost their disks.
+  // Recorders in two domains can have witnessed a change to any other workers before their disks were replaced.
   const auto is_emptied = [](const StorageWorker& worker) { return worker.has_reported() && !has_history(worker); };
   const bool is_every_worker_required =
       !are_recorders_binding(catalog) ||
-      count_domains(catalog.recorders.ids, replicas, is_emptied) >= kAcknowledgedCopyCount;
+      count_domains(catalog.recorders.ids, replicas, is_emptied) >= kAcknowledgedCopyCount ||
+      count_domains(catalog.recorders.previous_ids, replicas, is_emptied) >= kAcknowledgedCopyCount;
   const auto describe_missing_members = [&](size_t worker_count, size_t old_disk_count,
                                             auto is_counted) -> std::string {
     const size_t reported_count = count_members(

@@ -12,7 +12,8 @@ namespace tercet {
 // A recorder that has been down for this long is replaced.
 inline constexpr Duration kRecorderTimeout = 2s;
 
-// Returns whether `worker` has reported commit records or a position. One with an empty disk has neither.
+// Returns whether `worker` has reported commit records or a position. One with an empty disk has neither, and those
+// of a copied directory can be of any age.
 bool has_history(const StorageWorker& worker);
 
 // Returns the next change of the recorders, if one is due.

@@ -62,6 +62,7 @@ struct StorageWorker {
   CommitLogStatus commit_log;
   bool has_matching_history = false;  // The catalog includes both.
   bool can_record = true;             // See SyncStorageRequest.
+  bool is_directory_copied = false;   // See SyncStorageRequest.
 
   GroupSet groups;  // Complete or partial.
   uint64_t segment_count = 0;

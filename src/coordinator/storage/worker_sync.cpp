@@ -112,6 +112,9 @@ SyncStorageRequest::Response WorkerSync::build_response(const StorageWorker& wor
   } else if (catalog_.is_serving()) {
     response.chunk = catalog_.get_log().get_next_chunk(worker.commit_log, session.partial_commit_log);
   }
+  // A copied directory counts as a witness again once it has stored a current position.
+  response.is_position_urgent |= worker.is_directory_copied && response.position.index > 0 &&
+                                 response.position.index >= worker.known_position.index;
   for (const auto& [id, is_orphan] : worker.deletions | std::views::take(kDeletionsPerResponse)) {
     response.deletions.push_back({id, is_orphan});
   }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <boost/scope/scope_fail.hpp>
@@ -13,6 +14,7 @@ namespace {
 
 // The file starts with one record that holds etcd's LogPosition and is overwritten in place.
 constexpr uint64_t kStreamOffset = 4096;
+constexpr std::string_view kInodeTagPrefix = "\ninode=";
 constexpr Duration kVerificationInterval = 10min;
 // How long after a failed append the worker asks not to be a recorder.
 constexpr Duration kAppendFailureBackoff = 60s;
@@ -40,15 +42,35 @@ T read_record(const Path& path) {
   }
 }
 
+// Identifies the inode of `file` by its number and birth time, which no copy keeps. Device numbers change at a reboot.
+std::string read_inode_tag(const File& file) {
+  struct statx status{};
+  statx(file.get_descriptor(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status);
+  return format_text("{}{}:{}:{}", kInodeTagPrefix, status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
 }  // namespace
 
+CommitLogStore::FileOrigin CommitLogStore::read_file_origin(const Path& path) {
+  try {
+    const std::string content = read_file(path);
+    if (!content.contains(kInodeTagPrefix)) return FileOrigin::kUnknown;
+    return content.ends_with(read_inode_tag(File::open_for_reading(path))) ? FileOrigin::kOriginal
+                                                                           : FileOrigin::kCopied;
+  } catch (const Error& error) {
+    return error.get_code() == ErrorCode::kNotFound ? FileOrigin::kUnknown : FileOrigin::kCopied;
+  }
+}
+
 CommitLogStore::CommitLogStore(const Path& data_directory)
-    : log_path_(data_directory / "commit_records"),
+    : directory_(data_directory, O_RDONLY | O_DIRECTORY),
+      log_path_(data_directory / "commit_records"),
       partial_log_path_(data_directory / "commit_records.partial"),
       position_path_(data_directory / "catalog_position"),
       reserved_space_(data_directory / "reserved_space"),
       log_position_(read_record<LogPosition>(log_path_)),
-      known_position_(read_record<HistoryPosition>(position_path_)) {
+      known_position_(read_record<HistoryPosition>(position_path_)),
+      position_origin_(read_file_origin(position_path_)) {
   std::filesystem::remove(partial_log_path_);
   if (!std::filesystem::exists(log_path_)) return;
   log_.file = std::make_shared<File>(log_path_, O_RDWR);
@@ -100,11 +122,10 @@ void CommitLogStore::discard_damaged_records() {
   if (const HistoryPosition& position = log_.status.position;
       copy.complete_size < log_.complete_size &&
       std::tie(position.generation, position.index) > std::tie(known_position_.generation, known_position_.index)) {
-    write_file_durably(position_path_, encode_record(position));
-    known_position_ = position;
+    write_known_position(position);
   }
   copy.status.size = copy.complete_size;
-  std::filesystem::resize_file(log_path_, kStreamOffset + copy.complete_size);
+  copy.file->set_size(kStreamOffset + copy.complete_size);
   log_ = std::move(copy);
 }
 
@@ -114,6 +135,7 @@ void CommitLogStore::describe_history(SyncStorageRequest& request) {
     discard_damaged_records();
   }
   request.known_position = known_position_;
+  request.is_directory_copied = position_origin_ == FileOrigin::kCopied;
   request.commit_log = log_.status;
   request.partial_commit_log = partial_log_.status;
   request.can_record = reserved_space_.try_reserve_bytes(log_.status.size) &&
@@ -142,7 +164,9 @@ void CommitLogStore::append_chunk(const CommitLogChunk& chunk) {
   append_failure_time_.reset();
   const boost::scope::scope_fail record_failure([this] { append_failure_time_ = Clock::now(); });
   evaluate_failpoint("commit_record.before_write");
+  directory_.check_path();
   reserved_space_.release_bytes(chunk.bytes.size());
+  if (position_origin_ == FileOrigin::kUnknown) write_known_position(known_position_);
   const bool is_replacement = chunk.checkpoint_hash != log_.status.checkpoint_hash;
   Copy copy = is_replacement ? std::exchange(partial_log_, {}) : log_;
   if (is_replacement && chunk.offset == 0) {
@@ -177,6 +201,7 @@ void CommitLogStore::append_chunk(const CommitLogChunk& chunk) {
 
 void CommitLogStore::delete_records() {
   const std::scoped_lock lock(mutex_);
+  directory_.check_path();
   log_ = partial_log_ = {};
   log_position_ = {};
   std::filesystem::remove(log_path_);
@@ -186,7 +211,19 @@ void CommitLogStore::delete_records() {
 void CommitLogStore::store_known_position(const HistoryPosition& position) {
   const std::scoped_lock lock(mutex_);
   reserved_space_.release_bytes(sizeof(position));
-  write_file_durably(position_path_, encode_record(position));
+  write_known_position(position);
+}
+
+void CommitLogStore::write_known_position(const HistoryPosition& position) {
+  directory_.check_path();
+  File file = File::create_file(directory_.get_path() / ".catalog_position.tmp");
+  Bytes content = encode_record(position);
+  content.append_range(view_bytes(read_inode_tag(file)));
+  file.write_at(0, content);
+  file.sync_data();
+  std::filesystem::rename(file.get_path(), position_path_);
+  sync_directory(directory_.get_path());
+  position_origin_ = FileOrigin::kOriginal;
   known_position_ = position;
 }
 

@@ -14,8 +14,8 @@ class CommitLogStore {
   // Discards a torn or damaged end of the copy.
   explicit CommitLogStore(const Path& data_directory);
 
-  // Sets the request's `known_position`, `commit_log`, `partial_commit_log` and `can_record`. Verifies the copy
-  // every few minutes, so that the leader replaces a damaged one before it is needed.
+  // Sets the request's `known_position`, `commit_log`, `partial_commit_log`, `can_record` and `is_directory_copied`.
+  // Verifies the copy every few minutes, so that the leader replaces a damaged one before it is needed.
   void describe_history(SyncStorageRequest& request);
   ReadCommitPositionRequest::Response get_log_position() const;
   HistoryPosition get_known_position() const;
@@ -28,6 +28,9 @@ class CommitLogStore {
   void store_known_position(const HistoryPosition& position);
 
  private:
+  // kUnknown is for a missing file, or one of version 0.3.1 or earlier.
+  enum class FileOrigin : uint8_t { kUnknown, kOriginal, kCopied };
+  static FileOrigin read_file_origin(const Path& path);
   struct Copy {
     std::shared_ptr<File> file;
     CommitLogStatus status;
@@ -36,7 +39,10 @@ class CommitLogStore {
   static void verify_new_records(Copy& copy, bool is_gap_allowed);
   // Verifies `log_` from its start, and truncates it before the first damaged or incomplete record.
   void discard_damaged_records();
+  void write_known_position(const HistoryPosition& position);
 
+  // Checked before each change by path: a backup can have replaced the directory of a running worker.
+  File directory_;
   Path log_path_;
   Path partial_log_path_;
   Path position_path_;
@@ -48,6 +54,7 @@ class CommitLogStore {
   Copy partial_log_;
   LogPosition log_position_;
   HistoryPosition known_position_;
+  FileOrigin position_origin_;
   Clock::time_point verification_time_ = Clock::now();
 };
 
