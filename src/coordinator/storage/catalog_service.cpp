@@ -11,6 +11,8 @@ namespace tercet {
 namespace {
 
 constexpr uint64_t kSeedLimit = uint64_t{1} << 53;  // Every JSON reader keeps a lower integer exact.
+// After this wait for the recorders, other workers witness a change.
+constexpr Duration kWitnessDelay = 100ms;
 
 }  // namespace
 
@@ -61,7 +63,7 @@ void CatalogService::install_catalog(Lock& lock, DatasetCatalog catalog) {
   log_.replace_catalog(lock, std::move(catalog));
   start_catalog();
   recorded_position_ = {};
-  awaited_index_ = 0;
+  awaited_index_ = witnessed_index_ = overdue_index_ = 0;
   was_seed_awaited_ = false;
   is_history_confirmed_ = false;
   recoverable_sequence_ = 0;
@@ -118,7 +120,7 @@ bool CatalogService::wait_until_recorded(Lock& lock, uint64_t index) {
   awaited_index_ = std::max(awaited_index_, index);
   if (index <= log_.get_durable_position().index) notify_record_listener();
   const bool is_recorded = recorded_condition_.wait_for(lock, kRequestWaitTime, [&] {
-    return recorded_position_.index >= index && get_catalog().recorders.previous_ids.empty();
+    return witnessed_index_ >= index && get_catalog().recorders.previous_ids.empty();
   });
   check_serving();
   return is_recorded;
@@ -180,9 +182,10 @@ void CatalogService::update_witnesses() {
     is_history_confirmed_ = true;
     notify_progress();
   }
+  update_overdue_index();
   const std::optional<SetRecorders> change = plan_recorder_change(get_catalog(), replicas_);
   if (!change) return;
-  spdlog::info("recorders_changed recorder_count={}", change->ids.size());
+  spdlog::info("recorders_changed recorder_count={} witness_count={}", change->ids.size(), change->witness_count);
   append_change(*change);
   awaited_index_ = get_catalog().position.index;
   advance_recorded_position();
@@ -191,11 +194,27 @@ void CatalogService::update_witnesses() {
 
 void CatalogService::advance_recorded_position() {
   const std::optional<HistoryPosition> position = find_recorded_position(get_catalog(), replicas_);
-  if (!position || position->index <= recorded_position_.index) return;
-  recorded_position_ = *position;
-  advance_recoverable_sequence(recorded_position_);
-  position_file_.store_position(recorded_position_);
+  if (position && position->index > recorded_position_.index) {
+    recorded_position_ = *position;
+    advance_recoverable_sequence(recorded_position_);
+    position_file_.store_position(recorded_position_);
+  }
+  advance_witnessed_index(find_recorder_witnessed_index(get_catalog(), replicas_));
+}
+
+void CatalogService::advance_witnessed_index(uint64_t index) {
+  index = std::min(index, recorded_position_.index);
+  if (index <= witnessed_index_) return;
+  witnessed_index_ = index;
+  witness_time_ = Clock::now();
   recorded_condition_.notify_all();
+}
+
+void CatalogService::update_overdue_index() {
+  const uint64_t index = std::min(awaited_index_, recorded_position_.index);
+  if (witnessed_index_ < index) advance_witnessed_index(find_witnessed_index(get_catalog(), replicas_));
+  if (witnessed_index_ >= index) witness_time_ = Clock::now();
+  overdue_index_ = Clock::now() - witness_time_ >= kWitnessDelay ? index : 0;
 }
 
 void CatalogService::advance_recoverable_sequence(const HistoryPosition& position) {

@@ -29,7 +29,8 @@ class CatalogService {
   void append_change(const CatalogChange& change) { log_.append_change(change); }
   // Waits until etcd has all changes appended so far.
   void wait_until_durable(Lock& lock) { log_.wait_until_durable(lock); }
-  // Waits up to kRequestWaitTime until recorders in two domains have the change with `index`; returns whether they do.
+  // Waits up to kRequestWaitTime until recorders in two domains, and enough witnesses, have the change with `index`.
+  // Returns whether they do.
   bool wait_until_recorded(Lock& lock, uint64_t index);
   // Returns the newest sequence that a loss of etcd and of one failure domain is known not to undo.
   uint64_t get_recoverable_sequence() const { return recoverable_sequence_; }
@@ -55,6 +56,8 @@ class CatalogService {
   const HistoryPosition& get_recorded_position() const { return recorded_position_; }
   // Commit records above this index can wait for a recorder's next regular call.
   uint64_t get_awaited_index() const { return awaited_index_; }
+  // Returns the index that other workers must store at once, because too few recorders have witnessed it; or 0.
+  uint64_t get_overdue_index() const { return overdue_index_; }
   // `listener` is called, with the lock, when there are commit records to send.
   void set_record_listener(std::function<void()> listener) { record_listener_ = std::move(listener); }
 
@@ -69,6 +72,8 @@ class CatalogService {
  private:
   void report_divergence(std::string_view source, uint64_t sequence);
   void advance_recorded_position();
+  void advance_witnessed_index(uint64_t index);
+  void update_overdue_index();
   // `position` must have been on recorders in two domains.
   void advance_recoverable_sequence(const HistoryPosition& position);
   void start_catalog();
@@ -86,6 +91,9 @@ class CatalogService {
   uint64_t recoverable_sequence_ = 0;
   uint64_t inherited_sequence_ = 0;  // An earlier leader may have acknowledged every change up to it.
   uint64_t awaited_index_ = 0;
+  uint64_t witnessed_index_ = 0;  // At most that of `recorded_position_`.
+  uint64_t overdue_index_ = 0;
+  Clock::time_point witness_time_;  // When `witnessed_index_` last advanced, or was last not awaited.
   bool was_seed_awaited_ = false;
   bool is_history_confirmed_ = false;
   bool is_history_accepted_ = false;

@@ -8,6 +8,9 @@ namespace {
 
 constexpr size_t kRecorderCount = 5;
 constexpr size_t kMaxRackRecorderCount = 2;
+constexpr size_t kWitnessRecorderCount = 4;
+// Of the witnesses that report at a cold start, one can have an old disk, and one must remain.
+constexpr size_t kReportingWitnessCount = 2;
 
 size_t count_domains(const std::vector<WorkerId>& ids, ReplicaMap& replicas, auto predicate) {
   std::set<uint32_t> domains;
@@ -25,6 +28,68 @@ size_t count_members(ReplicaMap& replicas, auto predicate) {
 
 size_t count_members(ReplicaMap& replicas) {
   return count_members(replicas, [](const StorageWorker&) { return true; });
+}
+
+size_t count_machines(ReplicaMap& replicas, auto predicate) {
+  std::vector<uint32_t> machines;
+  for (const StorageWorker& worker : replicas.get_workers() | std::views::values) {
+    if (worker.is_member && predicate(worker)) machines.push_back(worker.machine);
+  }
+  std::ranges::sort(machines);
+  return machines.size() - std::ranges::unique(machines).size();
+}
+
+// Lets a cold start do without 5% of the machines, while ingest survives the sudden loss of two thirds of them.
+uint32_t choose_witness_count(ReplicaMap& replicas) {
+  const size_t machine_count = count_machines(replicas, [&](const StorageWorker& worker) {
+    return !worker.info.is_draining && !replicas.is_down_for(worker, kRecorderTimeout);
+  });
+  const size_t count = std::min<size_t>(divide_rounding_up(machine_count, 20) + kReportingWitnessCount, machine_count / 3);
+  return count > kReportingWitnessCount ? count : 0;
+}
+
+// Returns the newest index of `catalog` that `worker` has stored, as a commit record or as its position.
+uint64_t get_stored_index(const DatasetCatalog& catalog, const StorageWorker& worker) {
+  const auto get_index = [&](const HistoryPosition& position) { return catalog.shares_history(position) ? position.index : 0; };
+  return std::max(get_index(worker.commit_log.position), get_index(worker.known_position));
+}
+
+// Returns the highest index that `count` of `indexes` reach, or 0.
+uint64_t find_quorum_index(std::vector<uint64_t> indexes, size_t count) {
+  if (count == 0) return UINT64_MAX;
+  std::ranges::sort(indexes, std::greater());
+  return count <= indexes.size() ? indexes[count - 1] : 0;
+}
+
+uint64_t find_recorder_quorum_index(const DatasetCatalog& catalog, ReplicaMap& replicas, const std::vector<WorkerId>& ids, size_t witness_count) {
+  const auto get_index = [&](WorkerId id) { return get_stored_index(catalog, replicas.get_worker(id)); };
+  return find_quorum_index({std::from_range, ids | std::views::transform(get_index)}, std::min(kWitnessRecorderCount, witness_count));
+}
+
+uint64_t find_witness_quorum_index(const DatasetCatalog& catalog, ReplicaMap& replicas, const std::vector<WorkerId>& ids, size_t witness_count) {
+  std::map<uint32_t, uint64_t> indexes_by_machine;
+  for (const StorageWorker& worker : replicas.get_workers() | std::views::values) {
+    if (!worker.is_member) continue;
+    uint64_t& index = indexes_by_machine[worker.machine];
+    index = std::max(index, get_stored_index(catalog, worker));
+  }
+  // Fewer machines remain only after removals, and a rolled-back catalog counts the removed ones as missing.
+  const size_t machine_count = std::min(witness_count, std::max(indexes_by_machine.size(), kReportingWitnessCount));
+  return std::max(find_recorder_quorum_index(catalog, replicas, ids, witness_count),
+                  find_quorum_index({std::from_range, indexes_by_machine | std::views::values}, machine_count));
+}
+
+// Returns whether every possible set of witnesses has kReportingWitnessCount machines that have reported a history.
+bool are_witnesses_covered(const SetRecorders& recorders, ReplicaMap& replicas, const std::set<std::string>& required_names) {
+  const auto is_required = [&](const StorageWorker& worker) { return required_names.contains(worker.info.description.name); };
+  const auto is_missing = [&](const StorageWorker& worker) { return !has_history(worker) || !is_required(worker); };
+  for (const std::vector<WorkerId>& ids : {recorders.ids, recorders.previous_ids}) {
+    const size_t missing_count = std::ranges::count_if(ids, [&](WorkerId id) { return is_missing(replicas.get_worker(id)); });
+    if (missing_count + kReportingWitnessCount > kWitnessRecorderCount) return false;
+  }
+  const size_t unregistered_count = required_names.size() - count_members(replicas, is_required);
+  const size_t witness_count = recorders.previous_ids.empty() ? recorders.witness_count : std::min(recorders.witness_count, recorders.previous_witness_count);
+  return count_machines(replicas, is_missing) + unregistered_count + kReportingWitnessCount <= witness_count;
 }
 
 // Takes the first available worker of each failure domain, then second ones. A recorder without a replacement stays,
@@ -56,13 +121,14 @@ std::vector<WorkerId> choose_recorders(const std::vector<WorkerId>& current_ids,
 }
 
 bool is_change_witnessed(const DatasetCatalog& catalog, ReplicaMap& replicas) {
-  const auto is_at_change = [&](const HistoryPosition& position) {
-    return position.index >= catalog.recorder_change_index && catalog.shares_history(position);
-  };
+  const SetRecorders& recorders = catalog.recorders;
+  if (find_witness_quorum_index(catalog, replicas, recorders.previous_ids, recorders.previous_witness_count) < catalog.recorder_change_index) {
+    return false;
+  }
   const auto is_witness = [&](const StorageWorker& worker) {
-    return is_at_change(worker.commit_log.position) || is_at_change(worker.known_position);
+    return get_stored_index(catalog, worker) >= catalog.recorder_change_index;
   };
-  return count_domains(catalog.recorders.previous_ids, replicas, is_witness) >= kAcknowledgedCopyCount ||
+  return count_domains(recorders.previous_ids, replicas, is_witness) >= kAcknowledgedCopyCount ||
          2 * count_members(replicas, is_witness) > count_members(replicas);
 }
 
@@ -89,11 +155,18 @@ bool has_history(const StorageWorker& worker) {
 }
 
 std::optional<SetRecorders> plan_recorder_change(const DatasetCatalog& catalog, ReplicaMap& replicas) {
-  const auto& [ids, previous_ids] = catalog.recorders;
-  if (!previous_ids.empty() && is_change_witnessed(catalog, replicas)) return SetRecorders{ids};
-  SetRecorders change{choose_recorders(ids, replicas), previous_ids};
-  if (change.ids == ids) return {};
-  if (previous_ids.empty() && are_recorders_binding(catalog)) change.previous_ids = ids;
+  const SetRecorders& current = catalog.recorders;
+  if (!current.previous_ids.empty() && is_change_witnessed(catalog, replicas)) {
+    return SetRecorders{.ids = current.ids, .witness_count = current.witness_count};
+  }
+  SetRecorders change = current;
+  change.ids = choose_recorders(current.ids, replicas);
+  change.witness_count = choose_witness_count(replicas);
+  if (change.ids == current.ids && change.witness_count == current.witness_count) return {};
+  if (current.previous_ids.empty() && are_recorders_binding(catalog)) {
+    change.previous_ids = current.ids;
+    change.previous_witness_count = current.witness_count;
+  }
   return change;
 }
 
@@ -114,8 +187,20 @@ std::optional<HistoryPosition> find_recorded_position(const DatasetCatalog& cata
   return {};
 }
 
+uint64_t find_recorder_witnessed_index(const DatasetCatalog& catalog, ReplicaMap& replicas) {
+  return find_recorder_quorum_index(catalog, replicas, catalog.recorders.ids, catalog.recorders.witness_count);
+}
+
+uint64_t find_witnessed_index(const DatasetCatalog& catalog, ReplicaMap& replicas) {
+  return find_witness_quorum_index(catalog, replicas, catalog.recorders.ids, catalog.recorders.witness_count);
+}
+
 std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap& replicas,
                                        const std::set<std::string>& configured_names) {
+  // The configuration can be older than a removal.
+  std::set<std::string> required_names = configured_names;
+  for (const WorkerId id : catalog.removed_workers) required_names.erase(format_text("worker-{}", id));
+  if (are_recorders_binding(catalog) && are_witnesses_covered(catalog.recorders, replicas, required_names)) return "";
   // A change can be on only two recorders, and what rolled etcd back can have rolled one of those back too.
   for (const std::vector<WorkerId>& ids : {catalog.recorders.ids, catalog.recorders.previous_ids}) {
     std::string names;
@@ -125,9 +210,6 @@ std::string describe_missing_witnesses(const DatasetCatalog& catalog, ReplicaMap
     }
     if (!names.empty()) return names;
   }
-  // The configuration can be older than a removal.
-  std::set<std::string> required_names = configured_names;
-  for (const WorkerId id : catalog.removed_workers) required_names.erase(format_text("worker-{}", id));
   // Recorders in two domains can have witnessed a change to any other workers before their disks were replaced.
   const auto is_emptied = [](const StorageWorker& worker) { return worker.has_reported() && !has_history(worker); };
   const bool is_every_worker_required =

@@ -109,6 +109,7 @@ SyncStorageRequest::Response WorkerSync::build_response(const StorageWorker& wor
     response.is_position_urgent = !catalog.recorders.previous_ids.empty() &&
                                   response.position.index >= catalog.recorder_change_index &&
                                   worker.known_position.index < catalog.recorder_change_index;
+    response.is_position_urgent |= worker.known_position.index < catalog_.get_overdue_index();
   } else if (catalog_.is_serving()) {
     response.chunk = catalog_.get_log().get_next_chunk(worker.commit_log, session.partial_commit_log);
   }
@@ -156,9 +157,13 @@ void WorkerSync::answer_waiting_calls() {
   const Clock::time_point now = Clock::now();
   // Idle workers cost the leader about 250 calls a second at most.
   const Duration interval = std::clamp<Duration>(4ms * sessions_.size(), 1s, kMaxStorageSyncInterval);
+  size_t remaining_witness_count = catalog_.get_catalog().recorders.witness_count;
   for (const auto& [id, session] : sessions_) {
+    const StorageWorker& worker = replicas_.get_worker(id);
     const bool is_due = now - session.call_time >= interval;
-    if (is_due || has_history_work || replicas_.get_worker(id).has_new_work) answer_call(id, is_due);
+    const bool is_witness = remaining_witness_count > 0 && session.waiting_call && worker.known_position.index < catalog_.get_overdue_index() && !std::ranges::contains(get_recorders(), id);
+    remaining_witness_count -= is_witness;
+    if (is_due || is_witness || has_history_work || worker.has_new_work) answer_call(id, is_due);
   }
 }
 

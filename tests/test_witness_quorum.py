@@ -1,0 +1,84 @@
+"""From nine machines on, a change has enough witnesses for a cold start to do without a recorder."""
+
+import subprocess
+
+import pytest
+from support.cluster import wait_until
+from support.storage import assert_dataset_equals, ingest_rows, start_ingest
+from test_catalog_recovery import (
+    CONTROL_PLANE,
+    assert_leader_waits,
+    back_up_processes,
+    kill_processes,
+    list_worker_ids,
+    start_processes,
+    wait_for_refusal,
+)
+from test_rollback_witnesses import TABLES, start_loaded_cluster
+
+
+def exchange_directories(cluster, backups):
+    for process_id, backup_directory in backups.items():
+        directory = cluster.get_data_directory(process_id)
+        previous_directory = directory.rename(cluster.create_path())
+        backup_directory.rename(directory)
+        previous_directory.rename(backup_directory)
+
+
+def take_snapshots(cluster, process_ids):
+    """Restart the cluster on copies. Like a file system's snapshots, the returned directories keep their inodes."""
+    snapshots = back_up_processes(cluster, process_ids)
+    exchange_directories(cluster, snapshots)
+    cluster.run_command("cluster", "up")
+    return snapshots
+
+
+def restore_snapshots(cluster, snapshots):
+    cluster.stop_cluster()
+    exchange_directories(cluster, snapshots)
+
+
+@pytest.mark.parametrize(("worker_count", "dead_count"), [(9, 1), (21, 2)])
+def test_a_cold_start_needs_no_operator_while_recorders_are_dead(start_cluster, worker_count, dead_count):
+    cluster = start_loaded_cluster(start_cluster, worker_count)
+    cluster.stop_cluster()
+    process_ids = CONTROL_PLANE + list_worker_ids(range(dead_count, worker_count))
+    for command in [cluster.start_command("cluster", "start", process_id) for process_id in process_ids]:
+        cluster.finish_command(command)
+    ingest_rows(cluster, "t", TABLES[1])
+    assert_dataset_equals(cluster, "t", TABLES)
+
+
+def test_a_third_witness_reveals_a_rollback_while_a_recorder_is_dead(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 9)
+    failed_ids = list_worker_ids(range(2, 8))
+    snapshots = take_snapshots(cluster, [*CONTROL_PLANE, "worker-1", *failed_ids])
+    # The pause keeps the leader from lowering witness_count while the workers are killed one by one.
+    cluster.pause_process("coordinator-0")
+    kill_processes(cluster, [*failed_ids, "worker-8"])
+    cluster.resume_process("coordinator-0")
+    command = start_ingest(cluster, "t", TABLES[1])
+    wait_until(lambda: cluster.run_json("storage", "status")["sequence"] == 2, "etcd has the second ingest")
+    with pytest.raises(subprocess.TimeoutExpired):
+        command.wait(timeout=3)
+    cluster.start_process("worker-8")
+    cluster.finish_command(command)
+    restore_snapshots(cluster, snapshots)
+    start_processes(cluster, CONTROL_PLANE + list_worker_ids(range(1, 8)))
+    assert_leader_waits(cluster, "worker-0 must confirm")
+    cluster.start_process("worker-8")
+    wait_until(lambda: "worker 8 has a commit record" in wait_for_refusal(cluster), "worker-8 reveals the rollback")
+    cluster.start_process("worker-0")
+    assert cluster.run_json("cluster", "recover")["was_rebuilt"]
+    assert_dataset_equals(cluster, "t", TABLES)
+
+
+def test_one_snapshot_does_not_hide_a_change_of_the_recorders(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 9)
+    process_ids = CONTROL_PLANE + list_worker_ids(range(5))
+    snapshots = take_snapshots(cluster, process_ids)
+    kill_processes(cluster, list_worker_ids(range(1, 5)))
+    ingest_rows(cluster, "t", TABLES[1])
+    restore_snapshots(cluster, snapshots)
+    start_processes(cluster, process_ids)
+    assert_leader_waits(cluster, "4 of 9 workers must confirm")
