@@ -17,7 +17,7 @@ empty, the leader waits for every worker. An empty worker gets no position until
 every worker. One empty recorder and one dead worker among six do not block it. A worker that is no recorder counts as empty until it has
 stored a position, a few seconds after the first ingest.
 
-**Open.** Old disks on two or more machines, restored together with etcd and the leader, can still hide a change of the recorders while
+**Open** for snapshots; [copies are now recognized](rollback-evidence.md). Old disks on two or more machines, restored together with etcd and the leader, can still hide a change of the recorders while
 every worker with later state is down. Every running process then has the state of an ordinary cold start with those workers dead, so
 only a wait for all workers at every cold start could prevent it. One old disk can suffice if the majority included workers that were
 added after the backup.
@@ -29,5 +29,5 @@ added after the backup.
 block a cold start.
 
 **Tests.** `tests/test_rollback_witnesses.py`, of which four cases failed without the fix. `test_two_old_recorders_do_not_confirm_a_rollback`
-is an expected failure. XF1's variant with an old disk was already refused, and is now a case of
+was an expected failure. XF1's variant with an old disk was already refused, and is now a case of
 `test_a_recorder_that_was_down_for_long_still_witnesses_a_rollback`.

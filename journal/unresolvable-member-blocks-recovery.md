@@ -7,9 +7,9 @@
 **Fix.** If the next voter would start empty and a member's name does not resolve, the most recent log restarts as the only member, and
 the others join it as learners. A member that lost its quorum while running stops first, so the rules of a cold start apply.
 
-**Cost.** None otherwise. The lookup runs on the host with the most recent log, so a name that fails only on the empty member's host
-still blocks the join.
+**Cost.** None otherwise. At first only the host with the most recent log resolved the names, so a name that failed only on the empty member's
+host still blocked the join. That member now resolves them too, and reports a failure in its status until its next start.
 
 **Test.** `test_a_forced_recovery_restores_an_empty_member_while_a_lost_host_has_no_address` in `tests/test_named_hosts.py` failed without the fix.
 
-Expected failure: `test_a_forced_recovery_restores_an_empty_member_that_alone_cannot_resolve_a_lost_host`.
+The second case is `test_a_forced_recovery_restores_an_empty_member_that_alone_cannot_resolve_a_lost_host`.
