@@ -29,9 +29,9 @@ Json make_change_request(const KeyRange& range, uint64_t revision, bool is_keys_
   return request;
 }
 
-Json parse_sealed_json(const Json& entry) {
-  const std::string key = get_bytes_field(entry, "key");
-  return parse_json(unseal_value(key, get_bytes_field(entry, "value")), key);
+// Version 0.1.0 put empty lane keys without a seal.
+std::string read_content(const Json& entry) {
+  return entry.contains("value") ? unseal_value(get_bytes_field(entry, "key"), get_bytes_field(entry, "value")) : "";
 }
 
 class SealVerifier {
@@ -80,7 +80,7 @@ class SealVerifier {
   // Returns false if no count was sealed at or after `first_revision`.
   bool verify_key_count(const Json& count_page, uint64_t first_revision) {
     if (!count_page.contains("kvs")) return false;
-    const Json seal = parse_sealed_json(count_page["kvs"].front());
+    const Json seal = parse_json(unseal_value(kKeyCountKey, get_bytes_field(count_page["kvs"].front(), "value")), kKeyCountKey);
     const uint64_t revision = seal.at("revision");
     const uint64_t expected_count = seal.at("count");
     if (revision < first_revision) return false;
@@ -102,7 +102,7 @@ class SealVerifier {
     for (size_t index = 0; index < pages.size(); index += 2) {
       const uint64_t revision = begin_revision + index / 2;
       if (pages[index].contains("kvs")) {
-        append_checks(parse_sealed_json(pages[index]["kvs"].front()), revision, checks);
+        append_checks(read_content(pages[index]["kvs"].front()), revision, checks);
       } else if (!pages[index + 1].contains("kvs") && !is_external_put(revision)) {
         throw_error(ErrorCode::kCorrupt, "it lacks the write of revision={}", revision);
       }
@@ -116,12 +116,13 @@ class SealVerifier {
   }
 
   // Appends one range request for each operation of `transaction`.
-  void append_checks(const Json& transaction, uint64_t revision, std::vector<Json>& checks) {
-    if (!transaction.is_object()) {
+  void append_checks(const std::string& transaction, uint64_t revision, std::vector<Json>& checks) {
+    if (!transaction.starts_with('{')) {
       has_unsealed_transaction_ = true;
       return;
     }
-    for (const Json& operation : transaction.at("operations")) {
+    const Json operations = parse_json(transaction, "a lane key").at("operations");
+    for (const Json& operation : operations) {
       const std::string key = get_bytes_field(operation, "key");
       checks.push_back(operation.contains("range_end")
                            ? make_count_request({key, get_bytes_field(operation, "range_end")}, revision)
