@@ -124,6 +124,9 @@ struct OperationReceipt {
 struct SetRecorders {
   std::vector<WorkerId> ids;
   std::vector<WorkerId> previous_ids;  // Set until the change is witnessed; nothing is acknowledged meanwhile.
+  SinceVersion<6> since_version_6;
+  uint32_t witness_count = 0;           // Four recorders, or this many machines, store a change before its receipt.
+  uint32_t previous_witness_count = 0;  // Belongs to `previous_ids`.
 };
 // A worker has joined, or its location has changed.
 struct RegisterWorker {

@@ -80,7 +80,8 @@ class SealVerifier {
   // Returns false if no count was sealed at or after `first_revision`.
   bool verify_key_count(const Json& count_page, uint64_t first_revision) {
     if (!count_page.contains("kvs")) return false;
-    const Json seal = parse_json(unseal_value(kKeyCountKey, get_bytes_field(count_page["kvs"].front(), "value")), kKeyCountKey);
+    const Json seal =
+        parse_json(unseal_value(kKeyCountKey, get_bytes_field(count_page["kvs"].front(), "value")), kKeyCountKey);
     const uint64_t revision = seal.at("revision");
     const uint64_t expected_count = seal.at("count");
     if (revision < first_revision) return false;

@@ -44,13 +44,16 @@ uint32_t choose_witness_count(ReplicaMap& replicas) {
   const size_t machine_count = count_machines(replicas, [&](const StorageWorker& worker) {
     return !worker.info.is_draining && !replicas.is_down_for(worker, kRecorderTimeout);
   });
-  const size_t count = std::min<size_t>(divide_rounding_up(machine_count, 20) + kReportingWitnessCount, machine_count / 3);
+  const size_t count =
+      std::min<size_t>(divide_rounding_up(machine_count, 20) + kReportingWitnessCount, machine_count / 3);
   return count > kReportingWitnessCount ? count : 0;
 }
 
 // Returns the newest index of `catalog` that `worker` has stored, as a commit record or as its position.
 uint64_t get_stored_index(const DatasetCatalog& catalog, const StorageWorker& worker) {
-  const auto get_index = [&](const HistoryPosition& position) { return catalog.shares_history(position) ? position.index : 0; };
+  const auto get_index = [&](const HistoryPosition& position) {
+    return catalog.shares_history(position) ? position.index : 0;
+  };
   return std::max(get_index(worker.commit_log.position), get_index(worker.known_position));
 }
 
@@ -61,12 +64,15 @@ uint64_t find_quorum_index(std::vector<uint64_t> indexes, size_t count) {
   return count <= indexes.size() ? indexes[count - 1] : 0;
 }
 
-uint64_t find_recorder_quorum_index(const DatasetCatalog& catalog, ReplicaMap& replicas, const std::vector<WorkerId>& ids, size_t witness_count) {
+uint64_t find_recorder_quorum_index(const DatasetCatalog& catalog, ReplicaMap& replicas,
+                                    const std::vector<WorkerId>& ids, size_t witness_count) {
   const auto get_index = [&](WorkerId id) { return get_stored_index(catalog, replicas.get_worker(id)); };
-  return find_quorum_index({std::from_range, ids | std::views::transform(get_index)}, std::min(kWitnessRecorderCount, witness_count));
+  return find_quorum_index({std::from_range, ids | std::views::transform(get_index)},
+                           std::min(kWitnessRecorderCount, witness_count));
 }
 
-uint64_t find_witness_quorum_index(const DatasetCatalog& catalog, ReplicaMap& replicas, const std::vector<WorkerId>& ids, size_t witness_count) {
+uint64_t find_witness_quorum_index(const DatasetCatalog& catalog, ReplicaMap& replicas,
+                                   const std::vector<WorkerId>& ids, size_t witness_count) {
   std::map<uint32_t, uint64_t> indexes_by_machine;
   for (const StorageWorker& worker : replicas.get_workers() | std::views::values) {
     if (!worker.is_member) continue;
@@ -80,15 +86,21 @@ uint64_t find_witness_quorum_index(const DatasetCatalog& catalog, ReplicaMap& re
 }
 
 // Returns whether every possible set of witnesses has kReportingWitnessCount machines that have reported a history.
-bool are_witnesses_covered(const SetRecorders& recorders, ReplicaMap& replicas, const std::set<std::string>& required_names) {
-  const auto is_required = [&](const StorageWorker& worker) { return required_names.contains(worker.info.description.name); };
+bool are_witnesses_covered(const SetRecorders& recorders, ReplicaMap& replicas,
+                           const std::set<std::string>& required_names) {
+  const auto is_required = [&](const StorageWorker& worker) {
+    return required_names.contains(worker.info.description.name);
+  };
   const auto is_missing = [&](const StorageWorker& worker) { return !has_history(worker) || !is_required(worker); };
   for (const std::vector<WorkerId>& ids : {recorders.ids, recorders.previous_ids}) {
-    const size_t missing_count = std::ranges::count_if(ids, [&](WorkerId id) { return is_missing(replicas.get_worker(id)); });
+    const size_t missing_count =
+        std::ranges::count_if(ids, [&](WorkerId id) { return is_missing(replicas.get_worker(id)); });
     if (missing_count + kReportingWitnessCount > kWitnessRecorderCount) return false;
   }
   const size_t unregistered_count = required_names.size() - count_members(replicas, is_required);
-  const size_t witness_count = recorders.previous_ids.empty() ? recorders.witness_count : std::min(recorders.witness_count, recorders.previous_witness_count);
+  const size_t witness_count = recorders.previous_ids.empty()
+                                   ? recorders.witness_count
+                                   : std::min(recorders.witness_count, recorders.previous_witness_count);
   return count_machines(replicas, is_missing) + unregistered_count + kReportingWitnessCount <= witness_count;
 }
 
@@ -122,7 +134,8 @@ std::vector<WorkerId> choose_recorders(const std::vector<WorkerId>& current_ids,
 
 bool is_change_witnessed(const DatasetCatalog& catalog, ReplicaMap& replicas) {
   const SetRecorders& recorders = catalog.recorders;
-  if (find_witness_quorum_index(catalog, replicas, recorders.previous_ids, recorders.previous_witness_count) < catalog.recorder_change_index) {
+  if (find_witness_quorum_index(catalog, replicas, recorders.previous_ids, recorders.previous_witness_count) <
+      catalog.recorder_change_index) {
     return false;
   }
   const auto is_witness = [&](const StorageWorker& worker) {

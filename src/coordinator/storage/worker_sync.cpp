@@ -161,7 +161,9 @@ void WorkerSync::answer_waiting_calls() {
   for (const auto& [id, session] : sessions_) {
     const StorageWorker& worker = replicas_.get_worker(id);
     const bool is_due = now - session.call_time >= interval;
-    const bool is_witness = remaining_witness_count > 0 && session.waiting_call && worker.known_position.index < catalog_.get_overdue_index() && !std::ranges::contains(get_recorders(), id);
+    const bool is_witness = remaining_witness_count > 0 && session.waiting_call &&
+                            worker.known_position.index < catalog_.get_overdue_index() &&
+                            !std::ranges::contains(get_recorders(), id);
     remaining_witness_count -= is_witness;
     if (is_due || is_witness || has_history_work || worker.has_new_work) answer_call(id, is_due);
   }

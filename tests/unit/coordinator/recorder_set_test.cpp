@@ -35,10 +35,13 @@ class WitnessModel {
     DatasetCatalog catalog = catalog_;
     catalog.position = kNewPosition;
     if (!is_recorder_change) {
-      return find_recorded_position(catalog, replicas) == kNewPosition && find_witnessed_index(catalog, replicas) >= kNewPosition.index;
+      return find_recorded_position(catalog, replicas) == kNewPosition &&
+             find_witnessed_index(catalog, replicas) >= kNewPosition.index;
     }
     catalog.recorder_change_index = kNewPosition.index;
-    catalog.recorders = {.ids = {5, 6}, .previous_ids = catalog_.recorders.ids, .previous_witness_count = catalog_.recorders.witness_count};
+    catalog.recorders = {.ids = {5, 6},
+                         .previous_ids = catalog_.recorders.ids,
+                         .previous_witness_count = catalog_.recorders.witness_count};
     const std::optional<SetRecorders> change = plan_recorder_change(catalog, replicas);
     return change && change->previous_ids.empty();
   }
@@ -52,7 +55,8 @@ class WitnessModel {
   }
 
  private:
-  void report_position(ReplicaMap& replicas, const HistoryPosition& position, const std::function<bool(WorkerId)>& has_reported) const {
+  void report_position(ReplicaMap& replicas, const HistoryPosition& position,
+                       const std::function<bool(WorkerId)>& has_reported) const {
     replicas.set_members(workers_);
     for (auto& [id, worker] : replicas.get_workers()) {
       if (!has_reported(id)) continue;
@@ -67,7 +71,9 @@ class WitnessModel {
   DatasetCatalog catalog_;
 };
 
-std::set<WorkerId> list_worker_ids(WorkerId begin_id, WorkerId end_id) { return {std::from_range, std::views::iota(begin_id, end_id)}; }
+std::set<WorkerId> list_worker_ids(WorkerId begin_id, WorkerId end_id) {
+  return {std::from_range, std::views::iota(begin_id, end_id)};
+}
 
 TEST(RecorderSetTest, NoColdStartServesIfAllWitnessesButOneOldMachineAreDead) {
   std::mt19937 random(1);
@@ -78,7 +84,8 @@ TEST(RecorderSetTest, NoColdStartServesIfAllWitnessesButOneOldMachineAreDead) {
       std::set<WorkerId> witness_ids;
       const auto output = std::inserter(witness_ids, witness_ids.end());
       std::ranges::sample(list_worker_ids(0, 5), output, random() % 6, random);
-      std::ranges::sample(list_worker_ids(5, worker_count), output, random() % (trial % 4 == 0 ? worker_count : 4 + worker_count / 16), random);
+      std::ranges::sample(list_worker_ids(5, worker_count), output,
+                          random() % (trial % 4 == 0 ? worker_count : 4 + worker_count / 16), random);
       if (!model.is_acknowledged(witness_ids, trial % 2 == 0)) continue;
       ++acknowledged_count;
       witness_ids.erase(std::next(witness_ids.begin(), random() % witness_ids.size()));  // It has an old disk.
