@@ -97,7 +97,7 @@ def test_a_single_member_that_lacks_a_record_waits_for_a_recovery(start_cluster,
     store_batches(cluster, case == "compacted_put")
     stop_members(cluster)
     hide_records(cluster.get_data_directory(FIRST), RECORD_PATTERNS[case])
-    cluster.start_process(FIRST)
+    cluster.run_command("cluster", "up", expected_status=1)
     wait_until_damage_is_reported(cluster)
     assert cluster.run_json("cluster", "recover")["is_metadata_replaced"]
     assert_dataset_equals(cluster, "t", [TABLE])
