@@ -6,7 +6,6 @@ import shutil
 import signal
 import time
 
-import pytest
 from support.cluster import read_process_state, wait_until
 from support.etcd import MEMBER_IDS, EtcdHistory
 from support.storage import assert_dataset_equals
