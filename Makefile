@@ -43,7 +43,8 @@ build-tests: environment
 build-all: configure
 	$(LOW_PRIORITY) cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
 
-# The JUnit reports have each test's time.
+# The JUnit reports have each test's time. Idle OpenBLAS threads spin.
+run-tests: export OPENBLAS_NUM_THREADS := 1
 run-tests: build-all
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(TEST_PROCESSES) --output-on-failure --output-junit unit-tests.xml
 	TERCET_BUILD_DIRECTORY=$(BUILD_DIRECTORY) python -m pytest -n $(TEST_PROCESSES) --durations 10 \
