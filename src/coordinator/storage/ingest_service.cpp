@@ -384,9 +384,9 @@ CommitUploadRequest::Response IngestService::commit_upload(const CommitUploadReq
     const Duration age(get_unix_milliseconds() - ingest.commit_time);
     if (std::min(age, services_.replicas.get_leader_age()) < kReplicationTimeout) return {};
     throw_error(is_duplicate ? ErrorCode::kUnavailable : ErrorCode::kIo,
-                "batch \"{}\" is in the catalog but not acknowledged, because fewer than {} machines have its commit "
+                "batch \"{}\" is in the catalog but not acknowledged, because too few machines have its commit "
                 "record; repeat the ingest with this batch ID",
-                ingest.id, kAcknowledgedCopyCount);
+                ingest.id);
   }
   lock.unlock();
   check_repeat(request, ingest);
