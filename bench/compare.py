@@ -6,6 +6,7 @@ import dataclasses
 import itertools
 import json
 import os
+import random
 import re
 import shlex
 import signal
@@ -14,54 +15,67 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import cast
 
 from bench.cluster import LocalCluster
+from bench.generate import generate_missing_data
 from bench.oracle import Oracle
 from bench.oracle.dataset import count_records
 from bench.processes import AVAILABLE_CORES, read_steal_seconds, use_cores
 from bench.runners import REPOSITORY_DIRECTORY, Measurement, PeerRunner, TercetRunner, Workload, check_spark_reads
 from bench.values import EDGE_SCHEMA, FLOW_SCHEMA, Document, Schema, get_raw_size
+from bench.workload.links import MINIMUM_LINK_EVENT_COUNT
 
 MIB = 2**20
 MIN_WORKER_MEMORY_MIB = 32
 BUILTIN_SCHEMAS = {"flows": FLOW_SCHEMA, "links": EDGE_SCHEMA}
 
 
-def parse_options(parser: argparse.ArgumentParser) -> argparse.Namespace:
-    """Add the options that all cluster benchmarks share to `parser`, parse them, and pin this process."""
+def add_peer_options(parser: argparse.ArgumentParser) -> None:
     add_option = parser.add_argument
-    add_option("--data", type=Path, required=True, help="has a subdirectory of Parquet files for each dataset")
-    add_option("--batch", type=Path, default=REPOSITORY_DIRECTORY / "bench/manifests/nightly.json")
-    add_option("--only", choices=["sorts", "statistics"], help="run only these jobs of the batch")
-    add_option("--jobs", default="", metavar="REGEX", help="run only the jobs whose name matches")
-    add_option(
-        "--tercet",
-        type=Path,
-        action="append",
-        help="the program; repeat it to compare builds, of which the first is checked",
-    )
     add_option("--subsets", nargs="+", default=["."], metavar="REGEX", help="time each as its own batch")
     add_option("--peers", nargs="*", choices=["duckdb", "spark"], default=["duckdb"])
-    add_option("--repeat", type=int, default=3, help="timed runs per engine")
-    add_option("--cores", type=int, help="default: all that this process may use")
-    add_option("--workers", type=int, help="default: one per core")
-    add_option("--worker-memory-mib", type=int, help="default: the caps sum to a quarter of the raw data")
-    add_option("--replicas", type=int, help="default: the cluster's")
-    add_option("--cluster-options", type=shlex.split, default=[], help="more options for `cluster up`")
     add_option("--peer-memory-gib", type=float, default=80)
     add_option("--duckdb-options", type=shlex.split, default=[], help="see python -m bench.peers --help")
     add_option("--spark-options", type=shlex.split, default=[], help="such as --spark-options='--sample 60'")
     add_option("--spark-python", type=Path, default=REPOSITORY_DIRECTORY / ".env-spark/bin/python")
+
+
+def parse_options(parser: argparse.ArgumentParser, **defaults: object) -> argparse.Namespace:
+    """Add the options that all cluster benchmarks share to `parser`, parse them, and pin this process.
+
+    A benchmark with `records` among its `defaults` generates its own data in start_builds, and has no peers.
+    """
+    add_option = parser.add_argument
+    if "records" in defaults:
+        add_option("--data", type=Path, help="generated unless it exists; default: in the work directory")
+        add_option("--records", type=int, help="flows to generate; default: %(default)s")
+        add_option("--flows-per-link-event", type=int, default=10, help="default: %(default)s")
+        add_option("--seed", type=int, default=random.randrange(10**6), help="of the generated data")
+    else:
+        add_option("--data", type=Path, required=True, help="has a subdirectory of Parquet files for each dataset")
+        add_peer_options(parser)
+    add_option("--batch", type=Path, default=REPOSITORY_DIRECTORY / "bench/manifests/nightly.json")
+    add_option("--only", choices=["sorts", "statistics"], help="run only these jobs of the batch")
+    add_option("--jobs", default="", metavar="REGEX", help="run only the jobs whose name matches")
+    add_option("--tercet", type=Path, action="append", help="the program; repeat it to compare builds")
+    add_option("--repeat", type=int, default=3, help="timed runs per engine")
+    add_option("--cores", type=int, help="default: all that this process may use")
+    add_option("--workers", type=int, help=f"default: {defaults.get('workers', 'one per core')}")
+    default_memory = defaults.get("worker_memory_mib", "the caps sum to a quarter of the raw data")
+    add_option("--worker-memory-mib", type=int, help=f"default: {default_memory}")
+    add_option("--replicas", type=int, help="default: the cluster's")
+    add_option("--cluster-options", type=shlex.split, default=[], help="more options for `cluster up`")
     add_option("--work-directory", type=Path, help="keeps ingested and staged data for later runs; default: temporary")
     add_option("--no-check", action="store_true", help="do not check Tercet's answers; for profiling")
     add_option("--report", type=Path, help="write every measurement to this JSON file")
+    parser.set_defaults(**{"build_directory": "build"} | defaults)
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the clusters.
-    options.tercet = options.tercet or [REPOSITORY_DIRECTORY / "build/bin/tercet"]
+    options.tercet = options.tercet or [REPOSITORY_DIRECTORY / options.build_directory / "bin/tercet"]
     options.cores = options.cores or len(os.sched_getaffinity(0))
     options.workers = options.workers or max(options.cores, 2)
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: options.cores])  # Every child inherits it.
@@ -113,10 +127,18 @@ def print_measurement(name: str, measurement: Measurement) -> None:
     )
 
 
+def open_work_directory(options: argparse.Namespace, stack: contextlib.ExitStack) -> Path:
+    return Path(options.work_directory or stack.enter_context(tempfile.TemporaryDirectory())).resolve()
+
+
 def start_runners(
-    options: argparse.Namespace, workload: Workload, stack: contextlib.ExitStack
+    options: argparse.Namespace,
+    workload: Workload,
+    stack: contextlib.ExitStack,
+    configure_runner: Callable[[TercetRunner], None] | None = None,
 ) -> dict[str, TercetRunner | PeerRunner]:
-    directory = (options.work_directory or Path(stack.enter_context(tempfile.TemporaryDirectory()))).resolve()
+    """`configure_runner` is called before the runner's cluster starts."""
+    directory = open_work_directory(options, stack)
     raw_bytes = sum(
         count_records(workload.list_files(name)) * get_raw_size(schema) for name, schema in workload.schemas.items()
     )
@@ -131,9 +153,14 @@ def start_runners(
         name = f"tercet-{index + 1}" if index else "tercet"
         cluster = LocalCluster(program.resolve(), directory / name)
         thread_count = max(options.cores // options.workers, 1)
-        cluster.start_cluster(options.workers, f"{memory_mib}MiB", thread_count, *options.cluster_options)
-        stack.callback(cluster.stop_cluster)
         runners[name] = runner = TercetRunner(cluster, workload, None if index else oracle, memory_mib * MIB)
+        if configure_runner:
+            configure_runner(runner)
+        export_options = ["--export-root", runner.export_root] if runner.export_root else []
+        cluster.start_cluster(
+            options.workers, f"{memory_mib}MiB", thread_count, *export_options, *options.cluster_options
+        )
+        stack.callback(cluster.stop_cluster)
         for dataset in workload.schemas:
             if measurement := runner.ingest_dataset(
                 dataset, ["--replicas", options.replicas] if options.replicas else []
@@ -157,6 +184,20 @@ def start_tercet(options: argparse.Namespace, stack: contextlib.ExitStack) -> Te
     runner = start_runners(options, load_workload(options), stack)["tercet"]
     assert isinstance(runner, TercetRunner)
     return runner
+
+
+def start_builds(
+    options: argparse.Namespace,
+    stack: contextlib.ExitStack,
+    configure_runner: Callable[[TercetRunner], None] | None = None,
+) -> dict[str, TercetRunner]:
+    """Generate the data unless it exists, and load it into one cluster per build. Every build's answers are checked."""
+    options.data = options.data or open_work_directory(options, stack) / "data"
+    link_count = max(options.records // options.flows_per_link_event, MINIMUM_LINK_EVENT_COUNT)
+    generate_missing_data(options.data, options.records, link_count, options.seed)
+    options.peers = []
+    runners = cast(dict[str, TercetRunner], start_runners(options, load_workload(options), stack, configure_runner))
+    return {name: dataclasses.replace(runner, oracle=runners["tercet"].oracle) for name, runner in runners.items()}
 
 
 def print_summary(title: str, measurements: dict[str, list[Measurement]]) -> None:

@@ -2,6 +2,9 @@
 
 import argparse
 import os
+import shutil
+import subprocess
+import sys
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -23,6 +26,21 @@ def write_file(dataset: str, record_count: int, file_index: int, arguments: argp
         row_group_size=250_000,
         use_dictionary=["dst_port", "protocol", "tcp_flags", "packets", "exporter_id", "sign"],
     )
+
+
+def generate_missing_data(
+    directory: Path, record_count: int, link_count: int, seed: int, distribution: str = "nightly"
+) -> None:
+    """Create `directory` atomically, unless it exists."""
+    if directory.exists():
+        return
+    print(f"Generating {record_count} flows and {link_count} link events with seed {seed}.", flush=True)
+    partial_directory = directory.resolve().with_suffix(".partial")
+    shutil.rmtree(partial_directory, ignore_errors=True)
+    options = [f"--records={record_count}", f"--links={link_count}", f"--seed={seed}", f"--distribution={distribution}"]
+    command = [sys.executable, "-m", "bench.generate", *options, f"--output={partial_directory}"]
+    subprocess.run(command, cwd=Path(__file__).parents[1], check=True)
+    partial_directory.rename(directory)
 
 
 def main() -> None:

@@ -56,6 +56,7 @@ class TercetRunner:
     is_export_separate: bool = False
     kill_delay_seconds: float | None = None  # When a random worker is killed during a command.
     inspect_output: Callable[[Path], object] | None = None  # Called with the output directory after the check.
+    export_root: Path | None = None  # If set, the cluster has exporters, which run_checked_batch uses.
 
     def time_command(self, *arguments: object) -> tuple[Document, Measurement]:
         """Run a command with --json, and measure it together with the cluster's processes."""

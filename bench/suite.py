@@ -2,7 +2,6 @@
 
 import argparse
 import shlex
-import shutil
 import subprocess
 import sys
 import tempfile
@@ -10,6 +9,7 @@ import time
 from pathlib import Path
 
 from bench.compare import create_oracle, load_workload
+from bench.generate import generate_missing_data
 from bench.runners import REPOSITORY_DIRECTORY
 
 MANIFEST_DIRECTORY = REPOSITORY_DIRECTORY / "bench/manifests"
@@ -45,16 +45,8 @@ def get_data_directory(options: argparse.Namespace, workload: str) -> Path:
 def prepare_workload(options: argparse.Namespace, workload: str) -> None:
     """Generate the data and compute the expected answers, unless an earlier invocation did."""
     directory = get_data_directory(options, workload)
-    if not directory.exists():
-        partial_directory = directory.with_suffix(".partial")
-        shutil.rmtree(partial_directory, ignore_errors=True)
-        sizes = ["--records", options.records, "--links", options.records // 5]
-        seed = options.seed + (workload == "holdout")
-        if run_module(
-            "bench.generate", *sizes, "--seed", seed, "--distribution", workload, "--output", partial_directory
-        ):
-            sys.exit(f"cannot generate {directory}")
-        partial_directory.rename(directory)
+    seed = options.seed + (workload == "holdout")
+    generate_missing_data(directory, options.records, options.records // 5, seed, workload)
     batch = MANIFEST_DIRECTORY / f"{workload}.json"
     create_oracle(load_workload(argparse.Namespace(data=directory, batch=batch, jobs="", only=None)))
 

@@ -99,9 +99,12 @@ def run_checked_batch(
     jobs = runner.workload.jobs
     manifest_path = runner.cluster.write_json({"seed": runner.workload.seed, "jobs": jobs} | fields)
     runner.wait_for_replication()
-    with tempfile.TemporaryDirectory(dir=runner.cluster.directory) as output_directory:
+    export_options = ["--distributed"] if runner.export_root else []
+    with tempfile.TemporaryDirectory(dir=runner.export_root or runner.cluster.directory) as output_directory:
         with faults:
-            report: Document = runner.cluster.run_json("run", manifest_path, "--output", output_directory)
+            report: Document = runner.cluster.run_json(
+                "run", manifest_path, "--output", output_directory, *export_options
+            )
         if runner.oracle:
             runner.oracle.check_batch(jobs, report, Path(output_directory))
     return report

@@ -25,26 +25,33 @@ ModelReader::ModelReader(ModelExchange& exchange, const TaskAssignment& task, do
   std::ranges::rotate_copy(*sources, sources->begin() + offset, unread_sources_.begin());
 }
 
-std::optional<double> ModelReader::try_read_source(const ModelOutput& source, const ServingState& own_machine) {
+std::optional<double> ModelReader::try_read_source(const ModelOutput& source, ServingState& own_machine) {
   ServingState& machine = *source.machine;
+  const bool crosses_racks = machine.uplink != own_machine.uplink;
   if (!machine.is_running || machine.is_partitioned != own_machine.is_partitioned) {
     progress_.unreachable_sources.push_back(source.id);
   } else if (!source.exists) {
     progress_.lost_sources.push_back(source.id);
-  } else if (machine.link_bytes <= 0 || machine.disk_seconds <= 0) {
+  } else if (machine.link_bytes <= 0 || machine.disk_seconds <= 0 ||
+             (crosses_racks && machine.uplink->sendable_bytes <= 0)) {
     progress_.awaited_source = source.id;
-  } else {
+  } else if (!crosses_racks || own_machine.uplink_receivable_bytes > 0) {
     const double size = bytes_per_record_ * static_cast<double>(source.coverage.record_count);
     machine.link_bytes -= size;
     machine.disk_seconds -= size * disk_seconds_per_byte_;
     machine.served_bytes += size;
+    if (crosses_racks) {
+      machine.uplink->sendable_bytes -= size;
+      machine.uplink->sent_bytes += size;
+      own_machine.uplink_receivable_bytes -= size;
+    }
     coverage_.add_coverage(source.coverage);
     return size;
   }
   return std::nullopt;
 }
 
-double ModelReader::read_sources(const ServingState& own_machine, double max_bytes) {
+double ModelReader::read_sources(ServingState& own_machine, double max_bytes) {
   progress_ = {};
   double read_bytes = 0;
   for (size_t index = unread_sources_.size(); index > 0 && read_bytes < max_bytes; --index) {

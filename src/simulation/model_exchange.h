@@ -7,8 +7,15 @@
 
 namespace tercet::simulation {
 
+struct RackUplink {
+  double sendable_bytes = 0;  // In this step. A read may overdraw it.
+  double sent_bytes = 0;      // Cumulative.
+};
+
 // What other workers see of a machine.
 struct ServingState {
+  RackUplink* uplink = nullptr;
+  double uplink_receivable_bytes = 0;  // The machine's share in this step. A read may overdraw it.
   bool is_running = true;
   bool is_partitioned = false;
   // What the machine can still serve in this step. A read may overdraw them.
@@ -46,7 +53,7 @@ class ModelReader {
   ModelReader(ModelExchange& exchange, const TaskAssignment& task, double input_bytes, double disk_seconds_per_byte);
 
   // Reads whole sources until it has `max_bytes` or more, or until no unread source can serve. Returns the bytes read.
-  double read_sources(const ServingState& own_machine, double max_bytes);
+  double read_sources(ServingState& own_machine, double max_bytes);
   void replace_source(const SourceReplacement& replacement);
   // Throws kInternal if the reader is at its end without having read each input unit exactly once.
   bool is_finished() const;
@@ -54,7 +61,7 @@ class ModelReader {
 
  private:
   // Returns nullopt, and records why, if the source cannot be read now.
-  std::optional<double> try_read_source(const ModelOutput& source, const ServingState& own_machine);
+  std::optional<double> try_read_source(const ModelOutput& source, ServingState& own_machine);
 
   ModelExchange& exchange_;
   const StageId stage_;

@@ -40,7 +40,8 @@ void ModelPlan::add_step(TaskGraph& graph, size_t step_index) {
     definition.inputs = {scan_id};
     definition.has_stored_reports = step_index < closed_step_count_;
     if (round.output_bytes > 0) {
-      definition.parts = {{.expected_bytes = static_cast<uint64_t>(round.output_bytes / round.task_count)}};
+      const auto part_bytes = static_cast<uint64_t>(round.output_bytes / round.task_count);
+      definition.parts = {{.expected_bytes = round.expected_part_bytes > 0 ? round.expected_part_bytes : part_bytes}};
     }
     graph.add_stage(get_id(), std::move(definition));
     for (const auto& [task_index, worker] : rounds_.try_emplace(id, step_index, &round).first->second.exported_parts) {
@@ -55,7 +56,7 @@ void ModelPlan::apply_exports(TaskGraph& graph) {
     rounds_.at(attempt.stage).exported_parts.try_emplace(attempt.units[0], worker);
     graph.acknowledge_part(graph.get_stage(get_id(), attempt.stage), {0, attempt.units[0]});
   }
-  // The parts of a published job are not repeated.
+  // The parts of a published job are left to plan_repair.
   for (const WorkerId machine : std::exchange(lost_machines_, {})) {
     for (auto& [id, round] : rounds_) {
       if (round.step_index < delivered_step_count_) continue;
@@ -71,6 +72,40 @@ bool ModelPlan::check_rounds(const TaskGraph& graph, size_t step_index, bool (St
   return std::ranges::all_of(rounds_, [&](const auto& entry) {
     return entry.second.step_index != step_index || (graph.get_stage(get_id(), entry.first).*predicate)();
   });
+}
+
+bool ModelPlan::can_start_next_step() const {
+  if (scan_ids_.size() == model_.steps.size()) return false;
+  const StepModel& step = model_.steps[scan_ids_.size()];
+  return scan_ids_.size() <= closed_step_count_ + (step.overlaps_previous_step ? 1 : 0) &&
+         delivered_step_count_ >= step.required_delivered_step_count;
+}
+
+// Like `batch repair`, it repeats the samples and the whole scans, but only the tasks of the lost parts.
+PlanModel ModelPlan::plan_repair(const std::set<WorkerId>& lost_machines) const {
+  PlanModel repair{.batch_id = "repair", .dataset_index = model_.dataset_index};
+  std::vector<size_t> repeated_step_counts = {0};  // Among the first 0, 1, ... steps.
+  bool has_lost_part = false;
+  for (size_t index = 0; index < model_.steps.size(); ++index) {
+    StepModel step = model_.steps[index];
+    StageId id = scan_ids_.at(index);
+    for (StageModel& round : step.rounds) {
+      const auto lost_count = std::ranges::count_if(
+          rounds_.at(++id).exported_parts, [&](const auto& part) { return lost_machines.contains(part.second); });
+      if (round.output_bytes == 0) continue;
+      has_lost_part |= lost_count > 0;
+      const double lost_share = static_cast<double>(lost_count) / std::exchange(round.task_count, lost_count);
+      round.cpu_seconds *= lost_share;
+      round.input_bytes *= lost_share;
+      round.output_bytes *= lost_share;
+    }
+    std::erase_if(step.rounds, [](const StageModel& round) { return round.task_count == 0; });
+    step.required_delivered_step_count = repeated_step_counts.at(step.required_delivered_step_count);
+    if (!step.rounds.empty()) repair.steps.push_back(std::move(step));
+    repeated_step_counts.push_back(repair.steps.size());
+  }
+  if (!has_lost_part) repair.steps.clear();
+  return repair;
 }
 
 void ModelPlan::advance_plan(TaskGraph& graph, SimulationResult& result) {
@@ -101,8 +136,7 @@ void ModelPlan::advance_plan(TaskGraph& graph, SimulationResult& result) {
   while (delivered_step_count_ < closed_step_count_ && check_rounds(graph, delivered_step_count_, &Stage::is_settled)) {
     record_event(delivered_step_count_, "finished");
   }
-  while (scan_ids_.size() < model_.steps.size() &&
-         scan_ids_.size() <= closed_step_count_ + (model_.steps[scan_ids_.size()].overlaps_previous_step ? 1 : 0)) {
+  while (can_start_next_step()) {
     scan_ids_.push_back(scan_ids_.size() + rounds_.size());
     add_step(graph, scan_ids_.size() - 1);
   }

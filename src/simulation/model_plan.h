@@ -19,6 +19,8 @@ class ModelPlan {
   void record_usage(const TaskGraph& graph, SimulationResult& result);
   void record_export(const AttemptName& attempt, WorkerId worker) { new_exports_.emplace_back(attempt, worker); }
   void record_machine_loss(WorkerId worker) { lost_machines_.push_back(worker); }
+  // Returns the plan that computes the parts on `lost_machines` again, which has no steps if there are none.
+  PlanModel plan_repair(const std::set<WorkerId>& lost_machines) const;
 
   const PlanModel& get_model() const { return model_; }
   const std::string& get_id() const { return definition_.id; }
@@ -33,6 +35,7 @@ class ModelPlan {
     double transferred_bytes = 0;
   };
   void add_step(TaskGraph& graph, size_t step_index);
+  bool can_start_next_step() const;
   void apply_exports(TaskGraph& graph);
   // Returns whether `predicate` holds for all rounds of a step.
   bool check_rounds(const TaskGraph& graph, size_t step_index, bool (Stage::*predicate)() const) const;

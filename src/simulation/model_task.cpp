@@ -23,22 +23,44 @@ ModelTask::ModelTask(TaskAssignment assignment, const MachineModel& machine, Mod
   const StageModel& stage = works_.begin()->second.stage;
   reader_.emplace(exchange, assignment_, stage.input_bytes / stage.task_count,
                   compute_disk_seconds(machine, 1, stage.extent_bytes));
+  spill_seconds_per_byte_ = compute_disk_seconds(machine, stage.spilled_share);
 }
 
-void ModelTask::use_resources(ResourceAmounts& resources, const ServingState& own_machine) {
+void ModelTask::use_resources(ResourceAmounts& resources, ServingState& own_machine) {
   if (has_ended()) return;
   if (!reader_) return scan_records(resources);
-  if (is_reading() && resources.link_bytes > 0) {
-    const double size = reader_->read_sources(own_machine, resources.link_bytes);
+  receive_input(resources, own_machine);
+  if (!is_reading() && unwritten_spill_seconds_ == 0) compute_output(resources);
+}
+
+void ModelTask::receive_input(ResourceAmounts& resources, ServingState& own_machine) {
+  double max_bytes = resources.link_bytes;
+  if (uses_disk()) {
+    max_bytes = std::min(max_bytes, (resources.disk_seconds - unwritten_spill_seconds_) / spill_seconds_per_byte_);
+  }
+  if (is_reading() && max_bytes > 0) {
+    const double size = reader_.value().read_sources(own_machine, max_bytes);
     resources.link_bytes -= size;
     input_bytes_ += size;
+    unwritten_spill_seconds_ += size * spill_seconds_per_byte_;
   }
-  if (is_reading()) return;
+  const double write_seconds = std::min(unwritten_spill_seconds_, resources.disk_seconds);
+  unwritten_spill_seconds_ -= write_seconds;
+  resources.disk_seconds -= write_seconds;
+}
+
+// The spilled input is read back in proportion to the computation.
+void ModelTask::compute_output(ResourceAmounts& resources) {
   const StageModel& stage = works_.begin()->second.stage;
-  const double remaining_seconds = stage.cpu_seconds / stage.task_count - cpu_seconds_;
-  is_finished_ = remaining_seconds <= resources.cpu_seconds;
-  const double seconds = std::min(remaining_seconds, resources.cpu_seconds);
+  const double total_seconds = stage.cpu_seconds / stage.task_count;
+  const double disk_ratio = uses_disk() ? input_bytes_ * spill_seconds_per_byte_ / total_seconds : 0;
+  double max_seconds = resources.cpu_seconds;
+  if (disk_ratio > 0) max_seconds = std::min(max_seconds, resources.disk_seconds / disk_ratio);
+  const double remaining_seconds = total_seconds - cpu_seconds_;
+  is_finished_ = remaining_seconds <= max_seconds;
+  const double seconds = std::min(remaining_seconds, max_seconds);
   resources.cpu_seconds -= seconds;
+  resources.disk_seconds -= seconds * disk_ratio;
   cpu_seconds_ += seconds;
 }
 
@@ -112,9 +134,9 @@ std::vector<AttemptStatus> ModelTask::list_statuses() const {
     }
     if (!works_.contains(attempt.name.id)) continue;
     status.state = is_finished_ ? AttemptState::kSucceeded : AttemptState::kRunning;
-    for (const PartAssignment& part : assignment_.parts) {
-      status.parts.push_back({.segment = {.info = {.size = part.expected_bytes}}});
-    }
+    if (assignment_.parts.empty()) continue;
+    const StageModel& stage = works_.at(attempt.name.id).stage;
+    status.parts = {{.segment = {.info = {.size = static_cast<uint64_t>(stage.output_bytes / stage.task_count)}}}};
   }
   return statuses;
 }

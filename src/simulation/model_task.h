@@ -25,7 +25,7 @@ class ModelTask {
   ModelTask(TaskAssignment assignment, const MachineModel& machine, ModelExchange& exchange);
 
   // Works until one of the resources that it needs is used up, and subtracts what it has used from `resources`.
-  void use_resources(ResourceAmounts& resources, const ServingState& own_machine);
+  void use_resources(ResourceAmounts& resources, ServingState& own_machine);
   void add_run_time(double seconds);
   void cancel_attempt(AttemptId id);
   void replace_source(const SourceReplacement& replacement);
@@ -33,6 +33,7 @@ class ModelTask {
   const TaskAssignment& get_assignment() const { return assignment_; }
   ScanUnitQueue& get_scan_units() { return scan_units_; }
   bool is_reading() const { return reader_ && !reader_->is_finished(); }
+  bool uses_disk() const { return assignment_.is_scan() || spill_seconds_per_byte_ > 0; }
   bool is_cancelled() const { return works_.empty(); }
   bool has_ended() const { return is_finished_ || is_cancelled(); }
   const Coverage& get_coverage() const { return coverage_; }
@@ -41,6 +42,8 @@ class ModelTask {
 
  private:
   void scan_records(ResourceAmounts& resources);
+  void receive_input(ResourceAmounts& resources, ServingState& own_machine);
+  void compute_output(ResourceAmounts& resources);
 
   const TaskAssignment assignment_;
   const MachineModel& machine_;
@@ -50,6 +53,8 @@ class ModelTask {
   Coverage coverage_;  // Of the claimed units.
   double scanned_record_count_ = 0;
   double input_bytes_ = 0;
+  double spill_seconds_per_byte_ = 0;  // Of the input, for each of the write and the read.
+  double unwritten_spill_seconds_ = 0;
   double cpu_seconds_ = 0;
   double run_seconds_ = 0;
   double disk_wait_seconds_ = 0;

@@ -11,21 +11,23 @@ constexpr double kExportDiskShare = 0.5;
 
 }  // namespace
 
-ModelWorker::ModelWorker(WorkerId id, const MachineModel& machine, ModelExchange& exchange)
+ModelWorker::ModelWorker(WorkerId id, const MachineModel& machine, ModelExchange& exchange, RackUplink& uplink)
     : machine_(machine),
       exchange_(exchange),
       description_{.id = id,
                    .name = format_text("worker-{}", id),
                    .machine = format_text("machine-{}", id),
                    .thread_count = machine.thread_count,
-                   .memory_cap_bytes = machine.memory_cap_bytes} {
+                   .memory_cap_bytes = machine.memory_cap_bytes},
+      serving_{.uplink = &uplink} {
   crash_process();
 }
 
 void ModelWorker::crash_process() {
   ++description_.incarnation;
   has_session_ = false;
-  queue_.emplace(divide_worker_memory(machine_.memory_cap_bytes, machine_.thread_count, true), machine_.thread_count);
+  queue_.emplace(divide_worker_memory(machine_.memory_cap_bytes, machine_.thread_count, machine_.has_tls),
+                 machine_.thread_count);
   running_tasks_.clear();
   tasks_.clear();
   ended_attempts_.clear();
@@ -133,13 +135,16 @@ void ModelWorker::admit_tasks() {
   if (preemption.cancelled_reader) apply_action({*preemption.cancelled_reader});
 }
 
-void ModelWorker::start_step(double seconds) {
+bool ModelWorker::can_receive_input() const {
+  return is_running() && std::ranges::any_of(running_tasks_, &ModelTask::is_reading);
+}
+
+void ModelWorker::start_step(double seconds, double uplink_receivable_bytes) {
+  serving_.uplink_receivable_bytes = std::min(serving_.uplink_receivable_bytes, 0.0) + uplink_receivable_bytes;
   serving_.is_running = !fault_counts_.contains(FaultKind::kCrash) && !fault_counts_.contains(FaultKind::kPause);
   serving_.is_partitioned = fault_counts_.contains(FaultKind::kPartition);
   served_disk_seconds_ = granted_disk_seconds_ - serving_.disk_seconds;
-  const bool has_local_io = !waiting_parts_.empty() || std::ranges::any_of(running_tasks_, [](const ModelTask* task) {
-    return task->get_assignment().is_scan();
-  });
+  const bool has_local_io = !waiting_parts_.empty() || std::ranges::any_of(running_tasks_, &ModelTask::uses_disk);
   serving_.disk_seconds = std::min(serving_.disk_seconds, 0.0) +
                           seconds * get_speed(FaultKind::kSlowDisk) * (has_local_io ? kServingDiskShare : 1);
   granted_disk_seconds_ = serving_.disk_seconds;
@@ -150,14 +155,14 @@ void ModelWorker::start_step(double seconds) {
 // Each task first gets a share in proportion to its threads, as the kernel would give it, and then what others leave.
 void ModelWorker::share_resources(ResourceAmounts& resources, double seconds) {
   double computing_thread_count = 0;
-  double scan_count = 0;
+  double disk_user_count = 0;
   double reader_count = 0;
   std::vector<double> cpu_limits;
   for (const ModelTask* task : running_tasks_) {
     const TaskAssignment& assignment = task->get_assignment();
     reader_count += task->is_reading() ? 1 : 0;
     computing_thread_count += task->is_reading() ? 0 : assignment.thread_count;
-    scan_count += assignment.is_scan() ? 1 : 0;
+    disk_user_count += task->uses_disk() ? 1 : 0;
     cpu_limits.push_back(seconds * get_speed(FaultKind::kSlowCpu) * assignment.thread_count);
   }
   const ResourceAmounts total = resources;
@@ -167,7 +172,7 @@ void ModelWorker::share_resources(ResourceAmounts& resources, double seconds) {
       ResourceAmounts offer = resources;
       if (is_first_pass) {
         offer = {.cpu_seconds = task->is_reading() ? 0 : total.cpu_seconds * cpu_share,
-                 .disk_seconds = total.disk_seconds / std::max(scan_count, 1.0),
+                 .disk_seconds = total.disk_seconds / std::max(disk_user_count, 1.0),
                  .link_bytes = total.link_bytes / std::max(reader_count, 1.0)};
       }
       offer.cpu_seconds = std::max(0.0, std::min(offer.cpu_seconds, cpu_limit));

@@ -11,13 +11,13 @@ namespace tercet::simulation {
 // A worker and the exporter on its machine.
 class ModelWorker {
  public:
-  ModelWorker(WorkerId id, const MachineModel& machine, ModelExchange& exchange);
+  ModelWorker(WorkerId id, const MachineModel& machine, ModelExchange& exchange, RackUplink& uplink);
 
   void execute_command(WorkerCommand command);
   // `workers` is indexed by ID.
   void probe_links(const LinkProbeCommand& command, const std::deque<ModelWorker>& workers);
   // A step has two phases, each for all workers: the first sets what others can read from this one.
-  void start_step(double seconds);
+  void start_step(double seconds, double uplink_receivable_bytes);
   // Returns the attempts whose part has been exported.
   std::vector<AttemptName> run_step(Clock::time_point now, double seconds);
   // Returns what the worker tells a leader that it can reach.
@@ -28,6 +28,7 @@ class ModelWorker {
   void end_fault(FaultKind kind);
 
   bool is_running() const { return serving_.is_running; }
+  bool can_receive_input() const;
   uint64_t get_session_id() const { return has_session_ ? session_id_ : 0; }
   bool is_empty() const { return tasks_.empty() && succeeded_attempts_.empty(); }
   const ResourceAmounts& get_used_resources() const { return used_resources_; }

@@ -5,9 +5,33 @@
 #include "base/message.h"
 #include "jobs/sort/tasks.h"
 #include "planning/hardware_cost.h"
+#include "sort/external_sorter.h"
+#include "sort/slice_store.h"
 
 namespace tercet::simulation {
 namespace {
+
+// Returns the sample of the shuffle that `jobs` share. Its rows have the sizes of the least selective job's.
+SortSample merge_samples(const SortSamples& samples, std::span<const JobIndex> jobs) {
+  const auto job_samples = jobs | std::views::transform([&](JobIndex job) { return samples.at(job); });
+  SortSample merged = std::ranges::max(job_samples, {}, &SortSample::selectivity);
+  double total_selectivity = 0;
+  for (const SortSample& sample : job_samples) total_selectivity += sample.selectivity;
+  merged.selectivity = std::min(total_selectivity, 1.0);
+  return merged;
+}
+
+// A task writes its whole buffer each time that it is full. Every part is taken to have the mean size.
+double compute_spilled_share(const RoundSpec& round, double row_bytes) {
+  const auto part = decode_message<PartParameters>(round.stage.parameters);
+  const bool has_store = part.store_bytes > 0;
+  const auto part_bytes = static_cast<size_t>(row_bytes * static_cast<double>(part.expected_row_count));
+  const size_t required_bytes = has_store ? SliceStore::get_memory_bytes(part_bytes)
+                                          : ExternalSorter::get_memory_bytes(part.spec.bounds, part.expected_row_count);
+  const size_t buffer_bytes = has_store ? part.store_bytes : part.sorter_bytes;
+  const size_t spilled_bytes = (required_bytes - 1) / buffer_bytes * buffer_bytes;
+  return static_cast<double>(spilled_bytes) / static_cast<double>(required_bytes);
+}
 
 // Records the stages that a plan starts.
 class PlanRecorder final : public PlanContext {
@@ -15,15 +39,16 @@ class PlanRecorder final : public PlanContext {
   struct Step {
     StageSpec scan;
     std::vector<RoundSpec> rounds;
+    size_t required_delivered_step_count = 0;
   };
 
-  PlanRecorder(const DatasetProfile& dataset, const PlanningResult& planning, std::span<const double> selectivities)
-      : dataset_(dataset), planning_(planning), selectivities_(selectivities) {}
+  PlanRecorder(const DatasetProfile& dataset, const SortSamples& samples) : dataset_(dataset), samples_(samples) {}
 
   const std::vector<Step>& get_steps() const { return steps_; }
 
   StageId define_scan(StageSpec stage) override {
-    steps_.push_back({std::move(stage)});
+    steps_.push_back({.scan = std::move(stage), .required_delivered_step_count = released_step_count_});
+    step_counts_by_scan_[stage_count_] = steps_.size();
     return stage_count_++;
   }
   StageId start_round(RoundSpec round) override {
@@ -35,7 +60,7 @@ class PlanRecorder final : public PlanContext {
     return reports_.contains(round) ? std::optional(reports_.at(round)) : std::nullopt;
   }
   void release_stage(StageId) override {}
-  void wait_for_release(StageId) override {}
+  void wait_for_release(StageId scan) override { released_step_count_ = step_counts_by_scan_.at(scan); }
   void record_selected_count(JobIndex, int64_t) override {}
   void add_report_field(JobIndex, const std::string&, const Json&) override {}
   void finish_job(JobIndex, Json) override {}
@@ -47,24 +72,22 @@ class PlanRecorder final : public PlanContext {
     std::vector<Bytes> reports;
     for (const Bytes& message : round.task_parameters) {
       const auto parameters = decode_message<SplitterParameters>(message);
-      double selectivity = 0;
-      for (const JobIndex job : parameters.sort.spec.list_jobs()) selectivity += selectivities_[job];
-      const auto record_count = static_cast<double>(dataset_.record_count);
-      const auto row_count = static_cast<uint64_t>(std::min(selectivity, 1.0) * record_count);
-      const double row_bytes = planning_.estimates.at(parameters.sort.spec.get_first_job()).output_bytes / record_count;
+      const SortSample sample = merge_samples(samples_, parameters.sort.spec.list_jobs());
+      const auto row_count = static_cast<uint64_t>(sample.selectivity * static_cast<double>(dataset_.record_count));
       reports.push_back(encode_message(SplitterReport{{.row_count = row_count,
                                                        .sample_count = parameters.policy.choose_sample_count(row_count),
-                                                       .mean_row_bytes = row_bytes,
-                                                       .max_row_bytes = row_bytes,
+                                                       .mean_row_bytes = sample.mean_row_bytes,
+                                                       .max_row_bytes = sample.max_row_bytes,
                                                        .counts = parameters.policy.choose_range_counts(row_count)}}));
     }
     return reports;
   }
 
   const DatasetProfile& dataset_;
-  const PlanningResult& planning_;
-  std::span<const double> selectivities_;
+  const SortSamples& samples_;
   std::vector<Step> steps_;
+  std::map<StageId, size_t> step_counts_by_scan_;  // Up to and including that scan's step.
+  size_t released_step_count_ = 0;
   std::map<StageId, std::vector<Bytes>> reports_;
   StageId stage_count_ = 0;
 };
@@ -72,32 +95,15 @@ class PlanRecorder final : public PlanContext {
 class PlanModeler {
  public:
   PlanModeler(const DatasetProfile& dataset, const ClusterProfile& cluster, const PlanningResult& planning,
-              std::span<const double> selectivities)
-      : dataset_(dataset), cluster_(cluster), planning_(planning), selectivities_(selectivities) {}
+              const SortSamples& samples)
+      : dataset_(dataset), cluster_(cluster), planning_(planning), samples_(samples) {}
 
   // Models a sample, or a group of sorts.
   StepModel model_recorded_step(const PlanRecorder::Step& recorded) const {
-    StepModel step{.scan = model_scan(recorded.scan, 1)};
+    StepModel step{.scan = model_scan(recorded.scan, 1),
+                   .required_delivered_step_count = recorded.required_delivered_step_count};
     for (const RoundSpec& round : recorded.rounds) {
-      RoundWork work;
-      for (const JobIndex job : round.jobs) {
-        const JobEstimate& estimate = planning_.estimates.at(job);
-        const double selectivity = selectivities_[job];
-        if (round.part_outputs.empty()) {
-          work.cpu_seconds += estimate.sample_seconds;
-          work.bytes += static_cast<double>(estimate.sample_bytes);
-          continue;
-        }
-        // The jobs of one shuffle share the rows of the widest.
-        work.cpu_seconds = std::max(work.cpu_seconds, selectivity * estimate.cpu_seconds);
-        work.bytes = std::max(work.bytes, selectivity * estimate.output_bytes);
-        work.export_bytes += selectivity * estimate.output_bytes;
-      }
-      if (!round.part_outputs.empty()) {
-        step.scan.cpu_seconds += kRoutingCpuShare * work.cpu_seconds;
-        work.cpu_seconds *= 1 - kRoutingCpuShare;
-      }
-      add_round(step, round, work);
+      round.part_outputs.empty() ? add_sample_round(step, round) : add_part_round(step, round);
     }
     return finish_step(std::move(step));
   }
@@ -166,6 +172,35 @@ class PlanModeler {
                            .output_bytes = work.export_bytes});
   }
 
+  void add_sample_round(StepModel& step, const RoundSpec& round) const {
+    RoundWork work;
+    for (const JobIndex job : round.jobs) {
+      work.cpu_seconds += planning_.estimates.at(job).sample_seconds;
+      work.bytes += static_cast<double>(planning_.estimates.at(job).sample_bytes);
+    }
+    add_round(step, round, work);
+  }
+
+  // `round` is one key window of a shuffle, or all of it.
+  void add_part_round(StepModel& step, const RoundSpec& round) const {
+    const double window_share = static_cast<double>(round.task_parameters.size()) / round.part_outputs[0].part_count;
+    const double record_count = window_share * static_cast<double>(dataset_.record_count);
+    const SortSample shuffle = merge_samples(samples_, round.jobs);
+    const double cpu_seconds = window_share * shuffle.selectivity * planning_.estimates.at(round.jobs[0]).cpu_seconds;
+    step.scan.cpu_seconds += kRoutingCpuShare * cpu_seconds;
+    RoundWork work{.cpu_seconds = (1 - kRoutingCpuShare) * cpu_seconds,
+                   .bytes = record_count * shuffle.selectivity * shuffle.mean_row_bytes};
+    uint64_t expected_part_bytes = 0;
+    for (const PartOutput& output : round.part_outputs) {
+      const SortSample& sample = samples_.at(output.job);
+      work.export_bytes += record_count * sample.selectivity * sample.exported_row_bytes;
+      expected_part_bytes += output.part_bytes;
+    }
+    add_round(step, round, work);
+    step.rounds.back().expected_part_bytes = expected_part_bytes;
+    step.rounds.back().spilled_share = compute_spilled_share(round, shuffle.mean_row_bytes);
+  }
+
   // A scan writes runs of at most its memory, and each run has one extent for each task.
   StepModel finish_step(StepModel step) const {
     StageModel& scan = step.scan;
@@ -181,13 +216,13 @@ class PlanModeler {
   const DatasetProfile& dataset_;
   const ClusterProfile& cluster_;
   const PlanningResult& planning_;
-  std::span<const double> selectivities_;
+  const SortSamples& samples_;
 };
 
 }  // namespace
 
 std::vector<PlanModel> model_plans(const Manifest& manifest, const DatasetProfiles& datasets,
-                                   const ClusterProfile& cluster, std::span<const double> selectivities) {
+                                   const ClusterProfile& cluster, const SortSamples& samples) {
   const PlanningResult planning = plan_batch(manifest, datasets, cluster);
   for (const JobEstimate& estimate : planning.estimates | std::views::values) {
     const std::string reason = estimate.invalid_reason + estimate.refusal_reason;
@@ -197,9 +232,9 @@ std::vector<PlanModel> model_plans(const Manifest& manifest, const DatasetProfil
   for (const Plan& plan : planning.plans) {
     const JobSpec& first_job = manifest.jobs[plan.jobs[0]];
     const auto dataset = datasets.find(first_job.dataset);
-    PlanRecorder recorder(dataset->second, planning, selectivities);
+    PlanRecorder recorder(dataset->second, samples);
     plan.run(recorder);
-    const PlanModeler modeler(dataset->second, cluster, planning, selectivities);
+    const PlanModeler modeler(dataset->second, cluster, planning, samples);
     PlanModel& model = models.emplace_back();
     model.dataset_index = std::distance(datasets.begin(), dataset);
     std::vector<const PlanRecorder::Step*> repeated_steps;

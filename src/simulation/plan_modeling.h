@@ -6,12 +6,23 @@
 
 namespace tercet::simulation {
 
+// What a small real run has measured for a sort job.
+struct SortSample {
+  double selectivity = 1;
+  // Of the shuffle, as in SortShape.
+  double mean_row_bytes = 0;
+  double max_row_bytes = 0;
+  double exported_row_bytes = 0;
+};
+
+using SortSamples = std::map<JobIndex, SortSample>;
+
 // Returns one model per plan; a dataset's index is its position in `datasets`. Throws if a job is refused.
 //
-// A sort's plan runs to its end, on sample reports that follow from `selectivities`, by job, so its scans, windows and
+// A sort's plan runs to its end, on sample reports that follow from `samples`, so its scans, windows and
 // parts are the real ones. The later rounds of other plans depend on their data, so they are taken to repeat the first.
-// All work comes from the planner's estimates.
+// Their work, and the sorts' CPU time, come from the planner's estimates.
 std::vector<PlanModel> model_plans(const Manifest& manifest, const DatasetProfiles& datasets,
-                                   const ClusterProfile& cluster, std::span<const double> selectivities);
+                                   const ClusterProfile& cluster, const SortSamples& samples);
 
 }  // namespace tercet::simulation

@@ -11,6 +11,7 @@ struct MachineModel {
   double link_bytes_per_second = 0;  // In each direction.
   double disk_bytes_per_second = 0;  // Reads and writes together.
   double disk_operations_per_second = 0;
+  bool has_tls = true;
 };
 
 struct DatasetModel {
@@ -29,13 +30,16 @@ struct StageModel {
   double input_bytes = 0;      // A scan reads them from its segments, and a round from the scan's outputs.
   double output_bytes = 0;     // A scan writes them to scratch files, and a round's parts are exported with this size.
   double extent_bytes = kMiB;  // The mean size of a disk read of the input.
+  double spilled_share = 0;    // Of a round's input. Its tasks write that much to their own disks, and read it again.
+  uint64_t expected_part_bytes = 0;  // What the planner reserves for a task's output; 0 for its actual size.
 };
 
 // A scan, and the rounds that read it.
 struct StepModel {
   StageModel scan;
   std::vector<StageModel> rounds;
-  bool overlaps_previous_step = false;  // Otherwise it starts when all earlier steps have their reports.
+  bool overlaps_previous_step = false;       // Otherwise it starts when all earlier steps have their reports.
+  size_t required_delivered_step_count = 0;  // It needs the scratch space of that many of the first steps.
 };
 
 // Stands for a plan's code, whose decisions depend on data that the simulation does not have.
@@ -64,7 +68,11 @@ struct InjectedFault {
   FaultKind kind = FaultKind::kCrash;
   WorkerId worker = 0;
   double start_seconds = 0;
-  double duration_seconds = 0;  // A crash that lasts kForever also loses the machine's exported parts.
+  double duration_seconds = 0;
+
+  bool is_machine_loss() const {
+    return duration_seconds == kForever && (kind == FaultKind::kCrash || kind == FaultKind::kPause);
+  }
 };
 
 struct Scenario {
@@ -72,6 +80,8 @@ struct Scenario {
   uint32_t worker_count = 0;
   uint32_t rack_count = 0;  // At least 3, and a divisor of `worker_count`.
   MachineModel machine;
+  double uplink_bytes_per_second = std::numeric_limits<double>::infinity();  // Of each rack, in each direction.
+  bool has_shared_exports = false;  // Otherwise a lost machine takes the parts that it has exported with it.
   std::vector<DatasetModel> datasets;
   std::vector<PlanModel> plans;
   std::vector<InjectedFault> faults;
@@ -83,6 +93,8 @@ struct Scenario {
 struct SimulationResult {
   std::string failure;  // Empty if every plan has succeeded.
   double seconds = 0;
+  // A `batch repair` follows the plans, for the published parts of lost machines. The fields below exclude it.
+  double repair_seconds = 0;
   std::vector<double> plan_end_seconds;
   double storage_read_bytes = 0;
   double shuffled_bytes = 0;
@@ -94,6 +106,7 @@ struct SimulationResult {
   double cpu_utilization = 0;
   double disk_utilization = 0;
   double link_utilization = 0;
+  double uplink_utilization = 0;
   std::vector<SlowWorker> slow_workers;
   std::vector<std::string> timeline;
   uint64_t trace_hash = 0;  // Of every command with its time, so equal for equal executions.

@@ -14,36 +14,28 @@ constexpr int kCleanupStepCount = 3;
 class Simulation {
  public:
   explicit Simulation(const Scenario& scenario)
-      : scenario_(scenario), storage_(scenario), connections_(scenario.worker_count) {
-    for (WorkerId id = 0; id < scenario.worker_count; ++id) workers_.emplace_back(id, scenario.machine, exchange_);
-    for (const PlanModel& model : scenario.plans) {
-      plans_.emplace_back(model, PlanDefinition{.id = std::to_string(plans_.size()),
-                                                .batch_id = model.batch_id,
-                                                .priority = model.priority,
-                                                .order = static_cast<uint32_t>(plans_.size()),
-                                                .stall_timeout_seconds = scenario.stall_timeout_seconds,
-                                                .snapshot = storage_.get_snapshot(model.dataset_index),
-                                                .signal = std::make_shared<ChangeSignal>()});
+      : scenario_(scenario), storage_(scenario), uplinks_(scenario.rack_count), connections_(scenario.worker_count) {
+    for (WorkerId id = 0; id < scenario.worker_count; ++id) {
+      workers_.emplace_back(id, scenario.machine, exchange_, uplinks_[get_rack_index(id)]);
     }
+    for (const PlanModel& model : scenario.plans) add_plan(model);
     for (const InjectedFault& fault : scenario.faults) {
       fault_changes_.emplace(fault.start_seconds, std::pair(fault, true));
       fault_changes_.emplace(fault.start_seconds + fault.duration_seconds, std::pair(fault, false));
     }
-    result_.plan_end_seconds.resize(plans_.size());
     start_leader();
   }
 
-  SimulationResult run_plans() {
-    while (result_.failure.empty() && !std::ranges::all_of(plans_, &ModelPlan::is_finished)) {
-      apply_faults();
-      run_step();
-      if (result_.seconds > scenario_.max_seconds) {
-        result_.failure = format_text("the plans did not finish within max_seconds={}", scenario_.max_seconds);
-      }
-    }
+  SimulationResult run_scenario() {
+    run_plans();
     record_batch_usage();
     record_utilization();
     SimulationResult result = result_;
+    if (!result.failure.empty()) return result;
+    add_repair_plans();
+    run_plans();
+    result.repair_seconds = result_.seconds - result.seconds;
+    result.failure = result_.failure;
     if (result.failure.empty()) check_workers_are_empty();
     return result;
   }
@@ -53,6 +45,36 @@ class Simulation {
     double contact_seconds = 0;
     std::vector<AddressedCommand> undelivered_commands;
   };
+
+  size_t get_rack_index(WorkerId id) const { return id % scenario_.rack_count; }
+
+  void add_plan(const PlanModel& model) {
+    plans_.emplace_back(model, PlanDefinition{.id = std::to_string(plans_.size()),
+                                              .batch_id = model.batch_id,
+                                              .priority = model.priority,
+                                              .order = static_cast<uint32_t>(plans_.size()),
+                                              .stall_timeout_seconds = scenario_.stall_timeout_seconds,
+                                              .snapshot = storage_.get_snapshot(model.dataset_index),
+                                              .signal = std::make_shared<ChangeSignal>()});
+    result_.plan_end_seconds.push_back(0);
+  }
+
+  void add_repair_plans() {
+    for (const ModelPlan& plan : plans_) repair_models_.push_back(plan.plan_repair(lost_machines_));
+    for (const PlanModel& model : repair_models_) {
+      if (!model.steps.empty()) add_plan(model);
+    }
+  }
+
+  void run_plans() {
+    while (result_.failure.empty() && !std::ranges::all_of(plans_, &ModelPlan::is_finished)) {
+      apply_faults();
+      run_step();
+      if (result_.seconds > scenario_.max_seconds) {
+        result_.failure = format_text("the plans did not finish within max_seconds={}", scenario_.max_seconds);
+      }
+    }
+  }
 
   SchedulerTime get_time() const {
     const auto elapsed = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(result_.seconds));
@@ -87,14 +109,30 @@ class Simulation {
         continue;
       }
       is_start ? workers_[fault.worker].start_fault(fault.kind) : workers_[fault.worker].end_fault(fault.kind);
-      if (fault.kind != FaultKind::kCrash || fault.duration_seconds != kForever) continue;
+      if (!fault.is_machine_loss() || scenario_.has_shared_exports) continue;
+      lost_machines_.insert(fault.worker);
       for (ModelPlan& plan : list_running_plans()) plan.record_machine_loss(fault.worker);
+    }
+  }
+
+  // The receiving machines of a rack share its uplink equally. One that starts within the step gets an even share.
+  void start_step() {
+    const double uplink_bytes = scenario_.uplink_bytes_per_second * scenario_.step_seconds;
+    for (RackUplink& uplink : uplinks_) uplink.sendable_bytes = std::min(uplink.sendable_bytes, 0.0) + uplink_bytes;
+    std::vector<uint32_t> receiver_counts(uplinks_.size());
+    for (const auto [id, worker] : std::views::enumerate(workers_)) {
+      receiver_counts[get_rack_index(id)] += worker.can_receive_input() ? 1 : 0;
+    }
+    const uint32_t rack_size = scenario_.worker_count / scenario_.rack_count;
+    for (const auto [id, worker] : std::views::enumerate(workers_)) {
+      const uint32_t share_count = worker.can_receive_input() ? receiver_counts[get_rack_index(id)] : rack_size;
+      worker.start_step(scenario_.step_seconds, uplink_bytes / share_count);
     }
   }
 
   void run_step() {
     const TimePoint now = get_time().now;
-    for (ModelWorker& worker : workers_) worker.start_step(scenario_.step_seconds);
+    start_step();
     // The first readers of a step get a busy producer's capacity, so the order varies.
     const size_t first_index = mix_bits(scenario_.seed + ++step_count_) % workers_.size();
     for (size_t offset = 0; offset < workers_.size(); ++offset) {
@@ -171,6 +209,8 @@ class Simulation {
       result_.disk_utilization += used.disk_seconds / machine_seconds;
       result_.link_utilization += used.link_bytes / scenario_.machine.link_bytes_per_second / machine_seconds;
     }
+    const double uplink_bytes = scenario_.uplink_bytes_per_second * result_.seconds * scenario_.rack_count;
+    for (const RackUplink& uplink : uplinks_) result_.uplink_utilization += uplink.sent_bytes / uplink_bytes;
   }
 
   void check_workers_are_empty() {
@@ -183,8 +223,11 @@ class Simulation {
   const Scenario& scenario_;
   ModelStorage storage_;
   ModelExchange exchange_;
+  std::vector<RackUplink> uplinks_;
   std::deque<ModelWorker> workers_;
   std::vector<Connection> connections_;  // By worker.
+  std::set<WorkerId> lost_machines_;
+  std::vector<PlanModel> repair_models_;
   std::deque<ModelPlan> plans_;
   std::multimap<double, std::pair<InjectedFault, bool>> fault_changes_;  // By time: a fault, and whether it starts.
   std::unique_ptr<SchedulerCore> leader_;
@@ -195,6 +238,6 @@ class Simulation {
 
 }  // namespace
 
-SimulationResult run_simulation(const Scenario& scenario) { return Simulation(scenario).run_plans(); }
+SimulationResult run_simulation(const Scenario& scenario) { return Simulation(scenario).run_scenario(); }
 
 }  // namespace tercet::simulation

@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <deque>
 
 #include "base/hash.h"
@@ -221,6 +223,8 @@ Bytes choose_splitters(TaskContext& context) {
   const Array<Word> splitters = select_splitters(budget, layout, *sorter, sample_count, counts.get_range_count(),
                                                  std::bind_front(&RowSizeEstimator::add_block, &sizes));
   sizes.estimate_row_bytes(report.shape);
+  spdlog::info("sort_sampled first_job={} job_count={} mean_row_bytes={:.2f} max_row_bytes={:.2f}",
+               spec.get_first_job(), spec.outputs.size(), report.shape.mean_row_bytes, report.shape.max_row_bytes);
   while (true) {
     report.splitters = encode_splitters(budget, splitters, layout.get_stride(), counts.get_range_count());
     if (report.splitters.size() <= parameters.max_splitter_bytes || counts.get_range_count() == 1) break;
