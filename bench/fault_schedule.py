@@ -21,6 +21,7 @@ class FaultModel:
     duration_seconds: float
     max_leader_crash_seconds: float  # The leader crashes once, before this time.
     failover_seconds: float
+    has_permanent_faults: bool = True
 
     def draw_faults(self, seed: int, worker_count: int, end_seconds: float) -> list[ScheduledFault]:
         """Return a Poisson process until `end_seconds`, in order. A machine has at most one fault at a time."""
@@ -35,7 +36,7 @@ class FaultModel:
                 continue
             index = generator.choice(healthy_indexes)
             [kind] = generator.choices(list(KIND_WEIGHTS), list(KIND_WEIGHTS.values()))
-            is_permanent = len(faults) % FAULTS_PER_PERMANENT_FAULT == 0
+            is_permanent = self.has_permanent_faults and len(faults) % FAULTS_PER_PERMANENT_FAULT == 0
             faults.append(ScheduledFault(kind, index, start_seconds, None if is_permanent else self.duration_seconds))
             recovery_seconds[index] = end_seconds if is_permanent else start_seconds + self.duration_seconds
         return sorted(faults, key=lambda fault: fault.start_seconds)

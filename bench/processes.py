@@ -38,11 +38,23 @@ def read_cpu_seconds(process_ids: Iterable[int]) -> float:
     return tick_count / os.sysconf("SC_CLK_TCK")
 
 
-def read_steal_seconds() -> float:
-    """Return the time that this process's cores have waited for a hypervisor."""
+def read_core_seconds(column_indexes: list[int]) -> float:
+    """Sum these columns of /proc/stat over this process's cores."""
     names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
     rows = map(str.split, Path("/proc/stat").read_text().splitlines())
-    return sum(int(row[8]) for row in rows if row[0] in names) / os.sysconf("SC_CLK_TCK")
+    return sum(int(row[index]) for row in rows if row[0] in names for index in column_indexes) / os.sysconf(
+        "SC_CLK_TCK"
+    )
+
+
+def read_steal_seconds() -> float:
+    """Return the time that this process's cores have waited for a hypervisor."""
+    return read_core_seconds([8])
+
+
+def read_idle_seconds() -> float:
+    """Return the time that this process's cores have been idle, also while waiting for a disk."""
+    return read_core_seconds([4, 5])
 
 
 def read_peak_memory_bytes(pid: int) -> int:

@@ -64,19 +64,20 @@ def read_workload_profile(runner: TercetRunner, report: Document) -> WorkloadPro
         for path in runner.cluster.cluster_directory.glob("logs/worker-*.log")
         for job_index, mean_bytes, max_bytes in SAMPLE_PATTERN.findall(path.read_text())
     }
-    sort_samples = [
-        {
-            "job_index": index,
-            "selectivity": job["result"]["record_count"] / job["snapshot"]["record_count"],
-            "exported_row_bytes": job["export_bytes"] / max(job["result"]["record_count"], 1),
-        }
-        | row_sizes[index]
-        for index, job in enumerate(report["jobs"])
-        if job["kind"] == "sort"
-    ]
-    for sample in sort_samples:
-        if "where" not in runner.workload.jobs[sample["job_index"]]:  # A net sort shuffles more rows than it exports.
-            sample |= {"selectivity": 1, "exported_row_bytes": sample["selectivity"] * sample["exported_row_bytes"]}
+    sort_samples: list[Document] = []
+    for index, (job, job_report) in enumerate(zip(runner.workload.jobs, report["jobs"], strict=True)):
+        if job["kind"] != "sort":
+            continue
+        # A net sort shuffles more rows than its result has.
+        row_count = job_report["result" if "where" in job else "snapshot"]["record_count"]
+        sort_samples.append(
+            {
+                "job_index": index,
+                "selectivity": row_count / job_report["snapshot"]["record_count"],
+                "exported_row_bytes": job_report["export_bytes"] / max(row_count, 1),
+                **row_sizes[index],
+            }
+        )
     datasets = {
         name: runner.cluster.run_json("dataset", "describe", name) | {"schema": SCHEMA_NAMES[name]}
         for name in runner.workload.schemas

@@ -1,6 +1,7 @@
 """Gives each machine of a local cluster a disk and a link of limited speed. See src/base/throttle.h."""
 
 import ctypes
+import json
 import mmap
 import os
 from dataclasses import dataclass
@@ -56,10 +57,11 @@ class Throttles:
         def get_index(owner: str, kind: str) -> int:
             return indexes.setdefault((owner, kind), len(indexes))
 
+        path_prefix = json.dumps(str(cluster.directory.resolve()), ensure_ascii=False)  # Excludes files in memory.
         lines = []
         for process in processes:
             host, machine = process["address"].rpartition(":")[0], process["machine"]
-            lines.append(f'{host} disk {get_index(machine, "disk")} ""\n')
+            lines.append(f"{host} disk {get_index(machine, 'disk')} {path_prefix}\n")
             for owner in (machine, racks[machine]):
                 lines.append(f"{host} link {get_index(owner, 'send')} {get_index(owner, 'receive')}\n")
 
@@ -76,3 +78,8 @@ class Throttles:
         self.disks: dict[str, Device] = {machine: devices[indexes[machine, "disk"]] for machine in racks}
         self.links = {machine: get_link(machine) for machine in racks}
         self.uplinks = {rack: get_link(rack) for rack in racks.values()}
+
+    def set_rates(self, disk_bytes_per_second: float, link_bytes_per_second: float) -> None:
+        for machine, disk in self.disks.items():
+            disk.bytes_per_second = round(disk_bytes_per_second)
+            self.links[machine].set_rate(link_bytes_per_second)

@@ -6,6 +6,7 @@ import pytest
 from support.cluster import Cluster
 from support.data import generate_flows
 
+from bench.disk import read_io_counters
 from bench.throttles import Throttles, enable_throttles
 from bench.values import FLOW_SCHEMA
 
@@ -34,19 +35,23 @@ def test_devices_count_their_bytes_and_limit_their_rate(throttled_cluster, limit
         "receive": [link.receive_device for link in throttles.links.values()],
         "uplink": [link.send_device for link in throttles.uplinks.values()],
     }
-    bytes_per_second = 2_000_000 if limited_kind == "disk" else 600_000
+    bytes_per_second = 1_500_000 if limited_kind == "disk" else 600_000
     for device in devices[limited_kind]:
         device.bytes_per_second = bytes_per_second
     output_directory = cluster.directory / "exports/night"
+    pids = [process["pid"] for process in cluster.list_processes() if process["role"] in ("worker", "exporter")]
+    start_counters = read_io_counters(pids)
     start_time = time.monotonic()
     report = cluster.run_json("run", cluster.write_json({"jobs": JOBS}), "--output", output_directory, "--distributed")
     elapsed_seconds = time.monotonic() - start_time
     sizes = {kind: [device.total_bytes for device in devices[kind]] for kind in devices}
+    requested_read_bytes = (read_io_counters(pids) - start_counters)["rchar"]
     cluster.oracle.check_batch(JOBS, report, output_directory)
 
     assert elapsed_seconds > 0.95 * max(sizes[limited_kind]) / bytes_per_second > 1
     stored_bytes = sum(path.stat().st_size for path in cluster.cluster_directory.rglob("*.segment")) / 3
-    assert sum(sizes["disk"]) > 0.9 * stored_bytes + report["io"]["export_bytes"]
+    read_bytes = sum(sizes["disk"]) - report["io"]["export_bytes"] - report["io"]["scratch_written_bytes"]
+    assert stored_bytes + report["io"]["scratch_read_bytes"] < read_bytes < 1.05 * requested_read_bytes
     assert sum(sizes["send"]) == pytest.approx(sum(sizes["receive"]), rel=0.05)
     assert sum(sizes["send"]) > report["io"]["network_bytes"]
     assert 0 < sum(sizes["uplink"]) < sum(sizes["send"])

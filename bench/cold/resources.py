@@ -5,7 +5,7 @@ import os
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from bench.processes import read_cpu_seconds
@@ -61,14 +61,15 @@ def read_size_field(path: Path, name: str) -> int:
     return int(path.read_text().partition(f"{name}:")[2].split()[0]) * 1024
 
 
+def evict_file(path: Path) -> None:
+    with suppress(FileNotFoundError, IsADirectoryError), path.open("rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def evict_files(directory: Path) -> None:
     os.sync()
     for path in directory.rglob("*"):
-        try:
-            with path.open("rb") as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        except (FileNotFoundError, IsADirectoryError):
-            continue
+        evict_file(path)
 
 
 @contextmanager

@@ -53,7 +53,10 @@ class PlanRecorder final : public PlanContext {
   }
   StageId start_round(RoundSpec round) override {
     if (round.stage.function == "sort.splitters") reports_[stage_count_] = build_sample_reports(round);
-    steps_.back().rounds.push_back(std::move(round));
+    // A round that reads several scans is modelled as one round for each.
+    for (Step& step : steps_) {
+      if (step.rounds.empty() || &step == &steps_.back()) step.rounds.push_back(round);
+    }
     return stage_count_++;
   }
   std::optional<std::vector<Bytes>> wait_for_round(StageId round) override {

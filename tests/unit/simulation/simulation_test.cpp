@@ -148,6 +148,42 @@ TEST(SimulationTest, LostMachineCostsLittleMoreThanItsShare) {
   }
 }
 
+TEST(SimulationTest, PublishedPartsOfALostMachineAreRepaired) {
+  const double seconds = get_fault_free_result().seconds;
+  EXPECT_EQ(get_fault_free_result().repair_seconds, 0);
+  for (const FaultKind kind : {FaultKind::kCrash, FaultKind::kPause}) {
+    Scenario scenario = build_scenario({{kind, 3, 0.95 * seconds, kForever}});
+    const double scan_seconds = 2 * kDatasetBytes / kWorkerCount / scenario.machine.disk_bytes_per_second;
+    const double repair_seconds = run_successfully(scenario).repair_seconds;
+    EXPECT_GT(repair_seconds, (kStepCount - 1) * scan_seconds);
+    EXPECT_LT(repair_seconds, seconds / 2);
+    scenario.has_shared_exports = true;
+    EXPECT_EQ(run_successfully(scenario).repair_seconds, 0);
+  }
+  EXPECT_EQ(run_successfully(build_scenario({{FaultKind::kCrash, 3, 1, kForever}})).repair_seconds, 0);
+}
+
+TEST(SimulationTest, RackUplinksLimitTheShuffle) {
+  Scenario scenario = build_scenario();
+  scenario.uplink_bytes_per_second = 40e6;
+  const double crossing_bytes = kStepCount * kDatasetBytes * (1 - 1.0 / scenario.rack_count);
+  const double uplink_seconds = crossing_bytes / scenario.rack_count / scenario.uplink_bytes_per_second;
+  const SimulationResult result = run_successfully(scenario);
+  EXPECT_NEAR(result.uplink_utilization * result.seconds, uplink_seconds, 0.03 * uplink_seconds);
+  EXPECT_LT(result.uplink_utilization, 1);
+  EXPECT_GT(result.uplink_utilization, 0.85);
+}
+
+TEST(SimulationTest, SpilledInputIsWrittenAndReadAgain) {
+  Scenario scenario = build_scenario();
+  for (StepModel& step : scenario.plans[0].steps) step.rounds[0].spilled_share = 0.5;
+  const auto get_disk_bytes = [&](const SimulationResult& result) {
+    return result.disk_utilization * result.seconds * kWorkerCount * scenario.machine.disk_bytes_per_second;
+  };
+  const double added_bytes = get_disk_bytes(run_successfully(scenario)) - get_disk_bytes(get_fault_free_result());
+  EXPECT_NEAR(added_bytes / kDatasetBytes, kStepCount, 0.1);
+}
+
 TEST(SimulationTest, RestartOfTheClusterRepeatsNoShuffle) {
   const double start_seconds = 0.95 * get_fault_free_result().seconds;
   std::vector<InjectedFault> faults = {{FaultKind::kLeaderCrash, 0, start_seconds, 1}};
