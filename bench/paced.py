@@ -1,7 +1,8 @@
-"""Time the nightly batch without and with faults on real processes, whose disks and links are throttled.
+"""Time the nightly sorts without and with faults on real processes, whose disks and links are throttled.
 
 The rates have the night's proportions, and leave the host's CPUs mostly idle, so that waiting shows. Each build must be
 a test build. The simulation's prediction for the first build, with the same faults, is printed beside its times.
+The statistics are omitted unless --jobs selects them: their sketches do not shrink with the data, and would dominate.
 """
 
 import argparse
@@ -9,7 +10,6 @@ import contextlib
 import dataclasses
 import json
 import os
-import re
 import statistics
 import time
 from collections.abc import Iterator
@@ -32,13 +32,6 @@ NOMINAL_FLOW_BYTES = 29
 MAX_SCAN_COUNT = 150  # The faults end after the duration of this many scans.
 # The measured duration of a failover; see docs/performance.md.
 FAILOVER_SECONDS = 1.2
-
-
-def select_jobs(options: argparse.Namespace) -> str:
-    """Return a value for --jobs. Sketches do not shrink with the data, so all statistics would outweigh the sorts."""
-    jobs = enumerate(json.loads(options.batch.read_text())["jobs"])
-    names = [job["name"] for index, job in jobs if job["kind"] == "sort" or index % options.statistics_interval == 0]
-    return "|".join(f"^{re.escape(name)}$" for name in names)
 
 
 def configure_runner(runner: TercetRunner) -> None:
@@ -89,9 +82,11 @@ def measure_batch(runner: TercetRunner, throttles: Throttles, site: Site, faults
     report = run_checked_batch(runner, pace_cluster())
     check_condition(usage["disk_bytes"] > 0, f"{runner.cluster.program} has no throttles: use a test build")
     slowest_job = max(report["jobs"], key=lambda job: job["elapsed_seconds"])
+    sort_rounds = [details for job in report["jobs"] if job["kind"] == "sort" for details in job["round_details"]]
     core_seconds = usage["seconds"] * len(os.sched_getaffinity(0))
     return {
         "seconds": usage["seconds"],
+        "sample_seconds": min(details["start_seconds"] for details in sort_rounds if details["is_full_shuffle"]),
         "fault_count": sum(fault.start_seconds < usage["seconds"] for fault in faults),
         "slowest_job": f"{slowest_job['name']} {slowest_job['elapsed_seconds']:.1f} s",
         "idle_share": usage["idle_seconds"] / core_seconds,
@@ -104,8 +99,14 @@ def measure_batch(runner: TercetRunner, throttles: Throttles, site: Site, faults
     }
 
 
+def get_paced_seconds(run: Document) -> float:
+    """Exclude the sample round. Its size follows the worker count, so it is negligible in the night, but not here."""
+    return float(run["seconds"] - (run["sample_seconds"] or 0))
+
+
 def describe_times(run: Document) -> str:
-    return "{:.1f} s (disks busy {disk:.1f} s, links {link:.1f} s)".format(run["seconds"], **run["resource_seconds"])
+    busy_text = "disks busy {disk:.1f} s, links {link:.1f} s".format(**run["resource_seconds"])
+    return f"{get_paced_seconds(run):.1f} s ({run['seconds']:.1f} s with the sample round, {busy_text})"
 
 
 def print_run(name: str, run: Document) -> None:
@@ -115,15 +116,15 @@ def print_run(name: str, run: Document) -> None:
         f"host idle {run['idle_share']:.0%}, cluster's CPU share {run['cpu_share']:.0%}",
     ]
     if prediction := run.get("prediction"):
-        error = prediction["failure"] or f"{prediction['seconds'] / run['seconds'] - 1:+.0%}"
+        error = prediction["failure"] or f"{get_paced_seconds(prediction) / get_paced_seconds(run) - 1:+.0%}"
         fields.append(f"simulated {describe_times(prediction)}, error {error}")
     print("; ".join(fields), flush=True)
 
 
 def print_summary(name: str, runs: list[Document]) -> None:
     """`runs` alternate between no faults and faults."""
-    reference_seconds = statistics.median(run["seconds"] for run in runs[::2])
-    ratios = [run["seconds"] / reference_seconds for run in runs[1::2]]
+    reference_seconds = statistics.median(get_paced_seconds(run) for run in runs[::2])
+    ratios = [get_paced_seconds(run) / reference_seconds for run in runs[1::2]]
     print(
         f"{name}: faults cost {statistics.median(ratios):.2f} times ({min(ratios):.2f}-{max(ratios):.2f}) the "
         f"fault-free {reference_seconds:.1f} s; host idle at least {min(run['idle_share'] for run in runs):.0%}"
@@ -135,11 +136,9 @@ def main() -> None:
     parser.add_argument("--racks", type=int, default=10, help="a divisor of --workers; default: %(default)s")
     parser.add_argument("--scan-seconds", type=float, default=20, help="sets the rates; default: %(default)s")
     parser.add_argument("--faults-per-scan", type=float, default=10, help="default: %(default)s")
-    parser.add_argument(
-        "--statistics-interval", type=int, default=18, metavar="N", help="run every Nth statistic; default: %(default)s"
-    )
     options = parse_options(
         parser,
+        jobs="^sort-",
         records=30_000_000,
         flows_per_link_event=300,
         workers=200,
@@ -147,7 +146,6 @@ def main() -> None:
         build_directory="build-test",
     )
     options.cluster_options = ["--racks", options.racks, *options.cluster_options]
-    options.jobs = options.jobs or select_jobs(options)
     simulator = find_simulator(options.tercet[0])
     model = FaultModel(
         mean_interval_seconds=options.scan_seconds / options.faults_per_scan,

@@ -9,6 +9,10 @@ from pathlib import Path
 
 from bench.cluster import LocalCluster
 
+# A reader is charged for one response at a time, whereas real senders fill its other sockets meanwhile. This is the
+# size of its 13 outstanding responses in bench.paced.
+SEND_BURST_BYTES = 128 * 1024
+
 
 class Device(ctypes.Structure):
     """Shared with the cluster's processes, so a new rate applies at once. A rate of 0 is unlimited."""
@@ -16,6 +20,7 @@ class Device(ctypes.Structure):
     _fields_ = (
         ("bytes_per_second", ctypes.c_int64),
         ("operations_per_second", ctypes.c_int64),
+        ("burst_bytes", ctypes.c_int64),
         ("reservation_end_nanoseconds", ctypes.c_int64),
         ("total_bytes", ctypes.c_int64),
         ("operation_count", ctypes.c_int64),
@@ -83,3 +88,4 @@ class Throttles:
         for machine, disk in self.disks.items():
             disk.bytes_per_second = round(disk_bytes_per_second)
             self.links[machine].set_rate(link_bytes_per_second)
+            self.links[machine].send_device.burst_bytes = SEND_BURST_BYTES

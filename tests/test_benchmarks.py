@@ -52,7 +52,7 @@ def test_disk_counts_both_builds(tmp_path):
 def test_disk_rejects_a_report_that_contradicts_the_kernel(field, factor):
     sizes = {"storage_read": 28, "scratch_read": 23, "scratch_written": 23, "export": 20}
     sizes |= {"kernel_read_bytes": 28, "kernel_rchar": 71, "kernel_write_bytes": 43, "kernel_wchar": 86}
-    assert compute_totals(sizes)["total"] == compute_totals(sizes | {"storage_read": 0})["total"] == 94
+    assert compute_totals(sizes)["total"] == compute_totals(sizes | {"storage_read": 14})["total"] == 94
     with pytest.raises(MismatchError, match="/proc/PID/io"):
         compute_totals(sizes | {field: factor * sizes[field]})
 

@@ -121,6 +121,7 @@ Json simulate_request(const Json& request) {
   const SimulationResult result = run_simulation(scenario);
   return {{"failure", result.failure},
           {"seconds", result.seconds},
+          {"sample_seconds", result.sample_seconds},
           {"repair_seconds", result.repair_seconds},
           {"recovery_wait_seconds", result.recovery_wait_seconds},
           {"resource_seconds",

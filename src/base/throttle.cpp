@@ -28,6 +28,7 @@ constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 struct Device {
   std::atomic<int64_t> bytes_per_second;       // 0 for no limit.
   std::atomic<int64_t> operations_per_second;  // Likewise.
+  std::atomic<int64_t> burst_bytes;            // The further credit that the device can gain while it is idle.
   std::atomic<int64_t> reservation_end_nanoseconds;
   std::atomic<int64_t> total_bytes;
   std::atomic<int64_t> operation_count;
@@ -42,10 +43,11 @@ struct Device {
         std::max(divide_by_rate(size, bytes_per_second), divide_by_rate(new_operation_count, operations_per_second));
     total_bytes += size;
     operation_count += new_operation_count;
+    const int64_t earliest_start = now_nanoseconds - kSliceNanoseconds - divide_by_rate(burst_bytes, bytes_per_second);
     int64_t previous_end = reservation_end_nanoseconds;
     int64_t end = 0;
     do {
-      end = std::max(previous_end, now_nanoseconds - kSliceNanoseconds) + duration;
+      end = std::max(previous_end, earliest_start) + duration;
     } while (!reservation_end_nanoseconds.compare_exchange_weak(previous_end, end));
     return end;
   }

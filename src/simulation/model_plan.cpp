@@ -137,6 +137,9 @@ void ModelPlan::advance_plan(TaskGraph& graph, SimulationResult& result) {
     record_event(delivered_step_count_, "finished");
   }
   while (can_start_next_step()) {
+    if (model_.steps[scan_ids_.size()].rounds[0].output_bytes > 0) {
+      result.sample_seconds = std::min(result.sample_seconds, result.seconds);
+    }
     scan_ids_.push_back(scan_ids_.size() + rounds_.size());
     add_step(graph, scan_ids_.size() - 1);
   }

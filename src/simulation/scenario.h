@@ -96,6 +96,7 @@ struct SimulationResult {
   // A `batch repair` follows the plans, for the published parts of lost machines. The fields below exclude it.
   double repair_seconds = 0;
   std::vector<double> plan_end_seconds;
+  double sample_seconds = kForever;  // When the first step with parts started.
   double storage_read_bytes = 0;
   double shuffled_bytes = 0;
   double repeated_bytes = 0;
