@@ -79,7 +79,7 @@ def test_read_output_adds_no_column_for_a_partition(cluster):
     assert sorted(value for batch in batches for value in batch["n"].to_pylist()) == list(range(100))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replaced directory is emptied after 100 ms")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replaced directory is emptied after 1 s")
 def test_a_slow_listing_of_a_replaced_partition_is_complete(cluster, tmp_path):
     cluster.run_batch([PARTITIONED_JOB], tmp_path)
     with os.scandir(tmp_path / "sorted/site_value=lyon") as entries:

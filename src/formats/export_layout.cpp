@@ -4,6 +4,11 @@
 
 namespace tercet {
 
+bool is_marker_name(const std::string& name) {
+  static const std::regex pattern(std::string(kMarkerStem) + R"((-link)?\.(parquet|csv|raw))");
+  return std::regex_match(name, pattern);
+}
+
 bool is_part_name(const std::string& name) {
   static const std::regex pattern(R"(part-\d{6}(-[0-9a-f]{16})?\.(parquet|csv|raw))");
   return std::regex_match(name, pattern);

@@ -7,9 +7,12 @@
 namespace tercet {
 
 inline constexpr std::string_view kExportManifestName = "_manifest.json";
-// While files are replaced one by one, this invalid file fails a reader of *.parquet that ignores the manifest.
+// Markers are unreadable files that fail a reader of a pattern during a replacement. Their names start with this.
+inline constexpr std::string_view kMarkerStem = "part-incomplete";
+// The first marker to appear and the last to disappear, in the top directory and for any format.
 inline constexpr std::string_view kIncompleteMarkerName = "part-incomplete.parquet";
 
+bool is_marker_name(const std::string& name);
 // Accepts the parts of any export, including those of version 0.2.0, whose names have no export key.
 bool is_part_name(const std::string& name);
 // Also accepts a compressed or renamed copy of a part.

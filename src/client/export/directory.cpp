@@ -1,13 +1,9 @@
 #include "client/export/directory.h"
 
-#include <fcntl.h>
-#include <linux/fs.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <ranges>
 #include <regex>
-#include <thread>
 
 #include "base/directory.h"
 #include "base/error.h"
@@ -15,6 +11,8 @@
 #include "base/hash.h"
 #include "base/message.h"
 #include "client/export/attributes.h"
+#include "client/export/entries.h"
+#include "client/export/publication.h"
 #include "formats/export_layout.h"
 
 namespace tercet {
@@ -22,12 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Readers of a Parquet directory skip names that start with an underscore.
-constexpr std::string_view kStagingPrefix = "_staging-";
 constexpr std::string_view kPartitionListName = "files";
-constexpr std::string_view kAssemblyName = "assembly";
-// A reader that has just opened the replaced directory needs it to stay complete until its listing ends.
-constexpr Duration kListingGracePeriod = 100ms;
 
 struct StagedPart {
   Path path;
@@ -38,19 +31,6 @@ struct StagedPart {
     return files[file_index].partition.empty() ? path : get_partition_file_path(path, file_index);
   }
 };
-
-std::vector<std::string> list_names(const Path& directory) {
-  std::vector<std::string> names;
-  for (const auto& entry : fs::directory_iterator(directory)) names.push_back(entry.path().filename());
-  return names;
-}
-
-// Within the output directory, an assembled file has a name that no reader's pattern for parts or extensions matches.
-Path get_hidden_path(const Path& path) { return path.parent_path() / format_text("_{}.tmp", path.filename().native()); }
-
-bool is_part_or_hidden_name(const std::string& name) {
-  return is_part_name(name.starts_with('_') && name.ends_with(".tmp") ? Path(name.substr(1)).stem().string() : name);
-}
 
 // A staged part's name is INDEX-RECORD_COUNT-REPORT_HASH. Versions up to 0.3.0 wrote no hash.
 std::map<uint32_t, StagedPart> list_staged_parts(const Path& staging) {
@@ -70,76 +50,6 @@ std::map<uint32_t, StagedPart> list_staged_parts(const Path& staging) {
   return parts;
 }
 
-// A late task can add a file during the removal, and whatever remains is harmless.
-void remove_staging_tree(const Path& staging) {
-  std::error_code error;
-  for (int attempt = 0; attempt < 3 && (attempt == 0 || error); ++attempt) fs::remove_all(staging, error);
-}
-
-std::string format_export_key(std::string_view export_id, std::string_view format_name) {
-  return format_text("{:016x}", hash_bytes(view_bytes(format_text("{}.{}", export_id, format_name))));
-}
-
-Path get_staging_path(const Path& directory, std::string_view export_id, std::string_view format_name) {
-  return directory / (std::string(kStagingPrefix) + format_export_key(export_id, format_name));
-}
-
-bool is_staging_name(const std::string& name) {
-  static const std::regex pattern(std::string(kStagingPrefix) + "[0-9a-f]{16}");
-  return std::regex_match(name, pattern);
-}
-
-Json read_manifest_in(const Path& directory) {
-  if (!fs::is_regular_file(directory / kExportManifestName)) return nullptr;
-  const Json manifest = Json::parse(read_file(directory / kExportManifestName), nullptr, false);
-  return manifest.is_object() ? manifest : Json();
-}
-
-// Returns an empty string unless `manifest` has the string `name`.
-std::string get_manifest_string(const Json& manifest, const std::string& name) {
-  return manifest.contains(name) && manifest[name].is_string() ? manifest[name].get<std::string>() : "";
-}
-
-// Returns the "NAME=" of a partition's name, or else an empty string.
-std::string get_level_name(const std::string& name) { return name.substr(0, name.find('=') + 1); }
-
-// Returns the path of the first part, or an empty string.
-std::string get_first_file(const Json& manifest) {
-  const Json::json_pointer part("/parts/0");
-  return manifest.contains(part) ? get_manifest_string(manifest[part], "file") : "";
-}
-
-// Returns the names of the first partition levels of the exports that have files in `directory`. The marker of an
-// unfinished replacement lists them, one per line.
-std::set<std::string> read_level_names(const Path& directory) {
-  std::set<std::string> names = {get_level_name(get_first_file(read_manifest_in(directory)))};
-  if (!fs::is_regular_file(directory / kIncompleteMarkerName)) return names;
-  const std::string marker_text = read_file(directory / kIncompleteMarkerName);
-  for (const auto line : std::views::split(marker_text, '\n')) names.insert(get_level_name({line.begin(), line.end()}));
-  return names;
-}
-
-// A directory with a manifest is another export.
-bool is_partition(const Path& path) {
-  return path.filename().native().contains('=') && fs::is_directory(fs::symlink_status(path)) &&
-         !fs::exists(path / kExportManifestName);
-}
-
-void hide_part_files(const Path& assembly) {
-  for (const std::string& name : list_names(assembly)) {
-    const Path path = assembly / name;
-    if (is_part_name(name)) fs::rename(path, get_hidden_path(path));
-    if (is_partition(path)) hide_part_files(path);
-  }
-}
-
-bool is_partition_of_only_parts(const Path& path) {
-  return is_partition(path) && std::ranges::all_of(list_names(path), [&](const std::string& name) {
-           return is_part_or_hidden_name(name) || name == kIncompleteMarkerName ||
-                  is_partition_of_only_parts(path / name);
-         });
-}
-
 // Returns the relative paths of the files of the parts `indexes`.
 std::set<std::string> list_part_names(const Json& manifest, const std::set<uint32_t>& indexes) {
   std::set<std::string> names;
@@ -147,11 +57,6 @@ std::set<std::string> list_part_names(const Json& manifest, const std::set<uint3
     if (indexes.contains(get_part_index(part))) names.insert(part["file"].get<std::string>());
   }
   return names;
-}
-
-void move_part_file(const Path& source, const Path& destination) {
-  fs::create_directories(destination.parent_path());
-  fs::rename(source, destination);
 }
 
 // Returns the parts of `manifest` whose files are complete, each in the first of `directories` that has it.
@@ -176,15 +81,6 @@ std::map<uint32_t, PartFiles> list_manifest_parts(const Json& manifest, const st
   return parts;
 }
 
-// Returns the directories, of every level, of the relative paths `names`.
-std::set<Path> list_partitions(const std::set<std::string>& names) {
-  std::set<Path> partitions;
-  for (Path path : names) {
-    while (path.has_parent_path()) partitions.insert(path = path.parent_path());
-  }
-  return partitions;
-}
-
 // Throws if the file system makes one directory of two partitions, such as "Acme" and "ACME".
 void create_partitions(const Path& directory, std::set<Path> partitions) {
   for (const Path& partition : partitions) fs::create_directory(directory / partition);
@@ -195,94 +91,6 @@ void create_partitions(const Path& directory, std::set<Path> partitions) {
   throw_error(ErrorCode::kIo,
               "the output file system does not distinguish the partition {:?} from another; it may ignore case",
               partitions.begin()->string());
-}
-
-// Makes the relative paths `names` durable.
-void sync_part_names(const Path& directory, const std::set<std::string>& names) {
-  for (const Path& partition : list_partitions(names)) {
-    if (fs::exists(directory / partition)) sync_directory(directory / partition);
-  }
-  sync_directory(directory);
-}
-
-// Returns the entries that outlast an export. They include the lock.
-std::vector<std::string> list_kept_names(const Path& directory) {
-  std::vector<std::string> names = list_names(directory);
-  const std::set<std::string> level_names = read_level_names(directory);
-  std::erase_if(names, [&](const std::string& name) {
-    return name == kExportManifestName || name == kIncompleteMarkerName || is_part_or_hidden_name(name) ||
-           is_staging_name(name) ||
-           (level_names.contains(get_level_name(name)) && is_partition_of_only_parts(directory / name));
-  });
-  return names;
-}
-
-// Calls `visit` with the relative path of each entry of `directory`, and of its partitions with one of `level_names`.
-// A partition's path ends with '/', and follows its entries.
-void visit_entries(const Path& directory, const std::set<std::string>& level_names,
-                   const std::function<void(const Path&)>& visit, const Path& partition = {}) {
-  for (const std::string& name : list_names(directory / partition)) {
-    Path path = partition / name;
-    if (is_partition(directory / path) && (!partition.empty() || level_names.contains(get_level_name(name)))) {
-      path += '/';
-      visit_entries(directory, level_names, visit, path);
-    }
-    visit(path);
-  }
-}
-
-// Also removes unused partitions, and unless `keeps_markers` is set, the markers within partitions.
-void remove_parts_except(const Path& directory, const std::set<std::string>& kept_names,
-                         const std::set<std::string>& level_names, bool keeps_markers = false) {
-  const auto is_obsolete = [&](const Path& path) {
-    if (path.filename() == kIncompleteMarkerName) return !keeps_markers && path.has_parent_path();
-    if (path.has_filename()) return !kept_names.contains(path) && is_part_or_hidden_name(path.filename());
-    // A partition that is used again keeps its permissions.
-    const auto kept_name = kept_names.lower_bound(path);
-    return (kept_name == kept_names.end() || !kept_name->starts_with(path.native())) && fs::is_empty(directory / path);
-  };
-  visit_entries(directory, level_names, [&](const Path& path) {
-    if (is_obsolete(path)) fs::remove(directory / path);
-  });
-}
-
-// Adds a marker to each partition that has a part or gets one of `names`, since a reader may select only that one.
-// Returns the markers' relative paths.
-std::set<std::string> mark_partitions(const Path& directory, const std::set<std::string>& names,
-                                      const std::set<std::string>& level_names) {
-  std::set<std::string> marker_names;
-  const auto add_marker = [&](const Path& path) {
-    const Path marker = path.parent_path() / kIncompleteMarkerName;
-    if (!path.has_parent_path() || !is_part_name(path.filename()) || !marker_names.insert(marker).second) return;
-    fs::create_directories(directory / path.parent_path());
-    const File file(directory / marker, O_RDONLY | O_CREAT, 0666);  // An empty file needs no free block.
-  };
-  visit_entries(directory, level_names, add_marker);
-  std::ranges::for_each(names, add_marker);
-  return marker_names;
-}
-
-void remove_manifest(const Path& directory) {
-  if (fs::remove(directory / kExportManifestName)) sync_directory(directory);
-}
-
-// Returns where the directory's other version is during an exchange. The second level hides it from */*.parquet.
-Path get_exchange_path(const Path& directory) {
-  const Path canonical = fs::canonical(directory);
-  const uint64_t name_hash = hash_bytes(view_bytes(canonical.filename().string()));
-  return canonical.parent_path() / format_text(".exchange-{:016x}", name_hash) / "directory";
-}
-
-// If an exchange was interrupted after it moved an assembly to the exchange path, returns the assembly's former path.
-// A completed exchange moves every staging directory out of `directory`.
-std::optional<Path> find_moved_assembly(const Path& directory) {
-  const Path other_version = get_exchange_path(directory);
-  if (std::error_code error; !fs::exists(other_version, error)) return std::nullopt;
-  const Json manifest = read_manifest_in(other_version);
-  const Path staging =
-      get_staging_path(directory, get_manifest_string(manifest, "export_id"), get_manifest_string(manifest, "format"));
-  if (!fs::exists(staging) || fs::exists(staging / kAssemblyName)) return std::nullopt;
-  return staging / kAssemblyName;
 }
 
 // Returns the accessible assemblies of all exports.
@@ -305,31 +113,6 @@ void record_generation(const Json& manifest, DirectoryInventory& inventory) {
     if (manifest.contains(name) && manifest[name].is_number_integer())
       generation = std::max(generation, manifest[name].get<int64_t>());
   }
-}
-
-// Moves an assembly back. Deletes a replaced version, but first returns the files that were added to it meanwhile.
-void clear_exchange_path(const Path& directory) {
-  const Path replaced = get_exchange_path(directory);
-  if (const std::optional<Path> assembly = find_moved_assembly(directory)) {
-    hide_part_files(replaced);
-    fs::rename(replaced, *assembly);
-  } else if (std::error_code error; fs::exists(replaced, error)) {
-    for (const std::string& name : list_kept_names(replaced)) {
-      if (is_partition_of_only_parts(replaced / name)) continue;  // An interrupted removal has left it.
-      // An absent file has the earliest time.
-      if (fs::last_write_time(replaced / name, error) > fs::last_write_time(directory / name, error))
-        fs::rename(replaced / name, directory / name);
-    }
-  }
-  remove_staging_tree(replaced.parent_path());
-}
-
-// Gives `copy` a hard link to each kept entry of `directory`. A subdirectory can have none.
-bool try_link_kept_entries(const Path& directory, const Path& copy) {
-  for (const std::string& name : list_kept_names(copy)) fs::remove_all(copy / name);  // Of an interrupted exchange.
-  return std::ranges::all_of(list_kept_names(directory), [&](const std::string& name) {
-    return link((directory / name).c_str(), (copy / name).c_str()) == 0;
-  });
 }
 
 }  // namespace
@@ -517,72 +300,15 @@ void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint3
   if (fs::create_directory(exchange_directory, error)) sync_directory(exchange_directory.parent_path());
 }
 
-bool ExportDirectory::try_exchange_directory(const std::set<std::string>& names) const {
-  const Path canonical = fs::canonical(directory_);
-  const Path other_version = get_exchange_path(canonical);
-  const auto is_assembled = [&](const std::string& name) { return fs::exists(get_hidden_path(assembly_ / name)); };
-  const auto try_copy_partition_attributes = [&](const Path& partition) {
-    return !fs::exists(canonical / partition) || try_copy_attributes(canonical / partition, assembly_ / partition);
-  };
-  std::error_code error;
-  if (!fs::exists(other_version.parent_path(), error) || !std::ranges::all_of(names, is_assembled) ||
-      !try_link_kept_entries(canonical, assembly_) || !try_copy_attributes(canonical, assembly_) ||
-      !std::ranges::all_of(list_partitions(names), try_copy_partition_attributes))
-    return false;
-  sync_directory(assembly_);
-  fs::rename(assembly_, other_version, error);
-  if (error) return false;
-  for (const std::string& name : names) fs::rename(get_hidden_path(other_version / name), other_version / name);
-  sync_part_names(other_version, names);
-  evaluate_failpoint("export.before_exchange");
-  if (syscall(SYS_renameat2, AT_FDCWD, other_version.c_str(), AT_FDCWD, canonical.c_str(), RENAME_EXCHANGE) != 0) {
-    hide_part_files(other_version);
-    fs::rename(other_version, assembly_);
-    return false;
-  }
-  evaluate_failpoint("export.after_exchange");
-  sync_directory(canonical.parent_path());
-  if (fs::exists(other_version / kExportManifestName)) std::this_thread::sleep_for(kListingGracePeriod);
-  return true;
-}
-
-void ExportDirectory::replace_files_in_place(const std::set<std::string>& names) const {
-  std::set<std::string> level_names = read_level_names(directory_);
-  level_names.merge(read_level_names(assembly_));
-  std::set<std::string> changed_names;
-  // The manifest of this same export stays true while its missing parts are added.
-  if (!has_own_part_names(read_manifest())) {
-    std::string marker_text = "The export in this directory is incomplete.\n";
-    for (const std::string& name : level_names) marker_text += name + '\n';
-    write_file_durably(staging_ / kIncompleteMarkerName, view_bytes(marker_text), 0666);
-    fs::rename(staging_ / kIncompleteMarkerName, directory_ / kIncompleteMarkerName);
-    changed_names = mark_partitions(directory_, {}, level_names);
-    sync_part_names(directory_, changed_names);
-    remove_manifest(directory_);
-  }
-  evaluate_failpoint("export.before_remove_parts");
-  remove_parts_except(directory_, names, level_names, true);
-  // New partitions need the space of the old parts.
-  if (!fs::exists(directory_ / kExportManifestName)) mark_partitions(directory_, names, {});
-  for (const std::string& name : names) {
-    if (const Path path = get_hidden_path(assembly_ / name); fs::exists(path)) move_part_file(path, directory_ / name);
-    evaluate_failpoint("export.after_replace_part");
-  }
-  remove_parts_except(directory_, names, level_names);
-  fs::remove(directory_ / kIncompleteMarkerName);
-  changed_names.insert_range(names);
-  sync_part_names(directory_, changed_names);
-  fs::rename(assembly_ / kExportManifestName, directory_ / kExportManifestName);
-  sync_directory(directory_);
-}
-
 void ExportDirectory::publish_export(const std::set<uint32_t>& indexes) const {
   evaluate_failpoint("export.before_manifest");
   if (const Json manifest = read_manifest_in(assembly_); is_own_manifest(manifest)) {
     remove_other_staging(true);
     const std::set<std::string> names = list_part_names(manifest, indexes);
     fs::last_write_time(assembly_ / kExportManifestName, fs::file_time_type::clock::now());  // The time of publication.
-    if (has_own_part_names(read_manifest()) || !try_exchange_directory(names)) replace_files_in_place(names);
+    const bool is_same_export = has_own_part_names(read_manifest());
+    if (is_same_export || !try_exchange_directory(directory_, assembly_, names))
+      replace_files_in_place(directory_, assembly_, names, is_same_export);
   } else if (!is_own_manifest(read_manifest())) {
     throw_error(ErrorCode::kIo, "{} is missing", (assembly_ / kExportManifestName).string());
   }

@@ -98,9 +98,6 @@ class ExportDirectory {
   bool is_own_manifest(const Json& manifest) const;
   // Like is_own_manifest, but false for the part names of version 0.2.0.
   bool has_own_part_names(const Json& manifest) const;
-  // Returns false, having published nothing, if the directory or its file system does not allow the exchange.
-  bool try_exchange_directory(const std::set<std::string>& names) const;
-  void replace_files_in_place(const std::set<std::string>& names) const;
 
   ExportTarget target_;
   Path directory_;

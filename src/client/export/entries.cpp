@@ -1,0 +1,153 @@
+#include "client/export/entries.h"
+
+#include <algorithm>
+#include <ranges>
+#include <regex>
+
+#include "base/format.h"
+#include "base/hash.h"
+#include "formats/export_layout.h"
+
+namespace tercet {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Readers of a Parquet directory skip names that start with an underscore.
+constexpr std::string_view kStagingPrefix = "_staging-";
+
+bool is_part_or_hidden_name(const std::string& name) {
+  return is_part_name(name.starts_with('_') && name.ends_with(".tmp") ? Path(name.substr(1)).stem().string() : name);
+}
+
+// Returns the "NAME=" of a partition's name, or else an empty string.
+std::string get_level_name(const std::string& name) { return name.substr(0, name.find('=') + 1); }
+
+}  // namespace
+
+std::string format_export_key(std::string_view export_id, std::string_view format_name) {
+  return format_text("{:016x}", hash_bytes(view_bytes(format_text("{}.{}", export_id, format_name))));
+}
+
+Path get_staging_path(const Path& directory, std::string_view export_id, std::string_view format_name) {
+  return directory / (std::string(kStagingPrefix) + format_export_key(export_id, format_name));
+}
+
+bool is_staging_name(const std::string& name) {
+  static const std::regex pattern(std::string(kStagingPrefix) + "[0-9a-f]{16}");
+  return std::regex_match(name, pattern);
+}
+
+void remove_staging_tree(const Path& staging) {
+  std::error_code error;
+  for (int attempt = 0; attempt < 3 && (attempt == 0 || error); ++attempt) fs::remove_all(staging, error);
+}
+
+Path get_hidden_path(const Path& path) { return path.parent_path() / format_text("_{}.tmp", path.filename().native()); }
+
+void hide_part_files(const Path& assembly) {
+  for (const std::string& name : list_names(assembly)) {
+    const Path path = assembly / name;
+    if (is_part_name(name)) fs::rename(path, get_hidden_path(path));
+    if (is_partition(path)) hide_part_files(path);
+  }
+}
+
+Json read_manifest_in(const Path& directory) {
+  if (!fs::is_regular_file(directory / kExportManifestName)) return nullptr;
+  const Json manifest = Json::parse(read_file(directory / kExportManifestName), nullptr, false);
+  return manifest.is_object() ? manifest : Json();
+}
+
+std::string get_manifest_string(const Json& manifest, const std::string& name) {
+  return manifest.contains(name) && manifest[name].is_string() ? manifest[name].get<std::string>() : "";
+}
+
+std::string get_first_file(const Json& manifest) {
+  const Json::json_pointer part("/parts/0");
+  return manifest.contains(part) ? get_manifest_string(manifest[part], "file") : "";
+}
+
+std::set<std::string> read_level_names(const Path& directory) {
+  std::set<std::string> names = {get_level_name(get_first_file(read_manifest_in(directory)))};
+  if (!fs::is_regular_file(directory / kIncompleteMarkerName)) return names;
+  const std::string marker_text = read_file(directory / kIncompleteMarkerName);
+  for (const auto line : std::views::split(marker_text, '\n')) names.insert(get_level_name({line.begin(), line.end()}));
+  return names;
+}
+
+std::vector<std::string> list_names(const Path& directory) {
+  std::vector<std::string> names;
+  for (const auto& entry : fs::directory_iterator(directory)) names.push_back(entry.path().filename());
+  return names;
+}
+
+bool is_partition(const Path& path) {
+  return path.filename().native().contains('=') && fs::is_directory(fs::symlink_status(path)) &&
+         !fs::exists(path / kExportManifestName);
+}
+
+bool is_partition_of_only_parts(const Path& path) {
+  return is_partition(path) && std::ranges::all_of(list_names(path), [&](const std::string& name) {
+           return is_part_or_hidden_name(name) || is_marker_name(name) || is_partition_of_only_parts(path / name);
+         });
+}
+
+std::set<Path> list_partitions(const std::set<std::string>& names) {
+  std::set<Path> partitions;
+  for (Path path : names) {
+    while (path.has_parent_path()) partitions.insert(path = path.parent_path());
+  }
+  return partitions;
+}
+
+std::vector<std::string> list_kept_names(const Path& directory) {
+  std::vector<std::string> names = list_names(directory);
+  const std::set<std::string> level_names = read_level_names(directory);
+  std::erase_if(names, [&](const std::string& name) {
+    return name == kExportManifestName || is_marker_name(name) || is_part_or_hidden_name(name) ||
+           is_staging_name(name) ||
+           (level_names.contains(get_level_name(name)) && is_partition_of_only_parts(directory / name));
+  });
+  return names;
+}
+
+void visit_entries(const Path& directory, const std::set<std::string>& level_names,
+                   const std::function<void(const Path&)>& visit, const Path& partition) {
+  for (const std::string& name : list_names(directory / partition)) {
+    Path path = partition / name;
+    if (is_partition(directory / path) && (!partition.empty() || level_names.contains(get_level_name(name)))) {
+      path += '/';
+      visit_entries(directory, level_names, visit, path);
+    }
+    visit(path);
+  }
+}
+
+void move_part_file(const Path& source, const Path& destination) {
+  fs::create_directories(destination.parent_path());
+  fs::rename(source, destination);
+}
+
+void sync_part_names(const Path& directory, const std::set<std::string>& names) {
+  for (const Path& partition : list_partitions(names)) {
+    if (fs::exists(directory / partition)) sync_directory(directory / partition);
+  }
+  sync_directory(directory);
+}
+
+void remove_parts_except(const Path& directory, const std::set<std::string>& kept_names,
+                         const std::set<std::string>& level_names, bool keeps_markers) {
+  const auto is_obsolete = [&](const Path& path) {
+    if (is_marker_name(path.filename())) return !keeps_markers && path != kIncompleteMarkerName;
+    if (path.has_filename()) return !kept_names.contains(path) && is_part_or_hidden_name(path.filename());
+    // A partition that is used again keeps its permissions.
+    const auto kept_name = kept_names.lower_bound(path);
+    return (kept_name == kept_names.end() || !kept_name->starts_with(path.native())) && fs::is_empty(directory / path);
+  };
+  visit_entries(directory, level_names, [&](const Path& path) {
+    if (is_obsolete(path)) fs::remove(directory / path);
+  });
+}
+
+}  // namespace tercet

@@ -1,0 +1,35 @@
+// Markers fail a reader that selects an export's files by a pattern, while that reader could get a part of the rows.
+//
+// Such a reader lists and checks the files in many system calls, and skips what is missing. So each directory that it
+// can list gets a marker and the new export's names, kListingGracePeriod before the markers disappear. A reader that
+// lists and checks the files within that time either sees a marker, or sees one whole export. See
+// journal/export-pattern-readers.md.
+#pragma once
+
+#include <set>
+
+#include "base/file.h"
+
+namespace tercet {
+
+inline constexpr Duration kListingGracePeriod = 1s;
+
+class MarkerWriter {
+ public:
+  // Creates kIncompleteMarkerName, which lists `level_names`, and durable markers beside every existing part.
+  MarkerWriter(Path directory, const Path& staging, const std::set<std::string>& level_names);
+
+  // Creates markers in the directories of the relative paths `names`, in their format.
+  void mark_directories(const std::set<std::string>& names);
+  // Creates an invalid file at the relative path `name`, unless a file is there.
+  void create_invalid_file(const Path& name);
+  const std::set<std::string>& get_marker_names() const { return marker_names_; }
+
+ private:
+  Path directory_;
+  std::string content_;
+  Path link_source_;  // An invalid file. Hard links to it need no free block.
+  std::set<std::string> marker_names_;
+};
+
+}  // namespace tercet
