@@ -2,11 +2,18 @@
 
 #include <regex>
 
+#include "base/error.h"
+
 namespace tercet {
 
 bool is_marker_name(const std::string& name) {
   static const std::regex pattern(std::string(kMarkerStem) + R"((-link)?\.(parquet|csv|raw))");
   return std::regex_match(name, pattern);
+}
+
+void throw_incomplete_export(const std::string& directory) {
+  throw_error(ErrorCode::kInvalidInput,
+              "{}: the export is being replaced, or its replacement was interrupted; repeat the export", directory);
 }
 
 bool is_part_name(const std::string& name) {

@@ -13,6 +13,9 @@ inline constexpr std::string_view kMarkerStem = "part-incomplete";
 inline constexpr std::string_view kIncompleteMarkerName = "part-incomplete.parquet";
 
 bool is_marker_name(const std::string& name);
+// Throws kInvalidInput for an input `directory` that has a marker.
+[[noreturn]] void throw_incomplete_export(const std::string& directory);
+
 // Accepts the parts of any export, including those of version 0.2.0, whose names have no export key.
 bool is_part_name(const std::string& name);
 // Also accepts a compressed or renamed copy of a part.

@@ -114,7 +114,9 @@ std::vector<std::string> list_kept_names(const Path& directory) {
 
 void visit_entries(const Path& directory, const std::set<std::string>& level_names,
                    const std::function<void(const Path&)>& visit, const Path& partition) {
-  for (const std::string& name : list_names(directory / partition)) {
+  std::vector<std::string> names = list_names(directory / partition);
+  std::ranges::sort(names, std::greater());
+  for (const std::string& name : names) {
     Path path = partition / name;
     if (is_partition(directory / path) && (!partition.empty() || level_names.contains(get_level_name(name)))) {
       path += '/';

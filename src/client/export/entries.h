@@ -39,7 +39,8 @@ std::set<Path> list_partitions(const std::set<std::string>& names);
 // Returns the entries that outlast an export. They include the lock.
 std::vector<std::string> list_kept_names(const Path& directory);
 // Calls `visit` with the relative path of each entry of `directory`, and of its partitions with one of `level_names`.
-// A partition's path ends with '/', and follows its entries.
+// A partition's path ends with '/', and follows its entries. Names descend, so that part-incomplete.csv is removed
+// before part-incomplete-link.csv.
 void visit_entries(const Path& directory, const std::set<std::string>& level_names,
                    const std::function<void(const Path&)>& visit, const Path& partition = {});
 

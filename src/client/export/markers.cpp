@@ -34,12 +34,12 @@ void MarkerWriter::mark_directories(const std::set<std::string>& names) {
     const std::string extension = path.extension();
     if (marker_names_.contains(stem + extension) || !new_names.insert(stem + extension).second) continue;
     fs::create_directories(directory_ / path.parent_path());
-    create_invalid_file(stem + extension);
     // No content fails a program such as cat, but a dangling link does. Libraries skip it, and some file systems lack
     // it.
     std::error_code ignored;
     if (extension != ".parquet")
       fs::create_symlink(kMarkerStem, directory_ / format_text("{}-link{}", stem, extension), ignored);
+    create_invalid_file(stem + extension);  // Without the link, such a program would read it as rows.
   }
   sync_part_names(directory_, new_names);
   marker_names_.merge(new_names);

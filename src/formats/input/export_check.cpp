@@ -18,9 +18,7 @@ constexpr std::array kPartExtensions = {"", ".gz", ".zst"};
 
 // Returns the manifest of the parts in `directory`, or an empty path. It is above the NAME=VALUE directories.
 Path find_manifest(const Path& directory) {
-  check_input(!filesystem::exists(directory / kIncompleteMarkerName),
-              "{}: the export is being replaced, or its replacement was interrupted; repeat the export",
-              directory.string());
+  if (filesystem::exists(directory / kIncompleteMarkerName)) throw_incomplete_export(directory);
   if (filesystem::exists(directory / kExportManifestName)) return directory / kExportManifestName;
   return directory.filename().native().contains('=') ? find_manifest(directory.parent_path()) : Path();
 }
