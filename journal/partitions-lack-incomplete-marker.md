@@ -9,7 +9,8 @@ error, although parts were missing.
 
 **Fix.** Each old and new partition gets the marker before a part changes, and loses it once all parts are in place.
 
-**Not covered.** `*.csv` does not match the marker. No content makes every CSV reader fail.
+**Not covered.** `*.csv` does not match the marker. No content makes every CSV reader fail. Version 0.4
+[covers it](export-pattern-readers.md), and its markers have content.
 
 **Cost.** One empty file and one directory fsync per partition, only in a replacement in place. A reader that skips empty files
 ignores the marker. Markers with text filled a tight disk after the commit (WL5).

@@ -1,7 +1,6 @@
 # A listing misses a partition
 
-PL21, found by the clients tester (a model). **Open** for the exchange, and fixed for
-[a replacement in place](partitions-lack-incomplete-marker.md).
+PL21, found by the clients tester (a model). Version 0.4 [fixes it](export-pattern-readers.md) for a reader that lists the files within 1 s.
 
 **Symptom.** A reader of `DIR/*/part-*.parquet` that overlaps a replacement can miss a partition without an error.
 
@@ -29,4 +28,5 @@ does too, and it never asks for `b`. Only a name in the first listing that fails
 
 A reader that takes the names from the manifest is not affected.
 
-**Test.** tests/test_export_readers.py has the expected failure without a stall, and tests/test_export_order.py the one with it.
+**Test.** tests/test_export_readers.py and tests/test_export_order.py each have an expected failure for a reader that pauses
+throughout a replacement.

@@ -77,7 +77,7 @@ std::optional<std::string> add_stored_rows(ClusterClient& cluster, Json& job, in
 
 // Calls add_stored_rows for each job that has parts, names those whose rows are incomplete, and returns the exit
 // status.
-int complete_results(ClusterClient& cluster, Json& document) {
+int complete_results(ClusterClient& cluster, Json& document, std::vector<std::string>& notes) {
   auto jobs = std::views::filter(document.at("jobs"), [](const Json& job) { return job.contains("job_id"); });
   // This can run the command again, so it precedes every message.
   if (std::ranges::any_of(jobs, [](const Json& job) { return job["parameters"].contains("group_by"); }))
@@ -85,9 +85,9 @@ int complete_results(ClusterClient& cluster, Json& document) {
   int exit_status = 0;
   for (Json& job : jobs) {
     try {
-      if (const auto warning = add_stored_rows(cluster, job, document.at("submit_unix_ms"))) print_warning(*warning);
+      if (const auto note = add_stored_rows(cluster, job, document.at("submit_unix_ms"))) notes.push_back(*note);
     } catch (const Error& error) {
-      print_error(
+      notes.push_back(
           format_text("the table lacks the rows of job \"{}\": {}", job["name"].get<std::string>(), error.what()));
       exit_status = 1;
     }
@@ -96,15 +96,15 @@ int complete_results(ClusterClient& cluster, Json& document) {
 }
 
 // Names each job that has no result, and returns the exit status.
-int report_missing_results(const Json& jobs) {
+int note_missing_results(const Json& jobs, std::vector<std::string>& notes) {
   int exit_status = get_exit_status(jobs);
   for (const Json& job : jobs) {
     if (job.contains("result")) continue;
     exit_status = std::max(exit_status, 1);
-    print_error(format_text("the table lacks {}",
-                            job["error"].is_string()
-                                ? job["error"].get<std::string>()
-                                : format_text("job \"{}\": it is still running", job["name"].get<std::string>())));
+    notes.push_back(format_text("the table lacks {}",
+                                job["error"].is_string()
+                                    ? job["error"].get<std::string>()
+                                    : format_text("job \"{}\": it is still running", job["name"].get<std::string>())));
   }
   return exit_status;
 }
@@ -124,17 +124,20 @@ void write_batch_results(CommandContext& context, const std::string& batch_id, c
               "--format parquet writes binary data; pass --output FILE or redirect stdout");
   if (format == "parquet") load_file_support();
   Json document = context.get_cluster().call_api("GET", get_batch_target(batch_id) + "/results?compact=1");
-  const int row_exit_status = complete_results(context.get_cluster(), document);
+  std::vector<std::string> notes;  // One for each job whose rows are not all in the table.
+  const int row_exit_status = complete_results(context.get_cluster(), document, notes);
   const Json& jobs = document.at("jobs");
   const ResultTable table(batch_id, [&](const JsonVisitor& visit) { std::ranges::for_each(jobs, visit); });
   const std::string content = encode_table(format, table);
-  context.exit_status = std::max(row_exit_status, report_missing_results(jobs));
+  context.exit_status = std::max(row_exit_status, note_missing_results(jobs, notes));
+  std::ranges::for_each(notes, print_error);
   if (options.output_path == kStdoutPath) return write_to_stdout(content);
   const Path path = std::filesystem::weakly_canonical(std::filesystem::absolute(options.output_path));
   check_input(!std::filesystem::exists(path) || std::filesystem::is_regular_file(path),
               "--output {} is not a regular file", options.output_path.string());
   write_file_durably(path, view_bytes(content), 0666);
-  context.print_result({{"row_count", table.get_row_count()}}, format_text("Wrote {} rows\n", table.get_row_count()));
+  context.print_result({{"row_count", table.get_row_count()}, {"notes", notes}},
+                       format_text("Wrote {} rows\n", table.get_row_count()));
 }
 
 }  // namespace tercet
