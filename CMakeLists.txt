@@ -86,7 +86,7 @@ add_layer(formats tercet_pages Arrow::arrow_shared Parquet::parquet_shared simdj
 # At -O2, GCC leaves the conversion loops scalar.
 set_source_files_properties(src/formats/input/arrow_column.cpp src/formats/input/parquet_column.cpp
                             PROPERTIES COMPILE_OPTIONS -O3)
-add_layer(client tercet_formats tercet_exchange tercet_catalog)
+add_layer(client tercet_formats tercet_exchange tercet_migrations)
 add_layer(deployment tercet_client)
 
 file(GLOB server_sources CONFIGURE_DEPENDS src/server/*.cpp)

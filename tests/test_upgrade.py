@@ -12,11 +12,23 @@ from support.cluster import Cluster, wait_until
 from support.data import REPOSITORY_DIRECTORY
 from support.etcd import damage_database
 from support.http_api import send_request
-from support.storage import DAY_MS, generate_rows
+from support.storage import (
+    DAY_MS,
+    assert_dataset_equals,
+    count_rows,
+    expire_before,
+    generate_rows,
+    ingest_rows,
+    read_parts,
+    restart_worker,
+    select_from,
+)
+from upgrade import create_storage_fixture
 from upgrade.archives import extract_archive
-from upgrade.create_fixture import JOBS, SCHEMAS, get_archive_path
+from upgrade.create_fixture import JOBS, RETENTION_SECONDS, SCHEMAS, get_archive_path
 
-VERSIONS = ["0.1.0", "0.2.0", "0.3.0"]
+VERSIONS = ["0.1.0", "0.2.0", "0.3.0", "0.3.1"]
+FIRST_RELEASE_FAILPOINTS = ["migration.after_seal", "migration.before_identity"]  # Only 0.1.0 needs these steps.
 DATASET_FIELDS = ["record_count", "retraction_count", "replica_count", "schema", "watermark"]
 
 
@@ -31,12 +43,27 @@ def cluster(request, tmp_path):
     version, coordinator_count = getattr(request, "param", ("0.1.0", 1))
     cluster = (IsolatedCluster if coordinator_count > 1 and has_network_namespaces() else Cluster)(tmp_path)
     extract_archive(cluster, get_archive_path(version, coordinator_count), coordinator_count)
+    cluster.version = version
     cluster.expected = json.loads((tmp_path / "expected.json").read_text())
     for name, schema in SCHEMAS.items():
         cluster.tables[name] = pq.read_table(tmp_path / f"{name}.parquet")
         cluster.oracle.set_dataset(name, schema, cluster.tables[name])
     yield cluster
     cluster.close_cluster()
+
+
+def kill_migration(cluster, failpoint_name):
+    failpoint = cluster.set_failpoint(failpoint_name, "once crash")
+    cluster.run_command("cluster", "up", expected_status=None)
+    cluster.wait_for_failpoint(failpoint)
+    cluster.stop_cluster()
+
+
+def list_magics(cluster):
+    """Return the versioned magics, and the headers of stored records, in the files of a stopped cluster."""
+    paths = (path for path in (cluster.cluster_directory / "data").rglob("*") if path.is_file())
+    pattern = re.compile(rb"TCT[A-Z]{3}0\d|i\xff{4}[\x03-\x09]\0{3}")
+    return {magic for path in paths for magic in pattern.findall(path.read_bytes())}
 
 
 def check_datasets(cluster):
@@ -54,7 +81,7 @@ def check_datasets(cluster):
 
 
 def check_changes(cluster):
-    """Undo an ingest of the release, and ingest across its watermark."""
+    """Undo an ingest of the release, ingest across its watermark, and expire a part of its records."""
     cluster.run_command("dataset", "undo", "events", "events-3")
     undone_values = set(pq.read_table(cluster.directory / "events-3.parquet")["value"].to_pylist())
     events = cluster.tables["events"]
@@ -65,6 +92,18 @@ def check_changes(cluster):
     assert acknowledgement["expired_record_count"] == len(added) - len(unexpired) > 0
     cluster.oracle.set_dataset("events", SCHEMAS["events"], [cluster.write_table(kept), cluster.write_table(unexpired)])
     cluster.run_checked_batch(JOBS[:1])
+    expire_before(cluster, "events", 3)
+    assert 0 < len(select_from(kept, 3)) < len(kept)
+    cluster.oracle.set_dataset("events", SCHEMAS["events"], select_from(kept, 3))
+    cluster.run_checked_batch(JOBS[:1])
+
+
+def replace_every_disk(cluster):
+    """Afterwards, each stored file is a copy that repair has made."""
+    for worker_id in cluster.list_process_ids("worker"):
+        cluster.wait_until_healthy()
+        restart_worker(cluster, worker_id)
+    cluster.wait_until_healthy()
 
 
 def check_stored_output(cluster, report):
@@ -80,6 +119,7 @@ def check_batches(cluster):
     for job, expected in zip(report["jobs"], cluster.expected["report"]["jobs"], strict=True):
         assert expected["result"].items() <= job["result"].items()
         assert (job["state"], job["rounds"]) == (expected["state"], expected["rounds"])
+        assert job.get("is_result_unverified", False) == (cluster.version == "0.1.0")
     check_stored_output(cluster, report)
     # The plans have changed, so a batch that was running cannot continue. It keeps its snapshot for a rerun.
     interrupted = cluster.run_json("batch", "wait", "interrupted", expected_status=4)
@@ -103,12 +143,54 @@ def test_a_released_cluster_opens_whole(cluster):
     cluster.run_checked_batch(JOBS)
 
 
-@pytest.mark.parametrize("failpoint_name", list_migration_failpoints())
-def test_a_killed_migration_resumes(cluster, failpoint_name):
-    failpoint = cluster.set_failpoint(failpoint_name, "once crash")
-    cluster.run_command("cluster", "up", expected_status=None)
-    cluster.wait_for_failpoint(failpoint)
+@pytest.mark.parametrize("cluster", [(version, 1) for version in VERSIONS], indirect=True, ids=str)
+def test_repair_copies_the_files_of_the_release(cluster):
+    cluster.run_command("cluster", "up")
+    replace_every_disk(cluster)
+    check_everything(cluster)
+
+
+def test_member_lists_index_files_and_an_export_of_the_release_stay_usable(request, tmp_path):
+    cluster = Cluster(tmp_path)
+    request.addfinalizer(cluster.close_cluster)
+    extract_archive(cluster, create_storage_fixture.get_archive_path("0.3.1"))
+    assert {b"TCTGRP01", b"TCTIDX01"} <= list_magics(cluster)
+    cluster.run_command("cluster", "up")
+    tables = list(map(create_storage_fixture.build_ingest_table, range(create_storage_fixture.INGEST_COUNT)))
+    for index, table in enumerate(tables):
+        assert ingest_rows(cluster, "t", table, "--batch-id", index)["duplicate"]
+    replace_every_disk(cluster)
+    cluster.run_command("dataset", "undo", "t", 5)
+    expire_before(cluster, "t", 1)
+    assert_dataset_equals(cluster, "t", [select_from(table, 1) for table in tables[:5] + tables[6:]])
+    export_directory = tmp_path / "export"
+    next(export_directory.glob("all/part-*")).unlink()
+    cluster.run_command("batch", "repair", "export", "--output", export_directory)
+    expected_rows = count_rows([tables[0][: create_storage_fixture.EXPORT_ROW_COUNT]])
+    assert count_rows(read_parts(export_directory / "all")) == expected_rows
+
+
+@pytest.mark.parametrize("cluster", [("0.3.1", 1)], indirect=True, ids=str)
+def test_no_new_format_is_written_before_the_feature_version_is_raised(cluster):
+    released_magics = list_magics(cluster)
+    kill_migration(cluster, "migration.before_raise")
+    assert list_magics(cluster) == released_magics
+    cluster.run_command("cluster", "up")
+    assert json.loads(send_request(cluster, "get", "/v1/cluster")[1])["feature_version"] == 6
+    cluster.run_command("batch", "wait", "interrupted", expected_status=4)
     cluster.stop_cluster()
+    assert list_magics(cluster) - released_magics == {b"TCTCMT06", b"i\xff\xff\xff\xff\x06\0\0\0"}
+
+
+@pytest.mark.parametrize(
+    ("cluster", "failpoint_name"),
+    [(("0.1.0", 1), name) for name in list_migration_failpoints()]
+    + [((VERSIONS[-1], 1), name) for name in list_migration_failpoints() if name not in FIRST_RELEASE_FAILPOINTS],
+    indirect=["cluster"],
+    ids=str,
+)
+def test_a_killed_migration_resumes(cluster, failpoint_name):
+    kill_migration(cluster, failpoint_name)
     cluster.run_command("cluster", "up")
     check_everything(cluster)
 
@@ -157,9 +239,19 @@ def test_a_released_disk_of_another_cluster_is_moved_aside(cluster, start_cluste
     other.run_checked_batch(JOBS[:1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 0.1.0 stored job results without a checksum")
-def test_a_result_that_was_damaged_before_the_upgrade_is_not_served(cluster):
+def test_a_result_that_was_damaged_before_the_upgrade_is_not_served_as_verified(cluster):
     damage_database(cluster.cluster_directory / "data/metadata-0", rb'"device_count":67', 16)  # To 66.
-    cluster.run_command("cluster", "up", expected_status=None)
-    report = cluster.run_json("batch", "show", "finished", expected_status=None)
-    assert 66 not in [job["result"].get("device_count") for job in report.get("jobs", [])]
+    cluster.run_command("cluster", "up")
+    manifest_path = cluster.write_json({"seed": 7, "retention_seconds": RETENTION_SECONDS, "jobs": JOBS})
+    for command in (["batch", "wait"], ["batch", "results"], ["run", manifest_path, "--run-id"]):
+        assert 'job "links" is unverified' in cluster.run_command(*command, "finished", expected_status=1).stderr
+    for command in (["batch", "show", "finished"], ["job", "show", "finished.3"]):
+        assert 'job "links" is unverified' in cluster.run_command(*command).stdout
+    job = cluster.run_json("job", "show", "finished.3")
+    assert (job["result"]["device_count"], job["is_result_unverified"]) == (66, True)
+    results = json.loads(send_request(cluster, "get", "/v1/batches/finished/results")[1])
+    assert [job["name"] for job in results["unverified_jobs"]] == [job["name"] for job in JOBS]
+
+    report = cluster.run_json("batch", "rerun", "finished", "--all")
+    assert not any("is_result_unverified" in job for job in report["jobs"])
+    check_stored_output(cluster, report)

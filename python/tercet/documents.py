@@ -30,6 +30,7 @@ class Rounds(TypedDict):
 
 class _JobResult(TypedDict, total=False):
     result: dict[str, Any]
+    is_result_unverified: Literal[True]  # Release 0.1.0 stored the result without a checksum.
 
 
 class JobReport(_JobResult):

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "cli/terminal.h"
 #include "jobs/job_kinds.h"
+#include "migrations/batch_migration.h"
 #include "protocol/export_protocol.h"
 
 namespace tercet {
@@ -43,6 +44,7 @@ std::string format_errors(const Json& jobs) {
       text += '\n';
     }
     if (const auto error = find_publication_error(job)) text += escape_control_characters(*error) + '\n';
+    if (const auto error = find_verification_error(job)) text += escape_control_characters(*error) + '\n';
     for (const Json& lost : job.value("lost_parts", Json::array())) {
       text += escape_control_characters(
           format_text("job {}: {} exported parts are only on the lost machine {}; `tercet batch repair` computes them "
@@ -95,6 +97,14 @@ std::optional<std::string> find_publication_error(const Json& job) {
   return format_text(
       "job {} succeeded, but no client has confirmed its publication, so its directory may hold another export; "
       "repeat the command, or run `tercet batch repair`",
+      format_json(job["name"]));
+}
+
+std::optional<std::string> find_verification_error(const Json& job) {
+  if (!job.contains(kUnverifiedResultField)) return std::nullopt;
+  return format_text(
+      "the result of job {} is unverified, since release 0.1.0 stored it without a checksum; `tercet batch rerun BATCH "
+      "--all` computes it again",
       format_json(job["name"]));
 }
 

@@ -8,6 +8,8 @@ namespace tercet {
 // Returns the highest exit status of `jobs`, or 2 if all of them are invalid.
 int get_exit_status(const Json& jobs);
 
+// Returns an error if the result of `job` was stored without a checksum.
+std::optional<std::string> find_verification_error(const Json& job);
 // Returns what a reader of the results could otherwise misinterpret.
 std::vector<std::string> list_batch_warnings(const Json& batch);
 std::string format_unix_time(int64_t unix_ms);

@@ -95,10 +95,14 @@ int complete_results(ClusterClient& cluster, Json& document, std::vector<std::st
   return exit_status;
 }
 
-// Names each job that has no result, and returns the exit status.
+// Names each job that has no verified result, and returns the exit status.
 int note_missing_results(const Json& jobs, std::vector<std::string>& notes) {
   int exit_status = get_exit_status(jobs);
   for (const Json& job : jobs) {
+    if (const auto error = find_verification_error(job)) {
+      notes.push_back(*error);
+      exit_status = std::max(exit_status, 1);
+    }
     if (job.contains("result")) continue;
     exit_status = std::max(exit_status, 1);
     notes.push_back(format_text("the table lacks {}",

@@ -91,6 +91,7 @@ std::vector<std::string> list_output_errors(const Json& batch, const ExportProbl
   const std::string batch_id = batch["batch_id"];
   std::vector<std::string> errors;
   for (const Json& job : batch["jobs"]) {
+    if (const auto error = find_verification_error(job)) errors.push_back(*error);
     // With a directory, `problems` tells what it holds.
     if (const auto error = find_publication_error(job); error && directory.empty()) errors.push_back(*error);
     if (batch["is_replayed"] == false || !job.contains("is_output_missing")) continue;

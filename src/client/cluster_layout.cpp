@@ -6,9 +6,9 @@
 #include "base/error.h"
 #include "base/json.h"
 #include "base/number.h"
-#include "base/parallel.h"
 #include "client/cluster_home.h"
 #include "client/cluster_processes.h"
+#include "migrations/layout_migration.h"
 
 namespace tercet {
 
@@ -72,32 +72,6 @@ void write_if_changed(const Path& path, const Json& document, bool is_durable) {
   File::create_file(path).write_at(0, view_bytes(text));
 }
 
-// Version 1 did not record `--threads`, so a count other than the default is taken for it.
-uint32_t infer_requested_thread_count(const ClusterLayout& layout) {
-  auto workers = layout.list_role(kWorkerRole);
-  if (workers.empty()) return 0;
-  const ProcessEntry& worker = workers.front();
-  const uint32_t local_default = limit_task_thread_count(
-      worker.memory_bytes, get_cpu_count() / std::max<size_t>(layout.count_role(kWorkerRole), 1));
-  return layout.is_local && worker.thread_count == local_default ? 0 : worker.thread_count;
-}
-
-// Adds the fields that versions 0.1.0 and 0.2.0 did not write.
-Json add_missing_fields(Json document) {
-  for (const char* name : {"home_directory", "home_directory_id", "source_cluster_id"}) document.emplace(name, "");
-  document.emplace("previous_home_directories", Json::array());
-  for (const char* name : {"requested_thread_count", "control_move_count"}) document.emplace(name, 0);
-  document.emplace("rates", DeclaredRates());
-  std::string coordinator_address;
-  for (Json& process : document.at("processes")) {
-    process.emplace("rack", "");
-    if (coordinator_address.empty() && process.at("role") == kCoordinatorRole)
-      process.at("address").get_to(coordinator_address);
-  }
-  document.emplace("cluster_id", derive_cluster_id(coordinator_address));
-  return document;
-}
-
 }  // namespace
 
 bool ClusterLayout::has_layout(const Path& directory) { return std::filesystem::exists(directory / kLayoutName); }
@@ -111,9 +85,8 @@ ClusterLayout ClusterLayout::read_layout(const Path& directory) {
     const int version = document.at("version");
     check_input(version >= 1 && version <= kLayoutVersion, "{} has version={}, but this program reads version={}",
                 path.string(), version, kLayoutVersion);
-    ClusterLayout layout = add_missing_fields(document);
+    ClusterLayout layout = migrate_layout(document);
     layout.directory = std::filesystem::canonical(directory);
-    if (version == 1) layout.requested_thread_count = infer_requested_thread_count(layout);
     check_input(layout.count_role(kCoordinatorRole) > 0, "{} lists no coordinator", path.string());
     return layout;
   } catch (const Json::exception& exception) {

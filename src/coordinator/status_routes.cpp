@@ -66,6 +66,7 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
           {"refusal", refusal ? Json(*refusal) : Json()},
           {"is_confirmation_pending", is_confirmation_pending},
           {"epoch", services.store.get_epoch()},
+          {"feature_version", get_cluster_feature_version()},
           {"is_inventory_pending", is_inventory_pending},
           {"has_low_budget_tasks", services.scheduler.has_low_budget_tasks()},
           {"under_replicated_segment_count", services.storage.count_under_replicated_segments()},

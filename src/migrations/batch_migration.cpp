@@ -5,6 +5,8 @@
 namespace tercet {
 namespace {
 
+constexpr const char* kSucceededState = "succeeded";
+
 // The records of release 0.1.0, which have no header. These types must not change.
 namespace version_2 {
 
@@ -73,7 +75,9 @@ void migrate_record(ByteSpan bytes, BatchSummary& summary) {
 
 void migrate_record(ByteSpan bytes, std::vector<JobRecord>& records) {
   for (const Job& job : decode_for_version<std::vector<Job>>(bytes, 2)) {
-    records.push_back({.index = job.index, .report_text = job.report_text});
+    Json report = Json::parse(job.report_text);
+    if (report.at("state") == kSucceededState) report[kUnverifiedResultField] = true;
+    records.push_back({.index = job.index, .report_text = format_json(report)});
     if (!job.layout) continue;
     PartLayout layout{.has_sign = job.layout->has_sign, .has_rank = job.layout->has_rank};
     for (const auto& [name, kind, length] : job.layout->columns)
@@ -112,13 +116,33 @@ BatchSubmission decode_batch_record(ByteSpan bytes) {
 template <>
 BatchSummary decode_batch_record(ByteSpan bytes) {
   auto summary = decode_any_version<BatchSummary>(bytes);
-  if (find_stored_record_version(bytes).value_or(2) < 4) infer_origin(summary);
+  if (get_batch_record_version(bytes) < 4) infer_origin(summary);
   return summary;
 }
 
 template <>
 std::vector<JobRecord> decode_batch_record(ByteSpan bytes) {
   return decode_any_version<std::vector<JobRecord>>(bytes);
+}
+
+void SummaryMigration::add_summary(const BatchSummary& summary, FeatureVersion version) {
+  if (!summary.end_retention_time) last_undated_unix_ms_ = std::max(last_undated_unix_ms_, summary.end_unix_ms);
+  if (version == 2 && summary.state_counts.size() > summary.state_counts.count(kSucceededState))
+    version_2_ids_.insert(summary.id);
+}
+
+bool describes_output(const JobRecord& job, std::span<const SegmentInfo> segments) {
+  const Json report = Json::parse(job.report_text);
+  if (report.at("state") != kSucceededState || !job.output) return false;
+  uint64_t size = 0;
+  uint64_t record_count = 0;
+  for (const SegmentInfo& segment : segments) {
+    size += segment.size;
+    record_count += segment.record_count;
+  }
+  const Json& result = report.at("result");
+  return result.at("part_count") == segments.size() && report.at("output_bytes") == size &&
+         result.value("record_count", record_count) == record_count;
 }
 
 }  // namespace tercet

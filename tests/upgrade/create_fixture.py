@@ -1,10 +1,10 @@
-"""Writes the archives beside this file with a test build of a release. They are committed, and need no update.
+"""Writes the archives beside this file with the programs of a release. They are committed, and need no update.
 
-    PYTHONPATH=.:tests python -m upgrade.create_fixture VERSION RELEASE/build-test/bin/tercet WORK_DIRECTORY
+    PYTHONPATH=.:tests python -m upgrade.create_fixture VERSION RELEASE/bin/tercet WORK_DIRECTORY
 
 An archive holds `cluster/` without credentials, the live records of each dataset as DATASET.parquet, the ingested
 files, and the release's own answers in expected.json. The workers' records in etcd contain WORK_DIRECTORY.
-The clusters of 0.2.0 also have a decommissioned worker, and stored output that no batch owns.
+The clusters of 0.2.0 also have a decommissioned worker, and stored output that no batch owns, which needs failpoints.
 """
 
 import json
@@ -93,9 +93,8 @@ def fill_cluster(cluster, version, output_directory):
         assert cluster.run_json("storage", "status")["output_bytes"] > expected["output_bytes"]
         cluster.run_command("cluster", "decommission", "worker-3")
     cluster.wait_until_healthy()
-    failpoint = cluster.set_failpoint("round.after_barrier", "once pause")
-    cluster.start_command("run", manifest_path, "--run-id", "interrupted")
-    cluster.wait_for_failpoint(failpoint)
+    cluster.pause_processes(cluster.list_process_ids("worker"))
+    cluster.run_command("run", manifest_path, "--run-id", "interrupted", "--no-wait")
     (output_directory / "expected.json").write_text(json.dumps(expected))
 
 

@@ -3,6 +3,7 @@
 #include "base/json_text.h"
 #include "base/memory_cap.h"
 #include "coordinator/jobs/batch_retention.h"
+#include "migrations/batch_migration.h"
 #include "planning/result_table.h"
 
 namespace tercet {
@@ -43,6 +44,7 @@ Json describe_job_outcome(const JobTable& table, const JobEntry& job) {
   outcome["error"] = job.lifecycle.has_ended() ? job.report["error"] : Json();
   outcome["parameters"] = table.get_manifest_document()["jobs"][job.spec.index];
   if (get_result_text(job).empty()) return outcome;
+  if (job.report.contains(kUnverifiedResultField)) outcome[kUnverifiedResultField] = true;
   if (job.spec.has_parts)
     outcome["job_id"] = get_unambiguous_job_id(table.get_submission().id, table.get_manifest(), job.spec.index);
   if (const auto& inputs = table.get_planning_inputs(); inputs && job.spec.kind == "ranks") {
@@ -173,12 +175,14 @@ std::string list_result_rows(BatchRun& batch) {
   uint64_t size = kTypicalReportBytes;
   std::string omitted_jobs;
   std::string truncated_jobs;
+  std::string unverified_jobs;
   for (const auto lock = table.lock_jobs(); const JobEntry& job : table.list_jobs()) {
     if (get_result_text(job).empty()) {
       append_job_state(omitted_jobs, job);
       continue;
     }
     if (job.spec.has_parts) append_job_state(truncated_jobs, job);
+    if (job.report.contains(kUnverifiedResultField)) append_job_state(unverified_jobs, job);
     results.emplace_back(describe_job_outcome(table, job), job.result_text);
     size += job.result_text.size();
   }
@@ -188,7 +192,7 @@ std::string list_result_rows(BatchRun& batch) {
       visit(job);
     }
   });
-  size += result_table.get_repeated_bytes() + omitted_jobs.size() + truncated_jobs.size();
+  size += result_table.get_repeated_bytes() + omitted_jobs.size() + truncated_jobs.size() + unverified_jobs.size();
   if (size > kMaxResultTableBytes) {
     throw_error(ErrorCode::kResourceExhausted,
                 "the rows take {} bytes, above the limit of {}; pass compact=1, or use `tercet batch results`", size,
@@ -203,6 +207,7 @@ std::string list_result_rows(BatchRun& batch) {
   });
   if (!omitted_jobs.empty()) text.append(R"(],"omitted_jobs":[)").append(omitted_jobs);
   if (!truncated_jobs.empty()) text.append(R"(],"truncated_jobs":[)").append(truncated_jobs);
+  if (!unverified_jobs.empty()) text.append(R"(],"unverified_jobs":[)").append(unverified_jobs);
   text += "]}";
   return text;
 }

@@ -12,6 +12,7 @@
 #include "coordinator/jobs/profiles.h"
 #include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/storage_service.h"
+#include "migrations/batch_migration.h"
 #include "planning/disk_demand.h"
 
 namespace tercet {
@@ -87,9 +88,6 @@ SnapshotHolds hold_snapshots(StorageService& storage, const DatasetSnapshots& sn
   return holds;
 }
 
-// Returns whether an earlier release ended the batch.
-bool is_undated(const BatchSummary& summary) { return summary.end_unix_ms != 0 && !summary.end_retention_time; }
-
 bool is_equal_ignoring_key_order(const Json& left, const Json& right) {
   if (left.is_array() && right.is_array()) return std::ranges::equal(left, right, is_equal_ignoring_key_order);
   if (!left.is_object() || !right.is_object()) return format_json(left) == format_json(right);
@@ -106,21 +104,22 @@ BatchService::BatchService(const LeaderServices& services) : services_(services)
   generation_ = stored_generation.value_or(services_.storage.get_generation());
   if (!stored_generation) store_.write_generation(generation_);
   std::vector<BatchSummary> summaries;  // Of the unfinished batches.
-  int64_t last_undated_unix_ms = 0;
-  store_.visit_summaries([&](const BatchSummary& summary) {
+  SummaryMigration migration;
+  store_.visit_summaries([&](const BatchSummary& summary, FeatureVersion version) {
     entries_[summary.id].summary = PackedSummary(summary);
     if (summary.end_unix_ms == 0) summaries.push_back(summary);
-    if (is_undated(summary)) last_undated_unix_ms = std::max(last_undated_unix_ms, summary.end_unix_ms);
+    migration.add_summary(summary, version);
   });
-  migrate_outputs(services_.storage, [&](const std::string& id) -> std::unique_ptr<JobTable> {
-    if (!entries_.contains(id)) return nullptr;
-    return std::make_unique<JobTable>(store_.read_batch(id), store_.read_jobs(id));
-  });
+  migrate_outputs(services_.storage, store_);
   for (const auto& [id, entry] : entries_) {
     BatchSummary summary = entry.get_summary(id);
-    // The last undated batch counts as having ended when the retention clock started.
-    if (is_undated(summary)) summary.end_retention_time = summary.end_unix_ms - last_undated_unix_ms;
-    if (summary.end_unix_ms != 0) restore_batch(std::move(summary));
+    if (summary.end_unix_ms == 0) continue;
+    summary.end_retention_time = migration.get_end_retention_time(summary);
+    if (migration.lacks_held_datasets(summary) &&
+        is_within_rerun_period(summary, services_.storage.get_retention_time())) {
+      summary = load_batch(summary)->get_summary();
+    }
+    restore_batch(std::move(summary));
   }
   // The batches that had scratch space get it again.
   std::ranges::sort(summaries, {}, &BatchSummary::submit_unix_ms);
@@ -182,16 +181,12 @@ void BatchService::restore_batch(BatchSummary summary) {
       spdlog::warn("batch_abandoned batch={} error={:?}", summary.id, std::string_view(error.what()));
     }
     summary.end_unix_ms = get_unix_milliseconds();
+    summary.end_retention_time = services_.storage.get_retention_time();
     summary.state_counts[get_outcome_name(OutcomeKind::kAborted)] += summary.state_counts[kRunningStateName];
     summary.state_counts.erase(kRunningStateName);
     store_.abandon_batch(summary);
   }
   const int64_t retention_time = services_.storage.get_retention_time();
-  // A summary of version 2 has neither counters nor held_datasets.
-  if (summary.io_bytes.empty() && is_within_rerun_period(summary, retention_time) &&
-      summary.state_counts.size() > summary.state_counts.count(get_outcome_name(OutcomeKind::kSucceeded))) {
-    summary = load_batch(summary)->get_summary();
-  }
   Entry entry{.summary = PackedSummary(summary)};
   if (holds_snapshot(summary, retention_time)) {
     entry.holds =

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/number.h"
+#include "migrations/batch_migration.h"
 
 namespace tercet {
 namespace {
@@ -44,9 +45,10 @@ std::optional<uint64_t> BatchStore::read_generation() {
   });
 }
 
-void BatchStore::visit_summaries(const std::function<void(const BatchSummary&)>& visit) {
-  store_.read_prefix(get_index_key(""),
-                     [&](const std::string&, const Bytes& value) { visit(decode_record<BatchSummary>(value)); });
+void BatchStore::visit_summaries(const std::function<void(const BatchSummary&, FeatureVersion)>& visit) {
+  store_.read_prefix(get_index_key(""), [&](const std::string&, const Bytes& value) {
+    visit(decode_record<BatchSummary>(value), get_batch_record_version(value));
+  });
 }
 
 BatchSubmission BatchStore::read_batch(const std::string& id) {

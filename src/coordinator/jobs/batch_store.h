@@ -26,7 +26,7 @@ class BatchStore {
   explicit BatchStore(MetadataStore& store) : store_(store) {}
 
   std::optional<uint64_t> read_generation();
-  void visit_summaries(const std::function<void(const BatchSummary&)>& visit);
+  void visit_summaries(const std::function<void(const BatchSummary&, FeatureVersion)>& visit);
   // Throws kNotFound.
   BatchSubmission read_batch(const std::string& id);
   std::vector<JobRecord> read_jobs(const std::string& id);

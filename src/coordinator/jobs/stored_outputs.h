@@ -17,8 +17,6 @@ void delete_batch_outputs(StorageService& storage, const std::string& batch_id);
 void collect_outputs(StorageService& storage,
                      const std::function<bool(const std::string& batch_id, JobIndex index)>& is_owned);
 // Releases up to 0.2.0 stored output under the job's ID. Renames each such output that its job's report describes.
-// `load_table` returns nullptr if the batch does not exist.
-void migrate_outputs(StorageService& storage,
-                     const std::function<std::unique_ptr<JobTable>(const std::string& batch_id)>& load_table);
+void migrate_outputs(StorageService& storage, BatchStore& store);
 
 }  // namespace tercet
