@@ -27,6 +27,7 @@ bool has_obsolete_files(const PartListing& job, const std::vector<DirectorySite>
 int64_t choose_generation(const PartListing& job, const std::vector<DirectorySite>& sites, bool is_repair);
 
 // Returns the ID of a job whose export has replaced that of `job`, which has succeeded.
-std::optional<std::string> find_replacing_job(const PartListing& job, const std::vector<DirectorySite>& sites);
+std::optional<std::string> find_replacing_job(const PartListing& job, const std::vector<DirectorySite>& sites,
+                                              bool is_repair = false);
 
 }  // namespace tercet
