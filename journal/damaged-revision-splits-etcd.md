@@ -22,4 +22,4 @@ need exist: the job's snapshot may be compacted or dropped, etcd purges its log,
 those sources where they survive was not tried. Discarding every result of 0.1.0 would lose intact ones. The catalog is not affected, since its records had checksums.
 
 **Tests.** `test_a_running_member_that_skips_writes_is_replaced_and_elects_no_leader`.
-`test_a_result_that_was_damaged_before_the_upgrade_is_not_served` is expected to fail.
+`unverified-results.md` describes how results of 0.1.0 are marked.
