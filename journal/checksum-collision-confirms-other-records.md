@@ -17,10 +17,10 @@ Found by the core tester (a model), with constructed input. The ingest exited 0 
 - Cost: 17 more bytes per index entry, and messages show the last 111 bytes of a path instead of 128. Colliding files of one ingest
   share an entry, which matches any file with their multiset checksum.
 
-## Still open: ingests of earlier releases
+## Ingests of earlier releases
 
 A batch ID of 0.2.0 or earlier confirms a colliding file, and a file digest of 0.3.0 or earlier refuses one, until the ingest is
 forgotten after 35 days. The index holds the same count and checksum for both files, so no comparison with it can accept the true
 repeat and reject the other. A scan of the stored records could tell some batches apart, and was not tried. It cannot tell all:
 segments do not record a row's file, and rows that expired, were below the watermark or were netted are gone while the ID remains.
-The expected failure is `test_other_records_are_not_taken_for_those_of_an_earlier_release`.
+Since 0.4, such a match is [refused as unverifiable](file-registry.md#ingests-of-earlier-releases).

@@ -11,7 +11,7 @@ single files.
 **Fix.** Digests add up. While a dataset remembers ingests of 0.1.0, the leader also looks up the sum of each prefix of
 the files. That recognizes the same files in any order, also when new ones follow them.
 
-**Still open.** Another selection of those files, and a file that converts differently (NO15). No exact fix exists,
+**Open until 0.4, which [refuses](file-registry.md#ingests-of-earlier-releases).** Another selection of those files, and a file that converts differently (NO15). No exact fix exists,
 since 0.1.0 stored no name, size, hash or boundary of a file, and its default batch ID was random. In each row below, the two ingests
 store the same records, yet the later file is a repeat after the first and new after the second. With the 0.1.0 program, their
 datasets had equal record counts, segment counts and sizes.
@@ -27,5 +27,5 @@ Release 0.1.0 itself stored every such repeat again. A repeat with its original 
 
 **Cost.** Up to twice the index lookups for an ingest without an ID into such a dataset.
 
-**Tests.** `test_files_that_were_ingested_together_are_not_stored_again`, and the expected failure
-`test_every_file_of_the_first_release_is_recognized`, in `tests/test_upgrade_retention.py`.
+**Tests.** `test_files_that_were_ingested_together_are_not_stored_again` and
+`test_a_file_that_the_first_release_may_have_stored_is_refused`, in `tests/test_upgrade_retention.py`.

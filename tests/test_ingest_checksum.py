@@ -4,6 +4,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from support.cluster import Cluster
+from test_ingest_skip_stored import forget_ingests
 from upgrade.archives import extract_archive
 from upgrade.create_fixture import get_archive_path
 
@@ -52,13 +53,27 @@ def upgraded_cluster(tmp_path):
         cluster.close_cluster()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 kept only the multiset checksum")
-@pytest.mark.parametrize("options", [["--batch-id", "links-0"], []], ids=["batch_id", "file"])
+@pytest.mark.parametrize(
+    "options", [["--batch-id", "links-0"], [], ["--skip-stored"]], ids=["batch_id", "file", "skip_stored"]
+)
 def test_other_records_are_not_taken_for_those_of_an_earlier_release(upgraded_cluster, options):
     table = pq.read_table(upgraded_cluster.directory / "links-0.parquet")
     rows = table.to_pylist()
     rows[0]["src_device"] ^= 1 << 63
     rows[0]["dst_device"] ^= 1 << 63 ^ 1 << 34
     path = upgraded_cluster.write_table(pa.Table.from_pylist(rows, table.schema))
-    document = upgraded_cluster.run_json("ingest", "links", path, *options, expected_status=None)
-    assert not document.get("duplicate") and "has the same" not in str(document.get("error"))
+    assert "cannot verify" in upgraded_cluster.run_command("ingest", "links", path, *options, expected_status=2).stderr
+    receipt = upgraded_cluster.run_json("ingest", "links", path, "--batch-id", "other")
+    assert (receipt["duplicate"], receipt["record_count"]) == (False, len(rows))
+
+
+def test_skip_stored_remembers_the_files_of_an_earlier_release_that_it_has_seen(upgraded_cluster):
+    cluster = upgraded_cluster
+    seen_path, unseen_path = (cluster.directory / f"events-{index}.parquet" for index in range(2))
+    assert cluster.run_json("ingest", "events", seen_path, "--skip-stored")["skipped_file_count"] == 1
+    forget_ingests(cluster, "events")
+    assert cluster.run_json("ingest", "events", seen_path, "--skip-stored")["skipped_file_count"] == 1
+    error = cluster.run_command("ingest", "events", unseen_path, "--skip-stored", expected_status=2).stderr
+    assert "cannot verify" in error and "without --skip-stored" in error
+    receipt = cluster.run_json("ingest", "events", unseen_path)
+    assert receipt["record_count"] + receipt["expired_record_count"] == len(pq.read_table(unseen_path))

@@ -176,8 +176,10 @@ def test_index_on_the_workers_remembers_ingests_through_damage_and_recovery(star
     assert cluster.run_json("dataset", "undo", "t", 0)["removed_record_count"] == len(tables.pop(0))
     assert_dataset_equals(cluster, "t", tables.values())
     configure_storage(cluster, batch_retention_seconds=1)
-    wait_for_copies(cluster, 3)
+    wait_until(lambda: cluster.run_json("dataset", "describe", "t")["batch_count"] == 0, "the ingests are forgotten")
     assert not ingest_rows(cluster, "t", tables[1], "--batch-id", 1)["duplicate"]
+    cluster.run_command("dataset", "drop", "t")  # The shards hold the file registry until then.
+    wait_until(lambda: not list_shard_files("*"), "the shards are deleted")
 
 
 def test_acknowledgement_needs_two_racks_and_copies_reach_all_three(start_cluster):

@@ -47,7 +47,9 @@ struct PlacedFile {
 struct IndexShard {
   ShardLayout layout;
   PlacedFile file;
-  uint64_t last_ordinal = 0;  // The highest of its entries.
+  uint64_t last_ordinal = 0;  // The highest of its entries, without those of the file registry.
+  SinceVersion<6> since_version_6;
+  uint64_t registry_change_index = 0;  // The highest of its entries of the file registry; 0 if it has none.
 };
 
 // The first change of each leader.
@@ -158,11 +160,18 @@ struct RaiseFeatureVersion {
   static constexpr FeatureVersion kSinceVersion = 6;
   FeatureVersion version = 0;
 };
+// Adds entries to a dataset's file registry without an ingest.
+struct WriteRegistry {
+  static constexpr FeatureVersion kSinceVersion = 6;
+  std::string dataset;
+  std::vector<RegistryEntry> entries;
+};
 
 // The order of the alternatives is part of the stored format.
-using CatalogChange = std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups,
-                                   DropDataset, PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput,
-                                   StorageSettings, SetRecorders, CopysetTable, RenameOutput, OperationReceipt,
-                                   RegisterWorker, RemoveWorker, SetRetentionTime, StartSequence, RaiseFeatureVersion>;
+using CatalogChange =
+    std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups, DropDataset,
+                 PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput, StorageSettings, SetRecorders,
+                 CopysetTable, RenameOutput, OperationReceipt, RegisterWorker, RemoveWorker, SetRetentionTime,
+                 StartSequence, RaiseFeatureVersion, WriteRegistry>;
 
 }  // namespace tercet

@@ -20,7 +20,7 @@ void report_shard(const IndexShard& shard, bool is_referenced, const GroupObserv
 
 void release_forgotten_shards(IngestHistory& ingests, const GroupObserver& observer) {
   for (IndexShard& shard : ingests.shards) {
-    if (shard.last_ordinal >= ingests.forgotten_count) continue;
+    if (shard.last_ordinal >= ingests.forgotten_count || shard.registry_change_index > 0) continue;
     report_shard(shard, false, observer);
     shard = {.layout = {.first_hash = shard.layout.first_hash, .last_hash = shard.layout.last_hash}};
   }
@@ -113,6 +113,19 @@ void IngestHistory::add_ingest(const IngestRecord& ingest, std::span<const Input
   periods.back().end_ordinal = ingest_count;
 }
 
+void IngestHistory::write_registry(std::span<const RegistryEntry> entries, uint64_t change_index) {
+  if (!untracked_commit_time) untracked_commit_time = last_commit_time;
+  for (const auto& [key, version] : entries)
+    buffer[make_index_key(key, hash_seed)] = {change_index, RegistryValue{version}};
+}
+
+void IngestHistory::clear_index(const GroupObserver& observer) {
+  forget_ingests(ingest_count, observer);
+  buffer.clear();
+  for (IndexShard& shard : shards) shard.registry_change_index = 0;
+  release_forgotten_shards(*this, observer);
+}
+
 void IngestHistory::rebase_periods(int64_t time) {
   if (periods.empty()) return;
   const int64_t offset = time - periods.back().last_time;
@@ -136,6 +149,9 @@ void IngestHistory::flush_buffer(const FlushIngestIndex& change, const GroupObse
        entry != buffer.end() && entry->first.hash <= old_shard->layout.last_hash;) {
     entry = entry->second.change_index <= change.change_index ? buffer.erase(entry) : std::next(entry);
   }
+  if (old_shard->registry_change_index >
+      std::ranges::max(change.shards | std::views::transform(&IndexShard::registry_change_index)))
+    untracked_commit_time = last_commit_time;  // The shard was lost.
   report_shard(*old_shard, false, observer);
   for (const IndexShard& shard : change.shards) report_shard(shard, true, observer);
   shards.insert_range(shards.erase(old_shard), change.shards);
@@ -208,6 +224,7 @@ void Dataset::commit_ingest(const CommitIngest& change, const HistoryPosition& p
                             const StorageSettings& settings, const GroupObserver& observer) {
   IngestRecord ingest = change.ingest;
   ingest.sequence = position.sequence;
+  if (const auto& entries = change.provenance.registry_entries) ingests.write_registry(*entries, position.index);
   ingests.add_ingest(ingest, change.provenance.files, position.index, time, settings);
   if (ingest.record_count < ingest.input_record_count) record_truncation(position.sequence, get_watermark());
   if (!change.provenance.timezone.empty()) set_timezone(*this, position.sequence, change.provenance.timezone);

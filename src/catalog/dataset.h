@@ -36,9 +36,15 @@ struct IngestHistory {
   std::vector<IngestRecord> recent_ingests;  // For `dataset describe`; oldest first.
   std::map<IndexKey, IndexValue> buffer;     // Overrides the shards.
   std::vector<IndexShard> shards{1};         // They cover all hashes, in order.
+  SinceVersion<6> since_version_6;
+  // The `last_commit_time` when the file registry began or lost entries: it may lack the files of ingests up to then.
+  std::optional<int64_t> untracked_commit_time;
 
   void add_ingest(const IngestRecord& ingest, std::span<const InputFileDigest> files, uint64_t change_index,
                   int64_t time, const StorageSettings& settings);
+  void write_registry(std::span<const RegistryEntry> entries, uint64_t change_index);
+  // Forgets all ingests, and the file registry.
+  void clear_index(const GroupObserver& observer);
   // Shifts the periods so that the newest ends at `time`, and none later.
   void rebase_periods(int64_t time);
   void mark_undone(IndexEntry entry, uint64_t change_index);
@@ -92,6 +98,7 @@ struct Dataset {
   uint64_t single_digest_ingest_count = 0;
 
   Word get_watermark(uint64_t sequence = kNeverRemoved) const;
+  bool has_single_digests() const { return ingests.forgotten_count < single_digest_ingest_count; }
   bool is_readable(uint64_t sequence) const;
   DatasetSnapshot make_snapshot(uint64_t sequence) const;
   // Visits every group and file that the dataset references.

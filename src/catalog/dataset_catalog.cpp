@@ -63,7 +63,7 @@ struct ChangeApplier {
   void operator()(const DropDataset& change) const {
     Dataset& dataset = get_dataset(change.dataset);
     dataset.drop_groups(++catalog.position.sequence);
-    dataset.ingests.forget_ingests(dataset.ingests.ingest_count, observer);
+    dataset.ingests.clear_index(observer);
   }
 
   void operator()(const PurgeHistory& change) const {
@@ -79,6 +79,10 @@ struct ChangeApplier {
 
   void operator()(const FlushIngestIndex& change) const {
     get_dataset(change.dataset).ingests.flush_buffer(change, observer);
+  }
+
+  void operator()(const WriteRegistry& change) const {
+    get_dataset(change.dataset).ingests.write_registry(change.entries, catalog.position.index);
   }
 
   void operator()(const CommitOutput& change) const {

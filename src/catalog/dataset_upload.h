@@ -5,7 +5,7 @@
 #include <expected>
 
 #include "catalog/dataset_group.h"
-#include "catalog/ingest_provenance.h"
+#include "catalog/ingest_index_file.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
 
@@ -110,6 +110,7 @@ struct CommitUploadRequest {
     uint64_t record_count = 0;
     uint64_t expired_record_count = 0;
     bool is_restored = false;  // The upload replaced the records of an ingest that had lost every copy of some.
+    bool is_stale = false;     // The guard is, so nothing was committed. The upload stays open.
   };
   UploadId upload = 0;
   OpenUploadRequest ingest;
@@ -121,12 +122,44 @@ struct CommitUploadRequest {
   RecordSummary summary;
   IngestProvenance provenance;
   std::vector<UploadedGroup> groups;
+  CommitConditions conditions;
 };
 
 struct AbortUploadRequest {
   static constexpr std::string_view kRoute = "/v1/uploads/abort";
   using Response = EmptyMessage;
   UploadId upload = 0;
+};
+
+inline constexpr size_t kMaxRegistryRequestSize = 4096;  // In keys, digests or entries.
+
+struct RegistryMatch {
+  std::optional<FileVersion> version;
+  bool is_undone = false;  // The version's ingest is remembered, and was undone.
+};
+
+struct ReadRegistryRequest {
+  static constexpr std::string_view kRoute = "/v1/uploads/read-registry";
+  struct Response {
+    RegistryPosition position;
+    std::map<RegistryKey, RegistryMatch> matches;
+    std::map<uint32_t, IngestedFile> files;  // By index in `digests`. Their ingests may be undone.
+    // In Unix milliseconds. The registry may lack the files of ingests up to then; 0 if it is complete.
+    int64_t untracked_commit_time = 0;
+    bool has_forgotten_ingests = false;
+  };
+  std::string dataset;
+  std::vector<RegistryKey> keys;
+  std::vector<InputFileDigest> digests;
+};
+
+// Has no effect if one of the keys has changed since `position`.
+struct WriteRegistryRequest {
+  static constexpr std::string_view kRoute = "/v1/uploads/write-registry";
+  using Response = EmptyMessage;
+  std::string dataset;
+  RegistryPosition position;
+  std::vector<RegistryEntry> entries;
 };
 
 }  // namespace tercet

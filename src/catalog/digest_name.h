@@ -5,8 +5,9 @@
 #include <optional>
 #include <string>
 
-#include "base/format.h"
+#include "base/error.h"
 #include "base/number.h"
+#include "catalog/ingest_provenance.h"
 
 namespace tercet {
 
@@ -29,6 +30,15 @@ inline DigestName parse_digest_name(std::string_view text) {
   const size_t offset = text.find('\0');
   if (offset == text.npos) return {.path = std::string(text)};
   return {std::string(text.substr(0, offset)), try_parse_number<uint64_t>(text.substr(offset + 1), 16)};
+}
+
+// For a file that matches a digest without an ingest checksum.
+[[noreturn]] inline void refuse_unverified_repeat(const InputFileDigest& file, const std::string& ingest_id) {
+  throw_error(
+      ErrorCode::kInvalidInput,
+      "cannot verify that {} has the same {} records as a file of batch \"{}\", which kept only a weaker checksum, "
+      "so nothing is stored; omit it if that batch stored it, and otherwise ingest it alone with a new --batch-id",
+      parse_digest_name(file.name).path, file.record_count, ingest_id);
 }
 
 }  // namespace tercet

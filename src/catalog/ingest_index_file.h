@@ -1,11 +1,12 @@
-// A dataset's *ingest index* maps each remembered ingest ID, and the digest of each ingested file, to its ingest. The
-// newest entries are in the catalog. The others are in *shards*: immutable files, one per range of hashes, that the
-// workers replicate as they do segments. These types are stored; see dataset_catalog.h.
+// A dataset's *ingest index* maps each remembered ingest ID, and the digest of each ingested file, to its ingest. It
+// also holds the file registry. The newest entries are in the catalog. The others are in *shards*: immutable files, one
+// per range of hashes, that the workers replicate as they do segments. These types are stored; see dataset_catalog.h.
 #pragma once
 
 #include <variant>
 
 #include "base/file.h"
+#include "base/hash.h"
 #include "catalog/ingest_provenance.h"
 
 namespace tercet {
@@ -29,6 +30,15 @@ struct IngestedFile {
   std::string ingest_id;
 };
 
+// The content of an entry of the file registry.
+struct RegistryValue {
+  static constexpr FeatureVersion kSinceVersion = 6;
+  std::optional<FileVersion> version;
+};
+
+// The keys of the file registry have ordinals from this one on, so they are never forgotten.
+inline constexpr uint64_t kFirstRegistryOrdinal = uint64_t{1} << 63;
+
 struct IndexKey {
   uint64_t hash = 0;     // Of the ingest ID or of the file's content.
   uint64_t ordinal = 0;  // The number of the dataset's earlier ingests.
@@ -37,13 +47,16 @@ struct IndexKey {
 
 struct IndexValue {
   uint64_t change_index = 0;  // Of the commit record that set it.
-  std::variant<IngestRecord, IngestedFile> content;
+  std::variant<IngestRecord, IngestedFile, RegistryValue> content;
 };
 
 using IndexEntry = std::pair<IndexKey, IndexValue>;
 
 uint64_t hash_ingest_id(const std::string& id, uint64_t seed);
 uint64_t hash_file_digest(const InputFileDigest& digest, uint64_t seed);
+constexpr IndexKey make_index_key(const RegistryKey& key, uint64_t seed) {
+  return {.hash = mix_bits(key[0] ^ seed), .ordinal = key[1] | kFirstRegistryOrdinal};
+}
 
 // A shard's pages divide its hashes evenly, so a lookup reads one page.
 struct ShardLayout {

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "base/feature_version.h"
+#include "catalog/file_registry.h"
 #include "record/schema.h"
 
 namespace tercet {
@@ -21,6 +23,27 @@ struct IngestProvenance {
   std::vector<InputFileDigest> files;
   std::string timezone;                            // If not empty, the dataset remembers it for later ingests.
   std::map<uint32_t, std::string> exporter_names;  // By the exporter_id that was derived from the name.
+  SinceVersion<6> since_version_6;
+  std::optional<std::vector<RegistryEntry>> registry_entries;  // Absent if the registry does not track the ingest.
+};
+
+// A state of a dataset's file registry.
+struct RegistryPosition {
+  uint64_t change_index = 0;
+  uint64_t created_sequence = 0;  // Of the dataset; 0 if it did not exist.
+};
+
+// It is *stale* if the entry of one of `keys` has changed since `position`, or if that dataset was dropped.
+struct RegistryGuard {
+  RegistryPosition position;
+  std::vector<RegistryKey> keys;
+};
+
+// What the leader needs to tell a new ingest from a repeated one.
+struct CommitConditions {
+  RegistryGuard guard;                    // If it is stale, nothing is committed.
+  bool skips_stored_files = false;        // The client has omitted the records that the registry shows as stored.
+  int64_t modification_time = INT64_MAX;  // The latest of the files, in Unix milliseconds.
 };
 
 // What an ingest takes from its dataset unless the user overrides it.

@@ -127,6 +127,26 @@ struct IngestSession::State {
     uploader->submit_segment(std::exchange(encoder.segment, {}));
   }
 
+  CommitUploadRequest finish_upload() {
+    CommitUploadRequest request{.upload = upload.upload, .ingest = ingest, .watermark = upload.watermark};
+    std::vector<Encoder*> sorted_encoders;
+    for (Encoder& encoder : encoders | std::views::values) sorted_encoders.push_back(&encoder);
+    // Placement is greedy, so the last, short segments balance best in order of size.
+    std::ranges::sort(sorted_encoders, std::greater(),
+                      [](auto* encoder) { return encoder->segment.info.record_count; });
+    for (Encoder* encoder : sorted_encoders) {
+      encoder->packer.flush_rows();
+      encoder->segment.is_partial = true;
+      finish_segment(*encoder);
+      request.input_record_count += encoder->input_record_count;
+      request.input_checksum += encoder->input_checksum;
+      request.legacy_input_checksum += encoder->legacy_input_checksum;
+      request.summary.merge_summary(encoder->summary);
+    }
+    if (uploader) request.groups = uploader->finish_uploads();
+    return request;
+  }
+
   ClusterClient& cluster;
   const OpenUploadRequest ingest;
   const size_t word_count;
@@ -140,6 +160,7 @@ struct IngestSession::State {
   std::atomic<size_t> encoder_count = 0;
   std::mutex mutex;
   std::map<std::pair<std::thread::id, bool>, Encoder> encoders;  // By thread, and whether for late rows.
+  std::optional<CommitUploadRequest> commit_request;
   bool is_commit_sent = false;
 };
 
@@ -178,31 +199,20 @@ BlockChecksums IngestSession::append_block(BlockView& block) {
   return checksums;
 }
 
-IngestReceipt IngestSession::commit_batch(const IngestProvenance& provenance) {
-  CommitUploadRequest request{.upload = state_->upload.upload,
-                              .ingest = state_->ingest,
-                              .watermark = state_->upload.watermark,
-                              .provenance = provenance};
-  std::vector<State::Encoder*> encoders;
-  for (State::Encoder& encoder : state_->encoders | std::views::values) encoders.push_back(&encoder);
-  // Placement is greedy, so the last, short segments balance best in order of size.
-  std::ranges::sort(encoders, std::greater(), [](auto* encoder) { return encoder->segment.info.record_count; });
-  for (State::Encoder* encoder : encoders) {
-    encoder->packer.flush_rows();
-    encoder->segment.is_partial = true;
-    state_->finish_segment(*encoder);
-    request.input_record_count += encoder->input_record_count;
-    request.input_checksum += encoder->input_checksum;
-    request.legacy_input_checksum += encoder->legacy_input_checksum;
-    request.summary.merge_summary(encoder->summary);
-  }
-  if (state_->uploader) request.groups = state_->uploader->finish_uploads();
+std::optional<IngestReceipt> IngestSession::commit_batch(const IngestProvenance& provenance,
+                                                         const CommitConditions& conditions) {
+  if (!state_->commit_request) state_->commit_request = state_->finish_upload();
+  CommitUploadRequest& request = *state_->commit_request;
+  request.provenance = provenance;
+  request.conditions = conditions;
   evaluate_failpoint("ingest.before_commit");
   state_->is_commit_sent = true;
   CommitUploadRequest::Response response;
   while (!response.is_finished) response = call_upload_route(state_->cluster, request);
-  return {response.sequence, response.record_count, response.expired_record_count, response.is_duplicate,
-          response.is_restored};
+  state_->is_commit_sent = !response.is_stale;
+  if (response.is_stale) return std::nullopt;
+  return IngestReceipt{response.sequence, response.record_count, response.expired_record_count, response.is_duplicate,
+                       response.is_restored};
 }
 
 }  // namespace tercet

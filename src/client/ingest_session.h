@@ -43,8 +43,9 @@ class IngestSession {
 
   // Encodes on the calling thread and uploads in bounded memory. Many threads may call it at once.
   BlockChecksums append_block(BlockView& block);
-  // On return the records are on two machines, in the catalog and in the replicas' commit records.
-  IngestReceipt commit_batch(const IngestProvenance& provenance = {});
+  // On return the records are on two machines, in the catalog and in the replicas' commit records. Returns nullopt
+  // instead if the guard is stale, and may then be called again.
+  std::optional<IngestReceipt> commit_batch(const IngestProvenance& provenance, const CommitConditions& conditions);
 
  private:
   struct State;

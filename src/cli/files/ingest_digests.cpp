@@ -1,57 +1,125 @@
 #include "cli/files/ingest_digests.h"
 
+#include <malloc.h>
+
+#include <atomic>
 #include <map>
 #include <ranges>
 
 #include "base/error.h"
 #include "catalog/digest_name.h"
+#include "cli/terminal.h"
 
 namespace tercet {
 namespace {
 
-constexpr size_t kMaxNameSize = kMaxInputFileNameBytes - kDigestNameSuffixBytes;
+// Wide records need the largest buffers per thread.
+constexpr size_t kMaxNarrowWordCount = 32;
+constexpr size_t kMaxWideThreadCount = 6;
 
-// The end of a path tells files apart best.
-std::string shorten_path(const std::string& path) {
-  constexpr std::string_view kEllipsis = "...";
-  if (path.size() <= kMaxNameSize) return path == "-" ? "stdin" : path;
-  return std::string(kEllipsis) + path.substr(path.size() - kMaxNameSize + kEllipsis.size());
+InputFiles add_files(InputFiles listing, std::span<const TrackedFile> files) {
+  listing.files.append_range(files | std::views::transform(&TrackedFile::input));
+  return listing;
+}
+
+// Thread-safe.
+void add_records(FileRecords& records, size_t count, BlockChecksums checksums) {
+  std::atomic_ref(records.count) += count;
+  std::atomic_ref(records.multiset_checksum) += checksums.multiset_checksum;
+  std::atomic_ref(records.checksum) += checksums.ingest_checksum;
 }
 
 }  // namespace
 
-void FileDigests::add_block(size_t file_index, size_t record_count, BlockChecksums checksums) {
-  sums_[file_index].record_count += record_count;
-  sums_[file_index].checksum += checksums.multiset_checksum;
-  sums_[file_index].ingest_checksum += checksums.ingest_checksum;
+DigestingReader::DigestingReader(InputOptions options, std::span<TrackedFile> files, InputFiles listing)
+    : InputReader(std::move(options), add_files(std::move(listing), files)), files_(files) {
+  // Otherwise glibc raises its mmap threshold, and each thread's heap keeps the Parquet pages that it has freed.
+  // Segment chunks of 256 KiB and text chunks of 512 KiB stay in the heap.
+  const bool is_parquet = get_mapping().format_name.contains("Parquet");
+  mallopt(M_MMAP_THRESHOLD, is_parquet ? 300 * kKiB : 768 * kKiB);
+  mallopt(M_TRIM_THRESHOLD, is_parquet ? 512 * kKiB : 2 * kMiB);
+  if (is_parquet) mallopt(M_ARENA_MAX, 4);
 }
 
-void FileDigests::check_files_differ() const {
-  std::map<std::pair<uint64_t, uint64_t>, const InputFile*> files;  // By record count and checksum.
-  for (const auto& [file, sums] : std::views::zip(files_, sums_)) {
-    if (sums.record_count == 0) continue;
-    const auto [entry, is_new] = files.try_emplace({sums.record_count, sums.ingest_checksum}, &file);
-    // The copies of a frequent record can fill several parts.
-    const bool is_same_export = file.export_schema && file.export_schema == entry->second->export_schema;
-    check_input(is_new || is_same_export,
-                "{} has the same {} records as {}; remove one of them, or pass a new --batch-id to store both",
-                file.path, sums.record_count.load(), entry->second->path);
+BlockChecksums DigestingReader::compute_checksums(Block& block) const {
+  return compute_block_checksums(block, get_schema().get_word_count());
+}
+
+size_t DigestingReader::choose_open_segment_bytes() const {
+  if (get_schema().get_word_count() > kMaxNarrowWordCount) return 96 * kMiB;
+  // Flows compress well.
+  const std::vector<Column> flow_columns = find_builtin_schema("flow").value().columns;
+  return std::ranges::equal(get_schema().columns | std::views::take(flow_columns.size()), flow_columns) ? 192 * kMiB
+                                                                                                        : 128 * kMiB;
+}
+
+std::optional<InputReport> DigestingReader::read_new_records(
+    size_t thread_count, const std::function<BlockChecksums(Block&)>& consume_block) {
+  if (get_schema().get_word_count() > kMaxNarrowWordCount) thread_count = std::min(thread_count, kMaxWideThreadCount);
+  for (TrackedFile& file : files_) {
+    file.records = {};
+    if (file.stored_record_count > 0) thread_count = 1;  // One thread keeps the records in input order.
+  }
+  bool has_changed_prefix = false;
+  const auto remove_stored_rows = [&](TrackedFile& file, Block& block) {
+    const size_t row_count = block.get_row_count();
+    const size_t stored_count = std::min<uint64_t>(row_count, file.stored_record_count - file.records.count);
+    block.set_row_count(stored_count);
+    add_records(file.records, stored_count, compute_checksums(block));
+    has_changed_prefix |=
+        file.records.count == file.stored_record_count && file.records.checksum != file.stored_checksum;
+    for (size_t word = 0; word < block.get_word_count(); ++word) {
+      Word* words = block.get_mutable_words(word);
+      std::copy(words + stored_count, words + row_count, words);
+    }
+    block.set_row_count(row_count - stored_count);
+  };
+  ProgressLine progress_line;
+  std::atomic<uint64_t> record_count = 0;
+  const auto start_time = Clock::now();
+  InputReport report = read_blocks(thread_count, [&](Block& block, size_t file_index) {
+    TrackedFile& file = files_[file_index];
+    if (std::atomic_ref(file.records.count) < file.stored_record_count) remove_stored_rows(file, block);
+    add_records(file.records, block.get_row_count(), consume_block(block));
+    const uint64_t total_count = record_count += block.get_row_count();
+    const auto fraction = get_progress();
+    progress_line.show_text(format_text("ingest: {}{} records, {:.1f}M/s",
+                                        fraction ? format_text("{:.0f}%, ", 100 * *fraction) : "", total_count,
+                                        total_count / 1e6 / get_seconds_since(start_time)));
+  });
+  report.record_count = record_count;
+  for (const auto& [file, ends] : std::views::zip(files_, report.end_records)) {
+    file.records.first_checksum = ends.first_checksum;
+    file.records.last_checksum = ends.last_checksum;
+    has_changed_prefix |= file.records.count < file.stored_record_count;
+  }
+  return has_changed_prefix ? std::nullopt : std::optional(std::move(report));
+}
+
+bool are_parts_of_one_export(const InputFile& left, const InputFile& right) {
+  return left.export_schema && left.export_schema == right.export_schema;
+}
+
+void check_files_differ(std::span<const TrackedFile> files) {
+  std::map<RegistryKey, const InputFile*> first_files;  // By content.
+  for (const TrackedFile& file : files) {
+    if (file.records.count == 0) continue;
+    const auto [entry, is_new] = first_files.try_emplace(file.make_content_key(), &file.input);
+    check_input(is_new || are_parts_of_one_export(file.input, *entry->second),
+                "{} has the same {} records as {}; remove one of them, or pass --skip-stored to store them once",
+                file.input.path, file.records.count, entry->second->path);
   }
 }
 
-std::vector<InputFileDigest> FileDigests::list_digests() const {
+std::vector<InputFileDigest> list_digests(std::span<const TrackedFile> files) {
   // The index keeps one entry per ingest and multiset checksum, so the entry of colliding files must match them all.
-  std::map<uint64_t, std::optional<uint64_t>> ingest_checksums;
-  for (const Sums& sums : sums_) {
-    auto& checksum = ingest_checksums.try_emplace(sums.checksum, sums.ingest_checksum.load()).first->second;
-    if (checksum != sums.ingest_checksum.load()) checksum.reset();
-  }
+  std::map<uint64_t, std::set<uint64_t>> checksums;
+  for (const TrackedFile& file : files) checksums[file.records.multiset_checksum].insert(file.records.checksum);
   std::vector<InputFileDigest> digests;
-  for (const auto& [file, sums] : std::views::zip(files_, sums_)) {
-    if (sums.record_count == 0) continue;
-    digests.push_back({.name = format_digest_name({shorten_path(file.path), ingest_checksums.at(sums.checksum)}),
-                       .record_count = sums.record_count,
-                       .checksum = sums.checksum});
+  for (const TrackedFile& file : files) {
+    if (file.records.count == 0) continue;
+    InputFileDigest& digest = digests.emplace_back(file.make_digest());
+    if (checksums.at(digest.checksum).size() > 1) digest.name = parse_digest_name(digest.name).path;
   }
   return digests;
 }

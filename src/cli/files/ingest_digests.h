@@ -1,33 +1,37 @@
 #pragma once
 
-#include <atomic>
-
+#include "cli/files/tracked_file.h"
 #include "client/ingest_session.h"
-#include "formats/input/input_files.h"
+#include "formats/input/input_reader.h"
 
 namespace tercet {
 
-// Sums each input file's record count and checksums, by which a second delivery of a file is recognized.
-class FileDigests {
- public:
-  explicit FileDigests(std::span<const InputFile> files) : files_(files), sums_(files.size()) {}
+inline constexpr size_t kMaxIngestThreadCount = 16;  // Bounds the client's memory.
 
-  // Thread-safe.
-  void add_block(size_t file_index, size_t record_count, BlockChecksums checksums);
-  // Throws kInvalidInput if two files have the same records, unless they are parts of one export.
-  void check_files_differ() const;
-  // Omits the files without records.
-  std::vector<InputFileDigest> list_digests() const;
+// Reads the records of files that are not stored yet, and sums each file's record count and checksums, by which a
+// second delivery of it is recognized.
+class DigestingReader : public InputReader {
+ public:
+  // `listing` has the paths that are not read. `files` must not be empty, and must outlive the reader.
+  DigestingReader(InputOptions options, std::span<TrackedFile> files, InputFiles listing = {});
+
+  // Passes each file's records after its `stored_record_count` to `consume_block`, which returns their checksums, and
+  // sets its `records`. Shows the progress. Returns nullopt if the omitted records do not have `stored_checksum`.
+  std::optional<InputReport> read_new_records(size_t thread_count,
+                                              const std::function<BlockChecksums(Block&)>& consume_block);
+  BlockChecksums compute_checksums(Block& block) const;
+  // With the limit on threads, this keeps the client under 512 MiB.
+  size_t choose_open_segment_bytes() const;
 
  private:
-  struct Sums {
-    std::atomic<uint64_t> record_count = 0;
-    std::atomic<uint64_t> checksum = 0;
-    std::atomic<uint64_t> ingest_checksum = 0;
-  };
-
-  std::span<const InputFile> files_;
-  std::vector<Sums> sums_;
+  std::span<TrackedFile> files_;
 };
+
+// Throws kInvalidInput if two files have the same records, unless they are parts of one export.
+void check_files_differ(std::span<const TrackedFile> files);
+// The copies of a frequent record can fill several parts, so these may have the same records.
+bool are_parts_of_one_export(const InputFile& left, const InputFile& right);
+// Omits the files without records.
+std::vector<InputFileDigest> list_digests(std::span<const TrackedFile> files);
 
 }  // namespace tercet

@@ -22,13 +22,16 @@ constexpr Duration kMaxSourceDuration = 250ms;
 // A flush then still moves about 64 entries.
 constexpr uint64_t kBuffersPerShard = 6;
 constexpr uint64_t kShardsPerBuffer = 128;
+// The file registry adds shards for ever, so the buffer stops growing at this many.
+constexpr size_t kMaxBufferedShardCount = 2048;
 // Of the ingests that stored one file again and again, a shard keeps the latest. A hash with this many entries
 // in its shard is *saturated*: older live entries may have been dropped.
 constexpr size_t kMaxEntriesPerHash = 8;
 
 bool is_flush_due(const IngestHistory& ingests, const StorageSettings& settings) {
   const uint64_t limit = settings.index_buffer_entry_count;
-  return ingests.buffer.size() > limit + limit * ingests.shards.size() / kShardsPerBuffer;
+  return ingests.buffer.size() >
+         limit + limit * std::min(ingests.shards.size(), kMaxBufferedShardCount) / kShardsPerBuffer;
 }
 
 // Of two entries with one key, the buffer's is the newer.
@@ -76,6 +79,13 @@ std::vector<IndexEntry> limit_entries(std::vector<IndexEntry> entries, const std
   return kept;
 }
 
+bool has_digest(const IndexEntry& entry, const InputFileDigest& digest) {
+  const auto* file = std::get_if<IngestedFile>(&entry.second.content);
+  return file != nullptr && file->digest.record_count == digest.record_count &&
+         file->digest.checksum == digest.checksum &&
+         parse_digest_name(file->digest.name).may_equal_content(parse_digest_name(digest.name));
+}
+
 std::vector<IndexEntry> list_buffered_entries(const IngestHistory& ingests, uint64_t first_hash, uint64_t last_hash) {
   return {ingests.buffer.lower_bound({.hash = first_hash}), ingests.buffer.upper_bound({last_hash, UINT64_MAX})};
 }
@@ -119,10 +129,11 @@ std::vector<IndexEntry> IngestIndex::read_pages(Lock& lock, const std::string& d
   }
   for (const auto& [group, worker] : damaged_sources) replicas_.suspect_copy(group, worker);
   if (failure) {
-    throw_error(ErrorCode::kUnavailable,
-                "cannot read the batch IDs of dataset \"{}\": {}. If every copy is lost, lower batch_retention_count "
-                "until those IDs are forgotten",
-                dataset, failure->what());
+    throw_error(
+        ErrorCode::kUnavailable,
+        "cannot read the batch IDs of dataset \"{}\": {}. If every copy is lost, decommission their workers, and "
+        "lower batch_retention_count until those IDs are forgotten",
+        dataset, failure->what());
   }
   return entries;
 }
@@ -130,7 +141,13 @@ std::vector<IndexEntry> IngestIndex::read_pages(Lock& lock, const std::string& d
 IndexShard IngestIndex::write_shard(Lock& lock, SegmentId id, ShardLayout layout, std::span<const IndexEntry> entries) {
   IndexShard shard{.layout = layout};
   if (entries.empty()) return shard;
-  for (const IndexEntry& entry : entries) shard.last_ordinal = std::max(shard.last_ordinal, entry.first.ordinal);
+  for (const auto& [key, value] : entries) {
+    if (key.ordinal < kFirstRegistryOrdinal) {
+      shard.last_ordinal = std::max(shard.last_ordinal, key.ordinal);
+    } else {
+      shard.registry_change_index = std::max(shard.registry_change_index, value.change_index);
+    }
+  }
   const PlacementOffer offer = placement_.offer_placements(1).front();
   std::vector<ReplicaReceipt> receipts;
   {
@@ -208,6 +225,23 @@ void IngestIndex::flush_shard(Lock& lock, const std::string& name) {
   catalog_.append_change(change);
 }
 
+void IngestIndex::discard_lost_shard(const std::string& name) {
+  // A new leader does not know what a worker that is down holds.
+  const auto is_down = [](const StorageWorker& worker) { return worker.is_member && !worker.is_up; };
+  if (replicas_.count_segments(GroupHealth::kLost) == 0 ||
+      std::ranges::any_of(replicas_.get_workers() | std::views::values, is_down))
+    return;
+  const IngestHistory& ingests = catalog_.get_catalog().get_dataset(name).ingests;
+  const auto lost_shard = std::ranges::find_if(ingests.shards, [&](const IndexShard& shard) {
+    return shard.layout.page_count > 0 && shard.last_ordinal < ingests.forgotten_count &&
+           replicas_.get_group(shard.file.info.id).health == GroupHealth::kLost;
+  });
+  if (lost_shard == ingests.shards.end()) return;
+  spdlog::warn("index_shard_discarded dataset={} file={:016x}", name, lost_shard->file.info.id);
+  const ShardLayout layout{.first_hash = lost_shard->layout.first_hash, .last_hash = lost_shard->layout.last_hash};
+  catalog_.append_change(FlushIngestIndex{.dataset = name, .shards = {{.layout = layout}}});
+}
+
 void IngestIndex::run_flush_loop(const std::stop_token& stop_token) {
   for (bool has_flushed = false; sleep_unless_stopped(has_flushed ? 0ms : kFlushInterval, stop_token);) {
     has_flushed = false;
@@ -217,8 +251,9 @@ void IngestIndex::run_flush_loop(const std::stop_token& stop_token) {
     std::erase_if(next_hashes_, [&](const auto& entry) { return !catalog.datasets.contains(entry.first); });
     std::vector<std::string> names;
     for (const auto& [name, dataset] : catalog.datasets) {
-      if (dataset.dropped_sequence == kNeverRemoved && is_flush_due(dataset.ingests, catalog.settings))
-        names.push_back(name);
+      if (dataset.dropped_sequence != kNeverRemoved) continue;
+      discard_lost_shard(name);
+      if (is_flush_due(dataset.ingests, catalog.settings)) names.push_back(name);
     }
     for (const std::string& name : names) {
       try {
@@ -234,7 +269,38 @@ void IngestIndex::run_flush_loop(const std::stop_token& stop_token) {
   }
 }
 
-std::vector<IndexEntry> IngestLookup::find_entries(const std::function<uint64_t(uint64_t)>& hash_key) {
+void IngestLookup::expect_lookups(std::span<const RegistryKey> keys, std::span<const InputFileDigest> digests) {
+  const Dataset* dataset = index_.catalog_.get_catalog().find_dataset(dataset_);
+  if (dataset == nullptr) return;
+  const uint64_t seed = dataset->ingests.hash_seed;
+  for (const RegistryKey& key : keys) expected_hashes_.insert(make_index_key(key, seed).hash);
+  for (const InputFileDigest& digest : digests) expected_hashes_.insert(hash_file_digest(digest, seed));
+}
+
+void IngestLookup::read_page(SegmentId id, ShardLayout layout, uint64_t hash) {
+  const uint32_t page_index = layout.get_page_index(hash);
+  const auto start_time = Clock::now();
+  const std::vector<IndexEntry> page = index_.read_pages(lock_, dataset_, id, page_index, 1, source_offset_);
+  source_duration_ += Clock::now() - start_time;
+  if (source_duration_ > kMaxSourceDuration) {
+    ++source_offset_;
+    source_duration_ = {};
+  }
+  const auto is_in_page = [&](uint64_t other_hash) {
+    return layout.first_hash <= other_hash && other_hash <= layout.last_hash &&
+           layout.get_page_index(other_hash) == page_index;
+  };
+  auto expected = expected_hashes_.insert(hash).first;
+  while (expected != expected_hashes_.begin() && is_in_page(*std::prev(expected))) --expected;
+  for (; expected != expected_hashes_.end() && is_in_page(*expected); ++expected) {
+    const auto get_hash = [](const IndexEntry& entry) { return entry.first.hash; };
+    shard_entries_.try_emplace({id, *expected}, std::from_range,
+                               std::ranges::equal_range(page, *expected, {}, get_hash));
+  }
+}
+
+std::vector<IndexEntry> IngestLookup::find_entries(const std::function<uint64_t(uint64_t)>& hash_key,
+                                                   std::optional<uint64_t> registry_index) {
   while (true) {
     index_.catalog_.check_serving();
     const Dataset* dataset = index_.catalog_.get_catalog().find_dataset(dataset_);
@@ -244,25 +310,42 @@ std::vector<IndexEntry> IngestLookup::find_entries(const std::function<uint64_t(
     const IndexShard& shard = ingests.get_shard(hash);
     const std::pair key(shard.file.info.id, hash);
     const auto stored = shard_entries_.find(key);
-    if (shard.layout.page_count == 0 || stored != shard_entries_.end()) {
+    const bool is_relevant =
+        registry_index ? shard.registry_change_index > *registry_index : shard.last_ordinal >= ingests.forgotten_count;
+    if (shard.layout.page_count == 0 || !is_relevant || stored != shard_entries_.end()) {
       std::vector<IndexEntry> entries = merge_entries(
           list_buffered_entries(ingests, hash, hash),
           stored == shard_entries_.end() ? std::vector<IndexEntry>() : stored->second, ingests.forgotten_count);
       std::ranges::reverse(entries);
       return entries;
     }
-    const auto start_time = Clock::now();
-    std::vector<IndexEntry> page =
-        index_.read_pages(lock_, dataset_, key.first, shard.layout.get_page_index(hash), 1, source_offset_);
-    source_duration_ += Clock::now() - start_time;
-    if (source_duration_ > kMaxSourceDuration) {
-      ++source_offset_;
-      source_duration_ = {};
-    }
-    std::erase_if(page, [&](const IndexEntry& entry) { return entry.first.hash != hash; });
-    page.shrink_to_fit();
-    shard_entries_.emplace(key, std::move(page));
+    read_page(key.first, shard.layout, hash);
   }
+}
+
+std::optional<IndexValue> IngestLookup::find_registry_entry(const RegistryKey& key, uint64_t after_index) {
+  const auto hash_key = [&](uint64_t seed) { return make_index_key(key, seed).hash; };
+  for (auto& [index_key, value] : find_entries(hash_key, after_index)) {
+    if (index_key.ordinal == make_index_key(key, 0).ordinal && value.change_index > after_index)
+      return std::move(value);
+  }
+  return std::nullopt;
+}
+
+bool IngestLookup::is_guard_stale(const RegistryGuard& guard) {
+  const auto [change_index, created_sequence] = guard.position;
+  const Dataset* dataset = index_.catalog_.get_catalog().find_dataset(dataset_);
+  if (created_sequence != 0 && (dataset == nullptr || dataset->created_sequence != created_sequence)) return true;
+  expect_lookups(guard.keys, {});
+  return std::ranges::any_of(
+      guard.keys, [&](const RegistryKey& key) { return find_registry_entry(key, change_index).has_value(); });
+}
+
+std::optional<IndexValue> IngestLookup::find_file(const InputFileDigest& digest) {
+  for (IndexEntry& entry : find_entries([&](uint64_t seed) { return hash_file_digest(digest, seed); })) {
+    if (has_digest(entry, digest)) return std::move(entry.second);
+  }
+  return std::nullopt;
 }
 
 std::optional<IndexEntry> IngestLookup::find_ingest(const std::string& id) {
@@ -288,13 +371,8 @@ std::optional<RepeatedFile> IngestLookup::find_live_file(const InputFileDigest& 
   const auto stored_count =
       std::ranges::count_if(entries, [&](const IndexEntry& entry) { return !buffer.contains(entry.first); });
   for (const IndexEntry& entry : entries) {
-    const auto* file = std::get_if<IngestedFile>(&entry.second.content);
-    if (file != nullptr && file->digest.record_count == digest.record_count &&
-        file->digest.checksum == digest.checksum &&
-        parse_digest_name(file->digest.name).may_equal_content(parse_digest_name(digest.name)) &&
-        !is_file_removed(entry)) {
-      return RepeatedFile{.file = digest, .earlier_file = *file};
-    }
+    if (has_digest(entry, digest) && !is_file_removed(entry))
+      return RepeatedFile{.file = digest, .earlier_file = std::get<IngestedFile>(entry.second.content)};
   }
   if (std::cmp_less(stored_count, kMaxEntriesPerHash)) return std::nullopt;
   return RepeatedFile{.file = digest};
@@ -302,8 +380,8 @@ std::optional<RepeatedFile> IngestLookup::find_live_file(const InputFileDigest& 
 
 std::optional<RepeatedFile> IngestLookup::find_repeated_file(std::span<const InputFileDigest> files) {
   const Dataset* dataset = index_.catalog_.get_catalog().find_dataset(dataset_);
-  const bool has_single_digests =
-      dataset != nullptr && dataset->ingests.forgotten_count < dataset->single_digest_ingest_count;
+  const bool has_single_digests = dataset != nullptr && dataset->has_single_digests();
+  expect_lookups({}, files);
   InputFileDigest prefix;  // Digests add up, so the first files can match the whole input of such an ingest.
   for (const InputFileDigest& file : files) {
     if (auto repeat = find_live_file(file)) return repeat;

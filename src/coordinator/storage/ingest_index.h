@@ -22,6 +22,9 @@ class IngestIndex {
   void flush_shard(Lock& lock, const std::string& name);
   IndexShard write_shard(Lock& lock, SegmentId id, ShardLayout layout, std::span<const IndexEntry> entries);
   void wait_for_copies(Lock& lock, std::span<const IndexShard> shards);
+  // Replaces a shard that has no copy left by an empty one, once its ingests are forgotten. Its part of the file
+  // registry would otherwise block ingests for ever.
+  void discard_lost_shard(const std::string& name);
   void run_flush_loop(const std::stop_token& stop_token);
 
   CatalogService& catalog_;
@@ -51,6 +54,13 @@ class IngestLookup {
   std::optional<IndexEntry> find_ingest(const std::string& id);
   // Returns one of `files` whose content a remembered ingest has stored, unless that was undone.
   std::optional<RepeatedFile> find_repeated_file(std::span<const InputFileDigest> files);
+  // Returns the value, whose content is an IngestedFile, of a file with `digest` of any remembered ingest.
+  std::optional<IndexValue> find_file(const InputFileDigest& digest);
+  // Returns the value, whose content is a RegistryValue, of `key` if it was set after the change `after_index`.
+  std::optional<IndexValue> find_registry_entry(const RegistryKey& key, uint64_t after_index = 0);
+  bool is_guard_stale(const RegistryGuard& guard);
+  // Announces lookups, so that one read of a page serves all of them that need it.
+  void expect_lookups(std::span<const RegistryKey> keys, std::span<const InputFileDigest> digests);
   // Returns whether `entry` is that of a file whose ingest was undone or forgotten.
   bool is_file_removed(const IndexEntry& entry);
   // Repeats `lookups` until they have not released the lock, so that their results all hold now.
@@ -58,14 +68,19 @@ class IngestLookup {
 
  private:
   std::optional<RepeatedFile> find_live_file(const InputFileDigest& digest);
-  // Returns the remembered entries with the hash that `hash_key(seed)` returns, newest first.
-  std::vector<IndexEntry> find_entries(const std::function<uint64_t(uint64_t)>& hash_key);
+  // Returns the remembered entries with the hash that `hash_key(seed)` returns, newest first. With
+  // `registry_index`, it needs to return only those of the file registry that were set after that change.
+  std::vector<IndexEntry> find_entries(const std::function<uint64_t(uint64_t)>& hash_key,
+                                       std::optional<uint64_t> registry_index = std::nullopt);
+  // Adds the entries of the expected hashes in the page of `hash` to `shard_entries_`.
+  void read_page(SegmentId id, ShardLayout layout, uint64_t hash);
 
   IngestIndex& index_;
   Lock& lock_;
   std::string dataset_;
   size_t source_offset_ = 0;
   Clock::duration source_duration_{};  // Of the reads with this `source_offset_`.
+  std::set<uint64_t> expected_hashes_;
   std::map<std::pair<SegmentId, uint64_t>, std::vector<IndexEntry>> shard_entries_;  // By file and hash.
 };
 

@@ -10,6 +10,10 @@ namespace {
 constexpr size_t kMaxNameLength = 128;
 constexpr size_t kMaxIngestIdLength = 256;
 
+void check_length(std::string_view field, const std::string& text, size_t limit) {
+  check_input(text.size() <= limit, "{} has {} bytes; the limit is {}", field, text.size(), limit);
+}
+
 }  // namespace
 
 void validate_ingest(const OpenUploadRequest& request) {
@@ -42,14 +46,36 @@ void validate_commit(const CommitUploadRequest& request) {
   check_input(record_count <= request.input_record_count &&
                   (record_count == 0 || request.summary.bounds.size() == request.ingest.schema.get_word_count()),
               "the segments of upload {} do not match its record count or summary", request.upload);
-  const auto check_length = [](std::string_view field, const std::string& text, size_t limit) {
-    check_input(text.size() <= limit, "{} has {} bytes; the limit is {}", field, text.size(), limit);
-  };
   const IngestProvenance& provenance = request.provenance;
   check_length("the time zone", provenance.timezone, kMaxNameLength);
   for (const InputFileDigest& file : provenance.files) check_length("a file name", file.name, kMaxInputFileNameBytes);
   for (const auto& [id, name] : provenance.exporter_names)
     check_length("an exporter name", name, kMaxExporterNameBytes);
+  if (provenance.registry_entries) validate_registry_entries(*provenance.registry_entries);
+}
+
+void validate_registry_entries(std::span<const RegistryEntry> entries) {
+  for (const auto& [key, version] : entries) {
+    if (!version) continue;
+    check_length("a path", version->path, kMaxRegistryPathBytes);
+    check_length("a batch ID", version->ingest_id, kMaxIngestIdLength);
+  }
+}
+
+uint64_t estimate_registry_memory(std::span<const RegistryEntry> entries) {
+  constexpr uint64_t kNodeBytes = 256;
+  constexpr uint64_t kCopyCount = 6;
+  uint64_t size = 0;
+  for (const RegistryEntry& entry : entries) size += kNodeBytes + kCopyCount * encode_message(entry).size();
+  return size;
+}
+
+void check_digests_complete(const Dataset& dataset, const CommitUploadRequest& request) {
+  check_input(
+      !dataset.has_single_digests() || (request.ingest.has_explicit_id && !request.conditions.skips_stored_files),
+      "cannot verify that the input is new, since dataset \"{}\" still remembers batches of release 0.1.0, which "
+      "kept no file digests; name only files that are not stored, with a new --batch-id and without --skip-stored",
+      request.ingest.dataset);
 }
 
 void check_exporter_names(const Dataset& dataset, const IngestProvenance& provenance) {
@@ -70,6 +96,12 @@ void check_repeat(const CommitUploadRequest& request, const IngestRecord& ingest
       "batch ID \"{}\" was already used for other records: {} with checksum {:016x}, not {} with {:016x}{}", ingest.id,
       ingest.input_record_count, ingest.input_checksum, request.input_record_count, request.input_checksum,
       ingest.is_undone ? "; that batch was undone, but its ID stays reserved, so use another" : "");
+  // The older checksum can collide, so it confirms only files that have not been modified since the ingest.
+  check_input(
+      ingest.input_checksum == request.input_checksum || request.conditions.modification_time <= ingest.commit_time,
+      "cannot verify that the input repeats batch \"{}\", which is older than the input and kept only a weaker "
+      "checksum, so nothing is stored; if the input has other records, use another batch ID",
+      ingest.id);
   check_input(ingest.upload == request.upload || !ingest.is_undone,
               "batch \"{}\" was undone; use another batch ID to ingest its records again", ingest.id);
 }
@@ -80,14 +112,15 @@ void refuse_duplicate_file(const RepeatedFile& repeat) {
   if (!earlier_file) {
     throw_error(ErrorCode::kInvalidInput,
                 "{} has the same {} records as more batches than the index tracks, and not all of them may be undone, "
-                "so nothing is stored; pass a new --batch-id to store them",
+                "so nothing is stored; pass --skip-stored to store only the other files",
                 path, file.record_count);
   }
-  const std::string earlier_name = parse_digest_name(earlier_file->digest.name).path;
-  throw_error(ErrorCode::kInvalidInput,
-              "{} has the same {} records as {}batch \"{}\", so nothing is stored; pass a new --batch-id to store them "
-              "again",
-              path, file.record_count, earlier_name.empty() ? "" : earlier_name + " of ", earlier_file->ingest_id);
+  const DigestName earlier_name = parse_digest_name(earlier_file->digest.name);
+  if (!earlier_name.ingest_checksum) refuse_unverified_repeat(file, earlier_file->ingest_id);
+  throw_error(ErrorCode::kInvalidInput, "{} has the same {} records as {} of batch \"{}\", so nothing is stored; {}",
+              path, file.record_count, earlier_name.path, earlier_file->ingest_id,
+              path == "stdin" ? "if the dataset should have them twice, give the ingest a new batch ID"
+                              : "pass --skip-stored to store only the files that are not stored yet");
 }
 
 }  // namespace tercet

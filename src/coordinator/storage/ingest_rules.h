@@ -1,4 +1,4 @@
-// What the leader requires of an ingest. Each function throws kInvalidInput.
+// What the leader requires of an ingest. Each check throws kInvalidInput.
 #pragma once
 
 #include "catalog/dataset.h"
@@ -8,6 +8,11 @@ namespace tercet {
 
 void validate_ingest(const OpenUploadRequest& request);
 void validate_commit(const CommitUploadRequest& request);
+void validate_registry_entries(std::span<const RegistryEntry> entries);
+// Returns the memory that a change with `entries` takes in the catalog, the log, a checkpoint and the requests to etcd.
+uint64_t estimate_registry_memory(std::span<const RegistryEntry> entries);
+// Requires that `request` does not rely on file digests that `dataset` lacks.
+void check_digests_complete(const Dataset& dataset, const CommitUploadRequest& request);
 // Requires that no exporter ID of `provenance` stands for another name in `dataset`.
 void check_exporter_names(const Dataset& dataset, const IngestProvenance& provenance);
 // Requires that `request` repeats the records of `ingest`, which has the same ID, and that it was not undone.

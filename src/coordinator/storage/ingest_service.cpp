@@ -31,9 +31,9 @@ bool is_upload_lost(ReplicaMap& replicas, const UploadedGroup& uploaded) {
          });
 }
 
-template <class Request>
-void add_upload_route(HttpServer& server, IngestService* service,
-                      typename Request::Response (IngestService::*method)(const Request&)) {
+template <class Service, class Request>
+void add_upload_route(HttpServer& server, Service* service,
+                      typename Request::Response (Service::*method)(const Request&)) {
   server.add_json_route("POST", Request::kRoute, [service, method](const HttpRequest&, const Json& body) {
     return wrap_message(encode_rpc_message((service->*method)(decode_rpc_message<Request>(unwrap_message(body)))));
   });
@@ -55,6 +55,8 @@ IngestService::IngestService(const RewriteServices& services, IngestIndex& index
   add_upload_route(server, this, &IngestService::extend_upload);
   add_upload_route(server, this, &IngestService::commit_upload);
   add_upload_route(server, this, &IngestService::abort_upload);
+  add_upload_route(server, &registry_, &RegistryService::read_entries);
+  add_upload_route(server, &registry_, &RegistryService::write_entries);
 }
 
 // Every ingest starts with this request, so it waits only for the change that created the dataset.
@@ -195,19 +197,25 @@ void IngestService::check_upload_open(const CommitUploadRequest& request) const 
   }
 }
 
-std::optional<IndexEntry> IngestService::check_commit(IngestLookup& lookup, const CommitUploadRequest& request) {
-  std::optional<IndexEntry> entry;
+IngestService::CommitState IngestService::check_commit(IngestLookup& lookup, const CommitUploadRequest& request) {
+  const bool refuses_duplicates = !request.ingest.has_explicit_id && !request.conditions.skips_stored_files;
+  CommitState state;
   std::optional<RepeatedFile> duplicate;
   lookup.run_atomically([&] {
-    entry = lookup.find_ingest(request.ingest.ingest_id);
-    if (!entry && !request.ingest.has_explicit_id) duplicate = lookup.find_repeated_file(request.provenance.files);
+    state = {.entry = lookup.find_ingest(request.ingest.ingest_id)};
+    if (state.entry) return;
+    state.is_stale = lookup.is_guard_stale(request.conditions.guard);
+    if (refuses_duplicates) duplicate = lookup.find_repeated_file(request.provenance.files);
   });
   const Dataset* dataset = find_dataset(request.ingest);
-  if (entry) return entry;
+  if (state.entry) return state;
   if (duplicate) refuse_duplicate_file(*duplicate);
-  if (dataset != nullptr) check_exporter_names(*dataset, request.provenance);
+  if (dataset != nullptr) {
+    check_digests_complete(*dataset, request);
+    check_exporter_names(*dataset, request.provenance);
+  }
   check_upload_open(request);
-  return std::nullopt;
+  return state;
 }
 
 // A receipt counts only while its worker is up in the same incarnation, or has listed the file since.
@@ -256,19 +264,23 @@ CommitIngest IngestService::describe_ingest(const CommitUploadRequest& request) 
   return change;
 }
 
-void IngestService::append_ingest(CommitIngest change) {
+void IngestService::append_ingest(CommitIngest change, const CommitConditions& conditions) {
   IngestRecord& ingest = change.ingest;
   ingest.commit_time = get_unix_milliseconds();
   for (const DatasetGroup& group : change.groups) ingest.record_count += group.info.record_count;
   const Word watermark = get_ingest_watermark(catalog_.get_catalog().find_dataset(change.dataset));
   const auto is_expired = [&](const DatasetGroup& group) { return group.info.time_bounds.maximum < watermark; };
-  if (ingest.input_record_count > 0 && std::ranges::all_of(change.groups, is_expired)) {
+  // An expired file must not fail every later ingest of its directory.
+  if (!conditions.skips_stored_files && ingest.input_record_count > 0 &&
+      std::ranges::all_of(change.groups, is_expired)) {
     throw_error(ErrorCode::kInvalidInput,
                 "all {} records are below the watermark {} of dataset \"{}\", so nothing is stored",
                 ingest.input_record_count, format_json(format_time(watermark)), change.dataset);
   }
   const size_t file_count = change.provenance.files.size();
-  check_free_memory(kCommitBytesPerFile * file_count, format_text("an ingest of {} files", file_count));
+  const uint64_t registry_bytes = change.provenance.registry_entries.transform(estimate_registry_memory).value_or(0);
+  check_free_memory(kCommitBytesPerFile * file_count + registry_bytes,
+                    format_text("an ingest of {} files", file_count));
   evaluate_failpoint("commit.before_catalog");
   catalog_.append_change(SetRetentionTime{catalog_.get_log().get_retention_time()});
   catalog_.append_change(std::move(change));
@@ -289,7 +301,7 @@ void IngestService::commit_unexpired_rows(const OperationScope& scope, const Com
   }
   IngestLookup lookup(index_, scope.lock, scope.dataset);
   do {
-    if (check_commit(lookup, request)) return;
+    if (check_commit(lookup, request).is_final()) return;
   } while (!rewriter.advance_steps());
   if (!are_groups_durable(request)) return;
   ReplaceGroups replacement;
@@ -297,7 +309,7 @@ void IngestService::commit_unexpired_rows(const OperationScope& scope, const Com
   const GroupSet removed(replacement.removed.begin(), replacement.removed.end());
   std::erase_if(change.groups, [&](const DatasetGroup& group) { return removed.contains(group.info.id); });
   change.groups.append_range(replacement.added);
-  append_ingest(std::move(change));
+  append_ingest(std::move(change), request.conditions);
 }
 
 void IngestService::restore_ingest(const OperationScope& scope, const CommitUploadRequest& request) {
@@ -318,8 +330,8 @@ void IngestService::restore_ingest(const OperationScope& scope, const CommitUplo
   });
 }
 
-std::optional<IndexEntry> IngestService::try_commit(Lock& lock, IngestLookup& lookup,
-                                                    const CommitUploadRequest& request) {
+IngestService::CommitState IngestService::try_commit(Lock& lock, IngestLookup& lookup,
+                                                     const CommitUploadRequest& request) {
   const std::string& name = request.ingest.dataset;
   const auto poll_operation = [&](void (IngestService::*method)(const OperationScope&, const CommitUploadRequest&)) {
     runner_.poll_operation(lock, name, format_text("ingest {}", request.upload),
@@ -328,29 +340,31 @@ std::optional<IndexEntry> IngestService::try_commit(Lock& lock, IngestLookup& lo
                              return Json();
                            });
   };
-  if (std::optional<IndexEntry> entry = check_commit(lookup, request)) {
+  CommitState state = check_commit(lookup, request);
+  if (state.is_stale) return state;
+  if (const std::optional<IndexEntry>& entry = state.entry) {
     const IngestHealth health = get_ingest_health(*find_dataset(request.ingest), get_ingest(*entry));
     const bool has_upload = uploads_.is_open(request.upload);
     // The receipt of the upload that was committed states only that its records were durable then.
     const bool is_original = get_ingest(*entry).upload == request.upload;
-    if (health == IngestHealth::kStored || (health == IngestHealth::kUnavailable && is_original)) return entry;
+    if (health == IngestHealth::kStored || (health == IngestHealth::kUnavailable && is_original)) return state;
     if (!has_upload) {
       throw_error(ErrorCode::kIo,
                   "no worker that is up holds some records of batch \"{}\"; repeat the ingest to restore them",
                   request.ingest.ingest_id);
     }
     if (are_groups_durable(request)) poll_operation(&IngestService::restore_ingest);
-    return std::nullopt;
+    return {};
   }
-  if (!are_groups_durable(request)) return std::nullopt;
+  if (!are_groups_durable(request)) return {};
   const Word watermark = operations_.get_pending_watermark(name);
   if (std::ranges::any_of(request.groups,
                           [&](const auto& group) { return group.info.time_bounds.minimum < watermark; })) {
     poll_operation(&IngestService::commit_unexpired_rows);
-    return std::nullopt;
+    return {};
   }
-  append_ingest(describe_ingest(request));
-  return lookup.find_ingest(request.ingest.ingest_id);
+  append_ingest(describe_ingest(request), request.conditions);
+  return {.entry = lookup.find_ingest(request.ingest.ingest_id)};
 }
 
 CommitUploadRequest::Response IngestService::commit_upload(const CommitUploadRequest& request) {
@@ -360,7 +374,9 @@ CommitUploadRequest::Response IngestService::commit_upload(const CommitUploadReq
   std::optional<IndexEntry> entry;
   try {
     for (const auto deadline = Clock::now() + kRequestWaitTime / 2;; catalog_.wait_for_progress(lock, 20ms)) {
-      entry = try_commit(lock, lookup, request);
+      CommitState state = try_commit(lock, lookup, request);
+      if (state.is_stale) return {.is_finished = true, .is_stale = true};
+      entry = std::move(state.entry);
       if (entry) break;
       if (Clock::now() > deadline) return {};
     }

@@ -2,6 +2,7 @@
 
 #include "coordinator/storage/cluster_activity.h"
 #include "coordinator/storage/dataset_operations.h"
+#include "coordinator/storage/registry_service.h"
 #include "rpc/http.h"
 
 namespace tercet {
@@ -28,6 +29,14 @@ class IngestService {
     Clock::time_point progress_time;
   };
 
+  // Neither member is set while a commit is possible or pending.
+  struct CommitState {
+    std::optional<IndexEntry> entry;  // Of the ingest with the request's ID.
+    bool is_stale = false;            // There is no such ingest, and the request's guard is stale.
+
+    bool is_final() const { return entry || is_stale; }
+  };
+
   DescribeDatasetRequest::Response describe_dataset(const DescribeDatasetRequest& request);
   OpenUploadRequest::Response open_upload(const OpenUploadRequest& request);
   ExtendUploadRequest::Response extend_upload(const ExtendUploadRequest& request);
@@ -44,15 +53,14 @@ class IngestService {
   // holder may only be restarting, and then kConflict.
   IngestHealth get_ingest_health(const Dataset& dataset, const IngestRecord& ingest);
 
-  // Returns the entry of the ingest with the request's ID. If there is none, throws unless the request may be
-  // committed.
-  std::optional<IndexEntry> check_commit(IngestLookup& lookup, const CommitUploadRequest& request);
+  // Throws unless the state is final or the request may be committed.
+  CommitState check_commit(IngestLookup& lookup, const CommitUploadRequest& request);
   void check_upload_open(const CommitUploadRequest& request) const;
   bool are_groups_durable(const CommitUploadRequest& request);
   CommitIngest describe_ingest(const CommitUploadRequest& request) const;
-  void append_ingest(CommitIngest change);
+  void append_ingest(CommitIngest change, const CommitConditions& conditions);
   // Returns the entry of the ingest with the request's ID, once its records are stored.
-  std::optional<IndexEntry> try_commit(Lock& lock, IngestLookup& lookup, const CommitUploadRequest& request);
+  CommitState try_commit(Lock& lock, IngestLookup& lookup, const CommitUploadRequest& request);
   // These two are run by the OperationRunner.
   void commit_unexpired_rows(const OperationScope& scope, const CommitUploadRequest& request);
   void restore_ingest(const OperationScope& scope, const CommitUploadRequest& request);
@@ -64,6 +72,7 @@ class IngestService {
   OperationRunner& runner_;
   DatasetOperations& operations_;
   ClusterActivity& activity_;
+  RegistryService registry_{catalog_, index_};
   // Each commit opens an upload in the same write to etcd, so that a later ingest starts without a write of its own.
   // The value is the index of that change. An unused upload ends with its lease.
   std::map<UploadId, uint64_t> spare_uploads_;

@@ -139,25 +139,28 @@ class LogReplay {
 
   void apply_file(const Path& path) try {
     std::map<Path, DeltaFile> added_files;  // A commit can remove and add one path, in either order.
+    bool may_move_rows = is_in_checkpoint_;
     read_actions(path, [&](const json& action) {
       if (const json file = get_member(action, "add"); !file.is_null())
         added_files[resolve_path(table_directory_, file)] = parse_file(file);
       if (const json file = get_member(action, "remove"); !file.is_null() && !is_in_checkpoint_) {
-        snapshot_.files.erase(resolve_path(table_directory_, file));
-        snapshot_.is_append_only = false;
+        snapshot_.erase(resolve_path(table_directory_, file));
+        may_move_rows = true;
       }
       if (const json file = get_member(action, "sidecar"); !file.is_null())
         sidecar_paths_.push_back(resolve_path(table_directory_ / kDeltaLogName / "_sidecars", file));
       if (!get_member(action, "protocol").is_null()) protocol_ = action["protocol"];
       if (!get_member(action, "metaData").is_null()) metadata_ = action["metaData"];
     });
-    for (auto& [file_path, file] : added_files) snapshot_.files[file_path] = std::move(file);
+    for (auto& [file_path, file] : added_files) {
+      file.may_be_rewritten = may_move_rows;
+      snapshot_[file_path] = std::move(file);
+    }
   } catch (const std::exception& error) {
     throw_error(ErrorCode::kInvalidInput, "{}: {}", path.native(), error.what());
   }
 
   void apply_checkpoint(std::span<const Path> paths) {
-    snapshot_.is_append_only = false;
     is_in_checkpoint_ = true;
     for (const Path& path : paths) apply_file(path);
     for (const Path& path : std::exchange(sidecar_paths_, {})) apply_file(path);

@@ -13,14 +13,11 @@ struct DeltaFile {
   std::optional<uint64_t> size;
   std::vector<PartitionField> partition_fields;
   bool has_deletion_vector = false;
+  bool may_be_rewritten = false;  // Its commit also removed files, or has expired.
 };
 
-// The latest version of a table.
-struct DeltaSnapshot {
-  std::map<Path, DeltaFile> files;  // By absolute path, or by URL.
-  // Whether the log has every commit, and none of them removes a file. Otherwise rows may have moved between files.
-  bool is_append_only = true;
-};
+// The files of a table's latest version, by absolute path or by URL.
+using DeltaSnapshot = std::map<Path, DeltaFile>;
 
 // `table_directory` is canonical. Throws kInvalidInput, without naming the table, if the log is incomplete or requires
 // more of a reader than to read its files.

@@ -120,9 +120,7 @@ class InputLister {
       throw_error(ErrorCode::kInvalidInput, "{} is named twice, since {} is the same file through a symbolic link",
                   input_.files[entry->second].path, path);
     }
-    input_.total_size = S_ISREG(status.st_mode) && input_.total_size
-                            ? std::optional(*input_.total_size + status.st_size)
-                            : std::nullopt;
+    if (S_ISREG(status.st_mode)) file.size = status.st_size;
     input_.files.push_back(std::move(file));
   }
 

@@ -18,6 +18,7 @@ struct InputFile {
   std::vector<PartitionField> partition_fields;  // Outermost first.
   std::shared_ptr<const Schema> export_schema;   // Set for a part of a Tercet export.
   bool may_be_empty = true;
+  std::optional<uint64_t> size;   // Absent for a pipe.
   std::string canonical_path;     // Empty unless it is a regular file with a name.
   bool may_be_rewritten = false;  // Its table format may have moved rows to it from other files.
 };
@@ -26,7 +27,6 @@ struct InputFiles {
   std::vector<InputFile> files;
   std::vector<std::string> temporary_paths;  // Skipped, because their names mark them as unfinished.
   std::vector<std::string> obsolete_paths;   // Skipped, because their table's latest version does not have them.
-  std::optional<uint64_t> total_size = 0;    // Unknown with a pipe.
 };
 
 // Replaces each directory by the files beneath it, in name order and without those that start with '.' or '_'. Throws

@@ -14,6 +14,7 @@
 #include "formats/export_layout.h"
 #include "formats/input/input_files.h"
 #include "formats/input/readers.h"
+#include "record/checksum.h"
 
 namespace tercet {
 namespace {
@@ -50,6 +51,39 @@ struct ConsumerFailure {
   std::exception_ptr exception;
 };
 
+// Finds the first and last record of a chunk, whose rows can span several blocks.
+class ChunkEnds {
+ public:
+  explicit ChunkEnds(size_t word_count) : row_(get_unlimited_budget(), word_count) { row_.set_row_count(1); }
+
+  // Notes the rows of `block` from `first_row` on.
+  void add_rows(Block& block, size_t first_row) {
+    if (first_row == block.get_row_count()) return;
+    if (!first_checksum_) {
+      copy_row(block, first_row);
+      first_checksum_ = compute_checksum();
+    }
+    copy_row(block, block.get_row_count() - 1);
+  }
+
+  // Starts the next chunk. Returns nullopt if this one had no records.
+  std::optional<EndRecords> finish_chunk() {
+    return std::exchange(first_checksum_, {}).transform([&](uint64_t first) {
+      return EndRecords{first, compute_checksum()};
+    });
+  }
+
+ private:
+  void copy_row(Block& block, size_t row) {
+    for (size_t word = 0; word < row_.get_word_count(); ++word)
+      *row_.get_mutable_words(word) = block.get_words(word)[row];
+  }
+  uint64_t compute_checksum() { return compute_ingest_checksum(row_, row_.get_word_count()); }
+
+  Block row_;
+  std::optional<uint64_t> first_checksum_;
+};
+
 }  // namespace
 
 // A thread keeps to its own stream while it lasts, then opens another. When none is left or memory is short, it shares
@@ -57,6 +91,7 @@ struct ConsumerFailure {
 struct InputReader::State {
   InputOptions options;  // Has a schema once the first file is open.
   InputFiles input;
+  std::optional<uint64_t> total_size = 0;  // Unknown with a pipe.
   bool is_schema_inferred = false;
   MappingDescription first_mapping;
   uint64_t estimated_record_count = 0;
@@ -76,6 +111,7 @@ struct InputReader::State {
   std::optional<Position> error_position;
   std::exception_ptr error;
   InputReport report;
+  std::vector<std::pair<Position, Position>> end_positions;  // Of the chunks of `report.end_records`.
   std::set<std::string> unstored_keys;
 
   Error name_file_in_error(size_t file_index, const std::exception& exception) const {
@@ -140,7 +176,7 @@ struct InputReader::State {
     }
     first_mapping = first.mapper ? first.mapper->description : MappingDescription{first.table->format_name};
     if (const double row_size = first.table->estimated_row_size.value_or(0); row_size > 0) {
-      estimated_record_count = std::llround(input.total_size.value_or(0) / row_size);
+      estimated_record_count = std::llround(total_size.value_or(0) / row_size);
     }
   }
 
@@ -255,6 +291,14 @@ struct InputReader::State {
     return {};
   }
 
+  void merge_end_records(const Position& position, const EndRecords& chunk_ends) {
+    const std::scoped_lock lock(mutex);
+    auto& [first_position, last_position] = end_positions[position[0]];
+    EndRecords& ends = report.end_records[position[0]];
+    if (position <= first_position) first_position = position, ends.first_checksum = chunk_ends.first_checksum;
+    if (position >= last_position) last_position = position, ends.last_checksum = chunk_ends.last_checksum;
+  }
+
   void read_streams(const BlockConsumer& consume_block, const std::function<void()>& on_chunk_taken) {
     Block block(get_unlimited_budget(), options.schema->get_word_count());
     size_t file_index = 0;  // Of the records in `block`.
@@ -270,6 +314,7 @@ struct InputReader::State {
       block.set_row_count(0);
     };
     ChunkContext context;
+    ChunkEnds chunk_ends(block.get_word_count());
     while (const std::shared_ptr<Stream> stream = acquire_stream()) {
       const OpenFile& file = *stream->file;
       if (file.index != file_index) run_at_position({}, flush_block);
@@ -279,7 +324,9 @@ struct InputReader::State {
         file.table->fill_constant_fields(context.batch);
         for (size_t begin = 0, end = 0; begin < context.batch.row_count; begin = end) {
           end = std::min(context.batch.row_count, begin + block.get_capacity() - block.get_row_count());
+          const size_t first_row = block.get_row_count();
           file.mapper->map_rows(mapping, begin, end, block);
+          chunk_ends.add_rows(block, first_row);
           if (block.get_row_count() == block.get_capacity()) flush_block();
         }
       };
@@ -288,6 +335,7 @@ struct InputReader::State {
         if (!chunk) break;
         on_chunk_taken();
         run_at_position(position, [&] { chunk(context); });
+        if (const auto ends = chunk_ends.finish_chunk()) merge_end_records(position, *ends);
       }
     }
     std::unique_lock lock(mutex);
@@ -301,15 +349,25 @@ struct InputReader::State {
   }
 };
 
-InputReader::InputReader(InputOptions options) : state_(std::make_unique<State>(std::move(options))) {
-  State& state = *state_;
-  validate_value_options(state.options.values);
-  state.input = list_input_files(state.options.paths);
-  if (const auto& schema = state.input.files[0].export_schema; schema && !state.options.schema)
-    state.options.schema = *schema;
+InputFiles list_input(InputOptions& options, bool allows_empty_input) {
+  validate_value_options(options.values);
+  InputFiles input = list_input_files(options.paths, allows_empty_input);
+  if (input.files.empty()) return input;
+  if (const auto& schema = input.files[0].export_schema; schema && !options.schema) options.schema = *schema;
   const auto is_part = [](const InputFile& file) { return has_export_key(Path(file.path).filename()); };
-  if (!state.options.removes_formula_guards.has_value() && std::ranges::all_of(state.input.files, is_part))
-    state.options.removes_formula_guards = true;
+  if (!options.removes_formula_guards.has_value() && std::ranges::all_of(input.files, is_part))
+    options.removes_formula_guards = true;
+  return input;
+}
+
+InputReader::InputReader(InputOptions options, std::optional<InputFiles> input)
+    : state_(std::make_unique<State>(std::move(options))) {
+  State& state = *state_;
+  state.input = input ? std::move(*input) : list_input(state.options);
+  for (const InputFile& file : state.input.files)
+    state.total_size = state.total_size && file.size ? std::optional(*state.total_size + *file.size) : std::nullopt;
+  state.report.end_records.resize(state.input.files.size());
+  state.end_positions.resize(state.input.files.size(), {{SIZE_MAX}, {}});
   state.open_first_files();
 }
 
@@ -318,13 +376,11 @@ InputReader::~InputReader() = default;
 const Schema& InputReader::get_schema() const { return *state_->options.schema; }
 bool InputReader::is_schema_inferred() const { return state_->is_schema_inferred; }
 
-std::span<const InputFile> InputReader::get_files() const { return state_->input.files; }
-
 const MappingDescription& InputReader::get_mapping() const { return state_->first_mapping; }
 uint64_t InputReader::estimate_record_count() const { return state_->estimated_record_count; }
 
 std::optional<double> InputReader::get_progress() const {
-  return state_->input.total_size.transform([&](double size) { return std::min(state_->progress_bytes / size, 1.0); });
+  return state_->total_size.transform([&](double size) { return std::min(state_->progress_bytes / size, 1.0); });
 }
 
 InputReport InputReader::read_blocks(size_t thread_count, const BlockConsumer& consume_block) {

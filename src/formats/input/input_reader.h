@@ -7,28 +7,37 @@
 
 namespace tercet {
 
+// The values of compute_ingest_checksum for a file's first and last record.
+struct EndRecords {
+  uint64_t first_checksum = 0;
+  uint64_t last_checksum = 0;
+};
+
 struct InputReport {
   uint64_t record_count = 0;
   SkippedRowCounts skipped_row_counts;
   std::set<std::string> notes;
   ExporterNames exporter_names;
+  std::vector<EndRecords> end_records;  // By file index.
 };
 
-// Receives records of one file, which `file_index` identifies in InputReader::list_paths.
+// Receives records of one file, which `file_index` identifies in InputFiles::files.
 using BlockConsumer = std::function<void(Block& block, size_t file_index)>;
+
+// Lists `options.paths`, and completes the options that depend on the whole list.
+InputFiles list_input(InputOptions& options, bool allows_empty_input = false);
 
 // Reads files of any supported format as records of one schema, in parallel and in bounded memory. Bad input throws
 // kInvalidInput naming the file and, for a bad row, its line, column and value.
 class InputReader {
  public:
-  // Lists the files and opens the first that has rows.
-  explicit InputReader(InputOptions options);
+  // Opens the first file that has rows. Without `input`, it reads what list_input returns.
+  explicit InputReader(InputOptions options, std::optional<InputFiles> input = std::nullopt);
   ~InputReader();
 
   const Schema& get_schema() const;
   bool is_schema_inferred() const;
 
-  std::span<const InputFile> get_files() const;
   // Describes the first file that has rows.
   const MappingDescription& get_mapping() const;
   // Returns 0 if the size is unknown.

@@ -72,8 +72,8 @@ bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
     LoggedTable* table = find_table(path.parent_path());
     if (table == nullptr) continue;
     const DeltaSnapshot& snapshot = load_snapshot(*table);
-    const auto entry = snapshot.files.find(path);
-    if (entry == snapshot.files.end()) {
+    const auto entry = snapshot.find(path);
+    if (entry == snapshot.end()) {
       check_input(is_directory_entry && path == entry_path,
                   "{}: {} does not list this file as current, so its rows may be deleted or replaced; ingest the Delta "
                   "Lake table's directory, {}",
@@ -86,7 +86,7 @@ bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
     if (const uint64_t size = filesystem::file_size(path); logged_file.size && *logged_file.size != size)
       refuse_table(*table, format_text("{} has {} bytes, but size={} in the log", file.path, size, *logged_file.size));
     file.partition_fields = logged_file.partition_fields;
-    file.may_be_rewritten = !snapshot.is_append_only;
+    file.may_be_rewritten = logged_file.may_be_rewritten;
     resolved_paths_.insert(path);
     break;
   }
@@ -96,7 +96,7 @@ bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
 void TableResolver::check_completeness() const {
   for (const auto& [table_directory, directories] : added_directories_) {
     LoggedTable& table = *tables_.at(table_directory);
-    for (const auto& [path, file] : load_snapshot(table).files) {
+    for (const auto& [path, file] : load_snapshot(table)) {
       if (resolved_paths_.contains(path)) continue;
       // A shallow clone has files outside its directory.
       bool is_required = directories.contains(table_directory);

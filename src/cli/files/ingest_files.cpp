@@ -1,0 +1,156 @@
+#include "cli/files/ingest_files.h"
+
+#include <boost/algorithm/string/join.hpp>
+#include <ranges>
+
+#include "base/failpoint.h"
+#include "base/hash.h"
+#include "cli/files/stored_files.h"
+#include "cli/terminal.h"
+
+namespace tercet {
+namespace {
+
+constexpr size_t kMaxAttemptCount = 100;
+// Limits on the exporters that the leader compares with those of earlier ingests.
+constexpr size_t kMaxReportedExporterCount = 4096;
+constexpr size_t kMaxReportedExporterSize = 64;
+
+// Stores one selection of files.
+class IngestAttempt {
+ public:
+  IngestAttempt(ClusterClient& cluster, const IngestRequest& request, InputOptions options)
+      : cluster_(cluster),
+        request_(request),
+        registry_(cluster, request.dataset),
+        selection_(
+            select_files(std::move(options), request.skips_stored_files ? &registry_ : nullptr, request.thread_count)),
+        outcome_{.batch_id = has_batch_id() ? request.batch_id : generate_random_id(),
+                 .skipped_file_count = selection_.skipped_file_count} {}
+
+  // Returns nullopt, and stores nothing, if the selection is outdated.
+  std::optional<IngestOutcome> store_files() {
+    std::vector<TrackedFile>& files = selection_.files;
+    registry_.write_entries(selection_.skipped_entries);
+    if (files.empty()) return outcome_;
+    evaluate_failpoint("ingest.after_selection");
+    const std::vector<FileRecords> selected_records(std::from_range,
+                                                    files | std::views::transform(&TrackedFile::records));
+    DigestingReader reader(selection_.options, files, selection_.listing);
+    if (reader.is_schema_inferred())
+      print_diagnostic("note: inferred the schema " + describe_columns(reader.get_schema()));
+    if (!has_batch_id()) print_diagnostic("batch_id: " + outcome_.batch_id);
+    IngestSession session(cluster_, {.dataset = request_.dataset,
+                                     .batch_id = outcome_.batch_id,
+                                     .schema = reader.get_schema(),
+                                     .replica_count = request_.replica_count,
+                                     .estimated_record_count = reader.estimate_record_count(),
+                                     .has_explicit_batch_id = has_batch_id(),
+                                     .open_segment_bytes = reader.choose_open_segment_bytes()});
+    auto report =
+        reader.read_new_records(request_.thread_count, [&](Block& block) { return session.append_block(block); });
+    if (!report || (request_.skips_stored_files && !is_selection_current(selected_records))) return std::nullopt;
+    outcome_.report = std::move(*report);
+    outcome_.receipt = commit_files(session);
+    return outcome_.receipt ? std::optional(std::move(outcome_)) : std::nullopt;
+  }
+
+ private:
+  bool has_batch_id() const { return !request_.batch_id.empty(); }
+
+  // A file may have grown since its selection, unless it has become a stored one.
+  bool is_selection_current(std::span<const FileRecords> selected_records) {
+    std::vector<RegistryKey> keys;
+    for (const auto& [file, selected] : std::views::zip(selection_.files, selected_records)) {
+      if (file.records == selected) continue;
+      if (file.records.first_checksum != selected.first_checksum || file.records.count <= selected.count) return false;
+      keys.push_back(file.make_content_key());
+    }
+    registry_.fetch_entries(keys);
+    return std::ranges::none_of(keys, [&](const RegistryKey& key) { return registry_.find_entry(key) != nullptr; });
+  }
+
+  IngestProvenance describe_provenance() {
+    IngestProvenance provenance{.files = list_digests(selection_.files),
+                                .timezone = selection_.options.values.timezone};
+    for (const auto& [id, name] : outcome_.report.exporter_names | std::views::take(kMaxReportedExporterCount))
+      provenance.exporter_names.emplace(id, name.substr(0, kMaxReportedExporterSize));
+    std::vector<RegistryEntry>& entries = provenance.registry_entries.emplace();
+    for (const TrackedFile* file : sort_by_record_count(selection_.files))
+      entries.append_range(file->make_entries(outcome_.batch_id));
+    return provenance;
+  }
+
+  // Any ingest that stores records of the files changes one of the guard's keys.
+  RegistryGuard make_guard(const RegistryView& registry) const {
+    RegistryGuard guard{.position = registry.get_position()};
+    for (const TrackedFile& file : selection_.files) {
+      if (file.status && file.records.count > 0)
+        guard.keys.append_range(std::array{file.make_content_key(), file.make_first_record_key()});
+    }
+    return guard;
+  }
+
+  std::optional<IngestReceipt> commit_files(IngestSession& session) {
+    if (has_batch_id() && !request_.skips_stored_files) mark_grown_files(selection_.files, registry_);
+    const IngestProvenance provenance = describe_provenance();
+    CommitConditions conditions{.skips_stored_files = request_.skips_stored_files};
+    conditions.modification_time =
+        std::ranges::max(selection_.files | std::views::transform([](const TrackedFile& file) {
+                           return file.status ? file.status->modification_time : INT64_MAX;
+                         }));
+    if (request_.skips_stored_files) conditions.guard = make_guard(registry_);
+    if (request_.skips_stored_files || has_batch_id()) return session.commit_batch(provenance, conditions);
+    check_files_differ(selection_.files);
+    // The input may include a pipe, so only the check is repeated. Each repetition follows another ingest's commit.
+    while (true) {
+      RegistryView registry(cluster_, request_.dataset);
+      check_files_not_grown(selection_.files, registry, selection_.options);
+      conditions.guard = make_guard(registry);
+      if (const auto receipt = session.commit_batch(provenance, conditions)) return receipt;
+    }
+  }
+
+  ClusterClient& cluster_;
+  const IngestRequest& request_;
+  RegistryView registry_;
+  FileSelection selection_;
+  IngestOutcome outcome_;
+};
+
+}  // namespace
+
+std::string describe_columns(const Schema& schema) {
+  std::vector<std::string> columns;
+  columns.reserve(schema.columns.size());
+  for (const Column& column : schema.columns) columns.push_back(column.name + ' ' + format_column_type(column.type));
+  return boost::join(columns, ", ");
+}
+
+FileSelection select_files(InputOptions options, RegistryView* registry, size_t thread_count) {
+  FileSelection selection{.options = std::move(options)};
+  selection.listing = list_input(selection.options, /*allows_empty_input=*/registry != nullptr);
+  for (InputFile& file : std::exchange(selection.listing.files, {}))
+    selection.files.emplace_back(std::move(file), selection.options.is_retraction);
+  const size_t file_count = selection.files.size();
+  if (registry == nullptr) {
+    sample_files(selection.files);
+  } else {
+    selection.skipped_entries = remove_stored_files(selection.files, *registry, selection.options, thread_count);
+  }
+  selection.skipped_file_count = file_count - selection.files.size();
+  return selection;
+}
+
+IngestOutcome ingest_files(ClusterClient& cluster, const IngestRequest& request,
+                           const std::function<InputOptions()>& resolve_options) {
+  for (size_t attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    if (auto outcome = IngestAttempt(cluster, request, resolve_options()).store_files()) return std::move(*outcome);
+  }
+  throw_error(ErrorCode::kConflict,
+              "nothing is stored, because the files were rewritten or ingested by others during each of {} attempts; "
+              "repeat the ingest",
+              kMaxAttemptCount);
+}
+
+}  // namespace tercet

@@ -1,0 +1,21 @@
+// Decides from the file registry which records of input files are stored. What cannot be decided throws kInvalidInput.
+#pragma once
+
+#include "cli/files/tracked_file.h"
+#include "client/registry_view.h"
+#include "formats/input/options.h"
+
+namespace tercet {
+
+// Removes the `files` without new records, and sets `records` and `stored_record_count` of the others. Reads only the
+// files whose status the registry does not know. Returns the entries that spare later calls from reading the removed
+// ones.
+std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, RegistryView& registry,
+                                               const InputOptions& options, size_t thread_count);
+
+// Requires that none of `files`, whose `records` are set, has grown from a file whose records the dataset has.
+void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& registry, const InputOptions& options);
+// Sets `may_have_grown` instead, for an ingest that stores the whole files anyway.
+void mark_grown_files(std::span<TrackedFile> files, RegistryView& registry);
+
+}  // namespace tercet

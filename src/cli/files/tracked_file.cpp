@@ -1,0 +1,122 @@
+#include "cli/files/tracked_file.h"
+
+#include <sys/stat.h>
+
+#include "base/hash.h"
+#include "catalog/digest_name.h"
+
+namespace tercet {
+namespace {
+
+constexpr uint64_t kSampleBytes = 64 * kKiB;
+constexpr size_t kMaxNameSize = kMaxInputFileNameBytes - kDigestNameSuffixBytes;
+
+// The end of a path tells files apart best.
+std::string shorten_path(const std::string& path) {
+  constexpr std::string_view kEllipsis = "...";
+  if (path.size() <= kMaxNameSize) return path == "-" ? "stdin" : path;
+  return std::string(kEllipsis) + path.substr(path.size() - kMaxNameSize + kEllipsis.size());
+}
+
+// The texts of the keys are part of the stored format.
+RegistryKey hash_key_text(const std::string& text) {
+  return {hash_bytes(view_bytes(text), 0), hash_bytes(view_bytes(text), 1)};
+}
+
+Duration convert_to_duration(const timespec& time) {
+  return std::chrono::seconds(time.tv_sec) +
+         std::chrono::duration_cast<Duration>(std::chrono::nanoseconds(time.tv_nsec));
+}
+
+}  // namespace
+
+std::optional<FileStatus> read_file_status(const std::string& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0) return std::nullopt;
+  const std::array<int64_t, 6> fields = {static_cast<int64_t>(status.st_ino),
+                                         status.st_size,
+                                         status.st_mtim.tv_sec,
+                                         status.st_mtim.tv_nsec,
+                                         status.st_ctim.tv_sec,
+                                         status.st_ctim.tv_nsec};
+  // File times advance once per kernel tick, and on some file systems once per second or two.
+  const Duration resolution = status.st_ctim.tv_nsec == 0 ? 2000ms : 20ms;
+  return FileStatus{.size = static_cast<uint64_t>(status.st_size),
+                    .modification_time = convert_to_duration(status.st_mtim).count(),
+                    .hash = hash_bytes(view_bytes(fields)),
+                    .is_settled = convert_to_duration(status.st_ctim) + resolution < Duration(get_unix_milliseconds())};
+}
+
+uint64_t hash_file_sample(const std::string& path, uint64_t size) {
+  const File file = File::open_for_reading(path);
+  if (file.get_size() < size) return 0;
+  Bytes sample(std::min(size, kSampleBytes));
+  file.read_at(0, sample);
+  const uint64_t hash = hash_bytes(sample);
+  if (size > sample.size()) file.read_at(size - sample.size(), sample);
+  return hash_bytes(sample, hash);
+}
+
+TrackedFile::TrackedFile(InputFile file, bool is_retraction)
+    : input(std::move(file)),
+      identity((is_retraction ? '-' : '+') + input.canonical_path),
+      status(read_file_status(input.canonical_path)) {
+  for (const auto& [name, value] : input.partition_fields) identity += '\0' + name + (value ? '=' + *value : "");
+}
+
+RegistryKey TrackedFile::make_status_key() const {
+  return hash_key_text(format_text("status {} {}", status.value().hash, identity));
+}
+RegistryKey TrackedFile::make_content_key() const {
+  return hash_key_text(format_text("content {} {}", records.count, records.checksum));
+}
+RegistryKey TrackedFile::make_path_key() const { return hash_key_text("path " + identity); }
+RegistryKey TrackedFile::make_first_record_key() const {
+  return hash_key_text(format_text("first {}", records.first_checksum));
+}
+
+FileVersion TrackedFile::make_version(const std::string& ingest_id) const {
+  return {.record_count = records.count,
+          .checksum = records.checksum,
+          .first_record_checksum = records.first_checksum,
+          .last_record_checksum = records.last_checksum,
+          .size = status.value().size,
+          .sample_hash = sample_hash,
+          .status_hash = status.value().hash,
+          .ingest_id = ingest_id,
+          .is_appended = stored_record_count > 0 || may_have_grown};
+}
+
+std::vector<RegistryEntry> TrackedFile::make_entries(const std::string& ingest_id) const {
+  std::vector<RegistryEntry> entries;
+  if (status && status->is_settled) entries.push_back({.key = make_status_key()});
+  if (records.count == 0) return entries;
+  entries.push_back({.key = make_content_key()});
+  if (!status) return entries;
+  FileVersion version = make_version(ingest_id);
+  entries.push_back({make_path_key(), version});
+  if (input.canonical_path.size() <= kMaxRegistryPathBytes) version.path = input.canonical_path;
+  entries.push_back({make_first_record_key(), std::move(version)});
+  return entries;
+}
+
+InputFileDigest TrackedFile::make_digest() const {
+  return {.name = format_digest_name({shorten_path(input.path), records.checksum}),
+          .record_count = records.count,
+          .checksum = records.multiset_checksum};
+}
+
+void sample_files(std::span<TrackedFile> files) {
+  for (TrackedFile& file : files) {
+    if (file.status) file.sample_hash = hash_file_sample(file.input.path, file.status->size);
+  }
+}
+
+std::vector<TrackedFile*> sort_by_record_count(std::span<TrackedFile> files) {
+  std::vector<TrackedFile*> sorted_files;
+  for (TrackedFile& file : files) sorted_files.push_back(&file);
+  std::ranges::stable_sort(sorted_files, {}, [](const TrackedFile* file) { return file->records.count; });
+  return sorted_files;
+}
+
+}  // namespace tercet

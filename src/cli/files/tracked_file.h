@@ -1,0 +1,61 @@
+// What identifies an input file in its dataset's file registry.
+#pragma once
+
+#include "catalog/ingest_provenance.h"
+#include "formats/input/input_files.h"
+
+namespace tercet {
+
+// The count and checksums of a file's records.
+struct FileRecords {
+  uint64_t count = 0;
+  uint64_t multiset_checksum = 0;
+  uint64_t checksum = 0;  // This one and the next two are of compute_ingest_checksum.
+  uint64_t first_checksum = 0;
+  uint64_t last_checksum = 0;
+  bool operator==(const FileRecords&) const = default;
+};
+
+struct FileStatus {
+  uint64_t size = 0;
+  int64_t modification_time = 0;  // Unix milliseconds.
+  uint64_t hash = 0;              // Of the inode, size and times.
+  bool is_settled = false;        // The times are old enough for any later write to change them.
+};
+
+std::optional<FileStatus> read_file_status(const std::string& path);
+// Hashes the start and the end of the first `size` bytes of a file. Returns 0 if it has fewer.
+uint64_t hash_file_sample(const std::string& path, uint64_t size);
+
+struct TrackedFile {
+  // Reads the status, which must precede any reading of the content.
+  TrackedFile(InputFile file, bool is_retraction);
+
+  // These two keys have no version. An entry says that all records of such a file are stored.
+  RegistryKey make_status_key() const;
+  RegistryKey make_content_key() const;
+  // These two have the last version that was stored from this path, and with this first record.
+  RegistryKey make_path_key() const;
+  RegistryKey make_first_record_key() const;
+
+  FileVersion make_version(const std::string& ingest_id) const;
+  // Returns the entries that say that `records` are stored.
+  std::vector<RegistryEntry> make_entries(const std::string& ingest_id) const;
+  InputFileDigest make_digest() const;
+
+  InputFile input;
+  std::string identity;              // The path, and what else makes its records those of another file.
+  std::optional<FileStatus> status;  // Absent for a pipe.
+  uint64_t sample_hash = 0;
+  FileRecords records;
+  // Of the first records, which earlier ingests have stored.
+  uint64_t stored_record_count = 0;
+  uint64_t stored_checksum = 0;
+  bool may_have_grown = false;  // All records are stored now, although an earlier ingest may have the first ones.
+};
+
+// Sets `sample_hash`, which must precede the reading of the records.
+void sample_files(std::span<TrackedFile> files);
+std::vector<TrackedFile*> sort_by_record_count(std::span<TrackedFile> files);
+
+}  // namespace tercet

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "catalog/dataset_upload.h"
+#include "client/cluster_client.h"
+
+namespace tercet {
+
+// The entries that a client has read of a dataset's file registry.
+class RegistryView {
+ public:
+  RegistryView(ClusterClient& cluster, std::string dataset) : cluster_(cluster), dataset_(std::move(dataset)) {}
+
+  void fetch_entries(std::span<const RegistryKey> keys);
+  // Returns null unless `key` was fetched and has an entry.
+  const RegistryMatch* find_entry(const RegistryKey& key) const;
+  // Changes only this view.
+  void assume_entry(const RegistryEntry& entry) { matches_[entry.key] = {.version = entry.version}; }
+  // Returns the files of remembered ingests, undone or not, that match `digests`, by index in `digests`.
+  std::map<size_t, IngestedFile> fetch_ingested_files(std::span<const InputFileDigest> digests);
+  // Stores entries that describe records which are already stored. The leader ignores them after a conflicting change.
+  void write_entries(std::span<const RegistryEntry> entries);
+
+  // Returns the position since which no fetched entry may change, for conclusions from this view to hold.
+  RegistryPosition get_position() const { return position_.value_or(RegistryPosition()); }
+  // See ReadRegistryRequest::Response.
+  int64_t get_untracked_commit_time() const { return untracked_commit_time_; }
+  bool has_forgotten_ingests() const { return has_forgotten_ingests_; }
+
+ private:
+  ReadRegistryRequest::Response read_registry(const ReadRegistryRequest& request);
+
+  ClusterClient& cluster_;
+  std::string dataset_;
+  std::optional<RegistryPosition> position_;  // Of the first response.
+  std::map<RegistryKey, RegistryMatch> matches_;
+  int64_t untracked_commit_time_ = 0;
+  bool has_forgotten_ingests_ = false;
+};
+
+}  // namespace tercet

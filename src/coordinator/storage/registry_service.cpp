@@ -1,0 +1,64 @@
+#include "coordinator/storage/registry_service.h"
+
+#include "base/memory_cap.h"
+#include "coordinator/storage/ingest_rules.h"
+
+namespace tercet {
+
+ReadRegistryRequest::Response RegistryService::read_entries(const ReadRegistryRequest& request) {
+  check_input(request.keys.size() + request.digests.size() <= kMaxRegistryRequestSize,
+              "a request is limited to {} keys and digests", kMaxRegistryRequestSize);
+  Lock lock = catalog_.lock_for_serving();
+  // The next leader can reuse the index of a change that is not durable.
+  ReadRegistryRequest::Response response{.position = {.change_index = catalog_.get_log().get_durable_position().index}};
+  const Dataset* dataset = catalog_.get_catalog().find_dataset(request.dataset);
+  if (dataset == nullptr) return response;
+  response.position.created_sequence = dataset->created_sequence;
+  IngestLookup lookup(index_, lock, request.dataset);
+  lookup.expect_lookups(request.keys, request.digests);
+  uint64_t last_change_index = 0;
+  for (const RegistryKey& key : request.keys) {
+    const std::optional<IndexValue> value = lookup.find_registry_entry(key);
+    if (!value) continue;
+    last_change_index = std::max(last_change_index, value->change_index);
+    RegistryMatch& match = response.matches[key] = {.version = std::get<RegistryValue>(value->content).version};
+    if (const auto ingest = match.version ? lookup.find_ingest(match.version->ingest_id) : std::nullopt)
+      match.is_undone = std::get<IngestRecord>(ingest->second.content).is_undone;
+  }
+  for (uint32_t index = 0; index < request.digests.size(); ++index) {
+    const std::optional<IndexValue> value = lookup.find_file(request.digests[index]);
+    if (!value) continue;
+    last_change_index = std::max(last_change_index, value->change_index);
+    response.files[index] = std::get<IngestedFile>(value->content);
+  }
+  if (dataset = catalog_.get_catalog().find_dataset(request.dataset); dataset != nullptr) {
+    response.untracked_commit_time = dataset->ingests.untracked_commit_time.value_or(dataset->ingests.last_commit_time);
+    response.has_forgotten_ingests = dataset->ingests.forgotten_count > 0;
+  }
+  // The client reports these files as stored, so a recovery must keep them.
+  if (last_change_index > 0 && !catalog_.wait_until_recorded(lock, last_change_index)) {
+    throw_error(ErrorCode::kUnavailable, "fewer than {} machines have the commit record of an ingest of these files",
+                kAcknowledgedCopyCount);
+  }
+  return response;
+}
+
+EmptyMessage RegistryService::write_entries(const WriteRegistryRequest& request) {
+  check_input(request.entries.size() <= kMaxRegistryRequestSize, "a request is limited to {} entries",
+              kMaxRegistryRequestSize);
+  validate_registry_entries(request.entries);
+  RegistryGuard guard{.position = request.position};
+  for (const RegistryEntry& entry : request.entries) guard.keys.push_back(entry.key);
+  Lock lock = catalog_.lock_for_serving();
+  IngestLookup lookup(index_, lock, request.dataset);
+  bool is_stale = false;
+  lookup.run_atomically([&] { is_stale = lookup.is_guard_stale(guard); });
+  if (is_stale || request.position.created_sequence == 0) return {};
+  check_free_memory(estimate_registry_memory(request.entries),
+                    format_text("{} registry entries", request.entries.size()));
+  catalog_.append_change(WriteRegistry{.dataset = request.dataset, .entries = request.entries});
+  catalog_.wait_until_durable(lock);
+  return {};
+}
+
+}  // namespace tercet
