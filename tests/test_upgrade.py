@@ -88,7 +88,7 @@ def check_changes(cluster):
     kept = events.filter([value not in undone_values for value in events["value"].to_pylist()])
     added = generate_rows(200, seed=9, day_count=2)
     unexpired = added.filter(added["time"].cast("int64").to_numpy() >= DAY_MS)
-    acknowledgement = cluster.ingest_files("events", [cluster.write_table(added)])
+    acknowledgement = cluster.ingest_files("events", [cluster.write_table(added)], "--batch-id", "added")
     assert acknowledgement["expired_record_count"] == len(added) - len(unexpired) > 0
     cluster.oracle.set_dataset("events", SCHEMAS["events"], [cluster.write_table(kept), cluster.write_table(unexpired)])
     cluster.run_checked_batch(JOBS[:1])
