@@ -311,7 +311,7 @@ class GroupingPlanner {
     return {.stage = {.function = "grouping.scan",
                       .memory_bytes = shared_bytes + thread_count * thread_bytes,
                       .thread_count = thread_count},
-            .parameters = {std::move(source), spec_.limb_bit_count, std::move(output)}};
+            .parameters = {std::move(source), std::move(output)}};
   }
 
   GroupSample plan_sample(const GroupRound& round) const {

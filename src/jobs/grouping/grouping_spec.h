@@ -52,9 +52,16 @@ struct GroupingSpec {
   }
 };
 
+// A bit range of a column's value. The highest limb of a column with negative values is signed.
 struct Limb {
   uint32_t source_word = 0;
   uint32_t shift = 0;
+  Word zero_word = 0;  // The encoding of 0 in the column's type.
+  Word mask = 0;
+
+  Word extract_value(Word word) const {
+    return static_cast<Word>(static_cast<int64_t>(word - zero_word) >> shift) & mask;
+  }
 };
 
 // How a scan derives rows from records.

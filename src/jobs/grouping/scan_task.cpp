@@ -35,11 +35,10 @@ class GroupScanThread final : public ScanThread {
     const Word* sign_words = block_.get_words(sign_word_);
     const auto get_sign = [&](size_t index) { return 2 * sign_words[rows[index]] - 1; };
     for (size_t index = 0; index < rows.size(); ++index) values[index][0] += get_sign(index);
-    const Word mask = (Word{1} << parameters_.limb_bit_count) - 1;
     for (size_t value = 1; const Limb limb : parameters_.source.limbs) {
       const Word* words = block_.get_words(limb.source_word);
       for (size_t index = 0; index < rows.size(); ++index)
-        values[index][value] += (words[rows[index]] >> limb.shift & mask) * get_sign(index);
+        values[index][value] += limb.extract_value(words[rows[index]]) * get_sign(index);
       ++value;
     }
   }

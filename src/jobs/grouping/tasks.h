@@ -9,7 +9,6 @@ namespace tercet {
 
 struct GroupScanParameters {
   RecordMapping source;
-  uint32_t limb_bit_count = 0;
   CombinerOptions output;  // Without values for a sample.
 };
 
