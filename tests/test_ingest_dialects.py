@@ -132,9 +132,10 @@ def test_output_rows_are_not_multiplied_by_their_sampling_rate_again(cluster):
     (report,) = cluster.run_json("sort", dataset, "--key", "bytes")["jobs"]
     client.ingest_table(dataset, pa.Table.from_batches(client.read_output(report["job_id"])), retract=True)
     assert read_records(cluster, dataset, ["bytes", "sign"]) == ["15000|-1", "15000|1"]
-    client.ingest_table(
-        dataset, pa.Table.from_pylist([flow | {"bytes": 16}]).append_column("sign", pa.array([1], pa.int8()))
-    )
+    signed_flows = pa.Table.from_pylist([flow | {"bytes": 16}]).append_column("sign", pa.array([1], pa.int8()))
+    with pytest.raises(TercetError, match="--apply-sampling-rate"):
+        client.ingest_table(dataset, signed_flows)
+    client.ingest_table(dataset, signed_flows, apply_sampling_rate=True)
     assert read_records(cluster, dataset, ["bytes"])[-1] == "16000"
 
 

@@ -55,18 +55,18 @@ def test_goflow2_names_of_protocols_without_a_keyword_are_read(cluster):
     assert [record["protocol"] for record in records] == list(names)
 
 
-@pytest.mark.parametrize("row", [ZEEK_ROW, NFDUMP_ROW], ids=["zeek", "nfdump"])
-def test_a_later_file_may_omit_a_kept_key(cluster, row):
-    dataset, _ = ingest_contents(cluster, format_lines(row | {"service": "dns"}), ["--keep", "service"])
-    for rows in [[row], [row] * 4000 + [row | {"service": "ssh"}]]:
+@pytest.mark.parametrize(("row", "key"), [(ZEEK_ROW, "service"), (NFDUMP_ROW, "label")], ids=["zeek", "nfdump"])
+def test_a_later_file_may_omit_a_kept_key(cluster, row, key):
+    dataset, _ = ingest_contents(cluster, format_lines(row | {key: "dns"}), ["--keep", key])
+    for rows in [[row], [row] * 4000 + [row | {key: "ssh"}]]:
         path = cluster.create_path()
         path.write_text(format_lines(*rows))
-        assert "no key service" in str(cluster.run_json("ingest", dataset, path)["notes"])
-    assert read_records(cluster, dataset, ["service"]) == [""] * 4001 + ["dns", "ssh"]
+        assert f"no key {key}" in str(cluster.run_json("ingest", dataset, path)["notes"])
+    assert read_records(cluster, dataset, [key]) == [""] * 4001 + ["dns", "ssh"]
 
 
 @pytest.mark.parametrize("row", [ZEEK_ROW, NFDUMP_ROW], ids=["zeek", "nfdump"])
-def test_an_absent_key_is_refused_unless_its_column_extends_the_flow_schema(cluster, row):
+def test_an_absent_key_is_refused_unless_the_collector_omits_it(cluster, row):
     dataset, _ = ingest_contents(cluster, "client,octets\n10.0.0.1,5\n", [{"client": "ip", "octets": "u64"}])
     path = cluster.create_path()
     path.write_text(format_lines(row))
@@ -118,3 +118,11 @@ def test_empty_batches_do_not_determine_the_schema(cluster, open_writer, columns
         contents.append(sink.getvalue().to_pybytes())
     _, preview = ingest_contents(cluster, contents, ["--dry-run"])
     assert (preview["record_count"], preview["schema"]["columns"][0]["type"]) == (1, expected_type)
+
+
+def test_a_link_with_inferred_further_columns_is_retracted_at_another_time(cluster):
+    events = [("2026-01-05", 1, 2, 1), ("2026-01-05", 2, 3, 1), ("2026-01-05", 3, 4, 1), ("2026-01-06", 2, 3, -1)]
+    content = "time,src_device,dst_device,sign\n" + "".join(",".join(map(str, event)) + "\n" for event in events)
+    dataset, _ = ingest_contents(cluster, content, ["--timezone=UTC"])
+    assert len(set(read_records(cluster, dataset, ["time"]))) == 2
+    assert cluster.run_json("components", dataset)["jobs"][0]["result"]["component_count"] == 2

@@ -21,13 +21,19 @@ RowTotals& RowTotals::operator+=(const RowTotals& other) {
   return *this;
 }
 
-CollectorTrailer::CollectorTrailer(const FlowFormat& format)
-    : accepts_summary_(format.has_summary_trailer), marker_prefixes_(split_names(format.marker_prefixes, '|')) {}
+CollectorTrailer::CollectorTrailer(const FlowFormat& format, std::string zeek_log_name)
+    : accepts_summary_(format.has_summary_trailer),
+      zeek_log_name_(zeek_log_name.empty() ? std::string(format.flow_row_type) : std::move(zeek_log_name)),
+      marker_prefixes_(split_names(format.marker_prefixes, '|')) {}
 
 bool CollectorTrailer::read_line(std::span<const std::string_view> values) {
   // A spreadsheet pads every line to the header's field count.
   while (values.size() > 1 && trim_spaces(values.back()).empty()) values = values.first(values.size() - 1);
   const std::string_view first = trim_spaces(values[0]);
+  if (first == "#path" && values.size() == 2) {
+    check_input(trim_spaces(values[1]) == zeek_log_name_,
+                "the log {:.64} follows the log {:.64}; ingest the logs as separate files", values[1], zeek_log_name_);
+  }
   if (first.starts_with("#close")) {
     const std::scoped_lock lock(mutex_);
     has_close_line_ = true;

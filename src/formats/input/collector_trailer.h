@@ -18,9 +18,9 @@ struct RowTotals {
 // The lines of a collector's text file that are not rows, and what they state about its completeness. Thread-safe.
 class CollectorTrailer {
  public:
-  explicit CollectorTrailer(const FlowFormat& format);
+  CollectorTrailer(const FlowFormat& format, std::string zeek_log_name);
 
-  // Returns true if `values` are the fields of such a line.
+  // Returns true if `values` are the fields of such a line. Throws kInvalidInput if it starts another Zeek log.
   bool read_line(std::span<const std::string_view> values);
   bool has_summary() const;
   bool has_close_line() const;
@@ -29,6 +29,7 @@ class CollectorTrailer {
 
  private:
   bool accepts_summary_;
+  std::string zeek_log_name_;
   std::vector<std::string> marker_prefixes_;
   mutable std::mutex mutex_;          // Guards the rest.
   std::optional<RowTotals> summary_;  // The sum, since concatenated files have several.

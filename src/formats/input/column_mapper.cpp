@@ -4,10 +4,11 @@
 #include <boost/algorithm/string/join.hpp>
 
 #include "base/error.h"
+#include "base/number.h"
 #include "formats/input/arrow_column.h"
 #include "formats/input/arrow_text.h"
 #include "formats/input/duration_units.h"
-#include "formats/input/mapper.h"
+#include "formats/input/sampling_rate.h"
 #include "record/decimal.h"
 #include "record/digit_scanner.h"
 #include "record/protocol_names.h"
@@ -48,7 +49,8 @@ class ColumnMapper final : public RecordMapper {
       const Column& column = schema.columns[index];
       Source source{.type = column.type,
                     .first_word = schema.get_first_word(index),
-                    .is_protocol = column.name == "protocol" && column.type.is_unsigned()};
+                    .is_protocol = column.name == "protocol" && column.type.is_unsigned(),
+                    .is_duration = column.name == "duration_ms" && column.type.kind == TypeKind::kU32};
       if (const auto constant = options.constants.find(column.name); constant != options.constants.end()) {
         source.constant = parse_constant(column, constant->second, options);
         source.name = "constant " + constant->second;
@@ -56,6 +58,9 @@ class ColumnMapper final : public RecordMapper {
         source.field_index = field_index;
         column_fields_.push_back({column.name, *field_index});
         source.name = table.field_names[*source.field_index];
+        if (source.is_duration && options.clamps_duration) source.type.kind = TypeKind::kU64;
+        source.is_counter =
+            column.type.kind <= TypeKind::kF64 && (is_counter_name(column.name) || is_counter_name(source.name));
         table.has_label_in_first_field |= field_index == 0 && column.type.kind == TypeKind::kString;
       } else {
         missing_names.push_back(column.name);
@@ -72,6 +77,7 @@ class ColumnMapper final : public RecordMapper {
                 "no field matches the column {:.1000}; the fields are {:.1000}\nname one with --map COLUMN=FIELD, or "
                 "give a value with --set COLUMN=VALUE",
                 boost::join(missing_names, ", "), boost::join(original_names, ", "));
+    select_sampling_rate(table, schema);
     select_sign(table, schema);
     table.is_any_row_a_record =
         std::ranges::all_of(schema.columns,
@@ -89,6 +95,9 @@ class ColumnMapper final : public RecordMapper {
       Word* words = block.get_mutable_words(source.first_word) + block.get_row_count();
       if (source.field_index) {
         map_column(source, batch, begin, context.parser, words, block.get_stride(), failure);
+        if (source.is_duration && options_.clamps_duration) {
+          for (Word& word : std::span(words, failure.row - begin)) word = std::min<Word>(word, UINT32_MAX);
+        }
         continue;
       }
       for (size_t offset = 0; offset < source.constant.size(); ++offset) {
@@ -96,9 +105,10 @@ class ColumnMapper final : public RecordMapper {
       }
     }
     map_signs(batch, begin, block.get_mutable_words(sign_word_) + block.get_row_count(), failure);
+    if (!rates_.empty()) scale_counters(context, begin, block, failure);
     if (const Source* source = failure.source) {
-      reject_field(batch, failure.row, source->name, batch.get_texts(*source->field_index)[failure.row],
-                   failure.reason);
+      const std::string_view text = batch.get_texts(*source->field_index)[failure.row];
+      reject_field(batch, failure.row, source->name, text, explain_failure(failure, text));
     }
     block.set_row_count(block.get_row_count() + end - begin);
   }
@@ -116,6 +126,8 @@ class ColumnMapper final : public RecordMapper {
     std::vector<Word> constant;
     std::string name;
     bool is_protocol = false;
+    bool is_duration = false;  // The u32 column of `flow`.
+    bool is_counter = false;
   };
 
   struct Failure {
@@ -147,6 +159,21 @@ class ColumnMapper final : public RecordMapper {
       }
     }
     return std::nullopt;
+  }
+
+  void select_sampling_rate(Table& table, const Schema& schema) {
+    CounterOrigin origin;
+    for (size_t index = 0; index < sources_.size(); ++index) {
+      if (sources_[index].is_counter) origin.column_names.push_back(schema.columns[index].name);
+    }
+    if (is_pmacct_aggregate(table.field_names)) {
+      origin.unapplied_rate_name = "sampling_rate";
+      const auto index = table.find_field(origin.unapplied_rate_name);
+      origin.may_be_output = index && table.is_field_selected[*index];
+    }
+    sampling_ = select_sampling_rule(table, origin, options_, description);
+    for (const size_t index : sampling_.field_indexes)
+      rates_.push_back({.field_index = index, .name = table.field_names[index]});
   }
 
   void select_sign(Table& table, const Schema& schema) {
@@ -222,6 +249,37 @@ class ColumnMapper final : public RecordMapper {
     }
   }
 
+  void scale_counters(MappingContext& context, size_t begin, Block& block, Failure& failure) const {
+    std::vector<bool> is_scaled(failure.row - begin);
+    for (const Source& rate_source : rates_) {
+      const auto texts = context.chunk.batch.get_texts(*rate_source.field_index).subspan(begin);
+      size_t index = 0;
+      try {
+        for (; begin + index < failure.row; ++index) {
+          const Word rate = is_scaled[index] ? 1 : sampling_.parse_rate(texts[index], context.parser);
+          if (rate == 1) continue;
+          is_scaled[index] = true;
+          for (const Source& source : sources_) {
+            Word& word = block.get_mutable_words(source.first_word)[block.get_row_count() + index];
+            if (source.is_counter) word = scale_counter(source.type.kind, word, rate);
+          }
+        }
+      } catch (const Error& error) {
+        failure = {begin + index, &rate_source, error.what()};
+      }
+    }
+  }
+
+  // Returns the reason of `failure` for the value `text`, with the option that avoids it.
+  std::string explain_failure(const Failure& failure, std::string_view text) const {
+    text = trim_spaces(text);
+    if (failure.source->is_duration && !options_.clamps_duration && try_parse_number<double>(text) > UINT32_MAX)
+      return std::string(kLongDurationMessage);
+    const bool is_unset = is_null(text) || text.empty();
+    if (!options_.has_inferred_types || !is_unset || failure.source->first_word == sign_word_) return failure.reason;
+    return format_text("{}; --drop {:?} stores the other fields", failure.reason, failure.source->name);
+  }
+
   void map_signs(FieldBatch& batch, size_t begin, Word* words, Failure& failure) const {
     const size_t row_count = failure.row - begin;
     const Word insertion_word = options_.is_retraction ? 0 : 1;
@@ -252,6 +310,8 @@ class ColumnMapper final : public RecordMapper {
   std::vector<Source> sources_;
   std::vector<ColumnField> column_fields_;
   std::optional<Source> sign_;
+  SamplingRule sampling_;
+  std::vector<Source> rates_;  // The fields of sampling_.
   std::atomic<bool> has_dropped_zero_ = false;
 };
 

@@ -6,6 +6,7 @@
 
 #include "formats/input/flow_formats.h"
 #include "formats/input/headerless_layouts.h"
+#include "formats/input/log_pages.h"
 #include "formats/input/mapper.h"
 
 namespace tercet {
@@ -14,7 +15,7 @@ namespace {
 constexpr size_t kBufferSize = 64 * kKiB;
 constexpr size_t kMaxPendingSize = 16 * kMiB;  // Of the rows whose prefix may follow them.
 constexpr size_t kMaxDepth = 64;
-constexpr std::string_view kControlMessage = "CWL CONTROL MESSAGE";  // A subscription's test of its destination.
+constexpr size_t kProbeSize = 16 * kKiB;
 
 struct RowContainer {
   std::string_view field_name;  // At any depth. Its value is a row, or an array of rows.
@@ -29,9 +30,9 @@ constexpr RowContainer kLogEvents = {
     .field_name = "message", .list_keys = "events|logEvents", .markers = kControlMessage};
 constexpr WordList kLogEventFieldNames = {"timestamp",     "message",       "log", "logstream",
                                           "logstreamname", "ingestiontime", "ptr"};
-// Keys of an event or a page, after normalize_name, whose values cannot be a record.
-constexpr WordList kMetadataKeys = {"timestamp", "ingestiontime", "logstream", "logstreamname",    "eventid",
-                                    "id",        "ptr",           "nexttoken", "nextforwardtoken", "nextbackwardtoken"};
+// Keys of an event, after normalize_name, whose values cannot be a record.
+constexpr WordList kMetadataKeys = {"timestamp", "ingestiontime", "logstream", "logstreamname", "eventid",
+                                    "id",        "ptr",           "requestid"};
 constexpr RowContainer kAzureTuples = {.field_name = "flowTuples",
                                        .separator = ',',
                                        .prefix_keys = "mac|macAddress",
@@ -209,7 +210,7 @@ class RowVisitor final : public Json::json_sax_t {
     std::optional<std::string> sign;
     bool has_flushed_row = false;
     // These three are kept only for an outermost object, and include the objects in it.
-    bool has_metadata = false;  // A null, or a value of one of kMetadataKeys.
+    bool has_metadata = false;  // A null, or a value of a paging key or one of kMetadataKeys.
     bool has_value = false;     // Any other value.
     bool is_container = false;
   };
@@ -218,7 +219,8 @@ class RowVisitor final : public Json::json_sax_t {
     if (objects_.empty()) return true;
     Object& object = objects_.back();
     const std::string normalized_key = normalize_name(object.key);
-    const bool is_metadata = is_null(text) || contains_word(kMetadataKeys, normalized_key);
+    const bool is_metadata = is_null(text) || contains_word(kMetadataKeys, normalized_key) ||
+                             (!objects_.front().is_container && is_paging_key(objects_.front().key));
     (is_metadata ? objects_.front().has_metadata : objects_.front().has_value) = true;
     if (normalized_key != sign_key_) return true;
     check_input(!object.has_flushed_row, "the key \"{}\" must precede the objects with the rows that it applies to",
@@ -271,9 +273,8 @@ bool has_rows(const RowContainer& container, const InputOptions& options, std::s
 }  // namespace
 
 std::optional<EmbeddedRows> extract_json_rows(ByteStream& stream, const InputFile& file, const InputOptions& options) {
-  constexpr size_t kProbeSize = 16 * kKiB;
   for (const RowContainer* container : {&kAzureTuples, &kLogEvents}) {
-    if (!expects_flows(options) || !has_rows(*container, options, stream.peek_bytes(kProbeSize))) continue;
+    if (!expects_flows(options) || !has_rows(*container, options, peek_after_empty_pages(stream, kProbeSize))) continue;
     RowSpool spool(*container, file, options);
     RowVisitor visitor(*container, options, std::bind_front(&RowSpool::append_row, &spool));
     StreamBuffer buffer(stream);
@@ -291,6 +292,15 @@ std::optional<EmbeddedRows> extract_json_rows(ByteStream& stream, const InputFil
     return spool.finish_rows();
   }
   return std::nullopt;
+}
+
+std::shared_ptr<ByteStream> unwrap_json_records(std::shared_ptr<ByteStream> stream, const InputOptions& options) {
+  const std::string_view head = peek_after_empty_pages(*stream, kProbeSize);
+  // The list precedes the keys of its first entry.
+  const size_t list_offset = head.find(R"("entries")");
+  const bool has_pages = expects_flows(options) && head.contains(R"("bytes_sent")") &&
+                         head.contains(R"("jsonPayload")") && list_offset < head.find(R"("jsonPayload")");
+  return has_pages ? extract_log_entries(*stream) : std::move(stream);
 }
 
 std::optional<EmbeddedRows> extract_table_rows(Table& table, const InputFile& file, const InputOptions& options) {

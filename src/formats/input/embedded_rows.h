@@ -20,4 +20,7 @@ struct EmbeddedRows {
 std::optional<EmbeddedRows> extract_json_rows(ByteStream& stream, const InputFile& file, const InputOptions& options);
 std::optional<EmbeddedRows> extract_table_rows(Table& table, const InputFile& file, const InputOptions& options);
 
+// Returns the entries as JSON Lines if `stream` has pages of Google Cloud's VPC flow logs, and otherwise `stream`.
+std::shared_ptr<ByteStream> unwrap_json_records(std::shared_ptr<ByteStream> stream, const InputOptions& options);
+
 }  // namespace tercet

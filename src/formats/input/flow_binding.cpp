@@ -48,7 +48,7 @@ bool contains_field(std::string_view list, std::string_view field_name) {
 class FlowBinder {
  public:
   FlowBinder(Table& table, const FlowFormat& format, const InputOptions& options)
-      : table_(table), options_(options), binding_{.format = format} {}
+      : table_(table), options_(options), binding_{.format = format, .clamps_duration = options.clamps_duration} {}
 
   FlowBinding bind_schema(const Schema& schema) && {
     binding_.description.format_name = format_text("{}, {}", format_.name, table_.format_name);
@@ -56,6 +56,7 @@ class FlowBinder {
       binding_.description.column_sources.emplace_back(column.name,
                                                        bind_column(schema, column, schema.get_first_word(index)));
     }
+    select_sampling_rate(schema);
     select_supporting_fields();
     binding_.sign_field = select_sign_field(table_, options_);
     for (const std::string& name : table_.field_names) {
@@ -120,7 +121,7 @@ class FlowBinder {
         return bind_flow_column(column, first_word, index);
       }
     }
-    return bind_extra_column(schema, column, first_word);
+    return bind_extra_column(column, first_word);
   }
 
   std::string bind_flow_column(const Column& column, size_t first_word, size_t flow_index) {
@@ -148,6 +149,17 @@ class FlowBinder {
                                         .flow_kind = flow_kind,
                                         .flow_word = flow_schema_.get_first_word(flow_index)});
     }
+    if (!list.empty()) {
+      const std::string& name = table_.field_names[list[0][0]];
+      if (!std::ranges::any_of(list, [&](const auto& indexes) { return is_known_field(indexes[0]); })) {
+        if (!flow_column.is_required && !(&list == &fields_.packets && format_.default_packet_count > 0))
+          add_checked_key(column, list, KeyKind::kOptional);
+      } else if (contains_field(format_.required_keys, name)) {
+        add_checked_key(column, list, KeyKind::kRequired);
+      }
+      if (&list == &fields_.packets || &list == &fields_.bytes) counter_names_.push_back(column.name);
+    }
+    if (&list == &fields_.duration && column.type.kind == kU32) binding_.max_duration = UINT32_MAX;
     // The collector's units and notations apply only to its own fields.
     if (!list.empty() && !contains_field(default_list, table_.field_names[list[0][0]])) {
       if (&list == &fields_.duration) format_.duration_unit = TimeUnit::kMilliseconds, format_.packet_rate = {};
@@ -159,28 +171,28 @@ class FlowBinder {
     return describe_fields(fields_.end_time) + (fields_.end_time.empty() ? "" : " minus the start");
   }
 
-  // Whether `column` follows every column of the `flow` schema, as one that --keep adds.
-  bool is_kept_column(const Schema& schema, const Column& column) const {
-    return std::ranges::all_of(flow_schema_.columns, [&](const Column& flow_column) {
-      return std::ranges::contains(schema.columns.data(), &column, flow_column.name, &Column::name);
-    });
+  bool is_known_field(size_t index) const { return !match_field_name(known_names_, table_.field_names[index]).empty(); }
+
+  void add_checked_key(const Column& column, const FieldList& list, KeyKind kind) {
+    if (table_.has_optional_fields && !list.empty())
+      binding_.checked_keys.push_back({table_.field_names[list[0][0]], column.name, list, kind});
   }
 
-  std::string bind_extra_column(const Schema& schema, const Column& column, size_t first_word) {
+  std::string bind_extra_column(const Column& column, size_t first_word) {
     const OptionalFlowColumn* optional_column = find_optional_flow_column(column.name);
     const bool has_field = table_.has_field(column.name) || options_.field_names.contains(column.name);
-    // In a log of several event types, the first records need not have the keys of a flow.
-    if (!has_field && optional_column == nullptr && format_.event_type.empty()) {
-      const bool is_optional = format_.omits_unset_keys && table_.has_optional_fields &&
-                               column.type.kind != kTimestamp && is_kept_column(schema, column);
-      check_column_has_field(is_optional, column.name, column.name);
-      binding_.description.notes.insert(
-          format_text("the first records of a {} file have no key {}; a record without it stores 0 or an empty string",
-                      format_.name, column.name));
-    }
+    // If the collector omits keys, any record can introduce one, so AbsentKeyCheck decides at the end of the file.
+    const bool may_follow = table_.has_optional_fields && !format_.optional_keys.empty();
+    check_column_has_field(has_field || optional_column != nullptr || may_follow, column.name, column.name);
+    // The key of the column tcp_state is tcp.state.
+    const std::vector<std::string> optional_keys = split_names(format_.optional_keys, '|');
+    const std::vector<size_t> key_indexes = match_field_name(optional_keys, column.name);
+    const std::string_view key = has_field || key_indexes.empty() ? column.name : optional_keys[key_indexes[0]];
     const std::string_view default_list =
-        has_field || optional_column == nullptr ? column.name : format_.*optional_column->fields;
+        has_field || optional_column == nullptr ? key : format_.*optional_column->fields;
     const FieldList list = select_column_fields(column.name, default_list, /*is_required=*/false);
+    const bool is_optional = optional_column != nullptr || !key_indexes.empty();
+    add_checked_key(column, list, is_optional ? KeyKind::kOptional : KeyKind::kUnknown);
     binding_.extra_columns.push_back(
         {.type = column.type,
          .first_word = first_word,
@@ -188,6 +200,7 @@ class FlowBinder {
          .conversion = list.empty() ? Conversion::kNone : choose_conversion(table_.field_names[list[0][0]], column)});
     if (!list.empty() && binding_.extra_columns.back().conversion == Conversion::kNone)
       binding_.unconverted_columns.push_back({column.name, list[0][0]});
+    if (binding_.extra_columns.back().conversion == Conversion::kCounter) counter_names_.push_back(column.name);
     return describe_fields(list);
   }
 
@@ -200,18 +213,43 @@ class FlowBinder {
     return is_in(format_.packets) || is_in(format_.bytes) ? Conversion::kCounter : Conversion::kNone;
   }
 
+  // Returns true if the schema stores the rate and every other collector's field of the file, as its export would.
+  bool has_only_stored_fields() const {
+    const auto lists = {format_.start_time,      format_.end_time,     format_.src_addr, format_.dst_addr,
+                        format_.src_port,        format_.dst_port,     format_.protocol, format_.tcp_flags,
+                        format_.packets,         format_.bytes,        format_.exporter, format_.src_as,
+                        format_.dst_as,          format_.in_if,        format_.out_if,   format_.sampling_rate,
+                        format_.export_protocol, format_.ethernet_type};
+    for (size_t index = 0; index < table_.stored_field_count; ++index) {
+      const auto has_name = [&](std::string_view list) { return contains_field(list, table_.field_names[index]); };
+      if (!table_.is_field_selected[index] && std::ranges::any_of(lists, has_name)) return false;
+    }
+    return true;
+  }
+
+  // Runs while only the fields of the columns are selected.
+  void select_sampling_rate(const Schema& schema) {
+    const bool has_output_fields = !options_.applies_sampling_rate.has_value() && !format_.sampling_rate.empty() &&
+                                   table_.has_field(format_.sampling_rate) &&
+                                   has_all_columns(known_names_, schema, {}) && has_only_stored_fields();
+    for (const ExtraColumn& column : binding_.extra_columns) {
+      if (has_output_fields && column.conversion == Conversion::kTime) binding_.output_time.append_range(column.fields);
+    }
+    const CounterOrigin origin{.column_names = counter_names_,
+                               .unapplied_rate_name = format_.sampling_rate,
+                               .may_be_output = has_output_fields && binding_.output_time.empty()};
+    binding_.sampling = select_sampling_rule(table_, origin, options_, binding_.description);
+  }
+
   // Selects the fields that no column stores, but on which a conversion depends.
   void select_supporting_fields() {
     const auto select_if = [&](bool is_needed, FieldList& list, std::string_view names) {
       if (is_needed && list.empty()) list = select_fields(names);
     };
-    const bool has_counters =
-        !fields_.packets.empty() || !fields_.bytes.empty() ||
-        std::ranges::contains(binding_.extra_columns, Conversion::kCounter, &ExtraColumn::conversion);
     const bool has_addresses = !fields_.src_addr.empty() || !fields_.dst_addr.empty();
     const bool has_ports = !fields_.src_port.empty() || !fields_.dst_port.empty();
     const auto is_constant = [&](const char* name) { return options_.constants.contains(name); };
-    binding_.selects_flows = has_counters || has_addresses;
+    binding_.selects_flows = !counter_names_.empty() || has_addresses;
     select_if(!fields_.end_time.empty() && !is_constant("start_time"), fields_.start_time, format_.start_time);
     select_if((has_ports || binding_.selects_flows) && !is_constant("protocol"), fields_.protocol, format_.protocol);
     select_if(has_ports && format_.port_layout != PortLayout::kNetFlow && !is_constant("src_port"), fields_.src_port,
@@ -219,8 +257,7 @@ class FlowBinder {
     select_if(has_ports, fields_.icmp_type, format_.icmp_type);
     select_if(has_ports, fields_.icmp_code, format_.icmp_code);
     select_if(has_addresses, fields_.ethernet_type, format_.ethernet_type);
-    select_if(has_counters && options_.applies_sampling_rate != false, fields_.sampling_rate, format_.sampling_rate);
-    select_if(!fields_.sampling_rate.empty(), fields_.export_protocol, format_.export_protocol);
+    select_if(!binding_.sampling.field_indexes.empty(), fields_.export_protocol, format_.export_protocol);
     select_if(!fields_.duration.empty(), fields_.packet_rate, format_.packet_rate);
     select_if(!fields_.packet_rate.empty(), fields_.packets, format_.packets);
     select_if(binding_.selects_flows, fields_.event_type, format_.event_type);
@@ -239,11 +276,6 @@ class FlowBinder {
       notes.insert(format_text("{} writes local times, which were read as {}; pass --timezone if they are not",
                                format_.name, options_.dataset_timezone.empty() ? "UTC" : options_.dataset_timezone));
     }
-    if (!fields_.sampling_rate.empty()) {
-      notes.insert(
-          format_text("packets and bytes are multiplied by a non-zero {}; --no-sampling-rate stores them as written",
-                      describe_fields(fields_.sampling_rate)));
-    }
     if (!format_.note.empty()) notes.emplace(format_.note);
   }
 
@@ -251,6 +283,7 @@ class FlowBinder {
   const InputOptions& options_;
   const std::vector<std::string> known_names_ = table_.list_known_names();  // Before any is selected.
   const Schema& flow_schema_ = get_flow_schema();
+  std::vector<std::string> counter_names_;  // Of the columns that the sampling rate applies to.
   FlowBinding binding_;
   FlowFormat& format_ = binding_.format;
   FlowFields& fields_ = binding_.fields;

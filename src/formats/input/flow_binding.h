@@ -2,7 +2,7 @@
 #pragma once
 
 #include "formats/input/duration_units.h"
-#include "formats/input/mapper.h"
+#include "formats/input/sampling_rate.h"
 
 namespace tercet {
 
@@ -28,8 +28,7 @@ using FieldList = std::vector<std::vector<size_t>>;
 // A list is empty if the file lacks its fields, or if the schema does not need them.
 struct FlowFields {
   FieldList start_time, end_time, duration, src_addr, dst_addr, src_port, dst_port, icmp_type, icmp_code, protocol,
-      tcp_flags, packets, bytes, exporter, sampling_rate, export_protocol, ethernet_type, packet_rate, event_type,
-      status;
+      tcp_flags, packets, bytes, exporter, export_protocol, ethernet_type, packet_rate, event_type, status;
 };
 
 enum class Conversion : uint8_t {
@@ -51,6 +50,20 @@ struct ExtraColumn {
   size_t flow_word = 0;
 };
 
+enum class KeyKind : uint8_t {
+  kRequired,  // Every record has it.
+  kOptional,  // The collector omits it if it is unset or not configured.
+  kUnknown,   // It is optional if any record of the file has it.
+};
+
+// The JSON key of a column that would store a default value without it.
+struct CheckedKey {
+  std::string name;
+  std::string column_name;
+  FieldList fields;
+  KeyKind kind = KeyKind::kOptional;
+};
+
 struct FlowBinding {
   FlowFormat format;  // Adjusted for --map.
   FlowFields fields;
@@ -60,6 +73,12 @@ struct FlowBinding {
   std::vector<ColumnField> unconverted_columns;     // The extra_columns with Conversion::kNone.
   std::vector<std::optional<TimeUnit>> time_units;  // By field index. Only the collector's own fields have one.
   std::optional<size_t> sign_field;
+  std::vector<CheckedKey> checked_keys;
+  SamplingRule sampling;
+  // If only the notation of this time tells the file from an export: a row's rate is undecided if it has a UTC offset.
+  FieldList output_time;
+  int64_t max_duration = INT64_MAX;
+  bool clamps_duration = false;
   // False for a schema without addresses and counters, which also takes the rows that are not flows.
   bool selects_flows = false;
   MappingDescription description;

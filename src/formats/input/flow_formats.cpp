@@ -9,6 +9,14 @@
 namespace tercet {
 namespace {
 
+// IPFIX's firewallEvent, by name and number. Cisco's ASA reports deltas in it, and their total in the delete event.
+constexpr std::string_view kFirewallUpdateEvent = "UPDATE|5";
+constexpr std::string_view kFirewallDeleteRows = "the firewall's delete events, as with a Cisco ASA";
+constexpr std::string_view kSuricataOptionalKeys =
+    "app_proto|app_proto_ts|app_proto_tc|app_proto_orig|vlan|in_iface|community_id|dest_port|icmp_type|icmp_code|"
+    "response_icmp_type|response_icmp_code|flow.action|flow.bypass|flow.emergency|tcp.state|tcp.tcp_flags|"
+    "tcp.tcp_flags_ts|tcp.tcp_flags_tc|tcp.syn|tcp.fin|tcp.rst|tcp.psh|tcp.ack|tcp.urg|tcp.ecn|tcp.cwr";
+
 constexpr auto kFlowFormats = std::to_array<FlowFormat>({
     {.name = "nfdump CSV (1.6 to 1.7.4)",
      .signature = "ts sa da ibyt",
@@ -53,6 +61,9 @@ constexpr auto kFlowFormats = std::to_array<FlowFormat>({
      .dst_as = "dstAS",
      .in_if = "input",
      .out_if = "output",
+     .row_type = "event",
+     .undecided_row_types = kFirewallUpdateEvent,
+     .repeated_rows = kFirewallDeleteRows,
      .ambiguous_protocols = "idpr",
      .has_local_times = true,
      .has_dotted_icmp_port = true},
@@ -75,10 +86,17 @@ constexpr auto kFlowFormats = std::to_array<FlowFormat>({
      .dst_as = "dst_as",
      .in_if = "input_snmp",
      .out_if = "output_snmp",
+     .row_type = "event",
+     .undecided_row_types = kFirewallUpdateEvent,
+     .repeated_rows = kFirewallDeleteRows,
+     .optional_keys = "src4_addr|dst4_addr|src6_addr|dst6_addr|icmp_type|icmp_code|src_tos|dst_tos|fwd_status|"
+                      "input_snmp|output_snmp|src_mask|dst_mask|src_net|dst_net|direction|next_as|prev_as|src_vlan|"
+                      "dst_vlan|out_packets|out_bytes|ip4_next_hop|ip6_next_hop|bgp4_next_hop|bgp6_next_hop|"
+                      "ip4_router|ip6_router|in_src_mac|in_dst_mac|out_src_mac|out_dst_mac|src_geo|dst_geo|label|"
+                      "connect_id|event|event_id|xevent_id",
      .ambiguous_protocols = "idpr",
      .has_local_times = true,
-     .has_dotted_icmp_port = true,
-     .omits_unset_keys = true},
+     .has_dotted_icmp_port = true},
     {.name = "SiLK rwcut",
      .signature = "sIP dIP sTime|sPort",
      .start_time = "sTime|sTimeMsec",
@@ -109,9 +127,16 @@ constexpr auto kFlowFormats = std::to_array<FlowFormat>({
      .protocol = "ip_proto|proto",
      .packets = "orig_pkts+resp_pkts",
      .bytes = "orig_ip_bytes+resp_ip_bytes",
+     .row_type = "_path",
+     .flow_row_type = "conn",
+     .interim_row_types = "conn_long|open_conn",
+     .repeated_rows = "Zeek's conn log",
+     .required_keys = "id.orig_p|id.resp_p",
+     .optional_keys = "service|duration|orig_bytes|resp_bytes|conn_state|local_orig|local_resp|missed_bytes|history|"
+                      "orig_pkts|orig_ip_bytes|resp_pkts|resp_ip_bytes|tunnel_parents|vlan|inner_vlan|orig_l2_addr|"
+                      "resp_l2_addr|community_id|speculative_service|failed_service",
      .port_layout = PortLayout::kZeek,
-     .has_close_line = true,
-     .omits_unset_keys = true},
+     .has_close_line = true},
     {.name = "AWS VPC Flow Logs",  // And Transit Gateway Flow Logs.
      .signature = "srcaddr|pkt-srcaddr dstaddr|pkt-dstaddr start "
                   "interface-id|log-status|account-id|vpc-id|action|tgw-id|pkt-srcaddr",
@@ -176,6 +201,7 @@ constexpr auto kFlowFormats = std::to_array<FlowFormat>({
      .exporter = "host",
      .event_type = "event_type",
      .flow_event_type = "netflow",
+     .optional_keys = kSuricataOptionalKeys,
      .protocol_aliases = "ipip=94",
      .flag_notation = FlagNotation::kHexadecimal},
     {.name = "Suricata EVE",
@@ -196,6 +222,7 @@ constexpr auto kFlowFormats = std::to_array<FlowFormat>({
      .event_type = "event_type",
      .flow_event_type = "flow",
      .fallback_event_type = "netflow",
+     .optional_keys = kSuricataOptionalKeys,
      .protocol_aliases = "ipip=94",
      .flag_notation = FlagNotation::kHexadecimal},
     {.name = "goflow2 2.x",
@@ -350,6 +377,28 @@ constexpr auto kOptionalFlowColumns = std::to_array<OptionalFlowColumn>({{"src_a
                                                                          {"in_if", &FlowFormat::in_if},
                                                                          {"out_if", &FlowFormat::out_if}});
 
+// Tests a file's field names against values of FlowFormat::signature.
+class SignatureMatcher {
+ public:
+  explicit SignatureMatcher(std::span<const std::string> field_names)
+      : field_names_(field_names),
+        normalized_names_(std::from_range, field_names | std::views::transform(normalize_name)) {}
+
+  bool operator()(std::string_view signature) const {
+    const auto has_field = [&](auto range) {
+      const std::string_view name(range);
+      if (name.starts_with('=')) return std::ranges::contains(field_names_, name.substr(1));
+      return normalized_names_.contains(normalize_name(name)) != name.starts_with('!');
+    };
+    const auto has_any_field = [&](auto list) { return std::ranges::any_of(std::views::split(list, '|'), has_field); };
+    return std::ranges::all_of(std::views::split(signature, ' '), has_any_field);
+  }
+
+ private:
+  std::span<const std::string> field_names_;
+  std::set<std::string> normalized_names_;
+};
+
 }  // namespace
 
 std::vector<std::string> split_names(std::string_view list, char separator) {
@@ -357,17 +406,19 @@ std::vector<std::string> split_names(std::string_view list, char separator) {
 }
 
 const FlowFormat* find_flow_format(std::span<const std::string> field_names) {
-  const auto names = field_names | std::views::transform(normalize_name) | std::ranges::to<std::set>();
-  const auto has_field = [&](auto range) {
-    const std::string_view name(range);
-    if (name.starts_with('=')) return std::ranges::contains(field_names, name.substr(1));
-    return names.contains(normalize_name(name)) != name.starts_with('!');
-  };
-  const auto has_any_field = [&](auto list) { return std::ranges::any_of(std::views::split(list, '|'), has_field); };
-  const auto format = std::ranges::find_if(kFlowFormats, [&](const FlowFormat& candidate) {
-    return std::ranges::all_of(std::views::split(candidate.signature, ' '), has_any_field);
-  });
+  const auto format = std::ranges::find_if(kFlowFormats, SignatureMatcher(field_names), &FlowFormat::signature);
   return format == kFlowFormats.end() ? nullptr : &*format;
+}
+
+const FlowFormat& get_zeek_format() {
+  return *std::ranges::find(kFlowFormats, PortLayout::kZeek, &FlowFormat::port_layout);
+}
+
+bool is_pmacct_aggregate(std::span<const std::string> field_names) {
+  static constexpr auto kSignatures = std::to_array<std::string_view>(
+      {"=PACKETS =BYTES =SRC_IP|=DST_IP|=SRC_AS|=DST_AS|=PEER_SRC_IP|=IN_IFACE|=OUT_IFACE",
+       "=packets =bytes =ip_src|=ip_dst|=as_src|=as_dst|=peer_ip_src|=iface_in|=iface_out"});
+  return std::ranges::any_of(kSignatures, SignatureMatcher(field_names));
 }
 
 const OptionalFlowColumn* find_optional_flow_column(std::string_view name) {

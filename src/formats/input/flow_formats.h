@@ -52,6 +52,13 @@ struct FlowFormat {
   std::string_view fallback_event_type;  // A file whose only flows are events of this type is an error.
   std::string_view status;               // A row without bytes is skipped if this is one of empty_statuses.
   std::string_view empty_statuses;
+  std::string_view row_type;             // The exact name of the field with a row's type. See row_types.h.
+  std::string_view flow_row_type;        // If it is set, every type but this and interim_row_types is undecided.
+  std::string_view interim_row_types;    // They have running counters, and are skipped.
+  std::string_view undecided_row_types;  // They need --store-type or --skip-type, if they have bytes.
+  std::string_view repeated_rows;        // Describes the rows that an undecided type can repeat.
+  std::string_view required_keys;        // In JSON, a file has each in all records or in none.
+  std::string_view optional_keys;        // In JSON, they are omitted if unset, so a whole file can lack them.
   std::string_view protocol_aliases;     // "name=number|...", which take precedence over find_protocol_number.
   std::string_view ambiguous_protocols;  // Names that the collector gives to several protocols.
   std::string_view marker_prefixes;      // Of lines that the collector writes between its rows.
@@ -67,8 +74,7 @@ struct FlowFormat {
   bool has_base64_exporter = false;
   bool has_summary_trailer = false;
   bool has_close_line = false;
-  bool omits_unset_keys = false;  // In JSON.
-  std::string_view note;          // Shown to the user.
+  std::string_view note;  // Shown to the user.
 };
 
 // A u32 column that --keep can add to `flow`, under one name for all collectors.
@@ -82,6 +88,11 @@ const OptionalFlowColumn* find_optional_flow_column(std::string_view name);
 
 // Returns the format that has these fields, or null.
 const FlowFormat* find_flow_format(std::span<const std::string> field_names);
+
+const FlowFormat& get_zeek_format();
+
+// Returns true for pmacct's output under any aggregation, also one that has too few fields for find_flow_format.
+bool is_pmacct_aggregate(std::span<const std::string> field_names);
 
 // Returns true for the line that nfdump prints, in every format, for an interval without flows.
 bool is_no_flows_message(std::string_view line);

@@ -2,9 +2,11 @@
 #include <mutex>
 #include <ranges>
 
+#include "formats/input/absent_keys.h"
 #include "formats/input/arrow_text.h"
 #include "formats/input/collector_trailer.h"
 #include "formats/input/flow_row_reader.h"
+#include "formats/input/row_types.h"
 
 namespace tercet {
 namespace {
@@ -56,6 +58,7 @@ class FlowMapper final : public RecordMapper {
   FlowMapper(Table& table, const FlowFormat& format, const Schema& schema, const InputOptions& options)
       : options_(options),
         binding_(bind_flow_columns(table, format, schema, options)),
+        row_types_(table, format, options),
         protocol_aliases_(parse_protocol_aliases(format)),
         empty_statuses_(split_names(format.empty_statuses, '|')),
         field_names_(table.field_names),
@@ -63,7 +66,7 @@ class FlowMapper final : public RecordMapper {
         sign_word_(schema.get_sign_word()),
         default_sign_(get_default_sign(options)),
         has_header_line_(table.has_header_line),
-        trailer_(format) {
+        trailer_(format, table.zeek_log_name) {
     description = binding_.description;
     note_unstored_fields(table, description);
     value_options = resolve_value_options(options, format.has_utc_times);
@@ -91,12 +94,17 @@ class FlowMapper final : public RecordMapper {
         if (const std::string reason = read_record(reader, record, statistics); !reason.empty()) {
           context.chunk.count_skipped_row(reason);
         } else {
+          absent_keys_.check_row(reader);
           append_record(reader, record, context.parser, block);
         }
       }
     } catch (const Error& error) {
       reject_field(batch, reader.row, field_names_[reader.field_index], texts[reader.field_index][reader.row],
                    error.what());
+    }
+    if (!format_.flow_event_type.empty() && binding_.selects_flows && statistics.totals.record_count > 0 &&
+        !row_types_.find_requested_action(format_.flow_event_type)) {
+      context.event_types.add_type(format_.flow_event_type);
     }
     statistics.has_unknown_protocol = reader.has_unknown_protocol;
     statistics.has_missing_counter = reader.has_missing_counter;
@@ -118,6 +126,7 @@ class FlowMapper final : public RecordMapper {
                 "grep '\"{1}\"' FILE | tercet ingest DATASET -",
                 format_.flow_event_type, format_.fallback_event_type);
     auto& notes = description.notes;
+    absent_keys_.finish_file(notes);
     // nfdump -q omits both the header and the trailer.
     if (format_.has_summary_trailer && has_header_line_ && !trailer_.has_summary()) {
       check_input(options_.allows_truncation,
@@ -160,20 +169,42 @@ class FlowMapper final : public RecordMapper {
     }
   }
 
+  std::string_view read_row_type(FlowRowReader& reader) const {
+    const std::string_view type = row_types_.field_index ? reader.read_field(*row_types_.field_index) : "";
+    return FlowRowReader::is_unset(type) ? "" : type;
+  }
+
+  bool has_bytes(FlowRowReader& reader) const {
+    return std::ranges::any_of(fields_.bytes | std::views::join, [&](size_t index) {
+      return try_parse_number<double>(reader.read_field(index)).value_or(0) > 0;
+    });
+  }
+
   // Each of these returns the reason to skip the row, or an empty string.
 
-  std::string check_row_type(FlowRowReader& reader, RowStatistics& statistics) const {
+  std::string check_row_type(FlowRowReader& reader) const {
+    const std::string_view type = read_row_type(reader);
+    const RowAction action = row_types_.choose_action(type);
+    if (action == RowAction::kStore) return {};
+    if (action == RowAction::kUndecided) {
+      if (has_bytes(reader)) row_types_.reject_type(type);
+      // A flow of 0 bytes repeats no traffic. A row without a byte count belongs to a log such as dns.
+      if (fields_.bytes.empty() || reader.read_counter(fields_.bytes)) return {};
+    }
+    return describe_skipped_type(row_types_.resolve_type(type));
+  }
+
+  std::string check_event_and_status(FlowRowReader& reader, RowStatistics& statistics) const {
     if (!fields_.event_type.empty()) {
       const std::string_view type = reader.read_text(fields_.event_type);
       statistics.has_fallback_event |= !type.empty() && equals_ignoring_case(type, format_.fallback_event_type);
-      if (!equals_ignoring_case(type, format_.flow_event_type)) return format_text("not a flow ({:.32})", type);
+      if (!equals_ignoring_case(type, format_.flow_event_type) ||
+          row_types_.find_requested_action(type) == RowAction::kSkip)
+        return describe_skipped_type(type);
     }
     const std::string_view status = reader.read_text(fields_.status);
     if (!std::ranges::contains(empty_statuses_, status)) return {};
-    const bool has_bytes = std::ranges::any_of(fields_.bytes | std::views::join, [&](size_t index) {
-      return try_parse_number<Word>(reader.read_field(index)).value_or(0) > 0;
-    });
-    return std::string(has_bytes ? "" : status);
+    return std::string(has_bytes(reader) ? "" : status);
   }
 
   // For a row without two addresses and an IP protocol. Throws if it should have them.
@@ -188,8 +219,8 @@ class FlowMapper final : public RecordMapper {
       if (std::array<Word, 2> words{}; reader.try_read_address(*list, words.data())) continue;
       check_input(reader.read_text(*list).empty(),
                   "expected an IPv4 or IPv6 address; have the tool print addresses in full and not resolve names");
-      const bool lacks_key =
-          list == &fields_.dst_addr && reader.read_untrimmed_field(list->front()[0]).data() == nullptr;
+      const bool is_flow = list == &fields_.dst_addr || !read_row_type(reader).empty();
+      const bool lacks_key = is_flow && reader.read_untrimmed_field(list->front()[0]).data() == nullptr;
       return lacks_key ? report_empty_field(*list, statistics) : "empty " + field_names_[list->front()[0]];
     }
     reader.read_protocol(fields_.protocol, /*is_ipv6=*/false);
@@ -202,8 +233,9 @@ class FlowMapper final : public RecordMapper {
   }
 
   std::string read_record(FlowRowReader& reader, FlowRecord& record, RowStatistics& statistics) const {
+    if (std::string reason = check_row_type(reader); !reason.empty()) return reason;
     if (!fields_.event_type.empty() || !fields_.status.empty()) {
-      if (std::string reason = check_row_type(reader, statistics); !reason.empty()) return reason;
+      if (std::string reason = check_event_and_status(reader, statistics); !reason.empty()) return reason;
     }
     const bool has_addresses = reader.try_read_address(fields_.src_addr, &record[kSrcAddr]) &&
                                reader.try_read_address(fields_.dst_addr, &record[kDstAddr]);
@@ -220,10 +252,11 @@ class FlowMapper final : public RecordMapper {
     record[kTcpFlags] = reader.read_tcp_flags(fields_.tcp_flags);
     record[kExporterId] = reader.read_exporter();
     const auto packets = reader.read_counter(fields_.packets);
-    const Word sampling_rate = reader.read_sampling_rate();
-    record[kPacketCount] =
-        FlowRowReader::scale_counter(packets ? packets->total : format_.default_packet_count, sampling_rate);
-    record[kByteCount] = FlowRowReader::scale_counter(bytes->total, sampling_rate);
+    record[kPacketCount] = packets ? packets->total : format_.default_packet_count;
+    record[kByteCount] = bytes->total;
+    if (const Word rate = reader.read_sampling_rate(); rate > 1) {
+      for (const FlowWord word : {kPacketCount, kByteCount}) record[word] = scale_counter(kU64, record[word], rate);
+    }
     reader.has_missing_counter |= !packets && !fields_.packets.empty();
     ++statistics.totals.record_count;
     statistics.totals.byte_count += bytes->total;
@@ -270,7 +303,7 @@ class FlowMapper final : public RecordMapper {
         return cast_number(reader.read_tcp_flags(column.fields));
       case Conversion::kCounter: {
         const Word sampling_rate = reader.read_sampling_rate();
-        return cast_number(FlowRowReader::scale_counter(reader.read_total(column.fields), sampling_rate));
+        return cast_number(scale_counter(kU64, reader.read_total(column.fields), sampling_rate));
       }
       case Conversion::kNone:
         break;
@@ -289,6 +322,8 @@ class FlowMapper final : public RecordMapper {
   const FlowBinding binding_;
   const FlowFormat& format_ = binding_.format;
   const FlowFields& fields_ = binding_.fields;
+  const RowTypeRule row_types_;
+  AbsentKeyCheck absent_keys_{binding_};
   const ProtocolAliases protocol_aliases_;
   const std::vector<std::string> empty_statuses_;
   const std::vector<std::string> field_names_;

@@ -22,6 +22,7 @@ class FlowRowReader {
   FlowRowReader(const FlowBinding& binding, const ProtocolAliases& protocol_aliases,
                 std::span<const std::span<const std::string_view>> texts, MappingContext& context)
       : duration_unit(binding.format.duration_unit),
+        binding_(binding),
         format_(binding.format),
         fields_(binding.fields),
         time_units_(binding.time_units),
@@ -77,18 +78,18 @@ class FlowRowReader {
 
   Word read_sampling_rate() {
     constexpr Word kNetFlow5RateMask = 0x3FFF;
-    Word rate = read_total(fields_.sampling_rate);
+    const bool has_output_time = !binding_.output_time.empty() &&
+                                 parse_iso_time(read_text(binding_.output_time)).value_or(ParsedTime{}).has_offset;
+    Word rate = 1;
+    for (const size_t index : binding_.sampling.field_indexes) {
+      if (rate == 1) rate = binding_.sampling.parse_rate(read_untrimmed_field(index), parser_);
+    }
+    check_input(rate == 1 || !has_output_time, "{}", binding_.sampling.refusal);
     if (rate > kNetFlow5RateMask && rate <= UINT16_MAX) {
       const std::string_view protocol = read_text(fields_.export_protocol);
       if (protocol == "2" || equals_ignoring_case(protocol, "NETFLOW_V5")) rate &= kNetFlow5RateMask;
     }
     return std::max<Word>(rate, 1);
-  }
-
-  static Word scale_counter(Word count, Word sampling_rate) {
-    check_input(!__builtin_mul_overflow(count, sampling_rate, &count),
-                "a counter times the sampling rate exceeds 2^64 - 1");
-    return count;
   }
 
   std::optional<int64_t> read_time(const FieldList& list, int64_t min_time = 0) {
@@ -111,8 +112,8 @@ class FlowRowReader {
       constexpr int64_t kMinEndTime = -86'400'000;
       duration = read_time(fields_.end_time, kMinEndTime).value_or(0) - *start_time;
     }
-    check_input(duration <= UINT32_MAX, "the flow lasts longer than duration_ms holds, 2^32 - 1");
-    return std::max<int64_t>(duration, 0);  // Some exporters report an end before the start.
+    check_input(duration <= binding_.max_duration || binding_.clamps_duration, "{}", kLongDurationMessage);
+    return std::clamp<int64_t>(duration, 0, binding_.max_duration);  // Some exporters report an end before the start.
   }
 
   // Returns false unless the row has an address, or the file has no such field.
@@ -263,6 +264,7 @@ class FlowRowReader {
     return {src_port, type << 8 | read_byte(fields_.icmp_code)};
   }
 
+  const FlowBinding& binding_;
   const FlowFormat& format_;
   const FlowFields& fields_;
   std::span<const std::optional<TimeUnit>> time_units_;

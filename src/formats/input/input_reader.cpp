@@ -14,6 +14,7 @@
 #include "formats/export_layout.h"
 #include "formats/input/input_files.h"
 #include "formats/input/readers.h"
+#include "formats/input/row_types.h"
 #include "record/checksum.h"
 
 namespace tercet {
@@ -97,6 +98,7 @@ struct InputReader::State {
   uint64_t estimated_record_count = 0;
   std::atomic<uint64_t> progress_bytes = 0;
   ExporterRegistry exporters;
+  EventTypeRegistry event_types;
   DeviceNameRegistry device_names;
 
   std::mutex mutex;  // Guards the rest.
@@ -319,7 +321,7 @@ struct InputReader::State {
       const OpenFile& file = *stream->file;
       if (file.index != file_index) run_at_position({}, flush_block);
       file_index = file.index;
-      MappingContext mapping{context, FieldParser(file.mapper->value_options), ExporterCache(exporters)};
+      MappingContext mapping{context, FieldParser(file.mapper->value_options), ExporterCache(exporters), event_types};
       context.consume_batch = [&] {
         file.table->fill_constant_fields(context.batch);
         for (size_t begin = 0, end = 0; begin < context.batch.row_count; begin = end) {

@@ -6,7 +6,9 @@
 #include <set>
 
 #include "base/text_encoding.h"
+#include "formats/input/embedded_rows.h"
 #include "formats/input/flow_formats.h"
+#include "formats/input/json_text.h"
 #include "formats/input/readers.h"
 #include "formats/input/text_table.h"
 
@@ -23,27 +25,6 @@ constexpr size_t kNotFound = std::string_view::npos;
 constexpr size_t kMaxNestingDepth = 8;  // Of the keys that are listed in nested_field_names.
 constexpr size_t kMaxNestedFieldCount = 4096;
 constexpr size_t kMaxUnstoredKeyCount = 200;
-
-// Returns the size of the object that `text` starts with, or kNotFound if it is incomplete.
-size_t find_object_end(std::string_view text) {
-  CharacterScanner scanner(text, {'"', '\\', '{', '}'});
-  size_t depth = 0;
-  size_t escaped_offset = kNotFound;
-  bool is_in_string = false;
-  for (size_t offset = scanner.find_next(); offset < text.size(); offset = scanner.find_next()) {
-    const char character = text[offset];
-    if (offset == escaped_offset) continue;
-    if (character == '"') {
-      is_in_string = !is_in_string;
-    } else if (character == '\\') {
-      escaped_offset = offset + 1;
-    } else if (!is_in_string) {
-      depth = character == '{' ? depth + 1 : depth - 1;
-      if (depth == 0) return offset + 1;
-    }
-  }
-  return kNotFound;
-}
 
 // Returns a string's content, and any other value as written, so that numbers keep every digit.
 std::string_view read_value_text(ondemand::value value, std::deque<std::string>& text_storage) {
@@ -265,6 +246,7 @@ class JsonTable final : public TextTable {
     const auto exact_match = std::ranges::find(field_names, key);
     const auto index =
         exact_match != field_names.end() ? std::optional<size_t>(exact_match - field_names.begin()) : find_field(key);
+    if (index && exact_match == field_names.end() && exact_field_indexes.contains(*index)) return std::nullopt;
     return index && is_field_selected[*index] ? index : std::nullopt;
   }
 
@@ -275,7 +257,7 @@ class JsonTable final : public TextTable {
 }  // namespace
 
 std::unique_ptr<Table> open_json_table(std::shared_ptr<ByteStream> stream, const InputOptions& options) {
-  return std::make_unique<JsonTable>(std::move(stream), options.allows_truncation);
+  return std::make_unique<JsonTable>(unwrap_json_records(std::move(stream), options), options.allows_truncation);
 }
 
 }  // namespace tercet

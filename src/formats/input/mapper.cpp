@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "formats/input/link_states.h"
+#include "formats/input/row_types.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -20,6 +21,22 @@ std::optional<std::array<size_t, 2>> find_device_columns(const Schema& schema) {
     if (!sources.empty() && !destinations.empty()) return std::array{sources[0], destinations[0]};
   }
   return std::nullopt;
+}
+
+// Returns true if `table` names its Zeek log, in a #path line or a _path key.
+bool is_zeek_log(const Table& table) {
+  return !table.zeek_log_name.empty() ||
+         (table.has_optional_fields && std::ranges::contains(table.field_names, "_path") && table.has_field("ts"));
+}
+
+// For a Zeek log that starts without the fields of flows. Returns null if it should have them.
+std::unique_ptr<RecordMapper> create_other_log_mapper(Table& table, const Schema& schema, const InputOptions& options) {
+  const auto column_names = schema.columns | std::views::transform(&Column::name) | std::ranges::to<std::vector>();
+  if (!has_all_columns(column_names, get_flow_schema(), {})) return nullptr;
+  const FlowFormat& format = get_zeek_format();
+  if (table.has_optional_fields) return create_flow_mapper(table, format, schema, options);  // Flows can follow.
+  const bool has_flows = RowTypeRule(table, format, options).choose_action({}) == RowAction::kStore;
+  return has_flows ? nullptr : create_skipping_mapper(table);
 }
 
 }  // namespace
@@ -45,6 +62,13 @@ std::unique_ptr<RecordMapper> create_mapper(Table& table, const Schema& schema, 
     if (column_name != "sign") schema.get_column_index(column_name);
     check_input(!options.field_names.contains(column_name), "column \"{}\" has both --map and --set", column_name);
   }
+  for (const std::string& type : options.stored_row_types) {
+    check_input(match_field_name(options.skipped_row_types, type).empty(),
+                "type \"{}\" has both --store-type and --skip-type", type);
+  }
+  for (const std::string& name : options.dropped_fields) {
+    check_input(!schema.find_column(name), "--drop {} cannot remove a column of the dataset or of --schema", name);
+  }
   const auto device_columns = find_device_columns(schema);
   const auto is_copied = [&](size_t column_index) {
     const std::string& name = schema.columns[column_index].name;
@@ -57,6 +81,12 @@ std::unique_ptr<RecordMapper> create_mapper(Table& table, const Schema& schema, 
   const FlowFormat* format = table.is_export_part || has_all_columns(table.field_names, get_flow_schema(), {})
                                  ? nullptr
                                  : find_flow_format(table.list_known_names());
+  if (is_zeek_log(table) && !has_all_columns(table.list_known_names(), schema, options)) {
+    check_input(!options.has_inferred_types,
+                "this Zeek log lacks columns of the first file; pass --schema flow to store the conn logs and skip the "
+                "others, or name the files of one log");
+    if (auto mapper = format == nullptr ? create_other_log_mapper(table, schema, options) : nullptr) return mapper;
+  }
   if (format != nullptr && !table.is_job_output) return create_flow_mapper(table, *format, schema, options);
   return device_columns ? create_link_mapper(table, schema, *device_columns, options)
                         : create_column_mapper(table, schema, options);

@@ -17,11 +17,14 @@ struct MappingDescription {
   std::set<std::string> notes;                                      // Assumptions that the user should know.
 };
 
+class EventTypeRegistry;
+
 // One thread's state while it maps the rows of one file.
 struct MappingContext {
   ChunkContext& chunk;
   FieldParser parser;
   ExporterCache exporters;
+  EventTypeRegistry& event_types;
 };
 
 // Thread-safe. It does not refer to its table after construction.
@@ -78,6 +81,10 @@ std::unique_ptr<RecordMapper> create_flow_mapper(Table& table, const FlowFormat&
                                                  const InputOptions& options);
 
 // Shared by the mappers:
+
+inline constexpr std::string_view kLongDurationMessage =
+    "the flow lasts longer than a u32 duration_ms holds, 4294967295 (49.7 days); pass --clamp-duration to store that "
+    "maximum, or create the dataset with a --schema in which duration_ms is u64";
 
 // Returns the options for one file's values. Without --timezone, `has_utc_times` overrides the dataset's zone.
 ValueOptions resolve_value_options(const InputOptions& options, bool has_utc_times);

@@ -5,8 +5,9 @@
 
 #include "base/text_encoding.h"
 #include "formats/input/embedded_rows.h"
-#include "formats/input/flow_formats.h"
 #include "formats/input/lldp_table.h"
+#include "formats/input/log_pages.h"
+#include "formats/input/row_types.h"
 #include "formats/input/text_table.h"
 
 namespace tercet {
@@ -100,22 +101,6 @@ class EmptyTable final : public Table {
   FieldBatch read_first_rows() override { return {}; }
 };
 
-// Recognizes what nfdump, Azure, `aws logs` and pmacct write for an interval without flows.
-bool is_empty_interval(std::string_view content) {
-  const size_t start = content.find_first_not_of("[ \t\r\n");
-  if (start == content.npos) return false;
-  if (is_no_flows_message(content.substr(start, content.find_last_not_of("] \t\r\n") + 1 - start))) return true;
-  if (content[start] != '{') return false;
-  const Json document = Json::parse(content, nullptr, /*allow_exceptions=*/false);
-  if (document == Json{{"records", Json::array()}}) return true;
-  if (document.contains("events") && document["events"] == Json::array()) {
-    return document.size() == 1 || document.contains("searchedLogStreams") || document.contains("nextForwardToken");
-  }
-  return std::ranges::all_of(split_names(trim_spaces(content), '\n'), [](const std::string& line) {
-    return line.contains("\"purge_init\"") != line.contains("\"purge_close\"") && !line.contains("\"bytes\"");
-  });
-}
-
 std::unique_ptr<Table> open_embedded_table(const EmbeddedRows& rows) {
   if (!rows.stream) return std::make_unique<EmptyTable>(/*is_collector_output=*/true);
   auto table = open_delimited_table(rows.stream, {}, [&](std::string_view /*head*/) { return rows.layout; });
@@ -139,16 +124,19 @@ std::unique_ptr<Table> open_content(const std::shared_ptr<ByteStream>& stream, c
   if (head.size() < kProbeSize) {
     const std::string_view content = trim_spaces(head);
     check_input(!content.empty() || file.may_be_empty || stream->is_compressed(), "the file is empty");
-    if (content.empty() || is_empty_interval(content)) return std::make_unique<EmptyTable>(!content.empty());
+    if (content.empty()) return std::make_unique<EmptyTable>(/*is_collector_output=*/false);
   }
   if (format == "parquet") return open_parquet_table(*stream, options, progress_bytes);
   if (format == "arrow") return open_ipc_table(stream);
   if (format == "lldp") return open_lldp_table(*stream, options, device_names);
+  if (is_empty_interval(*stream)) return std::make_unique<EmptyTable>(/*is_collector_output=*/true);
   if (const auto rows = format == "json" ? extract_json_rows(*stream, file, options) : std::nullopt)
     return open_embedded_table(*rows);
   const auto detect_layout = [&](std::string_view text) { return detect_text_layout(text, options, is_known_header); };
+  std::string zeek_log_name = find_zeek_log_name(stream->peek_bytes(kProbeSize));
   auto table =
       format == "json" ? open_json_table(stream, options) : open_delimited_table(stream, options, detect_layout);
+  table->zeek_log_name = std::move(zeek_log_name);
   constexpr double kTypicalCompressionRatio = 5;
   if (stream->is_compressed()) *table->estimated_row_size /= kTypicalCompressionRatio;
   return table;
@@ -172,6 +160,7 @@ std::unique_ptr<Table> open_table(const InputFile& file, const InputOptions& opt
   if (const auto rows = file.export_schema ? std::nullopt : extract_table_rows(*table, file, options))
     table = open_embedded_table(*rows);
   for (const PartitionField& field : file.partition_fields) table->add_constant_field(field.name, field.value);
+  table->file_name = Path(file.path).filename();
   table->is_export_part = file.export_schema != nullptr;
   return table;
 }

@@ -80,8 +80,8 @@ ColumnType infer_field_type(const Table& table, FieldBatch& sample, size_t field
   if (type) return *type;
   const bool is_string = arrow_type.id() == arrow::Type::LARGE_STRING;
   check_input(is_string || arrow::is_decimal(arrow_type.id()),
-              "field \"{}\" has the type {}, which no column holds; pass a --schema without it", name,
-              arrow_type.ToString());
+              "field \"{0}\" has the type {1}, which no column holds; pass --drop {0:?}, or a --schema without it",
+              name, arrow_type.ToString());
   return infer_text_type(sample.get_texts(field_index), is_string);
 }
 
@@ -102,11 +102,9 @@ std::optional<std::array<size_t, 2>> find_device_fields(const Table& table, cons
   return std::nullopt;
 }
 
-std::optional<Schema> infer_edge_schema(const Table& table, FieldBatch& sample, const InputOptions& options) {
-  const auto fields = find_device_fields(table, options);
-  if (!fields) return std::nullopt;
-  ColumnType type = infer_field_type(table, sample, (*fields)[0]);
-  const ColumnType other_type = infer_field_type(table, sample, (*fields)[1]);
+std::optional<Schema> infer_device_columns(const Table& table, FieldBatch& sample, std::array<size_t, 2> fields) {
+  ColumnType type = infer_field_type(table, sample, fields[0]);
+  const ColumnType other_type = infer_field_type(table, sample, fields[1]);
   if (sample.row_count == 0 || (type.kind <= kF64 && other_type.kind <= kF64)) return find_builtin_schema("edge");
   // Names may look like numbers or addresses in most rows of one field.
   if (table.has_header && other_type.kind == kString) type.kind = kString;
@@ -114,6 +112,12 @@ std::optional<Schema> infer_edge_schema(const Table& table, FieldBatch& sample, 
     return std::nullopt;
   if (type.kind == kString) type.length = std::max<uint32_t>({type.length, other_type.length, kMinDeviceNameLength});
   return Schema{{{"src_device", type}, {"dst_device", type}}};
+}
+
+// Returns true for a port's setting in SONiC's link table, which like a collector's file has a fixed schema.
+bool is_sonic_port_field(const Table& table, std::string_view name) {
+  return table.has_field("StartDevice") &&
+         contains_word({"StartPort", "EndPort", "BandWidth", "VlanID", "VlanMode", "AutoNeg"}, name);
 }
 
 std::string make_column_name(std::string_view field_name) {
@@ -143,16 +147,31 @@ Schema infer_schema(Table& table, const InputOptions& options) {
     if (table.has_field(field_name)) table.select_field(field_name);
   }
   FieldBatch sample = table.read_sample();
-  if (auto schema = infer_edge_schema(table, sample, options)) return *schema;
+  std::set<size_t> excluded_indexes;
+  for (const std::string& name : options.dropped_fields) {
+    check_input(table.has_field(name), "--drop {} names no field; the fields are {:.1000}", name,
+                boost::join(table.field_names, ", "));
+    excluded_indexes.insert_range(match_field_name(table.field_names, name));
+  }
+  const auto device_fields = find_device_fields(table, options);
+  const auto device_schema =
+      device_fields.and_then([&](auto fields) { return infer_device_columns(table, sample, fields); });
+  const bool has_types = sample.row_count > 0 || !sample.arrays.empty();
+  if (device_schema) {
+    // The further fields of an edge list have no names, and --keep lists those to store.
+    if (!table.has_header || !options.kept_fields.empty()) return *device_schema;
+    excluded_indexes.insert_range(*device_fields);
+  }
   check_input(table.has_header || options.has_header == false,
               "the first row has a number, time or address; pass --header if it names the fields, or else "
               "--no-header, and --schema to name the columns");
-  check_input(sample.row_count > 0 || !sample.arrays.empty(),
-              "the file has no rows from which to infer a schema; pass --schema");
+  constexpr std::string_view kNoRowsMessage = "the file has no rows from which to infer a schema; pass --schema";
+  check_input(has_types || device_schema, "{}", kNoRowsMessage);
 
-  Schema schema;
+  Schema schema = device_schema.value_or(Schema{});
   for (size_t index = 0; index < table.field_names.size(); ++index) {
     const std::string& field_name = table.field_names[index];
+    if (excluded_indexes.contains(index) || (device_schema && is_sonic_port_field(table, field_name))) continue;
     const auto mapped = std::ranges::find_if(
         options.field_names, [&](const auto& entry) { return table.find_field(entry.second) == index; });
     const std::string name = mapped != options.field_names.end() ? mapped->first : make_column_name(field_name);
@@ -160,8 +179,9 @@ Schema infer_schema(Table& table, const InputOptions& options) {
                                    std::ranges::any_of(options.field_names, [&](const auto& entry) {
                                      return entry.second.starts_with(field_name + '.');
                                    });
-    if (!name.empty() && !has_mapped_member && !boost::iequals(name, "sign"))
-      schema.columns.push_back({name, infer_field_type(table, sample, index)});
+    if (name.empty() || has_mapped_member || boost::iequals(name, "sign")) continue;
+    check_input(has_types, "{}", kNoRowsMessage);
+    schema.columns.push_back({name, infer_field_type(table, sample, index)});
   }
   for (const auto& [name, text] : options.constants) {
     if (name != "sign" && !schema.find_column(name))

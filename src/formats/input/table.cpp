@@ -83,6 +83,18 @@ std::optional<size_t> Table::select_field(std::string_view name) {
   return index;
 }
 
+std::optional<size_t> Table::select_exact_field(std::string_view name) {
+  const size_t index = std::ranges::find(field_names, name) - field_names.begin();
+  if (index == field_names.size()) {
+    if (!has_optional_fields) return std::nullopt;
+    field_names.emplace_back(name);
+    is_field_selected.push_back(false);
+  }
+  is_field_selected[index] = true;
+  exact_field_indexes.insert(index);
+  return index;
+}
+
 std::vector<std::string> Table::list_known_names() const {
   std::vector<std::string> names = field_names;
   names.append_range(nested_field_names);

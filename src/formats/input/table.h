@@ -93,6 +93,8 @@ class Table {
   std::optional<size_t> find_field(std::string_view name) const;
   // The same, and has the field decoded. JSON always has the field, since any record can introduce a key.
   std::optional<size_t> select_field(std::string_view name);
+  // The same, but only for that spelling, so that `_path` does not match `path`.
+  std::optional<size_t> select_exact_field(std::string_view name);
 
   // Returns field_names and nested_field_names.
   std::vector<std::string> list_known_names() const;
@@ -124,6 +126,9 @@ class Table {
   // JSON only. The fields that have a number as a string in one of the first records.
   std::set<std::string, std::less<>> quoted_number_field_names;
   std::set<size_t> device_field_indexes;  // In JSON, their NaN is null, and an object or array is an error.
+  std::set<size_t> exact_field_indexes;   // Those of select_exact_field.
+  std::string file_name;                  // Without directories.
+  std::string zeek_log_name;              // From the #path line, or empty.
   size_t decompressor_size = 0;
   bool has_optional_fields = false;
   bool has_known_fields = false;  // False for an empty JSON array.

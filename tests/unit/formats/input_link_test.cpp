@@ -65,11 +65,13 @@ TEST_F(InputTest, UpDownFieldNeedsADecision) {
     options = {.field_names = {{"sign", name}}};
     EXPECT_THAT(read_text(content), ElementsAre("r1|r2|+", "r2|r3|+", "r1|r2|-")) << name;
     options = {.constants = {{"sign", "1"}}};
-    EXPECT_THAT(read_text(content), ElementsAre("r1|r2|+", "r2|r3|+", "r1|r2|+")) << name;
+    EXPECT_THAT(read_text(content), ElementsAre("r1|r2|" + up + "|+", "r2|r3|" + up + "|+", "r1|r2|" + down + "|+"))
+        << name;
   }
   options = {};
   EXPECT_THAT(read_error("src_device,dst_device,event\n1,2,LOS\n"), HasSubstr("column \"event\""));
-  EXPECT_THAT(read_text("src_device,dst_device,state,type,autoneg\n1,2,up,fiber,off\n"), ElementsAre("1|2|+"));
+  EXPECT_THAT(read_text("src_device,dst_device,state,type,autoneg\n1,2,up,fiber,off\n"),
+              ElementsAre("1|2|up|fiber|off|+"));
 }
 
 }  // namespace
