@@ -104,6 +104,12 @@ struct JobMeasurement {
   std::vector<uint64_t> worker_bytes;  // By worker index, for a full shuffle.
 };
 
+// An attempt that may have read input which no JobMeasurement includes.
+struct UnmeasuredAttempt {
+  uint32_t task_index = 0;
+  uint64_t input_bytes = 0;  // Of the task's last successful attempt, or 0.
+};
+
 struct StageMeasurement {
   std::map<JobIndex, JobMeasurement> jobs;
   uint64_t parameter_bytes = 0;
@@ -111,6 +117,8 @@ struct StageMeasurement {
   uint64_t retry_count = 0;
   int64_t start_unix_ms = 0;
   int64_t end_unix_ms = 0;
+  SinceVersion<6> since_version_6;
+  std::map<uint64_t, UnmeasuredAttempt> unmeasured_attempts;  // By attempt ID.
 };
 
 struct StageResult {

@@ -110,6 +110,7 @@ struct TaskAssignment {
   std::vector<PartAssignment> parts;
   bool must_save_output = false;     // Its output survives a restart from the moment of its report.
   uint64_t min_free_disk_bytes = 0;  // With less, its attempts fail before they read their input.
+  bool needs_input_permit = false;   // It reads no input before AttemptAction::kPermitInput.
 
   TaskId get_id() const { return attempts.at(0).name.id; }
   bool is_scan() const { return !scan_units.empty(); }
@@ -186,7 +187,8 @@ struct AttemptStatus {
   std::vector<AttemptPart> parts;
   // Set if it failed on a full disk: the free space after the deletion of its files.
   std::optional<uint64_t> insufficient_disk_bytes;
-  double cpu_wait_seconds = 0;  // The final value of TaskProgress::cpu_wait_seconds.
+  double cpu_wait_seconds = 0;     // The final value of TaskProgress::cpu_wait_seconds.
+  bool is_permit_request = false;  // The running attempt waits for AttemptAction::kPermitInput.
 
   double get_service_seconds() const { return run_seconds - cpu_wait_seconds; }
 };
@@ -211,9 +213,10 @@ struct TaskProgress {
 };
 
 enum class AttemptAction : uint8_t {
-  kDiscard,     // Cancel the attempt and delete its output.
-  kRecall,      // Cancel the attempt unless it has started.
-  kDeletePart,  // Its part `output_index` is exported.
+  kDiscard,      // Cancel the attempt and delete its output.
+  kRecall,       // Cancel the attempt unless it has started.
+  kDeletePart,   // Its part `output_index` is exported.
+  kPermitInput,  // The ledger lists the attempt.
 };
 
 struct AttemptCommand {

@@ -9,6 +9,8 @@ namespace {
 
 // No plan reserves disk space for saved parts, so one takes at most this fraction of the free space.
 constexpr uint64_t kSavedPartSpaceDivisor = 32;
+// A request or its answer is lost with a session or a leader.
+constexpr Duration kPermitRequestInterval = 250ms;
 
 // Moves a finished part of `size` bytes to the disk, or returns false if the space is too scarce.
 bool try_save_part(PartBuffer& part, uint64_t size, const Path& scratch_directory) try {
@@ -154,12 +156,27 @@ void TaskAttempt::check_cancelled() const {
   work_count_.fetch_add(1, std::memory_order_relaxed);
 }
 
+void TaskAttempt::permit_input() {
+  const std::scoped_lock lock(permit_mutex_);
+  has_input_permit_ = true;
+  permit_condition_.notify_all();
+}
+
+void TaskAttempt::wait_for_input_permit() {
+  for (check_cancelled(); !has_input_permit_; check_cancelled()) {
+    environment_.request_input_permit(assignment_.name.id);
+    std::unique_lock lock(permit_mutex_);
+    permit_condition_.wait_for(lock, stop_source_.get_token(), kPermitRequestInterval,
+                               [&] { return has_input_permit_.load(); });
+  }
+}
+
 std::unique_ptr<ChunkReader> TaskAttempt::open_input(StageId stage, std::span<const PartitionRange> ranges) {
   for (const PartitionRange& range : ranges) {
     check_invariant(range.job == kSharedJob || std::ranges::binary_search(task_.ledger_jobs, range.job),
                     "the ledger has not opened this round for job {}", range.job);
   }
-  check_cancelled();
+  wait_for_input_permit();
   return inputs_.open_reader(stage, ranges);
 }
 

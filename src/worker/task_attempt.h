@@ -1,5 +1,7 @@
 #pragma once
 
+#include <condition_variable>
+
 #include "exchange/input_reader.h"
 #include "exchange/output_writer.h"
 #include "worker/part_store.h"
@@ -17,6 +19,7 @@ struct TaskEnvironment {
   PartStore& parts;
   MemoryBudget& read_buffer_budget;
   std::function<std::shared_ptr<const Bytes>(const AttemptName&, const std::stop_token&)> fetch_parameters;
+  std::function<void(AttemptId)> request_input_permit;
 };
 
 // The context in which one stage's function runs within a task, and the outputs that it writes.
@@ -34,6 +37,7 @@ class TaskAttempt final : public TaskContext {
   // The remaining methods are thread-safe.
   const AttemptAssignment& get_assignment() const { return assignment_; }
   void cancel_attempt() { stop_source_.request_stop(); }
+  void permit_input();
   bool is_cancelled() const { return stop_source_.stop_requested(); }
   AttemptInputs& get_inputs() { return inputs_; }
   uint64_t get_work_count() const { return work_count_ + inputs_.get_progress(); }
@@ -56,6 +60,7 @@ class TaskAttempt final : public TaskContext {
     std::shared_ptr<PartBuffer> file;
     std::unique_ptr<SegmentEncoder> writer;
   };
+  void wait_for_input_permit();
   AttemptPart finish_part(uint32_t output_index);
 
   const TaskEnvironment& environment_;
@@ -67,6 +72,10 @@ class TaskAttempt final : public TaskContext {
   AttemptInputs inputs_;
   std::unique_ptr<OutputWriter> output_writer_;
   mutable std::atomic<uint64_t> work_count_ = 0;
+
+  std::mutex permit_mutex_;
+  std::condition_variable_any permit_condition_;
+  std::atomic<bool> has_input_permit_ = !task_.needs_input_permit;
 
   std::mutex mutex_;
   std::vector<OpenPart> parts_;

@@ -56,7 +56,8 @@ TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, 
           .outputs = outputs_,
           .parts = parts_,
           .read_buffer_budget = read_buffer_budget_,
-          .fetch_parameters = std::bind_front(&TaskRunner::fetch_parameters, this)} {
+          .fetch_parameters = std::bind_front(&TaskRunner::fetch_parameters, this),
+          .request_input_permit = std::bind_front(&TaskRunner::request_input_permit, this)} {
   for (const Bytes& message : outputs_.take_loaded_statuses()) {
     auto status = decode_message<AttemptStatus>(message);
     const AttemptId id = status.name.id;
@@ -110,6 +111,12 @@ std::shared_ptr<const Bytes> TaskRunner::fetch_parameters(const AttemptName& nam
   return cached_parameters_ = parameters;
 }
 
+void TaskRunner::request_input_permit(AttemptId id) {
+  const std::scoped_lock lock(mutex_);
+  permit_request_ids_.insert(id);
+  ended_condition_.notify_one();
+}
+
 void TaskRunner::execute_commands(std::vector<WorkerCommand> commands) {
   for (const WorkerCommand& command : commands) {
     const auto* action = std::get_if<AttemptCommand>(&command);
@@ -160,6 +167,7 @@ void TaskRunner::apply_action(const AttemptCommand& command) {
   for (auto& [id, entry] : tasks_) {
     TaskAttempt* attempt = entry.task->find_attempt(command.id);
     if (attempt == nullptr) continue;
+    if (command.action == AttemptAction::kPermitInput) return attempt->permit_input();
     if (command.action == AttemptAction::kDiscard || !entry.is_admitted) attempt->cancel_attempt();
     if (!entry.is_admitted && entry.task->is_cancelled()) {
       end_task(id, entry.task->describe_attempts(AttemptState::kCancelled));
@@ -338,8 +346,11 @@ std::vector<AttemptStatus> TaskRunner::take_reports() {
   std::vector<AttemptStatus> reports;
   while (reports.empty()) {
     ended_condition_.wait(lock, [&] { return !ended_attempts_.empty() || !tasks_.empty(); });
-    ended_condition_.wait_for(lock, kInterimCheckInterval, [&] { return !ended_attempts_.empty(); });
+    ended_condition_.wait_for(lock, kInterimCheckInterval,
+                              [&] { return !ended_attempts_.empty() || !permit_request_ids_.empty(); });
     reports = take_ended_batch();
+    for (const AttemptId id : std::exchange(permit_request_ids_, {}))
+      reports.push_back({.name = {.id = id}, .is_permit_request = true});
     append_interim_reports(reports);
   }
   return reports;

@@ -27,7 +27,7 @@ class TaskRunner {
   // Call it once the leader has `statuses`.
   void release_report_memory(std::span<const AttemptStatus> statuses);
   std::vector<TaskProgress> list_progress();
-  // Waits for attempts to end or to receive much input, and returns each status once.
+  // Waits for attempts to end, to receive much input or to request a permit, and returns each status once.
   std::vector<AttemptStatus> take_reports();
   uint64_t get_served_bytes() const { return outputs_.get_served_bytes(); }
   void collect_metrics(MetricsPage& page);
@@ -57,6 +57,7 @@ class TaskRunner {
   PartMemory build_part_memory();
   int64_t get_idle_bytes();
   std::shared_ptr<const Bytes> fetch_parameters(const AttemptName& name, const std::stop_token& stop_token);
+  void request_input_permit(AttemptId id);
   [[noreturn]] void admit_tasks();
   [[noreturn]] void maintain_files();
 
@@ -73,6 +74,7 @@ class TaskRunner {
   std::vector<AttemptId> discarded_ids_;       // They may have added parts after the command that deletes those.
   std::set<TaskId> reporting_task_ids_;        // Ended, and still admitted for the memory of their large reports.
   std::set<AttemptId> deferred_report_ids_;
+  std::set<AttemptId> permit_request_ids_;  // Not yet sent.
   bool must_spill_parts_ = false;
   bool must_evict_outputs_ = false;
   std::condition_variable ended_condition_;

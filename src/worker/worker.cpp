@@ -78,7 +78,9 @@ class LeaderSession {
       ReportAttemptsRequest request{.worker = request_.description.id, .attempts = runner_.take_reports()};
       while (!send_report(request)) std::this_thread::sleep_for(kRetryDelay);
       runner_.release_report_memory(request.attempts);
-      if (request.attempts.back().state == AttemptState::kRunning) evaluate_failpoint("task.after_interim_report");
+      const AttemptStatus& last = request.attempts.back();
+      if (last.state == AttemptState::kRunning && !last.is_permit_request)
+        evaluate_failpoint("task.after_interim_report");
     }
   }
 
@@ -93,7 +95,8 @@ class LeaderSession {
   }
 
   bool send_report(ReportAttemptsRequest& request) {
-    evaluate_failpoint("task.before_send_report");
+    if (!std::ranges::all_of(request.attempts, &AttemptStatus::is_permit_request))
+      evaluate_failpoint("task.before_send_report");
     request.session_id = session_id_;
     try {
       if (request.attempts.front().report.size() > kMaxBatchedReportBytes) evaluate_failpoint("task.send_large_report");

@@ -14,17 +14,20 @@ namespace {
 
 // A plan that reads at most this much per worker may use the workers' interactive memory.
 constexpr uint64_t kMaxInteractiveBytesPerWorker = 8 * kMiB;
+// A checkpoint delays the next one by this time per attempt that it lists, which limits a plan to 400 KB/s in etcd.
+constexpr auto kCheckpointDelayPerAttempt = 50us;
+constexpr Duration kMaxCheckpointDelay = 500ms;
 
 std::vector<uint32_t> compute_report_hashes(std::span<const Bytes> reports) {
   return {std::from_range, std::views::transform(reports, compute_report_hash)};
 }
 
-// Returns whether an earlier leader stored a positive `field` for a job of stage `id`.
-bool has_stored_traffic(const RoundLedger& ledger, StageId id, uint64_t JobMeasurement::* field) {
-  const auto is_positive = [&](const auto& entry) { return entry.second.*field > 0; };
-  const StageResult* result = ledger.find_result(id);
-  return std::ranges::any_of(ledger.get_checkpoint(id).jobs, is_positive) ||
-         (result != nullptr && std::ranges::any_of(result->measurement.jobs, is_positive));
+bool has_traffic(const StageMeasurement& checkpoint, uint64_t JobMeasurement::* field) {
+  return std::ranges::any_of(checkpoint.jobs, [&](const auto& entry) { return entry.second.*field > 0; });
+}
+
+bool may_have_read_input(const StageMeasurement& checkpoint) {
+  return has_traffic(checkpoint, &JobMeasurement::transferred_bytes) || !checkpoint.unmeasured_attempts.empty();
 }
 
 }  // namespace
@@ -56,7 +59,8 @@ PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table
                        .stall_timeout_seconds = manifest.stall_timeout_seconds,
                        .snapshot = std::move(snapshot),
                        .signal = table_->get_signal(),
-                       .batch_where = first_job.batch_where});
+                       .batch_where = first_job.batch_where,
+                       .has_permit_request = has_permit_request_});
 }
 
 void PlanRun::run_plan() {
@@ -74,7 +78,7 @@ void PlanRun::run_plan() {
       if (job.lifecycle.get_state() == JobState::kRunning) job.lifecycle.end_with_error(kind, error.what());
     });
   }
-  table_->wait_until([&] { return have_all_jobs_ended(); });
+  wait_until([&] { return have_all_jobs_ended(); });
   scheduler_.remove_plan(id_);
 }
 
@@ -164,11 +168,48 @@ void PlanRun::check_stages() {
 }
 
 void PlanRun::write_checkpoints() {
+  const std::scoped_lock checkpoint_lock(checkpoint_mutex_);
+  auto lock = table_->lock_jobs();
+  *has_permit_request_ = false;
+  if (have_all_jobs_ended()) return;
   std::vector<LedgerCheckpoint> checkpoints;
-  for (const auto lock = table_->lock_jobs(); const auto& [id, stage] : stages_) {
-    if (auto checkpoint = stage->take_checkpoint()) checkpoints.push_back(std::move(*checkpoint));
+  int64_t attempt_count = 0;
+  for (const auto& [id, stage] : stages_) {
+    if (!stage->get_meter().has_full_shuffle() || stage->get_status().is_cancelled) continue;
+    stage->poll_status(scheduler_);
+    std::optional<LedgerCheckpoint> checkpoint = stage->take_checkpoint();
+    if (!checkpoint) continue;
+    attempt_count += std::ssize(checkpoint->measurement.unmeasured_attempts);
+    checkpoints.push_back(std::move(*checkpoint));
   }
+  if (checkpoints.empty()) return;
+  lock.unlock();
+  next_checkpoint_time_ =
+      Clock::now() + std::min<Clock::duration>(attempt_count * kCheckpointDelayPerAttempt, kMaxCheckpointDelay);
+  evaluate_failpoint("round.before_checkpoint");
   ledger_.write_checkpoints(checkpoints);
+  evaluate_failpoint("round.after_checkpoint");
+  spdlog::debug("checkpoints_written plan={} stage_count={} attempt_count={}", id_, checkpoints.size(), attempt_count);
+  lock.lock();
+  if (have_all_jobs_ended()) return;
+  for (const auto& [id, measurement] : checkpoints) stages_.at(id)->confirm_checkpoint(scheduler_, measurement);
+}
+
+void PlanRun::wait_until(const std::function<bool()>& is_done) {
+  while (true) {
+    bool has_ended = false;
+    table_->wait_until([&] {
+      has_ended = is_done();
+      return has_ended || *has_permit_request_;
+    });
+    if (has_ended) return;
+    std::this_thread::sleep_until(next_checkpoint_time_.load());
+    try {
+      write_checkpoints();
+    } catch (const std::exception& error) {  // The tasks repeat their requests.
+      spdlog::warn("checkpoints_not_written plan={} error={:?}", id_, std::string_view(error.what()));
+    }
+  }
 }
 
 StageDefinition PlanRun::define_stage(StageSpec stage) const {
@@ -262,11 +303,11 @@ void PlanRun::check_budgets(const RoundSpec& round) {
 }
 
 std::optional<uint32_t> PlanRun::count_spare_rounds(const RoundSpec& round, StageId id) {
+  const StageMeasurement checkpoint = ledger_.get_checkpoint(id);
   // The scheduler does not know which tasks an earlier leader has repeated.
-  const bool was_retried =
-      ledger_.get_checkpoint(id).retry_count > 0 || has_stored_traffic(ledger_, id, &JobMeasurement::retry_bytes);
+  const bool was_retried = checkpoint.retry_count > 0 || has_traffic(checkpoint, &JobMeasurement::retry_bytes);
   // Nor does it count the loss of that leader's outputs, whose repetition can take one round.
-  const uint32_t reserved_count = has_stored_traffic(ledger_, id, &JobMeasurement::transferred_bytes) ? 1 : 0;
+  const uint32_t reserved_count = may_have_read_input(checkpoint) ? 1 : 0;
   std::optional<uint32_t> min_count;
   for (const JobIndex index : round.shares_shuffle ? round.jobs : round.full_shuffle_jobs) {
     const JobEntry* job = find_active_job(index);
@@ -298,7 +339,9 @@ StageId PlanRun::start_round(RoundSpec round) {
   const auto lock = table_->lock_jobs();
   track_stage(round, definition);
   definition.spare_round_count = count_spare_rounds(round, id);
-  definition.has_earlier_traffic = has_stored_traffic(ledger_, id, &JobMeasurement::transferred_bytes);
+  StageMeasurement checkpoint = ledger_.get_checkpoint(id);
+  definition.has_earlier_traffic = may_have_read_input(checkpoint);
+  definition.unmeasured_attempts = std::move(checkpoint.unmeasured_attempts);
   scheduler_.add_stage(id_, std::move(definition));
   evaluate_failpoint("round.after_add_stage");
   table_->get_signal()->notify_change();
@@ -349,13 +392,13 @@ std::optional<std::vector<Bytes>> PlanRun::wait_for_round(StageId round) {
     return reports;
   }
   if (const auto lock = table_->lock_jobs(); submission_.repair && part_stages_.contains(round)) return std::nullopt;
-  table_->wait_until(
+  wait_until(
       [&] { return !is_stage_needed(*stages_.at(round)) || scheduler_.get_stage_status(id_, round).has_all_reports; });
   StageResult result;
   if (const auto lock = table_->lock_jobs(); is_stage_needed(*stages_.at(round))) {
     stages_.at(round)->poll_usage(scheduler_);
     result = {.reports = scheduler_.take_reports(id_, round),
-              .measurement = stages_.at(round)->get_meter().get_measurement()};
+              .measurement = stages_.at(round)->get_meter().build_ledger_measurement()};
   }
   const StageMeasurement& measurement = result.measurement;
   uint64_t byte_count = 0;
@@ -365,7 +408,7 @@ std::optional<std::vector<Bytes>> PlanRun::wait_for_round(StageId round) {
                measurement.end_unix_ms - measurement.start_unix_ms);
   evaluate_failpoint("round.after_barrier");
   // The ledger may record a round without reports only once the outcomes or revisions of its jobs are durable.
-  if (!result.reports) table_->wait_until([&] { return !is_stage_needed_after_failover(*stages_.at(round)); });
+  if (!result.reports) wait_until([&] { return !is_stage_needed_after_failover(*stages_.at(round)); });
   ledger_.close_stage(round, result);
   record_report_hashes(round, result.reports);
   return std::move(result.reports);
@@ -376,7 +419,7 @@ void PlanRun::wait_for_release(StageId stage) {
     const JobEntry* job = find_active_job(index);
     return submission_.is_streaming && job != nullptr && job->parts && job->parts->get_layout().has_rank;
   };
-  table_->wait_until([&] {
+  wait_until([&] {
     return std::ranges::all_of(consumers_.at(stage), [&](StageId consumer) {
       const StageStatus status = scheduler_.get_stage_status(id_, consumer);
       // Parts with ranks are exported only after the plan's last window.

@@ -19,6 +19,7 @@ class PlanRun final : public PlanContext {
   // These four are for the batch's supervisor, which does not hold the table's lock.
   // Ends the jobs of failed stages, and cancels the work that only jobs with an outcome need.
   void check_stages();
+  // Stores the measurements of full shuffles that have changed, and then grants the input permits that they list.
   void write_checkpoints();
   void close_ledger() { ledger_.close_ledger(); }
   // Returns for how long check_stages has found a stalled stage.
@@ -36,6 +37,9 @@ class PlanRun final : public PlanContext {
   void fail_job(JobIndex job, std::string message) override;
 
  private:
+  // Like JobTable::wait_until. Meanwhile it writes the checkpoints that tasks wait for, sooner than the supervisor
+  // would.
+  void wait_until(const std::function<bool()>& is_done);
   StageDefinition define_stage(StageSpec stage) const;
   // Takes the stage and the task parameters from `round`.
   StageDefinition define_round_stage(RoundSpec& round) const;
@@ -76,6 +80,9 @@ class PlanRun final : public PlanContext {
   std::map<StageId, std::vector<StageId>> consumers_;
   bool is_opening_extra_round_ = false;
   std::optional<Clock::time_point> stall_time_;
+  std::shared_ptr<std::atomic<bool>> has_permit_request_ = std::make_shared<std::atomic<bool>>();
+  std::mutex checkpoint_mutex_;  // Keeps checkpoints in order. Taken before the table's lock.
+  std::atomic<Clock::time_point> next_checkpoint_time_;
   // The table's lock guards the remaining members.
   std::vector<std::shared_ptr<BudgetRound>> rounds_;
   std::map<StageId, RoundStage*> stages_;

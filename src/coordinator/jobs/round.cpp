@@ -1,12 +1,14 @@
 #include "coordinator/jobs/round.h"
 
+#include <ranges>
+
 #include "coordinator/scheduling/scheduler.h"
 
 namespace tercet {
 namespace {
 
-// A leader's crash hides about one such step of a shuffle from its retry charge.
-constexpr size_t kCheckpointsPerStage = 32;
+// A shuffle's retry charge is updated at least this often.
+constexpr size_t kUsagePollsPerStage = 32;
 
 }  // namespace
 
@@ -16,9 +18,10 @@ RoundStage::RoundStage(std::string plan_id, StageId id, const RoundSpec& round, 
 void RoundStage::poll_status(Scheduler& scheduler) {
   status_ = scheduler.get_stage_status(plan_id_, id_);
   const bool has_advanced =
-      status_.reported_count > metered_status_.reported_count + status_.task_count / kCheckpointsPerStage;
+      status_.reported_count > metered_status_.reported_count + status_.task_count / kUsagePollsPerStage;
   if (meter_.has_full_shuffle() &&
-      (has_advanced || status_.has_all_reports || status_.retry_count != metered_status_.retry_count)) {
+      (has_advanced || status_.has_all_reports || status_.retry_count != metered_status_.retry_count ||
+       status_.permit_request_count != metered_status_.permit_request_count)) {
     poll_usage(scheduler);
   }
 }
@@ -27,7 +30,8 @@ void RoundStage::poll_usage(Scheduler& scheduler) {
   status_ = scheduler.get_stage_status(plan_id_, id_);
   const bool has_changed = status_.reported_count != metered_status_.reported_count ||
                            status_.repaired_count != metered_status_.repaired_count ||
-                           status_.retry_count != metered_status_.retry_count;
+                           status_.retry_count != metered_status_.retry_count ||
+                           status_.permit_request_count != metered_status_.permit_request_count;
   if (!has_changed && status_.reported_count > 0) return;
   metered_status_ = status_;
   meter_.update_usage(scheduler.get_stage_usage(plan_id_, id_));
@@ -45,10 +49,17 @@ double RoundStage::measure_progress(Scheduler& scheduler) const {
 std::optional<LedgerCheckpoint> RoundStage::take_checkpoint() {
   if (!needs_checkpoint_) return std::nullopt;
   needs_checkpoint_ = false;
-  LedgerCheckpoint checkpoint{.stage = id_, .measurement = meter_.get_measurement()};
+  LedgerCheckpoint checkpoint{.stage = id_, .measurement = meter_.build_ledger_measurement()};
   std::erase_if(checkpoint.measurement.jobs, [&](const auto& entry) { return !meter_.charges_retries(entry.first); });
   for (auto& [job, measurement] : checkpoint.measurement.jobs) measurement.worker_bytes.clear();
   return checkpoint;
+}
+
+void RoundStage::confirm_checkpoint(Scheduler& scheduler, const StageMeasurement& checkpoint) {
+  meter_.record_stored_checkpoint(checkpoint);
+  if (checkpoint.unmeasured_attempts.empty()) return;
+  scheduler.grant_input_permits(plan_id_, id_,
+                                std::vector(std::from_range, checkpoint.unmeasured_attempts | std::views::keys));
 }
 
 JobMeasurement BudgetRound::measure_job(JobIndex job) const {

@@ -19,13 +19,15 @@ class RoundStage {
   const StageStatus& get_status() const { return status_; }
   const StageMeter& get_meter() const { return meter_; }
 
-  // These three need the plan to be in `scheduler`.
+  // These four need the plan to be in `scheduler`.
   // Reads the status. The usage is large, so it is read only when it can affect a retry charge.
   void poll_status(Scheduler& scheduler);
   // Reads the status, and the usage if it has changed.
   void poll_usage(Scheduler& scheduler);
   // Returns a number from 0 to 1, of which the stage's inputs are one half.
   double measure_progress(Scheduler& scheduler) const;
+  // Lets the attempts that a stored checkpoint lists read their input.
+  void confirm_checkpoint(Scheduler& scheduler, const StageMeasurement& checkpoint);
   // Returns the measurement of a full shuffle if it has changed since the last call.
   std::optional<LedgerCheckpoint> take_checkpoint();
 

@@ -53,7 +53,9 @@ void RoundLedger::close_ledger() {
   is_closed_ = true;
 }
 
-void RoundLedger::write_checkpoints(std::span<const LedgerCheckpoint> checkpoints) const {
+void RoundLedger::write_checkpoints(std::span<const LedgerCheckpoint> checkpoints) {
+  const std::scoped_lock lock(write_mutex_);
+  if (is_closed_) return;
   for (const auto chunk : std::views::chunk(checkpoints, kMaxCheckpointsPerWrite)) {
     WriteBatch writes;
     for (const LedgerCheckpoint& checkpoint : chunk) {
@@ -69,7 +71,11 @@ const StageResult* RoundLedger::find_result(StageId stage) const {
 }
 
 StageMeasurement RoundLedger::get_checkpoint(StageId stage) const {
-  return stored_checkpoints_.contains(stage) ? stored_checkpoints_.at(stage) : StageMeasurement();
+  StageMeasurement checkpoint =
+      stored_checkpoints_.contains(stage) ? stored_checkpoints_.at(stage) : StageMeasurement();
+  const StageResult* result = find_result(stage);
+  if (result != nullptr && checkpoint.end_unix_ms == 0) return result->measurement;
+  return checkpoint;
 }
 
 }  // namespace tercet

@@ -23,14 +23,16 @@ class RoundLedger {
   void close_stage(StageId stage, const StageResult& result) { unwritten_results_[stage] = result; }
 
   // The remaining methods are thread-safe.
-  // Returns once no open_stage can write an entry, which would outlive the ledger's deletion.
+  // Returns once nothing can write an entry, which would outlive the ledger's deletion.
   void close_ledger();
   // Stores what stages have transferred so far, so that no restart resets a retry charge.
-  void write_checkpoints(std::span<const LedgerCheckpoint> checkpoints) const;
+  // Does nothing after close_ledger.
+  void write_checkpoints(std::span<const LedgerCheckpoint> checkpoints);
   // These three return what earlier leaders stored. A plan's reports can exceed the memory cap together, so find_result
   // omits them, and read_reports reads those of one stage that has a result.
   const StageResult* find_result(StageId stage) const;
   std::optional<std::vector<Bytes>> read_reports(StageId stage) const;
+  // Returns the measurement in the stage's result, unless a checkpoint was also taken after the stage's end.
   StageMeasurement get_checkpoint(StageId stage) const;
 
  private:

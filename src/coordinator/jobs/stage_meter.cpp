@@ -29,7 +29,8 @@ StageMeter::StageMeter(const RoundSpec& round, StageMeasurement checkpoint, cons
       is_all_traffic_shared_(round.part_outputs.size() > 1),
       checkpoint_(std::move(checkpoint)) {
   if (result != nullptr) closed_measurement_ = result->measurement;
-  update_usage({});
+  record_stored_checkpoint(checkpoint_);
+  update_usage({.unmeasured_attempts = std::exchange(checkpoint_.unmeasured_attempts, {})});
 }
 
 JobMeasurement StageMeter::measure_job(const RoundUsage& usage, JobIndex job) const {
@@ -68,6 +69,43 @@ void StageMeter::update_usage(const RoundUsage& usage) {
         measurement_.end_unix_ms != 0 ? total.received_bytes : std::max(total.input_bytes, total.received_bytes);
     total.retry_bytes = std::max(retry_bytes + required_bytes, total.transferred_bytes) - required_bytes;
   }
+  measurement_.unmeasured_attempts = usage.unmeasured_attempts;
+  provisional_bytes_.clear();
+  if (!usage.unmeasured_attempts.empty()) add_provisional_charge(usage);
+}
+
+void StageMeter::add_provisional_charge(const RoundUsage& usage) {
+  RoundUsage lost_usage;
+  for (const auto& [owner, job_usage] : usage.jobs) lost_usage.jobs[owner].retry_bytes = job_usage.lost_bytes;
+  uint64_t received_bytes = 0;
+  for (const auto& [job, total] : measurement_.jobs) received_bytes += total.received_bytes;
+  for (auto& [job, total] : measurement_.jobs) {
+    uint64_t& size = provisional_bytes_[job] = measure_job(lost_usage, job).retry_bytes;
+    if (received_bytes > 0) size += Uint128{usage.unreported_bytes} * total.received_bytes / received_bytes;
+    total.retry_bytes += size;
+    total.transferred_bytes += size;
+  }
+}
+
+StageMeasurement StageMeter::build_ledger_measurement() const {
+  StageMeasurement measurement = measurement_;
+  for (const auto& [job, size] : provisional_bytes_) {
+    measurement.jobs.at(job).retry_bytes -= size;
+    measurement.jobs.at(job).transferred_bytes -= size;
+  }
+  return measurement;
+}
+
+void StageMeter::record_stored_checkpoint(const StageMeasurement& checkpoint) {
+  for (const auto& [job, stored] : checkpoint.jobs) {
+    if (stored.retry_bytes > 0) stored_retry_bytes_[job] = stored.retry_bytes;
+  }
+}
+
+uint64_t StageMeter::count_unstored_retry_bytes(JobIndex job) const {
+  if (!charges_retries(job) || !measurement_.jobs.contains(job)) return 0;
+  const uint64_t size = measurement_.jobs.at(job).retry_bytes;
+  return size - (stored_retry_bytes_.contains(job) ? std::min(size, stored_retry_bytes_.at(job)) : 0);
 }
 
 void add_measurement(JobMeasurement& total, const JobMeasurement& stage) {

@@ -14,7 +14,13 @@ class StageMeter {
 
   // `usage` covers the attempts that this leader has started or adopted.
   void update_usage(const RoundUsage& usage);
+  // Includes a provisional charge for the lost attempts that are still unmeasured.
   const StageMeasurement& get_measurement() const { return measurement_; }
+  // Omits that charge, because the next leader counts those attempts itself.
+  StageMeasurement build_ledger_measurement() const;
+  void record_stored_checkpoint(const StageMeasurement& checkpoint);
+  // Returns the share of the job's charged `retry_bytes` that no checkpoint has.
+  uint64_t count_unstored_retry_bytes(JobIndex job) const;
   bool is_full_shuffle(JobIndex job) const { return std::ranges::contains(full_shuffle_jobs_, job); }
   bool shares_shuffle() const { return shares_shuffle_; }
   bool charges_retries(JobIndex job) const { return shares_shuffle_ || is_full_shuffle(job); }
@@ -22,6 +28,7 @@ class StageMeter {
 
  private:
   JobMeasurement measure_job(const RoundUsage& usage, JobIndex job) const;
+  void add_provisional_charge(const RoundUsage& usage);
 
   std::vector<JobIndex> jobs_;
   std::vector<JobIndex> full_shuffle_jobs_;
@@ -30,6 +37,8 @@ class StageMeter {
   StageMeasurement checkpoint_;
   std::optional<StageMeasurement> closed_measurement_;
   StageMeasurement measurement_;
+  std::map<JobIndex, uint64_t> provisional_bytes_;
+  std::map<JobIndex, uint64_t> stored_retry_bytes_;
 };
 
 // Adds `stage` to `total`, for a round of several stages.

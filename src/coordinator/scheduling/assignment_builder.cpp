@@ -48,6 +48,7 @@ TaskAssignment build_assignment(TaskId id, std::span<const Stage* const> stages,
   task.attempts[0].name.units = units;
   task.task_parameters = definition.task_parameters[units[0]];
   task.must_save_output = first_stage.needs_saved_outputs();
+  task.needs_input_permit = first_stage.needs_input_permits();
   task.ledger_jobs = definition.jobs;
   for (const PartDefinition& part : definition.parts) {
     const bool is_stored = !part.stored_job_id.empty();

@@ -1,8 +1,11 @@
 // The values that the scheduler receives from plans, and returns to them.
 #pragma once
 
+#include <atomic>
+
 #include "base/change_signal.h"
 #include "base/hash.h"
+#include "catalog/stored_batch.h"
 #include "protocol/worker_protocol.h"
 
 namespace tercet {
@@ -27,6 +30,8 @@ struct PlanDefinition {
   std::shared_ptr<const DatasetSnapshot> snapshot;
   std::shared_ptr<ChangeSignal> signal;  // Notified when a round ends or fails, or a part changes.
   std::string batch_where;
+  // Set, before `signal` is notified, when an attempt waits for a checkpoint. Null without a ledger.
+  std::shared_ptr<std::atomic<bool>> has_permit_request;
 };
 
 // What one round moved for one job, as measured by the readers.
@@ -37,7 +42,8 @@ struct JobUsage {
   uint64_t spilled_bytes = 0;
   uint64_t retry_bytes = 0;  // Received by all other attempts.
   std::map<WorkerId, uint64_t> worker_bytes;
-  uint64_t adopted_bytes = 0;  // The share of `received_bytes` whose attempts ended before this leader knew them.
+  uint64_t adopted_bytes = 0;  // The share of `received_bytes` whose attempts an earlier leader has counted.
+  uint64_t lost_bytes = 0;     // The interim reports of lost attempts that are still unmeasured.
 };
 
 struct RoundUsage {
@@ -47,6 +53,8 @@ struct RoundUsage {
   uint64_t retry_count = 0;
   int64_t start_unix_ms = 0;  // When the first task of the round or of its scans was assigned.
   int64_t end_unix_ms = 0;
+  std::map<AttemptId, UnmeasuredAttempt> unmeasured_attempts;
+  uint64_t unreported_bytes = 0;  // What the `input_bytes` of the lost ones among them add to `lost_bytes`.
 };
 
 // Each task of a round writes one part for each of the round's PartDefinitions.
@@ -85,6 +93,7 @@ struct StageDefinition {
   // Set for a full shuffle: the fewest rounds that one of its jobs has left for retries.
   std::optional<uint32_t> spare_round_count;
   bool has_earlier_traffic = false;  // An earlier leader recorded some, which a repetition of its tasks is added to.
+  std::map<AttemptId, UnmeasuredAttempt> unmeasured_attempts;  // Those of earlier leaders.
 };
 
 struct StageFailure {
@@ -102,7 +111,8 @@ struct StageStatus {
   bool is_cancelled = false;
   double progress = 0;  // From 0 to 1.
   uint64_t retry_count = 0;
-  std::string stall_reason;  // What keeps the stage or its inputs from advancing; empty while they do.
+  std::string stall_reason;           // What keeps the stage or its inputs from advancing; empty while they do.
+  uint64_t permit_request_count = 0;  // Of the requests that found no permit.
 };
 
 enum class PartDelivery : uint8_t {

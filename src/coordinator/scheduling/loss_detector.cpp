@@ -25,8 +25,7 @@ double compute_grace_seconds(const TaskGraph& graph, AttemptId id) {
   const Stage& stage = *graph.find_attempt(id)->stage;
   const auto& outputs = stage.get_units().get_outputs();
   // A paused or restarting worker returns with its work, whose repetition could abort the job.
-  if (stage.is_retry_budget_low() && (outputs.contains(id) || !graph.find_attempt(id)->interim_traffic.empty()))
-    return kMaxGraceSeconds;
+  if (stage.is_retry_budget_low() && (outputs.contains(id) || stage.has_input_permit(id))) return kMaxGraceSeconds;
   const double run_seconds =
       outputs.contains(id) ? outputs.at(id).run_seconds : graph.get_tasks().get_attempt_task(id).progress.run_seconds;
   const double repetition_seconds =

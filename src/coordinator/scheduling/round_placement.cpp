@@ -190,8 +190,10 @@ AttemptSample compute_median_sample(const Stage& stage) {
 bool needs_backup_after_stop(const TaskGraph& graph, const ScheduledTask& task) {
   const auto stop_duration = graph.get_time().now - task.advance_time;
   if (task.progress.input.awaited_source != 0 || stop_duration <= kStoppedTaskBackupDelay) return false;
-  return graph.find_attempt(task.id)->interim_traffic.empty() ||
-         task.get_first_stage().can_repeat_tasks(stop_duration > kMaxDiskStallDetectionTime ? 1 : 2);
+  const Stage& stage = task.get_first_stage();
+  const bool may_lose_both =
+      !graph.find_attempt(task.id)->interim_traffic.empty() && stop_duration <= kMaxDiskStallDetectionTime;
+  return !stage.has_input_permit(task.id) || stage.can_repeat_tasks(may_lose_both ? 2 : 1);
 }
 
 // A task that is merely large, or that waits for a lost source, would not end sooner on another worker.

@@ -86,6 +86,10 @@ void Scheduler::cancel_stage(const std::string& plan_id, StageId id) {
   update_graph([&](TaskGraph& graph) { graph.cancel_stage(graph.get_stage(plan_id, id)); });
 }
 
+void Scheduler::grant_input_permits(const std::string& plan_id, StageId id, std::span<const AttemptId> attempt_ids) {
+  update_graph([&](TaskGraph& graph) { graph.grant_input_permits(graph.get_stage(plan_id, id), attempt_ids); });
+}
+
 void Scheduler::acknowledge_part(const std::string& plan_id, StageId id, StagePartIndex index) {
   update_graph([&](TaskGraph& graph) { graph.acknowledge_part(graph.get_stage(plan_id, id), index); });
 }

@@ -27,6 +27,8 @@ class Scheduler {
   // Lets the workers delete the stage's chunks once its present consumers are settled.
   void release_stage(const std::string& plan_id, StageId id);
   void cancel_stage(const std::string& plan_id, StageId id);
+  // Lets attempts that a stored checkpoint lists read their input.
+  void grant_input_permits(const std::string& plan_id, StageId id, std::span<const AttemptId> attempt_ids);
   // Marks a part as delivered, even before it is computed, and deletes it on its worker.
   void acknowledge_part(const std::string& plan_id, StageId id, StagePartIndex index);
   // Computes a part again if `attempt_id` still holds it, or, with an `attempt_id` of 0, if it is delivered.

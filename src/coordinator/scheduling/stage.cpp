@@ -42,7 +42,20 @@ void Stage::start_attempt(AttemptId id, WorkerId worker, std::vector<uint32_t> u
   has_started_ = true;
 }
 
-UnitTable::Acceptance Stage::accept_attempt(const AttemptStatus& status, bool is_adopted, int64_t unix_ms) {
+void Stage::track_attempt(AttemptId id) {
+  meter_.track_attempt(id, is_scan() ? 0 : units_.get_running_attempts().at(id).units[0],
+                       needs_input_permits() ? InputPermit::kWithheld : InputPermit::kGranted);
+}
+
+bool Stage::request_input_permit(AttemptId id) {
+  track_attempt(id);
+  if (meter_.has_permit(id)) return true;
+  // A queued task with a permit needs no further checkpoint, but its loss is charged even if it never started.
+  meter_.request_permit(id, /*includes_others=*/!is_retry_budget_low());
+  return false;
+}
+
+UnitTable::Acceptance Stage::accept_attempt(const AttemptStatus& status, int64_t unix_ms) {
   const AttemptId id = status.name.id;
   const WorkerId worker = units_.get_running_attempts().at(id).worker;
   units_.set_running_units(id, status.name.units);
@@ -53,13 +66,13 @@ UnitTable::Acceptance Stage::accept_attempt(const AttemptStatus& status, bool is
   }
   if (!acceptance.is_accepted) {
     --attempt_counts_[worker];
-    if (!is_adopted) meter_.record_retry(status.traffic);
+    if (meter_.record_unused_attempt(status)) meter_.record_retry();
     return acceptance;
   }
   meter_.add_output(status);
   has_completed_ |= units_.has_all_outputs();
   retry_policy_.record_success();
-  record_result(worker, status, is_adopted, unix_ms);
+  record_result(worker, status, unix_ms);
   samples_.push_back({.run_seconds = status.get_service_seconds(),
                       .work_count = is_scan() ? scan_input_->estimate_record_count(status.name.units)
                                               : static_cast<double>(status.work_count)});
@@ -72,15 +85,13 @@ UnitTable::Acceptance Stage::accept_attempt(const AttemptStatus& status, bool is
   return acceptance;
 }
 
-void Stage::record_result(WorkerId worker, const AttemptStatus& status, bool is_adopted, int64_t unix_ms) {
+void Stage::record_result(WorkerId worker, const AttemptStatus& status, int64_t unix_ms) {
   const std::vector<uint32_t>& units = status.name.units;
   if (!report_hashes_.empty()) report_hashes_[units[0]] = compute_report_hash(status.report);
-  if (std::ranges::all_of(units, [&](uint32_t unit) -> bool { return is_computed_[unit]; })) {
-    if (!is_adopted) meter_.record_retry(status.traffic);
-    return;
-  }
+  const bool is_first_result = std::ranges::any_of(units, [&](uint32_t unit) { return !is_computed_[unit]; });
+  meter_.record_result(worker, status, is_first_result);
+  if (!is_first_result) return;
   for (const uint32_t unit : units) is_computed_[unit] = true;
-  meter_.record_first_result(worker, status, is_adopted);
   if (definition_.is_repair) {
     ++repaired_count_;
     return;
@@ -142,7 +153,8 @@ StageStatus Stage::get_status() const {
           .is_settled = is_settled(),
           .is_cancelled = is_cancelled_,
           .progress = has_all_reports() ? 1 : static_cast<double>(reported_count_) / units_.get_unit_count(),
-          .retry_count = get_usage().retry_count};
+          .retry_count = meter_.get_retry_count(),
+          .permit_request_count = meter_.get_permit_request_count()};
 }
 
 }  // namespace tercet

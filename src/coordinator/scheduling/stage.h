@@ -27,13 +27,15 @@ class Stage {
 
   void start_attempt(AttemptId id, WorkerId worker, std::vector<uint32_t> units, int64_t unix_ms);
   void set_attempt_units(AttemptId id, std::vector<uint32_t> units) { units_.set_running_units(id, std::move(units)); }
-  // Takes the result of a running attempt. `is_adopted` means that it ended outside the worker's current session.
-  UnitTable::Acceptance accept_attempt(const AttemptStatus& status, bool is_adopted, int64_t unix_ms);
+  // Takes the result of a running attempt.
+  UnitTable::Acceptance accept_attempt(const AttemptStatus& status, int64_t unix_ms);
   // Removes a running attempt or an output.
   void remove_attempt(AttemptId id);
-  void record_retry(const std::map<JobIndex, JobTraffic>& traffic = {}) { meter_.record_retry(traffic); }
-  void add_lost_traffic(const std::map<JobIndex, JobTraffic>& traffic) { meter_.add_lost_traffic(traffic); }
-  void withdraw_lost_traffic(const std::map<JobIndex, JobTraffic>& traffic) { meter_.withdraw_lost_traffic(traffic); }
+  // Notes that the traffic of a running attempt has yet to be counted.
+  void track_attempt(AttemptId id);
+  // For a running attempt. Returns whether it has the permit already; otherwise the next checkpoint lists it.
+  bool request_input_permit(AttemptId id);
+  UsageMeter& get_meter() { return meter_; }
   void record_backup() { ++backup_count_; }
   void record_repeated_task() { ++repeated_task_count_; }
   void record_recall() { ++recall_count_; }
@@ -58,7 +60,7 @@ class Stage {
   const UnitTable& get_units() const { return units_; }
   const StageParts& get_parts() const { return parts_; }
   const RetryPolicy& get_retry_policy() const { return retry_policy_; }
-  const RoundUsage& get_usage() const { return meter_.get_usage(); }
+  RoundUsage get_usage() const { return meter_.measure_usage(); }
   const std::deque<AttemptSample>& get_recent_samples() const { return samples_; }
   // Counts running attempts and outputs.
   size_t count_attempts(WorkerId worker) const;
@@ -84,6 +86,8 @@ class Stage {
   bool needs_saved_outputs() const {
     return definition_.spare_round_count && (definition_.spare_round_count == 0 || repeated_task_count_ > 0);
   }
+  bool needs_input_permits() const { return definition_.spare_round_count && plan_.has_permit_request; }
+  bool has_input_permit(AttemptId id) const { return meter_.has_permit(id); }
   // Returns whether repeating one more task would take over half of the retries that the round budget allows.
   bool is_retry_budget_low() const { return 2 * (repeated_task_count_ + 1) > get_repetition_limit(); }
   bool can_repeat_tasks(size_t task_count) const {
@@ -105,7 +109,7 @@ class Stage {
     if (!definition_.spare_round_count) return SIZE_MAX;
     return (size_t{*definition_.spare_round_count} + 1) * units_.get_unit_count();
   }
-  void record_result(WorkerId worker, const AttemptStatus& status, bool is_adopted, int64_t unix_ms);
+  void record_result(WorkerId worker, const AttemptStatus& status, int64_t unix_ms);
   void update_requirement(uint32_t task_index);
 
   const PlanDefinition& plan_;
@@ -116,7 +120,7 @@ class Stage {
   UnitTable units_;
   StageParts parts_;
   RetryPolicy retry_policy_;
-  UsageMeter meter_;
+  UsageMeter meter_{definition_};
   std::vector<Bytes> reports_;
   std::vector<uint32_t> report_hashes_ = definition_.report_hashes;
   std::vector<bool> is_reported_;  // By unit: whether an attempt has ever been accepted.

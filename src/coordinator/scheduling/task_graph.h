@@ -49,6 +49,7 @@ class TaskGraph {
   void release_stage(const Stage& stage) { get_mutable(stage).release_outputs(); }
   std::vector<Bytes> take_reports(const Stage& stage) { return get_mutable(stage).take_reports(); }
   void cancel_stage(const Stage& stage);
+  void grant_input_permits(const Stage& stage, std::span<const AttemptId> ids);
   void acknowledge_part(const Stage& stage, StagePartIndex index);
   void invalidate_part(const Stage& stage, StagePartIndex index, AttemptId attempt_id);
 
@@ -107,11 +108,10 @@ class TaskGraph {
 
   ScheduledTask& add_attempt(const Stage& stage, WorkerId worker, TaskId task_id, const AttemptName& name);
   AttemptLocation remove_attempt(AttemptId id);
-  // Withdraws the interim traffic of a cancelled attempt, and returns its stage. Returns null for any other ID.
-  const Stage* take_cancelled_attempt(AttemptId id);
+  void apply_interim_status(const AttemptStatus& status);
   void adopt_attempt(WorkerId worker, AttemptStatus status);
   void set_task_units(const ScheduledTask& task, const std::vector<uint32_t>& units);
-  void apply_success(Stage& stage, WorkerId worker, const AttemptStatus& status, bool is_adopted);
+  void apply_success(Stage& stage, WorkerId worker, const AttemptStatus& status);
   void apply_failure(Stage& stage, WorkerId worker, const AttemptStatus& status);
   void record_io(const Stage& stage, const AttemptStatus& status);
   void publish_replacement(const Stage& stage, const UnitTable::Acceptance& acceptance);

@@ -53,7 +53,10 @@ void TaskGraph::start_task(std::span<const Stage* const> stages, WorkerId worker
       std::ranges::min(stages | std::views::transform([&](const Stage* stage) {
                          return stage->get_retry_policy().get_min_free_disk_bytes(time_.now);
                        }));
-  for (const Stage* stage : stages) add_attempt(*stage, worker, id, {.id = ++last_id_, .units = units}).role = role;
+  for (const Stage* stage : stages) {
+    add_attempt(*stage, worker, id, {.id = ++last_id_, .units = units}).role = role;
+    get_mutable(*stage).track_attempt(last_id_);
+  }
   send_command(worker, std::move(assignment));
 }
 
@@ -95,24 +98,23 @@ void TaskGraph::discard_attempt(AttemptId id) {
   const Stage& stage = *location.stage;
   if (stage.get_units().get_running_attempts().contains(id)) {
     cancelled_attempts_[id] = location;
-    get_mutable(stage).add_lost_traffic(location.interim_traffic);
+    get_mutable(stage).get_meter().set_lost_traffic(id, location.interim_traffic);
   }
   get_mutable(stage).remove_attempt(id);
   send_command(location.worker, AttemptCommand{id});
   if (stage.has_parts()) stage.get_plan().signal->notify_change();
 }
 
-const Stage* TaskGraph::take_cancelled_attempt(AttemptId id) {
-  const auto entry = cancelled_attempts_.extract(id);
-  if (entry.empty()) return nullptr;
-  const AttemptLocation& location = entry.mapped();
-  get_mutable(*location.stage).withdraw_lost_traffic(location.interim_traffic);
-  return location.stage;
+void TaskGraph::grant_input_permits(const Stage& stage, std::span<const AttemptId> ids) {
+  UsageMeter& meter = get_mutable(stage).get_meter();
+  for (const AttemptId id : ids) {
+    if (meter.grant_permit(id)) send_command(attempts_.at(id).worker, AttemptCommand{id, AttemptAction::kPermitInput});
+  }
 }
 
 void TaskGraph::abandon_attempt(AttemptId id) {
   Stage& stage = get_mutable(*attempts_.at(id).stage);
-  stage.record_retry();
+  stage.get_meter().record_retry();
   stage.record_repeated_task();
   if (stage.get_units().get_running_attempts().contains(id)) return discard_attempt(id);
   abandoned_outputs_[id] = remove_attempt(id);
@@ -179,8 +181,11 @@ void TaskGraph::adopt_attempt(WorkerId worker, AttemptStatus status) {
       !stage.get_units().can_adopt(status.name.units, status.state == AttemptState::kSucceeded)) {
     return send_command(worker, AttemptCommand{id});
   }
-  take_cancelled_attempt(id);
+  cancelled_attempts_.erase(id);
   add_attempt(stage, worker, status.task_id, status.name);
+  get_mutable(stage).get_meter().set_lost_traffic(id, std::nullopt);
+  // An attempt of a full shuffle is known from the ledger, has been counted, or has yet to request its permit.
+  if (is_running && !stage.needs_input_permits()) get_mutable(stage).track_attempt(id);
   if (!is_running) apply_status(worker, status, true);
 }
 
@@ -201,17 +206,30 @@ bool TaskGraph::apply_progress(WorkerId worker, const TaskProgress& progress) {
   return false;
 }
 
+void TaskGraph::apply_interim_status(const AttemptStatus& status) {
+  const AttemptId id = status.name.id;
+  const auto entry = attempts_.find(id);
+  if (entry == attempts_.end()) return;
+  AttemptLocation& location = entry->second;
+  Stage& stage = get_mutable(*location.stage);
+  if (!stage.get_units().get_running_attempts().contains(id)) return;
+  if (!status.is_permit_request) {
+    location.interim_traffic = status.traffic;
+  } else if (stage.request_input_permit(id)) {
+    send_command(location.worker, AttemptCommand{id, AttemptAction::kPermitInput});
+  } else if (!stage.get_plan().has_permit_request->exchange(true)) {
+    stage.get_plan().signal->notify_change();
+  }
+}
+
 void TaskGraph::apply_status(WorkerId worker, const AttemptStatus& status, bool is_adopted) {
   const AttemptId id = status.name.id;
-  if (status.state == AttemptState::kRunning) {
-    const auto entry = attempts_.find(id);
-    if (entry != attempts_.end()) entry->second.interim_traffic = status.traffic;
-    return;
-  }
-  if (const Stage* cancelled_stage = take_cancelled_attempt(id)) {
-    const Stage& stage = *cancelled_stage;
+  if (status.state == AttemptState::kRunning) return apply_interim_status(status);
+  if (const auto cancelled = cancelled_attempts_.extract(id)) {
+    Stage& stage = get_mutable(*cancelled.mapped().stage);
     record_io(stage, status);
-    if (has_done_work(status)) get_mutable(stage).record_retry(status.traffic);
+    stage.get_meter().record_unused_attempt(status);
+    if (has_done_work(status)) stage.get_meter().record_retry();
     return stage.get_plan().signal->notify_change();
   }
   const AttemptLocation* location = find_attempt(id);
@@ -228,7 +246,7 @@ void TaskGraph::apply_status(WorkerId worker, const AttemptStatus& status, bool 
   if (status.state != AttemptState::kSucceeded) {
     apply_failure(stage, worker, status);
   } else if (stage.has_expected_report(status)) {
-    apply_success(stage, worker, status, is_adopted);
+    apply_success(stage, worker, status);
   } else {
     AttemptStatus failure = status;
     failure.state = AttemptState::kFailed;
@@ -248,11 +266,11 @@ void TaskGraph::record_io(const Stage& stage, const AttemptStatus& status) {
   for (const auto& [job, traffic] : status.traffic) usage->second.network_bytes += traffic.network_bytes;
 }
 
-void TaskGraph::apply_success(Stage& stage, WorkerId worker, const AttemptStatus& status, bool is_adopted) {
+void TaskGraph::apply_success(Stage& stage, WorkerId worker, const AttemptStatus& status) {
   const AttemptId id = status.name.id;
   tasks_.remove_attempt(id);
   attempts_.at(id).interim_traffic.clear();
-  const UnitTable::Acceptance acceptance = stage.accept_attempt(status, is_adopted, time_.unix_ms);
+  const UnitTable::Acceptance acceptance = stage.accept_attempt(status, time_.unix_ms);
   if (!acceptance.is_accepted) return send_command(remove_attempt(id).worker, AttemptCommand{id});
   for (const AttemptId other_id : acceptance.displaced_outputs | std::views::keys) {
     send_command(remove_attempt(other_id).worker, AttemptCommand{other_id});
@@ -272,7 +290,7 @@ void TaskGraph::publish_replacement(const Stage& stage, const UnitTable::Accepta
   std::set<WorkerId> reader_workers;
   for (Stage& consumer : plans_.at(stage.get_plan().id).stages | std::views::values) {
     if (!consumer.is_active() || !std::ranges::contains(consumer.get_inputs(), &stage)) continue;
-    consumer.record_retry();
+    consumer.get_meter().record_retry();
     for (const auto& [id, reader] : consumer.get_units().get_running_attempts()) reader_workers.insert(reader.worker);
   }
   if (reader_workers.empty()) return;
@@ -295,7 +313,8 @@ void TaskGraph::apply_failure(Stage& stage, WorkerId worker, const AttemptStatus
   remove_attempt(status.name.id);
   stage.remove_attempt(status.name.id);
   stage.get_plan().signal->notify_change();
-  if (status.state != AttemptState::kCancelled || has_done_work(status)) stage.record_retry(status.traffic);
+  stage.get_meter().record_unused_attempt(status);
+  if (status.state != AttemptState::kCancelled || has_done_work(status)) stage.get_meter().record_retry();
   if (status.state == AttemptState::kCancelled) return;
   stage.record_repeated_task();
 
