@@ -5,10 +5,13 @@ import shutil
 
 import pyarrow.parquet as pq
 import pytest
+from independent import grouping, model
 from support.data import build_table
 from support.exports import MANIFEST_NAME, check_export, make_sort_job, read_files, read_manifest
 from support.failpoint_gate import FailpointGate
 from support.http_api import send_request
+
+from bench.oracle import EDGE_SCHEMA
 
 SCHEMA = {"n": "u64"}
 JOB = make_sort_job("numbers", key=["n"], rounds=8)
@@ -110,6 +113,42 @@ def test_a_repaired_part_with_other_records_is_not_exported(cluster, tmp_path, h
     cluster.set_failpoint("bug.alter_sorted_records", "once enable")
     cluster.run_command(*command)
     check_export(cluster, JOB, report["jobs"][0], tmp_path / "sorted")
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"kind": "totals", "group_by": ["src_device"], "sum": ["dst_device"]},
+        {"kind": "percentiles", "group_by": ["src_device"], "column": "dst_device", "percentiles": [50]},
+        {"kind": "components", "membership": True},
+    ],
+    ids=lambda fields: fields["kind"],
+)
+def test_other_rows_of_any_job_are_neither_exported_nor_repaired(start_cluster, tmp_path, fields):
+    cluster = start_cluster(coordinator_count=1)
+    records = [(index % 700, index // 3 + 1000, 1) for index in range(1000)]
+    path = model.write_records(cluster.create_path(".parquet"), EDGE_SCHEMA, records)
+    cluster.ingest_files("links", [path], "--schema", "edge")
+    job, output_directory = {"name": "job", "dataset": "links", "rounds": 8} | fields, tmp_path / "output"
+    gate = FailpointGate(cluster, "export.before_publish")
+    process = cluster.start_batch([job], output_directory)
+    gate.wait_for_thread()
+    next(output_directory.glob("job/_staging-*/0-*")).unlink()
+    failpoint_path = cluster.set_failpoint("bug.alter_part_rows", "once enable")
+    gate.release_thread()
+    batch = cluster.finish_batch(process)
+    assert not failpoint_path.exists()
+    grouping.check_job(job, EDGE_SCHEMA, records, batch["jobs"][0], output_directory / "job")
+
+    next(output_directory.glob("job/part-*")).unlink()
+    expected_files = read_files(output_directory / "job")
+    command = ["batch", "repair", batch["batch_id"], "--output", output_directory]
+    cluster.set_failpoint("bug.alter_part_rows", "enable")
+    assert "first computation" in cluster.run_json(*command, expected_status=1)["jobs"][0]["error"]
+    assert read_files(output_directory / "job") == expected_files
+    cluster.set_failpoint("bug.alter_part_rows", "once enable")
+    cluster.run_command(*command)
+    grouping.check_job(job, EDGE_SCHEMA, records, batch["jobs"][0], output_directory / "job")
 
 
 def test_an_export_from_before_an_upgrade_is_repaired_unless_a_later_one_replaced_it(cluster, tmp_path):

@@ -91,7 +91,9 @@ struct RoundSpec {
   std::vector<Bytes> task_parameters;  // One per task. Tasks are spread evenly over the workers.
   // Parts are exported or stored as they finish.
   std::vector<PartOutput> part_outputs;  // A task writes to entry k through open_part(k).
-  bool has_part_checksums = false;       // The reports hold them, so all attempts of a task must have equal reports.
+  // All attempts of a task with parts must have equal reports, which therefore hold a checksum of each part's rows. The
+  // worker adds one, unless this flag says that the task function has computed its own.
+  bool has_part_checksums = false;
   // A round can consist of several stages, called windows, none of which depends on another's results. Window 0 opens
   // the round and fixes their number. The others follow in order, for jobs of window 0, and are not charged.
   uint32_t window_index = 0;

@@ -87,6 +87,7 @@ struct PartAssignment {
   bool is_in_memory = false;                  // Whether the part waits for its export in memory.
   std::optional<SegmentPlacement> placement;  // Set if the part is stored.
   PartLayout layout;
+  bool needs_checksum = false;
 };
 
 struct TaskAssignment {
@@ -179,7 +180,7 @@ struct AttemptStatus {
   TaskId task_id = 0;
   AttemptId failed_source = 0;
   std::vector<GroupId> bad_groups;
-  Bytes report;
+  Bytes report;  // The task function's, followed by a 64-bit checksum of the rows of each part that needs one.
   std::map<JobIndex, JobTraffic> traffic;
   IoCounters io;
   double run_seconds = 0;

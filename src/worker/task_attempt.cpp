@@ -1,8 +1,11 @@
 #include "worker/task_attempt.h"
 
+#include <ranges>
+
 #include "base/disk_full_error.h"
 #include "base/failpoint.h"
 #include "base/units.h"
+#include "worker/part_checksum.h"
 
 namespace tercet {
 namespace {
@@ -116,6 +119,12 @@ void TaskAttempt::finish_outputs(const Coverage& coverage) {
   evaluate_failpoint(task_.is_scan() ? "task.scan.before_report" : "task.round.before_report");
 }
 
+void TaskAttempt::append_part_checksums(Bytes& report) const {
+  for (const auto& [assignment, part] : std::views::zip(task_.parts, parts_)) {
+    if (assignment.needs_checksum) report.append_range(view_bytes(std::span(&part.checksum, 1)));
+  }
+}
+
 AttemptPart TaskAttempt::finish_part(uint32_t output_index) {
   const SegmentInfo info = open_part(output_index).finish_segment();
   OpenPart& part = parts_[output_index];
@@ -191,6 +200,8 @@ SegmentEncoder& TaskAttempt::open_part(size_t output_index) {
           part.file->append_bytes(bytes);
           work_count_ += bytes.size();
         });
+    if (const PartAssignment& assignment = task_.parts[output_index]; assignment.needs_checksum)
+      part.writer = std::make_unique<ChecksummingEncoder>(std::move(part.writer), assignment.word_count, part.checksum);
   }
   return *part.writer;
 }

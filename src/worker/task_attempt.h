@@ -28,9 +28,10 @@ class TaskAttempt final : public TaskContext {
   // All arguments outlive the attempt.
   TaskAttempt(const TaskEnvironment& environment, const TaskAssignment& task, const AttemptAssignment& assignment);
 
-  // These three are for the task's thread. The first two precede and follow the function, and throw if they fail.
+  // These four are for the task's thread. The first two precede and follow the function, and throw if they fail.
   void prepare_attempt();
   void finish_outputs(const Coverage& coverage);
+  void append_part_checksums(Bytes& report) const;
   // Frees the attempt's memory. `error` is null if it has succeeded.
   AttemptStatus end_attempt(const std::exception_ptr& error);
 
@@ -59,6 +60,7 @@ class TaskAttempt final : public TaskContext {
   struct OpenPart {
     std::shared_ptr<PartBuffer> file;
     std::unique_ptr<SegmentEncoder> writer;
+    uint64_t checksum = 0;
   };
   void wait_for_input_permit();
   AttemptPart finish_part(uint32_t output_index);

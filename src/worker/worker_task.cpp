@@ -90,6 +90,7 @@ AttemptStatus WorkerTask::run_round_attempt() {
     evaluate_failpoint("task.round.before_start");
     attempt.prepare_attempt();
     report = find_task_function(attempt.get_assignment().function)(attempt);
+    attempt.append_part_checksums(report);
     report.shrink_to_fit();
     Coverage coverage;
     coverage.add_unit(attempt.get_task_index(), 0);

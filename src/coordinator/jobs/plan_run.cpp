@@ -257,10 +257,10 @@ std::vector<uint32_t> PlanRun::read_report_hashes(const RoundSpec& round, StageI
   return std::vector<uint32_t>(task_count);
 }
 
-void PlanRun::record_report_hashes(StageId id, const std::optional<std::vector<Bytes>>& reports) {
+void PlanRun::record_report_hashes(StageId id, std::span<const Bytes> reports) {
   const auto lock = table_->lock_jobs();
-  if (!submission_.is_streaming || !reports || !part_stages_.contains(id)) return;
-  const std::vector<uint32_t> hashes = compute_report_hashes(*reports);
+  if (!submission_.is_streaming || !part_stages_.contains(id)) return;
+  const std::vector<uint32_t> hashes = compute_report_hashes(reports);
   for (const auto& [index, stage] : part_stages_.at(id)) {
     if (JobEntry* job = find_active_job(index)) job->parts.value().set_report_hashes(stage.first_part_index, hashes);
   }
@@ -273,7 +273,7 @@ StageDefinition PlanRun::define_round_stage(RoundSpec& round) const {
     definition.parameter_hash = mix_bits(definition.parameter_hash ^ parameter_hashes_.at(input));
   definition.jobs = round.jobs;
   definition.inputs = round.inputs;
-  if (round.has_part_checksums) definition.report_hashes = read_report_hashes(round, definition.id);
+  if (!round.part_outputs.empty()) definition.report_hashes = read_report_hashes(round, definition.id);
   definition.task_parameters = std::move(round.task_parameters);
   definition.is_repair = submission_.repair && !round.part_outputs.empty();
   definition.has_stored_reports = ledger_.find_result(definition.id) != nullptr || definition.is_repair;
@@ -283,7 +283,8 @@ StageDefinition PlanRun::define_round_stage(RoundSpec& round) const {
                                 .stored_job_id = submission_.is_streaming ? "" : get_output_id(submission_, output.job),
                                 .is_export_deferred = output.layout.has_rank,
                                 .expected_bytes = output.part_bytes,
-                                .layout = output.layout});
+                                .layout = output.layout,
+                                .needs_checksum = !round.has_part_checksums});
     // Only the exporter needs the labels.
     for (PartitionLevel& level : definition.parts.back().layout.partition_levels) level.labels = {};
   }
@@ -331,6 +332,7 @@ StageId PlanRun::start_round(RoundSpec round) {
   StageDefinition definition = define_round_stage(round);
   const StageId id = definition.id;
   parameter_hashes_.push_back(definition.parameter_hash);
+  if (!round.has_part_checksums) appended_checksum_counts_[id] = round.part_outputs.size();
   for (const StageId input : round.inputs) consumers_[input].push_back(id);
   evaluate_failpoint("round.before_open");
   ledger_.open_stage(id, definition.parameter_hash);
@@ -386,11 +388,15 @@ void PlanRun::track_stage(const RoundSpec& round, const StageDefinition& definit
 }
 
 std::optional<std::vector<Bytes>> PlanRun::wait_for_round(StageId round) {
-  if (ledger_.find_result(round) != nullptr) {
-    std::optional<std::vector<Bytes>> reports = ledger_.read_reports(round);
-    record_report_hashes(round, reports);
-    return reports;
-  }
+  std::optional<std::vector<Bytes>> reports = wait_for_reports(round);
+  if (!reports) return reports;
+  record_report_hashes(round, *reports);
+  for (Bytes& report : *reports) report.resize(report.size() - appended_checksum_counts_[round] * sizeof(uint64_t));
+  return reports;
+}
+
+std::optional<std::vector<Bytes>> PlanRun::wait_for_reports(StageId round) {
+  if (ledger_.find_result(round) != nullptr) return ledger_.read_reports(round);
   if (const auto lock = table_->lock_jobs(); submission_.repair && part_stages_.contains(round)) return std::nullopt;
   wait_until(
       [&] { return !is_stage_needed(*stages_.at(round)) || scheduler_.get_stage_status(id_, round).has_all_reports; });
@@ -410,7 +416,6 @@ std::optional<std::vector<Bytes>> PlanRun::wait_for_round(StageId round) {
   // The ledger may record a round without reports only once the outcomes or revisions of its jobs are durable.
   if (!result.reports) wait_until([&] { return !is_stage_needed_after_failover(*stages_.at(round)); });
   ledger_.close_stage(round, result);
-  record_report_hashes(round, result.reports);
   return std::move(result.reports);
 }
 

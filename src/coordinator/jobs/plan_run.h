@@ -40,6 +40,8 @@ class PlanRun final : public PlanContext {
   // Like JobTable::wait_until. Meanwhile it writes the checkpoints that tasks wait for, sooner than the supervisor
   // would.
   void wait_until(const std::function<bool()>& is_done);
+  // Returns the reports as the workers sent them.
+  std::optional<std::vector<Bytes>> wait_for_reports(StageId round);
   StageDefinition define_stage(StageSpec stage) const;
   // Takes the stage and the task parameters from `round`.
   StageDefinition define_round_stage(RoundSpec& round) const;
@@ -58,7 +60,7 @@ class PlanRun final : public PlanContext {
   // Makes the checks that precede a job's success.
   void verify_completion(JobEntry& job);
   std::vector<uint32_t> read_report_hashes(const RoundSpec& round, StageId id) const;
-  void record_report_hashes(StageId id, const std::optional<std::vector<Bytes>>& reports);
+  void record_report_hashes(StageId id, std::span<const Bytes> reports);
   void finish_repair(JobEntry& job);
   std::span<const JobIndex> get_dependent_jobs(const RoundStage& stage) const;
   bool is_stage_needed(const RoundStage& stage);
@@ -78,6 +80,7 @@ class PlanRun final : public PlanContext {
   std::map<JobIndex, WordBounds> time_bounds_;
   std::vector<uint64_t> parameter_hashes_;  // By StageId.
   std::map<StageId, std::vector<StageId>> consumers_;
+  std::map<StageId, size_t> appended_checksum_counts_;  // See AttemptStatus::report.
   bool is_opening_extra_round_ = false;
   std::optional<Clock::time_point> stall_time_;
   std::shared_ptr<std::atomic<bool>> has_permit_request_ = std::make_shared<std::atomic<bool>>();

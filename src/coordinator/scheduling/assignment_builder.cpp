@@ -55,7 +55,8 @@ TaskAssignment build_assignment(TaskId id, std::span<const Stage* const> stages,
     task.parts.push_back({.word_count = part.word_count,
                           .expected_bytes = part.expected_bytes,
                           .is_in_memory = !is_stored && !part.is_export_deferred,
-                          .layout = part.layout});
+                          .layout = part.layout,
+                          .needs_checksum = part.needs_checksum});
     if (is_stored)
       task.parts.back().placement = replicas.place_output_segment(part.stored_job_id, worker.description.id);
   }

@@ -65,6 +65,7 @@ struct PartDefinition {
   bool is_export_deferred = false;  // No part is exported before all exist, so the parts wait on disk.
   uint64_t expected_bytes = 0;      // Of one part.
   PartLayout layout;
+  bool needs_checksum = false;  // See AttemptStatus::report.
 };
 
 struct StageDefinition {
@@ -88,7 +89,7 @@ struct StageDefinition {
   std::vector<PartDefinition> parts;
   bool has_stored_reports = false;  // An earlier leader closed the round.
   bool is_repair = false;           // Its tasks run only for missing parts, so their first attempts are no retries.
-  // By task, the hash that its report must have, or 0 if its first attempt sets it. Empty if reports may differ.
+  // By task, the hash that its report must have, or 0 if its first attempt sets it. Empty without parts.
   std::vector<uint32_t> report_hashes;
   // Set for a full shuffle: the fewest rounds that one of its jobs has left for retries.
   std::optional<uint32_t> spare_round_count;
@@ -125,7 +126,7 @@ struct ScheduledPart {
   PartDelivery state = PartDelivery::kPending;
   AttemptId attempt_id = 0;
   WorkerId worker = 0;
-  uint32_t report_hash = 0;  // 0 if the reports of its task may differ.
+  uint32_t report_hash = 0;
   StoredSegment segment;
 };
 
