@@ -1,4 +1,4 @@
-# A repair aborts after a skipped sample round (YC4, open)
+# A repair aborted after a skipped sample round (YC4)
 
 **Found by** core tester (a model). All 16 sorts of one sample round missed their deadline. The repair of a later, successful sort
 aborted, and advised `batch rerun`.
@@ -6,9 +6,9 @@ aborted, and advised `batch rerun`.
 **Cause.** The original plan skipped those sorts' routing stages, and the repair defines them. Stage IDs and so the parts' hashes
 differ.
 
-**Fix.** None was implemented. A repair would need a stored list of the skipped rounds. Finishing such a round in the original
+**Fix.** A job's record lists the rounds that its plan skipped, and a repair skips them too. Finishing such a round in the original
 plan was rejected on paper: if it failed or stalled, the other sorts would wait for it.
 
-**Cost.** None.
+**Cost.** 4 bytes per skipped round in the job's record.
 
-**Test.** The expected failure `test_a_sort_is_repaired_after_an_earlier_sample_round_was_cancelled`.
+**Test.** `test_a_sort_is_repaired_after_an_earlier_sample_round_was_cancelled`.

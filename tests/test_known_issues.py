@@ -43,7 +43,6 @@ def test_the_export_of_a_succeeded_job_is_published_after_its_client_dies(cluste
     assert read_manifest(tmp_path / "output/sorted")["batch_id"] == expected_batch_id
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader charges only the input that a task reported")
 def test_unreported_input_is_charged_after_its_worker_dies(start_cluster):
     cluster = start_loaded_cluster(start_cluster, "links")
     gates = {
@@ -102,7 +101,6 @@ def test_etcds_leader_frees_old_raft_entries_after_a_member_rejoins(start_cluste
     assert heap_bytes < 64 * 2**20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repair defines stages that the original plan skipped")
 def test_a_sort_is_repaired_after_an_earlier_sample_round_was_cancelled(start_cluster, tmp_path):
     cluster = start_cluster(memory="128MiB")
     schema = {f"c{index}": "u64" for index in range(17)}  # One sample round serves 16 sorts.

@@ -187,9 +187,7 @@ def test_many_workers_retry_nothing_without_a_fault(start_cluster, request):
     assert sum(entry["retry_count"] for entry in report["round_details"]) == 0
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a ledger checkpoint makes retry_bytes durable")
 def test_a_retry_is_charged_if_the_leader_dies_before_its_next_checkpoint(start_cluster):
-    """The bug does not show if an overloaded host makes the new leader repeat another task."""
     cluster = start_loaded_cluster(start_cluster, "flows")
     # The invalid job's outcome blocks the thread that writes the checkpoints.
     outcome_gate = FailpointGate(cluster, "job.before_store_outcome")

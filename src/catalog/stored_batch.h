@@ -16,6 +16,8 @@ struct JobOutputRecord {
   std::vector<uint64_t> stage_hashes;                 // The parameter hashes of the stages that wrote the parts.
   SinceVersion<4> since_version_4;
   std::vector<uint32_t> report_hashes;  // Each streamed part's compute_report_hash.
+  SinceVersion<6> since_version_6;
+  std::vector<StageId> skipped_stages;  // The plan's earlier stages without parts that ended without reports.
 };
 
 struct JobRecord {

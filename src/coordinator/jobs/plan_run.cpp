@@ -50,6 +50,10 @@ PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table
   const Manifest& manifest = table_->get_manifest();
   TimePruner pruner(dataset_);
   for (const JobIndex index : plan_.jobs) time_bounds_[index] = pruner.get_job_bounds(manifest.jobs[index]);
+  for (const JobIndex index : plan_.jobs) {
+    if (const auto lock = table_->lock_jobs(); submission_.repair && find_job(index) != nullptr)
+      skipped_stages_.append_range(submission_.repair->jobs.at(index).output.value().skipped_stages);
+  }
   const JobSpec& first_job = manifest.jobs[plan_.jobs[0]];
   scheduler_.add_plan({.id = id_,
                        .batch_id = get_instance_name(submission_),
@@ -106,6 +110,7 @@ bool PlanRun::have_all_jobs_ended() {
 }
 
 std::span<const JobIndex> PlanRun::get_dependent_jobs(const RoundStage& stage) const {
+  if (std::ranges::contains(skipped_stages_, stage.get_id())) return {};
   // A repair derives the original parameters only if the plan sees the reports of the other jobs' earlier rounds too.
   const bool serves_whole_plan = submission_.repair && !part_stages_.contains(stage.get_id());
   if (serves_whole_plan) return plan_.jobs;
@@ -389,7 +394,11 @@ void PlanRun::track_stage(const RoundSpec& round, const StageDefinition& definit
 
 std::optional<std::vector<Bytes>> PlanRun::wait_for_round(StageId round) {
   std::optional<std::vector<Bytes>> reports = wait_for_reports(round);
-  if (!reports) return reports;
+  if (!reports) {
+    const auto lock = table_->lock_jobs();
+    if (!part_stages_.contains(round)) skipped_stages_.push_back(round);
+    return reports;
+  }
   record_report_hashes(round, *reports);
   for (Bytes& report : *reports) report.resize(report.size() - appended_checksum_counts_[round] * sizeof(uint64_t));
   return reports;
@@ -482,6 +491,7 @@ void PlanRun::finish_job_with_parts(JobIndex job, Json result, StageId round, st
   update_job(job, [&](JobEntry& entry) {
     check_invariant(entry.parts && part_stages_.contains(round), "stage {} wrote no parts of job {}", round, job);
     verify_completion(entry);
+    entry.parts->set_skipped_stages(skipped_stages_);
     entry.parts->set_result(std::move(result), std::move(rank_offsets));
     entry.lifecycle.apply_event(JobEvent::kPartsVerified);
   });

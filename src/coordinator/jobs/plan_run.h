@@ -88,6 +88,8 @@ class PlanRun final : public PlanContext {
   std::atomic<Clock::time_point> next_checkpoint_time_;
   // The table's lock guards the remaining members.
   std::vector<std::shared_ptr<BudgetRound>> rounds_;
+  // See JobOutputRecord. A repair skips them too, so that its plan defines the original stages.
+  std::vector<StageId> skipped_stages_;
   std::map<StageId, RoundStage*> stages_;
   std::map<JobIndex, std::shared_ptr<BudgetRound>> latest_rounds_;
   std::map<StageId, std::map<JobIndex, PartStage>> part_stages_;  // The outputs that have not been discarded.

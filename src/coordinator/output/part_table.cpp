@@ -27,10 +27,13 @@ PartTable::PartTable(const JobOutputRecord& record, Json result)
       part_count_(result.is_null() ? 0 : result.at("part_count").get<uint32_t>()),
       result_(std::move(result)),
       rank_offsets_(list_rank_offsets(record)),
-      report_hashes_(record.report_hashes) {}
+      report_hashes_(record.report_hashes),
+      skipped_stages_(record.skipped_stages) {}
 
 JobOutputRecord PartTable::build_record() const {
-  JobOutputRecord record{.layout_text = format_json(format_part_layout(layout_)), .report_hashes = report_hashes_};
+  JobOutputRecord record{.layout_text = format_json(format_part_layout(layout_)),
+                         .report_hashes = report_hashes_,
+                         .skipped_stages = skipped_stages_};
   for (const RankOffsets& offsets : rank_offsets_)
     record.rank_offsets.push_back({offsets.first_rank, offsets.record_offset});
   for (const PartStage& stage : stages_) record.stage_hashes.push_back(stage.parameter_hash);

@@ -40,6 +40,7 @@ class PartTable {
   void add_stage(PartStage stage);
   // `hashes` belong to consecutive parts. A repair compares its parts with them.
   void set_report_hashes(uint32_t first_part_index, std::span<const uint32_t> hashes);
+  void set_skipped_stages(std::vector<StageId> stages) { skipped_stages_ = std::move(stages); }
   void set_result(Json result, std::vector<RankOffsets> rank_offsets);
   // Takes the result of an earlier run of the job. Returns false unless that run's stages had the same parameters.
   bool try_restore_result(const JobOutputRecord& record, Json result);
@@ -65,6 +66,7 @@ class PartTable {
   Json result_;
   std::vector<RankOffsets> rank_offsets_;
   std::vector<uint32_t> report_hashes_;
+  std::vector<StageId> skipped_stages_;
 };
 
 }  // namespace tercet
