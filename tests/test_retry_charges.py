@@ -1,5 +1,8 @@
 """Every repeated byte of a full shuffle is charged, and ordinary faults repeat too few to abort a job."""
 
+import functools
+import shutil
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -205,6 +208,78 @@ def test_a_retry_is_charged_if_the_leader_dies_before_its_next_checkpoint(start_
     outcome_gate.release_thread()
     cluster.start_process("coordinator-0")
     assert cluster.finish_batch(process, expected_status=None)["jobs"][0]["retry_bytes"] > 0
+
+
+def wait_for_blocked_worker(failpoint_paths):
+    """Return the ID of the worker that has reached its failpoint."""
+    return wait_until(
+        lambda: next((name for name, path in failpoint_paths.items() if not path.exists()), None), "a task is blocked"
+    )
+
+
+def block_only_shuffle_task(cluster, job, failpoint_name):
+    """Start a sort with one part, and return its process and the worker whose task is at the failpoint."""
+    process, gate = run_until_round(cluster, job, 1)
+    failpoint_paths = {
+        worker_id: cluster.set_failpoint(failpoint_name, "once sleep 600000", worker_id)
+        for worker_id in cluster.list_process_ids("worker")
+    }
+    gate.release_thread()
+    worker_id = wait_for_blocked_worker(failpoint_paths)
+    cluster.clear_failpoints()
+    return process, worker_id
+
+
+@pytest.mark.parametrize("kills_leader", [False, True])
+@pytest.mark.parametrize("has_read_input", [False, True])
+def test_a_lost_task_is_charged_once_if_it_had_started(start_cluster, has_read_input, kills_leader):
+    cluster = start_loaded_cluster(start_cluster, "flows")
+    job = SORT | {"where": ONE_PART_FILTER, "rounds": 2 + has_read_input}
+    failpoint_name = "task.round.before_report" if has_read_input else "task.round.before_start"
+    process, worker_id = block_only_shuffle_task(cluster, job, failpoint_name)
+    for process_id in [cluster.wait_for_leader()] * kills_leader + [worker_id]:
+        cluster.kill_process(process_id)
+    cluster.run_command("cluster", "up")
+    batch = cluster.finish_batch(process)
+    cluster.oracle.check_batch([job], batch, None)
+    (report,) = batch["jobs"]
+    assert report["rounds"]["used"] == job["rounds"]
+    assert report["retry_bytes"] // report["round_details"][1]["bytes_sent"] == has_read_input
+
+
+@pytest.mark.parametrize("failpoint_name", ["round.before_checkpoint", "round.after_checkpoint"])
+def test_a_failover_before_the_input_permits_charges_nothing(start_cluster, failpoint_name):
+    cluster = start_loaded_cluster(start_cluster, "flows")
+    job = SORT | {"rounds": 2}
+    gate = FailpointGate(cluster, failpoint_name)
+    process = cluster.start_batch([job])
+    gate.wait_for_thread()
+    cluster.kill_process(cluster.wait_for_leader())
+    gate.release_thread()
+    cluster.run_command("cluster", "up")
+    batch = cluster.finish_batch(process)
+    cluster.oracle.check_batch([job], batch, None)
+    assert batch["jobs"][0]["round_details"][1]["retry_bytes"] == 0
+
+
+def test_no_restart_lowers_the_reported_retry_bytes(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, "flows")
+    manifest = {"jobs": [SORT | {"rounds": 20, "where": ONE_PART_FILTER}]}
+    send_request(cluster, "put", "/v1/batches/held", {"manifest": manifest, "is_streaming": True})
+    reported_sizes = []
+
+    def has_repeated_shuffle(expected_count):
+        shuffle = wait_until(lambda: get_shuffle(cluster), "the shuffle has started")
+        reported_sizes.append(shuffle["retry_bytes"])
+        return shuffle["finished_task_count"] and len(set(reported_sizes)) > expected_count
+
+    for restart_count in range(4):
+        wait_until(functools.partial(has_repeated_shuffle, restart_count), "the part is computed")
+        cluster.run_command("cluster", "down")
+        for directory in list(cluster.cluster_directory.rglob("scratch")):
+            shutil.rmtree(directory)
+        cluster.run_command("cluster", "up")
+    assert reported_sizes == sorted(reported_sizes)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drain waits for segments, but not for task outputs")

@@ -61,7 +61,10 @@ std::string wait_and_describe(BatchRun& batch, const HttpRequest& request, bool 
   const LongPoll long_poll(request);
   batch.wait_for_jobs(get_number_parameter(request, "ended_count", UINT32_MAX),
                       long_poll.limit_wait(get_number_parameter(request, "wait_ms", 0)));
-  return describe_batch(batch, get_number_parameter(request, "details", 1) != 0, is_replayed);
+  const bool has_details = get_number_parameter(request, "details", 1) != 0;
+  std::string document = describe_batch(batch, has_details, is_replayed);
+  if (has_details) batch.wait_for_stored_retries();
+  return document;
 }
 
 std::string submit_batch(BatchService& batches, const HttpRequest& request, const Json& body) {
@@ -175,7 +178,11 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
     return get_number_parameter(request, "compact", 0) != 0 ? list_job_results(batch) : list_result_rows(batch);
   });
 
-  add_job_route("GET", "", [](BatchRun& batch, JobIndex index, const Json&) { return describe_job(batch, index); });
+  add_job_route("GET", "", [](BatchRun& batch, JobIndex index, const Json&) {
+    std::string report = describe_job(batch, index);
+    batch.wait_for_stored_retries();
+    return report;
+  });
   add_job_route("GET", "/parts", [](BatchRun& batch, JobIndex index, const Json&) {
     return format_json(format_export_message(batch.get_export_session().list_stored_parts(index)));
   });

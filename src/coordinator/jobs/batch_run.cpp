@@ -362,6 +362,19 @@ Json BatchRun::get_job_report(JobEntry& job) const {
   return job.lifecycle.has_ended() ? job.report : build_job_report(*table_, job, false, services_.scheduler);
 }
 
+void BatchRun::wait_for_stored_retries() const {
+  const auto has_unstored_retries = [](const JobEntry& job) {
+    const auto is_unstored = [&](const RoundStage& stage) {
+      return !stage.get_status().is_cancelled && stage.get_meter().has_unstored_retries(job.spec.index);
+    };
+    return !job.lifecycle.has_outcome() && std::ranges::any_of(job.rounds, [&](const auto& round) {
+      return std::ranges::any_of(round->stages, is_unstored);
+    });
+  };
+  table_->wait_until([&] { return std::ranges::none_of(table_->list_jobs(), has_unstored_retries); },
+                     Clock::now() + 1s);
+}
+
 bool BatchRun::is_output_missing(const JobEntry& job) const {
   const BatchSubmission& submission = table_->get_submission();
   return !submission.is_streaming && job.parts && job.lifecycle.has_ended() && job.lifecycle.has_succeeded() &&

@@ -30,6 +30,8 @@ class BatchRun {
   BatchSummary get_summary();
   // Returns the job's report without its result. The caller holds the table's lock.
   Json get_job_report(JobEntry& job) const;
+  // Waits up to a second until the ledger has the retry_bytes of the reports so far, so that no restart lowers them.
+  void wait_for_stored_retries() const;
   // Returns whether the job succeeded with stored output that no longer exists. The caller holds the table's lock.
   bool is_output_missing(const JobEntry& job) const;
   // Returns the completed share of the batch's estimated work, from 0 to 1.

@@ -4,21 +4,21 @@ namespace tercet {
 namespace {
 
 // A round can read the output of an earlier round's scan, but it starts no sooner than `previous_end_seconds`.
-// A running job shows only the retry_bytes that the ledger has, so that no restart lowers them.
+// The retry_bytes of a running job omit the provisional charge, which can fall.
 Json describe_round(const BudgetRound& round, JobIndex job, int64_t submit_unix_ms, double previous_end_seconds,
                     size_t planned_worker_count, bool is_running) {
   const int64_t now_unix_ms = get_unix_milliseconds();
   StageMeasurement total{.start_unix_ms = now_unix_ms};
   size_t task_count = 0;
   size_t reported_count = 0;
-  uint64_t unstored_retry_bytes = 0;
+  uint64_t provisional_bytes = 0;
   for (const RoundStage& stage : round.stages) {
     const StageMeasurement& measurement = stage.get_meter().get_measurement();
     task_count += stage.get_status().task_count;
     reported_count += stage.get_status().reported_count;
     total.parameter_bytes += measurement.parameter_bytes / stage.get_jobs().size();
     total.report_bytes += measurement.report_bytes / stage.get_jobs().size();
-    if (is_running) unstored_retry_bytes += stage.get_meter().count_unstored_retry_bytes(job);
+    if (is_running) provisional_bytes += stage.get_meter().get_provisional_bytes(job);
     total.retry_count += measurement.retry_count;
     const int64_t end_unix_ms = measurement.end_unix_ms != 0 ? measurement.end_unix_ms : now_unix_ms;
     total.end_unix_ms = std::max(total.end_unix_ms, end_unix_ms);
@@ -49,7 +49,7 @@ Json describe_round(const BudgetRound& round, JobIndex job, int64_t submit_unix_
                    {"skew", busiest_share * worker_count},
                    {"parameter_bytes", total.parameter_bytes},
                    {"report_bytes", total.report_bytes},
-                   {"retry_bytes", usage.retry_bytes - unstored_retry_bytes},
+                   {"retry_bytes", usage.retry_bytes - provisional_bytes},
                    {"retry_count", total.retry_count}};
   if (round.is_full_shuffle(job)) document["worker_bytes"] = usage.worker_bytes;
   return document;

@@ -102,10 +102,9 @@ void StageMeter::record_stored_checkpoint(const StageMeasurement& checkpoint) {
   }
 }
 
-uint64_t StageMeter::count_unstored_retry_bytes(JobIndex job) const {
-  if (!charges_retries(job) || !measurement_.jobs.contains(job)) return 0;
-  const uint64_t size = measurement_.jobs.at(job).retry_bytes;
-  return size - (stored_retry_bytes_.contains(job) ? std::min(size, stored_retry_bytes_.at(job)) : 0);
+bool StageMeter::has_unstored_retries(JobIndex job) const {
+  const uint64_t stored_bytes = stored_retry_bytes_.contains(job) ? stored_retry_bytes_.at(job) : 0;
+  return charges_retries(job) && measurement_.jobs.at(job).retry_bytes > stored_bytes + get_provisional_bytes(job);
 }
 
 void add_measurement(JobMeasurement& total, const JobMeasurement& stage) {

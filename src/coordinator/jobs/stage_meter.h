@@ -19,8 +19,11 @@ class StageMeter {
   // Omits that charge, because the next leader counts those attempts itself.
   StageMeasurement build_ledger_measurement() const;
   void record_stored_checkpoint(const StageMeasurement& checkpoint);
-  // Returns the share of the job's charged `retry_bytes` that no checkpoint has.
-  uint64_t count_unstored_retry_bytes(JobIndex job) const;
+  uint64_t get_provisional_bytes(JobIndex job) const {
+    return provisional_bytes_.contains(job) ? provisional_bytes_.at(job) : 0;
+  }
+  // Returns whether the job is charged for more `retry_bytes` than a checkpoint has, apart from provisional ones.
+  bool has_unstored_retries(JobIndex job) const;
   bool is_full_shuffle(JobIndex job) const { return std::ranges::contains(full_shuffle_jobs_, job); }
   bool shares_shuffle() const { return shares_shuffle_; }
   bool charges_retries(JobIndex job) const { return shares_shuffle_ || is_full_shuffle(job); }
