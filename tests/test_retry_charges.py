@@ -1,6 +1,7 @@
 """Every repeated byte of a full shuffle is charged, and ordinary faults repeat too few to abort a job."""
 
 import functools
+import json
 import shutil
 
 import numpy as np
@@ -282,7 +283,6 @@ def test_no_restart_lowers_the_reported_retry_bytes(start_cluster):
     assert reported_sizes == sorted(reported_sizes)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drain waits for segments, but not for task outputs")
 def test_a_sort_without_a_spare_round_survives_a_decommission(start_cluster):
     cluster = start_loaded_cluster(start_cluster, "flows", worker_count=4)
     manifest = {"jobs": [SORT | {"rounds": 2, "where": ONE_PART_FILTER}]}
@@ -290,7 +290,16 @@ def test_a_sort_without_a_spare_round_survives_a_decommission(start_cluster):
     send_request(cluster, "put", "/v1/batches/held", {"manifest": manifest, "is_streaming": True})
     wait_until(lambda: (get_shuffle(cluster) or {}).get("finished_task_count"), "the part is ready")
     wait_until(lambda: any(get_shuffle(cluster)["worker_bytes"]), "the report names the part's worker")
-    cluster.run_command("cluster", "decommission", f"worker-{np.argmax(get_shuffle(cluster)['worker_bytes'])}")
+    worker_index = np.argmax(get_shuffle(cluster)["worker_bytes"])
+    decommission = cluster.start_command("cluster", "decommission", f"worker-{worker_index}")
+
+    def get_drain_state():
+        state = json.loads(send_request(cluster, "post", f"/v1/workers/{worker_index}/drain")[1])
+        return state["remaining_segment_count"] == 0 and state
+
+    state = wait_until(get_drain_state, "the worker's segments have moved")
+    assert state["is_needed_by_jobs"] and not state["is_finished"]
     arguments = ["--run-id", "held", "--output", cluster.create_path()]
     (report,) = cluster.run_json("run", cluster.write_json(manifest), *arguments, expected_status=None)["jobs"]
     assert report["state"] == "succeeded", report["error"]
+    cluster.finish_command(decommission)

@@ -41,7 +41,7 @@ struct StorageService::State {
         outputs(catalog, replicas, placement, uploads),
         collector(catalog, replicas, uploads, outputs, store),
         recovery(catalog, replicas, config.credentials),
-        routes(http_server, catalog, replicas, placement, membership, registry, recovery) {
+        routes(http_server, catalog, replicas, placement, membership, registry, recovery, operations) {
     add_dataset_queries(http_server, catalog, replicas);
     add_dataset_operations(http_server, catalog, runner, operations);
     scheduling_thread = std::jthread(std::bind_front(&State::run_scheduling_loop, this));

@@ -155,13 +155,16 @@ void drain_workers(ClusterClient& cluster, std::span<const ProcessEntry> workers
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     uint64_t segment_count = 0;
     bool is_finished = true;
+    bool is_needed_by_jobs = false;
     for (const ProcessEntry& worker : workers) {
       const Json state = call_worker_route(cluster, "POST", worker, "/drain");
       segment_count += state.value("remaining_segment_count", uint64_t{0});
+      is_needed_by_jobs |= state.value("is_needed_by_jobs", false);
       is_finished &= state.at("is_finished").get<bool>();
     }
     if (is_finished) return;
-    show_progress(format_text("{} segments remain to be moved", segment_count));
+    show_progress(format_text("{} segments remain to be moved{}", segment_count,
+                              is_needed_by_jobs ? "; a job without a spare round must end or be cancelled" : ""));
   }
 }
 

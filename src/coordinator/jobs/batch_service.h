@@ -52,6 +52,9 @@ class BatchService final : public JobGateway {
 
   std::string run_job(const std::string& batch_id, const Json& manifest, const std::stop_token& stop_token) override;
   void delete_batch(const std::string& id, std::optional<int64_t> submit_unix_ms) override;
+  bool has_irreplaceable_attempts(WorkerId worker) override {
+    return services_.scheduler.has_irreplaceable_attempts(worker);
+  }
   JobOrigin describe_job(const std::string& job_id) override;
 
  private:

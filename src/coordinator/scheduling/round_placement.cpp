@@ -35,8 +35,8 @@ struct RoundTarget {
 };
 
 // Old penalties must not concentrate a round on a few workers. So until the round itself has been blocked, workers are
-// avoided only if most others are healthy. Isolation, damaged outputs of this round, and a disk that would refuse
-// its parts always count.
+// avoided only if most others are healthy. Isolation, damaged outputs of this round, a disk that would refuse
+// its parts, and a drain always count.
 std::vector<const ScheduledWorker*> list_round_workers(const WorkerTable& table, const Stage& stage) {
   std::vector<const ScheduledWorker*> workers;
   for (const ScheduledWorker& worker : table.get_workers() | std::views::values) {
@@ -45,7 +45,7 @@ std::vector<const ScheduledWorker*> list_round_workers(const WorkerTable& table,
   if (workers.empty()) return workers;
   const auto get_penalty = [&](const ScheduledWorker* worker) {
     return std::tuple(worker->is_isolated, worker->is_disk_full && stage.has_stored_parts(),
-                      stage.count_damaged_outputs(worker->description.id));
+                      stage.count_damaged_outputs(worker->description.id), worker->is_draining);
   };
   const auto min_penalty = std::ranges::min(workers | std::views::transform(get_penalty));
   std::erase_if(workers, [&](const ScheduledWorker* worker) { return get_penalty(worker) > min_penalty; });

@@ -124,6 +124,11 @@ bool Scheduler::has_low_budget_tasks() {
   return std::ranges::any_of(core_->get_graph().list_active_stages(), &Stage::is_retry_budget_low);
 }
 
+bool Scheduler::has_irreplaceable_attempts(WorkerId worker) {
+  const std::scoped_lock lock(mutex_);
+  return core_->has_irreplaceable_attempts(worker);
+}
+
 BatchUsage Scheduler::get_batch_usage(const std::string& batch_id) {
   const std::scoped_lock lock(mutex_);
   return core_->get_batch_usage(batch_id);
@@ -164,6 +169,7 @@ void Scheduler::run_passes() {
     core_->set_time(read_time(sessions_));
     for (WorkerEvent& event : sessions_.take_events()) core_->apply_event(std::move(event));
     core_->set_responsive_workers(sessions_.list_responsive_workers(members), members.size());
+    for (const WorkerInfo& member : members) core_->set_draining(member.description.id, member.is_draining);
     std::vector<AddressedCommand> commands = core_->run_pass();
     const bool has_plans = !core_->get_graph().get_plans().empty();
     lock.unlock();

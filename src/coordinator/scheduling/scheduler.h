@@ -41,6 +41,8 @@ class Scheduler {
   std::vector<ScheduledPart> list_parts(const std::string& plan_id, StageId id, uint32_t output_index);
   // Returns whether a stage whose retry budget is low has running or pending tasks.
   bool has_low_budget_tasks();
+  // See JobGateway.
+  bool has_irreplaceable_attempts(WorkerId worker);
   // Includes the batch's removed plans, until remove_batch.
   BatchUsage get_batch_usage(const std::string& batch_id);
   void remove_batch(const std::string& batch_id);

@@ -103,6 +103,22 @@ std::vector<AddressedCommand> SchedulerCore::run_pass() {
   return graph_.take_commands();
 }
 
+bool SchedulerCore::has_irreplaceable_attempts(WorkerId worker) const {
+  if (graph_.get_plans().empty()) return false;
+  if (time_.now < adoption_end_time_) return true;
+  // Until a pass has seen the drain, the worker can still get such an attempt.
+  if (workers_.get_workers().contains(worker) && !workers_.get_worker(worker).is_draining &&
+      !workers_.get_worker(worker).suspect_time)
+    return true;
+  return std::ranges::any_of(graph_.list_worker_attempts(worker), [&](AttemptId id) {
+    const Stage& stage = *graph_.find_attempt(id)->stage;
+    const auto& outputs = stage.get_units().get_outputs();
+    const bool is_delivered =
+        stage.has_parts() && outputs.contains(id) && stage.get_parts().is_task_delivered(outputs.at(id).units[0]);
+    return !is_delivered && (stage.get_definition().spare_round_count == 0 || stage.is_retry_budget_low());
+  });
+}
+
 StageStatus SchedulerCore::get_stage_status(const Stage& stage) const {
   StageStatus status = stage.get_status();
   if (!stage.is_active()) return status;

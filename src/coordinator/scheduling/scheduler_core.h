@@ -29,6 +29,8 @@ class SchedulerCore {
   StageStatus get_stage_status(const Stage& stage) const;
   BatchUsage get_batch_usage(const std::string& batch_id) const;
   void remove_batch(const std::string& batch_id);
+  void set_draining(WorkerId worker, bool is_draining) { workers_.set_draining(worker, is_draining); }
+  bool has_irreplaceable_attempts(WorkerId worker) const;
 
  private:
   bool must_wait_for_members(const Stage& stage) const;

@@ -28,6 +28,7 @@ struct ScheduledWorker {
   std::optional<Slowdown> slowdown;
   bool is_isolated = false;  // Left out so that all other workers can reach each other.
   bool is_disk_full = false;
+  bool is_draining = false;
   uint64_t cpu_pool_id = 0;
 
   WorkerHealth get_health() const;
@@ -44,6 +45,9 @@ class WorkerTable {
   void set_slowdown(WorkerId id, std::optional<Slowdown> slowdown) { workers_.at(id).slowdown = slowdown; }
   void set_isolated(WorkerId id, bool is_isolated) { workers_.at(id).is_isolated = is_isolated; }
   void set_disk_full(WorkerId id, bool is_disk_full) { workers_.at(id).is_disk_full = is_disk_full; }
+  void set_draining(WorkerId id, bool is_draining) {
+    if (workers_.contains(id)) workers_.at(id).is_draining = is_draining;
+  }
   void set_cpu_pool(WorkerId id, uint64_t cpu_pool_id) { workers_.at(id).cpu_pool_id = cpu_pool_id; }
   // Ends the quarantines whose time is over.
   void expire_penalties(TimePoint now);

@@ -30,6 +30,8 @@ class DatasetOperations {
       : services_(services), catalog_(services.catalog), runner_(runner), index_(index) {}
 
   void set_job_gateway(JobGateway& gateway) { gateway_ = &gateway; }
+  // Throws kUnavailable until the leader has resumed its batches.
+  JobGateway& get_gateway() const;
   // Returns the dataset's ingest watermark, or the higher one that an expiry is about to commit.
   Word get_pending_watermark(const std::string& dataset) const;
   // Starts a compaction of each dataset that has changed and needs one. Called about once a second.
@@ -58,7 +60,6 @@ class DatasetOperations {
   const Dataset& get_dataset(const OperationScope& scope) const {
     return catalog_.get_catalog().get_dataset(scope.dataset);
   }
-  JobGateway& get_gateway() const;
   Json describe_no_change() const;
   // Returns a complete rewriter, once no other live group has a row that `rule` deletes. `add_rows`, if set, queues the
   // rows that replace them, and can be called again for a second rewriter.

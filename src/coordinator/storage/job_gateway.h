@@ -4,6 +4,7 @@
 #include <stop_token>
 
 #include "base/json.h"
+#include "base/types.h"
 
 namespace tercet {
 
@@ -18,8 +19,8 @@ struct JobOrigin {
   std::string output_id;
 };
 
-// The storage service's access to jobs, for the dataset operations that need a distributed sort. The service calls it
-// without holding a lock.
+// The storage service's access to jobs, for drains and the dataset operations that need a distributed sort. The service
+// calls it without holding a lock.
 class JobGateway {
  public:
   virtual ~JobGateway() = default;
@@ -29,6 +30,8 @@ class JobGateway {
   virtual std::string run_job(const std::string& batch_id, const Json& manifest, const std::stop_token& stop_token) = 0;
   // Deletes an ended batch and its output. Does nothing if it does not exist, or has another `submit_unix_ms`.
   virtual void delete_batch(const std::string& batch_id, std::optional<int64_t> submit_unix_ms) = 0;
+  // Returns whether the loss of the worker's tasks and outputs could take a job past its round budget.
+  virtual bool has_irreplaceable_attempts(WorkerId worker) = 0;
   // Throws kNotFound.
   virtual JobOrigin describe_job(const std::string& job_id) = 0;
 };

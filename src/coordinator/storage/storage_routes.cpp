@@ -102,7 +102,7 @@ Json StorageRoutes::describe_storage() {
 
 StorageRoutes::StorageRoutes(HttpServer& server, CatalogService& catalog, ReplicaMap& replicas,
                              PlacementService& placement, Membership& membership, WorkerRegistry& registry,
-                             CatalogRecovery& recovery)
+                             CatalogRecovery& recovery, const DatasetOperations& operations)
     : catalog_(catalog), replicas_(replicas), placement_(placement) {
   server.add_json_route("GET", "/v1/storage", [&](const HttpRequest&, const Json&) { return describe_storage(); });
   server.add_json_route("PUT", "/v1/storage/settings",
@@ -114,8 +114,12 @@ StorageRoutes::StorageRoutes(HttpServer& server, CatalogService& catalog, Replic
     return recovery.recover_catalog(body.value("worker_count", size_t{0}), body.value("force", Json()) == true);
   });
   server.add_json_route("POST", "/v1/workers/{index}/drain", [&](const HttpRequest& request, const Json&) {
-    const DrainProgress progress = registry.drain_worker(parse_worker_index(request));
-    return Json{{"is_finished", progress.is_finished}, {"remaining_segment_count", progress.remaining_segment_count}};
+    const WorkerId worker = parse_worker_index(request);
+    const DrainProgress progress = registry.drain_worker(worker);
+    const bool is_needed_by_jobs = operations.get_gateway().has_irreplaceable_attempts(worker);
+    return Json{{"is_finished", progress.is_finished && !is_needed_by_jobs},
+                {"remaining_segment_count", progress.remaining_segment_count},
+                {"is_needed_by_jobs", is_needed_by_jobs}};
   });
   server.add_json_route("DELETE", "/v1/workers/{index}/drain", [&](const HttpRequest& request, const Json&) {
     membership.set_draining(parse_worker_index(request), false);

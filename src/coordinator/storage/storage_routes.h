@@ -17,7 +17,8 @@ void add_dataset_operations(HttpServer& server, CatalogService& catalog, Operati
 class StorageRoutes {
  public:
   StorageRoutes(HttpServer& server, CatalogService& catalog, ReplicaMap& replicas, PlacementService& placement,
-                Membership& membership, WorkerRegistry& registry, CatalogRecovery& recovery);
+                Membership& membership, WorkerRegistry& registry, CatalogRecovery& recovery,
+                const DatasetOperations& operations);
 
  private:
   Json update_settings(const Json& changes);
