@@ -169,7 +169,7 @@ def test_a_killed_replacement_fails_csv_readers(cluster, tmp_path, terms, is_in_
     for count_with_reader in READERS:
         with pytest.raises(READ_ERRORS):
             count_with_reader(directory, pattern + "csv")
-    cluster.run_command("ingest", "copy", directory, expected_status=2)
+    assert "repeat the export" in cluster.run_command("ingest", "copy", directory, expected_status=2).stderr
 
     cluster.run_command(*command)
     assert [count_with_reader(directory, pattern + new_format) for count_with_reader in READERS] == [200_000] * 3

@@ -11,8 +11,10 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from support.cluster import TERCET_PROGRAM
 from support.data import build_table
 from support.http_api import send_request
+from tercet import Client
 
 SCHEMA = {"n": "u32", "label": "string(8)", "addr": "ipv4", "bytes": "u64", "share": "f64"}
 GENERATOR = random.Random(1)
@@ -98,6 +100,13 @@ def test_each_job_whose_rows_are_cut_or_omitted_is_named(cluster):
 def test_an_exported_job_is_named(cluster, tmp_path):
     _, (message,) = read_rows(cluster, run_jobs(cluster, {"usage": BY_LABEL}, tmp_path))
     assert 'omits the rows of job "usage"' in message
+
+
+def test_python_reads_the_table_and_warns_of_omitted_rows(cluster):
+    batch_id = run_jobs(cluster, {"usage": BY_LABEL, "sorted": {"kind": "sort", "key": ["n"]}})
+    with pytest.warns(UserWarning, match='omits the rows of job "sorted"'):
+        table = Client(cluster.cluster_directory, TERCET_PROGRAM).read_results(batch_id)
+    assert dict(select_cells(table.to_pylist(), "usage", "label", "sum_bytes")) == sum_by_label()
 
 
 def test_unreadable_rows_are_an_error(start_cluster):

@@ -167,6 +167,15 @@ class Client:
     def cancel_batch(self, batch_id: str) -> BatchReport:
         return cast(BatchReport, self._run_command(["batch", "cancel"], [batch_id]))
 
+    def read_results(self, batch_id: str) -> pa.Table:
+        """Return the table of `tercet batch results`. Each job whose rows are not all in it gives a warning."""
+        with tempfile.TemporaryDirectory(prefix="tercet-") as directory:
+            path = Path(directory, "results.parquet")
+            document = self._run_command(["batch", "results"], [batch_id], {"format": "parquet", "output": path})
+            for note in document["notes"]:
+                warnings.warn(note, stacklevel=2)
+            return pq.read_table(path)
+
     def read_output(self, job_id: str) -> Iterator[pa.RecordBatch]:
         """Yield a job's stored output in order. It passes through Parquet files under TMPDIR."""
         marker = {"tercet.job_id": job_id}  # An ingest does not convert marked rows like a collector's.

@@ -107,6 +107,7 @@ class InputLister {
 
   void add_file(InputFile file, bool is_directory_entry) {
     const std::string& path = file.path;
+    if (is_marker_name(Path(path).filename())) throw_incomplete_export(get_absolute_path(path).parent_path());
     struct stat status{};
     if (path != "-" && ::stat(path.c_str(), &status) != 0)
       throw_error(ErrorCode::kInvalidInput, "{}: {}", path, std::strerror(errno));
