@@ -84,6 +84,12 @@ def count_with_glob(directory, pattern):
     return sum(count_file_rows(path) for path in glob.iglob(str(directory / pattern)))
 
 
+def count_with_slow_glob(directory, pattern):
+    partitions = list(directory.glob("*=*"))
+    time.sleep(0.2)
+    return sum(count_with_glob(partition, Path(pattern).name) for partition in partitions)
+
+
 READERS = (count_with_duckdb, count_with_pyarrow, count_with_glob)
 READ_ERRORS = (duckdb.Error, pa.ArrowException, OSError, UnicodeError)
 
@@ -91,7 +97,7 @@ READ_ERRORS = (duckdb.Error, pa.ArrowException, OSError, UnicodeError)
 def list_row_counts(directory, pattern):
     """Return the count of each reader that gets no error. The promise excludes a reader that the host delays by 1 s."""
     row_counts = []
-    for count_with_reader in READERS:
+    for count_with_reader in (*READERS, count_with_slow_glob):
         start_time = time.monotonic()
         with contextlib.suppress(*READ_ERRORS):
             row_count = count_with_reader(directory, pattern)

@@ -167,3 +167,11 @@ def test_a_cancellation_leaves_a_prefix_and_fails(cluster):
     wait_until(lambda: cluster.run_json("batch", "cancel", batch["batch_id"])["is_finished"], "the batch ends")
     lines, errors = finish_blocked_command(cluster, process, expected_status=4)
     assert lines == SORTED_LINES[: len(lines)] and "cancel" in errors
+
+
+def test_a_sort_in_key_windows_is_printed_whole(start_cluster):
+    cluster = ingest_numbers(start_cluster())
+    cluster.set_failpoint("sort.limit_scratch", "enable")
+    assert cluster.run_command(*make_command(cluster, "sort")).stdout.splitlines() == SORTED_LINES
+    (batch,) = cluster.run_json("batch", "list")["batches"]
+    assert cluster.run_json("batch", "show", batch["batch_id"])["jobs"][0]["window_count"] > 1
