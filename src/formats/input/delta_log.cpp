@@ -175,7 +175,7 @@ class LogReplay {
 
  private:
   static Path resolve_path(const Path& directory, const json& file) {
-    const std::string uri = file.at("path");
+    const auto& uri = file.at("path").get_ref<const std::string&>();
     const bool is_local_url = uri.starts_with("file:/");
     if (!is_local_url && uri.contains("://")) return uri;
     const Path path = arrow::util::UriUnescape(is_local_url ? uri.substr(uri.find('/')) : uri);
