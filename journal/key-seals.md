@@ -21,7 +21,10 @@ Only the last was built.
 Every transaction already put its lane's key, so the list costs bytes but no operation. etcd keeps about 70 s of history, and its revisions
 are consecutive. For each, the audit reads the list at that revision, and checks that every put exists and every deleted range is empty. A
 revision without any write is damage too. Below the compaction each key has one record, so a hidden one lowers the count. All of this
-uses etcd's API. An idle leader now writes one transaction every 10 s.
+uses etcd's API. An idle leader now writes one transaction every 10 s. With one member and 700 recent ingests, `cluster up` took 1.06, 0.90 and
+0.78 s, alternating with 0.42, 0.64 and 0.64 s for 0.3.1, on an overloaded host.
+
+The first version parsed every lane key as a list, and so refused the clusters of 0.1.0 and 0.2.0, whose lane keys are empty.
 
 ## Limits
 

@@ -45,6 +45,7 @@ missing, the missing ones and one snapshot can have been the only witnesses. The
 
 With 1% of 1,000 machines dead, the workers now block 0.001% of cold starts. The costs: an ingest waits for the fourth recorder instead of the
 second, and stops if fewer than w machines survive a sudden failure, until more return or the dead are decommissioned.
+On nine workers of an overloaded host, the median of 100 one-record ingests was 49, 51 and 47 ms, alternating with 64, 56 and 45 ms for 0.3.1.
 
 ## What remains
 

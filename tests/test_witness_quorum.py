@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 from support.cluster import wait_until
-from support.storage import assert_dataset_equals, ingest_rows, start_ingest
+from support.storage import assert_dataset_equals, count_copies, ingest_rows, start_ingest
 from test_catalog_recovery import (
     CONTROL_PLANE,
     assert_leader_waits,
@@ -38,6 +38,13 @@ def restore_snapshots(cluster, snapshots):
     exchange_directories(cluster, snapshots)
 
 
+def kill_simultaneously(cluster, worker_ids):
+    """The paused leader cannot lower witness_count while the workers are killed one by one."""
+    cluster.pause_process("coordinator-0")
+    kill_processes(cluster, worker_ids)
+    cluster.resume_process("coordinator-0")
+
+
 @pytest.mark.parametrize(("worker_count", "dead_count"), [(9, 1), (21, 2)])
 def test_a_cold_start_needs_no_operator_while_recorders_are_dead(start_cluster, worker_count, dead_count):
     cluster = start_loaded_cluster(start_cluster, worker_count)
@@ -53,10 +60,7 @@ def test_a_third_witness_reveals_a_rollback_while_a_recorder_is_dead(start_clust
     cluster = start_loaded_cluster(start_cluster, 9)
     failed_ids = list_worker_ids(range(2, 8))
     snapshots = take_snapshots(cluster, [*CONTROL_PLANE, "worker-1", *failed_ids])
-    # The pause keeps the leader from lowering witness_count while the workers are killed one by one.
-    cluster.pause_process("coordinator-0")
-    kill_processes(cluster, [*failed_ids, "worker-8"])
-    cluster.resume_process("coordinator-0")
+    kill_simultaneously(cluster, [*failed_ids, "worker-8"])
     command = start_ingest(cluster, "t", TABLES[1])
     wait_until(lambda: cluster.run_json("storage", "status")["sequence"] == 2, "etcd has the second ingest")
     with pytest.raises(subprocess.TimeoutExpired):
@@ -82,3 +86,14 @@ def test_one_snapshot_does_not_hide_a_change_of_the_recorders(start_cluster):
     restore_snapshots(cluster, snapshots)
     start_processes(cluster, process_ids)
     assert_leader_waits(cluster, "4 of 9 workers must confirm")
+
+
+def test_two_survivors_ingest_once_the_dead_workers_are_decommissioned(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 9)
+    cluster.run_command("dataset", "drop", "t")  # No segment depends on the dead workers.
+    wait_until(lambda: not count_copies(cluster), "the segments are deleted")
+    dead_ids = list_worker_ids(range(2, 9))
+    kill_simultaneously(cluster, dead_ids)
+    cluster.run_command("cluster", "decommission", *dead_ids)
+    ingest_rows(cluster, "t", TABLES[1])
+    assert_dataset_equals(cluster, "t", TABLES[1:])
