@@ -170,18 +170,23 @@ void WindowReader::read_blocks(size_t end, bool is_direct, SegmentWindow& window
   const std::vector<FileRange> ranges = list_ranges(next_block_, end, is_direct ? kMaxDeviceGapBytes : 0, alignment);
   std::vector<size_t> buffer_offsets;
   size_t buffer_offset = -reinterpret_cast<uintptr_t>(window.buffer.data()) % alignment;
+  size_t uncounted_row_count = 0;
+  for (size_t block = next_block_; block < end; ++block) uncounted_row_count += parser_.get_block_row_count(block);
+  const size_t rows_per_range = uncounted_row_count / std::max<size_t>(ranges.size(), 1);
   for (const FileRange& range : ranges) {
     uint8_t* const output = window.buffer.data() + buffer_offset;
     is_direct ? file_->read_direct(range, output) : file_->read_at(range.begin, {output, range.get_size()});
     buffer_offsets.push_back(buffer_offset);
     buffer_offset += range.get_size();
+    // On a slow disk, a whole window takes longer than the leader waits for progress.
+    plan_.counters.scanned_record_count += rows_per_range;
+    uncounted_row_count -= rows_per_range;
   }
   const auto find_buffer_offset = [&](uint64_t offset) {
     const size_t index = std::ranges::upper_bound(ranges, offset, {}, &FileRange::begin) - ranges.begin() - 1;
     return buffer_offsets[index] + (offset - ranges[index].begin);
   };
 
-  const uint64_t first_row = next_row_;
   for (size_t block = next_block_; block < end; ++block) {
     const size_t row_count = parser_.get_block_row_count(block);
     if (std::ranges::contains(std::span(is_needed_).subspan(block * word_count_, word_count_), 1)) {
@@ -194,7 +199,7 @@ void WindowReader::read_blocks(size_t end, bool is_direct, SegmentWindow& window
     }
     next_row_ += row_count;
   }
-  plan_.counters.scanned_record_count += next_row_ - first_row;
+  plan_.counters.scanned_record_count += uncounted_row_count;
   next_block_ = end == parser_.block_count ? 0 : end;
 }
 
