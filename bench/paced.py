@@ -59,6 +59,8 @@ def build_site(options: argparse.Namespace, flow_count: int) -> Site:
 def measure_batch(runner: TercetRunner, throttles: Throttles, site: Site, faults: list[ScheduledFault]) -> Document:
     pids = [process["pid"] for process in runner.cluster.list_processes()]
     usage: dict[str, float] = {}
+    # A scan's buffers hold most of its output here. If it had to wait for their write, it would appear to have stalled.
+    max_dirty_bytes = site.memory_bytes / 4
 
     def read_usage() -> dict[str, float]:
         return {
@@ -72,7 +74,7 @@ def measure_batch(runner: TercetRunner, throttles: Throttles, site: Site, faults
     @contextlib.contextmanager
     def pace_cluster() -> Iterator[None]:
         os.sync()
-        throttles.set_rates(site.disk_bytes_per_second, site.link_bytes_per_second)
+        throttles.set_rates(site.disk_bytes_per_second, site.link_bytes_per_second, max_dirty_bytes)
         with MachineFaults(runner.cluster, throttles).inject_schedule(faults):
             start_usage = read_usage()
             yield

@@ -21,9 +21,10 @@ class Device(ctypes.Structure):
         ("bytes_per_second", ctypes.c_int64),
         ("operations_per_second", ctypes.c_int64),
         ("burst_bytes", ctypes.c_int64),
+        ("max_dirty_bytes", ctypes.c_int64),
+        ("dirty_nanoseconds", ctypes.c_int64),
         ("reservation_end_nanoseconds", ctypes.c_int64),
         ("total_bytes", ctypes.c_int64),
-        ("operation_count", ctypes.c_int64),
     )
 
 
@@ -84,8 +85,9 @@ class Throttles:
         self.links = {machine: get_link(machine) for machine in racks}
         self.uplinks = {rack: get_link(rack) for rack in racks.values()}
 
-    def set_rates(self, disk_bytes_per_second: float, link_bytes_per_second: float) -> None:
+    def set_rates(self, disk_bytes_per_second: float, link_bytes_per_second: float, max_dirty_bytes: float = 0) -> None:
         for machine, disk in self.disks.items():
             disk.bytes_per_second = round(disk_bytes_per_second)
+            disk.max_dirty_bytes = round(max_dirty_bytes)
             self.links[machine].set_rate(link_bytes_per_second)
             self.links[machine].send_device.burst_bytes = SEND_BURST_BYTES

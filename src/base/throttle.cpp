@@ -25,31 +25,48 @@ namespace {
 constexpr int64_t kSliceNanoseconds = 20'000'000;
 constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 
+int64_t divide_by_rate(int64_t amount, int64_t rate) { return rate == 0 ? 0 : amount * kNanosecondsPerSecond / rate; }
+
 struct Device {
   std::atomic<int64_t> bytes_per_second;       // 0 for no limit.
   std::atomic<int64_t> operations_per_second;  // Likewise.
   std::atomic<int64_t> burst_bytes;            // The further credit that the device can gain while it is idle.
+  std::atomic<int64_t> max_dirty_bytes;        // Of buffered writes that return before the device has written them.
+  std::atomic<int64_t> dirty_nanoseconds;
   std::atomic<int64_t> reservation_end_nanoseconds;
   std::atomic<int64_t> total_bytes;
-  std::atomic<int64_t> operation_count;
 
-  // Returns the time at which the device has transferred `size` bytes.
+  // Returns the time that the writeback has used.
+  int64_t write_dirty_bytes(int64_t max_nanoseconds) {
+    int64_t pending = dirty_nanoseconds;
+    while (!dirty_nanoseconds.compare_exchange_weak(pending, pending - std::min(pending, max_nanoseconds))) continue;
+    return std::min(pending, max_nanoseconds);
+  }
+
+  // Returns the time at which the device has transferred `size` bytes. Writeback takes its idle time, and half the
+  // rest.
   int64_t reserve_time(int64_t size, bool is_new_operation, int64_t now_nanoseconds) {
-    const auto divide_by_rate = [](int64_t amount, int64_t rate) {
-      return rate == 0 ? 0 : amount * kNanosecondsPerSecond / rate;
-    };
-    const int64_t new_operation_count = is_new_operation ? 1 : 0;
-    const int64_t duration =
-        std::max(divide_by_rate(size, bytes_per_second), divide_by_rate(new_operation_count, operations_per_second));
+    int64_t duration = std::max(divide_by_rate(size, bytes_per_second),
+                                divide_by_rate(is_new_operation ? 1 : 0, operations_per_second));
+    duration += write_dirty_bytes(duration);
     total_bytes += size;
-    operation_count += new_operation_count;
     const int64_t earliest_start = now_nanoseconds - kSliceNanoseconds - divide_by_rate(burst_bytes, bytes_per_second);
     int64_t previous_end = reservation_end_nanoseconds;
-    int64_t end = 0;
+    int64_t start = 0;
     do {
-      end = std::max(previous_end, earliest_start) + duration;
-    } while (!reservation_end_nanoseconds.compare_exchange_weak(previous_end, end));
-    return end;
+      start = std::max(previous_end, earliest_start);
+    } while (!reservation_end_nanoseconds.compare_exchange_weak(previous_end, start + duration));
+    write_dirty_bytes(start - previous_end);
+    return start + duration;
+  }
+
+  bool try_add_dirty_bytes(int64_t size) {
+    reserve_time(0, false, Clock::now().time_since_epoch() / 1ns);  // Earlier idle time must not count for these bytes.
+    const int64_t duration = divide_by_rate(size, bytes_per_second);
+    if (dirty_nanoseconds + duration >= divide_by_rate(max_dirty_bytes, bytes_per_second)) return false;
+    dirty_nanoseconds += duration;
+    total_bytes += size;
+    return true;
   }
 };
 
@@ -150,17 +167,22 @@ void set_throttled_host(const std::string& host) {
 bool is_disk_throttled(const File& file) { return find_disk(file) != nullptr; }
 
 void throttle_write(const File& file, uint64_t size) {
-  if (Device* disk = find_disk(file)) wait_for_devices({&disk, 1}, size);
+  Device* disk = find_disk(file);
+  if (disk == nullptr) return;
+  const bool is_direct = (fcntl(file.get_descriptor(), F_GETFL) & O_DIRECT) != 0;
+  if (is_direct || !disk->try_add_dirty_bytes(static_cast<int64_t>(size))) wait_for_devices({&disk, 1}, size);
 }
 
 void throttle_read(const File& file, uint64_t size) {
-  if (is_disk_throttled(file) && !get_preload_flag(file.get_descriptor())) throttle_write(file, size);
+  Device* disk = find_disk(file);
+  if (disk != nullptr && !get_preload_flag(file.get_descriptor())) wait_for_devices({&disk, 1}, size);
 }
 
 void throttle_preload(const File& file, uint64_t size) {
-  if (!is_disk_throttled(file)) return;
+  Device* disk = find_disk(file);
+  if (disk == nullptr) return;
   get_preload_flag(file.get_descriptor()) = true;
-  throttle_write(file, size);
+  wait_for_devices({&disk, 1}, size);
 }
 
 void reset_preload(int descriptor) {

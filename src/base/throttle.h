@@ -5,7 +5,7 @@
 //   topology  Lines that assign devices, by index, to the loopback address of a process:
 //               HOST disk DEVICE "PREFIX"             for the files whose path starts with PREFIX; the first match
 //               counts HOST link SEND_DEVICE RECEIVE_DEVICE  for a machine's link, or a rack's uplink
-// A throttled disk has no page cache. A transfer between two listed hosts passes the links that only one of them has.
+// No read is served by the page cache. A transfer between two listed hosts passes the links that only one of them has.
 // Threads share a device equally.
 #pragma once
 
