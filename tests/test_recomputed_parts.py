@@ -36,6 +36,17 @@ def restart_leader(cluster):
     cluster.run_command("cluster", "up")
 
 
+def repair_with_wrong_rows(cluster, batch_id, export_directory, failpoint_name):
+    """Check that a repair changes nothing while every attempt is wrong, then repair with one wrong attempt."""
+    expected_files = read_files(export_directory)
+    command = ["batch", "repair", batch_id, "--output", export_directory.parent]
+    cluster.set_failpoint(failpoint_name, "enable")
+    assert "first computation" in cluster.run_json(*command, expected_status=1)["jobs"][0]["error"]
+    assert read_files(export_directory) == expected_files
+    cluster.set_failpoint(failpoint_name, "once enable")
+    cluster.run_command(*command)
+
+
 def test_a_recomputed_part_with_other_records_is_not_exported(cluster, tmp_path):
     gate = FailpointGate(cluster, "export.before_publish")
     process = cluster.start_batch([JOB], tmp_path)
@@ -105,13 +116,7 @@ def test_a_repaired_part_with_other_records_is_not_exported(cluster, tmp_path, h
     assert (report["jobs"][0]["window_count"] > 1) == has_windows
     max(tmp_path.glob("sorted/part-*")).unlink()
     restart_leader(cluster)
-    expected_files = read_files(tmp_path / "sorted")
-    command = ["batch", "repair", report["batch_id"], "--output", tmp_path]
-    cluster.set_failpoint("bug.alter_sorted_records", "enable")
-    assert "first computation" in cluster.run_json(*command, expected_status=1)["jobs"][0]["error"]
-    assert read_files(tmp_path / "sorted") == expected_files
-    cluster.set_failpoint("bug.alter_sorted_records", "once enable")
-    cluster.run_command(*command)
+    repair_with_wrong_rows(cluster, report["batch_id"], tmp_path / "sorted", "bug.alter_sorted_records")
     check_export(cluster, JOB, report["jobs"][0], tmp_path / "sorted")
 
 
@@ -141,13 +146,7 @@ def test_other_rows_of_any_job_are_neither_exported_nor_repaired(start_cluster, 
     grouping.check_job(job, EDGE_SCHEMA, records, batch["jobs"][0], output_directory / "job")
 
     next(output_directory.glob("job/part-*")).unlink()
-    expected_files = read_files(output_directory / "job")
-    command = ["batch", "repair", batch["batch_id"], "--output", output_directory]
-    cluster.set_failpoint("bug.alter_part_rows", "enable")
-    assert "first computation" in cluster.run_json(*command, expected_status=1)["jobs"][0]["error"]
-    assert read_files(output_directory / "job") == expected_files
-    cluster.set_failpoint("bug.alter_part_rows", "once enable")
-    cluster.run_command(*command)
+    repair_with_wrong_rows(cluster, batch["batch_id"], output_directory / "job", "bug.alter_part_rows")
     grouping.check_job(job, EDGE_SCHEMA, records, batch["jobs"][0], output_directory / "job")
 
 
