@@ -51,6 +51,8 @@ order of its records. The leader keeps one catalog entry per shard of up to 24,5
 
 - A plain ingest read the registry after its files, so an ingest of a longer version could overtake it unnoticed. It now checks the file's status.
 - Undoing a second, complete copy of a grown file hid the first from a plain ingest. Such a version is now marked as appended.
+- The entries took 750 bytes per file in the hexadecimal commit request, so 144,000 files exceeded the 64 MiB of an HTTP body. Upload
+  messages are now zstd in base64. That ingest takes 16 s and 471 MiB in the client, and `--skip-stored` directly after it 24 s.
 - A shard without copies would have blocked ingests for ever, since it never expires. It is now discarded once all workers are up and its
   batch IDs are forgotten, and older unknown files are refused.
 

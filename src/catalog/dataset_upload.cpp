@@ -1,13 +1,18 @@
 #include "catalog/dataset_upload.h"
 
-#include <boost/algorithm/hex.hpp>
+#include <zstd.h>
 
+#include "base/base64.h"
 #include "base/hash.h"
+#include "base/memory_cap.h"
 
 namespace tercet {
 namespace {
 
 constexpr int kUploadProtocolVersion = 4;
+constexpr uint64_t kMaxMessageBytes = 256 * kMiB;
+// A longer message must fit the free memory, together with its decoded form, which takes up to twice its size.
+constexpr uint64_t kMaxUncheckedMessageBytes = 64 * kKiB;
 constexpr uint64_t kMaxSegmentRowCount = 1 << 20;
 // Below this size a segment's fixed costs, two fsyncs per copy among them, exceed the cost of its rows.
 constexpr uint64_t kEfficientSegmentRowCount = 1 << 15;
@@ -62,20 +67,26 @@ std::vector<std::expected<ReplicaReceipt, Error>> write_replicas(RpcClient& clie
 }
 
 Json wrap_message(ByteSpan message) {
-  std::string text(2 * message.size(), '\0');
-  boost::algorithm::hex_lower(message.begin(), message.end(), text.begin());
-  return {{"version", kUploadProtocolVersion}, {"message", std::move(text)}};
+  // The entries of input files repeat their paths and keys, and the size of an HTTP body limits their number.
+  std::string frame(ZSTD_compressBound(message.size()), '\0');
+  const size_t size = ZSTD_compress(frame.data(), frame.size(), message.data(), message.size(), ZSTD_CLEVEL_DEFAULT);
+  if (ZSTD_isError(size)) throw std::bad_alloc();  // No other error is possible with this capacity.
+  frame.resize(size);
+  return {{"version", kUploadProtocolVersion}, {"message", encode_base64(frame)}};
 }
 
 Bytes unwrap_message(const Json& document) {
   check_input(document.is_object() && document.value("version", Json()) == kUploadProtocolVersion,
               "the peer does not use upload protocol version {}", kUploadProtocolVersion);
-  Bytes message;
-  try {
-    boost::algorithm::unhex(document.at("message").get_ref<const std::string&>(), std::back_inserter(message));
-  } catch (const std::exception&) {
-    throw_error(ErrorCode::kInvalidInput, "the field \"message\" must be hexadecimal text");
-  }
+  const auto* text = document.contains("message") ? document["message"].get_ptr<const std::string*>() : nullptr;
+  const std::string frame = text == nullptr ? "" : try_decode_base64(*text).value_or("");
+  const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  check_input(size <= kMaxMessageBytes, "the field \"message\" must be a zstd frame of at most {} bytes, in base64",
+              kMaxMessageBytes);
+  if (size > kMaxUncheckedMessageBytes) check_free_memory(3 * size, format_text("a message of {} bytes", size));
+  Bytes message(size);
+  check_input(ZSTD_decompress(message.data(), size, frame.data(), frame.size()) == size,
+              "the field \"message\" has a damaged zstd frame");
   return message;
 }
 

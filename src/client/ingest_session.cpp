@@ -199,11 +199,11 @@ BlockChecksums IngestSession::append_block(BlockView& block) {
   return checksums;
 }
 
-std::optional<IngestReceipt> IngestSession::commit_batch(const IngestProvenance& provenance,
+std::optional<IngestReceipt> IngestSession::commit_batch(IngestProvenance provenance,
                                                          const CommitConditions& conditions) {
   if (!state_->commit_request) state_->commit_request = state_->finish_upload();
   CommitUploadRequest& request = *state_->commit_request;
-  request.provenance = provenance;
+  request.provenance = std::move(provenance);
   request.conditions = conditions;
   evaluate_failpoint("ingest.before_commit");
   state_->is_commit_sent = true;

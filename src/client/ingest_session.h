@@ -45,7 +45,7 @@ class IngestSession {
   BlockChecksums append_block(BlockView& block);
   // On return the records are on two machines, in the catalog and in the replicas' commit records. Returns nullopt
   // instead if the guard is stale, and may then be called again.
-  std::optional<IngestReceipt> commit_batch(const IngestProvenance& provenance, const CommitConditions& conditions);
+  std::optional<IngestReceipt> commit_batch(IngestProvenance provenance, const CommitConditions& conditions);
 
  private:
   struct State;

@@ -93,21 +93,20 @@ class IngestAttempt {
 
   std::optional<IngestReceipt> commit_files(IngestSession& session) {
     if (has_batch_id() && !request_.skips_stored_files) mark_grown_files(selection_.files, registry_);
-    const IngestProvenance provenance = describe_provenance();
     CommitConditions conditions{.skips_stored_files = request_.skips_stored_files};
     conditions.modification_time =
         std::ranges::max(selection_.files | std::views::transform([](const TrackedFile& file) {
                            return file.status ? file.status->modification_time : INT64_MAX;
                          }));
     if (request_.skips_stored_files) conditions.guard = make_guard(registry_);
-    if (request_.skips_stored_files || has_batch_id()) return session.commit_batch(provenance, conditions);
+    if (request_.skips_stored_files || has_batch_id()) return session.commit_batch(describe_provenance(), conditions);
     check_files_differ(selection_.files);
     // The input may include a pipe, so only the check is repeated. Each repetition follows another ingest's commit.
     while (true) {
       RegistryView registry(cluster_, request_.dataset);
       check_files_not_grown(selection_.files, registry, selection_.options);
       conditions.guard = make_guard(registry);
-      if (const auto receipt = session.commit_batch(provenance, conditions)) return receipt;
+      if (const auto receipt = session.commit_batch(describe_provenance(), conditions)) return receipt;
     }
   }
 
