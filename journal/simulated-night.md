@@ -3,6 +3,8 @@
 **Problem.** The real night has 1,000 machines, lasts hours, and has ten faults in each round. No test can run it. Every time below
 is an estimate.
 
+The figures below were too good; `corrected-night.md` has the corrections and today's command.
+
 ## What is real
 
 `src/simulation` runs the leader's `SchedulerCore`, and each worker's `AdmissionQueue` and `ScanUnitQueue`, in fixed time steps. Tasks
