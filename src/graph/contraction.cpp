@@ -38,9 +38,9 @@ void forward_rows(const GraphContext& context, BlockView& block, bool sends_pins
       reader.copy_words(row, 0, 2 * width + 1, words.data());
       const Word* other = &words[width];
       exchange.send_row(compute_rank(words.data(), width, context.seed), words.data(), other, words[2 * width]);
-      if (sends_pins && get_row_kind(words[2 * width]) == RowKind::kLink &&
+      if (sends_pins && get_row_kind(words[2 * width]) == GraphRowKind::kLink &&
           !is_same_device(words.data(), other, width)) {
-        exchange.send_row(compute_rank(other, width, context.seed), other, other, make_row_tag(RowKind::kPin));
+        exchange.send_row(compute_rank(other, width, context.seed), other, other, make_row_tag(GraphRowKind::kPin));
       }
     }
   });

@@ -14,15 +14,15 @@
 
 namespace tercet {
 
-enum class RowKind : uint8_t {
+enum class GraphRowKind : uint8_t {
   kLink,    // Joins `key` to `other`, which is ranked lower or is the same device.
   kPin,     // States that `key` is the `other` of a link, which may have been sent to another owner.
   kMember,  // States that the eliminated device `other` is in the component of `key`.
 };
 
 // `weight` is a number of eliminated devices that belong to the key's component.
-constexpr Word make_row_tag(RowKind kind, uint64_t weight = 0) { return weight << 2 | static_cast<Word>(kind); }
-constexpr RowKind get_row_kind(Word tag) { return static_cast<RowKind>(tag & 3); }
+constexpr Word make_row_tag(GraphRowKind kind, uint64_t weight = 0) { return weight << 2 | static_cast<Word>(kind); }
+constexpr GraphRowKind get_row_kind(Word tag) { return static_cast<GraphRowKind>(tag & 3); }
 constexpr uint64_t get_row_weight(Word tag) { return tag >> 2; }
 
 // Brings all rows with one key together.

@@ -74,7 +74,7 @@ class DeviceForest::Table {
     // A root has the lowest rank of its set, so it is eliminated only if the whole set is.
     const auto send_member = [&](size_t root, const Word* device) {
       if (is_eliminated(root)) return forest_.completed_.add_member(get_device(root), device);
-      exchange.send_row(get_rank(root), get_device(root), device, make_row_tag(RowKind::kMember));
+      exchange.send_row(get_rank(root), get_device(root), device, make_row_tag(GraphRowKind::kMember));
     };
     const bool has_members = static_cast<bool>(forest_.completed_.add_member);
     const auto needs_visit = [&](size_t index) {
@@ -87,7 +87,7 @@ class DeviceForest::Table {
       --get_state(root);
       if (index == root) return;
       get_state(root) |= kHasLeaf;
-      exchange.send_row(get_rank(index), get_device(index), get_device(root), make_row_tag(RowKind::kLink));
+      exchange.send_row(get_rank(index), get_device(index), get_device(root), make_row_tag(GraphRowKind::kLink));
     };
     if (has_members || elimination != Elimination::kAll) visit_slots(needs_visit, visit_device);
     if (forest_.members_) visit_members(send_member);
@@ -97,10 +97,10 @@ class DeviceForest::Table {
                   const bool has_leaf = (get_state(root) & kHasLeaf) != 0;
                   // A pin shows that a link in another table refers to the device.
                   const bool is_mentioned = has_leaf || (get_state(root) & kHasPin) != 0;
-                  const RowKind kind = has_leaf && sends_pins ? RowKind::kPin : RowKind::kLink;
+                  const GraphRowKind kind = has_leaf && sends_pins ? GraphRowKind::kPin : GraphRowKind::kLink;
                   if (is_eliminated(root)) {
                     forest_.completed_.summary.add_component(weight);
-                  } else if (weight > 0 || !is_mentioned || kind == RowKind::kPin) {
+                  } else if (weight > 0 || !is_mentioned || kind == GraphRowKind::kPin) {
                     exchange.send_row(get_rank(root), get_device(root), get_device(root), make_row_tag(kind, weight));
                   }
                 });
@@ -166,14 +166,14 @@ class DeviceForest::Table {
   void insert_row(const Word* row, std::array<size_t, 2>& indexes) {
     auto& [key, other] = indexes;
     key = insert_device(row, key);
-    const RowKind kind = get_row_kind(row[2 * width_]);
-    if (kind == RowKind::kLink) {
+    const GraphRowKind kind = get_row_kind(row[2 * width_]);
+    if (kind == GraphRowKind::kLink) {
       other = insert_device(row + width_, other);
       get_state(other) |= other != key ? kIsLinkTarget : 0;
       return;
     }
     other = key;
-    if (kind == RowKind::kPin) {
+    if (kind == GraphRowKind::kPin) {
       forest_.pinned_count_ += (get_state(key) & kHasPin) == 0;
       get_state(key) |= kHasPin;
       return;

@@ -12,9 +12,9 @@ namespace {
 // the entry is empty, and otherwise holds a weight where a tag does. Weights are sums modulo 2^62.
 constexpr Word kIsOccupied = 1;
 constexpr Word kIsUnsent = 2;  // No row that was sent on mentions the slot's parent.
-constexpr Word kUnitWeight = make_row_tag(RowKind::kLink, 1);
+constexpr Word kUnitWeight = make_row_tag(GraphRowKind::kLink, 1);
 constexpr Word kWeightMask = -kUnitWeight;
-constexpr Word kMemberTag = make_row_tag(RowKind::kMember);
+constexpr Word kMemberTag = make_row_tag(GraphRowKind::kMember);
 
 constexpr size_t kPrefetchRowCount = 16;
 constexpr size_t kPreferredPageBytes = 12 * kKiB;

@@ -109,8 +109,8 @@ void select_job_rows(const GraphContext& graph, RowFile& links, size_t job_offse
                                         compute_rank(second.data(), width, graph.seed), second.data(), width),
                         link.data(), width);
         const bool is_live = (masks[row] >> job_offset & 1) != 0;
-        rows.append_row(first, is_live ? second : first, make_row_tag(RowKind::kLink));
-        if (!is_live) rows.append_row(second, second, make_row_tag(RowKind::kLink));
+        rows.append_row(first, is_live ? second : first, make_row_tag(GraphRowKind::kLink));
+        if (!is_live) rows.append_row(second, second, make_row_tag(GraphRowKind::kLink));
       }
     });
   });

@@ -114,7 +114,7 @@ Bytes decode_sketches(TaskContext& context) {
     RowBuffer rows(graph.budget, graph.get_row_word_count(), kRowBufferBytes, consume);
     for (size_t index = 0; index < sketch.get_device_count(); ++index) {
       rows.append_row({sketch.get_device(index), graph.width},
-                      {sketch.get_device(sketch.find_root(index)), graph.width}, make_row_tag(RowKind::kLink));
+                      {sketch.get_device(sketch.find_root(index)), graph.width}, make_row_tag(GraphRowKind::kLink));
     }
     rows.flush_rows();
   };

@@ -200,7 +200,7 @@ TEST(ContractionTest, RoundsShrinkEveryShapeGeometrically) {
     for (size_t round = 1; round <= 8; ++round) {
       std::set<Word> remaining_devices;
       for (const std::vector<Word>& row : partitions | std::views::join) {
-        if (get_row_kind(row[2]) == RowKind::kPin) remaining_devices.insert(row[0]);
+        if (get_row_kind(row[2]) == GraphRowKind::kPin) remaining_devices.insert(row[0]);
       }
       partitions = run_round(context, forest, partitions, true, kTaskCount);
       EXPECT_LT(remaining_devices.size(), kDeviceCount * std::pow(kContractionRatio, round - 1));
