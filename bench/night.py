@@ -10,7 +10,7 @@ import json
 import statistics
 import sys
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
 from bench.compare import parse_options, start_builds
@@ -119,16 +119,25 @@ def describe_cold(run: Document, report_path: Path | None) -> str:
     )
 
 
+def load_profile(options: argparse.Namespace) -> WorkloadProfile:
+    if options.sizes_from:
+        return WorkloadProfile(**json.loads(options.sizes_from.read_text())["profile"])
+    with contextlib.ExitStack() as stack:
+        runner = start_builds(options, stack)["tercet"]
+        return read_workload_profile(runner, run_checked_batch(runner, contextlib.nullcontext()))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m bench.night", description=__doc__)
     parser.add_argument("--variants", nargs="+", choices=list(VARIANTS), default=list(VARIANTS))
     parser.add_argument("--fault-seeds", type=int, nargs="*", default=[1, 2, 3], help="one run with faults for each")
     parser.add_argument("--cold-report", type=Path, help="from bench.cold --report; its first build is compared")
+    parser.add_argument(
+        "--sizes-from", type=Path, help="an earlier --report, whose jobs and sizes replace the real run"
+    )
     options = parse_options(parser, records=4_000_000, seed=1, workers=4, worker_memory_mib=128)
     program = find_simulator(options.tercet[0])
-    with contextlib.ExitStack() as stack:
-        runner = start_builds(options, stack)["tercet"]
-        profile = read_workload_profile(runner, run_checked_batch(runner, contextlib.nullcontext()))
+    profile = load_profile(options)
     results: dict[str, list[Document]] = {name: [] for name in options.variants}
     with ThreadPoolExecutor(options.cores) as executor:
         futures: list[tuple[str, Future[Document]]] = [
@@ -141,7 +150,7 @@ def main() -> None:
             text = describe_cold(run, options.cold_report) if name == "cold" else describe_night(run, results[name][0])
             print(f"{name:<14}{text}", flush=True)
             if options.report:
-                options.report.write_text(json.dumps({"sort_samples": profile.sort_samples, "runs": results}, indent=1))
+                options.report.write_text(json.dumps({"profile": asdict(profile), "runs": results}, indent=1))
     if any(run["failure"] for runs in results.values() for run in runs):
         sys.exit("a simulated batch failed")
 

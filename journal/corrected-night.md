@@ -24,6 +24,8 @@ The night takes 3.20 hours without faults, and 4.19, 5.88 and 5.49 with 55, 100 
   4.88 hours. The audit, whose patch lacked that, had 6.9.
 - It threw on a round that reads several scans, which only small workers plan.
 - The small run's sample overstates the mean row by about 5%: 200 workers sample 23.7 and 43.9 bytes. That errs on the slow side, and was kept.
+- Equal data was expected to give equal estimates. But the sample differs between ingests, and eight runs without faults took 2.95-3.30
+  hours. A second sample gave 4.51, 5.57 and 5.42 with faults. `--sizes-from` therefore replays one sample exactly.
 - No replica is restored. On 4,000 machines, two of three runs last so long that a group loses all three. They count as lower bounds.
 
 ## Against measurements

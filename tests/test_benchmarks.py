@@ -29,7 +29,7 @@ def run_benchmark(directory, name, *options):
 def test_night_needs_at_least_the_time_of_its_disks(tmp_path):
     options = ["--records", 200_000, "--variants", "machines-50", "cold", "--fault-seeds", 3]
     report = run_benchmark(tmp_path, "night", *options)
-    full_sort, filtered_sort = samples = report["sort_samples"]
+    full_sort, filtered_sort = samples = report["profile"]["sort_samples"]
     assert filtered_sort["selectivity"] < full_sort["selectivity"] == 1
     assert full_sort["max_row_bytes"] > 1.2 * full_sort["mean_row_bytes"]  # IPv6 rows are larger.
     flow_bytes = sum(job["selectivity"] * (2 * job["mean_row_bytes"] + job["exported_row_bytes"]) for job in samples)
@@ -37,6 +37,8 @@ def test_night_needs_at_least_the_time_of_its_disks(tmp_path):
     for run in report["runs"]["machines-50"]:
         assert run["seconds"] > run["resource_seconds"]["disk"] > 3e10 * flow_bytes / 2e9
     assert report["runs"]["cold"][0]["scan_count"] >= 0.99
+    repeated_report = run_benchmark(tmp_path, "night", "--variants", "cold", "--sizes-from", tmp_path / "report.json")
+    assert repeated_report["runs"]["cold"] == report["runs"]["cold"]
 
 
 def test_disk_counts_both_builds(tmp_path):
