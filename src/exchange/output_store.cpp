@@ -37,7 +37,7 @@ OutputStore::OutputStore(RpcServer& server, OutputStoreOptions options)
   server.add_handler<ReadChunksRequest>(
       HandlerKind::kInline, [this](ReadChunksRequest request, ByteSpan, Responder responder) {
         std::shared_ptr<const AttemptOutput> output = find_output(request.attempt_id);
-        if (!output) throw_error(ErrorCode::kNotFound, "attempt {:016x} has no output here", request.attempt_id);
+        if (!output) throw_error(options_.get_missing_code(), "attempt {:016x} has no output here", request.attempt_id);
         fetch_queue_.add_request(std::move(output), std::move(request), std::move(responder));
       });
 }

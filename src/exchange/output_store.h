@@ -10,6 +10,8 @@ struct OutputStoreOptions {
   // Returns the task memory that no admitted attempt may use. Called only by evict_outputs, without a lock of the store
   // that another method takes.
   std::function<int64_t()> get_idle_bytes;
+  // Returns the code of the error for a request whose output the store lacks.
+  std::function<ErrorCode()> get_missing_code = [] { return ErrorCode::kNotFound; };
 };
 
 // The outputs of a worker's attempts, which it serves to their readers. Thread-safe.

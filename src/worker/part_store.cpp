@@ -107,13 +107,15 @@ void PartBuffer::move_to_disk() {
   store_.release_memory(size_);
 }
 
-PartStore::PartStore(RpcServer& server, Path directory, PartMemory memory)
+PartStore::PartStore(RpcServer& server, Path directory, PartMemory memory,
+                     const std::function<ErrorCode()>& get_missing_code)
     : directory_(std::move(directory)), memory_(std::move(memory)) {
   server.add_handler<ReadPartRequest>(
-      HandlerKind::kInline, [this](const ReadPartRequest& request, ByteSpan, const Responder& responder) {
+      HandlerKind::kInline,
+      [this, get_missing_code](const ReadPartRequest& request, ByteSpan, const Responder& responder) {
         evaluate_failpoint("part.before_serve");
         const std::shared_ptr<File> file = find_file(request.attempt_id, request.output_index);
-        if (!file) throw_error(ErrorCode::kNotFound, "attempt {:016x} has no part here", request.attempt_id);
+        if (!file) throw_error(get_missing_code(), "attempt {:016x} has no part here", request.attempt_id);
         responder.send_response(locate_part_file(*file),
                                 {.extents = {{file, 0, request.has_payload ? file->get_size() : 0}}});
       });

@@ -56,7 +56,8 @@ struct PartMemory {
 // Thread-safe. It lives as long as the process.
 class PartStore {
  public:
-  PartStore(RpcServer& server, Path directory, PartMemory memory);
+  // See OutputStoreOptions for `get_missing_code`.
+  PartStore(RpcServer& server, Path directory, PartMemory memory, const std::function<ErrorCode()>& get_missing_code);
 
   // Serves a finished part until it is deleted.
   void add_part(AttemptId id, uint32_t output_index, std::shared_ptr<PartBuffer> part);

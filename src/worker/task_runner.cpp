@@ -45,8 +45,9 @@ TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, 
       queue_(memory, config.thread_count),
       outputs_(server, {.directory = config.data_directory / "scratch",
                         .memory_cap_bytes = memory_cap_bytes_,
-                        .get_idle_bytes = [this] { return get_idle_bytes(); }}),
-      parts_(server, config.data_directory / "scratch", build_part_memory()),
+                        .get_idle_bytes = [this] { return get_idle_bytes(); },
+                        .get_missing_code = [this] { return missing_code_.load(); }}),
+      parts_(server, config.data_directory / "scratch", build_part_memory(), [this] { return missing_code_.load(); }),
       read_buffer_budget_(memory.scan_bytes),
       environment_{
           .scratch_directory = config.data_directory / "scratch",
@@ -291,7 +292,8 @@ std::vector<AttemptStatus> TaskRunner::list_attempts() {
   return statuses;
 }
 
-void TaskRunner::queue_deferred_reports() {
+void TaskRunner::confirm_session() {
+  missing_code_ = ErrorCode::kNotFound;
   const std::scoped_lock lock(mutex_);
   for (const AttemptId id : std::exchange(deferred_report_ids_, {})) {
     if (succeeded_attempts_.contains(id) && !std::ranges::contains(ended_attempts_, id, &AttemptStatus::task_id)) {

@@ -23,7 +23,7 @@ class TaskRunner {
   // Attempts whose reports do not fit the request are listed as running.
   std::vector<AttemptStatus> list_attempts();
   // Reports those attempts again. Call it once the session has started.
-  void queue_deferred_reports();
+  void confirm_session();
   // Call it once the leader has `statuses`.
   void release_report_memory(std::span<const AttemptStatus> statuses);
   std::vector<TaskProgress> list_progress();
@@ -64,6 +64,9 @@ class TaskRunner {
   LeaderConnection& leader_;
   const uint64_t memory_cap_bytes_;
   LinkProber link_prober_;
+  // For a request of an absent output or part. kNotFound means damage, so it applies only once a session has told the
+  // leader which attempts were lost in the restart.
+  std::atomic<ErrorCode> missing_code_ = ErrorCode::kUnavailable;
 
   std::mutex mutex_;  // The stores call back into it, so `parts_` is never called under it.
   AdmissionQueue queue_;

@@ -55,9 +55,11 @@ class LeaderSession {
   }
 
   [[noreturn]] void poll_commands() {
+    evaluate_failpoint("worker.before_first_poll");
     while (true) {
       try {
         poll_once();
+        evaluate_failpoint("worker.after_poll");
         is_connected_ = true;
         is_removed_ = false;
       } catch (const std::exception& exception) {
@@ -139,7 +141,7 @@ class LeaderSession {
     };
     if (std::ranges::any_of(response.commands, is_restart)) session_id_ = 0;
     try {
-      if (request_.session_id == 0) runner_.queue_deferred_reports();
+      if (request_.session_id == 0) runner_.confirm_session();
       runner_.execute_commands(std::move(response.commands));
     } catch (const std::exception& exception) {
       // The remaining commands are lost. A new session tells the leader which attempts this worker holds.

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/failpoint.h"
 #include "coordinator/scheduling/scheduler_core.h"
 #include "coordinator/storage_service.h"
 
@@ -159,6 +160,7 @@ void Scheduler::run_passes() {
   std::optional<uint64_t> membership_version;
   std::optional<bool> had_plans;
   while (true) {
+    evaluate_failpoint("scheduler.before_pass");
     const uint64_t signal_version = sessions_.get_signal().get_version();
     const auto start_time = Clock::now();
     if (const uint64_t version = membership_.get_version(); version != membership_version) {

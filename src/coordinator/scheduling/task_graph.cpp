@@ -81,16 +81,20 @@ void TaskGraph::acknowledge_part(const Stage& stage, StagePartIndex index) {
 
 bool TaskGraph::is_restart_possible(AttemptId id) {
   AttemptLocation& location = attempts_.at(id);
+  const ScheduledWorker& worker = workers_.get_worker(location.worker);
+  const TimePoint start_time = time_.now - time_.heartbeat_timeout;
+  // The new process holds the part, and the read may have failed before that process started.
+  if (worker.restart_time > start_time) return true;
+  if (!location.stage->is_retry_budget_low()) return false;
   const TimePoint unreadable_time = location.unreadable_time.value_or(time_.now);
   location.unreadable_time = unreadable_time;
-  const TimePoint start_time = time_.now - time_.heartbeat_timeout;
-  return unreadable_time > start_time || !workers_.get_worker(location.worker).is_responsive_since(start_time);
+  return unreadable_time > start_time || !worker.is_responsive_since(start_time);
 }
 
 void TaskGraph::invalidate_part(const Stage& stage, StagePartIndex index, AttemptId attempt_id) {
   const ScheduledPart& part = stage.get_parts().get_part(index);
   if (attempt_id == 0 ? part.state != PartDelivery::kDelivered : attempt_id != part.attempt_id) return;
-  if (attempt_id != 0 && stage.is_retry_budget_low() && is_restart_possible(attempt_id)) return;
+  if (attempt_id != 0 && is_restart_possible(attempt_id)) return;
   if (attempt_id != 0) get_mutable(stage).record_repeated_task();
   if (attempt_id != 0 && !workers_.get_worker(part.worker).suspect_time) {
     // The exporter may be unable to reach that worker at all, so the next attempt goes elsewhere.

@@ -17,8 +17,11 @@ WorkerHealth ScheduledWorker::get_health() const {
 
 void WorkerTable::start_session(const WorkerDescription& description, uint64_t session_id, TimePoint now) {
   ScheduledWorker& worker = workers_[description.id];
-  if (worker.description.incarnation != description.incarnation)
+  if (worker.description.incarnation != description.incarnation) {
+    const bool is_restart = worker.description.incarnation != 0;
     worker = {.suspect_time = now, .is_isolated = worker.is_isolated};
+    if (is_restart) worker.restart_time = now;
+  }
   worker.description = description;
   worker.session_id = session_id;
   const WorkerMemory memory = divide_worker_memory(description.memory_cap_bytes, description.thread_count, true);

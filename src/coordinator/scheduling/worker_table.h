@@ -23,7 +23,8 @@ struct ScheduledWorker {
   WorkerDescription description;
   uint64_t session_id = 0;
   std::optional<TimePoint> suspect_time;
-  TimePoint return_time;  // When it last stopped being suspect.
+  TimePoint return_time;                  // When it last stopped being suspect.
+  std::optional<TimePoint> restart_time;  // When its process replaced one that had a session with this leader.
   std::optional<TimePoint> quarantine_end_time;
   std::optional<Slowdown> slowdown;
   bool is_isolated = false;  // Left out so that all other workers can reach each other.

@@ -39,10 +39,12 @@ class RecoveryPlacementTest : public testing::Test {
         {.id = "plan", .stall_timeout_seconds = 60, .snapshot = snapshot, .signal = std::make_shared<ChangeSignal>()});
   }
 
-  void start_session(WorkerId id, std::vector<AttemptStatus> attempts = {}) {
-    core_.apply_event(
-        SessionStarted{.description = {.id = id, .thread_count = kThreadCount, .memory_cap_bytes = 64 * kMiB},
-                       .attempts = std::move(attempts)});
+  void start_session(WorkerId id, std::vector<AttemptStatus> attempts = {}, uint64_t incarnation = 1) {
+    core_.apply_event(SessionStarted{.description = {.id = id,
+                                                     .incarnation = incarnation,
+                                                     .thread_count = kThreadCount,
+                                                     .memory_cap_bytes = 64 * kMiB},
+                                     .attempts = std::move(attempts)});
   }
 
   // Adds a scan if `task_count` is 0.
@@ -195,6 +197,34 @@ TEST_F(RecoveryPlacementTest, ReaderThatCannotReadAnyReplacementAborts) {
     report_reader(2, {.lost_sources = {scan.get_units().get_output(0)}});
   };
   EXPECT_THAT(run_until_failure(reject_replacements), HasSubstr("an output is missing or corrupt"));
+}
+
+TEST_F(RecoveryPlacementTest, PartThatSurvivedARestartIsKeptAfterALateReportOfAFailedRead) {
+  TaskGraph& graph = core_.get_graph();
+  graph.add_stage("plan", {.parameters = std::make_shared<Bytes>(),
+                           .thread_count = 1,
+                           .task_parameters = std::vector<Bytes>(1),
+                           .parts = std::vector<PartDefinition>(1)});
+  const Stage& stage = graph.get_stage("plan", 0);
+  const AddressedCommand command = run_pass().at(0);
+  const AttemptStatus status{.name = std::get<TaskAssignment>(command.command).attempts[0].name,
+                             .state = AttemptState::kSucceeded,
+                             .parts = std::vector<AttemptPart>(1)};
+  core_.apply_event(AttemptsEnded{command.worker, {status}});
+  ASSERT_FALSE(stage.is_retry_budget_low());
+  start_session(command.worker, {status}, 2);
+  core_.set_responsive_workers(std::vector<WorkerId>{1, 2, 3}, kWorkerCount);
+  const ScheduledWorker& worker = graph.get_workers().get_worker(command.worker);
+
+  graph.invalidate_part(stage, {}, status.name.id);
+  EXPECT_EQ(stage.get_parts().get_part({}).state, PartDelivery::kReady);
+  EXPECT_EQ(worker.get_health(), WorkerHealth::kHealthy);
+
+  time_.now += time_.heartbeat_timeout;
+  core_.set_time(time_);
+  graph.invalidate_part(stage, {}, status.name.id);
+  EXPECT_EQ(stage.get_parts().get_part({}).state, PartDelivery::kPending);
+  EXPECT_EQ(worker.get_health(), WorkerHealth::kAvoided);
 }
 
 TEST_F(RecoveryPlacementTest, IsolatedWorkerGetsNoTaskWhenAllOthersAreAvoidedToo) {
