@@ -117,9 +117,12 @@ def check_stored_output(cluster, report):
 def check_batches(cluster):
     report = cluster.run_json("batch", "show", "finished")
     for job, expected in zip(report["jobs"], cluster.expected["report"]["jobs"], strict=True):
+        if cluster.version == "0.1.0":
+            assert "result" not in job and job.pop("verification_error")
+            job["result"] = job.pop("unverified_result")
         assert expected["result"].items() <= job["result"].items()
         assert (job["state"], job["rounds"]) == (expected["state"], expected["rounds"])
-        assert job.get("is_result_unverified", False) == (cluster.version == "0.1.0")
+        assert not {"unverified_result", "verification_error"} & set(job)
     check_stored_output(cluster, report)
     # The plans have changed, so a batch that was running cannot continue. It keeps its snapshot for a rerun.
     interrupted = cluster.run_json("batch", "wait", "interrupted", expected_status=4)
@@ -239,19 +242,32 @@ def test_a_released_disk_of_another_cluster_is_moved_aside(cluster, start_cluste
     other.run_checked_batch(JOBS[:1])
 
 
-def test_a_result_that_was_damaged_before_the_upgrade_is_not_served_as_verified(cluster):
+def test_a_result_that_was_damaged_before_the_upgrade_is_not_served(cluster):
     damage_database(cluster.cluster_directory / "data/metadata-0", rb'"device_count":67', 16)  # To 66.
     cluster.run_command("cluster", "up")
     manifest_path = cluster.write_json({"seed": 7, "retention_seconds": RETENTION_SECONDS, "jobs": JOBS})
     for command in (["batch", "wait"], ["batch", "results"], ["run", manifest_path, "--run-id"]):
-        assert 'job "links" is unverified' in cluster.run_command(*command, "finished", expected_status=1).stderr
+        process = cluster.run_command(*command, "finished", expected_status=1)
+        assert 'job "links" is unverified' in process.stderr and "device" not in process.stdout
     for command in (["batch", "show", "finished"], ["job", "show", "finished.3"]):
-        assert 'job "links" is unverified' in cluster.run_command(*command).stdout
-    job = cluster.run_json("job", "show", "finished.3")
-    assert (job["result"]["device_count"], job["is_result_unverified"]) == (66, True)
-    results = json.loads(send_request(cluster, "get", "/v1/batches/finished/results")[1])
-    assert [job["name"] for job in results["unverified_jobs"]] == [job["name"] for job in JOBS]
+        text = cluster.run_command(*command).stdout
+        assert all(part in text for part in ('job "links" is unverified', "batch rerun", "unverified_result"))
+        assert "device" not in text
+
+    def get_document(target):
+        return json.loads(send_request(cluster, "get", f"/v1/{target}")[1])
+
+    batches = [cluster.run_json("batch", "show", "finished"), get_document("batches/finished")]
+    jobs = [cluster.run_json("job", "show", "finished.3"), get_document("jobs/finished.3")]
+    for job in jobs + [batch["jobs"][3] for batch in batches]:
+        assert "result" not in job and job["unverified_result"]["device_count"] == 66
+    assert not any("result" in job for job in get_document("batches/finished/results?compact=1")["jobs"])
+    results = get_document("batches/finished/results")
+    assert results["rows"] == []
+    assert [job["name"] for job in results["omitted_jobs"] if job["verification_error"]] == [
+        job["name"] for job in JOBS
+    ]
 
     report = cluster.run_json("batch", "rerun", "finished", "--all")
-    assert not any("is_result_unverified" in job for job in report["jobs"])
+    assert report["jobs"][3]["result"]["device_count"] == 67
     check_stored_output(cluster, report)

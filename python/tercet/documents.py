@@ -30,7 +30,9 @@ class Rounds(TypedDict):
 
 class _JobResult(TypedDict, total=False):
     result: dict[str, Any]
-    is_result_unverified: Literal[True]  # Release 0.1.0 stored the result without a checksum.
+    # These two replace `result` if release 0.1.0 stored it, without a checksum.
+    unverified_result: dict[str, Any]
+    verification_error: str
 
 
 class JobReport(_JobResult):

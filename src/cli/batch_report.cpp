@@ -101,11 +101,8 @@ std::optional<std::string> find_publication_error(const Json& job) {
 }
 
 std::optional<std::string> find_verification_error(const Json& job) {
-  if (!job.contains(kUnverifiedResultField)) return std::nullopt;
-  return format_text(
-      "the result of job {} is unverified, since release 0.1.0 stored it without a checksum; `tercet batch rerun BATCH "
-      "--all` computes it again",
-      format_json(job["name"]));
+  if (!job.contains(kVerificationErrorField)) return std::nullopt;
+  return job[kVerificationErrorField].get<std::string>();
 }
 
 int get_exit_status(const Json& jobs) {

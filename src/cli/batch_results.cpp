@@ -99,12 +99,12 @@ int complete_results(ClusterClient& cluster, Json& document, std::vector<std::st
 int note_missing_results(const Json& jobs, std::vector<std::string>& notes) {
   int exit_status = get_exit_status(jobs);
   for (const Json& job : jobs) {
-    if (const auto error = find_verification_error(job)) {
-      notes.push_back(*error);
-      exit_status = std::max(exit_status, 1);
-    }
     if (job.contains("result")) continue;
     exit_status = std::max(exit_status, 1);
+    if (const auto error = find_verification_error(job)) {
+      notes.push_back(*error);
+      continue;
+    }
     notes.push_back(format_text("the table lacks {}",
                                 job["error"].is_string()
                                     ? job["error"].get<std::string>()

@@ -76,7 +76,13 @@ void migrate_record(ByteSpan bytes, BatchSummary& summary) {
 void migrate_record(ByteSpan bytes, std::vector<JobRecord>& records) {
   for (const Job& job : decode_for_version<std::vector<Job>>(bytes, 2)) {
     Json report = Json::parse(job.report_text);
-    if (report.value("state", "") == kSucceededState) report[kUnverifiedResultField] = true;
+    if (report.value("state", "") == kSucceededState) {
+      report[kVerificationErrorField] = format_text(
+          "the result of job {} is unverified, since release 0.1.0 stored it without a checksum; `tercet batch rerun "
+          "BATCH "
+          "--all` computes it again, and `tercet batch show BATCH --json` has the stored value as unverified_result",
+          format_json(report.value("name", Json())));
+    }
     records.push_back({.index = job.index, .report_text = format_json(report)});
     if (!job.layout) continue;
     PartLayout layout{.has_sign = job.layout->has_sign, .has_rank = job.layout->has_rank};

@@ -9,8 +9,8 @@
 
 namespace tercet {
 
-// Marks the report of a job that succeeded under release 0.1.0, which stored it without a checksum.
-inline constexpr const char* kUnverifiedResultField = "is_result_unverified";
+// Is in the report of a job that succeeded under release 0.1.0, and says why the API does not serve its result.
+inline constexpr const char* kVerificationErrorField = "verification_error";
 
 // Release 0.1.0 wrote no header.
 inline FeatureVersion get_batch_record_version(ByteSpan bytes) { return find_stored_record_version(bytes).value_or(2); }

@@ -24,14 +24,20 @@ ExportUpdates read_export_updates(BatchRun& batch) {
   return {batch.get_export_session().list_lost_parts(), batch.get_export_session().list_late_publications()};
 }
 
-// The caller of these five holds the table's lock.
+// The caller of these six holds the table's lock.
+bool is_result_unverified(const JobEntry& job) {
+  return job.lifecycle.has_ended() && job.report.contains(kVerificationErrorField);
+}
+
 std::string_view get_result_text(const JobEntry& job) {
-  return job.lifecycle.has_ended() ? job.result_text : std::string_view();
+  return job.lifecycle.has_ended() && !is_result_unverified(job) ? job.result_text : std::string_view();
 }
 
 Json describe_job_state(const JobEntry& job) {
-  return {{"name", job.spec.name},
-          {"state", job.lifecycle.has_ended() ? job.report["state"] : Json(kRunningStateName)}};
+  Json state = {{"name", job.spec.name},
+                {"state", job.lifecycle.has_ended() ? job.report["state"] : Json(kRunningStateName)}};
+  if (is_result_unverified(job)) state[kVerificationErrorField] = job.report[kVerificationErrorField];
+  return state;
 }
 
 void append_job_state(std::string& list_text, const JobEntry& job) {
@@ -44,7 +50,6 @@ Json describe_job_outcome(const JobTable& table, const JobEntry& job) {
   outcome["error"] = job.lifecycle.has_ended() ? job.report["error"] : Json();
   outcome["parameters"] = table.get_manifest_document()["jobs"][job.spec.index];
   if (get_result_text(job).empty()) return outcome;
-  if (job.report.contains(kUnverifiedResultField)) outcome[kUnverifiedResultField] = true;
   if (job.spec.has_parts)
     outcome["job_id"] = get_unambiguous_job_id(table.get_submission().id, table.get_manifest(), job.spec.index);
   if (const auto& inputs = table.get_planning_inputs(); inputs && job.spec.kind == "ranks") {
@@ -63,6 +68,7 @@ void append_job_report(std::string& text, BatchRun& batch, JobEntry& job, const 
     for (const auto& [machine, indexes] : updates.lost_parts.at(job.spec.index))
       report["lost_parts"].push_back({{"machine", machine}, {"indexes", indexes}});
   }
+  if (is_result_unverified(job)) return append_json_object(text, report, "unverified_result", job.result_text);
   append_json_object(text, report, "result", get_result_text(job));
 }
 
@@ -175,14 +181,12 @@ std::string list_result_rows(BatchRun& batch) {
   uint64_t size = kTypicalReportBytes;
   std::string omitted_jobs;
   std::string truncated_jobs;
-  std::string unverified_jobs;
   for (const auto lock = table.lock_jobs(); const JobEntry& job : table.list_jobs()) {
     if (get_result_text(job).empty()) {
       append_job_state(omitted_jobs, job);
       continue;
     }
     if (job.spec.has_parts) append_job_state(truncated_jobs, job);
-    if (job.report.contains(kUnverifiedResultField)) append_job_state(unverified_jobs, job);
     results.emplace_back(describe_job_outcome(table, job), job.result_text);
     size += job.result_text.size();
   }
@@ -192,7 +196,7 @@ std::string list_result_rows(BatchRun& batch) {
       visit(job);
     }
   });
-  size += result_table.get_repeated_bytes() + omitted_jobs.size() + truncated_jobs.size() + unverified_jobs.size();
+  size += result_table.get_repeated_bytes() + omitted_jobs.size() + truncated_jobs.size();
   if (size > kMaxResultTableBytes) {
     throw_error(ErrorCode::kResourceExhausted,
                 "the rows take {} bytes, above the limit of {}; pass compact=1, or use `tercet batch results`", size,
@@ -207,7 +211,6 @@ std::string list_result_rows(BatchRun& batch) {
   });
   if (!omitted_jobs.empty()) text.append(R"(],"omitted_jobs":[)").append(omitted_jobs);
   if (!truncated_jobs.empty()) text.append(R"(],"truncated_jobs":[)").append(truncated_jobs);
-  if (!unverified_jobs.empty()) text.append(R"(],"unverified_jobs":[)").append(unverified_jobs);
   text += "]}";
   return text;
 }
