@@ -58,7 +58,7 @@ order of its records. The leader keeps one catalog entry per shard of up to 24,5
 
 ## Limits
 
-A file that was shortened or edited counts as new. So does a grown file that was renamed while another file with the same first record was stored.
+See [copies and rewritten files](copies-stored-twice.md#limits).
 
 ## Ingests of earlier releases
 

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace tercet {
 
@@ -20,10 +21,11 @@ struct FileVersion {
   uint64_t checksum = 0;
   uint64_t first_record_checksum = 0;
   uint64_t last_record_checksum = 0;
+  std::vector<uint32_t> record_samples;  // See EndRecords::samples.
   uint64_t size = 0;
   uint64_t sample_hash = 0;  // Of the first and last bytes.
   uint64_t status_hash = 0;  // Of the inode, size and times.
-  std::string path;          // Empty if the key implies it, or if it is too long.
+  std::string path;          // Empty if the key implies it, if it is too long, or if the file has copies.
   std::string ingest_id;     // Empty if unknown.
   bool is_appended = false;  // Earlier ingests may have stored its first records.
 };

@@ -15,7 +15,8 @@ HWY_INLINE WordVector absorb_words(WordVector hashes, WordVector words) {
   return hn::Xor(product, hn::ShiftRight<29>(product));
 }
 
-uint64_t sum_row_hashes(BlockView& block, size_t word_count, bool mixes_each_word) {
+// Also stores the hashes in `row_hashes`, unless that is null.
+uint64_t sum_row_hashes(BlockView& block, size_t word_count, bool mixes_each_word, Word* row_hashes) {
   // Independent vectors hide the multiplication's latency.
   constexpr size_t kVectorCount = 8;
   std::vector<const Word*> words(word_count);
@@ -36,9 +37,11 @@ uint64_t sum_row_hashes(BlockView& block, size_t word_count, bool mixes_each_wor
       for (WordVector& hash : hashes) hash = absorb_words(absorb_words(hash, seed), seed);
     }
     TERCET_UNROLL(8)
-    for (const WordVector hash : hashes) {
-      sums = hn::MaskedAddOr(sums, hn::FirstN(kWordTag, std::min(row_count - first_row, kLaneCount)), sums,
-                             absorb_words(absorb_words(hash, seed), seed));
+    for (size_t index = 0; index < vector_count; ++index) {
+      const WordVector hash = absorb_words(absorb_words(hashes[index], seed), seed);
+      const size_t lane_count = std::min(row_count - first_row, kLaneCount);
+      sums = hn::MaskedAddOr(sums, hn::FirstN(kWordTag, lane_count), sums, hash);
+      if (row_hashes != nullptr) hn::StoreN(hash, kWordTag, row_hashes + first_row + index * kLaneCount, lane_count);
     }
   };
   size_t row = 0;
@@ -62,11 +65,17 @@ namespace tercet {
 HWY_EXPORT(sum_row_hashes);
 
 uint64_t compute_multiset_checksum(BlockView& block, size_t word_count) {
-  return HWY_DYNAMIC_DISPATCH(sum_row_hashes)(block, word_count, false);
+  return HWY_DYNAMIC_DISPATCH(sum_row_hashes)(block, word_count, false, nullptr);
 }
 
 uint64_t compute_ingest_checksum(BlockView& block, size_t word_count) {
-  return HWY_DYNAMIC_DISPATCH(sum_row_hashes)(block, word_count, true);
+  return HWY_DYNAMIC_DISPATCH(sum_row_hashes)(block, word_count, true, nullptr);
+}
+
+std::vector<uint64_t> list_ingest_checksums(BlockView& block, size_t word_count) {
+  std::vector<uint64_t> checksums(block.get_row_count());
+  HWY_DYNAMIC_DISPATCH(sum_row_hashes)(block, word_count, true, checksums.data());
+  return checksums;
 }
 
 }  // namespace tercet

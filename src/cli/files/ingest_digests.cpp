@@ -91,13 +91,15 @@ std::optional<InputReport> DigestingReader::read_new_records(
   for (const auto& [file, ends] : std::views::zip(files_, report.end_records)) {
     file.records.first_checksum = ends.first_checksum;
     file.records.last_checksum = ends.last_checksum;
+    file.records.samples = ends.samples;
     has_changed_prefix |= file.records.count < file.stored_record_count;
   }
   return has_changed_prefix ? std::nullopt : std::optional(std::move(report));
 }
 
-bool are_parts_of_one_export(const InputFile& left, const InputFile& right) {
-  return left.export_schema && left.export_schema == right.export_schema;
+bool are_parts_of_one_table(const InputFile& left, const InputFile& right) {
+  return (left.export_schema && left.export_schema == right.export_schema) ||
+         (!left.table_directory.empty() && left.table_directory == right.table_directory);
 }
 
 void check_files_differ(std::span<const TrackedFile> files) {
@@ -105,7 +107,7 @@ void check_files_differ(std::span<const TrackedFile> files) {
   for (const TrackedFile& file : files) {
     if (file.records.count == 0) continue;
     const auto [entry, is_new] = first_files.try_emplace(file.make_content_key(), &file.input);
-    check_input(is_new || are_parts_of_one_export(file.input, *entry->second),
+    check_input(is_new || are_parts_of_one_table(file.input, *entry->second),
                 "{} has the same {} records as {}; remove one of them, or pass --skip-stored to store them once",
                 file.input.path, file.records.count, entry->second->path);
   }

@@ -27,10 +27,10 @@ class DigestingReader : public InputReader {
   std::span<TrackedFile> files_;
 };
 
-// Throws kInvalidInput if two files have the same records, unless they are parts of one export.
+// Throws kInvalidInput if two files have the same records, unless they are parts of one export or table.
 void check_files_differ(std::span<const TrackedFile> files);
 // The copies of a frequent record can fill several parts, so these may have the same records.
-bool are_parts_of_one_export(const InputFile& left, const InputFile& right);
+bool are_parts_of_one_table(const InputFile& left, const InputFile& right);
 // Omits the files without records.
 std::vector<InputFileDigest> list_digests(std::span<const TrackedFile> files);
 

@@ -104,7 +104,7 @@ class IngestAttempt {
     // The input may include a pipe, so only the check is repeated. Each repetition follows another ingest's commit.
     while (true) {
       RegistryView registry(cluster_, request_.dataset);
-      check_files_not_grown(selection_.files, registry, selection_.options);
+      check_files_not_grown(selection_.files, registry, selection_.options, request_.thread_count);
       conditions.guard = make_guard(registry);
       if (const auto receipt = session.commit_batch(describe_provenance(), conditions)) return receipt;
     }

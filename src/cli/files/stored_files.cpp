@@ -4,38 +4,17 @@
 
 #include "base/failpoint.h"
 #include "catalog/digest_name.h"
+#include "cli/files/file_comparison.h"
 #include "cli/files/ingest_digests.h"
-#include "formats/input/byte_stream.h"
-#include "record/checksum.h"
 
 namespace tercet {
 namespace {
 
-using PrefixChecksums = std::map<uint64_t, uint64_t>;  // The checksum of a file's first records, by their count.
-
-// Sets the value of each key of `checksums`.
-void compute_prefix_checksums(const TrackedFile& file, const InputOptions& options, PrefixChecksums& checksums) {
-  if (checksums.empty()) return;
-  uint64_t record_count = 0;
-  InputReader reader(options, InputFiles{.files = {file.input}});
-  const InputReport report = reader.read_blocks(1, [&](Block& block, size_t /*file_index*/) {
-    const size_t row_count = block.get_row_count();
-    for (auto& [count, checksum] : std::ranges::subrange(checksums.upper_bound(record_count), checksums.end())) {
-      block.set_row_count(std::min<uint64_t>(row_count, count - record_count));
-      checksum += compute_ingest_checksum(block, block.get_word_count());
-    }
-    record_count += row_count;
-  });
-  if (record_count < file.records.count || report.end_records[0].first_checksum != file.records.first_checksum)
-    throw_error(ErrorCode::kConflict, "{} was replaced while it was read, so nothing is stored; repeat the ingest",
-                file.input.path);
-}
-
 void fetch_versions(std::span<const TrackedFile> files, RegistryView& registry) {
   std::vector<RegistryKey> keys;
   for (const TrackedFile& file : files) {
-    if (file.status && file.records.count > 0)
-      keys.append_range(std::array{file.make_path_key(), file.make_first_record_key()});
+    if (file.status) keys.push_back(file.make_path_key());
+    if (file.status && file.records.count > 0) keys.push_back(file.make_first_record_key());
   }
   evaluate_failpoint("ingest.before_version_lookup");
   registry.fetch_entries(keys);
@@ -44,6 +23,7 @@ void fetch_versions(std::span<const TrackedFile> files, RegistryView& registry) 
 // Returns the stored files from which `file` may have grown: the one at its path, and one that may have been rotated.
 std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const RegistryView& registry) {
   std::vector<RegistryMatch> matches;
+  if (!file.input.table_directory.empty()) return matches;  // Such a file is immutable.
   if (const RegistryMatch* match = registry.find_entry(file.make_path_key())) matches.push_back(*match);
   if (const RegistryMatch* match = registry.find_entry(file.make_first_record_key())) {
     // A file that is still unchanged at its own path has not grown into another.
@@ -54,63 +34,105 @@ std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const Regi
   return matches;
 }
 
-bool is_file_compressed(const std::string& path) {
-  std::atomic<uint64_t> progress_bytes = 0;
-  return ByteStream::open_path(path, progress_bytes)->is_compressed();
+// Returns the versions that other files have replaced at the paths of `files`, as a rotation does.
+std::vector<RegistryMatch> list_replaced_versions(std::span<const TrackedFile> files, const RegistryView& registry) {
+  std::vector<RegistryMatch> matches;
+  for (const TrackedFile& file : files) {
+    const RegistryMatch* match = registry.find_entry(file.make_path_key());
+    if (match != nullptr && !may_start_with(file, match->version.value())) matches.push_back(*match);
+  }
+  return matches;
 }
 
-std::string describe_ingests(const FileVersion& version) {
-  if (version.ingest_id.empty()) return "an earlier batch";
-  return format_text("batch \"{}\"{}", version.ingest_id, version.is_appended ? " and earlier ones" : "");
+bool may_have_live_records(const RegistryMatch& match) { return !match.is_undone || match.version.value().is_appended; }
+
+// `file` does not start with a stored file. Requires that it has not grown from the one at its path in another order.
+void check_path_reuse(const TrackedFile& file, const RegistryView& registry, const InputOptions& options,
+                      size_t thread_count) {
+  const RegistryMatch* match = registry.find_entry(file.make_path_key());
+  if (match != nullptr && may_have_live_records(*match))
+    check_rows_not_inserted(file, match->version.value(), options, thread_count);
 }
 
-// `file` does not start with the records of `version`. Requires that it does not start with its bytes either.
-void check_file_is_new(const TrackedFile& file, const FileVersion& version, bool differs_only_in_last_record) {
-  const std::string& path = file.input.path;
-  if (!differs_only_in_last_record && file.records.first_checksum == version.first_record_checksum) return;
-  // The bytes of a file that was compressed afterwards cannot be compared.
-  if (hash_file_sample(path, version.size) != version.sample_hash &&
-      !(differs_only_in_last_record && is_file_compressed(path)))
-    return;
-  throw_error(
-      ErrorCode::kInvalidInput,
-      "{} was stored by {}, but its record {} now differs, so nothing is stored. If the options differ, pass those "
-      "of that batch. If that row was incomplete, remove the file's records with `tercet dataset undo`, and "
-      "then ingest only the files of what was undone, with a new --batch-id",
-      path, describe_ingests(version), differs_only_in_last_record ? version.record_count : 1);
+[[noreturn]] void refuse_partial_copy(const TrackedFile& file, const std::string& longer_name) {
+  throw_error(ErrorCode::kInvalidInput,
+              "{} may be an incomplete copy of {}, which starts with the same records, so nothing is stored; complete "
+              "or omit it, "
+              "or to store its rows anyway, ingest it alone with a new --batch-id and without --skip-stored",
+              file.input.path, longer_name);
 }
 
-// Requires that `version` is not what `file` has grown into since it was read.
-void check_not_overtaken(const TrackedFile& file, const FileVersion& version) {
-  if (version.first_record_checksum != file.records.first_checksum || version.record_count <= file.records.count)
-    return;
-  check_input(read_file_status(file.input.canonical_path).value_or(FileStatus()).hash == file.status.value().hash,
-              "{} changed during this ingest, and {} may have stored its records, so nothing is stored; pass "
-              "--skip-stored to store only the new records",
-              file.input.path, describe_ingests(version));
-}
-
-// Returns the longest of `predecessors` whose records are the first ones of `file`.
-std::optional<RegistryMatch> find_stored_prefix(const TrackedFile& file, std::vector<RegistryMatch> predecessors,
-                                                const InputOptions& options) {
-  std::ranges::sort(predecessors, std::greater(),
-                    [](const RegistryMatch& match) { return match.version.value().record_count; });
-  const auto may_be_prefix = [&](const FileVersion& version) {
-    return version.first_record_checksum == file.records.first_checksum && version.record_count <= file.records.count;
-  };
+// Requires that `longer_file` starts with the records of none of `files`.
+void check_not_prefixes(std::span<const TrackedFile* const> files, const TrackedFile& longer_file,
+                        const InputOptions& options) {
+  const FileVersion version = longer_file.make_version("");
+  auto candidates = std::views::filter(files, [&](const TrackedFile* file) {
+    return may_be_start_of(*file, version) && !are_parts_of_one_table(file->input, longer_file.input);
+  });
   PrefixChecksums checksums;
-  for (const auto& [version, is_undone] : predecessors) {
-    if (may_be_prefix(version.value())) checksums.insert({{version->record_count - 1, 0}, {version->record_count, 0}});
+  for (const TrackedFile* file : candidates) checksums[file->get_complete_record_count()] = 0;
+  compute_prefix_checksums(longer_file, options, checksums);
+  for (const TrackedFile* file : candidates) {
+    if (checksums.at(file->get_complete_record_count()) == file->get_complete_checksum())
+      refuse_partial_copy(*file, longer_file.input.path);
   }
-  compute_prefix_checksums(file, options, checksums);
-  for (const RegistryMatch& match : predecessors) {
-    const FileVersion& version = *match.version;
-    if (may_be_prefix(version) && checksums.at(version.record_count) == version.checksum) return match;
-    check_file_is_new(file, version,
-                      may_be_prefix(version) &&
-                          checksums.at(version.record_count - 1) + version.last_record_checksum == version.checksum);
+}
+
+using FilesByStatus = std::map<uint64_t, TrackedFile>;  // By FileStatus::hash.
+
+// Requires that `file` is not the start of a stored file. Unless that is among `unchanged_files`, its samples decide.
+void check_not_partial_copy(const TrackedFile& file, const RegistryView& registry, const FilesByStatus& unchanged_files,
+                            const InputOptions& options) {
+  if (!file.input.table_directory.empty()) return;
+  for (const RegistryKey& key : {file.make_path_key(), file.make_first_record_key()}) {
+    const RegistryMatch* match = registry.find_entry(key);
+    if (match == nullptr || !may_have_live_records(*match)) continue;
+    const FileVersion& version = match->version.value();
+    if (!may_be_start_of(file, version)) continue;
+    if (!unchanged_files.contains(version.status_hash))
+      refuse_partial_copy(file, "a file of " + describe_ingests(version));
+    TrackedFile stored_file = unchanged_files.at(version.status_hash);
+    stored_file.records = {.count = version.record_count, .first_checksum = version.first_record_checksum};
+    check_not_prefixes(std::array{&file}, stored_file, options);
   }
-  return std::nullopt;
+}
+
+// Sets `stored_record_count` and `stored_checksum` of `files`, none of which has the same records as a stored file.
+void find_stored_records(std::span<TrackedFile> files, std::span<const RegistryMatch> replaced_versions,
+                         RegistryView& registry, const InputOptions& options, size_t thread_count) {
+  std::map<uint64_t, std::vector<const TrackedFile*>> unstored_files;  // By the first record's checksum.
+  // Of two grown copies of one file, the longer continues the shorter.
+  for (TrackedFile* file : sort_by_record_count(files)) {
+    std::vector<const TrackedFile*>& shorter_files = unstored_files[file->records.first_checksum];
+    check_not_prefixes(shorter_files, *file, options);
+    std::vector<RegistryMatch> predecessors = list_predecessors(*file, registry);
+    std::ranges::copy_if(replaced_versions, std::back_inserter(predecessors),
+                         [&](const RegistryMatch& match) { return may_start_with(*file, match.version.value()); });
+    const std::optional<RegistryMatch> prefix = find_stored_prefix(*file, std::move(predecessors), options);
+    if (!prefix) {
+      check_path_reuse(*file, registry, options, thread_count);
+      shorter_files.push_back(file);
+      continue;
+    }
+    file->stored_record_count = prefix->version->record_count;
+    file->stored_checksum = prefix->version->checksum;
+    registry.assume_entry({file->make_first_record_key(), file->make_version("")});
+  }
+}
+
+bool is_content_stored(const TrackedFile& file, const RegistryView& registry) {
+  if (registry.find_entry(file.make_content_key()) == nullptr) return false;
+  // A table that has appended the rows of one of its files again has them twice.
+  const InputFile& input = file.input;
+  const RegistryMatch* match = registry.find_entry(file.make_first_record_key());
+  return input.table_directory.empty() || input.may_be_rewritten ||
+         registry.find_entry(file.make_path_key()) != nullptr || match == nullptr ||
+         !match->version.value().path.starts_with(input.table_directory + '/');
+}
+
+// Returns whether `version` may be what `file` has grown into since it was read.
+bool is_overtaken(const TrackedFile& file, const FileVersion& version) {
+  return may_be_start_of(file, version) && file.has_changed();
 }
 
 // Returns the IDs of the ingests from before the registry that have stored any of `files`, by the file's content key.
@@ -152,11 +174,18 @@ void check_registry_covers(const TrackedFile& file, const RegistryView& registry
 // Appends the entries of the stored `file` that `registry` lacks.
 void add_missing_entries(const TrackedFile& file, const std::string& ingest_id, RegistryView& registry,
                          std::map<RegistryKey, RegistryEntry>& entries) {
-  for (const RegistryEntry& entry : file.make_entries(ingest_id)) {
+  for (RegistryEntry& entry : file.make_entries(ingest_id)) {
     const RegistryMatch* match = registry.find_entry(entry.key);
+    if (match != nullptr && !match->version) continue;
     // A version with the same first record may be a longer one of this file.
-    if (match != nullptr && (!match->version || match->version->first_record_checksum == file.records.first_checksum))
-      continue;
+    if (match != nullptr && match->version->first_record_checksum == file.records.first_checksum) {
+      entry.version = match->version;
+      // Once a file has a copy, either can grow while the other stays unchanged.
+      const std::string path = std::exchange(entry.version->path, "");
+      if (path.empty() || path == file.input.canonical_path || entry.version->checksum != file.records.checksum ||
+          !file.input.table_directory.empty())
+        continue;
+    }
     registry.assume_entry(entry);
     entries[entry.key] = entry;
   }
@@ -171,7 +200,13 @@ std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, 
                 file.input.path == "-" ? "stdin" : file.input.path);
   }
   registry.fetch_entries(files | std::views::transform(&TrackedFile::make_status_key) | std::ranges::to<std::vector>());
-  std::erase_if(files, [&](const TrackedFile& file) { return registry.find_entry(file.make_status_key()) != nullptr; });
+  const auto is_unchanged = [&](const TrackedFile& file) {
+    return registry.find_entry(file.make_status_key()) != nullptr;
+  };
+  FilesByStatus unchanged_files;
+  const auto unchanged = std::ranges::stable_partition(files, std::not_fn(is_unchanged));
+  for (TrackedFile& file : unchanged) unchanged_files.emplace(auto(file.status.value().hash), std::move(file));
+  files.erase(unchanged.begin(), unchanged.end());
   if (files.empty()) return {};
 
   sample_files(files);
@@ -181,40 +216,51 @@ std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, 
                          std::ranges::to<std::vector>());
   fetch_versions(files, registry);
   const std::map<RegistryKey, std::string> untracked_ingest_ids = find_untracked_ingests(files, registry);
+  const std::vector<RegistryMatch> replaced_versions = list_replaced_versions(files, registry);
+  // This precedes the entries that the loop assumes.
+  std::vector<bool> are_stored;
+  for (const TrackedFile& file : files)
+    are_stored.push_back(file.records.count == 0 || is_content_stored(file, registry));
 
   std::map<RegistryKey, RegistryEntry> entries;
-  std::map<RegistryKey, const InputFile*> first_files;  // By content.
+  std::map<RegistryKey, size_t> first_indexes;  // In `new_files`, by content.
   std::vector<TrackedFile> new_files;
-  for (const TrackedFile& file : files) {
+  for (const auto& [file, is_stored] : std::views::zip(files, are_stored)) {
     const RegistryKey key = file.make_content_key();
-    if (file.records.count == 0 || registry.find_entry(key) != nullptr) {
+    if (is_stored) {
       add_missing_entries(file, "", registry, entries);
     } else if (untracked_ingest_ids.contains(key)) {
       add_missing_entries(file, untracked_ingest_ids.at(key), registry, entries);
-    } else if (const auto [first, is_new] = first_files.try_emplace(key, &file.input);
-               is_new || are_parts_of_one_export(file.input, *first->second)) {
+    } else if (const auto [first, is_new] = first_indexes.try_emplace(key, new_files.size());
+               is_new || are_parts_of_one_table(file.input, new_files[first->second].input)) {
       check_registry_covers(file, registry);
       new_files.push_back(file);
+    } else {
+      new_files[first->second].copies.push_back(file);
     }
   }
   files = std::move(new_files);
-  // Of two grown copies of one file, the longer continues the shorter.
-  for (TrackedFile* file : sort_by_record_count(files)) {
-    const std::optional<RegistryMatch> prefix = find_stored_prefix(*file, list_predecessors(*file, registry), options);
-    if (!prefix) continue;
-    file->stored_record_count = prefix->version->record_count;
-    file->stored_checksum = prefix->version->checksum;
-    registry.assume_entry({file->make_first_record_key(), file->make_version("")});
-  }
+  std::erase_if(files, [&](const TrackedFile& file) {
+    return std::ranges::any_of(list_predecessors(file, registry),
+                               [&](const RegistryMatch& match) { return is_overtaken(file, match.version.value()); });
+  });
+  for (const TrackedFile& file : files) check_not_partial_copy(file, registry, unchanged_files, options);
+  find_stored_records(files, replaced_versions, registry, options, thread_count);
   return entries | std::views::values | std::ranges::to<std::vector>();
 }
 
-void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& registry, const InputOptions& options) {
+void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& registry, const InputOptions& options,
+                           size_t thread_count) {
   fetch_versions(files, registry);
   for (const TrackedFile& file : files) {
     if (!file.status || file.records.count == 0) continue;
     std::vector<RegistryMatch> predecessors = list_predecessors(file, registry);
-    for (const RegistryMatch& match : predecessors) check_not_overtaken(file, match.version.value());
+    for (const auto& [version, is_undone] : predecessors) {
+      check_input(!is_overtaken(file, version.value()),
+                  "{} changed during this ingest, and {} may have stored its records, so nothing is stored; pass "
+                  "--skip-stored to store only the new records",
+                  file.input.path, describe_ingests(*version));
+    }
     // A file that has not grown is left to the leader, which refuses it if a remembered ingest has its records.
     std::erase_if(predecessors, [&](const RegistryMatch& match) {
       const FileVersion& version = match.version.value();
@@ -229,6 +275,7 @@ void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& reg
           file.input.path, prefix->version->record_count, describe_ingests(*prefix->version),
           prefix->is_undone ? ", or if all those batches were undone, ingest it alone with a new --batch-id" : "");
     }
+    check_path_reuse(file, registry, options, thread_count);
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <fstream>
+
 #include "base/hash.h"
 #include "catalog/digest_name.h"
 
@@ -26,6 +28,10 @@ RegistryKey hash_key_text(const std::string& text) {
 Duration convert_to_duration(const timespec& time) {
   return std::chrono::seconds(time.tv_sec) +
          std::chrono::duration_cast<Duration>(std::chrono::nanoseconds(time.tv_nsec));
+}
+
+bool has_newline_before(const std::string& path, uint64_t offset) {
+  return std::ifstream(path).seekg(static_cast<std::streamoff>(offset) - 1).get() == '\n';
 }
 
 }  // namespace
@@ -80,6 +86,7 @@ FileVersion TrackedFile::make_version(const std::string& ingest_id) const {
           .checksum = records.checksum,
           .first_record_checksum = records.first_checksum,
           .last_record_checksum = records.last_checksum,
+          .record_samples = records.samples,
           .size = status.value().size,
           .sample_hash = sample_hash,
           .status_hash = status.value().hash,
@@ -89,13 +96,17 @@ FileVersion TrackedFile::make_version(const std::string& ingest_id) const {
 
 std::vector<RegistryEntry> TrackedFile::make_entries(const std::string& ingest_id) const {
   std::vector<RegistryEntry> entries;
+  for (TrackedFile copy : copies) {
+    copy.stored_record_count = stored_record_count;
+    entries.append_range(copy.make_entries(ingest_id));
+  }
   if (status && status->is_settled) entries.push_back({.key = make_status_key()});
   if (records.count == 0) return entries;
   entries.push_back({.key = make_content_key()});
   if (!status) return entries;
   FileVersion version = make_version(ingest_id);
   entries.push_back({make_path_key(), version});
-  if (input.canonical_path.size() <= kMaxRegistryPathBytes) version.path = input.canonical_path;
+  if (copies.empty() && input.canonical_path.size() <= kMaxRegistryPathBytes) version.path = input.canonical_path;
   entries.push_back({make_first_record_key(), std::move(version)});
   return entries;
 }
@@ -106,9 +117,15 @@ InputFileDigest TrackedFile::make_digest() const {
           .checksum = records.multiset_checksum};
 }
 
+bool TrackedFile::has_changed() const {
+  return read_file_status(input.canonical_path).value_or(FileStatus()).hash != status.value().hash;
+}
+
 void sample_files(std::span<TrackedFile> files) {
   for (TrackedFile& file : files) {
-    if (file.status) file.sample_hash = hash_file_sample(file.input.path, file.status->size);
+    if (!file.status) continue;
+    file.sample_hash = hash_file_sample(file.input.path, file.status->size);
+    file.ends_with_newline = has_newline_before(file.input.path, file.status->size);
   }
 }
 

@@ -13,6 +13,7 @@ struct FileRecords {
   uint64_t checksum = 0;  // This one and the next two are of compute_ingest_checksum.
   uint64_t first_checksum = 0;
   uint64_t last_checksum = 0;
+  std::vector<uint32_t> samples;  // See EndRecords::samples.
   bool operator==(const FileRecords&) const = default;
 };
 
@@ -42,19 +43,26 @@ struct TrackedFile {
   // Returns the entries that say that `records` are stored.
   std::vector<RegistryEntry> make_entries(const std::string& ingest_id) const;
   InputFileDigest make_digest() const;
+  bool has_changed() const;  // Since `status` was read.
+
+  // These two omit a last record that may be incomplete.
+  uint64_t get_complete_record_count() const { return records.count - (ends_with_newline ? 0 : 1); }
+  uint64_t get_complete_checksum() const { return records.checksum - (ends_with_newline ? 0 : records.last_checksum); }
 
   InputFile input;
   std::string identity;              // The path, and what else makes its records those of another file.
   std::optional<FileStatus> status;  // Absent for a pipe.
   uint64_t sample_hash = 0;
+  bool ends_with_newline = false;
   FileRecords records;
+  std::vector<TrackedFile> copies;  // The other files of this ingest that had the same records, and are skipped.
   // Of the first records, which earlier ingests have stored.
   uint64_t stored_record_count = 0;
   uint64_t stored_checksum = 0;
   bool may_have_grown = false;  // All records are stored now, although an earlier ingest may have the first ones.
 };
 
-// Sets `sample_hash`, which must precede the reading of the records.
+// Sets `sample_hash` and `ends_with_newline`, which must precede the reading of the records.
 void sample_files(std::span<TrackedFile> files);
 std::vector<TrackedFile*> sort_by_record_count(std::span<TrackedFile> files);
 

@@ -48,6 +48,7 @@ json convert_to_json(const arrow::Array& array, int64_t row) {
 
 void read_actions(const Path& path, const std::function<void(const json&)>& consume_action) {
   if (path.extension() == ".json") {
+    check_input(!std::filesystem::is_empty(path), "the file is empty");
     std::ifstream stream(path);
     for (std::string line; std::getline(stream >> std::ws, line);) consume_action(json::parse(line));
     return check_input(stream.eof(), "the file cannot be read");

@@ -20,6 +20,7 @@ struct InputFile {
   bool may_be_empty = true;
   std::optional<uint64_t> size;   // Absent for a pipe.
   std::string canonical_path;     // Empty unless it is a regular file with a name.
+  std::string table_directory;    // Set if the log of a table format lists the file.
   bool may_be_rewritten = false;  // Its table format may have moved rows to it from other files.
 };
 

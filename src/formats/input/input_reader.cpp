@@ -52,7 +52,7 @@ struct ConsumerFailure {
   std::exception_ptr exception;
 };
 
-// Finds the first and last record of a chunk, whose rows can span several blocks.
+// Finds the first, sampled and last records of a chunk, whose rows can span several blocks.
 class ChunkEnds {
  public:
   explicit ChunkEnds(size_t word_count) : row_(get_unlimited_budget(), word_count) { row_.set_row_count(1); }
@@ -60,18 +60,24 @@ class ChunkEnds {
   // Notes the rows of `block` from `first_row` on.
   void add_rows(Block& block, size_t first_row) {
     if (first_row == block.get_row_count()) return;
-    if (!first_checksum_) {
+    const size_t first_index = record_count_;
+    record_count_ += block.get_row_count() - first_row;
+    if (first_index == 0) {
       copy_row(block, first_row);
-      first_checksum_ = compute_checksum();
+      ends_.first_checksum = compute_checksum();
+    }
+    for (size_t index = std::bit_ceil(first_index); index < record_count_; index *= 2) {
+      copy_row(block, first_row + index - first_index);
+      ends_.samples.push_back(static_cast<uint32_t>(compute_checksum()));
     }
     copy_row(block, block.get_row_count() - 1);
   }
 
   // Starts the next chunk. Returns nullopt if this one had no records.
   std::optional<EndRecords> finish_chunk() {
-    return std::exchange(first_checksum_, {}).transform([&](uint64_t first) {
-      return EndRecords{first, compute_checksum()};
-    });
+    if (std::exchange(record_count_, 0) == 0) return std::nullopt;
+    ends_.last_checksum = compute_checksum();
+    return std::exchange(ends_, {});
   }
 
  private:
@@ -82,7 +88,8 @@ class ChunkEnds {
   uint64_t compute_checksum() { return compute_ingest_checksum(row_, row_.get_word_count()); }
 
   Block row_;
-  std::optional<uint64_t> first_checksum_;
+  size_t record_count_ = 0;
+  EndRecords ends_;
 };
 
 }  // namespace
@@ -297,7 +304,11 @@ struct InputReader::State {
     const std::scoped_lock lock(mutex);
     auto& [first_position, last_position] = end_positions[position[0]];
     EndRecords& ends = report.end_records[position[0]];
-    if (position <= first_position) first_position = position, ends.first_checksum = chunk_ends.first_checksum;
+    if (position <= first_position) {
+      first_position = position;
+      ends.first_checksum = chunk_ends.first_checksum;
+      ends.samples = chunk_ends.samples;
+    }
     if (position >= last_position) last_position = position, ends.last_checksum = chunk_ends.last_checksum;
   }
 

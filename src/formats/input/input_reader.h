@@ -11,6 +11,7 @@ namespace tercet {
 struct EndRecords {
   uint64_t first_checksum = 0;
   uint64_t last_checksum = 0;
+  std::vector<uint32_t> samples;  // The low bits for the records 1, 2, 4, 8 and so on, from 0, of the first chunk.
 };
 
 struct InputReport {

@@ -16,6 +16,7 @@ std::string_view detect_table_format(const Path& directory) {
   std::error_code error;
   if (filesystem::is_directory(directory / kDeltaLogName, error)) return kDeltaFormatName;
   if (filesystem::is_directory(directory / ".hoodie", error)) return "Hudi";
+  if (filesystem::is_directory(directory / "_spark_metadata", error)) return "Spark streaming";
   if (filesystem::exists(directory / "schema/schema-0", error)) return "Paimon";
   for (const Path& path : filesystem::directory_iterator(directory / "metadata", error)) {
     // v1.metadata.json or 00001-UUID.metadata.json, either with an optional .gz.
@@ -47,7 +48,8 @@ void TableResolver::refuse_table(const LoggedTable& table, std::string_view reas
 }
 
 const DeltaSnapshot& TableResolver::load_snapshot(LoggedTable& table) {
-  if (table.format_name != kDeltaFormatName) refuse_table(table, "its files can have deleted or replaced rows");
+  if (table.format_name != kDeltaFormatName)
+    refuse_table(table, "its files can have deleted, replaced or uncommitted rows");
   try {
     if (!table.snapshot) table.snapshot = read_delta_snapshot(table.directory);
     return *table.snapshot;
@@ -86,6 +88,7 @@ bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
     if (const uint64_t size = filesystem::file_size(path); logged_file.size && *logged_file.size != size)
       refuse_table(*table, format_text("{} has {} bytes, but size={} in the log", file.path, size, *logged_file.size));
     file.partition_fields = logged_file.partition_fields;
+    file.table_directory = table->directory;
     file.may_be_rewritten = logged_file.may_be_rewritten;
     resolved_paths_.insert(path);
     break;

@@ -1,0 +1,36 @@
+# Copies and rewritten files were stored twice
+
+**Problem.** An independent check of `--skip-stored` found these wrong answers, all with exit status 0. Lists are a file's records.
+
+| Case | Stored | Now |
+| --- | --- | --- |
+| A log `1 2` and its copy are new; the log then grows to `1 2 3` | `1 1 2 2 3` | A skipped copy gets its own registry entries. |
+| `1 2 3 4` is delivered again in place, is seen at `1 2`, and ends with `5` | 9 records for 5 | Refused until it is complete |
+| An unfinished or outdated copy `1 2` of a stored or new `1 2 3 4` | 6 records for 4 | Likewise |
+| `2 1` becomes `4 3 2 1`, or a sorted file gains rows | The old rows twice | Refused if it still has the stored first and last record |
+| Two logs have the same first record; one grows and is rotated | Its old rows twice | The version at its reused path is a candidate too. |
+| A Delta table appends the same rows again | Half of them | A table's files are immutable and distinct. |
+| A Delta commit of 0 bytes; uncommitted files beside `_spark_metadata` | Rows that the table lacks | Refused |
+
+The remedy for an incomplete row was to undo its batch and ingest that batch's files with a new ID. That stores twice the start of any
+other file that had grown in the batch. The remedy is now a retraction, which touches no other file.
+
+## Options for a shorter file
+
+Only the last was built.
+
+- *Refuse whenever the first record is the same.* Logs with a constant first record, and sorted snapshots, would be refused.
+- *Skip it.* Two files can start alike by chance, and a skip would lose records silently.
+- *Store prefix checksums.* They need the records in order, but an ingest reads chunks in parallel.
+- *Store 32 bits of the records 1, 2, 4, 8 and so on of the first chunk,* about 60 bytes per version. If the longer file is still
+  among the input, it is read and decides exactly. Otherwise agreeing samples give a refusal.
+
+## Limits
+
+- A file that was edited without growing counts as new, unless it is shorter and its samples agree.
+- So does a longer file beside an unchanged stored one, and without `--skip-stored`, a shorter one.
+- An incomplete row goes unnoticed if it was its file's first and the file was then renamed, or if the file was converted to another format.
+- A file that 0.3.1 stored, and that grew before `--skip-stored` saw it, counts as new. The index finds a digest only by its
+  checksum, so recognizing it would take a lookup per row, or a scan of the index.
+
+**Tests.** `tests/test_ingest_spool_changes.py`.
