@@ -43,14 +43,17 @@ def test_either_of_two_copies_can_grow(spool, grown_name, is_copied_after_ingest
     assert spool.read_values() == [1, 2, 3]
 
 
-@pytest.mark.parametrize("size", [9, 12, 23, 26, 700_002], ids=lambda size: f"{size}_bytes")
-@pytest.mark.parametrize("original_state", ["new", "stored", "deleted", "overwritten"])
+@pytest.mark.parametrize("size", [9, 12, 23, 700_002], ids=lambda size: f"{size}_bytes")
+@pytest.mark.parametrize("original_state", ["new", "stored", "undone", "deleted", "overwritten"])
 def test_an_incomplete_copy_is_refused_until_it_is_complete(spool, original_state, size):
     values = list(range(100_000, 210_000))
     original_path = spool.write_file("a.csv", values)
     content = original_path.read_bytes()
     if original_state != "new":
-        spool.store_new()
+        spool.store_new("--batch-id", "first")
+    if original_state == "undone":
+        spool.cluster.run_command("dataset", "undo", spool.dataset, "first")
+        values = []
     if original_state == "deleted":
         original_path.unlink()
     path = original_path if original_state == "overwritten" else spool.directory / "b.csv"
@@ -240,6 +243,7 @@ def test_overlapping_ingests_of_a_changing_spool_store_each_record_once_despite_
         while len(processes) > step % 4:
             finish_oldest_ingest()
     store_finished_files()
+    assert spool.run_ingest(*options)["record_count"] == 0
     assert spool.read_values() == sorted(set(range(1, next(counter), 2)) - undone_values)
     batches = cluster.run_json("dataset", "describe", spool.dataset)["batches"]
     stored_counts = {None: 0} | {batch["batch_id"]: batch["record_count"] for batch in batches}

@@ -44,16 +44,6 @@ std::vector<RegistryMatch> list_replaced_versions(std::span<const TrackedFile> f
   return matches;
 }
 
-bool may_have_live_records(const RegistryMatch& match) { return !match.is_undone || match.version.value().is_appended; }
-
-// `file` does not start with a stored file. Requires that it has not grown from the one at its path in another order.
-void check_path_reuse(const TrackedFile& file, const RegistryView& registry, const InputOptions& options,
-                      size_t thread_count) {
-  const RegistryMatch* match = registry.find_entry(file.make_path_key());
-  if (match != nullptr && may_have_live_records(*match))
-    check_rows_not_inserted(file, match->version.value(), options, thread_count);
-}
-
 [[noreturn]] void refuse_partial_copy(const TrackedFile& file, const std::string& longer_name) {
   throw_error(ErrorCode::kInvalidInput,
               "{} may be an incomplete copy of {}, which starts with the same records, so nothing is stored; complete "
@@ -86,7 +76,7 @@ void check_not_partial_copy(const TrackedFile& file, const RegistryView& registr
   if (!file.input.table_directory.empty()) return;
   for (const RegistryKey& key : {file.make_path_key(), file.make_first_record_key()}) {
     const RegistryMatch* match = registry.find_entry(key);
-    if (match == nullptr || !may_have_live_records(*match)) continue;
+    if (match == nullptr) continue;
     const FileVersion& version = match->version.value();
     if (!may_be_start_of(file, version)) continue;
     if (!unchanged_files.contains(version.status_hash))
@@ -110,7 +100,8 @@ void find_stored_records(std::span<TrackedFile> files, std::span<const RegistryM
                          [&](const RegistryMatch& match) { return may_start_with(*file, match.version.value()); });
     const std::optional<RegistryMatch> prefix = find_stored_prefix(*file, std::move(predecessors), options);
     if (!prefix) {
-      check_path_reuse(*file, registry, options, thread_count);
+      if (const RegistryMatch* match = registry.find_entry(file->make_path_key()))
+        check_rows_not_inserted(*file, match->version.value(), options, thread_count);
       shorter_files.push_back(file);
       continue;
     }
@@ -275,7 +266,9 @@ void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& reg
           file.input.path, prefix->version->record_count, describe_ingests(*prefix->version),
           prefix->is_undone ? ", or if all those batches were undone, ingest it alone with a new --batch-id" : "");
     }
-    check_path_reuse(file, registry, options, thread_count);
+    const RegistryMatch* match = registry.find_entry(file.make_path_key());
+    if (match != nullptr && (!match->is_undone || match->version.value().is_appended))
+      check_rows_not_inserted(file, match->version.value(), options, thread_count);
   }
 }
 
