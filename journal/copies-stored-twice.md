@@ -15,6 +15,10 @@
 The remedy for an incomplete row was to undo its batch and ingest that batch's files with a new ID. That stores twice the start of any
 other file that had grown in the batch. The remedy is now a retraction, which touches no other file.
 
+Two more faults showed only among 60 seeds of the test with overlapping ingests. A first version of the fix exempted undone files, so an
+unfinished copy restored their records. And a log that was empty at its `stat` but not at its read was remembered with 0 bytes, with which
+every later file at that path "started", so all were refused. A version now says whether its size is exact.
+
 ## Options for a shorter file
 
 Only the last was built.

@@ -112,6 +112,18 @@ def test_logs_with_the_same_first_record_are_rotated(spool):
     assert spool.read_values() == [0, 0, 0, 1, 2, 4, 5, 7, 8]
 
 
+def test_a_log_that_got_its_first_row_during_an_ingest_is_rotated(start_cluster):
+    spool = Spool(start_cluster(2))
+    spool.write_file("a.csv", [])
+    process, gate = spool.start_blocked_ingest("ingest.before_first_read", "--skip-stored")
+    spool.write_file("a.csv", [1])
+    gate.release_thread()
+    spool.cluster.finish_command(process)
+    spool.write_file("a.csv", [2])
+    spool.store_new()
+    assert spool.read_values() == [1, 2]
+
+
 def test_an_incomplete_row_is_corrected_without_touching_other_files(spool):
     spool.write_file("b.csv", [7])
     spool.store_new()
@@ -119,7 +131,7 @@ def test_an_incomplete_row_is_corrected_without_touching_other_files(spool):
     (spool.directory / "a.csv").write_text("n\n5\n1")
     spool.store_new()
     spool.write_file("a.csv", [5, 12, 20])
-    assert "first 5 bytes was incomplete, ingest that incomplete row with --retract" in spool.get_error("--skip-stored")
+    assert "the file had 5 bytes, ingest the incomplete row with --retract" in spool.get_error("--skip-stored")
     spool.cluster.run_command("ingest", spool.dataset, Spool(spool.cluster).write_file("row.csv", [1]), "--retract")
     spool.write_file("a.csv", [12, 20])
     spool.store_new()

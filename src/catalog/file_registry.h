@@ -23,11 +23,13 @@ struct FileVersion {
   uint64_t last_record_checksum = 0;
   std::vector<uint32_t> record_samples;  // See EndRecords::samples.
   uint64_t size = 0;
-  uint64_t sample_hash = 0;  // Of the first and last bytes.
-  uint64_t status_hash = 0;  // Of the inode, size and times.
-  std::string path;          // Empty if the key implies it, if it is too long, or if the file has copies.
-  std::string ingest_id;     // Empty if unknown.
-  bool is_appended = false;  // Earlier ingests may have stored its first records.
+  uint64_t sample_hash = 0;    // Of the first and last bytes.
+  uint64_t status_hash = 0;    // Of the inode, size and times.
+  std::string path;            // Empty if the key implies it, if it is too long, or if the file has copies.
+  std::string ingest_id;       // Empty if unknown.
+  bool is_size_exact = false;  // The file did not change between the reading of `size` and of its last record.
+  bool is_last_record_complete = false;  // False if unknown.
+  bool is_appended = false;              // Earlier ingests may have stored its first records.
 };
 
 // Replaces any entry with the same key.

@@ -27,17 +27,26 @@ bool is_file_compressed(const std::string& path) {
 // `file` does not start with the records of `version`. Requires that it does not start with its bytes either.
 void check_file_is_new(const TrackedFile& file, const FileVersion& version, bool differs_only_in_last_record) {
   const std::string& path = file.input.path;
-  if (!differs_only_in_last_record && file.records.first_checksum == version.first_record_checksum) return;
-  // The bytes of a file that was compressed afterwards cannot be compared.
-  if (hash_file_sample(path, version.size) != version.sample_hash &&
-      !(differs_only_in_last_record && is_file_compressed(path)))
-    return;
+  const auto has_stored_bytes = [&] {
+    return version.sample_hash != 0 && hash_file_sample(path, version.size) == version.sample_hash;
+  };
+  if (differs_only_in_last_record) {
+    if (version.is_last_record_complete) return;
+    // The bytes of a file that was compressed afterwards cannot be compared.
+    if (version.is_size_exact && !has_stored_bytes() && !is_file_compressed(path)) return;
+  } else {
+    // If the file grew while it was read, `size` can be that of its header alone.
+    const bool has_sampled_record = version.is_size_exact || version.size >= kFileSampleBytes;
+    if (file.records.first_checksum == version.first_record_checksum || !has_sampled_record || !has_stored_bytes())
+      return;
+  }
   // An undo is no remedy, since the batch can also have the new rows of other files.
   throw_error(ErrorCode::kInvalidInput,
               "{} was stored by {}, but its record {} now differs, so nothing is stored. If the options differ, pass "
-              "those of that batch. If the row that ended the file's first {} bytes was incomplete, ingest that "
-              "incomplete row with --retract, and delete the rows above it from the file",
-              path, describe_ingests(version), differs_only_in_last_record ? version.record_count : 1, version.size);
+              "those of that batch. If that row was incomplete{}, ingest the incomplete row with --retract, and delete "
+              "the rows above it from the file",
+              path, describe_ingests(version), differs_only_in_last_record ? version.record_count : 1,
+              version.is_size_exact ? format_text(" when the file had {} bytes", version.size) : "");
 }
 
 }  // namespace
@@ -66,9 +75,8 @@ std::string describe_ingests(const FileVersion& version) {
 }
 
 bool may_start_with(const TrackedFile& file, const FileVersion& version) {
-  // The last record of `version` may have been incomplete.
   return version.record_count <= file.records.count &&
-         have_equal_samples(file.records, version, version.record_count - 1);
+         have_equal_samples(file.records, version, version.record_count - (version.is_last_record_complete ? 0 : 1));
 }
 
 bool may_be_start_of(const TrackedFile& file, const FileVersion& longer_version) {

@@ -92,6 +92,7 @@ std::optional<InputReport> DigestingReader::read_new_records(
     file.records.first_checksum = ends.first_checksum;
     file.records.last_checksum = ends.last_checksum;
     file.records.samples = ends.samples;
+    file.is_size_exact = file.status && !file.has_changed();
     has_changed_prefix |= file.records.count < file.stored_record_count;
   }
   return has_changed_prefix ? std::nullopt : std::optional(std::move(report));

@@ -201,6 +201,7 @@ std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, 
   if (files.empty()) return {};
 
   sample_files(files);
+  evaluate_failpoint("ingest.before_first_read");
   DigestingReader reader(options, files);
   reader.read_new_records(thread_count, [&](Block& block) { return reader.compute_checksums(block); });
   registry.fetch_entries(files | std::views::transform(&TrackedFile::make_content_key) |
@@ -210,6 +211,7 @@ std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, 
   const std::vector<RegistryMatch> replaced_versions = list_replaced_versions(files, registry);
   // This precedes the entries that the loop assumes.
   std::vector<bool> are_stored;
+  are_stored.reserve(files.size());
   for (const TrackedFile& file : files)
     are_stored.push_back(file.records.count == 0 || is_content_stored(file, registry));
 
@@ -219,6 +221,7 @@ std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, 
   for (const auto& [file, is_stored] : std::views::zip(files, are_stored)) {
     const RegistryKey key = file.make_content_key();
     if (is_stored) {
+      unchanged_files.emplace(file.status.value().hash, file);
       add_missing_entries(file, "", registry, entries);
     } else if (untracked_ingest_ids.contains(key)) {
       add_missing_entries(file, untracked_ingest_ids.at(key), registry, entries);

@@ -10,7 +10,6 @@
 namespace tercet {
 namespace {
 
-constexpr uint64_t kSampleBytes = 64 * kKiB;
 constexpr size_t kMaxNameSize = kMaxInputFileNameBytes - kDigestNameSuffixBytes;
 
 // The end of a path tells files apart best.
@@ -56,7 +55,7 @@ std::optional<FileStatus> read_file_status(const std::string& path) {
 uint64_t hash_file_sample(const std::string& path, uint64_t size) {
   const File file = File::open_for_reading(path);
   if (file.get_size() < size) return 0;
-  Bytes sample(std::min(size, kSampleBytes));
+  Bytes sample(std::min(size, kFileSampleBytes));
   file.read_at(0, sample);
   const uint64_t hash = hash_bytes(sample);
   if (size > sample.size()) file.read_at(size - sample.size(), sample);
@@ -91,6 +90,8 @@ FileVersion TrackedFile::make_version(const std::string& ingest_id) const {
           .sample_hash = sample_hash,
           .status_hash = status.value().hash,
           .ingest_id = ingest_id,
+          .is_size_exact = is_size_exact,
+          .is_last_record_complete = is_last_record_complete(),
           .is_appended = stored_record_count > 0 || may_have_grown};
 }
 

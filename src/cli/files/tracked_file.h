@@ -6,6 +6,8 @@
 
 namespace tercet {
 
+inline constexpr uint64_t kFileSampleBytes = 64 * kKiB;
+
 // The count and checksums of a file's records.
 struct FileRecords {
   uint64_t count = 0;
@@ -45,9 +47,12 @@ struct TrackedFile {
   InputFileDigest make_digest() const;
   bool has_changed() const;  // Since `status` was read.
 
+  bool is_last_record_complete() const { return is_size_exact && ends_with_newline; }
   // These two omit a last record that may be incomplete.
-  uint64_t get_complete_record_count() const { return records.count - (ends_with_newline ? 0 : 1); }
-  uint64_t get_complete_checksum() const { return records.checksum - (ends_with_newline ? 0 : records.last_checksum); }
+  uint64_t get_complete_record_count() const { return records.count - (is_last_record_complete() ? 0 : 1); }
+  uint64_t get_complete_checksum() const {
+    return records.checksum - (is_last_record_complete() ? 0 : records.last_checksum);
+  }
 
   InputFile input;
   std::string identity;              // The path, and what else makes its records those of another file.
@@ -55,6 +60,7 @@ struct TrackedFile {
   uint64_t sample_hash = 0;
   bool ends_with_newline = false;
   FileRecords records;
+  bool is_size_exact = false;       // `status` still held after `records` were read.
   std::vector<TrackedFile> copies;  // The other files of this ingest that had the same records, and are skipped.
   // Of the first records, which earlier ingests have stored.
   uint64_t stored_record_count = 0;
