@@ -14,7 +14,7 @@ and last time of each range that a filter can select. Each family's own parser y
 | Fail on any literal below the watermark | Misses `time < WATERMARK`, which gives 0 records. Refuses a job's `time >= WATERMARK` under a batch's wider window, which is the remedy. |
 | Fail whenever a filter with a time bound can select an expired time | Refuses `time < TODAY` for ever after the first expiry, although it asks for no more than a job without a filter. |
 | Give jobs that use a link log's time an implicit lower bound | An export would silently omit live links. |
-| Let a sort output folded times | The reader of the export would get S1. It now needs `allow_expired`. |
+| Refuse a sort that outputs folded times | Built first, since a reader of the export can still sum it by day. But a plain sort is the way to export what is retained, and 0.3.1 documented it. Only its ranks and partitions by time fail. |
 | Do not fold a dataset with further columns | A schema cannot tell `bytes` from `vlan`. A wrong guess would delete live links, whereas folding keeps too much and now misleads no job. |
 
 **Not covered.** A bound on a second `timestamp` column, whose relation to the time column is unknown.

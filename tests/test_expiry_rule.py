@@ -61,8 +61,7 @@ def generate_filter(generator, depth, unused_masks):
 def list_job_fields(column, device):
     """Return jobs that use the timestamp `column` in each possible role, and no other timestamp."""
     return [
-        {"kind": "sort", "key": [column], "columns": [device]},
-        {"kind": "sort", "key": [device], "columns": [device, column], "rank_column": True},
+        {"kind": "sort", "key": [column], "columns": [device], "rank_column": True},
         {"kind": "totals", "group_by": [f"{column}/1d"], "sum": ["flags"]},
         {"kind": "totals", "distinct": [column]},
         {"kind": "percentiles", "column": column, "percentiles": [10, 50]},
@@ -88,8 +87,9 @@ class Case:
                 ({"kind": "totals", "sum": ["flags"]}, False),
                 ({"kind": "components", "columns": list(schema)[:2]}, False),
                 ({"kind": "components", "columns": ["time", "seen"]}, True),
-                ({"kind": "sort", "key": [device]}, True),
-                ({"kind": "sort", "key": [device], "columns": [device], "net": True}, True),
+                ({"kind": "sort", "key": [column]}, False),
+                ({"kind": "sort", "key": [device], "columns": [device, column], "rank_column": True}, False),
+                ({"kind": "sort", "key": [device], "columns": [device], "net": True}, False),
                 ({"kind": "percentiles", "column": device, "percentiles": [50, 100], "group_by": ["flags"]}, None),
             ]
         )
@@ -170,7 +170,9 @@ def test_a_job_fails_with_its_remedies_or_is_right(cluster, is_link_log, seed):
                 failed_cases.append(case)
             else:
                 assert report["state"] == "succeeded", (batch_where, job, report["error"])
-                selected_records = list(filter(case.is_selected, expected_records))
+                # A sort outputs the folded times.
+                input_records = stored_records if job["kind"] == "sort" else expected_records
+                selected_records = list(filter(case.is_selected, input_records))
                 grouping.check_job(job, schema, selected_records, report, output_directory / job["name"])
         return failed_cases
 

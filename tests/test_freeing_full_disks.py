@@ -83,7 +83,7 @@ def test_a_link_log_expires_within_the_reserve(cluster):
     limit_free_space(cluster, BELOW_RESERVE_BYTES)
     cluster.run_command("dataset", "expire", "t", "--before", SECOND_DAY)
     output_directory = cluster.create_path()
-    cluster.run_batch([build_sort_job("t") | {"allow_expired": True}], output_directory)
+    cluster.run_batch([build_sort_job("t")], output_directory)
     parts = read_parts(output_directory / "all")
     assert sorted(device for part in parts for device in part["src_device"].to_pylist()) == list(range(600, 1000))
 

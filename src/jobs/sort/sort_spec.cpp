@@ -190,7 +190,10 @@ SortJob parse_sort_job(const JobSpec& job, const DatasetProfile& dataset) {
 
 JobInput describe_sort_input(const JobSpec& job, const DatasetProfile& dataset) {
   const SortSpec spec = parse_sort_job(job, dataset).spec;
-  return {.where = job.where, .words = spec.terms.list_source_words(dataset.schema, spec.source_words)};
+  // A sort derives only partitions and ranks from its columns. It outputs the records as they are stored.
+  const size_t word_count = spec.outputs.front().has_rank ? spec.key_word_count : spec.get_partition_word_count();
+  const std::vector<uint32_t> words(std::from_range, spec.source_words | std::views::take(word_count));
+  return {.where = job.where, .words = spec.terms.list_source_words(dataset.schema, words)};
 }
 
 std::optional<SortSpec> merge_sort_jobs(std::span<const SortJob> jobs, const SortJob& added_job,
