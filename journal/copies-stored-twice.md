@@ -10,7 +10,8 @@
 | `2 1` becomes `4 3 2 1`, or a sorted file gains rows | The old rows twice | Refused if it still has the stored first and last record |
 | Two logs have the same first record; one grows and is rotated | Its old rows twice | The version at its reused path is a candidate too. |
 | A Delta table appends the same rows again | Half of them | A table's files are immutable and distinct. |
-| A Delta commit of 0 bytes; uncommitted files beside `_spark_metadata` | Rows that the table lacks | Refused |
+| A Delta commit of 0 bytes; uncommitted files beside `_spark_metadata` or `_started_ID` | Rows that the table lacks | Refused |
+| Delta's string partitions `1.10` and `1.1`; a partition column that a file has too | 1.1 twice; the file's value | The log's text |
 
 The remedy for an incomplete row was to undo its batch and ingest that batch's files with a new ID. That stores twice the start of any
 other file that had grown in the batch. The remedy is now a retraction, which touches no other file.

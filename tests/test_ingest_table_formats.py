@@ -129,6 +129,27 @@ def test_partition_values_come_from_the_log(cluster):
         assert read_records(cluster, path, "--schema", schema_path) == [{"n": 0, "site": "paris", "sign": -1}]
 
 
+@pytest.mark.parametrize("file_columns", [{}, {"release": [9]}], ids=["only_in_log", "also_in_file"])
+def test_a_string_partition_keeps_the_text_of_the_log(cluster, file_columns):
+    directory, releases = cluster.create_path(), ["1.10", "1.1", "007"]
+    schema = {"fields": [{"name": "n", "type": "long"}, {"name": "release", "type": "string"}]}
+    write_log_file(directory, f"{0:020}.json", [{"metaData": {"schemaString": json.dumps(schema)}}])
+    for index, release in enumerate(releases):
+        pq.write_table(pa.table(file_columns | {"n": [index]}), directory / f"{index}.parquet")
+        action = {"add": {"path": f"{index}.parquet", "partitionValues": {"release": release}}}
+        write_log_file(directory, f"{index + 1:020}.json", [action])
+    assert [(record["n"], record["release"]) for record in read_records(cluster, directory)] == [*enumerate(releases)]
+
+
+@pytest.mark.parametrize("marker", ["_started_123", "_committed_123"])
+def test_files_beside_a_commit_marker_are_refused_until_exported(cluster, marker):
+    path = write_values(cluster.create_path() / "day=1/part-0.parquet", [1])
+    path.with_name(marker).touch()
+    for argument in (path, *path.parents[:2]):
+        assert "cannot read the Databricks table" in read_error(cluster, argument)
+    assert read_values(cluster, path.rename(cluster.create_path(".parquet"))) == [1]
+
+
 def write_checkpoint(directory, version, layout, actions):
     prefix = f"{version:020}.checkpoint"
     if layout == "single":

@@ -66,7 +66,8 @@ TrackedFile::TrackedFile(InputFile file, bool is_retraction)
     : input(std::move(file)),
       identity((is_retraction ? '-' : '+') + input.canonical_path),
       status(read_file_status(input.canonical_path)) {
-  for (const auto& [name, value] : input.partition_fields) identity += '\0' + name + (value ? '=' + *value : "");
+  for (const auto& [name, value, is_logged, is_string] : input.partition_fields)
+    identity += '\0' + name + (value ? '=' + *value : "");
 }
 
 RegistryKey TrackedFile::make_status_key() const {

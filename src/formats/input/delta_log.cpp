@@ -8,6 +8,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <ranges>
+#include <set>
 
 #include "base/number.h"
 #include "formats/input/byte_stream.h"
@@ -102,6 +103,15 @@ void check_column_mapping(const json& metadata) {
               "column mapping hides dropped columns that the files still have");
 }
 
+std::set<std::string> list_string_columns(const json& metadata) {
+  std::set<std::string> names;
+  if (!metadata.contains("schemaString")) return names;
+  for (const json& field : get_member(json::parse(metadata["schemaString"].get<std::string>()), "fields")) {
+    if (field.at("type") == "string") names.insert(field.at("name").get<std::string>());
+  }
+  return names;
+}
+
 // The files of a log, by version.
 struct LogFiles {
   std::map<uint64_t, Path> commits;
@@ -171,6 +181,10 @@ class LogReplay {
   DeltaSnapshot take_snapshot() {
     check_protocol(protocol_);
     check_column_mapping(metadata_);
+    const std::set<std::string> string_columns = list_string_columns(metadata_);
+    for (DeltaFile& file : snapshot_ | std::views::values) {
+      for (PartitionField& field : file.partition_fields) field.is_string = string_columns.contains(field.name);
+    }
     return std::move(snapshot_);
   }
 
@@ -189,7 +203,7 @@ class LogReplay {
     const json values = get_member(action, "partitionValues");
     for (const auto& [name, value] : values.items()) {
       const std::string text = value.is_null() ? "" : value.get<std::string>();
-      file.partition_fields.emplace_back(name, text.empty() ? std::nullopt : std::optional(text));
+      file.partition_fields.emplace_back(name, text.empty() ? std::nullopt : std::optional(text), /*is_logged=*/true);
     }
     return file;
   }

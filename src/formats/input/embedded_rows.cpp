@@ -58,7 +58,7 @@ class RowSpool {
  public:
   RowSpool(const RowContainer& container, const InputFile& file, const InputOptions& options)
       : container_(container), options_(options) {
-    for (const auto& [name, value] : file.partition_fields) {
+    for (const auto& [name, value, is_logged, is_string] : file.partition_fields) {
       if (normalize_name(name) == normalize_name(sign_name_))
         directory_sign_ = value ? std::string_view(*value) : kNullText;
     }

@@ -11,6 +11,8 @@ namespace tercet {
 struct PartitionField {
   std::string name;
   std::optional<std::string> value;  // Absent for a null.
+  bool is_logged = false;            // A table's log gives the value, so it replaces the file's field of that name.
+  bool is_string = false;            // The table's schema declares so.
 };
 
 struct InputFile {

@@ -159,7 +159,7 @@ std::unique_ptr<Table> open_table(const InputFile& file, const InputOptions& opt
   table->decompressor_size = stream->get_decompressor_size();
   if (const auto rows = file.export_schema ? std::nullopt : extract_table_rows(*table, file, options))
     table = open_embedded_table(*rows);
-  for (const PartitionField& field : file.partition_fields) table->add_constant_field(field.name, field.value);
+  for (const PartitionField& field : file.partition_fields) table->add_constant_field(field);
   table->file_name = Path(file.path).filename();
   table->is_export_part = file.export_schema != nullptr;
   return table;

@@ -56,6 +56,7 @@ ArrayPointer decode_unannotated_text(const ArrayPointer& array) {
 ColumnType infer_field_type(const Table& table, FieldBatch& sample, size_t field_index) {
   if (sample.find_array(field_index) == nullptr) {
     const auto texts = sample.get_texts(field_index);
+    if (table.string_field_indexes.contains(field_index)) return infer_text_type(texts, /*is_typed_as_text=*/true);
     // JSON writers quote 64-bit integers, which lose nothing as numbers, unlike "15.10" or "+33".
     const bool is_typed_as_text = table.quoted_number_field_names.contains(table.field_names[field_index]) &&
                                   std::ranges::any_of(texts, [](std::string_view text) {

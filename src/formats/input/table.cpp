@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "formats/input/arrow_column.h"
+#include "formats/input/input_files.h"
 
 namespace tercet {
 namespace {
@@ -105,10 +106,13 @@ bool Table::has_field(std::string_view name) const {
   return !match_field_name(field_names, name).empty() || !match_field_name(nested_field_names, name).empty();
 }
 
-void Table::add_constant_field(const std::string& name, std::optional<std::string> value) {
-  if (has_field(name)) return;
-  constant_fields_.emplace(field_names.size(), std::move(value));
-  field_names.push_back(name);
+void Table::add_constant_field(const PartitionField& field) {
+  if (!field.is_logged && has_field(field.name)) return;
+  const size_t index = std::ranges::find(field_names, field.name) - field_names.begin();
+  constant_fields_.emplace(index, field.value);
+  if (field.is_string) string_field_indexes.insert(index);
+  if (index < field_names.size()) return;
+  field_names.push_back(field.name);
   is_field_selected.push_back(false);
 }
 
@@ -116,6 +120,7 @@ void Table::fill_constant_fields(FieldBatch& batch) const {
   batch.texts.resize(field_names.size());
   if (!batch.arrays.empty()) batch.arrays.resize(field_names.size());
   for (const auto& [index, value] : constant_fields_) {
+    if (!batch.arrays.empty()) batch.arrays[index] = nullptr;
     if (is_field_selected[index])
       batch.texts[index].assign(batch.row_count, value ? std::string_view(*value) : kNullText);
   }

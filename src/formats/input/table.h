@@ -84,6 +84,8 @@ using Chunk = std::move_only_function<void(ChunkContext&)>;
 // Returns the next chunk, or an empty one at the end. One thread calls it at a time.
 using ChunkStream = std::move_only_function<Chunk()>;
 
+struct PartitionField;
+
 // An open input file. It must outlive its streams and chunks. Errors do not name the file.
 class Table {
  public:
@@ -99,8 +101,9 @@ class Table {
   // Returns field_names and nested_field_names.
   std::vector<std::string> list_known_names() const;
   bool has_field(std::string_view name) const;
-  // Adds a field with one value, or a null, in every row, unless the file has a field of that name.
-  void add_constant_field(const std::string& name, std::optional<std::string> value);
+  // Adds a field with one value, or a null, in every row, unless the file has a field of that name that it does not
+  // replace.
+  void add_constant_field(const PartitionField& field);
   // Completes a batch that a chunk has decoded.
   void fill_constant_fields(FieldBatch& batch) const;
 
@@ -126,6 +129,7 @@ class Table {
   // JSON only. The fields that have a number as a string in one of the first records.
   std::set<std::string, std::less<>> quoted_number_field_names;
   std::set<size_t> device_field_indexes;  // In JSON, their NaN is null, and an object or array is an error.
+  std::set<size_t> string_field_indexes;  // The constant fields that are declared as strings.
   std::set<size_t> exact_field_indexes;   // Those of select_exact_field.
   std::string file_name;                  // Without directories.
   std::string zeek_log_name;              // From the #path line, or empty.

@@ -27,6 +27,16 @@ std::string_view detect_table_format(const Path& directory) {
   return {};
 }
 
+// Databricks writes _started_ID and _committed_ID beside the files of each transaction.
+bool has_commit_markers(const Path& directory) {
+  std::error_code error;
+  return std::ranges::any_of(filesystem::directory_iterator(directory, error), [](const Path& path) {
+    const std::string name = path.filename();
+    const std::string prefix = name.substr(0, name.find_last_not_of("0123456789") + 1);
+    return prefix != name && (prefix == "_started_" || prefix == "_committed_");
+  });
+}
+
 }  // namespace
 
 TableResolver::LoggedTable* TableResolver::find_table(const Path& directory) {
@@ -72,7 +82,11 @@ bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
   const Path entry_path = filesystem::canonical(named_path.parent_path()) / named_path.filename();
   for (const Path& path : {entry_path, Path(file.canonical_path)}) {
     LoggedTable* table = find_table(path.parent_path());
-    if (table == nullptr) continue;
+    if (table == nullptr) {
+      if (plain_directories_.insert(path.parent_path()).second && has_commit_markers(path.parent_path()))
+        refuse_table({path.parent_path(), "Databricks"}, "its files can have replaced or uncommitted rows");
+      continue;
+    }
     const DeltaSnapshot& snapshot = load_snapshot(*table);
     const auto entry = snapshot.find(path);
     if (entry == snapshot.end()) {

@@ -33,6 +33,7 @@ class TableResolver {
 
   std::map<Path, std::shared_ptr<LoggedTable>> tables_;  // By each directory that was examined; null outside a table.
   std::map<Path, std::set<Path>> added_directories_;     // By the directory of their table.
+  std::set<Path> plain_directories_;                     // Those that were checked for commit markers.
   std::set<Path> resolved_paths_;
 };
 
