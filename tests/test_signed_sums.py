@@ -1,6 +1,7 @@
-"""Signed columns can be summed, such as the counts that an export, pandas or DuckDB writes."""
+"""Signed columns can be sums and weights, such as the counts that an export, pandas or DuckDB writes."""
 
 import random
+from collections import Counter
 
 import pyarrow as pa
 import pytest
@@ -30,6 +31,8 @@ def test_the_count_of_an_ingested_totals_export_can_be_summed(cluster, tmp_path,
     cluster.run_command("totals", dataset, "--group-by", "port", "--output", tmp_path, "--format", file_format)
     cluster.run_command("ingest", f"rollup_{file_format}", tmp_path)
     assert compute_totals(cluster, f"rollup_{file_format}", sum=["count"]) == [{"count": 3, "sum_count": "3"}]
+    (job,) = cluster.run_json("f2", f"rollup_{file_format}", "--key", "port", "--weight", "count")["jobs"]
+    assert (job["result"]["estimate"], job["has_negative_keys"]) == ("11", True)
 
 
 @pytest.mark.parametrize("record_count", [1, 3, 4095])
@@ -69,3 +72,40 @@ def test_percentiles_rank_signed_sums_per_bin(cluster):
     (report,) = client.run_batch({"jobs": [job | {"percentiles": [0, 50, 100], "sum_per": bins}]})["jobs"]
     (row,) = pa.Table.from_batches(client.read_output(report["job_id"])).to_pylist()
     assert [row["p0"], row["p50"], row["p100"]] == [-7, -1, 5]
+
+
+@pytest.mark.parametrize("record_count", [999, 400_000])
+def test_signed_weights_give_the_results_of_their_magnitudes_with_inverted_signs(cluster, record_count):
+    generator = random.Random(record_count)
+    keys = [generator.choice([generator.randrange(5), generator.getrandbits(40)]) for _ in range(record_count)]
+    signs = generator.choices([1, -1], [9, 1], k=record_count)
+    narrow = [generator.randint(-500, 1000) for _ in keys]
+    weights = {"narrow": pa.array(narrow, pa.int32()), "wide": pa.array([value << 53 for value in narrow])}
+    magnitudes = {name: pa.array(map(abs, array.to_pylist()), pa.uint64()) for name, array in weights.items()}
+    inverted_signs = [-sign if value < 0 else sign for sign, value in zip(signs, narrow, strict=True)]
+    jobs = [
+        {"name": f"{fields['kind']}_{weight}_{rounds}", "key": ["key"], "weight": weight, "rounds": rounds, "seed": 1}
+        | fields
+        for weight in weights
+        for rounds in (1, 3)
+        for fields in ({"kind": "f2"}, {"kind": "heavy_hitters", "phi": 0.05})
+    ]
+    results = []
+    for columns in (weights | {"sign": signs}, magnitudes | {"sign": inverted_signs}):
+        dataset = ingest_columns(cluster, columns | {"key": keys})
+        results.append(
+            [job["result"] for job in cluster.run_batch([job | {"dataset": dataset} for job in jobs])["jobs"]]
+        )
+    assert results[0] == results[1]
+    totals = Counter()
+    for key, sign, value in zip(keys, signs, narrow, strict=True):
+        totals[key] += sign * value
+    square_sum = sum(total**2 for total in totals.values())
+    for job, result in zip(jobs, results[0], strict=True):
+        shift = 53 if job["weight"] == "wide" else 0
+        if job["kind"] == "f2":
+            assert int(result["lower_bound"]) <= square_sum << 2 * shift <= int(result["upper_bound"])
+        else:
+            assert [int(item["weight"]) for item in result["items"]] == [
+                total << shift for _, total in totals.most_common(5)
+            ]

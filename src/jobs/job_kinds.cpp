@@ -118,7 +118,7 @@ std::vector<JobKind> list_sketch_kinds() {
                                 .expected_byte_share = kPartialFillShare,
                                 .has_own_disk_check = true};
   const JobField key{"key", kTextList, "Key columns; an address may be masked, as in src_addr/24/48"};
-  const JobField weight{"weight", kText, "An unsigned column; by default each record weighs 1"};
+  const JobField weight{"weight", kText, "An integer column; by default each record weighs 1"};
   const JobField epsilon{"epsilon", kNumber, "Error bound"};
   const JobField delta{"delta", kNumber, "Probability of missing the bound"};
   const auto summarize_estimate = [](const Json& result) { return format_member(result, "estimate"); };

@@ -97,21 +97,18 @@ class GroupedJobParser {
 
   void add_sum(size_t column, std::string_view field) {
     const auto& [name, type] = schema_.columns[column];
-    const Word zero_word = type.kind == TypeKind::kI32   ? encode_i32(0)
-                           : type.kind == TypeKind::kI64 ? encode_i64(0)
-                                                         : 0;
-    check_input(type.is_unsigned() || zero_word != 0,
+    const auto bounds = find_integer_bounds(dataset_, column);
+    check_input(bounds.has_value(),
                 "field \"{}\": column \"{}\" has type {}; a sum needs a signed or unsigned integer column", field, name,
                 format_column_type(type));
-    const WordBounds bounds = get_column_bounds(dataset_, column)[0];
-    const Word negative_magnitude = zero_word - std::min(bounds.minimum, zero_word);
-    const Word magnitude = std::max({std::max(bounds.maximum, zero_word) - zero_word, negative_magnitude, Word{1}});
+    const Word magnitude = std::max<Word>(bounds->max_magnitude, 1);
     const auto bit_count = static_cast<uint32_t>(std::bit_width(magnitude));
     Figure figure{.first_value = static_cast<uint32_t>(spec_.value_bounds.size()), .limb_count = 0, .is_sum = true};
     for (uint32_t shift = 0; shift < bit_count; shift += spec_.limb_bit_count, ++figure.limb_count) {
-      const bool is_signed = negative_magnitude > 0 && shift + spec_.limb_bit_count >= bit_count;
+      const bool is_signed = bounds->may_be_negative && shift + spec_.limb_bit_count >= bit_count;
       const Word mask = is_signed ? ~Word{0} : (Word{1} << std::min(spec_.limb_bit_count, bit_count - shift)) - 1;
-      parsed_.source.limbs.push_back({static_cast<uint32_t>(schema_.get_first_word(column)), shift, zero_word, mask});
+      parsed_.source.limbs.push_back(
+          {static_cast<uint32_t>(schema_.get_first_word(column)), shift, bounds->zero_word, mask});
       if (is_signed) {
         const Word max_total = record_count_ * ((magnitude >> shift) + 1);  // The shift rounds a negative value down.
         spec_.value_bounds.push_back({encode_i64(0) - max_total, encode_i64(0) + max_total});

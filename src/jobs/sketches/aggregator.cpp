@@ -44,9 +44,11 @@ class CounterAggregator final : public Aggregator {
 
   std::span<uint16_t> add_rows(const BlockKeys& keys, RowSet rows, RowList& /*buffer*/) override {
     const HashArrays& half = keys.hashed.halves[get_aggregation().hash_half];
-    table_.add_records(spec_.uses_low_codes ? half.low_codes : half.codes,
-                       get_input().get_weight_halves(get_aggregation().weight_index), get_input().get_row_count(),
-                       rows);
+    const size_t weight_index = get_aggregation().weight_index;
+    alignas(64) std::array<uint32_t, kMaxBlockRowCount + kArrayPaddingBytes> codes;
+    table_.add_records(
+        get_input().apply_weight_signs(weight_index, spec_.uses_low_codes ? half.low_codes : half.codes, codes.data()),
+        get_input().get_weight_halves(weight_index), get_input().get_row_count(), rows);
     if (table_.is_full()) drain_table();
     return {};
   }
@@ -72,7 +74,7 @@ class CountMinAggregator final : public Aggregator {
     const size_t weight_index = get_aggregation().weight_index;
     const auto sum_sign = [&](bool is_retraction) {
       return sum_weights(input.get_weight_halves(weight_index),
-                         intersect_rows(rows.bitmap, input.get_insertions(), is_retraction, bitmap_));
+                         intersect_rows(rows.bitmap, input.get_added_rows(weight_index), is_retraction, bitmap_));
     };
     const Int128 inserted_weight = sum_sign(false);
     get_totals().net_weight += inserted_weight - sum_sign(true);

@@ -32,9 +32,9 @@ class Algorithm {
   virtual Step build_first_step() = 0;
   // `reports` has one element per reduction of the last step.
   virtual Outcome process_reports(std::span<const Report> reports) = 0;
+  const Query& get_query() const { return query_; }
 
  protected:
-  const Query& get_query() const { return query_; }
   const Resources& get_resources() const { return resources_; }
   bool has_small_input() const { return resources_.record_count <= kMaxSmallRecordCount; }
 

@@ -58,16 +58,42 @@ WeightHalves BlockInput::get_weight_halves(size_t weight_index) {
   WeightHalves& halves = forms_[weight_index].halves;
   const std::optional<uint32_t> word = weights_[weight_index].word;
   if (!word || halves.low != nullptr) return halves;
+  const Word* words = block_->get_words(*word);
+  if (const Word zero_word = weights_[weight_index].zero_word; zero_word != 0) {
+    Word* const magnitudes = &signed_weights_[weight_index * stride_];  // Unused until get_signed_weights.
+    RowBitmap added_rows = insertions_;
+    for (size_t row = 0; row < row_count_; ++row) {
+      const bool is_negative = words[row] < zero_word;
+      magnitudes[row] = is_negative ? zero_word - words[row] : words[row] - zero_word;
+      added_rows[row / 64] ^= static_cast<uint64_t>(is_negative) << row % 64;
+    }
+    if (added_rows != insertions_) forms_[weight_index].added_rows = added_rows;
+    words = magnitudes;
+  }
   uint32_t* const low = &halves_[2 * weight_index * stride_];
-  uint32_t* const high = narrow_words(block_->get_words(*word), 0, row_count_, low) ? low + stride_ : nullptr;
-  if (high != nullptr) narrow_words(block_->get_words(*word), 32, row_count_, high);
+  uint32_t* const high = narrow_words(words, 0, row_count_, low) ? low + stride_ : nullptr;
+  if (high != nullptr) narrow_words(words, 32, row_count_, high);
   return halves = {.low = low, .high = high};
+}
+
+const RowBitmap& BlockInput::get_added_rows(size_t weight_index) {
+  get_weight_halves(weight_index);
+  const std::optional<RowBitmap>& added_rows = forms_[weight_index].added_rows;
+  return added_rows ? *added_rows : insertions_;
+}
+
+const uint32_t* BlockInput::apply_weight_signs(size_t weight_index, const uint32_t* codes, uint32_t* buffer) {
+  const RowBitmap& added_rows = get_added_rows(weight_index);
+  if (&added_rows == &insertions_) return codes;
+  for (size_t row = 0; row < row_count_; ++row)
+    buffer[row] = (codes[row] & ~1U) | (has_row(added_rows.data(), row) ? 1 : 0);
+  return buffer;
 }
 
 SignedWeights BlockInput::get_signed_weights(size_t weight_index) {
   SignedWeights& weights = forms_[weight_index].signed_weights;
   if (weights.words != nullptr) return weights;
-  return weights = apply_signs(get_weight_halves(weight_index), insertions_.data(), row_count_,
+  return weights = apply_signs(get_weight_halves(weight_index), get_added_rows(weight_index).data(), row_count_,
                                &signed_weights_[weight_index * stride_]);
 }
 
@@ -77,7 +103,7 @@ const uint8_t* BlockInput::get_rarities(size_t weight_index) {
   generate_random_values(derive_cipher_key(random_seed_, random_stream_count_++), random_values);
   uint8_t* const rarities = &rarities_[weight_index * stride_];
   compute_rarities(random_values.data(), get_weight_halves(weight_index),
-                   {insertions_.data(), divide_rounding_up(row_count_, 64)}, rarities);
+                   {get_added_rows(weight_index).data(), divide_rounding_up(row_count_, 64)}, rarities);
   return forms_[weight_index].rarities = rarities;
 }
 

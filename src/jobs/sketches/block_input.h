@@ -19,7 +19,12 @@ class BlockInput {
   size_t get_row_count() const { return row_count_; }
   const RowBitmap& get_insertions() const { return insertions_; }
   RowSet get_filter_rows(size_t filter_index) const { return filter_rows_[filter_index]; }
+  // Returns magnitudes. A negative weight inverts its record's sign in each of the forms below.
   WeightHalves get_weight_halves(size_t weight_index);
+  // Returns the rows whose magnitude is added, and not subtracted.
+  const RowBitmap& get_added_rows(size_t weight_index);
+  // Returns `codes` with get_added_rows in their lowest bits. `buffer` holds the result if it differs.
+  const uint32_t* apply_weight_signs(size_t weight_index, const uint32_t* codes, uint32_t* buffer);
   SignedWeights get_signed_weights(size_t weight_index);
   // See compute_rarities. The random values depend on no seed, so chosen data cannot evade a sample.
   const uint8_t* get_rarities(size_t weight_index);
@@ -27,6 +32,7 @@ class BlockInput {
  private:
   struct WeightForms {
     WeightHalves halves;
+    std::optional<RowBitmap> added_rows;  // Only if a weight is negative.
     SignedWeights signed_weights;
     const uint8_t* rarities = nullptr;
   };

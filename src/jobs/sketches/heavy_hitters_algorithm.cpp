@@ -74,7 +74,7 @@ class HeavyHittersAlgorithm final : public Algorithm {
  private:
   bool do_keys_fit_cache() const { return get_query().max_key_count <= kMaxCachedKeyCount; }
   bool has_sketch() const { return !has_small_input() && !do_keys_fit_cache() && get_query().job.round_budget >= 2; }
-  bool has_retractions() const { return get_resources().retraction_count > 0; }
+  bool has_retractions() const { return get_resources().retraction_count > 0 || get_query().may_have_negative_weights; }
   bool can_resample() const { return has_retractions() && get_query().job.round_budget >= 3 && !is_resampled_; }
   NetLayout get_net_layout() const { return {true, static_cast<uint32_t>(key_layout_.get_packed_word_count())}; }
   uint64_t get_item_bytes() const {

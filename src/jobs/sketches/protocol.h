@@ -32,6 +32,7 @@ struct KeySpec {
 
 struct WeightSpec {
   std::optional<uint32_t> word;  // Without one, every weight is 1.
+  Word zero_word = 0;            // The encoding of 0, which is not 0 for a signed type.
   bool operator==(const WeightSpec&) const = default;
 };
 

@@ -66,12 +66,15 @@ Query parse_query(const JobSpec& job, const DatasetProfile& dataset, size_t thre
     const std::string name = reader.read_string("weight");
     const size_t column = reader.read_field("weight", [&](const Json&) {
       const size_t index = schema.get_column_index(name);
-      check_input(schema.columns[index].type.is_unsigned(), "column \"{}\" has type {}, not an unsigned integer type",
-                  name, format_column_type(schema.columns[index].type));
+      check_input(find_integer_bounds(dataset, index).has_value(),
+                  "column \"{}\" has type {}, not a signed or unsigned integer type", name,
+                  format_column_type(schema.columns[index].type));
       return index;
     });
-    query.weight.word = schema.get_first_word(column);
-    query.weight_bit_count = std::bit_width(get_column_bounds(dataset, column)[0].maximum);
+    const IntegerBounds bounds = find_integer_bounds(dataset, column).value();
+    query.weight = {schema.get_first_word(column), bounds.zero_word};
+    query.weight_bit_count = std::bit_width(bounds.max_magnitude);
+    query.may_have_negative_weights = bounds.may_be_negative;
   }
   if (job.kind == "heavy_hitters") {
     query.phi = reader.read_number("phi");
@@ -251,7 +254,8 @@ class BatchRunner {
     JobState& job = jobs_.at(index);
     if (std::exchange(job.is_first_step, false)) {
       context_.record_selected_count(index, reports[0].totals.get_net_count());
-      if (reports[0].totals.retraction_count == 0) job.has_negative_keys = false;
+      if (reports[0].totals.retraction_count == 0 && !job.algorithm->get_query().may_have_negative_weights)
+        job.has_negative_keys = false;
     }
     if (job.nets_all_keys && reports[0].sample.is_complete()) job.has_negative_keys = false;
     if (std::ranges::any_of(reports, &Report::has_negative_keys)) job.has_negative_keys = true;

@@ -19,8 +19,9 @@ struct Query {
   JobSpec job;
   std::vector<ColumnTerm> key;
   WeightSpec weight;
-  uint8_t weight_bit_count = 0;  // Of the greatest weight; 0 without a weight column.
-  bool has_short_key = false;    // If so, the packed key is one word, and never has all bits set.
+  uint8_t weight_bit_count = 0;  // Of the greatest magnitude; 0 without a weight column.
+  bool may_have_negative_weights = false;
+  bool has_short_key = false;  // If so, the packed key is one word, and never has all bits set.
   double epsilon = 0;
   double delta = 0;
   double phi = 0;
