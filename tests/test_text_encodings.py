@@ -1,4 +1,4 @@
-"""The error for text that is not UTF-8 names its encoding, and a command that converts it."""
+"""Input in UTF-16 with a byte order mark is read. The error for other text that is not UTF-8 names a conversion."""
 
 import gzip
 import json
@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from support.cluster import TERCET_PROGRAM
-from support.dry_run import read_error, read_rows
+from support.dry_run import preview_input, read_error, read_rows
 from test_ingest_lldp import format_table
 
 # The name in the error, Python's codec, and the byte order mark.
@@ -26,7 +26,24 @@ def convert_as_advised(message, name, content):
     return subprocess.run(command.split(), input=content, capture_output=True, check=True).stdout
 
 
-@pytest.mark.parametrize(("name", "codec", "mark"), ENCODINGS)
+@pytest.mark.parametrize("codec", ["utf-16-le", "utf-16-be"])
+@pytest.mark.parametrize("text", LINK_TEXTS.values(), ids=LINK_TEXTS)
+def test_utf16_with_a_byte_order_mark_is_read(tmp_path, text, codec):
+    (path := tmp_path / "links").write_bytes(content := f"\ufeff{text}".encode(codec))
+    assert read_rows(path) == read_rows(gzip.compress(content)) == ["sw1,café"]
+    assert read_rows(f"\ufeff上 title\n{text}".encode(codec), "--skip-lines=1") == ["sw1,café"]
+    assert "odd size" in read_error(content[:-1])
+    assert "unpaired surrogate" in read_error(content + "\ud83d".encode(codec, "surrogatepass"))
+
+
+@pytest.mark.parametrize("header", ["label", "note"])
+def test_a_surrogate_pair_can_span_two_reads(header):
+    value = "\U0001f4e1" * 100
+    document = preview_input((f"{header}\r\n" + f"{value}\r\n" * 20_000).encode("utf-16"))
+    assert (document["record_count"], document["records"][0][header]) == (20_000, value)
+
+
+@pytest.mark.parametrize(("name", "codec", "mark"), [entry for entry in ENCODINGS if entry[0] != "UTF-16"])
 @pytest.mark.parametrize("text_format", LINK_TEXTS)
 def test_an_input_file_in_another_encoding(tmp_path, text_format, name, codec, mark):
     content = (mark + LINK_TEXTS[text_format]).encode(codec)

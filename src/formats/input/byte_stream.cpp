@@ -9,6 +9,8 @@
 #define ZSTD_STATIC_LINKING_ONLY
 #include <zstd.h>
 
+#include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
 #include <cstring>
 
 namespace tercet {
@@ -81,8 +83,37 @@ size_t ByteStream::read_source(char* output, size_t size) {
   return total_size;
 }
 
+void ByteStream::decode_utf16(std::endian byte_order) {
+  utf16_byte_order_ = byte_order;
+  utf16_bytes_ = std::exchange(lookahead_, {});
+}
+
+bool ByteStream::read_utf16() {
+  constexpr size_t kStepSize = 64 * kKiB;
+  const size_t old_size = utf16_bytes_.size();
+  utf16_bytes_.resize(old_size + kStepSize);
+  const size_t read_size = read_source(utf16_bytes_.data() + old_size, kStepSize);
+  utf16_bytes_.resize(old_size + read_size);
+  const bool is_last = read_size < kStepSize;
+  check_input(!is_last || utf16_bytes_.size() % 2 == 0, "the UTF-16 file has an odd size; it is truncated");
+  std::u16string units(utf16_bytes_.size() / 2, 0);
+  std::memcpy(units.data(), utf16_bytes_.data(), 2 * units.size());
+  if (utf16_byte_order_ != std::endian::native) std::ranges::transform(units, units.begin(), std::byteswap<char16_t>);
+  if (!is_last && (units.back() & 0xFC00) == 0xD800) units.pop_back();  // Its low surrogate is in the next step.
+  utf16_bytes_.erase(0, 2 * units.size());
+  try {
+    lookahead_ += boost::locale::conv::utf_to_utf<char>(units, boost::locale::conv::stop);
+  } catch (const boost::locale::conv::conversion_error&) {
+    throw_error(ErrorCode::kInvalidInput, "the UTF-16 file has an unpaired surrogate; it is truncated or corrupt");
+  }
+  return !is_last;
+}
+
 std::string_view ByteStream::peek_bytes(size_t size) {
-  if (const size_t old_size = lookahead_.size(); old_size < size) {
+  if (utf16_byte_order_) {
+    while (lookahead_.size() < size && read_utf16()) {
+    }
+  } else if (const size_t old_size = lookahead_.size(); old_size < size) {
     lookahead_.resize(size);
     lookahead_.resize(old_size + read_source(lookahead_.data() + old_size, size - old_size));
   }
@@ -101,9 +132,10 @@ void ByteStream::skip_lines(size_t line_count, char line_end) {
 }
 
 size_t ByteStream::read_bytes(char* output, size_t size) {
+  if (utf16_byte_order_) peek_bytes(size);
   size_t total_size = lookahead_.copy(output, size);
   skip_bytes(total_size);
-  if (total_size < size) total_size += read_source(output + total_size, size - total_size);
+  if (total_size < size && !utf16_byte_order_) total_size += read_source(output + total_size, size - total_size);
   has_short_read_ |= total_size < size;
   position_ += total_size;
   return total_size;

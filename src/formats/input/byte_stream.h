@@ -4,7 +4,9 @@
 #include <arrow/result.h>
 
 #include <atomic>
+#include <bit>
 #include <functional>
+#include <optional>
 
 #include "base/error.h"
 #include "base/file.h"
@@ -39,6 +41,8 @@ class ByteStream final : public arrow::io::InputStream {
   std::string_view peek_bytes(size_t size);
   // Consumes bytes that peek_bytes returned.
   void skip_bytes(size_t size) { lookahead_.erase(0, size); }
+  // Converts all unconsumed bytes from UTF-16 to UTF-8. Reads throw kInvalidInput for invalid UTF-16.
+  void decode_utf16(std::endian byte_order);
   // Consumes `line_count` lines. Throws kInvalidInput if there are fewer.
   void skip_lines(size_t line_count, char line_end);
   size_t get_skipped_line_count() const { return skipped_line_count_; }
@@ -60,6 +64,8 @@ class ByteStream final : public arrow::io::InputStream {
 
  private:
   size_t read_source(char* output, size_t size);
+  // Appends converted text to lookahead_. Returns false at the end.
+  bool read_utf16();
 
   File file_;
   int descriptor_ = 0;
@@ -67,6 +73,8 @@ class ByteStream final : public arrow::io::InputStream {
   std::shared_ptr<arrow::io::InputStream> decompressor_;
   std::atomic<uint64_t>* progress_bytes_ = nullptr;
   std::string lookahead_;
+  std::optional<std::endian> utf16_byte_order_;
+  std::string utf16_bytes_;       // Read, but not yet converted.
   size_t decompressor_size_ = 0;  // Estimated from the window of the first frame.
   size_t skipped_line_count_ = 0;
   int64_t position_ = 0;

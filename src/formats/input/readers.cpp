@@ -58,8 +58,15 @@ std::string_view detect_format(const Path& path, std::string_view head, const In
   return "text";
 }
 
-// Consumes a byte order mark and the lines of --skip-lines. Throws if the file does not start as UTF-8 text does.
+// Consumes a byte order mark and the lines of --skip-lines. Throws unless the file starts as UTF-8 text does, or
+// with the mark of UTF-16.
 void skip_text_prefix(ByteStream& stream, const InputOptions& options) {
+  // The mark of UTF-32LE starts with that of UTF-16LE.
+  if (stream.peek_bytes(2) == "\xff\xfe" && stream.peek_bytes(4) != "\xff\xfe\0\0"sv) {
+    stream.decode_utf16(std::endian::little);
+  } else if (stream.peek_bytes(2) == "\xfe\xff") {
+    stream.decode_utf16(std::endian::big);
+  }
   const std::string_view head = trim_spaces(stream.peek_bytes(kProbeSize));
   check_input(!head.starts_with("\0\0\0\0"sv),
               "the file starts with NUL bytes, from damage or from logrotate's copytruncate; store the rest with: "
