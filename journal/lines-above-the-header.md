@@ -27,7 +27,17 @@ next line is a common name.
 above `host`; a comment above one text column with an uncommon name; one word directly above `fqdn,2024,2025`. The 58 sample and
 regression inputs give the same records or refusals as with 0.3.1.
 
-**Still a convention.** Without a schema or `--no-header`, a first row of only text is the header, unless it can be a link. One
+**Second check.** 22 titles above 18 tables, with and without a blank line and a spreadsheet's padding, gave 1,584 files. A title with
+commas above a narrow table was taken for the header, and the error named a bad value instead of `--skip-lines`. A title above one column,
+and a first record such as `sw1.example.org`, became the header with exit status 0.
+
+| Option | Result |
+| --- | --- |
+| The text row directly above the first typed record is always the header | Rejected without a trial: `host,vlan` above `router,trunk` would lose a record. It now only selects the `--skip-lines` of the error. |
+| Refuse every table of only text without a common name | Rejected without a trial: it refuses ordinary tables in any other language. It applies to one column, where nothing else tells a header from a record. |
+| Use the test for prose of `check_titles` for every line above a header | Chosen. `Link inventory, March` needs no option again. |
+
+**Still a convention.** Without a schema or `--no-header`, a first row of three or more plain words, such as `web,paris,dell`, is the header. One
 uncommon word above it is a title.
 
 **Test.** `tests/test_ingest_headers.py`.

@@ -8,6 +8,7 @@ column can hold.
 **Unchanged.** A layout with a fixed meaning keeps its schema and reports its other fields: a collector's file, a file with all columns of
 `flow`, an edge list without a header, and the port settings of SONiC's link table.
 
-**Cost.** A link file with nulls in a further field needs `--drop`. Later files of the dataset need the further fields too.
+**Cost.** A JSON or Parquet link file with nulls in a further field needs `--drop`. So did a CSV with a blank speed at first; such a field is now
+a string. Later files of the dataset need the further fields too.
 
 **Test.** `keeps_its_further_fields` in `tests/test_ingest_collectors.py`.

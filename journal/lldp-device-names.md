@@ -15,3 +15,6 @@ Removing every domain by default would rename the devices of existing datasets, 
 **Not covered.** Names in separate ingests are not compared.
 
 **Test.** `tests/test_ingest_lldp.py`.
+
+A pager's `--More--` or an escape sequence before an entry became part of the device's name. Such a line is now refused. Removing them
+would need a terminal emulator.

@@ -18,6 +18,9 @@ has an offset. A real collector's file has further fields, or a time as a number
 also rewritten without an offset. It then has the same content as an Akvorado table, which must need no option. A rate under an unlisted name is
 only reported as a field that was not stored.
 
+`--apply-sampling-rate` at first did nothing if the rate or the counters had unlisted names. That is now an error for the ingest, and not for each file,
+so that a directory may mix sampled and unsampled files.
+
 **Cost.** A collector's file with a `sign` field needs `--apply-sampling-rate`. An unrelated table with `sample_rate` and `size_bytes` needs
 `--no-sampling-rate`.
 

@@ -210,6 +210,13 @@ def test_a_sampling_rate_after_the_first_records_is_noticed(preview_files, row):
     assert "--no-sampling-rate" in preview_files(content, is_refused=True)
 
 
+@pytest.mark.parametrize("header", ["bytes,sampling", "frame_size,sampling_rate"])
+def test_apply_sampling_rate_is_refused_if_it_changes_no_value(preview_files, header):
+    message = preview_files(f"{header}\n7,100\n", "--apply-sampling-rate", is_refused=True)
+    assert "name these fields sampling_rate and bytes" in message
+    assert list_values(preview_files("bytes,sampling_rate\n7,100\n", "--apply-sampling-rate"), "bytes") == [700]
+
+
 def test_a_sampling_rate_multiplies_only_counters_and_never_overflows(preview_files):
     row = {"bytes_sent": 7, "pkts": 1.5, "bytes_per_packet": 7, "sample_rate": 100}
     (record,) = preview_files(format_csv(row), "--apply-sampling-rate")["records"]
@@ -376,8 +383,22 @@ def test_a_link_file_keeps_its_further_fields(preview_files, encode, devices):
     expected = dict(zip(("src_device", "dst_device"), devices.values(), strict=True)) | fields
     assert preview_files(encode(fields | devices))["records"] == [expected]
     content = encode(fields | devices | {"vlan": 1}, fields | devices | {"vlan": None})
-    assert '--drop "vlan"' in preview_files(content, is_refused=True)
+    if encode is format_csv:
+        assert preview_files(content)["records"] == [expected | {"vlan": "1"}, expected | {"vlan": ""}]
+    else:
+        assert '--drop "vlan"' in preview_files(content, is_refused=True)
     assert preview_files(content, "--drop=vlan")["records"] == [expected] * 2
+
+
+def test_a_mixed_or_repeated_field_of_a_link_file_loses_no_value(preview_files):
+    assert list_values(preview_files("src_device,dst_device,vlan\na,b,1\nb,c,all\nc,d,2\n"), "vlan") == [
+        "1",
+        "all",
+        "2",
+    ]
+    content = "src_device,port,dst_device,port\na,e1,b,e2\n"
+    assert '--drop "port"' in preview_files(content, is_refused=True)
+    assert preview_files(content, "--drop=port")["records"] == [{"src_device": "a", "dst_device": "b", "sign": 1}]
 
 
 def test_drop_omits_a_field_that_no_column_holds(preview_files):

@@ -52,6 +52,66 @@ def test_a_plain_title_needs_no_option(separator, header, rows):
         assert read_rows(f"{title}{header}\n{rows}".replace(",", separator)) == rows.split(), title
 
 
+def pad_lines(text):
+    """Give each line the same field count, as a spreadsheet does."""
+    count = max(line.count(",") for line in text.splitlines())
+    return "".join(line + "," * (count - line.count(",")) + "\r\n" for line in text.splitlines())
+
+
+@pytest.mark.parametrize(
+    ("header", "rows"),
+    [
+        *ORDINARY_TABLES,
+        ("Customer,Bytes", "acme,5\nglobex,6\n"),
+        ("Host,Port,Bytes", "web,80,5\ndb,5432,6\nmail,25,7\n"),
+    ],
+    ids=lambda text: text[:12],
+)
+def test_a_title_in_prose_needs_no_option(header, rows):
+    for title in [
+        "Link inventory, March",
+        "Generated on January 5, 2026",
+        "Generated,2026-01-05",
+        "Site:,Paris\nBy:,al",
+    ]:
+        for text in [f"{title}\n{header}\n{rows}", f"Network report\n{title}\n\n{header}\n{rows}"]:
+            assert read_rows(text) == read_rows(pad_lines(text)) == rows.split(), text
+
+
+@pytest.mark.parametrize("title", ["Author,alice", "Paris,Lyon,Nice", "Report\nalice,week 5,2026"])
+def test_a_title_with_the_width_of_a_typed_table_names_skip_lines(title):
+    text = pad_lines(f"{title}\nHost,Site,Bytes\nweb,paris,5\ndb,lyon,6\n")
+    assert read_rows(text, list_skip_options(read_error(text))[0]) == ["web,paris,5", "db,lyon,6"]
+
+
+@pytest.mark.parametrize("header", ["host,vlan", "host, vlan", "Host Name,VLAN"])
+def test_an_invalid_first_record_does_not_become_the_header(header):
+    text = f"{header}\nrouter,trunk\nr2,10\nr3,20\n"
+    assert 'value "trunk"' in read_error(text, list_skip_options(read_error(text))[1])
+
+
+@pytest.mark.parametrize("title", ["Report", "Assets of site A", "Top talkers, Paris, March 2026"])
+def test_a_title_above_only_text_does_not_become_the_header(title):
+    header, *rows = ["Asset,Maker,OS", "web,dell,bsd", "db,hp,aix"] if "," in title else ["Asset", "FOC1", "JPE2"]
+    text = "\n".join([title, header, *rows])
+    assert read_rows(text, "--header", list_skip_options(read_error(text))[0]) == rows
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "sw1.example.org\nsw2.example.org\n",
+        "alice\nbob\n",
+        "paris,sw1,router\nlyon,sw2,firewall\n",
+        "sw1,Gi0/1,sw2,Gi0/2,trunk\nsw3,Gi0/3,sw4,Gi0/4,access\n",
+    ],
+)
+def test_a_first_record_of_only_text_does_not_become_the_header(text):
+    assert "--header or --no-header" in read_error(text)
+    assert read_rows(text, "--header") == text.split()[1:]
+    assert read_rows(text, "--no-header", *["--keep=column3"] * ("," in text)) == text.split()
+
+
 def test_a_trailing_separator_needs_no_option():
     assert read_rows(f"asset,town,vendor,os\n{TEXT_ROWS}".replace("\n", ",\n")) == TEXT_ROWS.split()
 
@@ -103,9 +163,7 @@ def test_a_short_header_is_refused(rows):
     assert read_rows(f"host,site,role,kind\n{rows}".replace("gateway", "10.0.0.1"))[1:] == rows.split()[1:]
 
 
-@pytest.mark.parametrize(
-    "title", ["Author,alice\n", "Author,alice\n\n", "Link inventory, March\n", "Site:,Paris\nDay:,2026-01-05\n"]
-)
+@pytest.mark.parametrize("title", ["Author,alice\n", "Author,alice\n\n"])
 def test_a_title_of_several_values_needs_skip_lines_only_above_text(title):
     assert read_rows(f"{title}fqdn,port,size,protocol\n{TYPED_ROWS}") == TYPED_ROWS.split()
     text = f"{title}fqdn,town,vendor,os\n{TEXT_ROWS}"
@@ -127,9 +185,10 @@ def test_a_title_of_several_values_needs_skip_lines_only_above_text(title):
     ],
 )
 def test_skip_lines_selects_one_of_two_headers(prefix, text):
-    title_option, header_option = list_skip_options(read_error(prefix + text))
+    title_option, *header_options = list_skip_options(message := read_error(prefix + text))
+    header_options += re.findall(r"with (--header)", message)
     assert read_rows(prefix + text, title_option) == text.splitlines()[2:]
-    assert read_rows(prefix + text, header_option) == text.splitlines()[1:]
+    assert read_rows(prefix + text, *header_options) == text.splitlines()[1:]
 
 
 def test_a_header_of_mostly_empty_names_is_not_a_title():
@@ -163,7 +222,7 @@ def test_a_narrower_table_above_the_header_is_refused():
 
 
 @pytest.mark.parametrize(
-    "text", ["Traffic report, March\nhost,port,size\nr1,80,5\n", "Traffic of all four sites\nhost port size\nr1 80 5\n"]
+    "text", ["Traffic report,March\nhost,port,size\nr1,80,5\n", "Traffic of all four sites\nhost port size\nr1 80 5\n"]
 )
 def test_a_title_that_is_taken_for_the_header_names_skip_lines(text):
     assert read_rows(text, *list_skip_options(read_error(text, "--header"))) == ["r1,80,5"]

@@ -100,3 +100,11 @@ def test_a_truncated_domain_is_removed():
     text = format_table("sw1#", ["sw2.campus.example.org"], is_ios=True) + format_table("sw2#", ["ap"], is_ios=True)
     assert "--device-names short" in read_error(text)
     assert read_rows(text, "--device-names=short") == ["sw1,sw2", "sw2,ap"]
+
+
+@pytest.mark.parametrize("output", ["--More--        ", "\x1b[7m--More--\x1b[m\r\x1b[K", " --More-- " + "\b" * 10])
+def test_terminal_output_does_not_become_part_of_a_name(output):
+    text = format_table("sw1# ", ["sw2", "sw3"])
+    assert "terminal length 0" in read_error(text.replace("sw3", output + "sw3"))
+    assert "terminal length 0" in read_error("\x1b[?1034h" + text)
+    assert read_rows(text) == ["sw1,sw2", "sw1,sw3"]

@@ -17,10 +17,12 @@ using Rows = std::span<const std::vector<std::string>>;
 // Words that are common in the names of fields, and rare in the names of devices.
 constexpr std::string_view kHeaderWords =
     "address category child city class code comment country customer description dest destination device domain dst "
-    "end first fqdn from "
-    "group host hostname id interface item key kind label left local message name neighbor neighbour node note owner "
-    "parent peer port region remote right role router second service site source src start state status switch tag "
-    "target text title to type user value word";
+    "email end first fqdn from "
+    "group host hostname id interface item key kind label left local location mac message model name neighbor "
+    "neighbour node note owner "
+    "parent path peer port region remote right role router second serial service site source src start state status "
+    "switch tag "
+    "target text title to type url user username value word";
 
 // What a record has in place of a missing number or time, after normalize_name.
 constexpr auto kMissingValueWords =
@@ -63,7 +65,24 @@ bool has_header_names(std::span<const std::string> names, Rows records) {
                              [&](const std::string& word) { return header_words.contains(word); });
 }
 
+// Returns true for text such as sw1, example.org or Gi0/1, as opposed to words.
+bool is_identifier(std::string_view text) { return text.find_first_of("0123456789./:@") != text.npos; }
+
+// Returns true if `values` have an identifier, and each is an identifier or not as a value below it is.
+bool has_record_form(std::span<const std::string> values, Rows records) {
+  return std::ranges::any_of(values, is_identifier) &&
+         std::ranges::all_of(std::views::iota(size_t{0}, values.size()), [&](size_t index) {
+           return std::ranges::any_of(records, [&](const auto& record) {
+             return index < record.size() && is_identifier(record[index]) == is_identifier(values[index]);
+           });
+         });
+}
+
 }  // namespace
+
+bool starts_with_names(Rows rows) {
+  return std::ranges::none_of(rows[0], is_identifier) && has_header_names(rows[0], rows.subspan(1));
+}
 
 std::vector<std::string> split_words(std::string_view name) {
   std::string text;
@@ -95,6 +114,21 @@ bool has_field_types(std::span<const std::string> values, Rows records) {
   return balance >= 0;
 }
 
+std::optional<size_t> find_typed_table_header(Rows rows) {
+  // The last rows decide the types, since titles can outnumber the records of a short file.
+  const Rows records = rows.last((rows.size() + 1) / 2);
+  for (size_t index = 0; index + 1 < rows.size(); ++index) {
+    const auto is_record = [&](const std::vector<std::string>& values) {
+      return values.size() == rows.back().size() && std::ranges::any_of(values, is_typed_value) &&
+             has_field_types(values, records);
+    };
+    if (!is_record(rows[index + 1])) continue;
+    if (classify_first_row(rows.subspan(index)) == RowKind::kHeader) return index;
+    if (is_record(rows[index])) break;
+  }
+  return std::nullopt;
+}
+
 RowKind classify_first_row(Rows rows) {
   if (std::ranges::any_of(rows[0], is_typed_value)) return RowKind::kValues;
   if (has_name_above_typed_field(rows[0], rows.subspan(1))) return RowKind::kHeader;
@@ -114,8 +148,9 @@ std::optional<bool> infer_has_header(Rows rows, char separator) {
     // names, and pandas writes ",0,1" above an index and unnamed columns.
     const auto devices = std::span(names).first(std::min<size_t>(names.size(), 2));
     const bool has_record_types =
-        records.empty() || std::ranges::all_of(std::views::iota(size_t{0}, devices.size()), [&](size_t index) {
-          return is_typed_value(devices[index]) == is_mostly_typed(records, index);
+        records.empty() || std::ranges::all_of(std::views::iota(size_t{0}, names.size()), [&](size_t index) {
+          return (index >= devices.size() && !is_typed_value(names[index])) ||
+                 is_typed_value(names[index]) == is_mostly_typed(records, index);
         });
     const bool is_link = !names[0].empty() && has_record_types && std::ranges::any_of(devices, [&](const auto& name) {
       return has_digit(name) || is_repeated(name);
@@ -124,7 +159,10 @@ std::optional<bool> infer_has_header(Rows rows, char separator) {
   }
   if (std::ranges::any_of(std::views::iota(size_t{0}, names.size()), std::bind_front(is_mostly_typed, records)))
     return true;
-  if (std::ranges::any_of(names, is_repeated) || separator == ' ') return std::nullopt;
+  if (std::ranges::any_of(names, is_repeated) || separator == ' ' || has_record_form(names, records))
+    return std::nullopt;
+  // Above one column, neither a title nor a record differs from a header in its field count.
+  if (names.size() == 1 && is_long(names[0]) && !has_only_common_names(names, records)) return std::nullopt;
   const bool may_be_link =
       names.size() == 2 || (names.size() > 2 && names.size() <= kMaxEdgeListFieldCount && has_digit(names[0]));
   return may_be_link && !has_header_names(names, records) ? std::nullopt : std::optional(true);

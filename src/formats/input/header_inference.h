@@ -25,6 +25,12 @@ bool is_typed_value(std::string_view text);
 // Returns true if `values` have a number, time or address in at least half of the fields in which `records` mostly do.
 bool has_field_types(std::span<const std::string> values, std::span<const std::vector<std::string>> records);
 
+// Returns true if the first of `rows` has only words, of which one is common in field names and absent below it.
+bool starts_with_names(std::span<const std::vector<std::string>> rows);
+
+// Returns the index of the RowKind::kHeader row directly above the first records with numbers, times or addresses.
+std::optional<size_t> find_typed_table_header(std::span<const std::vector<std::string>> rows);
+
 // In ascending order of the evidence that a row is a header.
 enum class RowKind : uint8_t {
   kValues,       // It has a number, time or address.

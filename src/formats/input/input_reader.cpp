@@ -122,6 +122,7 @@ struct InputReader::State {
   InputReport report;
   std::vector<std::pair<Position, Position>> end_positions;  // Of the chunks of `report.end_records`.
   std::set<std::string> unstored_keys;
+  bool has_sampled_counters = false;
 
   Error name_file_in_error(size_t file_index, const std::exception& exception) const {
     const std::string& path = input.files[file_index].path;
@@ -267,6 +268,7 @@ struct InputReader::State {
       run_at_position({node.key(), 0, 0}, [&] { mapper.finish_file(); });
       lock.lock();
       report.notes.merge(mapper.description.notes);
+      has_sampled_counters |= mapper.description.has_sampled_counters;
     }
   }
 
@@ -412,6 +414,9 @@ InputReport InputReader::read_blocks(size_t thread_count, const BlockConsumer& c
   if (state_->error) std::rethrow_exception(state_->error);
   check_invariant(state_->unfinished_files.empty(), "{} input files are still open", state_->unfinished_files.size());
   InputReport& report = state_->report;
+  check_input(state_->options.applies_sampling_rate != true || state_->has_sampled_counters || report.record_count == 0,
+              "--apply-sampling-rate would change no value, since no file has both a sampling rate and a counter; name "
+              "these fields sampling_rate and bytes or packets, or omit the option");
   if (!state_->unstored_keys.empty())
     report.notes.insert(describe_unstored_fields({std::from_range, state_->unstored_keys}));
   if (const auto& paths = state_->input.temporary_paths; !paths.empty())

@@ -35,6 +35,14 @@ bool is_column_header(std::string_view line) {
          trim_spaces(line.substr(kDeviceHeading.size())).starts_with(kInterfaceHeading);
 }
 
+// Throws if `text` has a pager's prompt or a terminal's control sequence, which would become part of a name.
+void check_terminal_output(std::string_view text) {
+  check_input(!text.contains("--More--") && text.find_first_of("\x1b\b\r\a") == kNotFound,
+              "{:?} has a pager's prompt or terminal control characters; remove them, or log only printable output "
+              "after `terminal length 0`",
+              text.substr(0, 80));
+}
+
 // Reads a log line by line. Its errors do not name the line.
 class LldpParser {
  public:
@@ -87,6 +95,7 @@ class LldpParser {
 
   // A name can have spaces. NX-OS puts a long one on its own line, and IOS truncates it at the next column.
   void read_entry(std::string_view line, std::string_view content) {
+    check_terminal_output(content);
     const size_t interface_offset = header_.find(kInterfaceHeading);
     const size_t hold_time_offset = header_.find("Hold-time");
     const bool is_aligned =
@@ -113,6 +122,7 @@ class LldpParser {
   }
 
   void add_link(std::string_view neighbor, bool fills_column) {
+    check_terminal_output(prompt_.device);
     links.push_back({device_names_.resolve_name(prompt_.device, /*may_be_truncated=*/false, options_.removes_domains),
                      device_names_.resolve_name(neighbor, fills_column, options_.removes_domains)});
   }

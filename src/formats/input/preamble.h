@@ -21,9 +21,14 @@ struct SampleRow {
 // Returns the fields of the `rows` that are not comments.
 std::vector<std::vector<std::string>> list_row_fields(std::span<const SampleRow> rows);
 
+// Returns the index of the header or first record in `rows`, which have no comments and mostly `field_count` fields.
+// Throws if a row can be a title or the header.
+size_t find_first_row(std::span<const SampleRow> rows, size_t field_count, char separator, const InputOptions& options);
+
 // Returns `first_row_index`, which is that of the first complete row, or the index of a comment above it that is the
 // header. Throws if two lines can be the header.
-size_t select_header(std::span<const SampleRow> rows, size_t first_row_index, const InputOptions& options);
+size_t select_header(std::span<const SampleRow> rows, size_t first_row_index, char separator,
+                     const InputOptions& options);
 
 // Throws if a line above `rows[header_index]` can be a record, or the header of another table.
 void check_titles(std::span<const SampleRow> rows, size_t header_index, char separator);

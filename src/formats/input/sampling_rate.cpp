@@ -61,6 +61,7 @@ SamplingRule select_sampling_rule(Table& table, const CounterOrigin& origin, con
   std::erase_if(names, [](const std::string& name) { return !is_rate_name(name); });
   const bool is_unapplied =
       !origin.unapplied_rate_name.empty() && (names.empty() || table.has_field(origin.unapplied_rate_name));
+  description.has_sampled_counters = is_unapplied || !names.empty();
   // Any JSON record can introduce the key.
   if (is_unapplied || names.empty()) names = {std::string(is_unapplied ? origin.unapplied_rate_name : "sampling_rate")};
   // Output has a sign field, and no collector writes one.

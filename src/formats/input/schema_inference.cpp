@@ -86,6 +86,15 @@ ColumnType infer_field_type(const Table& table, FieldBatch& sample, size_t field
   return infer_text_type(sample.get_texts(field_index), is_string);
 }
 
+// A link's further field is often blank or mixed, as a VLAN is. It is then a string, which holds every value.
+ColumnType infer_link_field_type(const Table& table, FieldBatch& sample, size_t field_index) {
+  if (!table.is_delimited_text) return infer_field_type(table, sample, field_index);
+  const auto texts = sample.get_texts(field_index);
+  return infer_text_type(texts, std::ranges::any_of(texts, [](std::string_view text) {
+                           return is_null(text) || (!is_typed_value(text) && !has_number_separators(text));
+                         }));
+}
+
 // Returns the two fields of an edge list, if the table is one.
 std::optional<std::array<size_t, 2>> find_device_fields(const Table& table, const InputOptions& options) {
   const auto get_name = [&](const std::string& name) {
@@ -182,7 +191,10 @@ Schema infer_schema(Table& table, const InputOptions& options) {
                                    });
     if (name.empty() || has_mapped_member || boost::iequals(name, "sign")) continue;
     check_input(has_types, "{}", kNoRowsMessage);
-    schema.columns.push_back({name, infer_field_type(table, sample, index)});
+    check_input(!device_schema || !schema.find_column(name),
+                "two fields have the name \"{0}\"; rename one, or pass --drop {0:?}", field_name);
+    schema.columns.push_back(
+        {name, device_schema ? infer_link_field_type(table, sample, index) : infer_field_type(table, sample, index)});
   }
   for (const auto& [name, text] : options.constants) {
     if (name != "sign" && !schema.find_column(name))

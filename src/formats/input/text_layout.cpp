@@ -198,14 +198,7 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, cons
     if (count == 1 || (separator == ' ' && 2 * score.first <= candidate.rows.size())) score = {};
     if (field_count == 0 || score > best_score) best = std::move(candidate), field_count = count, best_score = score;
   }
-  // A title has fewer fields than the rows, or mostly empty ones. --skip-lines leaves none.
-  const auto first_row = std::ranges::find_if(best.rows, [&](const SampleRow& row) {
-    return options.skipped_line_count || (row.fields.size() + 1 >= field_count &&
-                                          2 * row.count_values() > std::min<size_t>(field_count, 2 * field_count - 2));
-  });
-  check_input(first_row != best.rows.end(),
-              "most fields of the first rows are empty; pass --skip-lines with the number of lines above the header or "
-              "first record");
+  const auto first_row = best.rows.begin() + find_first_row(best.rows, field_count, best.dialect.separator, options);
   const Candidate with_comments = split_head(head, best.dialect.separator, kSampleRowCount, options);
   if (const auto index = options.has_header == false ? std::nullopt : find_row_number_header(with_comments.rows)) {
     check_input(options.has_header.has_value(),
@@ -218,13 +211,22 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, cons
       options.has_header ? options.has_header : infer_has_header(list_row_fields(rows), best.dialect.separator);
   if (!has_header.has_value() && std::ranges::any_of(options.field_names | std::views::values, is_position_name))
     has_header = false;
+  const size_t first_row_index =
+      std::ranges::find(with_comments.rows, first_row->line_number, &SampleRow::line_number) -
+      with_comments.rows.begin();
+  const auto find_header_index = [&] {
+    return select_header(with_comments.rows, first_row_index, best.dialect.separator, options);
+  };
+  // One column is no edge list, so its comment can be the header.
+  if (!has_header.has_value() && field_count == 1 && find_header_index() != first_row_index) has_header = true;
   // Only a header has titles above it.
   const bool has_title = has_header != true && first_row != best.rows.begin() &&
                          std::prev(first_row)->fields.size() < field_count && !best.rows[0].line.starts_with("sep=");
   const std::string skip_option = has_title ? format_text("--skip-lines {} with ", first_row->line_number - 1) : "";
   check_input(has_header.has_value(),
-              "line {}: cannot tell whether \"{:.80}\" is a header or a record; pass {}--header or --no-header",
-              first_row->line_number, trim_spaces(first_row->line), skip_option);
+              "line {}: cannot tell whether \"{:.80}\" is a header or a record; pass {}--header or --no-header{}",
+              first_row->line_number, trim_spaces(first_row->line), skip_option,
+              has_title ? "" : format_text(", or --skip-lines {} if it is a title", first_row->line_number));
   check_input(
       !has_title, "line {}: expected {} fields, found {}: \"{:.80}\"; if it is a title, pass {}--header or --no-header",
       best.rows[0].line_number, field_count, best.rows[0].count_values(), trim_spaces(best.rows[0].line), skip_option);
@@ -236,10 +238,7 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, cons
                 rows[1].line_number, rows[0].fields.size(), rows[1].fields.size(), trim_spaces(rows[0].line),
                 rows[1].line_number - 1);
   }
-  const size_t first_row_index =
-      std::ranges::find(with_comments.rows, first_row->line_number, &SampleRow::line_number) -
-      with_comments.rows.begin();
-  return build_header_layout(with_comments, select_header(with_comments.rows, first_row_index, options));
+  return build_header_layout(with_comments, find_header_index());
 }
 
 }  // namespace
