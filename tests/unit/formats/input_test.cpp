@@ -168,9 +168,7 @@ TEST_F(InputTest, RejectsMalformedFilesByCause) {
       {"a,c\n1,2\n", "no field matches the column b"},
       {"1,2\n3,4\n", "--no-header"},
       {"1,2\na,b\n3,4\n", "precedes the header"},
-      {"\xff\xfe"
-       "a\0,\0b\0"s,
-       "UTF-16"},
+      {"a\0,\0b\0"s, "UTF-16"},
       {"\x0c\xa5\x01\0"s, "nfdump -r FILE -o csv"},
       {"Date first seen   Duration Proto\n", "nfdump -r FILE -o csv"},
       {"[{\"a\":1,\"b\":2},\n", "truncated"},
