@@ -1,7 +1,7 @@
 """A dead worker is decommissioned while other workers are dead too."""
 
 from support.cluster import wait_until
-from support.storage import assert_dataset_equals, count_copies, generate_rows, ingest_rows
+from support.storage import assert_dataset_equals, count_copies_after_decommission, generate_rows, ingest_rows
 from test_decommission import request_drain
 
 
@@ -18,6 +18,5 @@ def test_a_dead_worker_leaves_once_the_live_machines_have_two_copies(start_clust
     wait_until(lambda: request_drain(cluster, "worker-2")["remaining_segment_count"], "one copy does not suffice")
     cluster.start_process("worker-1")
     cluster.timeout_seconds = 120
-    cluster.run_command("cluster", "decommission", "worker-2")
-    assert min(count_copies(cluster, ["worker-0", "worker-1"]).values()) == 2
+    assert count_copies_after_decommission(cluster, "worker-2", ["worker-0", "worker-1"]) == 2
     assert_dataset_equals(cluster, "t", tables)

@@ -8,6 +8,7 @@ from support.storage import (
     assert_dataset_equals,
     configure_storage,
     count_copies,
+    count_copies_after_decommission,
     generate_rows,
     ingest_rows,
     list_segment_files,
@@ -104,6 +105,5 @@ def test_data_moves_to_an_empty_worker_and_off_a_decommissioned_one(start_cluste
         lambda: measure_stored_bytes(cluster, "worker-3") >= 0.75 * share_bytes, "worker-3 has most of its share"
     )
     wait_for_copies(cluster, 2)
-    cluster.run_command("cluster", "decommission", "worker-0")
-    assert min(count_copies(cluster, ["worker-1", "worker-2", "worker-3"]).values()) >= 2
+    assert count_copies_after_decommission(cluster, "worker-0", ["worker-1", "worker-2", "worker-3"]) >= 2
     assert_dataset_equals(cluster, "t", tables)

@@ -135,6 +135,24 @@ def count_copies(cluster, worker_ids=("*",)):
     return collections.Counter(path.name for name in worker_ids for path in list_segment_files(cluster, name))
 
 
+def count_copies_after_decommission(cluster, worker_id, other_ids):
+    """Decommission `worker_id`, and return the lowest copy count on `other_ids` of a live segment of dataset "t".
+
+    Files that the catalog does not list, such as a compaction's unfinished output, do not count. If a compaction
+    commits meanwhile, then either its inputs or its outputs were live when the files were listed.
+    """
+    groups_before = list_groups(cluster)
+    cluster.run_command("cluster", "decommission", worker_id)
+    cluster.pause_processes(other_ids)  # Otherwise the listing can miss a copy that moves between two workers.
+    copy_counts = count_copies(cluster, other_ids)
+    for other_id in other_ids:
+        cluster.resume_process(other_id)
+    return max(
+        min(copy_counts[f"{group['id']}.segment"] for group in groups)
+        for groups in (groups_before, list_groups(cluster))
+    )
+
+
 def wait_for_copies(cluster, copy_count, worker_ids=("*",)):
     """Wait until the disks hold `copy_count` copies of each live segment, and nothing else."""
 
