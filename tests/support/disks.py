@@ -61,6 +61,7 @@ def inject_system_call_fault(cluster, process_id, calls, fault, paths=()):
     """Apply a `fault` of strace, such as error=EIO, to the process's `calls`: all of them, or those on `paths`."""
     if not has_strace():
         pytest.skip("needs strace and the permission to attach it")
+    cluster.has_injected_fault = True
     options = ["-e", f"trace={calls}", "-e", f"inject={calls}:{fault}", *(f"--trace-path={path}" for path in paths)]
     with attach_strace(cluster.get_pid(process_id), options) as tracer:
         assert tracer.poll() is None, f"strace cannot attach to {process_id}"

@@ -11,6 +11,7 @@ class FailpointGate:
 
     def __init__(self, cluster, name):
         self.path = cluster.failpoint_directory / name
+        cluster.has_injected_fault = True
         os.mkfifo(self.path)
 
     def try_open_writer(self):
