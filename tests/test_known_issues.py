@@ -69,9 +69,8 @@ def test_unreported_input_is_charged_after_its_worker_dies(start_cluster):
     assert report["retry_bytes"] > 0
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="etcd compacts no raft entry for 30 s after a rejoin")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd compacts no raft entry for 30 s after a rejoin")
 def test_etcds_leader_frees_old_raft_entries_after_a_member_rejoins(start_cluster):
-    """The bug does not show if the puts take more than 30 s."""
     cluster = start_cluster(1, coordinator_count=3)
     cluster.wait_until_healthy()
     history, leader_id = EtcdHistory(cluster), cluster.wait_for_leader("metadata")
@@ -91,11 +90,15 @@ def test_etcds_leader_frees_old_raft_entries_after_a_member_rejoins(start_cluste
             list(pool.map(lambda _: send_requests(count // 32, "POST", "/v3/kv/put", body), range(32)))
 
     put_values(5_760)  # The leader compacts its log, so the follower rejoins from a snapshot.
-    cluster.kill_process(follower_id)
-    cluster.start_process(follower_id)
-    history.check_member(follower_id)
     put_values(512, 2**17)
-    put_values(6_400)  # Those 64 MiB are now older than the 5,500 entries that a member keeps.
+    put_values(4_352)
+    # The next puts make those 64 MiB older than the 5,500 entries that a member keeps. Each rejoin precedes only as
+    # many as trigger one compaction, so that its 30 s do not expire on a slow host.
+    for _ in range(4):
+        cluster.kill_process(follower_id)
+        cluster.start_process(follower_id)
+        history.check_member(follower_id)
+        put_values(512)
     metrics = send_requests(1, "GET", "/metrics")
     heap_bytes = float(re.search(r"^go_memstats_heap_alloc_bytes (.+)", metrics, re.MULTILINE)[1])
     assert heap_bytes < 64 * 2**20

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/failpoint.h"
+
 namespace tercet {
 namespace {
 
@@ -51,6 +53,7 @@ void FailureDetector::record_check(Clock::time_point now) {
   const Clock::duration gap = now - std::exchange(check_time_, now);
   const double decay_factor = std::exp2(-FractionalSeconds(gap).count() / kPeakHalfLifeSeconds);
   peak_delay_seconds_ = std::max(peak_delay_seconds_ * decay_factor, get_delay_seconds(gap, kMaxCheckDelaySeconds));
+  if (evaluate_failpoint("membership.extend_timeout")) peak_delay_seconds_ = kMaxHeartbeatDelaySeconds;
   if (gap <= kHeartbeatInterval) return;
   // This process was stalled, and the workers' heartbeats are still queued.
   for (auto& [id, contact] : contacts_) {
