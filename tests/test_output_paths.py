@@ -25,6 +25,8 @@ STDOUT_COMMANDS = [
     "export night.0 --output",
     "batch results night --output",
 ]
+URLS = ["s3://lake/night", "S3A://lake", "file:///night", "web+hdfs://lake/night", "gs:/lake"]
+URLS += ["simplecache::s3://lake", "arrow_hdfs://lake", " s3://lake"]
 
 
 def run_in(directory, *arguments):
@@ -40,7 +42,7 @@ def check_refusal(directory, command, path):
 
 @pytest.mark.parametrize("command", DIRECTORY_COMMANDS + STDOUT_COMMANDS)
 def test_a_url_is_refused(tmp_path, command):
-    for url in ("s3://lake/night", "S3A://lake", "file:///night", "web+hdfs://lake/night", "gs:/lake"):
+    for url in URLS:
         check_refusal(tmp_path, command, url)
 
 

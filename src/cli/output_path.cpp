@@ -7,8 +7,8 @@
 namespace tercet {
 
 std::string describe_output_path_error(const std::string& path) {
-  // A path library, such as Python's, turns "s3://lake" into "s3:/lake".
-  static const std::regex url_pattern("^[A-Za-z][A-Za-z0-9+.-]*:/");
+  // A path library, such as Python's, turns "s3://lake" into "s3:/lake". Schemes can be chained with "::".
+  static const std::regex url_pattern(R"(^\s*[A-Za-z][\w+.:-]*:/)");
   if (path != kStdoutPath && !std::regex_search(path, url_pattern)) return "";
   return format_text("expected a local path, but {:?} {}; for a local path of that name, pass {:?}", path,
                      path == kStdoutPath ? "means stdout" : "is a URL", "./" + path);
