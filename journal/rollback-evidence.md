@@ -29,6 +29,7 @@ Only the chosen ones were built.
 | Wait for every worker at each cold start | A large site would always need `--force`, which then protects nothing. |
 | Clients keep their last position | It protects only a client that saw the lost ingest, and a deliberate restore must reset every client. |
 | **A worker's position file names its own inode and birth time** | Chosen. Each write makes a new inode, so a copy in place shows too. A copy counts as an empty disk until a serving leader sends a position. |
+| **Each append of commit records replaces a second such file** | Chosen. Positions are written every 10 s at most, and `rsync` keeps an unchanged file: without this, 7 of 24 restores right after an ingest were served. Writing the position with each append would cost two fsyncs. |
 | Acknowledge on three or four recorders | The loss of two or three recorders with half of the workers would stop ingest, which goes on today. |
 | Acknowledge on 1% of the machines plus two | Twelve deliveries for every commit, and eleven dead machines can block the start. |
 | **Acknowledge on four recorders, or else on `witness_count` machines** | Chosen |

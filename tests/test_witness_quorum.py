@@ -1,5 +1,7 @@
 """From nine machines on, a change has enough witnesses for a cold start to do without a recorder."""
 
+import filecmp
+import shutil
 import subprocess
 
 import pytest
@@ -77,6 +79,41 @@ def test_a_third_witness_reveals_a_rollback_while_a_recorder_is_dead(start_clust
     assert_dataset_equals(cluster, "t", TABLES)
 
 
+def restore_changed_files(backup_directory, directory, is_in_place):
+    """Restore as `rsync --checksum --delete` does, and with `is_in_place` as its `--inplace` does."""
+    for path in sorted(directory.rglob("*"), reverse=True):
+        if not (backup_directory / path.relative_to(directory)).exists():
+            path.rmdir() if path.is_dir() else path.unlink()
+    for source in sorted(backup_directory.rglob("*")):
+        path = directory / source.relative_to(backup_directory)
+        if source.is_dir():
+            path.mkdir(exist_ok=True)
+        elif not path.exists() or not filecmp.cmp(source, path, shallow=False):
+            if not is_in_place:
+                path.unlink(missing_ok=True)
+            shutil.copy2(source, path)
+
+
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_a_restore_of_only_the_changed_files_confirms_no_rollback(start_cluster, is_in_place):
+    cluster = start_loaded_cluster(start_cluster, 9)
+    process_ids = CONTROL_PLANE + list_worker_ids(range(1, 9))
+    backups = back_up_processes(cluster, process_ids)
+    cluster.set_failpoint("catalog_position.before_write", "error")  # As if the positions were not due yet.
+    cluster.run_command("cluster", "up")
+    ingest_rows(cluster, "t", TABLES[1], "--batch-id", "after-backup")
+    path = cluster.get_data_directory("worker-0") / "commit_records"
+    wait_until(lambda: b"after-backup" in path.read_bytes(), "worker-0 has the commit record")
+    cluster.stop_cluster()
+    cluster.clear_failpoints()
+    for process_id, backup_directory in backups.items():
+        restore_changed_files(backup_directory, cluster.get_data_directory(process_id), is_in_place)
+    start_processes(cluster, process_ids)
+    assert_leader_waits(cluster, "worker-0 must confirm")
+    cluster.start_process("worker-0")
+    wait_until(lambda: "worker 0 has a commit record" in wait_for_refusal(cluster), "worker-0 reveals the rollback")
+
+
 def test_one_snapshot_does_not_hide_a_change_of_the_recorders(start_cluster):
     cluster = start_loaded_cluster(start_cluster, 9)
     process_ids = CONTROL_PLANE + list_worker_ids(range(5))
@@ -97,3 +134,14 @@ def test_two_survivors_ingest_once_the_dead_workers_are_decommissioned(start_clu
     cluster.run_command("cluster", "decommission", *dead_ids)
     ingest_rows(cluster, "t", TABLES[1])
     assert_dataset_equals(cluster, "t", TABLES[1:])
+
+
+def test_an_ingest_with_too_few_witnesses_names_its_remedy(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, 9)
+    dead_ids = list_worker_ids(range(2, 9))
+    kill_simultaneously(cluster, dead_ids)
+    result = cluster.finish_command(start_ingest(cluster, "t", TABLES[1], "--batch-id", "late"), expected_status=1)
+    assert "start or decommission the workers that are down" in result.stderr
+    start_processes(cluster, dead_ids)
+    assert ingest_rows(cluster, "t", TABLES[1], "--batch-id", "late")["duplicate"]
+    assert_dataset_equals(cluster, "t", TABLES)

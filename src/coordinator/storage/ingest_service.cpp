@@ -401,7 +401,7 @@ CommitUploadRequest::Response IngestService::commit_upload(const CommitUploadReq
     if (std::min(age, services_.replicas.get_leader_age()) < kReplicationTimeout) return {};
     throw_error(is_duplicate ? ErrorCode::kUnavailable : ErrorCode::kIo,
                 "batch \"{}\" is in the catalog but not acknowledged, because too few machines have its commit "
-                "record; repeat the ingest with this batch ID",
+                "record; start or decommission the workers that are down, then repeat the ingest with this batch ID",
                 ingest.id);
   }
   lock.unlock();

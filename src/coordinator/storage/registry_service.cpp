@@ -37,8 +37,9 @@ ReadRegistryRequest::Response RegistryService::read_entries(const ReadRegistryRe
   }
   // The client reports these files as stored, so a recovery must keep them.
   if (last_change_index > 0 && !catalog_.wait_until_recorded(lock, last_change_index)) {
-    throw_error(ErrorCode::kUnavailable, "fewer than {} machines have the commit record of an ingest of these files",
-                kAcknowledgedCopyCount);
+    throw_error(ErrorCode::kUnavailable,
+                "too few machines have the commit record of an ingest of these files; start or decommission the "
+                "workers that are down");
   }
   return response;
 }

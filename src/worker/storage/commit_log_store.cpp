@@ -15,6 +15,9 @@ namespace {
 // The file starts with one record that holds etcd's LogPosition and is overwritten in place.
 constexpr uint64_t kStreamOffset = 4096;
 constexpr std::string_view kInodeTagPrefix = "\ninode=";
+// Gets a new inode before each append: a restore with rsync keeps the position file if only the records have changed.
+// It needs no fsync, since a power loss leaves the previous file or an empty one.
+constexpr const char* kAppendTagName = "append_tag";
 constexpr Duration kVerificationInterval = 10min;
 // How long after a failed append the worker asks not to be a recorder.
 constexpr Duration kAppendFailureBackoff = 60s;
@@ -49,6 +52,16 @@ std::string read_inode_tag(const File& file) {
   return format_text("{}{}:{}:{}", kInodeTagPrefix, status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
 
+// Replaces `path` by a new file that has `content` and then its own inode tag.
+void write_tagged_file(const Path& path, Bytes content, bool is_durable) {
+  File file = File::create_file(path.parent_path() / format_text(".{}.tmp", path.filename().string()));
+  content.append_range(view_bytes(read_inode_tag(file)));
+  file.write_at(0, content);
+  if (is_durable) file.sync_data();
+  std::filesystem::rename(file.get_path(), path);
+  if (is_durable) sync_directory(path.parent_path());
+}
+
 }  // namespace
 
 CommitLogStore::FileOrigin CommitLogStore::read_file_origin(const Path& path) {
@@ -71,6 +84,7 @@ CommitLogStore::CommitLogStore(const Path& data_directory)
       log_position_(read_record<LogPosition>(log_path_)),
       known_position_(read_record<HistoryPosition>(position_path_)),
       position_origin_(read_file_origin(position_path_)) {
+  if (read_file_origin(data_directory / kAppendTagName) == FileOrigin::kCopied) position_origin_ = FileOrigin::kCopied;
   std::filesystem::remove(partial_log_path_);
   if (!std::filesystem::exists(log_path_)) return;
   log_.file = std::make_shared<File>(log_path_, O_RDWR);
@@ -167,6 +181,7 @@ void CommitLogStore::append_chunk(const CommitLogChunk& chunk) {
   directory_.check_path();
   reserved_space_.release_bytes(chunk.bytes.size());
   if (position_origin_ == FileOrigin::kUnknown) write_known_position(known_position_);
+  if (position_origin_ != FileOrigin::kCopied) renew_append_tag();
   const bool is_replacement = chunk.checkpoint_hash != log_.status.checkpoint_hash;
   Copy copy = is_replacement ? std::exchange(partial_log_, {}) : log_;
   if (is_replacement && chunk.offset == 0) {
@@ -210,19 +225,19 @@ void CommitLogStore::delete_records() {
 
 void CommitLogStore::store_known_position(const HistoryPosition& position) {
   const std::scoped_lock lock(mutex_);
+  evaluate_failpoint("catalog_position.before_write");
   reserved_space_.release_bytes(sizeof(position));
   write_known_position(position);
 }
 
+void CommitLogStore::renew_append_tag() const {
+  write_tagged_file(directory_.get_path() / kAppendTagName, {}, /*is_durable=*/false);
+}
+
 void CommitLogStore::write_known_position(const HistoryPosition& position) {
   directory_.check_path();
-  File file = File::create_file(directory_.get_path() / ".catalog_position.tmp");
-  Bytes content = encode_record(position);
-  content.append_range(view_bytes(read_inode_tag(file)));
-  file.write_at(0, content);
-  file.sync_data();
-  std::filesystem::rename(file.get_path(), position_path_);
-  sync_directory(directory_.get_path());
+  if (position_origin_ == FileOrigin::kCopied) renew_append_tag();
+  write_tagged_file(position_path_, encode_record(position), /*is_durable=*/true);
   position_origin_ = FileOrigin::kOriginal;
   known_position_ = position;
 }

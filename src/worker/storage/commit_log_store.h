@@ -39,6 +39,7 @@ class CommitLogStore {
   static void verify_new_records(Copy& copy, bool is_gap_allowed);
   // Verifies `log_` from its start, and truncates it before the first damaged or incomplete record.
   void discard_damaged_records();
+  void renew_append_tag() const;
   void write_known_position(const HistoryPosition& position);
 
   // Checked before each change by path: a backup can have replaced the directory of a running worker.
