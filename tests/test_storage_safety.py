@@ -194,6 +194,17 @@ def test_link_log_keeps_a_late_event_below_its_watermark(cluster):
     assert expire_before(cluster, "late-links", 6)["removed_record_count"] == 2
 
 
+@pytest.mark.parametrize("first_column", ["src_device", "time"])
+def test_a_folded_link_log_can_be_netted(cluster, first_column):
+    dataset, schema = f"folded-{first_column}", {first_column: LINK_SCHEMA[first_column]} | LINK_SCHEMA
+    columns = {"src_device": [1, 3, 3], "dst_device": [2, 4, 4], "time": [0, 9 * DAY_MS, 9 * DAY_MS]}
+    cluster.ingest_table(dataset, build_table(schema, columns, [1, 1, -1]), schema)
+    expire_before(cluster, dataset, 5)
+    assert cluster.run_json("dataset", "compact", dataset, "--net")["removed_record_count"] == 2
+    result = cluster.run_command("totals", dataset, "--group-by", "src_device,dst_device", "--output", "-")
+    assert result.stdout.splitlines()[1:] == ["1,2,1"]
+
+
 def test_ingest_whose_holders_died_fails_before_the_replication_timeout(start_cluster):
     cluster = start_cluster(worker_count=5)
     table = generate_rows(100, seed=6)
