@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/parallel.h"
+#include "coordinator/space/disk_reports.h"
 #include "coordinator/storage/garbage_collector.h"
 #include "coordinator/storage/ingest_service.h"
 #include "coordinator/storage/storage_routes.h"
@@ -15,6 +16,9 @@ namespace {
 
 constexpr Duration kSchedulingInterval = 20ms;
 constexpr Duration kPeriodicWorkInterval = 1s;
+constexpr Duration kDiskReportInterval = 500ms;
+// A shortage of disk space is logged again after a pause of this length.
+constexpr Duration kMinShortagePause = 10s;
 // How long a new leader waits for the workers' reports before its status names the missing ones.
 constexpr Duration kConfirmationTimeout = 20s;
 
@@ -25,11 +29,12 @@ struct StorageService::State {
   State(const ProcessConfig& config, MetadataStore& store, Membership& membership, RpcServer& rpc_server,
         HttpServer& http_server, CatalogHistory history)
       : default_repair_rate(get_default_repair_rate(config.rates)),
+        membership(membership),
         catalog(config, store, replicas, std::move(history)),
         placement(config, catalog, replicas, membership),
         uploads(catalog),
         registry(config, catalog, replicas, placement, membership, uploads),
-        planner(replicas),
+        planner(replicas, disk_space),
         dispatcher(catalog, replicas, planner, store.get_epoch(), rpc_server),
         sync(catalog, replicas, dispatcher, activity, store, membership, rpc_server),
         index(catalog, replicas, placement, uploads, config.credentials),
@@ -48,10 +53,13 @@ struct StorageService::State {
   }
 
   RepairPolicy get_repair_policy() const;
+  void update_disk_space();
   void run_scheduling_loop(const std::stop_token& stop_token);
 
   const uint64_t default_repair_rate;
-  bool has_deferred_output_copy = false;
+  Membership& membership;
+  std::map<CopyPurpose, Clock::time_point> shortage_times;  // When a copy last had to wait for space.
+  DiskSpaceLedger disk_space;
   ClusterActivity activity;
   ReplicaMap replicas;
   CatalogService catalog;
@@ -80,14 +88,31 @@ RepairPolicy StorageService::State::get_repair_policy() const {
           .are_jobs_running = activity.are_jobs_running()};
 }
 
+void StorageService::State::update_disk_space() {
+  const Clock::time_point now = Clock::now();
+  for (const auto& [id, worker] : replicas.get_workers()) disk_space.set_stored_bytes(id, worker.stored_bytes);
+  disk_space.set_reports(list_disk_reports(membership.list_workers()), now);
+  for (const auto& [purpose, event] : {std::pair(CopyPurpose::kJobOutput, "output_copies_deferred"),
+                                       std::pair(CopyPurpose::kSubstitute, "substitute_copies_deferred"),
+                                       std::pair(CopyPurpose::kSameDomainSubstitute, "same_rack_copies_deferred")}) {
+    if (!planner.take_space_shortage(purpose)) continue;
+    if (now - std::exchange(shortage_times[purpose], now) >= kMinShortagePause) spdlog::info(event);
+  }
+}
+
 void StorageService::State::run_scheduling_loop(const std::stop_token& stop_token) {
   Clock::time_point periodic_work_time = Clock::now();
+  Clock::time_point disk_report_time;
   bool has_backlog = false;
   while (sleep_unless_stopped(has_backlog ? 1ms : kSchedulingInterval, stop_token)) {
     const Lock lock = catalog.acquire_lock();
     registry.load_members();
     placement.refresh_workers();
     catalog.update_witnesses();
+    if (Clock::now() - disk_report_time >= kDiskReportInterval) {
+      disk_report_time = Clock::now();
+      update_disk_space();
+    }
     has_backlog = false;
     if (catalog.is_serving()) {
       registry.store_members();
@@ -167,10 +192,8 @@ uint64_t StorageService::get_cluster_seed() {
 std::vector<std::vector<WorkerId>> StorageService::list_replicas(std::span<const GroupId> groups) const {
   std::vector<std::vector<WorkerId>> replicas(groups.size());
   const Lock lock = state_->catalog.acquire_lock();
-  for (size_t index = 0; index < groups.size(); ++index) {
-    if (const GroupState* group = state_->replicas.find_group(groups[index]))
-      replicas[index].assign_range(group->holders);
-  }
+  for (size_t index = 0; index < groups.size(); ++index)
+    replicas[index] = state_->planner.list_readable_holders(groups[index]);
   return replicas;
 }
 
@@ -182,11 +205,11 @@ void StorageService::report_bad_replica(GroupId group, WorkerId worker) {
 
 void StorageService::set_jobs_running(bool is_running) { state_->activity.set_jobs_running(is_running); }
 
-void StorageService::set_output_copy_budget(uint64_t byte_count) {
+DiskSpaceLedger& StorageService::get_disk_space() { return state_->disk_space; }
+
+void StorageService::delete_surplus_copies(const std::function<bool(GroupId, WorkerId)>& is_scanned) {
   const Lock lock = state_->catalog.acquire_lock();
-  const bool has_deferred_copy = state_->planner.set_output_copy_budget(byte_count);
-  if (!std::exchange(state_->has_deferred_output_copy, has_deferred_copy) && has_deferred_copy)
-    spdlog::info("output_copies_deferred");
+  if (state_->catalog.is_serving()) state_->planner.delete_surplus_copies(is_scanned);
 }
 
 SegmentPlacement StorageService::place_output_segment(const std::string& output_id, WorkerId writer) {

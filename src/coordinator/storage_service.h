@@ -9,9 +9,10 @@
 namespace tercet {
 
 struct CatalogHistory;
+class DiskSpaceLedger;
 
 // The leader's durable side: datasets, ingest, placement, repair, retention and stored job output. It registers its
-// own RPC methods and HTTP routes. Thread-safe, and never calls back into its caller.
+// own RPC methods and HTTP routes. Thread-safe, and takes no lock of its caller.
 class StorageService {
  public:
   // Loads the catalog. No file is deleted before start_collection.
@@ -36,15 +37,17 @@ class StorageService {
   // Returns the time of the retention clock; see SetRetentionTime. It takes no lock.
   int64_t get_retention_time() const;
 
-  // The next four methods never wait for etcd or the network.
-  // Returns, for each group, the workers believed to hold an intact copy, whether up or down.
+  DiskSpaceLedger& get_disk_space();
+
+  // The methods of this block never wait for etcd or the network.
+  // Returns, for each group, the workers believed to hold an intact copy, whether up or down. It omits surplus copies.
   std::vector<std::vector<WorkerId>> list_replicas(std::span<const GroupId> groups) const;
   // Stops offering a copy that a reader found damaged or missing, and schedules its repair.
   void report_bad_replica(GroupId group, WorkerId worker);
   // Throttles repair and scrubbing while jobs run.
   void set_jobs_running(bool is_running);
-  // Limits the disk space that third copies of job output take until the next call.
-  void set_output_copy_budget(uint64_t byte_count);
+  // Deletes the surplus copies that no task reads. No result of list_replicas may be on its way to a task.
+  void delete_surplus_copies(const std::function<bool(GroupId, WorkerId)>& is_scanned);
   // Allocates a segment that `writer` will store as job output. It is safe from collection until commit_output or
   // delete_output of `output_id`, or for at least ten minutes after a leader change.
   SegmentPlacement place_output_segment(const std::string& output_id, WorkerId writer);

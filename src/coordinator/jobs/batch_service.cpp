@@ -21,8 +21,6 @@ namespace {
 constexpr size_t kMaxBatchIdBytes = 128;
 constexpr size_t kMaxRunningBatchCount = 1000;
 constexpr Duration kStopPollInterval = 200ms;
-// Output that was last seen as pending this long ago is included in the workers' reported disk use.
-constexpr Duration kFreeSpaceReportDelay = 5s;
 // Loading a large ended batch can outlast a client's timeout, so the latest one stays in memory for the retry.
 constexpr size_t kMinCachedBatchBytes = 4 * kMiB;
 constexpr Duration kCachedBatchLifetime = 60s;
@@ -276,40 +274,22 @@ void BatchService::check_capacity(const BatchSummary& summary) {
                      "more retained batches (see `tercet batch delete`)");
 }
 
-BatchService::PendingSpace BatchService::estimate_pending_space() {
+OutputDemand BatchService::update_output_demand() {
+  const std::scoped_lock demand_lock(output_demand_mutex_);
   std::vector<std::shared_ptr<BatchRun>> runs;
   for (const std::scoped_lock lock(mutex_); const auto& [id, entry] : entries_) {
     if (entry.run) runs.push_back(entry.run);
   }
-  PendingSpace space;
+  OutputDemand demand;
   for (const auto& run : runs) {
     for (const auto lock = run->get_table().lock_jobs(); JobEntry& job : run->get_table().list_jobs()) {
       if (job.estimate.retained_bytes == 0 || job.lifecycle.has_outcome()) continue;
-      space.scratch_bytes = std::max(space.scratch_bytes, job.estimate.disk_bytes);
-      space.output_bytes += job.estimate.retained_bytes * (1 - measure_job_progress(job, services_.scheduler));
+      demand.scratch_bytes = std::max(demand.scratch_bytes, job.estimate.disk_bytes);
+      demand.output_bytes += job.estimate.retained_bytes * (1 - measure_job_progress(job, services_.scheduler));
     }
   }
-  return space;
-}
-
-void BatchService::update_output_copy_budget() {
-  const std::scoped_lock lock(copy_budget_mutex_);
-  const PendingSpace pending = estimate_pending_space();
-  const double pending_bytes = pending.output_bytes + pending.scratch_bytes;
-  if (pending_bytes >= peak_pending_bytes_ || Clock::now() - peak_pending_time_ > kFreeSpaceReportDelay) {
-    peak_pending_bytes_ = pending_bytes;
-    peak_pending_time_ = Clock::now();
-  }
-  uint64_t byte_count = UINT64_MAX;
-  if (peak_pending_bytes_ > 0) {
-    try {
-      const double free_bytes = get_free_disk_bytes(measure_cluster_profile(services_, {.is_stored = true}));
-      byte_count = static_cast<uint64_t>(std::max(free_bytes - peak_pending_bytes_, 0.0));
-    } catch (const Error&) {  // No worker has reported its free space to this leader yet.
-      byte_count = 0;
-    }
-  }
-  services_.storage.set_output_copy_budget(byte_count);
+  services_.storage.get_disk_space().set_output_demand(demand, Clock::now());
+  return demand;
 }
 
 std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
@@ -343,7 +323,7 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
       // A filtered job reserves no space for its output.
       if (std::ranges::any_of(manifest.jobs, [](const JobSpec& job) { return job.has_parts && !job.has_filter(); }))
         planning_lock.lock();
-      subtract_free_disk_bytes(cluster, estimate_pending_space().output_bytes);
+      subtract_free_disk_bytes(cluster, update_output_demand().output_bytes);
     }
     submission.planning_inputs = encode_planning_inputs(
         {.cluster = cluster,
@@ -354,7 +334,7 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
   check_capacity(run->get_summary());
   memory = {};  // The run reserves its own.
   start_batch(run, snapshots, false);
-  if (planning_lock) update_output_copy_budget();
+  if (planning_lock) update_output_demand();
   return run;
 }
 
@@ -463,7 +443,7 @@ RetentionDecision BatchService::update_retention(int64_t retention_time) {
 }
 
 void BatchService::expire_batches() {
-  update_output_copy_budget();
+  update_output_demand();
   try {
     delete_outdated_batches();
     collect_outputs(services_.storage, std::bind_front(&BatchService::owns_output, this));

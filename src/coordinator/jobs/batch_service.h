@@ -8,6 +8,7 @@
 #include "coordinator/jobs/batch_retention.h"
 #include "coordinator/jobs/batch_run.h"
 #include "coordinator/jobs/packed_summary.h"
+#include "coordinator/space/disk_space_ledger.h"
 #include "coordinator/storage/job_gateway.h"
 #include "rpc/http.h"
 
@@ -79,13 +80,8 @@ class BatchService final : public JobGateway {
   bool is_generation_outdated() const;
   // Deletes those batches. Throws kUnavailable while one is still ending.
   void delete_outdated_batches();
-  struct PendingSpace {
-    double output_bytes = 0;   // What the reserved output of the running jobs has yet to take.
-    double scratch_bytes = 0;  // The largest shuffle of those jobs.
-  };
-  PendingSpace estimate_pending_space();
-  // Keeps the third copies of stored output out of that space.
-  void update_output_copy_budget();
+  // States to the ledger what the running jobs have yet to write, and returns it.
+  OutputDemand update_output_demand();
   bool owns_output(const std::string& id, JobIndex index);
   // Throws MemoryLimitError, without having started anything, if the batch does not fit this leader.
   void resume_batch(const BatchSummary& summary);
@@ -105,10 +101,7 @@ class BatchService final : public JobGateway {
 
   LeaderServices services_;
   std::mutex output_planning_mutex_;  // Keeps two submissions from reserving the same disk space for output.
-  std::mutex copy_budget_mutex_;      // Serializes update_output_copy_budget. Taken before `mutex_`.
-  // The recent maximum of the pending space, and when it was last seen. `copy_budget_mutex_` guards both.
-  double peak_pending_bytes_ = 0;
-  Clock::time_point peak_pending_time_;
+  std::mutex output_demand_mutex_;    // Serializes update_output_demand. Taken before `mutex_`.
   BatchStore store_;
   std::atomic<uint64_t> generation_ = 0;  // As stored.
   std::mutex generation_mutex_;           // Serializes delete_outdated_batches. Taken first.

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/failpoint.h"
+#include "coordinator/scheduling/scanned_copies.h"
 #include "coordinator/scheduling/scheduler_core.h"
 #include "coordinator/storage_service.h"
 
@@ -15,6 +16,9 @@ constexpr auto kMaxUnpausedPassDuration = 200us;
 constexpr int kPauseFactor = 4;
 constexpr auto kMinPausePerWorker = 25us;
 constexpr Duration kMaxPause = 25ms;
+constexpr Duration kSurplusDeletionInterval = 300ms;
+// A leader that resumes plans knows all of its predecessor's scan tasks after this time.
+constexpr Duration kTaskAdoptionDuration = 20s;
 
 class StorageReplicaDirectory final : public ReplicaDirectory {
  public:
@@ -159,6 +163,7 @@ void Scheduler::run_passes() {
   std::vector<WorkerInfo> members;
   std::optional<uint64_t> membership_version;
   std::optional<bool> had_plans;
+  Clock::time_point surplus_deletion_time = Clock::now() + kTaskAdoptionDuration;
   while (true) {
     evaluate_failpoint("scheduler.before_pass");
     const uint64_t signal_version = sessions_.get_signal().get_version();
@@ -174,6 +179,13 @@ void Scheduler::run_passes() {
     for (const WorkerInfo& member : members) core_->set_draining(member.description.id, member.is_draining);
     std::vector<AddressedCommand> commands = core_->run_pass();
     const bool has_plans = !core_->get_graph().get_plans().empty();
+    if (!has_plans) {
+      surplus_deletion_time = start_time;
+    } else if (start_time >= surplus_deletion_time) {
+      surplus_deletion_time = start_time + kSurplusDeletionInterval;
+      ScannedCopies copies(core_->get_graph().get_tasks());
+      storage_.delete_surplus_copies(std::bind_front(&ScannedCopies::is_copy_scanned, &copies));
+    }
     lock.unlock();
     sessions_.send_commands(std::move(commands));
     if (has_plans != had_plans) storage_.set_jobs_running(has_plans);

@@ -13,6 +13,8 @@ constexpr size_t kGroupsPerPass = 10'000;
 constexpr Duration kMaxExposureDuration = 10s;
 // Bounds the disk space of the extra copies that moves make before the old ones are deleted.
 constexpr size_t kMaxQueuedMoveCount = 32;
+// Bounds the search for a worker with free space, which is repeated every second for each waiting group.
+constexpr size_t kMaxSkippedWorkerCount = 8;
 constexpr uint64_t kAssumedLinkBytesPerSecond = 1'250'000'000;
 
 }  // namespace
@@ -23,17 +25,38 @@ uint64_t get_default_repair_rate(const DeclaredRates& rates) {
   return rate / 3;
 }
 
-bool RepairPlanner::set_output_copy_budget(uint64_t byte_count) {
-  output_copy_budget_ = byte_count;
-  return std::exchange(has_deferred_output_copy_, false);
+CopyPurpose RepairPlanner::get_copy_purpose(GroupId id, const GroupState& group, WorkerId target, bool is_move) const {
+  const auto& copysets = replicas_.get_copyset_table().copysets;
+  const auto is_draining = [&](WorkerId worker) {
+    return replicas_.get_worker(worker).info.is_draining && replicas_.get_worker(worker).is_member;
+  };
+  if (group.is_staged || copysets.empty() || !replicas_.is_durable(id) ||
+      std::ranges::any_of(group.holders, is_draining)) {
+    return CopyPurpose::kRequired;
+  }
+  const auto has_copy_in_domain_of = [&](WorkerId worker) {
+    const uint32_t domain = replicas_.get_worker(worker).domain;
+    return std::ranges::any_of(group.holders, [&](WorkerId holder) {
+      return replicas_.get_worker(holder).is_up && replicas_.get_worker(holder).domain == domain;
+    });
+  };
+  const auto slots =
+      copysets[replicas_.get_copyset_index(id, group.placement)] | std::views::take(group.placement.replica_count);
+  const auto down_slot =
+      std::ranges::find_if(slots, [&](const CopysetSlot& slot) { return !replicas_.get_worker(slot.owner).is_up; });
+  if (down_slot != slots.end() && !std::ranges::contains(slots, target, &CopysetSlot::owner)) {
+    const bool is_domain_lost = has_copy_in_domain_of(target) && !has_copy_in_domain_of(down_slot->owner);
+    return is_domain_lost ? CopyPurpose::kSameDomainSubstitute : CopyPurpose::kSubstitute;
+  }
+  if (is_move) return CopyPurpose::kMove;
+  return JobOutputStore::is_output_upload(get_upload_id(id)) ? CopyPurpose::kJobOutput : CopyPurpose::kRequired;
 }
 
-// A copy that replaces one on a down or draining worker never waits.
-uint64_t RepairPlanner::get_budgeted_bytes(GroupId id, const GroupState& group) const {
-  const auto is_keeping_copies = [&](WorkerId holder) { return replicas_.get_worker(holder).is_keeping_copies(); };
-  const bool can_wait = JobOutputStore::is_output_upload(get_upload_id(id)) && replicas_.is_durable(id) &&
-                        std::ranges::all_of(group.holders, is_keeping_copies);
-  return can_wait ? group.size : 0;
+bool RepairPlanner::check_copy_space(GroupId id, const GroupState& group, WorkerId target, bool is_move) {
+  const CopyPurpose purpose = get_copy_purpose(id, group, target, is_move);
+  if (disk_space_.has_space_for_copy(target, group.size, purpose)) return true;
+  space_shortages_.insert(purpose);
+  return false;
 }
 
 bool RepairPlanner::plan_repairs() {
@@ -46,6 +69,7 @@ bool RepairPlanner::plan_repairs() {
   // Until a worker has reported, the copies on it look lost.
   const bool is_inventory_pending = replicas_.is_inventory_pending();
   for (const GroupId id : ids) {
+    surplus_holders_.erase(id);
     GroupState* group = replicas_.find_group(id);
     if (group == nullptr || replicas_.get_required_copy_count(*group) == 0) continue;
     if (group->copy_target) {
@@ -147,11 +171,15 @@ bool RepairPlanner::converge_on_copyset(GroupId id, GroupState& group) {
            (!replicas_.is_unavailable_for(worker, policy_.grace) ||
             std::ranges::contains(copysets[copyset_index], worker.id, &CopysetSlot::worker));
   };
+  const bool is_move = replicas_.is_replicated(group, is_keeper);
   bool is_provisional = false;  // A preferred worker is up, but cannot take its copy now.
+  size_t skipped_count = 0;
   const auto is_usable = [&](const StorageWorker& worker) {
     if (std::ranges::contains(holders, worker.id)) return is_keeper(worker);
-    is_provisional |= worker.is_keeping_copies() && !can_receive(worker, id);
-    return can_receive(worker, id);
+    const bool is_candidate = can_receive(worker, id) && (check_copy_space(id, group, worker.id, is_move) ||
+                                                          ++skipped_count > kMaxSkippedWorkerCount);
+    is_provisional |= worker.is_keeping_copies() && !is_candidate;
+    return is_candidate;
   };
   const size_t required_count = replicas_.get_required_copy_count(group);
   const WorkerList targets = replicas_.choose_workers(copyset_index, holders, required_count, is_usable);
@@ -160,20 +188,16 @@ bool RepairPlanner::converge_on_copyset(GroupId id, GroupState& group) {
   if (missing == targets.end()) {
     return targets.size() == required_count && trim_copies(id, group, targets) && !is_provisional;
   }
-  if (get_budgeted_bytes(id, group) > output_copy_budget_) {
-    has_deferred_output_copy_ = true;
-    return false;
-  }
-  if (!replicas_.is_replicated(group, is_keeper)) {
+  if (!check_copy_space(id, group, *missing, is_move)) return false;
+  if (!is_move) {
     return queue_copy(id, group, *missing, group.is_new ? CopyPriority::kNewGroup : CopyPriority::kRepair);
   }
   const bool is_move_started = group.holders.size() > required_count;
   const bool is_queue_full = has_copy(*missing) && copy_queues_.at(*missing).size() >= kMaxQueuedMoveCount;
-  return !policy_.are_jobs_running && (is_move_started || !is_queue_full) &&
-         queue_copy(id, group, *missing, CopyPriority::kMove);
+  return (is_move_started || !is_queue_full) && queue_copy(id, group, *missing, CopyPriority::kMove);
 }
 
-// Deletes the other copies once all `targets` are up, but not while a job may be about to read them.
+// Deletes the other copies once all `targets` are up. While jobs run, it only hides them from new readers.
 bool RepairPlanner::trim_copies(GroupId id, GroupState& group, const WorkerList& targets) {
   const auto is_up = [&](WorkerId worker) { return replicas_.get_worker(worker).is_up; };
   if (!std::ranges::all_of(targets, is_up) ||
@@ -184,11 +208,37 @@ bool RepairPlanner::trim_copies(GroupId id, GroupState& group, const WorkerList&
   std::vector<WorkerId> surplus = group.partial_holders;
   std::ranges::copy_if(group.holders, std::back_inserter(surplus),
                        [&](WorkerId holder) { return !std::ranges::contains(targets, holder); });
-  for (const WorkerId worker : surplus | std::views::filter(is_up)) {
-    if (policy_.are_jobs_running) return false;
-    replicas_.delete_copy(id, worker, false);
+  std::erase_if(surplus, std::not_fn(is_up));
+  if (policy_.are_jobs_running && !surplus.empty()) {
+    surplus_holders_[id] = std::move(surplus);
+    return false;
   }
+  for (const WorkerId worker : surplus) replicas_.delete_copy(id, worker, false);
   return true;
+}
+
+std::vector<WorkerId> RepairPlanner::list_readable_holders(GroupId id) const {
+  const GroupState* group = replicas_.find_group(id);
+  if (group == nullptr) return {};
+  std::vector<WorkerId> holders(std::from_range, group->holders);
+  const auto surplus = surplus_holders_.find(id);
+  if (surplus == surplus_holders_.end()) return holders;
+  const auto is_surplus = [&](WorkerId holder) { return std::ranges::contains(surplus->second, holder); };
+  const auto is_kept = [&](const StorageWorker& holder) { return holder.is_up && !is_surplus(holder.id); };
+  if (replicas_.is_replicated(*group, is_kept)) std::erase_if(holders, is_surplus);
+  return holders;
+}
+
+void RepairPlanner::delete_surplus_copies(const std::function<bool(GroupId, WorkerId)>& is_scanned) {
+  for (auto& [id, holders] : surplus_holders_) {
+    const GroupState* group = replicas_.find_group(id);
+    if (group == nullptr || !group->is_referenced() || replicas_.get_changed_groups().contains(id)) continue;
+    std::erase_if(holders, [&](WorkerId holder) {
+      if (is_scanned(id, holder)) return false;
+      replicas_.delete_copy(id, holder, false);
+      return true;
+    });
+  }
 }
 
 // Groups start with different holders, so that all of them share a repair. Partial copies can complete each other.
@@ -227,13 +277,12 @@ std::optional<CopyTask> RepairPlanner::get_next_copy(WorkerId target) {
     const bool is_needed = group != nullptr && group->copy_target == target &&
                            replicas_.get_required_copy_count(*group) > 0 &&
                            !std::ranges::contains(group->holders, target);
-    // A holder may have returned since the copy was queued, or a job may have started.
-    const bool is_outdated =
-        is_needed &&
-        (priority == CopyPriority::kMove
-             ? policy_.are_jobs_running
-             : replicas_.is_durable(id) && replicas_.is_replicated(*group, &StorageWorker::is_keeping_copies));
-    if (is_needed && !is_outdated && get_budgeted_bytes(id, *group) <= output_copy_budget_) {
+    // A holder may have returned since the copy was queued, or the space may be taken.
+    const bool is_move = priority == CopyPriority::kMove;
+    const bool is_outdated = is_needed && !is_move && replicas_.is_durable(id) &&
+                             replicas_.is_replicated(*group, &StorageWorker::is_keeping_copies);
+    if (is_needed && !is_outdated &&
+        (reserved_sizes_.contains({target, id}) || check_copy_space(id, *group, target, is_move))) {
       CopyTask task{.id = id,
                     .size = group->size,
                     .is_single_segment = group->is_single_segment,
@@ -241,7 +290,8 @@ std::optional<CopyTask> RepairPlanner::get_next_copy(WorkerId target) {
                     .bytes_per_second = replicas_.is_durable(id) && !group->is_staged ? policy_.bytes_per_second : 0,
                     .may_use_reserve = priority == CopyPriority::kReplacement};
       if (!task.sources.empty()) {
-        output_copy_budget_ -= get_budgeted_bytes(id, *group);
+        if (reserved_sizes_.try_emplace({target, id}, group->size).second)
+          disk_space_.reserve_copy(target, group->size);
         return task;
       }
     }
@@ -251,6 +301,8 @@ std::optional<CopyTask> RepairPlanner::get_next_copy(WorkerId target) {
 }
 
 void RepairPlanner::remove_copy(WorkerId target, GroupId id) {
+  if (const auto reservation = reserved_sizes_.extract({target, id}))
+    disk_space_.release_copy(target, reservation.mapped(), replicas_.get_time());
   if (const auto queue = copy_queues_.find(target); queue != copy_queues_.end()) {
     for (uint8_t priority = 0; priority <= std::to_underlying(CopyPriority::kMove); ++priority) {
       queue->second.erase({static_cast<CopyPriority>(priority), id});

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "coordinator/space/disk_space_ledger.h"
 #include "coordinator/storage/replica_map.h"
 
 namespace tercet {
@@ -9,7 +10,7 @@ namespace tercet {
 struct RepairPolicy {
   Duration grace = std::chrono::seconds(StorageSettings().repair_grace_seconds);
   uint64_t bytes_per_second = 0;  // The limit for each receiving worker; 0 for none.
-  bool are_jobs_running = false;  // Then nothing moves for balance, and no surplus copy is deleted.
+  bool are_jobs_running = false;  // Then only delete_surplus_copies deletes surplus copies.
 };
 
 // Returns the default limit of repair while jobs run: a third of the slower of a machine's link and disks.
@@ -21,16 +22,20 @@ enum class CopyOutcome : uint8_t { kSucceeded, kUnfinished, kFailed };
 // new racks all follow from that. It does no I/O, and reads the time from `replicas`. Not thread-safe.
 class RepairPlanner {
  public:
-  explicit RepairPlanner(ReplicaMap& replicas) : replicas_(replicas) {}
+  RepairPlanner(ReplicaMap& replicas, DiskSpaceLedger& disk_space) : replicas_(replicas), disk_space_(disk_space) {}
 
   void set_policy(const RepairPolicy& policy) { policy_ = policy; }
-  // From now on, third copies of job output may take `byte_count` of disk in total, and the others wait. Returns
-  // whether one had to wait under the previous budget.
-  bool set_output_copy_budget(uint64_t byte_count);
+  // Returns whether a copy for `purpose` has had to wait for disk space since the last such call.
+  bool take_space_shortage(CopyPurpose purpose) { return space_shortages_.erase(purpose) > 0; }
   // Examines a bounded number of changed groups. Returns whether more remain.
   bool plan_repairs();
   // Has the groups that had to wait examined again. Called about once a second.
   void retry_deferred_groups();
+
+  // Returns the holders that a new reader may use, which excludes those of surplus copies.
+  std::vector<WorkerId> list_readable_holders(GroupId id) const;
+  // Deletes the surplus copies for which `is_scanned` is false.
+  void delete_surplus_copies(const std::function<bool(GroupId, WorkerId)>& is_scanned);
 
   bool has_copy(WorkerId target) const { return copy_queues_.contains(target); }
   // Returns whether a running copy to `target` is to drop its limit of `bytes_per_second`: the policy's limit has
@@ -60,15 +65,19 @@ class RepairPlanner {
   WorkerList list_presumed_holders(GroupId id, const GroupState& group);
   bool can_receive(const StorageWorker& worker, GroupId id, bool may_use_reserve = false) const;
   std::vector<ReplicaSource> list_sources(GroupId id, const GroupState& group, WorkerId target);
-  // Returns the part of the budget for job output that another copy of the group takes.
-  uint64_t get_budgeted_bytes(GroupId id, const GroupState& group) const;
+  CopyPurpose get_copy_purpose(GroupId id, const GroupState& group, WorkerId target, bool is_move) const;
+  // Asks the ledger, and records a shortage.
+  bool check_copy_space(GroupId id, const GroupState& group, WorkerId target, bool is_move);
   bool queue_copy(GroupId id, GroupState& group, WorkerId target, CopyPriority priority);
   void remove_copy(WorkerId target, GroupId id);
 
   ReplicaMap& replicas_;
+  DiskSpaceLedger& disk_space_;
   RepairPolicy policy_;
-  uint64_t output_copy_budget_ = UINT64_MAX;
-  bool has_deferred_output_copy_ = false;
+  std::set<CopyPurpose> space_shortages_;
+  std::map<std::pair<WorkerId, GroupId>, uint64_t> reserved_sizes_;  // Of the copies that have started.
+  // As of each group's last examination, so an entry is outdated while its group is among the changed ones.
+  boost::unordered_flat_map<GroupId, std::vector<WorkerId>> surplus_holders_;
   GroupSet deferred_groups_;
   boost::unordered_flat_map<WorkerId, CopyQueue> copy_queues_;  // None is empty.
 };

@@ -50,18 +50,24 @@ class ModelCluster {
       const CopysetTable table =
           plan_copysets(replicas.get_copyset_table(), replicas.list_copyset_members(policy.grace));
       if (table != replicas.get_copyset_table()) replicas.set_copyset_table(table);
-      planner_.set_policy(policy);
-      planner_.retry_deferred_groups();
-      while (planner_.plan_repairs()) {
+      if (disk_bytes != 0) report_disks();
+      planner.set_policy(policy);
+      planner.retry_deferred_groups();
+      while (planner.plan_repairs()) {
       }
       for (auto& [id, worker] : replicas.get_workers()) {
-        worker.is_up ? run_copies(id) : planner_.cancel_copies(id);
+        worker.is_up ? run_copies(id) : planner.cancel_copies(id);
         if (worker.is_up) worker.deletions.clear();
       }
     }
   }
 
   uint64_t count_under_replicated() const { return replicas.count_segments(GroupHealth::kUnderReplicated); }
+
+  uint64_t get_max_stored_bytes() {
+    return std::ranges::max(replicas.get_workers() | std::views::values |
+                            std::views::transform(&StorageWorker::stored_bytes));
+  }
 
   std::set<std::set<WorkerId>> list_up_holder_sets() {
     std::set<std::set<WorkerId>> sets;
@@ -75,16 +81,25 @@ class ModelCluster {
  private:
   static constexpr std::chrono::seconds kStep = 30s;
 
+  void report_disks() {
+    std::vector<DiskReport> reports;
+    for (const auto& [id, worker] : replicas.get_workers()) {
+      disk_space.set_stored_bytes(id, worker.stored_bytes);
+      reports.push_back({id, {"host", id}, disk_bytes - worker.stored_bytes, disk_bytes});
+    }
+    disk_space.set_reports(reports, now_);
+  }
+
   void run_copies(WorkerId target) {
     for (uint64_t byte_count = policy.bytes_per_second * kStep.count(); byte_count > 0;) {
-      const std::optional<CopyTask> task = planner_.get_next_copy(target);
+      const std::optional<CopyTask> task = planner.get_next_copy(target);
       if (!task) return;
       uint64_t& progress = progress_[{target, task->id}];
       const uint64_t size = std::min(byte_count, task->size - progress);
       byte_count -= size;
       for (const ReplicaSource& source : task->sources) sent_bytes[source.worker] += size / task->sources.size();
       progress = (progress + size) % task->size;
-      planner_.finish_copy(target, task->id, progress == 0 ? CopyOutcome::kSucceeded : CopyOutcome::kUnfinished);
+      planner.finish_copy(target, task->id, progress == 0 ? CopyOutcome::kSucceeded : CopyOutcome::kUnfinished);
     }
   }
 
@@ -96,9 +111,9 @@ class ModelCluster {
   RepairPolicy policy{.bytes_per_second = get_default_repair_rate({})};
   ReplicaMap replicas{[this] { return now_; }};
   std::map<WorkerId, uint64_t> sent_bytes;
-
- private:
-  RepairPlanner planner_{replicas};
+  uint64_t disk_bytes = 0;  // Of each worker; 0 for no limit.
+  DiskSpaceLedger disk_space;
+  RepairPlanner planner{replicas, disk_space};
 };
 
 TEST(RepairPlannerTest, RebootCopiesNothing) {
@@ -139,6 +154,53 @@ TEST(RepairPlannerTest, DataMovesToNewRacksWhileJobsRun) {
   cluster.policy.are_jobs_running = false;
   cluster.advance_time(5min);
   EXPECT_THAT(cluster.list_up_holder_sets(), testing::Each(testing::SizeIs(3)));
+}
+
+TEST(RepairPlannerTest, RepairAfterARackOutageLeavesHeadroom) {
+  // With three racks, no substitute copy adds a rack.
+  for (const auto& [rack_count, max_gibibytes] : {std::pair(3U, 75U), std::pair(4U, 90U)}) {
+    ModelCluster cluster(12, rack_count);
+    cluster.disk_bytes = 100 * kGiB;
+    cluster.add_groups(12, kGiB);
+    ASSERT_EQ(cluster.get_max_stored_bytes(), 72 * kGiB);
+    for (WorkerId id = 0; id < 12 / rack_count; ++id) cluster.set_state(id, WorkerState::kDown);
+    cluster.advance_time(1h);
+    EXPECT_EQ(cluster.get_max_stored_bytes(), max_gibibytes * kGiB);
+    for (WorkerId id = 0; id < 12 / rack_count; ++id) cluster.set_state(id, WorkerState::kUp);
+    cluster.advance_time(5min);
+    EXPECT_EQ(cluster.get_max_stored_bytes(), 72 * kGiB);
+  }
+}
+
+TEST(RepairPlannerTest, ASecondCopyMayTakeTheHeadroom) {
+  ModelCluster cluster(40, 4);
+  cluster.add_groups(3, kGiB);
+  cluster.disk_bytes = cluster.get_max_stored_bytes() + 3 * kGiB;
+  const std::vector<CopysetSlot> copyset = cluster.replicas.get_copyset_table().copysets[0];
+  for (const CopysetSlot& slot : copyset | std::views::take(2)) cluster.set_state(slot.worker, WorkerState::kDown);
+  cluster.advance_time(20min);
+  EXPECT_THAT(cluster.list_up_holder_sets(), testing::Each(testing::SizeIs(testing::Ge(2))));
+  EXPECT_GT(cluster.count_under_replicated(), 0);
+}
+
+TEST(RepairPlannerTest, JobsKeepOnlyTheSurplusCopiesThatTheyScan) {
+  ModelCluster cluster(4, 0);
+  cluster.add_groups(1, kGiB);
+  cluster.policy.are_jobs_running = true;
+  const std::vector<WorkerId> owners = cluster.planner.list_readable_holders(0);
+  for (WorkerId worker = 0; worker < 4; ++worker) {
+    for (const GroupId id : {0, 1}) cluster.replicas.add_holder(id, worker);
+  }
+  cluster.advance_time(1min);
+  cluster.planner.delete_surplus_copies([](GroupId id, WorkerId) { return id == 0; });
+  EXPECT_THAT(cluster.replicas.get_group(0).holders, testing::SizeIs(4));
+  EXPECT_THAT(cluster.replicas.get_group(1).holders, testing::SizeIs(3));
+  EXPECT_EQ(cluster.planner.list_readable_holders(0), owners);
+
+  // The copy is needed again, although the planner has not examined its group since.
+  cluster.replicas.remove_holder(0, owners[0]);
+  cluster.planner.delete_surplus_copies([](GroupId, WorkerId) { return false; });
+  EXPECT_THAT(cluster.planner.list_readable_holders(0), testing::SizeIs(3));
 }
 
 // 1,000 machines with 2.6 TB each, in groups of one day.

@@ -1,0 +1,82 @@
+#include "coordinator/space/disk_space_ledger.h"
+
+#include <ranges>
+
+#include "storage/stored_segment.h"
+
+namespace tercet {
+namespace {
+
+// Substitute copies leave these fractions of the capacity to ingest and jobs; see journal/disk-space-ledger.md.
+constexpr uint64_t kMinHeadroomDivisor = 10;
+constexpr uint64_t kHeadroomDivisor = 4;
+
+}  // namespace
+
+void DiskSpaceLedger::set_reports(std::span<const DiskReport> reports, Clock::time_point now) {
+  const std::scoped_lock lock(mutex_);
+  for (; !ended_copies_.empty() && now - ended_copies_.front().end_time >= kReportDelay; ended_copies_.pop_front()) {
+    accounts_[ended_copies_.front().worker].copy_bytes -= ended_copies_.front().size;
+  }
+  for (WorkerAccount& account : accounts_ | std::views::values) account.file_system = nullptr;
+  file_systems_.clear();
+  report_count_ = reports.size();
+  for (const DiskReport& report : reports) {
+    FileSystem& file_system =
+        file_systems_.try_emplace(report.file_system, report.free_bytes, report.total_bytes).first->second;
+    WorkerAccount& account = accounts_[report.worker];
+    account.file_system = &file_system;
+    ++file_system.worker_count;
+    file_system.stored_bytes += account.stored_bytes;
+    file_system.copy_bytes += account.copy_bytes;
+  }
+}
+
+void DiskSpaceLedger::set_stored_bytes(WorkerId worker, uint64_t byte_count) {
+  const std::scoped_lock lock(mutex_);
+  accounts_[worker].stored_bytes = byte_count;
+}
+
+const DiskSpaceLedger::FileSystem* DiskSpaceLedger::find_file_system(WorkerId worker) const {
+  const auto account = accounts_.find(worker);
+  return account == accounts_.end() ? nullptr : account->second.file_system;
+}
+
+bool DiskSpaceLedger::has_space_for_copy(WorkerId worker, uint64_t size, CopyPurpose purpose) const {
+  if (purpose == CopyPurpose::kRequired) return true;
+  const std::scoped_lock lock(mutex_);
+  const FileSystem* file_system = find_file_system(worker);
+  if (file_system == nullptr) return true;
+  uint64_t min_free_bytes = get_disk_reserve_bytes(file_system->total_bytes);
+  // A copy that restores a failure domain does not wait for jobs.
+  if (purpose == CopyPurpose::kSubstitute) {
+    min_free_bytes = std::max(min_free_bytes, file_system->get_capacity_bytes() / kMinHeadroomDivisor);
+  } else {
+    if (purpose == CopyPurpose::kSameDomainSubstitute)
+      min_free_bytes = std::max(min_free_bytes, file_system->get_capacity_bytes() / kHeadroomDivisor);
+    min_free_bytes += static_cast<uint64_t>(peak_demand_bytes_) / report_count_ * file_system->worker_count;
+  }
+  return min_free_bytes + file_system->copy_bytes + size <= file_system->free_bytes;
+}
+
+void DiskSpaceLedger::reserve_copy(WorkerId worker, uint64_t size) {
+  const std::scoped_lock lock(mutex_);
+  WorkerAccount& account = accounts_[worker];
+  account.copy_bytes += size;
+  if (account.file_system != nullptr) account.file_system->copy_bytes += size;
+}
+
+void DiskSpaceLedger::release_copy(WorkerId worker, uint64_t size, Clock::time_point now) {
+  const std::scoped_lock lock(mutex_);
+  ended_copies_.push_back({now, worker, size});
+}
+
+void DiskSpaceLedger::set_output_demand(const OutputDemand& demand, Clock::time_point now) {
+  const std::scoped_lock lock(mutex_);
+  const double demand_bytes = demand.output_bytes + demand.scratch_bytes;
+  if (demand_bytes < peak_demand_bytes_ && now - peak_demand_time_ <= kReportDelay) return;
+  peak_demand_bytes_ = demand_bytes;
+  peak_demand_time_ = now;
+}
+
+}  // namespace tercet

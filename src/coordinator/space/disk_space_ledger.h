@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <mutex>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace tercet {
+
+// What a worker last reported about its file system.
+struct DiskReport {
+  WorkerId worker = 0;
+  std::pair<std::string, uint64_t> file_system;  // The host and read_file_system_id; equal for workers that share one.
+  uint64_t free_bytes = 0;
+  uint64_t total_bytes = 0;
+};
+
+// Why a group gets another copy. That determines how much space the copy must leave free.
+enum class CopyPurpose : uint8_t {
+  kRequired,              // For durability, a commit, a drain or the group's own worker. Only the worker checks it.
+  kSubstitute,            // Replaces a copy on a worker that is down.
+  kSameDomainSubstitute,  // A substitute that cannot restore the group's number of failure domains.
+  kJobOutput,             // The third copy of a job's stored output.
+  kMove,                  // For balance.
+};
+
+// What the accepted jobs have yet to write, as totals over the cluster.
+struct OutputDemand {
+  double output_bytes = 0;
+  double scratch_bytes = 0;  // The largest shuffle of those jobs.
+};
+
+// Decides who may use the workers' disk space. Copies are booked on their target's file system, and jobs evenly on all
+// workers. Ingest needs no reservation: optional copies leave headroom for it. The workers still check each write.
+// It does no I/O and reads no clock. Thread-safe, and calls nothing while it holds its lock.
+class DiskSpaceLedger {
+ public:
+  // A write is included in its worker's reports after this time.
+  static constexpr Duration kReportDelay = 5s;
+
+  // Replaces all reports. The first one of each file system states its size.
+  void set_reports(std::span<const DiskReport> reports, Clock::time_point now);
+  // Sets the size of the worker's copies. It takes effect with the next set_reports.
+  void set_stored_bytes(WorkerId worker, uint64_t byte_count);
+
+  // Returns true for a worker without a report.
+  bool has_space_for_copy(WorkerId worker, uint64_t size, CopyPurpose purpose) const;
+  void reserve_copy(WorkerId worker, uint64_t size);
+  // The reservation ends kReportDelay after `now`.
+  void release_copy(WorkerId worker, uint64_t size, Clock::time_point now);
+
+  // A lower demand frees space for copies only after kReportDelay.
+  void set_output_demand(const OutputDemand& demand, Clock::time_point now);
+
+ private:
+  struct FileSystem {
+    uint64_t free_bytes = 0;
+    uint64_t total_bytes = 0;
+    uint32_t worker_count = 0;
+    uint64_t stored_bytes = 0;  // The sum over its workers.
+    uint64_t copy_bytes = 0;    // The sum over its workers.
+
+    // Excludes other programs' files, so that the headroom is in proportion on a shared disk.
+    uint64_t get_capacity_bytes() const { return free_bytes + stored_bytes; }
+  };
+  struct WorkerAccount {
+    FileSystem* file_system = nullptr;
+    uint64_t stored_bytes = 0;
+    uint64_t copy_bytes = 0;  // Of the copies that run, or that the reports may not include yet.
+  };
+  struct EndedCopy {
+    Clock::time_point end_time;
+    WorkerId worker = 0;
+    uint64_t size = 0;
+  };
+
+  const FileSystem* find_file_system(WorkerId worker) const;
+
+  mutable std::mutex mutex_;
+  std::map<std::pair<std::string, uint64_t>, FileSystem> file_systems_;
+  std::map<WorkerId, WorkerAccount> accounts_;
+  size_t report_count_ = 0;
+  std::deque<EndedCopy> ended_copies_;
+  double peak_demand_bytes_ = 0;
+  Clock::time_point peak_demand_time_;
+};
+
+}  // namespace tercet
