@@ -1,11 +1,13 @@
 """New records and jobs get disk space before substitute copies, surplus copies and quarantined files."""
 
+import os
 import shutil
 import subprocess
+import time
 
 from support.cluster import wait_until
 from support.data import generate_flows, generate_links, load_nightly_jobs
-from support.disks import get_mounted_directory, mount_small_disks
+from support.disks import fill_disk, get_mounted_directory, mount_small_disks
 from support.failpoint_gate import FailpointGate
 from support.storage import (
     assert_dataset_equals,
@@ -37,14 +39,15 @@ def restart_on_small_disks(cluster):
 
 
 def start_blocked_sort(cluster, dataset, failpoint):
-    """Start a sort that waits at `failpoint`. Return a function that lets it finish, and returns its report and rows."""
+    """Start a sort that waits at `failpoint`. The returned function finishes it, and returns its rows."""
     gate, output_directory = FailpointGate(cluster, failpoint), cluster.create_path()
     client = cluster.start_batch([build_sort_job(dataset)], output_directory)
     gate.wait_for_thread()
 
     def finish_sort():
         gate.release_thread()
-        return cluster.finish_batch(client)["jobs"][0], count_rows(read_parts(output_directory / "all"))
+        cluster.finish_batch(client)
+        return count_rows(read_parts(output_directory / "all"))
 
     return finish_sort
 
@@ -64,7 +67,7 @@ def test_a_busy_cluster_rebalances_and_deletes_surplus_copies(start_cluster):
     cluster.get_status()
     wait_until(lambda: list_segment_files(cluster, "worker-3"), "the new worker gets copies")
     wait_for_copies(cluster, 3)
-    assert finish_sort()[1] == count_rows(tables)
+    assert finish_sort() == count_rows(tables)
 
 
 def test_a_scan_keeps_only_the_surplus_copies_that_it_reads(start_cluster):
@@ -97,7 +100,7 @@ def test_a_scan_keeps_only_the_surplus_copies_that_it_reads(start_cluster):
 
     wait_until(are_other_copies_deleted, "the other dataset has no surplus copy")
     assert scanned_names <= set(count_copies(cluster, ["worker-0"]))
-    assert finish_sort()[1] == count_rows(tables)
+    assert finish_sort() == count_rows(tables)
     wait_for_copies(cluster, 3)
     assert not scanned_names <= set(count_copies(cluster, ["worker-0"]))
     assert "replica_suspected" not in read_leader_log(cluster)
@@ -123,7 +126,10 @@ def test_ingest_and_the_nightly_batch_work_through_a_rack_outage_on_disks_that_a
 
     kill_workers(cluster, worker_ids[4:])
     wait_until(
-        lambda: "same_rack_copies_deferred" in read_leader_log(cluster) or measure_used_share(cluster, worker_ids[:4]) > 0.95,
+        lambda: (
+            "same_rack_copies_deferred" in read_leader_log(cluster)
+            or measure_used_share(cluster, worker_ids[:4]) > 0.95
+        ),
         "the repair runs out of space",
     )
     ingest_flows(10_000)
@@ -141,3 +147,56 @@ def test_ingest_and_the_nightly_batch_work_through_a_rack_outage_on_disks_that_a
     ingest_flows(10_000)
     cluster.wait_until_healthy()
     cluster.run_checked_batch(jobs[:1])
+
+
+def list_quarantine_sizes(cluster):
+    return [worker["quarantine_bytes"] for worker in cluster.run_json("storage", "status")["workers"]]
+
+
+def test_a_dataset_that_was_dropped_during_an_outage_leaves_its_space_to_new_records(start_cluster):
+    cluster = start_cluster(3)
+    mount_small_disks(cluster, cluster.list_process_ids("worker"), "16m")
+    ingest_rows(cluster, "dropped", generate_rows(1_000_000, seed=1))
+    cluster.wait_until_healthy()
+    kill_workers(cluster, ["worker-2"])
+    cluster.run_command("dataset", "drop", "dropped")
+    wait_until(lambda: measure_used_share(cluster, ["worker-0", "worker-1"]) < 0.2, "the files are deleted")
+    cluster.kill_process(cluster.wait_for_leader())
+    restart_on_small_disks(cluster)
+    wait_until(lambda: list_quarantine_sizes(cluster)[2] > 0, "the new leader has the files quarantined")
+    assert "QUARANTINE" in cluster.run_command("storage", "status").stdout
+    ingest_rows(cluster, "t", generate_rows(1_000_000, seed=2))
+    cluster.wait_until_healthy()
+
+
+def test_a_full_disk_keeps_its_quarantine_while_a_segment_has_no_copy_that_is_up(start_cluster):
+    cluster = start_cluster(3)
+    mount_small_disks(cluster, ["worker-0"], "16m")
+    tables = [generate_rows(1000, seed) for seed in range(12)]
+    for table in tables:
+        ingest_rows(cluster, "t", table, "--replicas", 2)
+    path = get_mounted_directory(cluster, "worker-0") / "quarantine/00000000000000ff.segment"
+    path.write_bytes(bytes(100_000))
+    os.utime(path, (time.time() - 3600,) * 2)
+    probe_path = path.with_name("probe")
+    probe_path.touch()
+    wait_until(lambda: list_quarantine_sizes(cluster) == [100_000, 0, 0], "the size is reported")
+    kill_workers(cluster, ["worker-1", "worker-2"])
+
+    def wait_for_measurements():
+        for _ in range(2):
+            os.truncate(probe_path, probe_path.stat().st_size + 1)
+            wait_until(
+                lambda: not path.exists() or list_quarantine_sizes(cluster)[0] == 100_000 + probe_path.stat().st_size,
+                "the new size is reported",
+            )
+
+    wait_for_measurements()  # The worker has received a response since the crashes.
+    fill_disk(cluster, "worker-0", free_bytes=50_000)
+    wait_for_measurements()
+    assert path.exists()
+    cluster.run_command("cluster", "up")
+    wait_until(lambda: list_quarantine_sizes(cluster) == [0, 0, 0], "the quarantine is emptied")
+    assert not path.exists()
+    (path.parents[1] / "filler").unlink()
+    assert_dataset_equals(cluster, "t", tables)

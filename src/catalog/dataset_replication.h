@@ -50,6 +50,7 @@ struct SyncStorageRequest {
     uint64_t scrub_interval_seconds = 0;
     uint64_t quarantine_seconds = 0;  // 0 to keep all quarantined files.
     bool should_pace_writes = false;
+    std::optional<uint64_t> quarantine_headroom_bytes;  // See QuarantineLimiter.
   };
   WorkerId worker = 0;
   uint64_t incarnation = 0;
@@ -66,6 +67,7 @@ struct SyncStorageRequest {
   uint64_t task_progress_count = 0;    // Increases while a storage task advances.
   bool can_record = true;              // False if the disk is full, or a commit record could not be written.
   bool is_directory_copied = false;    // `known_position` is in a copy of its file, as after a restore from a backup.
+  uint64_t quarantine_bytes = 0;
 };
 
 // Replaces the heartbeats of a worker whose disk has failed, so that the worker is down and its copies do not count.

@@ -135,6 +135,7 @@ void show_storage_status(CommandContext& context) {
                                                                                      {"UP", "is_up"},
                                                                                      {"SEGMENTS", "segment_count"},
                                                                                      {"STORED", "stored_bytes"},
+                                                                                     {"QUARANTINE", "quarantine_bytes"},
                                                                                      {"FREE", "free_disk_bytes"},
                                                                                      {"DISK", "total_disk_bytes"}})));
 }

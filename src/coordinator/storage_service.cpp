@@ -36,7 +36,7 @@ struct StorageService::State {
         registry(config, catalog, replicas, placement, membership, uploads),
         planner(replicas, disk_space),
         dispatcher(catalog, replicas, planner, store.get_epoch(), rpc_server),
-        sync(catalog, replicas, dispatcher, activity, store, membership, rpc_server),
+        sync(catalog, replicas, dispatcher, activity, disk_space, store, membership, rpc_server),
         index(catalog, replicas, placement, uploads, config.credentials),
         runner(catalog),
         operations({catalog, replicas, placement, uploads, dispatcher,

@@ -12,6 +12,7 @@
 #include "base/write_pacing.h"
 #include "catalog/ingest_index_file.h"
 #include "worker/storage/commit_log_store.h"
+#include "worker/storage/quarantine_limiter.h"
 #include "worker/storage/scrubber.h"
 #include "worker/storage/segment_tasks.h"
 
@@ -75,6 +76,7 @@ struct StorageNode::State {
   LocalStorage local;
   LeaderConnection& leader;
   StorageTaskControl task_control;
+  QuarantineLimiter quarantine{store.get_quarantine_directory()};
 
   // Used by the sync thread.
   Clock::time_point position_write_time;
@@ -197,6 +199,7 @@ void StorageNode::State::run_sync_loop(const std::stop_token& stop_token) {
       ++request.request_number;
       request.epoch = leader.get_epoch();
       request.task_progress_count = task_control.progress_count;
+      request.quarantine_bytes = quarantine.get_size();
       commit_log.describe_history(request);
       request.is_waiting_allowed = !store.has_changes() && !groups.has_changes();
       std::stop_source cancellation;
@@ -207,11 +210,14 @@ void StorageNode::State::run_sync_loop(const std::stop_token& stop_token) {
     } catch (const std::exception& exception) {
       spdlog::debug("storage_sync_failed error={}", exception.what());
     }
+    quarantine.set_headroom(std::nullopt);  // The response may restore quarantined files.
     if (!response.is_accepted) {
       backoff.wait_before_retry(stop_token);
       continue;
     }
     bool is_applied = apply_response(response);
+    if (response.position.generation <= commit_log.get_known_position().generation)
+      quarantine.set_headroom(response.quarantine_headroom_bytes);
     // The changes come first: the listing is read later, so it is the newer report.
     request.replicas = store.take_changes(kFilesPerRequest);
     request.reported_change_count = store.get_taken_change_count();
@@ -239,6 +245,7 @@ void StorageNode::State::run_assigned_tasks(const std::stop_token& stop_token) {
       if (!response.task) return;
       request.result = run_storage_task(local, *response.task, response.task_id, task_control, stop_token);
       try_local_operation("free_deleted_group", [&] { groups.free_deleted_group(); });
+      try_local_operation("limit_quarantine", [&] { quarantine.apply_limit(); });
     } catch (const std::exception&) {
       backoff.wait_before_retry(stop_token);
     }
@@ -257,6 +264,7 @@ void StorageNode::State::run_task_loop(const std::stop_token& stop_token) {
     lock.unlock();
     if (is_task_assigned) run_assigned_tasks(stop_token);
     try_local_operation("free_deleted_group", [&] { has_deleted_groups = groups.free_deleted_group(); });
+    try_local_operation("limit_quarantine", [&] { quarantine.apply_limit(); });
     try_local_operation("scrub", [&] { scrubber.scrub_due_files(interval); });
   }
 }

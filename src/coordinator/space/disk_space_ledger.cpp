@@ -42,6 +42,13 @@ const DiskSpaceLedger::FileSystem* DiskSpaceLedger::find_file_system(WorkerId wo
   return account == accounts_.end() ? nullptr : account->second.file_system;
 }
 
+uint64_t DiskSpaceLedger::get_headroom_bytes(WorkerId worker) const {
+  const std::scoped_lock lock(mutex_);
+  const FileSystem* file_system = find_file_system(worker);
+  if (file_system == nullptr) return 0;
+  return get_disk_reserve_bytes(file_system->total_bytes) + file_system->get_capacity_bytes() / kHeadroomDivisor;
+}
+
 bool DiskSpaceLedger::has_space_for_copy(WorkerId worker, uint64_t size, CopyPurpose purpose) const {
   if (purpose == CopyPurpose::kRequired) return true;
   const std::scoped_lock lock(mutex_);

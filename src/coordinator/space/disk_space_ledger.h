@@ -47,6 +47,8 @@ class DiskSpaceLedger {
   // Sets the size of the worker's copies. It takes effect with the next set_reports.
   void set_stored_bytes(WorkerId worker, uint64_t byte_count);
 
+  // Returns the free space of the worker's file system that quarantined files leave to ingest and jobs.
+  uint64_t get_headroom_bytes(WorkerId worker) const;
   // Returns true for a worker without a report.
   bool has_space_for_copy(WorkerId worker, uint64_t size, CopyPurpose purpose) const;
   void reserve_copy(WorkerId worker, uint64_t size);

@@ -81,6 +81,7 @@ Json StorageRoutes::describe_storage() {
                        {"is_draining", worker.info.is_draining},
                        {"segment_count", worker.segment_count},
                        {"stored_bytes", worker.stored_bytes},
+                       {"quarantine_bytes", worker.quarantine_bytes},
                        {"free_disk_bytes", worker.info.load.free_disk_bytes},
                        {"total_disk_bytes", worker.info.load.total_disk_bytes},
                        {"commit_record_bytes", worker.commit_log.size}});

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "coordinator/storage/quarantine_policy.h"
 #include "coordinator/storage/recorder_set.h"
 
 namespace tercet {
@@ -14,11 +15,13 @@ constexpr uint64_t kBusyScrubSlowdown = 4;
 }  // namespace
 
 WorkerSync::WorkerSync(CatalogService& catalog, ReplicaMap& replicas, const TaskDispatcher& dispatcher,
-                       const ClusterActivity& activity, MetadataStore& store, Membership& membership, RpcServer& server)
+                       const ClusterActivity& activity, const DiskSpaceLedger& disk_space, MetadataStore& store,
+                       Membership& membership, RpcServer& server)
     : catalog_(catalog),
       replicas_(replicas),
       dispatcher_(dispatcher),
       activity_(activity),
+      disk_space_(disk_space),
       store_(store),
       membership_(membership) {
   const Lock lock = catalog.acquire_lock();
@@ -68,6 +71,7 @@ void WorkerSync::apply_reports(const SyncStorageRequest& request, StorageWorker&
   worker.reported_change_count = request.reported_change_count;
   worker.task_progress_count = request.task_progress_count;
   worker.can_record = request.can_record;
+  worker.quarantine_bytes = request.quarantine_bytes;
   for (const ReplicaReport& report : request.replicas) {
     replicas_.apply_report(request.worker, report);
     session.unconfirmed_groups.erase(report.id);
@@ -126,9 +130,10 @@ SyncStorageRequest::Response WorkerSync::build_response(const StorageWorker& wor
   response.scrub_interval_seconds =
       settings.scrub_interval_seconds * (activity_.are_jobs_running() ? kBusyScrubSlowdown : 1);
   response.should_pace_writes = activity_.are_commits_frequent();
-  // While a segment has no known copy, a quarantined file may be its last.
-  const bool may_empty_quarantine = catalog_.is_serving() && replicas_.count_segments(GroupHealth::kLost) == 0;
-  response.quarantine_seconds = may_empty_quarantine ? settings.quarantine_seconds : 0;
+  const QuarantineDeletion deletion = choose_quarantine_deletion(catalog_, replicas_);
+  if (deletion != QuarantineDeletion::kNone) response.quarantine_seconds = settings.quarantine_seconds;
+  if (deletion == QuarantineDeletion::kEarly)
+    response.quarantine_headroom_bytes = disk_space_.get_headroom_bytes(worker.id);
   return response;
 }
 

@@ -10,7 +10,8 @@ namespace tercet {
 class WorkerSync {
  public:
   WorkerSync(CatalogService& catalog, ReplicaMap& replicas, const TaskDispatcher& dispatcher,
-             const ClusterActivity& activity, MetadataStore& store, Membership& membership, RpcServer& server);
+             const ClusterActivity& activity, const DiskSpaceLedger& disk_space, MetadataStore& store,
+             Membership& membership, RpcServer& server);
   ~WorkerSync();
 
   // Needs the catalog's lock. Answers the waiting calls that have work or are due.
@@ -39,6 +40,7 @@ class WorkerSync {
   ReplicaMap& replicas_;
   const TaskDispatcher& dispatcher_;
   const ClusterActivity& activity_;
+  const DiskSpaceLedger& disk_space_;
   MetadataStore& store_;
   Membership& membership_;
   std::map<WorkerId, Session> sessions_;
