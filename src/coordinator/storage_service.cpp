@@ -212,6 +212,11 @@ void StorageService::delete_surplus_copies(const std::function<bool(GroupId, Wor
   if (state_->catalog.is_serving()) state_->planner.delete_surplus_copies(is_scanned);
 }
 
+void StorageService::permit_reserve_use(const std::string& output_id, std::weak_ptr<const void> owner) {
+  const Lock lock = state_->catalog.acquire_lock();
+  state_->outputs.permit_reserve_use(output_id, std::move(owner));
+}
+
 SegmentPlacement StorageService::place_output_segment(const std::string& output_id, WorkerId writer) {
   const Lock lock = state_->catalog.acquire_lock();
   return state_->outputs.place_segment(output_id, writer);

@@ -51,6 +51,8 @@ class StorageService {
   // Allocates a segment that `writer` will store as job output. It is safe from collection until commit_output or
   // delete_output of `output_id`, or for at least ten minutes after a leader change.
   SegmentPlacement place_output_segment(const std::string& output_id, WorkerId writer);
+  // Lets the segments of `output_id` use the disks' reserve while `owner` exists.
+  void permit_reserve_use(const std::string& output_id, std::weak_ptr<const void> owner);
   // Keeps the segments that earlier leaders placed while `owner`, which may commit them, exists.
   void hold_orphans(std::weak_ptr<const void> owner);
 

@@ -13,7 +13,6 @@
 #include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/storage_service.h"
 #include "migrations/batch_migration.h"
-#include "planning/disk_demand.h"
 
 namespace tercet {
 namespace {
@@ -274,7 +273,7 @@ void BatchService::check_capacity(const BatchSummary& summary) {
                      "more retained batches (see `tercet batch delete`)");
 }
 
-OutputDemand BatchService::update_output_demand() {
+void BatchService::update_output_demand() {
   const std::scoped_lock demand_lock(output_demand_mutex_);
   std::vector<std::shared_ptr<BatchRun>> runs;
   for (const std::scoped_lock lock(mutex_); const auto& [id, entry] : entries_) {
@@ -289,7 +288,6 @@ OutputDemand BatchService::update_output_demand() {
     }
   }
   services_.storage.get_disk_space().set_output_demand(demand, Clock::now());
-  return demand;
 }
 
 std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
@@ -315,15 +313,17 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
     submission.repair = std::move(request.repaired_submission->repair);
     submission.revisions = std::move(request.repaired_submission->revisions);
   } else {
-    ClusterProfile cluster =
-        measure_cluster_profile(services_, {.is_stored = !request.is_streaming,
-                                            .may_use_reserve = request.id.starts_with(kNetSortBatchPrefix),
-                                            .export_file_system_id = request.export_file_system_id});
-    if ((cluster.stores_output || cluster.holds_exports) && std::ranges::any_of(manifest.jobs, &JobSpec::has_parts)) {
+    const OutputDestination output{.is_stored = !request.is_streaming,
+                                   .may_use_reserve = request.may_use_reserve,
+                                   .export_file_system_id = request.export_file_system_id,
+                                   .has_parts = std::ranges::any_of(manifest.jobs, &JobSpec::has_parts)};
+    ClusterProfile cluster = measure_cluster_profile(services_, output);
+    if ((cluster.stores_output || cluster.holds_exports) && output.has_parts) {
       // A filtered job reserves no space for its output.
       if (std::ranges::any_of(manifest.jobs, [](const JobSpec& job) { return job.has_parts && !job.has_filter(); }))
         planning_lock.lock();
-      subtract_free_disk_bytes(cluster, update_output_demand().output_bytes);
+      update_output_demand();
+      cluster = measure_cluster_profile(services_, output);
     }
     submission.planning_inputs = encode_planning_inputs(
         {.cluster = cluster,
@@ -333,6 +333,10 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
   auto run = std::make_shared<BatchRun>(services_, std::move(submission));
   check_capacity(run->get_summary());
   memory = {};  // The run reserves its own.
+  if (request.may_use_reserve) {
+    for (const JobSpec& job : manifest.jobs)
+      storage.permit_reserve_use(get_output_id(run->get_table().get_submission(), job.index), run);
+  }
   start_batch(run, snapshots, false);
   if (planning_lock) update_output_demand();
   return run;
@@ -476,7 +480,8 @@ void BatchService::expire_batches() {
 
 std::string BatchService::run_job(const std::string& batch_id, const Json& manifest,
                                   const std::stop_token& stop_token) {
-  const auto run = submit_batch({.id = batch_id, .request_id = batch_id, .manifest = manifest}).batch;
+  const auto run =
+      submit_batch({.id = batch_id, .request_id = batch_id, .manifest = manifest, .may_use_reserve = true}).batch;
   while (run->get_summary().end_unix_ms == 0) {
     if (stop_token.stop_requested()) {
       run->cancel_jobs(std::nullopt);

@@ -25,6 +25,7 @@ struct BatchRequest {
   std::optional<BatchSubmission> repaired_submission;  // With `repair` set.
   std::optional<int64_t> repaired_submit_unix_ms;      // See BatchSubmission.
   uint64_t export_file_system_id = 0;                  // See read_file_system_id.
+  bool may_use_reserve = false;  // Its stored output replaces records, and so frees more space than it takes.
 };
 
 using SnapshotHolds = std::vector<std::pair<std::string, std::shared_ptr<const uint64_t>>>;  // With dataset names.
@@ -80,8 +81,8 @@ class BatchService final : public JobGateway {
   bool is_generation_outdated() const;
   // Deletes those batches. Throws kUnavailable while one is still ending.
   void delete_outdated_batches();
-  // States to the ledger what the running jobs have yet to write, and returns it.
-  OutputDemand update_output_demand();
+  // States to the ledger what the running jobs have yet to write.
+  void update_output_demand();
   bool owns_output(const std::string& id, JobIndex index);
   // Throws MemoryLimitError, without having started anything, if the batch does not fit this leader.
   void resume_batch(const BatchSummary& summary);

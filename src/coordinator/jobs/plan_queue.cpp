@@ -6,6 +6,7 @@
 #include "base/memory_cap.h"
 #include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/plan_run.h"
+#include "coordinator/storage_service.h"
 
 namespace tercet {
 namespace {
@@ -53,8 +54,9 @@ void PlanQueue::start_plans() {
     if (!memory) return;
     if (!queued.scratch) {
       const JobSpec& first_job = table_->get_manifest().jobs[queued.plan.jobs[0]];
-      queued.scratch = std::make_unique<ScratchReservation>(scratch_owner_, first_job.priority,
-                                                            queued.plan.scratch_share, first_job.has_filter());
+      queued.scratch =
+          std::make_unique<ScratchReservation>(services_.storage.get_disk_space(), scratch_owner_, first_job.priority,
+                                               queued.plan.scratch_share, first_job.has_filter());
     }
     if (!queued.scratch->try_acquire_share()) return;
     if (!try_start_plan(queued, std::move(*memory))) return;

@@ -6,7 +6,7 @@
 #include "base/memory.h"
 #include "coordinator/jobs/job_table.h"
 #include "coordinator/jobs/leader_services.h"
-#include "coordinator/jobs/scratch_reservation.h"
+#include "coordinator/space/scratch_reservation.h"
 
 namespace tercet {
 

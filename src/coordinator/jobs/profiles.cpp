@@ -3,8 +3,8 @@
 #include <fstream>
 #include <ranges>
 
+#include "coordinator/space/disk_reports.h"
 #include "coordinator/storage_service.h"
-#include "storage/segment_store.h"
 #include "task/worker_memory.h"
 
 namespace tercet {
@@ -54,13 +54,14 @@ ClusterProfile measure_cluster_profile(const LeaderServices& services, const Out
                                        MachineRates rates) {
   const bool has_tls = services.has_tls;
   const std::vector<WorkerInfo> workers = services.membership.list_workers();
+  DiskSpaceLedger& ledger = services.storage.get_disk_space();
+  ledger.set_reports(list_disk_reports(workers), Clock::now());
+  const std::optional<PlanningSpace> space = ledger.get_planning_space(output);
   uint32_t thread_count = UINT32_MAX;
   uint64_t memory_cap_bytes = UINT64_MAX;
   uint32_t core_count = UINT32_MAX;
   uint64_t machine_memory_bytes = UINT64_MAX;
-  uint64_t total_free_disk_bytes = 0;
   std::set<std::string> hosts;
-  std::map<std::pair<std::string, uint64_t>, std::vector<uint64_t>> free_bytes_by_file_system;
   for (const WorkerInfo& worker : workers) {
     // A member that was restored from the catalog has no known resources until its first heartbeat.
     if (worker.description.thread_count > 0) {
@@ -69,25 +70,16 @@ ClusterProfile measure_cluster_profile(const LeaderServices& services, const Out
       core_count = std::min(core_count, worker.description.machine_core_count);
       machine_memory_bytes = std::min(machine_memory_bytes, worker.description.machine_memory_bytes);
     }
-    std::string host = get_address_host(worker.description.address);
-    if (host.starts_with("127.")) host = "localhost";
-    hosts.insert(host);
-    if (worker.load.total_disk_bytes == 0) continue;
-    const uint64_t reserve_bytes =
-        output.is_stored ? get_disk_reserve_bytes(worker.load.total_disk_bytes) / (output.may_use_reserve ? 2 : 1) : 0;
-    std::vector<uint64_t>& sizes = free_bytes_by_file_system[{host, worker.description.file_system_id}];
-    if (sizes.empty()) total_free_disk_bytes += worker.load.free_disk_bytes;
-    sizes.push_back(worker.load.free_disk_bytes - std::min(worker.load.free_disk_bytes, reserve_bytes));
+    hosts.insert(get_worker_host(worker.description));
   }
-  if (free_bytes_by_file_system.empty()) throw Error(ErrorCode::kUnavailable, "no worker has joined the leader");
+  if (!space || thread_count == UINT32_MAX) throw Error(ErrorCode::kUnavailable, "no worker has joined the leader");
   ClusterProfile profile = build_cluster_profile(workers.size(), thread_count, memory_cap_bytes);
   profile.task_memory_bytes = divide_worker_memory(memory_cap_bytes, thread_count, has_tls).task_bytes;
-  profile.total_free_disk_bytes = total_free_disk_bytes;
+  profile.total_free_disk_bytes = space->total_free_disk_bytes;
+  profile.free_disk_bytes = space->free_disk_bytes;
+  profile.file_system_worker_count = space->file_system_worker_count;
   profile.stores_output = output.is_stored;
-  profile.holds_exports =
-      output.export_file_system_id != 0 && std::ranges::any_of(workers, [&](const WorkerInfo& worker) {
-        return worker.description.file_system_id == output.export_file_system_id;
-      });
+  profile.holds_exports = space->holds_exports;
   profile.machine_count = hosts.size();
   profile.machine_core_count = core_count;
   profile.machine_memory_bytes = machine_memory_bytes;
@@ -97,12 +89,6 @@ ClusterProfile measure_cluster_profile(const LeaderServices& services, const Out
   static const uint64_t link_rate = read_link_rate();
   if (hosts.size() > 1) apply_declared_rate(rates.network_bytes_per_second, link_rate);
   set_machine_rates(profile, rates);
-  // The median, because the scheduler moves tasks away from a single full disk.
-  std::vector<std::pair<uint64_t, uint32_t>> free_bytes;  // Per worker, with the number that share its file system.
-  for (const auto& [file_system, sizes] : free_bytes_by_file_system)
-    free_bytes.insert(free_bytes.end(), sizes.size(), {sizes[0] / sizes.size(), sizes.size()});
-  std::ranges::sort(free_bytes);
-  std::tie(profile.free_disk_bytes, profile.file_system_worker_count) = free_bytes[free_bytes.size() / 2];
   return profile;
 }
 

@@ -2,16 +2,10 @@
 #pragma once
 
 #include "coordinator/jobs/leader_services.h"
+#include "coordinator/space/disk_space_ledger.h"
 #include "jobs/planner.h"
 
 namespace tercet {
-
-// Where a batch's parts go.
-struct OutputDestination {
-  bool is_stored = false;
-  bool may_use_reserve = false;        // Half of each disk's reserve then counts as free.
-  uint64_t export_file_system_id = 0;  // 0 if unknown.
-};
 
 // Counts workers that are down too, since they may return. A rate that `rates` lacks is the one that the cluster's
 // configuration declares, or else the leader's own link rate. Throws kUnavailable if no worker has reported.

@@ -1,5 +1,6 @@
 #include "coordinator/space/disk_space_ledger.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "storage/stored_segment.h"
@@ -80,10 +81,34 @@ void DiskSpaceLedger::release_copy(WorkerId worker, uint64_t size, Clock::time_p
 
 void DiskSpaceLedger::set_output_demand(const OutputDemand& demand, Clock::time_point now) {
   const std::scoped_lock lock(mutex_);
+  output_demand_bytes_ = demand.output_bytes;
   const double demand_bytes = demand.output_bytes + demand.scratch_bytes;
   if (demand_bytes < peak_demand_bytes_ && now - peak_demand_time_ <= kReportDelay) return;
   peak_demand_bytes_ = demand_bytes;
   peak_demand_time_ = now;
+}
+
+std::optional<PlanningSpace> DiskSpaceLedger::get_planning_space(const OutputDestination& output) const {
+  const std::scoped_lock lock(mutex_);
+  if (file_systems_.empty()) return std::nullopt;
+  PlanningSpace space;
+  std::vector<std::pair<uint64_t, uint32_t>> shares;  // Per worker, with the number that share its file system.
+  for (const auto& [name, file_system] : file_systems_) {
+    const uint64_t reserve_bytes =
+        output.is_stored ? get_disk_reserve_bytes(file_system.total_bytes) / (output.may_use_reserve ? 2 : 1) : 0;
+    const uint64_t free_bytes = file_system.free_bytes - std::min(file_system.free_bytes, reserve_bytes);
+    shares.insert(shares.end(), file_system.worker_count,
+                  {free_bytes / file_system.worker_count, file_system.worker_count});
+    space.total_free_disk_bytes += file_system.free_bytes;
+    space.holds_exports |= output.export_file_system_id != 0 && name.second == output.export_file_system_id;
+  }
+  // The median, because the scheduler moves tasks away from a single full disk.
+  std::ranges::sort(shares);
+  std::tie(space.free_disk_bytes, space.file_system_worker_count) = shares[shares.size() / 2];
+  if (output.has_parts && (output.is_stored || space.holds_exports))
+    space.free_disk_bytes -=
+        std::min(space.free_disk_bytes, static_cast<uint64_t>(output_demand_bytes_) / report_count_);
+  return space;
 }
 
 }  // namespace tercet

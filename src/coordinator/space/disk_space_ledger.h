@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -10,6 +11,8 @@
 #include "base/types.h"
 
 namespace tercet {
+
+class ScratchReservation;
 
 // What a worker last reported about its file system.
 struct DiskReport {
@@ -32,6 +35,22 @@ enum class CopyPurpose : uint8_t {
 struct OutputDemand {
   double output_bytes = 0;
   double scratch_bytes = 0;  // The largest shuffle of those jobs.
+};
+
+// Where a batch's parts go.
+struct OutputDestination {
+  bool is_stored = false;
+  bool may_use_reserve = false;        // Half of each disk's reserve then counts as free.
+  uint64_t export_file_system_id = 0;  // 0 if unknown.
+  bool has_parts = false;              // Whether any of its jobs writes parts.
+};
+
+// The space that a batch is planned for. See ClusterProfile for the fields.
+struct PlanningSpace {
+  uint64_t free_disk_bytes = 0;
+  uint32_t file_system_worker_count = 0;
+  uint64_t total_free_disk_bytes = 0;
+  bool holds_exports = false;
 };
 
 // Decides who may use the workers' disk space. Copies are booked on their target's file system, and jobs evenly on all
@@ -57,8 +76,13 @@ class DiskSpaceLedger {
 
   // A lower demand frees space for copies only after kReportDelay.
   void set_output_demand(const OutputDemand& demand, Clock::time_point now);
+  // Returns nullopt without any report. A batch whose parts go to the workers' disks does not get
+  // the space of the output demand.
+  std::optional<PlanningSpace> get_planning_space(const OutputDestination& output) const;
 
  private:
+  friend class ScratchReservation;
+
   struct FileSystem {
     uint64_t free_bytes = 0;
     uint64_t total_bytes = 0;
@@ -87,8 +111,10 @@ class DiskSpaceLedger {
   std::map<WorkerId, WorkerAccount> accounts_;
   size_t report_count_ = 0;
   std::deque<EndedCopy> ended_copies_;
+  double output_demand_bytes_ = 0;
   double peak_demand_bytes_ = 0;
   Clock::time_point peak_demand_time_;
+  std::vector<const ScratchReservation*> scratch_reservations_;  // Oldest first.
 };
 
 }  // namespace tercet

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "coordinator/storage/job_gateway.h"
-
 namespace tercet {
 namespace {
 
@@ -30,13 +28,18 @@ std::set<UploadId> JobOutputStore::list_open_uploads() const {
   return uploads;
 }
 
+void JobOutputStore::permit_reserve_use(const std::string& output_id, std::weak_ptr<const void> owner) {
+  std::erase_if(reserve_owners_, [](const auto& entry) { return entry.second.expired(); });
+  reserve_owners_[output_id] = std::move(owner);
+}
+
 SegmentPlacement JobOutputStore::place_segment(const std::string& output_id, WorkerId writer) {
   placement_.refresh_workers();
   OpenOutput& output = open_outputs_[output_id];
   if (output.upload == 0) output.upload = kOutputUploadBit | generate_random_bits() % kOutputUploadBit;
   const SegmentId id = make_segment_id(output.upload, output.next_index++);
   check_invariant(get_upload_id(id) == output.upload, "output \"{}\" has too many segments", output_id);
-  const bool may_use_reserve = output_id.starts_with(kNetSortBatchPrefix);
+  const bool may_use_reserve = reserve_owners_.contains(output_id);
   return {id, placement_.list_peer_addresses(writer, may_use_reserve), may_use_reserve};
 }
 

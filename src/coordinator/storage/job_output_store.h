@@ -15,6 +15,7 @@ class JobOutputStore {
   static bool is_output_upload(UploadId upload);
   std::set<UploadId> list_open_uploads() const;
 
+  void permit_reserve_use(const std::string& output_id, std::weak_ptr<const void> owner);
   SegmentPlacement place_segment(const std::string& output_id, WorkerId writer);
   std::vector<size_t> commit_output(Lock& lock, const std::string& output_id, std::span<const StoredSegment> segments);
   void delete_output(Lock& lock, const std::string& output_id);
@@ -35,7 +36,8 @@ class JobOutputStore {
   ReplicaMap& replicas_;
   PlacementService& placement_;
   UploadTable& uploads_;
-  std::map<std::string, OpenOutput> open_outputs_;  // By output ID.
+  std::map<std::string, OpenOutput> open_outputs_;                   // By output ID.
+  std::map<std::string, std::weak_ptr<const void>> reserve_owners_;  // By output ID.
 };
 
 }  // namespace tercet

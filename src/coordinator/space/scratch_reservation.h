@@ -1,7 +1,8 @@
 #pragma once
 
 #include <atomic>
-#include <cstdint>
+
+#include "coordinator/space/disk_space_ledger.h"
 
 namespace tercet {
 
@@ -11,14 +12,15 @@ struct ScratchOwner {
   std::atomic<bool> is_suspended = false;
 };
 
-// A plan's request for a share of the workers' free disk space. The plans of all batches divide that space, because
-// plans that overcommit it each keep a partial shuffle, and none finishes. Requests are granted by priority and then
-// by age. One waits for other batches' plans of lower priorities only if the shuffles would exceed the space even
-// without their margins. Thread-safe.
+// A plan's entry in the ledger, which requests a share of the workers' free disk space. The plans of all batches divide
+// that space, because plans that overcommit it each keep a partial shuffle, and none finishes. Requests are granted by
+// priority and then by age. One waits for other batches' plans of lower priorities only if the shuffles would exceed
+// the space even without their margins. Thread-safe.
 class ScratchReservation {
  public:
   // With `has_filter`, `scratch_share` is only the worst case.
-  ScratchReservation(const ScratchOwner& owner, int64_t priority, double scratch_share, bool has_filter = false);
+  ScratchReservation(DiskSpaceLedger& ledger, const ScratchOwner& owner, int64_t priority, double scratch_share,
+                     bool has_filter = false);
   ScratchReservation(const ScratchReservation&) = delete;
   ~ScratchReservation();
 
@@ -26,6 +28,7 @@ class ScratchReservation {
   bool try_acquire_share();
 
  private:
+  DiskSpaceLedger& ledger_;
   const ScratchOwner& owner_;
   int64_t priority_;
   uint64_t demand_units_;

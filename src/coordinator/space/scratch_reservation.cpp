@@ -1,8 +1,6 @@
-#include "coordinator/jobs/scratch_reservation.h"
+#include "coordinator/space/scratch_reservation.h"
 
 #include <algorithm>
-#include <mutex>
-#include <vector>
 
 namespace tercet {
 namespace {
@@ -19,34 +17,32 @@ constexpr double kScratchMargin = 2;
 // A higher priority can take the margins of the lower ones.
 constexpr auto kAllPrioritiesTotalUnits = static_cast<uint64_t>(kScratchMargin * kTotalUnits);
 
-std::mutex reservation_mutex;
-std::vector<const ScratchReservation*> reservations;  // Oldest first.
-
 }  // namespace
 
-ScratchReservation::ScratchReservation(const ScratchOwner& owner, int64_t priority, double scratch_share,
-                                       bool has_filter)
-    : owner_(owner),
+ScratchReservation::ScratchReservation(DiskSpaceLedger& ledger, const ScratchOwner& owner, int64_t priority,
+                                       double scratch_share, bool has_filter)
+    : ledger_(ledger),
+      owner_(owner),
       priority_(priority),
       demand_units_(static_cast<uint64_t>(std::min(scratch_share, 1.0) * kAllPrioritiesTotalUnits)),
       units_(std::min(demand_units_, kMaxPlanUnits)) {
   if (has_filter) demand_units_ = units_;
-  const std::scoped_lock lock(reservation_mutex);
-  reservations.push_back(this);
+  const std::scoped_lock lock(ledger_.mutex_);
+  ledger_.scratch_reservations_.push_back(this);
 }
 
 ScratchReservation::~ScratchReservation() {
-  const std::scoped_lock lock(reservation_mutex);
-  std::erase(reservations, this);
+  const std::scoped_lock lock(ledger_.mutex_);
+  std::erase(ledger_.scratch_reservations_, this);
 }
 
 bool ScratchReservation::try_acquire_share() {
-  const std::scoped_lock lock(reservation_mutex);
+  const std::scoped_lock lock(ledger_.mutex_);
   const bool is_small = units_ <= kMaxSmallPlanUnits;
   uint64_t small_plan_units = 0;
   uint64_t large_plan_units = 0;
   uint64_t lower_priority_units = 0;
-  for (bool is_older = true; const ScratchReservation* other : reservations) {
+  for (bool is_older = true; const ScratchReservation* other : ledger_.scratch_reservations_) {
     if (other == this) is_older = false;
     const bool has_other_owner = &other->owner_ != &owner_;
     if (has_other_owner && other->owner_.is_suspended) continue;

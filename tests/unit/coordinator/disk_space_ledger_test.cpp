@@ -1,0 +1,118 @@
+#include "coordinator/space/disk_space_ledger.h"
+
+#include <gtest/gtest.h>
+
+#include <list>
+#include <random>
+
+#include "coordinator/space/scratch_reservation.h"
+
+namespace tercet {
+namespace {
+
+constexpr Clock::time_point kStartTime{1h};
+
+uint64_t find_max_copy_size(const DiskSpaceLedger& ledger, WorkerId worker, CopyPurpose purpose) {
+  uint64_t size = 0;
+  while (ledger.has_space_for_copy(worker, size + 1, purpose)) ++size;
+  return size;
+}
+
+TEST(DiskSpaceLedgerTest, EachPurposeLeavesItsHeadroom) {
+  DiskSpaceLedger ledger;
+  ledger.set_stored_bytes(0, 600);
+  ledger.set_reports(std::vector<DiskReport>{{0, {"host", 1}, 400, 1000}}, kStartTime);
+  ledger.set_output_demand({.output_bytes = 30, .scratch_bytes = 10}, kStartTime);
+  EXPECT_EQ(find_max_copy_size(ledger, 0, CopyPurpose::kSubstitute), 400 - 100);
+  EXPECT_EQ(find_max_copy_size(ledger, 0, CopyPurpose::kSameDomainSubstitute), 400 - 250 - 40);
+  EXPECT_EQ(find_max_copy_size(ledger, 0, CopyPurpose::kMove), 400 - 20 - 40);
+  EXPECT_TRUE(ledger.has_space_for_copy(0, 400, CopyPurpose::kRequired));
+
+  ledger.set_output_demand({}, kStartTime + DiskSpaceLedger::kReportDelay);
+  EXPECT_EQ(find_max_copy_size(ledger, 0, CopyPurpose::kJobOutput), 400 - 20 - 40);
+  ledger.set_output_demand({}, kStartTime + 2 * DiskSpaceLedger::kReportDelay);
+  EXPECT_EQ(find_max_copy_size(ledger, 0, CopyPurpose::kJobOutput), 400 - 20);
+}
+
+TEST(DiskSpaceLedgerTest, FilesOfOtherProgramsDoNotStopRepair) {
+  DiskSpaceLedger ledger;
+  ledger.set_stored_bytes(0, 20);
+  ledger.set_reports(std::vector<DiskReport>{{0, {"host", 1}, 80, 1000}}, kStartTime);
+  EXPECT_EQ(find_max_copy_size(ledger, 0, CopyPurpose::kSameDomainSubstitute), 80 - 25);
+}
+
+TEST(DiskSpaceLedgerTest, ABatchGetsTheMedianFreeSpaceBesidePendingOutput) {
+  DiskSpaceLedger ledger;
+  EXPECT_FALSE(ledger.get_planning_space({}));
+  ledger.set_reports(
+      std::vector<DiskReport>{{0, {"a", 1}, 620, 1000}, {1, {"a", 1}, 620, 1000}, {2, {"b", 2}, 5, 1000}}, kStartTime);
+  ledger.set_output_demand({.output_bytes = 300}, kStartTime);
+  const auto get_free_bytes = [&](const OutputDestination& output) {
+    return ledger.get_planning_space(output).value().free_disk_bytes;
+  };
+  EXPECT_EQ(ledger.get_planning_space({}).value().total_free_disk_bytes, 625);
+  EXPECT_EQ(get_free_bytes({.export_file_system_id = 3, .has_parts = true}), 310);
+  EXPECT_EQ(get_free_bytes({.export_file_system_id = 2, .has_parts = true}), 210);
+  EXPECT_EQ(get_free_bytes({.is_stored = true}), 300);
+  EXPECT_EQ(get_free_bytes({.is_stored = true, .has_parts = true}), 200);
+  EXPECT_EQ(get_free_bytes({.is_stored = true, .may_use_reserve = true, .has_parts = true}), 205);
+}
+
+TEST(DiskSpaceLedgerTest, CopiesToASharedFileSystemKeepTheHeadroomDespiteLateReports) {
+  constexpr uint64_t kDiskBytes = 100'000;
+  constexpr uint64_t kMaxCopyBytes = 1000;
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    std::mt19937_64 random(seed);
+    DiskSpaceLedger ledger;
+    std::vector<uint64_t> used_sizes(5, random() % (kDiskBytes / 2));  // One per second.
+    for (Clock::time_point now = kStartTime; now < kStartTime + 200s; now += 1s) {
+      const uint64_t reported_bytes = used_sizes[used_sizes.size() - 1 - random() % 4];
+      std::vector<DiskReport> reports;
+      for (const WorkerId worker : {0, 1, 2})
+        reports.push_back({worker, {"host", 1}, kDiskBytes - reported_bytes, kDiskBytes});
+      ledger.set_stored_bytes(0, reported_bytes);
+      ledger.set_reports(reports, now);
+      uint64_t used_bytes = used_sizes.back();
+      for (const DiskReport& report : reports) {
+        const uint64_t size = random() % kMaxCopyBytes;
+        if (!ledger.has_space_for_copy(report.worker, size, CopyPurpose::kSubstitute)) continue;
+        ledger.reserve_copy(report.worker, size);
+        ledger.release_copy(report.worker, size, now);
+        used_bytes += size;
+      }
+      used_sizes.push_back(used_bytes);
+    }
+    EXPECT_LE(used_sizes.back(), kDiskBytes / 10 * 9) << "seed=" << seed;
+    EXPECT_GE(used_sizes.back(), kDiskBytes / 10 * 9 - kMaxCopyBytes) << "seed=" << seed;
+  }
+}
+
+TEST(DiskSpaceLedgerTest, GrantedShufflesFitTheFreeSpaceAndEveryPlanStarts) {
+  struct ModelPlan {
+    ModelPlan(DiskSpaceLedger& ledger, int64_t priority, double scratch_share)
+        : share(scratch_share), reservation(ledger, owner, priority, scratch_share) {}
+    double share;
+    ScratchOwner owner;
+    ScratchReservation reservation;
+    bool is_running = false;
+  };
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 random(seed);
+    DiskSpaceLedger ledger;
+    std::list<ModelPlan> plans;
+    for (int step = 0; step < 50 || !plans.empty(); ++step) {
+      if (step < 50) plans.emplace_back(ledger, random() % 3, std::uniform_real_distribution(0.01, 0.9)(random));
+      double running_share = 0;
+      for (ModelPlan& plan : plans) {
+        plan.is_running = plan.is_running || plan.reservation.try_acquire_share();
+        if (plan.is_running) running_share += plan.share;
+      }
+      ASSERT_GT(running_share, 0) << "seed=" << seed;
+      ASSERT_LE(running_share, 1) << "seed=" << seed;
+      if (random() % 2 == 0) plans.erase(std::ranges::find_if(plans, &ModelPlan::is_running));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tercet
