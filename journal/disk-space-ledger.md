@@ -28,4 +28,8 @@ copies until it returns or is decommissioned. Moves now compete with jobs, at th
 **What stays outside.** Planners must be deterministic functions of a stored profile, because a new leader replays them. So the ledger
 gives a batch one figure, and `plan_batch` and a sort's `DiskBudget` divide it among jobs and key windows.
 
+**Still open: a job of unknown size can fill the disks.** [Checks after the sample](accepted-stored-sorts-fill-disks.md) refuse jobs that fit.
+Extrapolating from the first stored parts was considered, and not built: parts are key ranges, so later ones can be far smaller, and a job
+that fits would be aborted. Key windows for grouped jobs and percentiles would bound their shuffles without an estimate.
+
 **Tests.** `tests/test_space_priorities.py`, `disk_space_ledger_test.cpp` and `repair_planner_test.cpp`.

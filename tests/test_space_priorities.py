@@ -149,6 +149,27 @@ def test_ingest_and_the_nightly_batch_work_through_a_rack_outage_on_disks_that_a
     cluster.run_checked_batch(jobs[:1])
 
 
+def test_a_decommission_makes_the_copies_that_waited_for_headroom(start_cluster):
+    cluster = start_cluster(4)
+    worker_ids = cluster.list_process_ids("worker")
+    mount_small_disks(cluster, worker_ids, "16m")
+    for seed in range(8):
+        ingest_rows(cluster, "t", generate_rows(150_000, seed))
+    cluster.wait_until_healthy()
+    stored_sizes = [worker["stored_bytes"] for worker in cluster.run_json("storage", "status")["workers"]]
+    for worker_id, stored_bytes in zip(worker_ids[:3], stored_sizes, strict=False):
+        # With a copy of everything, the disk has more than its reserve free, but less than 10%.
+        fill_disk(cluster, worker_id, sum(stored_sizes) // 3 - stored_bytes + 700_000)
+    kill_workers(cluster, ["worker-3"])
+    configure_storage(cluster, repair_grace_seconds=3)
+    wait_until(lambda: "substitute_copies_deferred" in read_leader_log(cluster), "the repair runs out of space")
+    assert cluster.get_status()["under_replicated_segment_count"] > 0
+    cluster.run_command("cluster", "decommission", "worker-3")
+    cluster.wait_until_healthy()
+    workers = cluster.run_json("storage", "status")["workers"]
+    assert [worker["stored_bytes"] for worker in workers] == [sum(stored_sizes) // 3] * 3
+
+
 def list_quarantine_sizes(cluster):
     return [worker["quarantine_bytes"] for worker in cluster.run_json("storage", "status")["workers"]]
 
