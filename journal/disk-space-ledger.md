@@ -11,6 +11,7 @@ Each copy has a purpose, which sets the space that it leaves free. The workers s
 | --- | --- |
 | Headroom for substitute copies | In the model of 12 workers at 72%, repair stops at 75% with three racks and at 90% with four. On real processes, ingest and the 400-job batch succeed during the outage. |
 | Surplus copies are hidden from new readers, and deleted under the scheduler's lock unless an assigned scan task has them | A blocked scan keeps its own copies, and no others. Moves no longer wait for an idle cluster. |
+| Background merges leave the same headroom | I had overlooked this consumer: merges rewrote a dataset into the reserve, and the outage test failed in 14 of 20 runs. |
 | The quarantine takes at most half of the space beyond the headroom | 48 MiB on a disk of 64 MiB fell to 25 MiB, and an ingest of 32 MB then got its third copy. |
 
 The shares of 10% and 25% are judgements, not measured optima. **Cost:** above them, the groups of a worker that is down keep two

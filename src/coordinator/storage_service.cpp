@@ -128,7 +128,7 @@ void StorageService::State::run_scheduling_loop(const std::stop_token& stop_toke
         dispatcher.retry_failed_verifications();
         registry.remove_unconfigured_workers();
         runner.discard_old_results();
-        operations.start_compactions();
+        operations.start_compactions(disk_space);
       }
     }
     sync.answer_waiting_calls();

@@ -297,7 +297,7 @@ Json DatasetOperations::compact_groups(const OperationScope& scope) {
   throw Error(ErrorCode::kCancelled, "the compaction was cancelled");
 }
 
-void DatasetOperations::start_compactions() {
+void DatasetOperations::start_compactions(const DiskSpaceLedger& disk_space) {
   const DatasetCatalog& catalog = catalog_.get_catalog();
   std::erase_if(compaction_states_, [&](const auto& entry) { return catalog.find_dataset(entry.first) == nullptr; });
   if (services_.replicas.is_inventory_pending()) return;
@@ -309,6 +309,7 @@ void DatasetOperations::start_compactions() {
     state.examined_group = last_group;
     state.examination_time = Clock::now();
     const auto plan = std::make_shared<CompactionPlan>(plan_dataset_compaction(name, false, catalog.position.sequence));
+    drop_merges_without_space(*plan, services_.replicas, disk_space);
     if (plan->is_empty()) continue;
     runner_.start_in_background(name, [this, name, plan](Lock& lock, const std::stop_token& stop_token) {
       return run_compaction({lock, stop_token, name}, std::move(*plan));

@@ -35,7 +35,7 @@ class DatasetOperations {
   // Returns the dataset's ingest watermark, or the higher one that an expiry is about to commit.
   Word get_pending_watermark(const std::string& dataset) const;
   // Starts a compaction of each dataset that has changed and needs one. Called about once a second.
-  void start_compactions();
+  void start_compactions(const DiskSpaceLedger& disk_space);
 
   // `created_sequence` identifies the dataset, so that a repeated request spares a new one of the same name.
   Json drop_dataset(const OperationScope& scope, uint64_t created_sequence);
