@@ -12,5 +12,6 @@ or elsewhere. The leader reads no parts, so the HTTP table names those jobs inst
 | The type of sums | The smallest that fits; always a decimal | `decimal128(38, 0)`, as in exports, so the files of two nights have one schema. An F2 estimate above 38 digits needs `decimal256`. |
 | `value` has both numbers and text | Text only; move the text to another column; add a column of the numbers | `value_number`. Moving the text would break documented readers. |
 | `tercet ranks --values 64` sends the string `"64"` | Store typed values in the result; ask for the column's type | The type, from the batch's planning inputs, so results are unchanged. After an upgrade it is unknown, and such a value stays text. |
+| An `f64` infinity or NaN is a string in JSON | Treat it as text; ask for the column's type | The type. As text it made `value` a text column and was null in `value_number`, so `max` was wrong in both. |
 
 **Test.** `tests/test_result_rows.py`.

@@ -163,6 +163,26 @@ def test_the_numbers_of_a_mixed_column_have_their_own(cluster):
     assert table["percentile"].to_pylist() == [100, 100, 100, None]
 
 
+@pytest.mark.parametrize(
+    ("job", "field"),
+    [
+        ({"kind": "percentiles", "column": "rate", "percentiles": [20, 40, 60, 80, 100]}, "value"),
+        ({"kind": "ranks", "column": "rate", "values": ["-inf", 9.5, 10.5, "inf", "nan"]}, "value"),
+        ({"kind": "percentiles", "group_by": ["n", "label"], "column": "rate", "percentiles": [50]}, "p50"),
+        ({"kind": "totals", "group_by": ["rate", "label"]}, "rate"),
+        ({"kind": "totals", "group_by": ["rate", "label"], "order_by": "count", "limit": 5}, "rate"),
+    ],
+)
+def test_infinities_and_nan_are_numbers_in_parquet(cluster, job, field):
+    dataset, schema = cluster.create_path().name, {"n": "u8", "rate": "f64", "label": "string(16)"}
+    labels = ["-Infinity", "9.5", "10.5", "Infinity", "NaN"]
+    rates = list(map(float, labels))
+    cluster.ingest_table(dataset, build_table(schema, {"n": range(5), "rate": rates, "label": labels}), schema)
+    table = read_parquet(cluster, run_jobs(cluster, {"rates": job | {"dataset": dataset}}))
+    assert repr(table[field].to_pylist()) == repr(rates)
+    assert "group_by" not in job or table["label"].to_pylist() == labels
+
+
 def test_a_field_named_batch_id_keeps_its_values(cluster):
     cluster.ingest_table("ids", build_table({"batch_id": "u8"}, {"batch_id": [7]}), {"batch_id": "u8"})
     batch_id = run_jobs(cluster, {"ids": {"kind": "totals", "dataset": "ids", "group_by": ["batch_id"]}})

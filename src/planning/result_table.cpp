@@ -10,10 +10,16 @@ constexpr uint64_t kAddressTextBytes = 39;
 constexpr uint64_t kWordTextBytes = 24;
 constexpr const char* kBatchIdColumn = "batch_id";
 
+// Returns the type of the dataset's column `name`, if the job names that column and the leader knows its type.
+std::optional<TypeKind> find_column_kind(const Json& job, const std::string& name) {
+  if (!job.contains("column_types") || !job["column_types"].contains(name)) return std::nullopt;
+  return parse_column_type(job["column_types"][name].get<std::string>()).kind;
+}
+
 // Returns the number that the rank value `text` denotes, or null.
 Json parse_rank_number(const Json& job, const std::string& text) {
-  if (!job.contains("column_type") || parse_column_type(job["column_type"].get<std::string>()).kind > TypeKind::kF64)
-    return nullptr;
+  const std::optional<TypeKind> kind = find_column_kind(job, job["parameters"].at("column"));
+  if (!kind || *kind > TypeKind::kF64) return nullptr;
   const Json number = Json::parse(text, nullptr, false);
   return number.is_number() ? number : Json();
 }
@@ -25,13 +31,16 @@ Json get_rank_value(const Json& job, size_t index) {
   return number.is_number() && value == format_json(number) ? number : value;
 }
 
-// Returns whether `value`, which is field `field_index` of one of the job's rows, is a number or a decimal string.
+// Returns whether `value`, which is field `field_index` of one of the job's rows, is a number or the text of one.
 bool is_number(const Json& job, size_t field_index, const Json& value) {
   if (!value.is_string()) return value.is_number();
   const Json& parameters = job["parameters"];
   const auto& kind = parameters.at("kind").get_ref<const std::string&>();
   const auto count_elements = [&](const char* name) { return parameters.contains(name) ? parameters[name].size() : 0; };
   const size_t term_count = count_elements("group_by");
+  const std::string column_name = field_index < term_count ? parameters["group_by"][field_index].get<std::string>()
+                                                           : parameters.value("column", "");
+  if (find_column_kind(job, column_name) == TypeKind::kF64) return true;  // JSON has infinities and NaN as strings.
   if (kind == "totals" || count_elements("sum_per") > 0) return field_index >= term_count;
   if (kind == "percentiles") return term_count == 0 && field_index == 0;
   if (kind == "ranks") return parse_rank_number(job, value).is_number();

@@ -20,7 +20,7 @@ std::vector<std::string> list_result_fields(const Json& job);
 
 struct ResultColumn {
   std::string name;
-  bool has_numbers = false;  // These include decimal strings, such as sums.
+  bool has_numbers = false;  // These include strings, such as sums and "Infinity".
   bool has_other_values = false;
 
   bool is_numeric() const { return has_numbers && !has_other_values; }

@@ -10,7 +10,10 @@
 #include <parquet/arrow/writer.h>
 #include <parquet/exception.h>
 
+#include <cmath>
 #include <ranges>
+
+#include "base/number.h"
 
 namespace tercet {
 namespace {
@@ -19,6 +22,11 @@ constexpr int64_t kRecordBatchRowCount = 1024;
 
 std::string format_text_cell(const Json& value) {
   return value.is_string() ? value.get<std::string>() : format_json(value);
+}
+
+std::optional<double> parse_non_finite_number(const Json& value) {
+  const auto number = value.is_string() ? try_parse_number<double>(value.get<std::string_view>()) : std::nullopt;
+  return number && !std::isfinite(*number) ? number : std::nullopt;
 }
 
 // Finds the type of one column.
@@ -33,7 +41,8 @@ class TypeSelector {
     if (!is_numeric_) return;
     is_int64_ &= value.is_number_unsigned() ? std::in_range<int64_t>(value.get<uint64_t>()) : value.is_number_integer();
     is_uint64_ &= value.is_number_unsigned() || (value.is_number_integer() && value.get<int64_t>() >= 0);
-    is_double_ &= value.is_number_float() || (value.is_number() && std::abs(value.get<double>()) < 0x1p53);
+    is_double_ &= value.is_number_float() || (value.is_number() && std::abs(value.get<double>()) < 0x1p53) ||
+                  parse_non_finite_number(value);
     arrow::Decimal256 decimal;
     int32_t precision = 0;
     int32_t scale = 0;
@@ -90,7 +99,8 @@ arrow::Status append_value(arrow::ArrayBuilder& builder, const Json& value) {
     case arrow::Type::UINT64:
       return append_primitive<arrow::UInt64Builder>(builder, value);
     case arrow::Type::DOUBLE:
-      return append_primitive<arrow::DoubleBuilder>(builder, value);
+      return append_primitive<arrow::DoubleBuilder>(
+          builder, value.is_string() ? Json(parse_non_finite_number(value).value()) : value);
     case arrow::Type::DECIMAL128:
       return append_decimal<arrow::Decimal128Builder>(builder, value);
     case arrow::Type::DECIMAL256:

@@ -52,10 +52,12 @@ Json describe_job_outcome(const JobTable& table, const JobEntry& job) {
   if (get_result_text(job).empty()) return outcome;
   if (job.spec.has_parts)
     outcome["job_id"] = get_unambiguous_job_id(table.get_submission().id, table.get_manifest(), job.spec.index);
-  if (const auto& inputs = table.get_planning_inputs(); inputs && job.spec.kind == "ranks") {
-    const Schema& schema = inputs->datasets.at(job.spec.dataset).schema;
-    const size_t column_index = schema.get_column_index(outcome["parameters"].at("column").get<std::string>());
-    outcome["column_type"] = format_column_type(schema.columns[column_index].type);
+  if (const auto& inputs = table.get_planning_inputs(); inputs && inputs->datasets.contains(job.spec.dataset)) {
+    Json names = outcome["parameters"].value("group_by", Json::array());
+    names.push_back(outcome["parameters"].value("column", Json()));
+    for (const auto& [name, type] : inputs->datasets.at(job.spec.dataset).schema.columns) {
+      if (std::ranges::contains(names, Json(name))) outcome["column_types"][name] = format_column_type(type);
+    }
   }
   return outcome;
 }
