@@ -55,6 +55,9 @@ order of its records. The leader keeps one catalog entry per shard of up to 24,5
   messages are now zstd in base64. That ingest takes 16 s and 471 MiB in the client, and `--skip-stored` directly after it 24 s.
 - A shard without copies would have blocked ingests for ever, since it never expires. It is now discarded once all workers are up and its
   batch IDs are forgotten, and older unknown files are refused.
+- A commit passed three memory checks, and the first named a cap that sufficed only for the HTTP body: 64 MiB for 21,500 files, whose commit
+  mapped 158 MiB. A large commit is now admitted as a whole first, and names 160 MiB. Moving the entries instead of copying them, and freeing
+  the encoded message, together cut the peak to 125 MiB.
 
 ## Limits
 

@@ -11,7 +11,9 @@ namespace {
 
 constexpr int kUploadProtocolVersion = 4;
 constexpr uint64_t kMaxMessageBytes = 256 * kMiB;
-// A longer message must fit the free memory, together with its decoded form, which takes up to twice its size.
+// A file's entry in the catalog, and its copies in the log, in a checkpoint and in the requests to etcd.
+constexpr uint64_t kCommitBytesPerFile = 1536;
+// A longer message must fit the free memory.
 constexpr uint64_t kMaxUncheckedMessageBytes = 64 * kKiB;
 constexpr uint64_t kMaxSegmentRowCount = 1 << 20;
 // Below this size a segment's fixed costs, two fsyncs per copy among them, exceed the cost of its rows.
@@ -66,6 +68,19 @@ std::vector<std::expected<ReplicaReceipt, Error>> write_replicas(RpcClient& clie
   return outcomes;
 }
 
+uint64_t estimate_registry_memory(std::span<const RegistryEntry> entries) {
+  constexpr uint64_t kNodeBytes = 256;
+  constexpr uint64_t kCopyCount = 6;
+  uint64_t size = 0;
+  for (const RegistryEntry& entry : entries) size += kNodeBytes + kCopyCount * encode_message(entry).size();
+  return size;
+}
+
+uint64_t estimate_commit_memory(const IngestProvenance& provenance) {
+  return kCommitBytesPerFile * provenance.files.size() +
+         provenance.registry_entries.transform(estimate_registry_memory).value_or(0);
+}
+
 Json wrap_message(ByteSpan message) {
   // The entries of input files repeat their paths and keys, and the size of an HTTP body limits their number.
   std::string frame(ZSTD_compressBound(message.size()), '\0');
@@ -83,7 +98,8 @@ Bytes unwrap_message(const Json& document) {
   const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   check_input(size <= kMaxMessageBytes, "the field \"message\" must be a zstd frame of at most {} bytes, in base64",
               kMaxMessageBytes);
-  if (size > kMaxUncheckedMessageBytes) check_free_memory(3 * size, format_text("a message of {} bytes", size));
+  if (size > kMaxUncheckedMessageBytes)
+    check_free_memory(estimate_message_memory(size), format_text("a message of {} bytes", size));
   Bytes message(size);
   check_input(ZSTD_decompress(message.data(), size, frame.data(), frame.size()) == size,
               "the field \"message\" has a damaged zstd frame");

@@ -125,6 +125,21 @@ struct CommitUploadRequest {
   CommitConditions conditions;
 };
 
+// Returns the memory that a change with `entries` takes in the catalog, the log, a checkpoint and the requests to etcd.
+uint64_t estimate_registry_memory(std::span<const RegistryEntry> entries);
+// Likewise for an ingest.
+uint64_t estimate_commit_memory(const IngestProvenance& provenance);
+// Returns the memory for a message of `size` bytes and its decoded form, which takes up to twice that.
+constexpr uint64_t estimate_message_memory(uint64_t size) { return 3 * size; }
+
+// Precedes a large commit, so that a refusal names the cap for all of it, and not only for reading the request.
+struct AdmitCommitRequest {
+  static constexpr std::string_view kRoute = "/v1/uploads/admit";
+  using Response = EmptyMessage;
+  uint64_t file_count = 0;
+  uint64_t memory_bytes = 0;
+};
+
 struct AbortUploadRequest {
   static constexpr std::string_view kRoute = "/v1/uploads/abort";
   using Response = EmptyMessage;

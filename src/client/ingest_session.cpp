@@ -205,6 +205,12 @@ std::optional<IngestReceipt> IngestSession::commit_batch(IngestProvenance proven
   CommitUploadRequest& request = *state_->commit_request;
   request.provenance = std::move(provenance);
   request.conditions = conditions;
+  constexpr size_t kMaxUnadmittedFileCount = 256;
+  if (const size_t file_count = request.provenance.files.size(); file_count > kMaxUnadmittedFileCount) {
+    const uint64_t commit_bytes = state_->uploader ? estimate_commit_memory(request.provenance) : 0;
+    const uint64_t message_bytes = estimate_message_memory(encode_rpc_message(request).size());
+    call_upload_route(state_->cluster, AdmitCommitRequest{file_count, commit_bytes + message_bytes});
+  }
   evaluate_failpoint("ingest.before_commit");
   state_->is_commit_sent = true;
   CommitUploadRequest::Response response;

@@ -62,14 +62,6 @@ void validate_registry_entries(std::span<const RegistryEntry> entries) {
   }
 }
 
-uint64_t estimate_registry_memory(std::span<const RegistryEntry> entries) {
-  constexpr uint64_t kNodeBytes = 256;
-  constexpr uint64_t kCopyCount = 6;
-  uint64_t size = 0;
-  for (const RegistryEntry& entry : entries) size += kNodeBytes + kCopyCount * encode_message(entry).size();
-  return size;
-}
-
 void check_digests_complete(const Dataset& dataset, const CommitUploadRequest& request) {
   check_input(
       !dataset.has_single_digests() || (request.ingest.has_explicit_id && !request.conditions.skips_stored_files),

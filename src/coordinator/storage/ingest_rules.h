@@ -9,8 +9,6 @@ namespace tercet {
 void validate_ingest(const OpenUploadRequest& request);
 void validate_commit(const CommitUploadRequest& request);
 void validate_registry_entries(std::span<const RegistryEntry> entries);
-// Returns the memory that a change with `entries` takes in the catalog, the log, a checkpoint and the requests to etcd.
-uint64_t estimate_registry_memory(std::span<const RegistryEntry> entries);
 // Requires that `request` does not rely on file digests that `dataset` lacks.
 void check_digests_complete(const Dataset& dataset, const CommitUploadRequest& request);
 // Requires that no exporter ID of `provenance` stands for another name in `dataset`.

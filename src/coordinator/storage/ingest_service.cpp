@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kReplicationTimeout = 60s;
 // An upload is given up once all holders of one of its segments have been down for this long.
 constexpr Duration kHolderTimeout = 5s;
-// A file's entry in the catalog, and its copies in the log, in a checkpoint and in the requests to etcd.
-constexpr uint64_t kCommitBytesPerFile = 1536;
 
 size_t get_acknowledged_copy_count() {
   return evaluate_failpoint("bug.acknowledge_one_copy") ? 1 : kAcknowledgedCopyCount;
@@ -31,11 +29,16 @@ bool is_upload_lost(ReplicaMap& replicas, const UploadedGroup& uploaded) {
          });
 }
 
-template <class Service, class Request>
-void add_upload_route(HttpServer& server, Service* service,
-                      typename Request::Response (Service::*method)(const Request&)) {
+void check_commit_memory(uint64_t memory_bytes, uint64_t file_count) {
+  check_free_memory(memory_bytes, format_text("an ingest of {} files", file_count));
+}
+
+template <class Service, class Parameter, class Response>
+void add_upload_route(HttpServer& server, Service* service, Response (Service::*method)(Parameter)) {
+  using Request = std::remove_cvref_t<Parameter>;
   server.add_json_route("POST", Request::kRoute, [service, method](const HttpRequest&, const Json& body) {
-    return wrap_message(encode_rpc_message((service->*method)(decode_rpc_message<Request>(unwrap_message(body)))));
+    auto request = decode_rpc_message<Request>(unwrap_message(body));  // Frees the message before the call.
+    return wrap_message(encode_rpc_message((service->*method)(std::forward<Parameter>(request))));
   });
 }
 
@@ -53,6 +56,7 @@ IngestService::IngestService(const RewriteServices& services, IngestIndex& index
   add_upload_route(server, this, &IngestService::describe_dataset);
   add_upload_route(server, this, &IngestService::open_upload);
   add_upload_route(server, this, &IngestService::extend_upload);
+  add_upload_route(server, this, &IngestService::admit_commit);
   add_upload_route(server, this, &IngestService::commit_upload);
   add_upload_route(server, this, &IngestService::abort_upload);
   add_upload_route(server, &registry_, &RegistryService::read_entries);
@@ -176,6 +180,12 @@ ExtendUploadRequest::Response IngestService::extend_upload(const ExtendUploadReq
           .offers = services_.placement.offer_placements(request.segment_count)};
 }
 
+EmptyMessage IngestService::admit_commit(const AdmitCommitRequest& request) {
+  const Lock lock = catalog_.lock_for_serving();
+  check_commit_memory(request.memory_bytes, request.file_count);
+  return {};
+}
+
 EmptyMessage IngestService::abort_upload(const AbortUploadRequest& request) {
   const Lock lock = catalog_.lock_for_serving();
   uploads_.close_upload(request.upload);
@@ -244,7 +254,7 @@ bool IngestService::are_groups_durable(const CommitUploadRequest& request) {
               request.ingest.ingest_id, missing_count, kAcknowledgedCopyCount);
 }
 
-CommitIngest IngestService::describe_ingest(const CommitUploadRequest& request) const {
+CommitIngest IngestService::describe_ingest(const CommitUploadRequest& request, IngestProvenance provenance) const {
   const OpenUploadRequest& ingest = request.ingest;
   const Dataset* dataset = find_dataset(ingest);
   const uint32_t default_replica_count = dataset == nullptr ? kDefaultReplicaCount : dataset->replica_count;
@@ -255,7 +265,7 @@ CommitIngest IngestService::describe_ingest(const CommitUploadRequest& request) 
                                  .upload = request.upload,
                                  .input_record_count = request.input_record_count,
                                  .input_checksum = request.input_checksum},
-                      .provenance = request.provenance,
+                      .provenance = std::move(provenance),
                       .summary = request.summary};
   for (const UploadedGroup& group : request.groups) {
     change.groups.push_back({.info = group.info, .placement = group.placement});
@@ -277,10 +287,7 @@ void IngestService::append_ingest(CommitIngest change, const CommitConditions& c
                 "all {} records are below the watermark {} of dataset \"{}\", so nothing is stored",
                 ingest.input_record_count, format_json(format_time(watermark)), change.dataset);
   }
-  const size_t file_count = change.provenance.files.size();
-  const uint64_t registry_bytes = change.provenance.registry_entries.transform(estimate_registry_memory).value_or(0);
-  check_free_memory(kCommitBytesPerFile * file_count + registry_bytes,
-                    format_text("an ingest of {} files", file_count));
+  check_commit_memory(estimate_commit_memory(change.provenance), change.provenance.files.size());
   evaluate_failpoint("commit.before_catalog");
   catalog_.append_change(SetRetentionTime{catalog_.get_log().get_retention_time()});
   catalog_.append_change(std::move(change));
@@ -293,7 +300,7 @@ void IngestService::commit_unexpired_rows(const OperationScope& scope, const Com
   const Dataset* dataset = find_dataset(request.ingest);
   if (dataset == nullptr) return;
   const DeletionRule rule{.sequences = kAllSequences, .watermark = dataset->get_watermark()};
-  CommitIngest change = describe_ingest(request);
+  CommitIngest change = describe_ingest(request, request.provenance);
   GroupRewriter rewriter(services_, scope.lock, scope.stop_token, *dataset);
   for (DatasetGroup& group : change.groups) {
     group.ingest_sequences = kAllSequences;
@@ -317,7 +324,7 @@ void IngestService::restore_ingest(const OperationScope& scope, const CommitUplo
       IngestLookup(index_, scope.lock, scope.dataset).find_ingest(request.ingest.ingest_id);
   if (!entry || get_ingest_health(*find_dataset(request.ingest), get_ingest(*entry)) == IngestHealth::kStored) return;
   check_repeat(request, get_ingest(*entry));
-  operations_.replace_ingest(scope, get_ingest(*entry).sequence, describe_ingest(request).groups, [&] {
+  operations_.replace_ingest(scope, get_ingest(*entry).sequence, describe_ingest(request, {}).groups, [&] {
     check_upload_open(request);
     if (request.watermark == get_ingest_watermark(find_dataset(request.ingest)) && are_groups_durable(request)) {
       // A group has one reference, so no later change may commit these groups again.
@@ -330,8 +337,7 @@ void IngestService::restore_ingest(const OperationScope& scope, const CommitUplo
   });
 }
 
-IngestService::CommitState IngestService::try_commit(Lock& lock, IngestLookup& lookup,
-                                                     const CommitUploadRequest& request) {
+IngestService::CommitState IngestService::try_commit(Lock& lock, IngestLookup& lookup, CommitUploadRequest& request) {
   const std::string& name = request.ingest.dataset;
   const auto poll_operation = [&](void (IngestService::*method)(const OperationScope&, const CommitUploadRequest&)) {
     runner_.poll_operation(lock, name, format_text("ingest {}", request.upload),
@@ -363,11 +369,11 @@ IngestService::CommitState IngestService::try_commit(Lock& lock, IngestLookup& l
     poll_operation(&IngestService::commit_unexpired_rows);
     return {};
   }
-  append_ingest(describe_ingest(request), request.conditions);
+  append_ingest(describe_ingest(request, std::move(request.provenance)), request.conditions);
   return {.entry = lookup.find_ingest(request.ingest.ingest_id)};
 }
 
-CommitUploadRequest::Response IngestService::commit_upload(const CommitUploadRequest& request) {
+CommitUploadRequest::Response IngestService::commit_upload(CommitUploadRequest request) {
   validate_commit(request);
   Lock lock = catalog_.lock_for_serving();
   IngestLookup lookup(index_, lock, request.ingest.dataset);

@@ -40,7 +40,8 @@ class IngestService {
   DescribeDatasetRequest::Response describe_dataset(const DescribeDatasetRequest& request);
   OpenUploadRequest::Response open_upload(const OpenUploadRequest& request);
   ExtendUploadRequest::Response extend_upload(const ExtendUploadRequest& request);
-  CommitUploadRequest::Response commit_upload(const CommitUploadRequest& request);
+  EmptyMessage admit_commit(const AdmitCommitRequest& request);
+  CommitUploadRequest::Response commit_upload(CommitUploadRequest request);
   EmptyMessage abort_upload(const AbortUploadRequest& request);
 
   // Throws if the dataset has another schema.
@@ -57,10 +58,11 @@ class IngestService {
   CommitState check_commit(IngestLookup& lookup, const CommitUploadRequest& request);
   void check_upload_open(const CommitUploadRequest& request) const;
   bool are_groups_durable(const CommitUploadRequest& request);
-  CommitIngest describe_ingest(const CommitUploadRequest& request) const;
+  CommitIngest describe_ingest(const CommitUploadRequest& request, IngestProvenance provenance) const;
   void append_ingest(CommitIngest change, const CommitConditions& conditions);
-  // Returns the entry of the ingest with the request's ID, once its records are stored.
-  CommitState try_commit(Lock& lock, IngestLookup& lookup, const CommitUploadRequest& request);
+  // Returns the entry of the ingest with the request's ID, once its records are stored. A commit consumes the
+  // provenance.
+  CommitState try_commit(Lock& lock, IngestLookup& lookup, CommitUploadRequest& request);
   // These two are run by the OperationRunner.
   void commit_unexpired_rows(const OperationScope& scope, const CommitUploadRequest& request);
   void restore_ingest(const OperationScope& scope, const CommitUploadRequest& request);
