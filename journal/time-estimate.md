@@ -134,3 +134,38 @@ assumed selectivity, remain from the earlier measurements. **This model has not 
 The link rate is the declared one, or else the speed of the leader's adapter. Two ways to measure it were considered and not built. The
 peak rate of past shuffles is only a lower bound, and is far too low after small jobs. A probe at start-up would load every link of a
 running cluster during a rolling restart. Virtual adapters state no speed, and then get 1 Gbit/s.
+
+## From a roofline to a queueing model
+
+The roofline gave 2.1 hours for the night, and 2.3 with 32 GB of memory. The corrected simulation gives 3.2 and 13.6. The estimate now also has these
+mechanisms, each taken from the engine's code. No constant was fitted to the simulation.
+
+- **The largest rows size a part's task.** They are the mean sorted row plus 12 bytes per address if the key has an address, and at least the planner's
+  existing margin of 1.35. For stored rows of 26-29 bytes that gives 44-46 and 35-39; the full sorts' samples have 43-45 and 35.
+- **Few tasks overlap badly.** A worker's tasks circulate among its CPUs, disk and link, as in a closed queueing network. Their number is what its memory admits.
+- **Threads without memory idle.** That is the cliff at 32 GB, where one single-threaded part runs per worker.
+- **Later sorts' exports reduce the scratch space of earlier ones**, as they always did in a run.
+
+| Hours without faults | Simulated | Those four | No scan beside parts unless both shuffles fit | Links overlap the shuffle's reads (final) |
+| --- | --- | --- | --- | --- |
+| The night | 3.2 | 3.2 | 3.2 | 3.0 |
+| 4 TB free | 4.9 | 3.6 | 5.2 | 4.7 |
+| Uplinks at 2:1 | 3.6 | 3.6 | 3.6 | 3.3 |
+| Uplinks at 4:1 | 4.5 | 4.8 | 4.8 | 4.4 |
+| 32 GB | 13.6 | 11.7 | 11.7 | 11.5 |
+| 4,000 machines | 9.6 | 11.8 | 11.8 | 11.6 |
+| 50 machines | 2.3 | 2.1 | 2.1 | 2.1 |
+
+The fifth mechanism was added after the miss at 4 TB, and the sixth after a test of a disk-bound sort rejected an estimate 1.4% above the disks' time.
+All seven simulated times were known while the model was written. These were simulated only after it was final:
+
+| Hours | Simulated | `plan` |
+| --- | --- | --- |
+| 8 threads | 4.3 | 4.3 |
+| Disks of 500 MB/s | 8.9 | 8.6 |
+| 128 GB | 2.3 | 2.6 |
+| 48 GB | 5.0 | **2.9** |
+
+**48 GB is missed by 42%.** The likely cause, not confirmed: a task of 34 GiB leaves no room for its output, which then passes through the disk.
+The two cliffs are found, but their heights are off by -15% and +21%. `plan` and the simulation share the CPU and I/O prices, so their agreement says
+nothing about those. The model takes the lowest task count of any sort for the whole batch, and has no faults.

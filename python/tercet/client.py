@@ -153,8 +153,9 @@ class Client:
         options = {"run-id": run_id, "no-wait": True}
         return cast(str, self._send_manifest("run", manifest, params, options)["batch_id"])
 
-    def plan_batch(self, manifest: Document, *, params: Document | None = None) -> dict[str, Any]:
-        return self._send_manifest("plan", manifest, params, {})
+    def plan_batch(self, manifest: Document, *, params: Document | None = None, **options: object) -> dict[str, Any]:
+        """`options` are the flags of `tercet plan`, such as `workers=1000, records={"flows": 3e13}, rack_size=40`."""
+        return self._send_manifest("plan", manifest, params, options)
 
     def get_batch(self, batch_id: str) -> BatchReport:
         """Return the batch with the results so far."""

@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "cli/batch_report.h"
 #include "cli/command.h"
+#include "cli/hypothetical_days.h"
 #include "cli/manifest_file.h"
 #include "cli/terminal.h"
 #include "jobs/planner.h"
@@ -32,6 +33,10 @@ struct PlanArguments {
   std::optional<std::string> machine_memory;
   std::optional<std::string> bandwidth;
   std::optional<std::string> disk_bandwidth;
+  std::optional<uint32_t> rack_size;
+  std::optional<std::string> rack_bandwidth;
+  bool exports_to_worker_disks = false;
+  std::optional<uint32_t> day_count;
   // Each entry is VALUE, for every dataset, or DATASET=VALUE.
   std::vector<std::string> record_counts;
   std::vector<std::string> sizes;
@@ -104,6 +109,9 @@ ClusterProfile build_hypothetical_cluster(const PlanArguments& arguments) {
   set_machine_rates(cluster, {parse_rate(arguments.bandwidth).value_or(kHypotheticalNetworkBytesPerSecond),
                               parse_rate(arguments.disk_bandwidth).value_or(kHypotheticalDiskBytesPerSecond),
                               arguments.disk_operations});
+  cluster.holds_exports = arguments.exports_to_worker_disks;
+  cluster.rack_machine_count = arguments.rack_size.value_or(0);
+  cluster.rack_bytes_per_second = parse_rate(arguments.rack_bandwidth).value_or(0);
   return cluster;
 }
 
@@ -112,6 +120,9 @@ Json plan_on_cluster(CommandContext& context, const PlanArguments& arguments, co
   if (const auto rate = parse_rate(arguments.bandwidth)) request["network_bytes_per_second"] = *rate;
   if (const auto rate = parse_rate(arguments.disk_bandwidth)) request["disk_bytes_per_second"] = *rate;
   if (arguments.disk_operations) request["disk_operations_per_second"] = *arguments.disk_operations;
+  if (arguments.rack_size) request["rack_size"] = *arguments.rack_size;
+  if (const auto rate = parse_rate(arguments.rack_bandwidth)) request["rack_bytes_per_second"] = *rate;
+  if (arguments.exports_to_worker_disks) request["export_to_worker_disks"] = true;
   return context.get_cluster().call_api("POST", "/v1/plan", request);
 }
 
@@ -123,6 +134,8 @@ Json plan_hypothetically(const PlanArguments& arguments, const Json& document) {
     if (!manifest.invalid_reasons.contains(job.index) && !datasets.contains(job.dataset))
       datasets[job.dataset] = build_dataset_profile(arguments, job);
   }
+  for (auto& [name, dataset] : datasets)
+    dataset.time_buckets = build_day_buckets(manifest, name, dataset, arguments.day_count);
   return describe_plan(manifest, datasets, cluster);
 }
 
@@ -165,6 +178,19 @@ void add_plan_command(CLI::App& app, CommandContext& context) {
       ->add_option("--disk-operations", arguments->disk_operations,
                    "Operations per second of a machine's disks; by default 20000")
       ->check(CLI::Range(1.0, 1e9));
+  CLI::Option* rack_size =
+      command->add_option("--rack-size", arguments->rack_size, "Machines per rack")->check(CLI::Range(1, 100'000));
+  command
+      ->add_option("--rack-bandwidth", arguments->rack_bandwidth,
+                   "Bytes per second of a rack's uplink, in each direction; by default unlimited")
+      ->needs(rack_size);
+  command->add_flag("--export-to-worker-disks", arguments->exports_to_worker_disks,
+                    "Reserve space for the exports on the workers' disks");
+  command
+      ->add_option("--days", arguments->day_count,
+                   "Days over which the records are spread; by default those that the time filters span")
+      ->check(CLI::Range(1U, kMaxHypotheticalDayCount))
+      ->needs(workers);
   const auto add_dataset_option = [&](const std::string& name, std::vector<std::string>& values,
                                       const std::string& description) {
     command->add_option(name, values, description)

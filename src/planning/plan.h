@@ -41,6 +41,9 @@ struct ClusterProfile {
   bool holds_exports = false;  // Whether streamed parts are exported to the workers' file systems.
   // Of all the workers' file systems, with their reserves. No shuffle can exceed it.
   uint64_t total_free_disk_bytes = UINT64_MAX;
+  // For time estimates only. The rate is that of one rack's uplink in each direction, or 0 if it is unlimited.
+  uint32_t rack_machine_count = 0;
+  double rack_bytes_per_second = 0;
 };
 
 // The records of the segment groups with these bounds of the time column.
@@ -164,11 +167,13 @@ struct JobEstimate {
   double serial_seconds = 0;  // In one task, which can run beside other jobs' tasks.
   // A sample round that precedes all other work: the CPU time of its one task, besides a request to every worker.
   double sample_seconds = 0;
-  uint32_t window_count = 0;        // The key windows of a sort.
-  double disk_operation_count = 0;  // Reads and writes of temporary files.
-  double scan_count = 0;            // The consecutive scans that the job takes part in, shared or not.
-  uint64_t result_bytes = 0;        // The JSON text of the rows in the job's result.
-  double retained_bytes = 0;        // The disk space that is reserved for the output.
+  uint32_t window_count = 0;           // The key windows of a sort.
+  double disk_operation_count = 0;     // Reads and writes of temporary files.
+  double scan_count = 0;               // The consecutive scans that the job takes part in, shared or not.
+  uint64_t result_bytes = 0;           // The JSON text of the rows in the job's result.
+  double retained_bytes = 0;           // The disk space that is reserved for the output.
+  uint32_t concurrent_task_count = 0;  // How many of its tasks a worker runs at once; 0 if that is no limit.
+  double idle_thread_seconds = 0;      // Of the threads that those tasks leave without memory to work in.
 };
 
 struct PlanningResult {

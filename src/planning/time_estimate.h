@@ -14,6 +14,8 @@ inline constexpr double kSortScanPerWord = 1e-9;
 inline constexpr double kSortPerRow = 70e-9;
 inline constexpr double kSortPerWord = 12e-9;
 inline constexpr double kSortMergePerWord = 5e-9;
+// The share of those costs that the routing scan pays.
+inline constexpr double kSortRoutingShare = 0.35;
 
 // Per record: to decode one pass, and for one step of a job without and with a `where`.
 inline constexpr double kStatisticsPass = 6e-9;
@@ -54,8 +56,10 @@ struct ResourceSeconds {
   double disk = 0;
   double serial = 0;  // The longest single task.
   double sample = 0;  // The sample round, for which everything else waits.
+  double uplink = 0;  // Of a full rack.
+  // What the busiest resource idles, because too few tasks fit a worker to keep all resources working at once.
+  double stall = 0;
 
-  // Assumes that the resources work at the same time, so the busiest one decides.
   double estimate_wall_seconds() const;
 };
 
@@ -96,6 +100,7 @@ class WorkEstimate {
   const DatasetProfiles& datasets_;
   std::map<std::string, DatasetScans> scans_;
   JobEstimate total_;  // Sums, but the maximum of disk_bytes, serial_seconds and sample_seconds.
+  std::optional<uint32_t> concurrent_task_count_;  // The minimum.
 };
 
 }  // namespace tercet

@@ -142,7 +142,6 @@ class PlanModeler {
   }
 
  private:
-  static constexpr double kRoutingCpuShare = 0.35;
   static constexpr double kMinExtentBytes = 4 * kKiB;
 
   struct RoundWork {
@@ -190,8 +189,8 @@ class PlanModeler {
     const double record_count = window_share * static_cast<double>(dataset_.record_count);
     const SortSample shuffle = merge_samples(samples_, round.jobs);
     const double cpu_seconds = window_share * shuffle.selectivity * planning_.estimates.at(round.jobs[0]).cpu_seconds;
-    step.scan.cpu_seconds += kRoutingCpuShare * cpu_seconds;
-    RoundWork work{.cpu_seconds = (1 - kRoutingCpuShare) * cpu_seconds,
+    step.scan.cpu_seconds += cpu_cost::kSortRoutingShare * cpu_seconds;
+    RoundWork work{.cpu_seconds = (1 - cpu_cost::kSortRoutingShare) * cpu_seconds,
                    .bytes = record_count * shuffle.selectivity * shuffle.mean_row_bytes};
     uint64_t expected_part_bytes = 0;
     for (const PartOutput& output : round.part_outputs) {

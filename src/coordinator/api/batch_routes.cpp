@@ -127,7 +127,15 @@ Json plan_manifest(const LeaderServices& services, const HttpRequest& request, c
   const DatasetProfiles datasets = measure_dataset_profiles(snapshots);
   memory = {};
   memory = reserve_batch_memory(estimate_manifest_memory(manifest, request.body.size(), worker_count, datasets));
-  return describe_plan(manifest, datasets, measure_cluster_profile(services, {}, rates));
+  ClusterProfile cluster = measure_cluster_profile(services, {}, rates);
+  cluster.holds_exports = reader.read_boolean("export_to_worker_disks", false);
+  cluster.rack_bytes_per_second = read_rate("rack_bytes_per_second").value_or(0);
+  if (reader.has_field("rack_size") || cluster.rack_bytes_per_second > 0) {
+    const uint64_t rack_size = reader.read_unsigned("rack_size");
+    check_input(rack_size >= 1 && rack_size <= 100'000, "field \"rack_size\": {} is not from 1 to 100000", rack_size);
+    cluster.rack_machine_count = rack_size;
+  }
+  return describe_plan(manifest, datasets, cluster);
 }
 
 }  // namespace

@@ -19,6 +19,11 @@ double get_max_scratch_bytes(const DatasetProfile& dataset, const ClusterProfile
   return get_free_disk_bytes(cluster);
 }
 
+double estimate_shuffle_bytes(const SortSizing& sizing) {
+  const SortShape shape = sizing.estimate_shape();
+  return static_cast<double>(shape.row_count) * shape.max_row_bytes;
+}
+
 class SortPlanner {
  public:
   SortPlanner(const DatasetProfile& dataset, const ClusterProfile& cluster)
@@ -31,8 +36,7 @@ class SortPlanner {
       return {.refusal_reason = std::move(reason), .planned_rounds = kSortRoundCount, .full_shuffle_count = 1};
     }
     SortSizing sizing(sort.spec, sort.has_filter, sort.scanned_share, dataset_, cluster_);
-    const SortShape shape = sizing.estimate_shape();
-    const double shuffle_bytes = static_cast<double>(shape.row_count) * shape.max_row_bytes;
+    const double shuffle_bytes = estimate_shuffle_bytes(sizing);
     std::string refusal_reason;
     if (job.round_budget < kSortRoundCount) {
       refusal_reason = describe_round_refusal(job, kSortRoundCount);
@@ -50,6 +54,26 @@ class SortPlanner {
     return estimate;
   }
 
+  void add_plans(PlanningResult& result) const {
+    result.plans.append_range(list_plans());
+    // The output of later sorts has reduced the scratch space of earlier ones.
+    for (const SortFamily& family : families_) {
+      for (const auto& [job, sizing] : std::views::zip(family.jobs, family.sizings)) {
+        JobEstimate& estimate = result.estimates.at(job.spec.get_first_job());
+        const double shuffle_bytes = estimate_shuffle_bytes(sizing);
+        const uint32_t window_count = disk_.count_windows(shuffle_bytes);
+        if (window_count != estimate.window_count) {
+          const double retained_bytes = estimate.retained_bytes;
+          estimate = sizing.estimate_job(window_count);
+          estimate.retained_bytes = retained_bytes;
+        }
+        // The next scan runs beside the parts only if both shuffles fit.
+        if (2 * shuffle_bytes <= disk_.get_window_bytes()) ++estimate.concurrent_task_count;
+      }
+    }
+  }
+
+ private:
   std::vector<Plan> list_plans() const {
     if (accepted_jobs_.empty()) return {};
     return {{accepted_jobs_,
@@ -59,7 +83,6 @@ class SortPlanner {
              disk_.estimate_scratch_bytes(total_shuffle_bytes_)}};
   }
 
- private:
   // Returns an empty string if the sort fits the workers.
   std::string describe_memory_refusal(const SortSpec& spec) const {
     // A third of that size is spare, and a sort that shares no task can do with a quarter.
@@ -131,7 +154,7 @@ PlanningResult plan_sort_jobs(std::span<const JobSpec> jobs, const DatasetProfil
         auto next_planner = std::make_unique<SortPlanner>(dataset, remaining_cluster);
         if (JobEstimate next_estimate = next_planner->add_job(job); next_estimate.refusal_reason.empty()) {
           estimate = std::move(next_estimate);
-          result.plans.append_range(planner->list_plans());
+          planner->add_plans(result);
           planner = std::move(next_planner);
         }
       }
@@ -141,7 +164,7 @@ PlanningResult plan_sort_jobs(std::span<const JobSpec> jobs, const DatasetProfil
       result.estimates[job.index].invalid_reason = error.what();
     }
   }
-  result.plans.append_range(planner->list_plans());
+  planner->add_plans(result);
   return result;
 }
 

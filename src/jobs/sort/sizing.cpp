@@ -49,6 +49,8 @@ constexpr double kTierRateFactor = 8;
 constexpr double kSizeMargin = 1.35;
 // An estimate from a small sample can be far too low.
 constexpr uint64_t kMinPlannedRowCount = 4096;
+// What an IPv6 address takes beyond an IPv4 address.
+constexpr double kIpv6ExtraBytes = 12;
 
 // Returns a bound on the rows of one of `divisor` equal shares of the sample, which holds with probability 0.9999.
 uint64_t bound_row_count(const SortShape& shape, size_t divisor) {
@@ -297,8 +299,26 @@ SortShape SortSizing::estimate_shape() const {
           .counts = policy_.choose_range_counts(dataset_.record_count)};
 }
 
-bool SortSizing::is_spill_expected() const {
-  const SortShape shape = estimate_shape();
+// A key with an address gathers the IPv6 rows in parts of their own, however rare they are.
+double SortSizing::estimate_max_row_bytes() const {
+  size_t address_count = 0;
+  bool has_address_key = false;
+  for (size_t column = 0; column < dataset_.schema.columns.size(); ++column) {
+    if (dataset_.schema.columns[column].type.kind != TypeKind::kIp) continue;
+    const size_t index =
+        std::ranges::find(spec_.source_words, dataset_.schema.get_first_word(column)) - spec_.source_words.begin();
+    // The first word is equal in all IPv4 addresses.
+    if (index == spec_.get_word_count() || spec_.bounds[index].minimum == spec_.bounds[index].maximum) continue;
+    ++address_count;
+    has_address_key |= index < spec_.key_word_count;
+  }
+  const double ipv6_row_bytes =
+      kSortedSizeRatio * encoded_row_bytes_ + kIpv6ExtraBytes * static_cast<double>(address_count);
+  return std::min(std::max(kSizeMargin * encoded_row_bytes_, has_address_key ? ipv6_row_bytes : 0),
+                  static_cast<double>(packed_row_bytes_));
+}
+
+bool SortSizing::is_spill_expected(const SortShape& shape) const {
   const auto part = decode_message<PartParameters>(plan_part_stage({}, shape).parameters);
   if (part.store_bytes > 0) return part.store_bytes < estimate_store_bytes(shape);
   return part.sorter_bytes <
@@ -308,9 +328,11 @@ bool SortSizing::is_spill_expected() const {
 JobEstimate SortSizing::estimate_job(uint32_t window_count) const {
   const SortShape shape = estimate_shape();
   const RangeCounts& counts = shape.counts;
-  const StageSpec part_stage = plan_part_stage({}, shape);
+  SortShape widest_shape = shape;
+  widest_shape.max_row_bytes = estimate_max_row_bytes();
+  const StageSpec part_stage = plan_part_stage({}, widest_shape);
   const auto part = decode_message<PartParameters>(part_stage.parameters);
-  const bool is_spilled = is_spill_expected();
+  const bool is_spilled = is_spill_expected(widest_shape);
   const auto row_count = static_cast<double>(shape.row_count);
   const double shuffle_bytes = row_count * shape.mean_row_bytes;
   const double part_bytes = row_count * shape.max_row_bytes / counts.part_count;
@@ -362,6 +384,17 @@ JobEstimate SortSizing::estimate_job(uint32_t window_count) const {
       (is_spilled ? 2 * shuffle_bytes / SliceStore::kMaxSliceBytes : 0);
   estimate.output_bytes = shuffle_bytes;
   estimate.cpu_seconds = seconds_per_row * row_count;
+
+  // As in AdmissionQueue, a task also reserves its output unless that can never fit.
+  const uint64_t reserved_bytes = part_stage.memory_bytes + shape.estimate_part_bytes();
+  const uint64_t admitted_count =
+      std::clamp<uint64_t>(cluster_.task_memory_bytes /
+                               (reserved_bytes > cluster_.task_memory_bytes ? part_stage.memory_bytes : reserved_bytes),
+                           1, 2 * cluster_.thread_count / part_stage.thread_count);
+  estimate.concurrent_task_count = admitted_count;
+  const double busy_share =
+      std::min(static_cast<double>(admitted_count * part_stage.thread_count) / cluster_.thread_count, 1.0);
+  estimate.idle_thread_seconds = (1 - cpu_cost::kSortRoutingShare) * estimate.cpu_seconds * (1 / busy_share - 1);
   return estimate;
 }
 

@@ -29,10 +29,13 @@ class SortSizing {
   // The remaining methods assume that the filter selects every record.
   SortShape estimate_shape() const;
   // Returns whether the parts' tasks write their rows to disk again.
-  bool is_spill_expected() const;
+  bool is_spill_expected() const { return is_spill_expected(estimate_shape()); }
   JobEstimate estimate_job(uint32_t window_count) const;
 
  private:
+  // Returns the row size in the region of the keys with the largest rows, which sizes every part's task.
+  double estimate_max_row_bytes() const;
+  bool is_spill_expected(const SortShape& shape) const;
   // Returns the memory with which a part's task, and its output, leave room for the worker's other threads.
   size_t get_part_share_bytes(size_t thread_count) const;
   uint64_t count_max_sorter_rows() const;
