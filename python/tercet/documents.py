@@ -52,4 +52,6 @@ class BatchReport(TypedDict):
     batch_id: str
     is_finished: bool
     elapsed_seconds: float
+    limiting_resource: Literal["cpu", "disk", "network", "export", "waiting"] | None
+    resource_shares: dict[str, float] | None
     jobs: list[JobReport]

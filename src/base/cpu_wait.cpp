@@ -11,6 +11,7 @@
 #include "base/file_system_id.h"
 #include "base/format.h"
 #include "base/hash.h"
+#include "base/resource_meter.h"
 
 namespace tercet {
 namespace {
@@ -42,8 +43,13 @@ uint64_t read_cpu_pool_id() {
   return hash_bytes({reinterpret_cast<const uint8_t*>(&cpus), sizeof(cpus)}, hash_bytes(view_bytes(identity)));
 }
 
+bool is_thread_runnable(int thread_id) {
+  return read_proc_text(format_text("/proc/self/task/{}/stat", thread_id)).contains(") R ");
+}
+
 CpuWaitMeter::ThreadScope::ThreadScope(CpuWaitMeter* meter) : meter_(meter) {
   if (meter == nullptr) return;
+  add_task_thread();
   const std::scoped_lock lock(meter->mutex_);
   meter->samples_[gettid()] = {};
   thread_meter = meter;
@@ -51,6 +57,7 @@ CpuWaitMeter::ThreadScope::ThreadScope(CpuWaitMeter* meter) : meter_(meter) {
 
 CpuWaitMeter::ThreadScope::~ThreadScope() {
   if (meter_ == nullptr) return;
+  remove_task_thread();
   const std::scoped_lock lock(meter_->mutex_);
   meter_->samples_.erase(gettid());
   thread_meter = nullptr;
@@ -60,11 +67,11 @@ CpuWaitMeter* CpuWaitMeter::get_thread_meter() { return thread_meter; }
 
 CpuWaitMeter::ThreadSample CpuWaitMeter::read_thread_sample(int thread_id, const ThreadSample& previous,
                                                             double interval_seconds) {
-  const std::string directory = format_text("/proc/self/task/{}/", thread_id);
+  const std::string path = format_text("/proc/self/task/{}/schedstat", thread_id);
   ThreadSample sample = previous;
   uint64_t wait_nanoseconds = 0;
-  if (!(std::ifstream(directory + "schedstat") >> sample.cpu_nanoseconds >> wait_nanoseconds)) return previous;
-  sample.is_runnable = read_proc_text(directory + "stat").contains(") R ");
+  if (!(std::ifstream(path) >> sample.cpu_nanoseconds >> wait_nanoseconds)) return previous;
+  sample.is_runnable = is_thread_runnable(thread_id);
   // `wait_nanoseconds` omits a wait that has not ended.
   if (previous.is_runnable && sample.is_runnable && sample.cpu_nanoseconds == previous.cpu_nanoseconds) {
     sample.wait_seconds += interval_seconds;

@@ -10,6 +10,8 @@ namespace tercet {
 
 // Equal for processes that have the same host, affinity mask, cgroup and nice value.
 uint64_t read_cpu_pool_id();
+// Returns whether a thread of this process runs or waits for a CPU.
+bool is_thread_runnable(int thread_id);
 
 // The run queue delay of one task. Thread-safe.
 class CpuWaitMeter {

@@ -10,6 +10,7 @@
 #include "base/disk_full_error.h"
 #include "base/error.h"
 #include "base/failpoint.h"
+#include "base/resource_meter.h"
 #include "base/throttle.h"
 #include "base/write_pacing.h"
 
@@ -52,6 +53,7 @@ File::~File() {
 }
 
 void File::read_at(uint64_t offset, MutableByteSpan output) const {
+  const IoScope io_scope(IoKind::kDisk);
   throttle_read(*this, output.size());
   while (!output.empty()) {
     const size_t size =
@@ -63,6 +65,7 @@ void File::read_at(uint64_t offset, MutableByteSpan output) const {
 }
 
 void File::write_at(uint64_t offset, ByteSpan bytes) {
+  const IoScope io_scope(IoKind::kDisk);
   evaluate_failpoint("file.write");
   throttle_write(*this, bytes.size());
   const bool is_paced = should_pace_write(descriptor_);
@@ -81,6 +84,7 @@ void File::write_at(uint64_t offset, ByteSpan bytes) {
 }
 
 void File::sync_data() {
+  const IoScope io_scope(IoKind::kDisk);
   evaluate_failpoint("file.sync");
   call_system("fsync", path_, [&] { return fsync(descriptor_); });
 }
@@ -134,6 +138,7 @@ void write_file_durably(const Path& path, ByteSpan content, int mode) {
 }
 
 void sync_directory(const Path& directory) {
+  const IoScope io_scope(IoKind::kDisk);
   const File file(directory, O_RDONLY | O_DIRECTORY);
   evaluate_failpoint("file.sync");
   // EINVAL means that the file system, such as a network mount, has no fsync for directories.

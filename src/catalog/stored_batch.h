@@ -92,6 +92,8 @@ struct BatchSummary {
   SinceVersion<4> since_version_4;
   bool has_generated_id = false;  // Whether the batch was submitted under its request ID, and not under a run ID.
   std::optional<int64_t> end_retention_time;  // See SetRetentionTime. Absent while the batch runs, and in version 3.
+  SinceVersion<6> since_version_6;
+  std::map<std::string, double> resource_seconds;  // See BatchResourceMeter.
 };
 
 // What one stage moved for one job, with the job's share of the data that served several.

@@ -72,6 +72,15 @@ std::string format_slow_machines(const Json& machines) {
   return text;
 }
 
+std::string format_limiting_resource(const Json& batch) {
+  if (!batch.value("limiting_resource", Json()).is_string()) return "";
+  std::vector<std::string> shares;
+  for (const auto& [resource, share] : batch["resource_shares"].items())
+    shares.push_back(format_text("{} {:.0f}%", resource, 100 * share.get<double>()));
+  return format_text("Limiting resource: {} ({})\n", format_result_value(batch["limiting_resource"]),
+                     boost::algorithm::join(shares, ", "));
+}
+
 // An array of objects becomes a table; any other member becomes a line.
 std::string format_result(const Json& result) {
   std::string lines;
@@ -152,6 +161,7 @@ std::string format_batch(const Json& batch, bool is_filtered) {
   }
   std::string text = format_table(rows) + format_errors(batch["jobs"]) + format_slow_machines(batch["slow_machines"]);
   if (is_filtered) return text;
+  text += format_limiting_resource(batch);
   return format_text("{}{} of {} jobs succeeded in {}\n", text, succeeded_count, batch["jobs"].size(),
                      format_seconds(batch["elapsed_seconds"]));
 }
@@ -176,7 +186,7 @@ std::string format_job(const Json& job) {
 
 std::string format_run(const Json& batch) {
   if (batch["jobs"].size() != 1) return format_batch(batch);
-  return format_job(batch["jobs"][0]) + format_slow_machines(batch["slow_machines"]);
+  return format_job(batch["jobs"][0]) + format_slow_machines(batch["slow_machines"]) + format_limiting_resource(batch);
 }
 
 std::string format_plan(const Json& plan) {
@@ -191,12 +201,13 @@ std::string format_plan(const Json& plan) {
   }
   const Json& cluster = plan["cluster"];
   const Json& seconds = plan["resource_seconds"];
-  return format_text("{}{}Estimate for {} workers of {} and {} threads: {} sent in {} (CPU {}, network {}, disk {})\n",
-                     format_table(rows), format_errors(plan["jobs"]), format_result_value(cluster["worker_count"]),
-                     format_byte_size(cluster["memory_bytes"]), format_result_value(cluster["thread_count"]),
-                     format_byte_size(plan["io"]["network_bytes"]), format_seconds(plan["estimated_seconds"]),
-                     format_seconds(seconds["cpu"]), format_seconds(seconds["network"]),
-                     format_seconds(seconds["disk"]));
+  return format_text(
+      "{}{}Estimate for {} workers of {} and {} threads: {} sent in {} (CPU {}, network {}, disk {}{})\n",
+      format_table(rows), format_errors(plan["jobs"]), format_result_value(cluster["worker_count"]),
+      format_byte_size(cluster["memory_bytes"]), format_result_value(cluster["thread_count"]),
+      format_byte_size(plan["io"]["network_bytes"]), format_seconds(plan["estimated_seconds"]),
+      format_seconds(seconds["cpu"]), format_seconds(seconds["network"]), format_seconds(seconds["disk"]),
+      seconds["uplink"] > 0 ? ", rack uplinks " + format_seconds(seconds["uplink"]) : "");
 }
 
 }  // namespace tercet

@@ -177,8 +177,13 @@ void Membership::forget_unconfigured_workers() {
 uint64_t Membership::record_heartbeat(const WorkerDescription& description, const WorkerLoad& load) {
   const std::scoped_lock lock(mutex_);
   check_not_removed(removed_ids_, description.id);
-  contacted_ids_.insert(description.id);
+  const bool is_first_contact = contacted_ids_.insert(description.id).second;
   WorkerInfo& entry = entries_[description.id];
+  if (!is_first_contact && entry.description.incarnation == description.incarnation) {
+    ResourceTimes increase = load.resource_times;
+    increase.add_times(entry.load.resource_times, -1);
+    mean_resource_times_.add_times(increase, 1.0 / entries_.size());
+  }
   entry.is_draining |= unconfigured_ids_.contains(description.id);
   if (entry.description.incarnation != description.incarnation) {
     set_state(entry, WorkerState::kDown);
@@ -196,6 +201,11 @@ uint64_t Membership::record_heartbeat(const WorkerDescription& description, cons
   const bool is_reconciled = reconciled_incarnations_[description.id] == description.incarnation;
   set_state(entry, is_reconciled ? WorkerState::kUp : WorkerState::kRecovering);
   return detector_.record_heartbeat(description.id, Clock::now());
+}
+
+ResourceTimes Membership::get_mean_resource_times() const {
+  const std::scoped_lock lock(mutex_);
+  return mean_resource_times_;
 }
 
 void Membership::record_disk_failure(WorkerId id, const std::string& error) {

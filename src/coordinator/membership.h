@@ -44,6 +44,8 @@ class Membership {
   std::optional<WorkerInfo> find_worker(WorkerId id) const;
   // Increases whenever a worker's state, incarnation or rack changes.
   uint64_t get_version() const;
+  // Returns the mean over the members, since their first heartbeats to this leader.
+  ResourceTimes get_mean_resource_times() const;
   // Counts the members that have sent this leader a heartbeat.
   uint32_t count_contacted_workers() const;
   std::set<WorkerId> list_removed_workers() const;
@@ -93,6 +95,7 @@ class Membership {
   const Clock::time_point start_time_ = Clock::now();
   Clock::time_point outage_write_time_ = start_time_;  // When the outages are next stored.
   FailureDetector detector_{start_time_};
+  ResourceTimes mean_resource_times_;
 };
 
 }  // namespace tercet

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/resource_meter.h"
 #include "exchange/scratch_file.h"
 #include "rpc/wire.h"
 
@@ -88,6 +89,7 @@ LoadedChunks AttemptOutput::load_chunks(const ReadChunksRequest& request,
     chunks.payload.source = std::make_shared<ResidentChunks>(shared_from_this(), buffer_->open_chains(request.ranges));
     return chunks;
   }
+  const IoScope io_scope(IoKind::kDisk);
   const auto reads = std::make_shared<DirectReads>(resources_.read_pool);
   uint64_t payload_size = 0;
   // A response consists either of direct reads or of cached extents.

@@ -1,4 +1,5 @@
 #include "exchange/source_stream.h"
+#include "base/resource_meter.h"
 
 namespace tercet {
 
@@ -29,6 +30,7 @@ bool SourceStream::receive_response() {
     unread_size_ = get_payload_size(chunks.payload);
     local_payload_.emplace(std::move(chunks.payload));
   } else {
+    const IoScope io_scope(IoKind::kResponse);
     response_ = call_.value().read_response<ReadChunksRequest::Response>();
     unread_size_ = call_.value().get_remaining_payload_size();
   }
@@ -60,6 +62,7 @@ bool SourceStream::try_open(bool has_event) {
 bool SourceStream::try_read_payload(MutableByteSpan output) {
   const Clock::time_point deadline = Clock::now() + call_options_.timeout;
   try {
+    const IoScope io_scope(IoKind::kTransfer, !is_local());
     is_local() ? local_payload_.value().read_bytes(output) : call_.value().read_payload(output);
     return true;
   } catch (const Error& error) {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/failpoint.h"
+#include "base/resource_meter.h"
 
 namespace tercet {
 namespace {
@@ -88,7 +89,11 @@ bool StageReader::open_next_stream() {
       waiting_streams_.empty() ? unfinished_addresses_.begin()->first : waiting_streams_.front().get_source_id();
   std::vector events(std::from_range, waiting_streams_ | std::views::transform(&SourceStream::get_awaited_event));
   const bool has_local_stream = std::ranges::any_of(waiting_streams_, &SourceStream::is_local);
-  poll(events.data(), events.size(), has_local_stream ? 0 : kPollInterval.count());
+  {
+    // The wait for a failed source is idle time.
+    const IoScope io_scope(IoKind::kResponse, !inputs_.get_input_progress().has_failed_source());
+    poll(events.data(), events.size(), has_local_stream ? 0 : kPollInterval.count());
+  }
   auto stream = waiting_streams_.begin();
   for (const pollfd& event : events) {
     try {

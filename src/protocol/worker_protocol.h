@@ -6,6 +6,7 @@
 #include <string>
 #include <variant>
 
+#include "base/resource_times.h"
 #include "protocol/part.h"
 #include "storage/stored_segment.h"
 #include "task/coverage.h"
@@ -44,6 +45,7 @@ struct WorkerLoad {
   uint64_t served_bytes = 0;      // Exchange bytes sent to other workers since the process started.
   double running_share = 1;       // See ThrottleMeter.
   uint64_t cpu_pool_id = 0;       // See read_cpu_pool_id.
+  ResourceTimes resource_times;   // Since the process started.
 
   bool is_disk_full() const { return free_disk_bytes < get_disk_reserve_bytes(total_disk_bytes); }
 };

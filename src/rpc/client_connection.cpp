@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include "base/error.h"
+#include "base/resource_meter.h"
 #include "base/throttle.h"
 
 namespace tercet {
@@ -20,6 +21,7 @@ void check_not_stopped(const WaitLimits& limits) {
 }  // namespace
 
 bool ClientConnection::write_bytes(ByteSpan bytes, const WaitLimits& limits, bool has_more) {
+  const IoScope io_scope(IoKind::kTransfer);
   throttle_transfer(socket_.get_descriptor(), TransferDirection::kSend, bytes.size(), limits.stop_token);
   check_not_stopped(limits);
   while (!bytes.empty()) {

@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "base/resource_meter.h"
 #include "base/throttle.h"
 
 namespace tercet {
@@ -61,6 +62,7 @@ bool ScanFile::enable_direct_reads() try {
 }
 
 void ScanFile::read_direct(FileRange range, uint8_t* output) const {
+  const IoScope io_scope(IoKind::kDisk);
   const ssize_t size = pread(direct_file_.get_descriptor(), output, range.get_size(), static_cast<off_t>(range.begin));
   if (size > 0) throttle_read(direct_file_, size);
   // The buffered read completes a short or refused one, or reports the error.

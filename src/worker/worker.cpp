@@ -11,6 +11,7 @@
 #include "base/file_system_id.h"
 #include "base/page_pool.h"
 #include "base/parallel.h"
+#include "base/resource_meter.h"
 #include "base/units.h"
 #include "base/write_pacing.h"
 #include "catalog/dataset_replication.h"
@@ -127,6 +128,7 @@ class LeaderSession {
     request_.progress = runner_.list_progress();
     request_.load.served_bytes = runner_.get_served_bytes();
     request_.load.running_share = throttle_meter_.get_running_share();
+    request_.load.resource_times = get_resource_times();
     if (is_removed_) contact_time_ = Clock::now();  // Standbys must not count it as cut off from the leader.
     request_.contact.silence_ms = std::chrono::duration_cast<Duration>(Clock::now() - contact_time_).count();
     PollRequest::Response response = leader_.call_leader(request_, get_call_options());
@@ -203,6 +205,7 @@ void run_worker(const ProcessConfig& config) {
   const WorkerMemory memory =
       divide_worker_memory(config.memory_bytes, config.thread_count, !config.credentials.certificate_path.empty());
   set_page_pool_limit(memory.task_bytes);
+  start_resource_meter(config.thread_count);
   const uint64_t incarnation = generate_random_bits() | 1;
   RpcServer server(config.address, config.credentials,
                    {.io_thread_count = divide_rounding_up(config.thread_count, 3),

@@ -155,6 +155,7 @@ std::string describe_batch(BatchRun& batch, bool has_details, bool is_replayed) 
                                              : Json()},
                    {"io", summary.io_bytes},
                    {"slow_machines", describe_slow_machines(summary)}};
+  document.update(describe_limiting_resource(summary.resource_seconds));
   return format_with_jobs(std::move(document), table, has_details, [&](std::string& text, JobEntry& job) {
     if (has_details) return append_job_report(text, batch, job, updates);
     text += format_json(describe_job_state(job));

@@ -18,6 +18,10 @@ namespace {
 constexpr Duration kSupervisionInterval = 50ms;
 constexpr Duration kCheckpointInterval = 100ms;
 constexpr Duration kCancellationTimeout = 2s;
+constexpr Duration kResourceSampleInterval = 200ms;
+// A failover loses the resource samples of this long, or of this share of the batch's time if that is more.
+constexpr double kMaxUnstoredSeconds = 5;
+constexpr double kMaxUnstoredShare = 0.05;
 
 // A large batch changes constantly, so its supervisor pauses to use about a fiftieth of a core. One slow check, such as
 // a preempted one, must not delay a small batch.
@@ -66,6 +70,7 @@ BatchRun::BatchRun(const LeaderServices& services, BatchSubmission submission, c
       export_session_(services, *table_),
       inherited_summary_(std::move(stored_summary)),
       plans_(services, table_),
+      resource_meter_(inherited_summary_.resource_seconds, services.membership.get_mean_resource_times()),
       stored_bytes_(table_->get_submission().manifest_text.size() + table_->get_submission().planning_inputs.size()) {
   for (const JobRecord& job : ended_jobs) stored_bytes_ += measure_record_bytes(job);
   if (!inherited_summary_.id.empty() && ended_jobs.size() < table_->list_jobs().size()) {
@@ -203,6 +208,7 @@ void BatchRun::supervise_jobs() {
     if (store_outcomes()) break;
     if (Clock::now() - checkpoint_time >= kCheckpointInterval) {
       plans_.visit_running_plans(&PlanRun::write_checkpoints);
+      store_resource_seconds();
       checkpoint_time = Clock::now();
     }
     pause_after_check(check_duration, table_->get_manifest().jobs.size());
@@ -221,11 +227,36 @@ JobTimes BatchRun::measure_times(const JobEntry& job) const {
           .stall_timeout_seconds = table_->get_manifest().stall_timeout_seconds};
 }
 
+void BatchRun::sample_resources() {
+  const auto is_export_pending = [&](const JobEntry& job) {
+    return job.parts && !job.lifecycle.has_outcome() &&
+           (job.lifecycle.get_state() == JobState::kPublishing ||
+            !job.parts->list_ready_parts(services_.scheduler, services_.membership).empty());
+  };
+  resource_meter_.add_sample(
+      services_.membership.get_mean_resource_times(),
+      table_->get_submission().is_streaming && std::ranges::any_of(table_->list_jobs(), is_export_pending));
+}
+
+void BatchRun::store_resource_seconds() {
+  auto lock = table_->lock_jobs();
+  const double interval_seconds = std::max(kMaxUnstoredSeconds, kMaxUnstoredShare * table_->get_elapsed_seconds());
+  if (get_seconds_since(summary_write_time_) < interval_seconds) return;
+  BatchSummary summary = durable_summary_;
+  summary.resource_seconds = resource_meter_.get_seconds();
+  lock.unlock();
+  BatchStore(services_.store).write_jobs({}, summary);
+  summary_write_time_ = Clock::now();
+  evaluate_failpoint("batch.after_store_resources");
+}
+
 void BatchRun::check_jobs() {
   constexpr double kMaxClientSilenceSeconds = 10;
   plans_.set_scratch_suspended(table_->get_submission().is_streaming &&
                                export_session_.get_silence_seconds() > kMaxClientSilenceSeconds);
-  for (const auto lock = table_->lock_jobs(); JobEntry& job : table_->list_jobs()) {
+  const auto lock = table_->lock_jobs();
+  if (Clock::now() - resource_meter_.get_sample_time() >= kResourceSampleInterval) sample_resources();
+  for (JobEntry& job : table_->list_jobs()) {
     if (job.lifecycle.has_outcome()) continue;
     job.lifecycle.check_timeouts(measure_times(job));
     const bool is_delivered =
@@ -289,6 +320,7 @@ bool BatchRun::store_outcomes() {
       stored_bytes_ += measure_record_bytes(records.back());
     }
     if (records.empty() && !is_last) return false;
+    if (is_last) sample_resources();
     summary = build_summary();
     if (is_last) {
       summary.end_unix_ms = get_unix_milliseconds();
@@ -306,6 +338,7 @@ bool BatchRun::store_outcomes() {
   }
   if (summary.end_unix_ms != 0) plans_.visit_running_plans(&PlanRun::close_ledger);
   BatchStore(services_.store).write_jobs(records, summary);
+  summary_write_time_ = Clock::now();
   evaluate_failpoint("job.after_store_outcome");
   if (summary.end_unix_ms != 0)
     spdlog::info("batch_ended batch={} milliseconds={}", summary.id, summary.end_unix_ms - summary.submit_unix_ms);
@@ -329,7 +362,8 @@ BatchSummary BatchRun::build_summary() const {
                        .io_bytes = inherited_summary_.io_bytes,
                        .slow_machines = inherited_summary_.slow_machines,
                        .has_generated_id = submission.id == submission.request_id,
-                       .end_retention_time = inherited_summary_.end_retention_time};
+                       .end_retention_time = inherited_summary_.end_retention_time,
+                       .resource_seconds = resource_meter_.get_seconds()};
   uint64_t export_bytes = 0;
   std::set<std::string> held_datasets;
   for (const JobEntry& job : table_->list_jobs()) {
@@ -354,6 +388,7 @@ BatchSummary BatchRun::get_summary() {
   summary.io_bytes = inherited_summary_.io_bytes;
   summary.io_bytes[kExportBytesField] = durable_summary_.io_bytes.at(kExportBytesField);
   summary.slow_machines = inherited_summary_.slow_machines;
+  summary.resource_seconds = resource_meter_.get_seconds();
   add_usage(summary, services_.scheduler.get_batch_usage(get_instance_name(table_->get_submission())));
   return summary;
 }

@@ -2,6 +2,7 @@
 
 #include "coordinator/jobs/job_table.h"
 #include "coordinator/jobs/leader_services.h"
+#include "coordinator/jobs/limiting_resource.h"
 #include "coordinator/jobs/memory_failure.h"
 #include "coordinator/jobs/plan_queue.h"
 #include "coordinator/output/export_session.h"
@@ -52,7 +53,10 @@ class BatchRun {
   void commit_stored_output(JobEntry& job);
   // Returns whether the batch has ended.
   bool store_outcomes();
-  // The caller of these three holds the table's lock.
+  // Lets a new leader inherit the measurements of a batch in which no job ends for a long time.
+  void store_resource_seconds();
+  // The caller of these four holds the table's lock.
+  void sample_resources();
   // Builds the final report of a job that has an outcome.
   JobRecord finalize_job(JobEntry& job);
   JobTimes measure_times(const JobEntry& job) const;
@@ -68,8 +72,10 @@ class BatchRun {
   DatasetSnapshots snapshots_;               // While the batch runs.
   uint32_t plan_count_ = 0;                  // Of all revisions.
   PlanQueue plans_;
+  Clock::time_point summary_write_time_ = Clock::now();
   // The table's lock guards the remaining members.
   BatchSummary durable_summary_;
+  BatchResourceMeter resource_meter_;
   std::map<JobIndex, double> estimated_seconds_;
   uint64_t stored_bytes_ = 0;
 };
