@@ -329,3 +329,40 @@ def test_a_response_that_stops_within_its_body_gives_a_warning(start_cluster, st
             browser.wait_for_text("#error", "does not answer")
         finally:
             proxy.shutdown()
+
+
+def test_resources_deleted_output_and_the_batch_search(start_cluster, start_browser):
+    cluster = start_cluster()
+    ingest_rows(cluster, "events", generate_rows(1000, seed=1))
+    report = run_jobs(cluster, [build_sort_job("events")], "--run-id", "night")
+    run_jobs(cluster, [MAXIMUM_JOB])
+    browser = start_browser(cluster)
+    browser.wait_for_text("#batch-title", "Batch night: 1 job,")
+    limit_text, io_text = browser.list_texts("#resources p")[:2]
+    assert limit_text.startswith(f"Limiting resource: {report['limiting_resource']} (") and "scratch read" in io_text
+    shown_shares = {name: int(percentage) / 100 for name, percentage in re.findall(r"(\w+) (\d+)%", limit_text)}
+    assert shown_shares == pytest.approx(report["resource_shares"], abs=0.006)
+
+    browser.click_element(JOB_LINKS)
+    browser.wait_for_text("#job-details", "all · dataset events")
+    durations = re.search(r"waited (\S+) s · took (\S+) s", browser.list_texts("#job-details")[0]).groups()
+    assert sum(map(float, durations)) == pytest.approx(report["jobs"][0]["elapsed_seconds"], abs=0.11)
+    cluster.run_command("job", "delete-output", report["jobs"][0]["job_id"])
+    browser.wait_for_text("#jobs", "its stored output no longer exists")
+
+    assert len(browser.list_texts("#batches a")) == 2
+    browser.click_element("#batch-filter")
+    browser.call_method("Input.insertText", text="NIGHT")
+    wait_until(lambda: browser.list_texts("#batches a") == ["night"], "only the matching batch is listed")
+
+
+def test_disk_sizes_are_blank_until_a_worker_reports(start_cluster, start_browser):
+    cluster = start_cluster(coordinator_count=1)
+    ingest_rows(cluster, "events", generate_rows(100, seed=1))
+    cluster.kill_process("worker-0")
+    cluster.kill_process("coordinator-0")
+    cluster.start_process("coordinator-0")
+    browser = start_browser(cluster)
+    browser.wait_for_text("#summary", "2 of 3 workers up")
+    unknown_text, *texts = browser.list_texts("#workers td:last-child")
+    assert unknown_text == "" and [bool(re.fullmatch(r"\S+ .iB of \S+ .iB", text)) for text in texts] == [True, True]
