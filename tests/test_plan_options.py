@@ -6,7 +6,6 @@ import pytest
 from support.cluster import TERCET_PROGRAM
 from support.http_api import send_request
 from support.storage import build_sort_job, generate_rows, ingest_rows
-
 from tercet import Client
 
 MANIFEST = {"jobs": [build_sort_job("events")]}
