@@ -16,7 +16,7 @@ ENV_STAMP := $(ENV_DIRECTORY)/.installed-$(firstword $(shell cksum environment.y
 export PATH := $(ENV_DIRECTORY)/bin:$(PATH)
 
 .PHONY: build environment configure test build-tests build-all run-tests soak demo package lint lint-layers lint-quick \
-  run-clang-tidy sanitize format clean
+  run-unit-tests run-cluster-tests run-clang-tidy sanitize format clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
@@ -43,12 +43,17 @@ build-tests: environment
 build-all: configure
 	$(LOW_PRIORITY) cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
 
-# The JUnit reports have each test's time. Idle OpenBLAS threads spin.
-run-tests: export OPENBLAS_NUM_THREADS := 1
 run-tests: build-all
+	$(MAKE) --no-print-directory -j $(TEST_PROCESSES) run-unit-tests run-cluster-tests
+
+# The JUnit reports have each test's time.
+run-unit-tests:
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(TEST_PROCESSES) --output-on-failure --output-junit unit-tests.xml
-	TERCET_BUILD_DIRECTORY=$(BUILD_DIRECTORY) python -m pytest -n $(TEST_PROCESSES) --durations 10 \
-	  --junitxml $(BUILD_DIRECTORY)/cluster-tests.xml $(TESTS)
+
+# Idle OpenBLAS threads spin.
+run-cluster-tests:
+	OPENBLAS_NUM_THREADS=1 TERCET_BUILD_DIRECTORY=$(BUILD_DIRECTORY) python -m pytest -n $(TEST_PROCESSES) \
+	  --durations 10 --junitxml $(BUILD_DIRECTORY)/cluster-tests.xml $(TESTS)
 
 SOAK_SEEDS ?= 0:200
 soak:
