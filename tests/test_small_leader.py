@@ -175,30 +175,28 @@ def test_a_long_poll_does_not_keep_the_memory_of_a_large_body(start_cluster):
     assert not json.loads(text)["is_finished"]
 
 
-@pytest.fixture(scope="module")
-def cluster_with_queries(start_module_cluster):
-    """A leader of 32 MiB that ran `LARGE_MANIFEST`, and then `QUERY_COUNT` one-off queries."""
-    cluster = start_loaded_cluster(start_module_cluster)
-    result = cluster.run_command("run", cluster.write_json(LARGE_MANIFEST), expected_status=None)
-    result.check_returncode()  # An AssertionError would count as the expected failure.
-    submit_empty_batches(cluster, [f"{index:0128}" for index in range(QUERY_COUNT)], is_one_off=True)
-    return cluster
+def list_batch_ids(cluster):
+    return [batch["batch_id"] for batch in cluster.run_json("batch", "list", "--limit", 2 * QUERY_COUNT)["batches"]]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="admission evicts no one-off query for a batch")
-def test_one_off_queries_leave_memory_for_a_large_batch(cluster_with_queries):
-    """Not strict, because admission counts the queries only after the next retention pass."""
-    manifest_path = cluster_with_queries.write_json(LARGE_MANIFEST)
-    result = cluster_with_queries.run_command("run", manifest_path, "--run-id", "nightly", expected_status=None)
-    assert result.returncode == 0, result.stderr
+def test_the_smallest_leader_lists_all_one_off_queries_and_evicts_some_for_a_large_batch(start_cluster):
+    cluster = start_loaded_cluster(start_cluster)
+    manifest_path = cluster.write_json(LARGE_MANIFEST)
+    first_id = cluster.run_json("run", manifest_path)["batch_id"]
+    submit_empty_batches(cluster, ["named"])
+    query_ids = [f"{index:0128}" for index in range(QUERY_COUNT)]
+    assert {status for status, _ in submit_empty_batches(cluster, query_ids, is_one_off=True)} == {200}
+    for _ in range(2):  # Admission counts the queries after the next complete retention pass.
+        cluster.wait_for_failpoint(cluster.set_failpoint("batch.before_expiry", "once sleep 0"))
 
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the response of a batch listing has no memory budget")
-def test_the_smallest_leader_lists_all_retained_batches(cluster_with_queries):
-    """Not strict, because the heap's layout decides between success, an error and a restart."""
-    try:  # One request, because `batch list` retries for 60 s.
-        status, text = send_request(cluster_with_queries, "get", f"/v1/batches?limit={QUERY_COUNT}")
-    except (OSError, http.client.HTTPException) as error:
-        status, text = None, repr(error)
+    status, text = send_request(cluster, "get", f"/v1/batches?limit={QUERY_COUNT}")  # `batch list` would retry.
     assert status == 200, text
-    assert count_leader_starts(cluster_with_queries) == 1
+    assert send_request(cluster, "get", "/v1/batches?cursor=invalid")[0] == 400
+    listed_ids = list_batch_ids(cluster)
+    assert sorted(listed_ids) == sorted([first_id, "named", *query_ids])
+
+    cluster.run_command("run", manifest_path, "--run-id", "nightly")
+    kept_ids = list_batch_ids(cluster)
+    assert 800 < len(kept_ids) < QUERY_COUNT
+    assert kept_ids == ["nightly", *listed_ids[: len(kept_ids) - 2], "named"]
+    assert count_leader_starts(cluster) == 1

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <set>
 #include <string>
+#include <tuple>
 
 namespace tercet {
 
@@ -17,16 +18,23 @@ class KeyedMutex {
       owner_.condition_.wait(lock, [&] { return !owner_.locked_keys_.contains(key); });
       entry_ = owner_.locked_keys_.insert(key).first;
     }
+    Lock(KeyedMutex& owner, const std::string& key, std::try_to_lock_t /*tag*/) : owner_(owner) {
+      const std::scoped_lock lock(owner_.mutex_);
+      std::tie(entry_, owns_key_) = owner_.locked_keys_.insert(key);
+    }
     Lock(const Lock&) = delete;
     ~Lock() {
+      if (!owns_key_) return;
       const std::scoped_lock lock(owner_.mutex_);
       owner_.locked_keys_.erase(entry_);
       owner_.condition_.notify_all();
     }
+    bool owns_key() const { return owns_key_; }
 
    private:
     KeyedMutex& owner_;
     std::set<std::string>::iterator entry_;
+    bool owns_key_ = true;
   };
 
  private:

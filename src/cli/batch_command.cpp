@@ -28,8 +28,21 @@ std::string get_instance_query(CommandContext& context, const std::string& batch
   return format_text("?submit_unix_ms={}", batches.empty() ? 0 : batches[0].at("submit_unix_ms").get<int64_t>());
 }
 
+// A leader with a memory cap divides a long listing into pages.
+Json fetch_batches(CommandContext& context, size_t limit) {
+  Json batches = Json::array();
+  for (std::string cursor_query; batches.size() < limit;) {
+    Json page = context.get_cluster().call_api(
+        "GET", format_text("/v1/batches?limit={}{}", limit - batches.size(), cursor_query));
+    for (Json& batch : page.at("batches")) batches.push_back(std::move(batch));
+    if (!page.contains("next_cursor")) break;
+    cursor_query = "&cursor=" + encode_url_component(page["next_cursor"].get<std::string>());
+  }
+  return batches;
+}
+
 void list_batches(CommandContext& context, size_t limit) {
-  const Json response = context.get_cluster().call_api("GET", format_text("/v1/batches?limit={}", limit));
+  const Json response = {{"batches", fetch_batches(context, limit)}};
   std::vector<std::vector<std::string>> rows = {{"BATCH", "SUBMITTED", "SECONDS", "JOBS"}};
   for (const Json& batch : response["batches"]) {
     std::vector<std::string> counts;

@@ -17,6 +17,8 @@ namespace tercet {
 namespace {
 
 constexpr uint64_t kMaxWaitMilliseconds = 30'000;
+// A listed batch takes about 2 KiB as a JSON tree and as text, so a page takes a tenth of the usable memory.
+constexpr uint64_t kUsableBytesPerListedBatch = 22 * kKiB;
 
 // A request that waits for a change. It occupies a handler thread, so a quarter of those serve only short waits.
 class LongPoll {
@@ -80,13 +82,30 @@ std::optional<int64_t> get_submit_time(const HttpRequest& request) {
   return static_cast<int64_t>(get_number_parameter(request, "submit_unix_ms", 0));
 }
 
+// Cursors descend in the order of the listing.
+std::string format_cursor(const BatchSummary& summary) {
+  return format_text("{:020}.{}", summary.submit_unix_ms, summary.id);
+}
+
 Json list_batches(BatchService& batches, const HttpRequest& request) {
   const bool is_named_only = get_number_parameter(request, "named_only", 0) != 0;
+  const uint64_t limit = std::min(get_number_parameter(request, "limit", 100),
+                                  get_usable_memory_bytes().value_or(UINT64_MAX) / kUsableBytesPerListedBatch);
+  const std::string cursor = request.parameters.contains("cursor") ? request.parameters.at("cursor") : "";
+  check_input(cursor.empty() || try_parse_number<uint64_t>(cursor.substr(0, cursor.find('.'))).has_value(),
+              "parameter cursor={:?} is not the next_cursor of a listing", cursor);
+  Json page = Json::object();
+  std::string last_cursor = cursor;
   Json documents = Json::array();
   for (const BatchSummary& summary : batches.list_batches()) {
-    if (documents.size() >= get_number_parameter(request, "limit", 100)) break;
+    if (!cursor.empty() && format_cursor(summary) >= cursor) continue;
     if (request.parameters.contains("batch_id") && request.parameters.at("batch_id") != summary.id) continue;
     if (summary.has_generated_id && is_named_only) continue;
+    if (documents.size() == limit) {
+      page["next_cursor"] = last_cursor;
+      break;
+    }
+    last_cursor = format_cursor(summary);
     documents.push_back(describe_batch_summary(summary, batches.get_services().storage.get_retention_time()));
   }
   for (Json& document : documents) {
@@ -97,7 +116,8 @@ Json list_batches(BatchService& batches, const HttpRequest& request) {
       continue;  // The batch has ended since the listing, and was deleted or cannot be loaded.
     }
   }
-  return {{"batches", documents}};
+  page["batches"] = std::move(documents);
+  return page;
 }
 
 Json plan_manifest(const LeaderServices& services, const HttpRequest& request, const Json& body) {

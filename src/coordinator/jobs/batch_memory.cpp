@@ -25,9 +25,27 @@ constexpr uint64_t kMaxPlanBudgetBytes = 512 * kMiB;
 constexpr uint64_t kTreeFactor = 8;
 constexpr uint64_t kFilterFactor = 6;
 constexpr uint64_t kResultFactor = 3;
+// About the newest 1,000 one-off queries, whose clients may not have read their results yet.
+constexpr uint64_t kMinEvictableBytes = 384 * kKiB;
 
 std::mutex budget_mutex;  // Makes a check and its reservation atomic.
-std::atomic<uint64_t> ended_batch_bytes = 0;
+std::atomic<uint64_t> retained_batch_bytes = 0;
+std::atomic<uint64_t> evictable_batch_bytes = 0;
+std::function<void()> batch_evictor;
+
+MemoryBudget& get_batch_budget() {
+  static MemoryBudget budget;
+  return budget;
+}
+
+uint64_t get_running_batch_bytes() {
+  return get_batch_budget().get_limit_bytes() - get_batch_budget().get_available_bytes();
+}
+
+// Returns the memory of the summaries that admission does not evict.
+uint64_t get_kept_summary_bytes() {
+  return retained_batch_bytes + std::min(evictable_batch_bytes.load(), kMinEvictableBytes);
+}
 
 // A job's plan and output layout copy each table that its terms name.
 uint64_t estimate_table_memory(const JobSpec& job) {
@@ -91,19 +109,32 @@ uint64_t estimate_execution_memory(const Manifest& manifest, const PlanningResul
   return kThreadBytes + plan_bytes + result_bytes;
 }
 
-void set_ended_batch_memory(uint64_t size) { ended_batch_bytes = size; }
+void set_ended_batch_memory(uint64_t retained_bytes, uint64_t evictable_bytes) {
+  retained_batch_bytes = retained_bytes;
+  evictable_batch_bytes = evictable_bytes;
+}
+
+uint64_t get_evictable_memory_limit() {
+  const uint64_t total_bytes = get_usable_memory_bytes().value_or(UINT64_MAX) / 4 * 3;
+  const uint64_t used_bytes = get_running_batch_bytes() + retained_batch_bytes;
+  return std::max(total_bytes - std::min(total_bytes, used_bytes), kMinEvictableBytes);
+}
+
+void set_batch_evictor(std::function<void()> evict_batches) { batch_evictor = std::move(evict_batches); }
 
 Reservation reserve_batch_memory(uint64_t size) {
-  static MemoryBudget budget;
   check_batch_memory(size);
-  const std::scoped_lock lock(budget_mutex);
-  const uint64_t total_bytes = budget.get_limit_bytes() - budget.get_available_bytes() + ended_batch_bytes + size;
+  std::unique_lock lock(budget_mutex);
+  const uint64_t total_bytes = get_running_batch_bytes() + get_kept_summary_bytes() + size;
   check_memory_cap(total_bytes + total_bytes / 3, "this batch beside those that are running");
-  return {budget, size};
+  Reservation reservation(get_batch_budget(), size);
+  lock.unlock();
+  if (batch_evictor && evictable_batch_bytes > get_evictable_memory_limit()) batch_evictor();
+  return reservation;
 }
 
 void check_batch_memory(uint64_t size) {
-  size += ended_batch_bytes;
+  size += get_kept_summary_bytes();
   check_memory_cap(size + size / 3, "this batch");
 }
 

@@ -3,6 +3,8 @@
 // handlers. Thread-safe.
 #pragma once
 
+#include <functional>
+
 #include "base/memory.h"
 #include "coordinator/jobs/batch_records.h"
 
@@ -18,7 +20,12 @@ uint64_t estimate_plan_memory(const Plan& plan, const PlanningResult& planning);
 uint64_t estimate_execution_memory(const Manifest& manifest, const PlanningResult& planning);
 
 // Sets what the summaries of the ended batches take of the memory for running ones.
-void set_ended_batch_memory(uint64_t size);
+void set_ended_batch_memory(uint64_t retained_bytes, uint64_t evictable_bytes);
+// Returns what the running and the retained batches leave for the summaries of the evictable ones.
+uint64_t get_evictable_memory_limit();
+// reserve_batch_memory calls `evict_batches`, without a lock of its own, if those summaries exceed that limit. Set it
+// before the first submission.
+void set_batch_evictor(std::function<void()> evict_batches);
 
 // These five throw MemoryLimitError, naming the cap that would do.
 Reservation reserve_batch_memory(uint64_t size);

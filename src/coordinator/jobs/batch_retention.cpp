@@ -4,7 +4,6 @@ namespace tercet {
 namespace {
 
 constexpr double kRerunPeriodSeconds = 24 * 3600;
-constexpr size_t kMaxExpiredCount = 4096;
 constexpr uint64_t kSummaryBytes = 336;      // A PackedSummary with its entry in BatchService.
 constexpr uint64_t kListElementBytes = 256;  // A held dataset or a slow machine.
 

@@ -15,8 +15,10 @@ inline constexpr uint64_t kMaxKeptResultBytes = 256 * kMiB;
 bool is_within_rerun_period(const BatchSummary& summary, int64_t retention_time);
 bool holds_snapshot(const BatchSummary& summary, int64_t retention_time);
 
+inline constexpr size_t kMaxExpiredCount = 4096;
+
 struct RetentionDecision {
-  // At most 4,096, which bounds their memory. A later decision has the rest.
+  // At most kMaxExpiredCount, which bounds their memory. A later decision has the rest.
   std::vector<std::string> expired_ids;
   std::vector<int64_t> expired_submit_times;  // The submit_unix_ms of each.
   bool is_full = false;                       // Whether the batches that cannot be evicted exceed a limit.

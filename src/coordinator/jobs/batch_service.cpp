@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <list>
 #include <thread>
 
 #include "base/failpoint.h"
@@ -25,6 +26,7 @@ constexpr size_t kMinCachedBatchBytes = 4 * kMiB;
 constexpr Duration kCachedBatchLifetime = 60s;
 // The evictable ended batches may take this fraction of the usable memory, and so may the others.
 constexpr uint64_t kRetentionMemoryDivisor = 3;
+constexpr size_t kEvictionsPerTransaction = 50;  // Each takes 2 of the 100 entries of a WriteBatch.
 
 void validate_batch_id(const std::string& id) {
   const auto is_allowed = [](unsigned char character) {
@@ -125,6 +127,7 @@ BatchService::BatchService(const LeaderServices& services) : services_(services)
   for (BatchSummary& summary : summaries) restore_batch(std::move(summary));
   // Last, so that batches which ended after the admission of a resumed one do not abort it.
   update_retention(services_.storage.get_retention_time());
+  set_batch_evictor([this] { evict_batches(); });
   services_.storage.set_job_gateway(*this);
 }
 
@@ -402,7 +405,8 @@ std::generator<const BatchSummary&> BatchService::list_batches() {
   for (auto entry = entries_.cbegin(); entry != entries_.cend(); ++entry)
     order.emplace_back(entry->second.summary.get_submit_unix_ms(), entry);
   lock.unlock();
-  std::ranges::sort(order, std::greater(), [](const auto& element) { return element.first; });
+  std::ranges::sort(order, std::greater(),
+                    [](const auto& element) { return std::tie(element.first, element.second->first); });
   for (const auto& [submit_unix_ms, entry] : order) {
     lock.lock();
     const BatchSummary summary = entry->second.get_summary(entry->first);
@@ -413,20 +417,29 @@ std::generator<const BatchSummary&> BatchService::list_batches() {
 
 void BatchService::delete_batch(const std::string& id, std::optional<int64_t> submit_unix_ms) {
   const KeyedMutex::Lock batch_lock(batch_mutexes_, id);
-  Entry entry;  // Keeps the snapshots until the lock is released.
+  if (prepare_deletion(id, submit_unix_ms)) commit_deletions({&id, 1});
+}
+
+bool BatchService::prepare_deletion(const std::string& id, std::optional<int64_t> submit_unix_ms) {
+  Entry entry;
   {
     const std::scoped_lock lock(mutex_);
-    if (!entries_.contains(id)) return;
+    if (!entries_.contains(id)) return false;
     entry = entries_.at(id);
   }
   const BatchSummary summary = entry.get_summary(id);
-  if (submit_unix_ms && submit_unix_ms != summary.submit_unix_ms) return;
+  if (submit_unix_ms && submit_unix_ms != summary.submit_unix_ms) return false;
   if (summary.end_unix_ms == 0) throw_error(ErrorCode::kConflict, "batch \"{}\" is running; cancel it first", id);
   delete_batch_outputs(services_.storage, id);
-  store_.delete_batch(id);
+  return true;
+}
+
+void BatchService::commit_deletions(std::span<const std::string> ids) {
+  std::map<std::string, Entry> deleted_entries;  // Keeps the snapshots until the locks are released.
+  store_.delete_batches(ids);
   const std::scoped_lock listing_lock(listing_mutex_);
   const std::scoped_lock lock(mutex_);
-  entries_.erase(id);
+  for (const std::string& id : ids) deleted_entries.insert(entries_.extract(id));
 }
 
 bool BatchService::owns_output(const std::string& id, JobIndex index) {
@@ -437,16 +450,35 @@ bool BatchService::owns_output(const std::string& id, JobIndex index) {
 }
 
 RetentionDecision BatchService::update_retention(int64_t retention_time) {
-  RetentionDecision decision = apply_retention(
-      list_batches(), retention_time, get_usable_memory_bytes().value_or(UINT64_MAX) / kRetentionMemoryDivisor);
-  set_ended_batch_memory(decision.evictable_memory_bytes + decision.retained_memory_bytes);
+  const uint64_t max_evictable_bytes =
+      std::min(get_usable_memory_bytes().value_or(UINT64_MAX) / kRetentionMemoryDivisor, get_evictable_memory_limit());
+  RetentionDecision decision = apply_retention(list_batches(), retention_time, max_evictable_bytes);
+  set_ended_batch_memory(decision.retained_memory_bytes, decision.evictable_memory_bytes);
   const std::scoped_lock lock(mutex_);
   is_retention_full_ = decision.is_full;
   retained_memory_bytes_ = decision.retained_memory_bytes;
   return decision;
 }
 
+void BatchService::evict_batches() {
+  while (true) {
+    const RetentionDecision decision = update_retention(services_.storage.get_retention_time());
+    const auto batches = std::views::zip(decision.expired_ids, decision.expired_submit_times);
+    for (const auto chunk : batches | std::views::chunk(kEvictionsPerTransaction)) {
+      std::list<KeyedMutex::Lock> locks;
+      std::vector<std::string> ids;
+      for (const auto& [id, submit_unix_ms] : chunk) {
+        if (locks.emplace_back(batch_mutexes_, id, std::try_to_lock).owns_key() && prepare_deletion(id, submit_unix_ms))
+          ids.push_back(id);
+      }
+      commit_deletions(ids);
+    }
+    if (decision.expired_ids.size() < kMaxExpiredCount) return;
+  }
+}
+
 void BatchService::expire_batches() {
+  evaluate_failpoint("batch.before_expiry");
   update_output_demand();
   try {
     delete_outdated_batches();

@@ -47,7 +47,7 @@ class BatchService final : public JobGateway {
   bool has_batch(const std::string& id);
   // Throws kNotFound.
   std::shared_ptr<BatchRun> get_batch(const std::string& id);
-  // Yields the newest first. Deletions and other listings wait until the generator is destroyed.
+  // Yields by descending submit time and ID. Deletions and other listings wait until the generator is destroyed.
   std::generator<const BatchSummary&> list_batches();
   // Deletes results and releases snapshots, as batch_retention.h decides. Deletes the output that no batch owns.
   void expire_batches();
@@ -99,6 +99,13 @@ class BatchService final : public JobGateway {
   void check_capacity(const BatchSummary& summary);
   // Calls apply_retention, and updates the limits for new batches.
   RetentionDecision update_retention(int64_t retention_time);
+  // Deletes the oldest evictable batches until the others fit their memory limit. It skips the IDs whose mutex is
+  // locked, since its caller may hold one.
+  void evict_batches();
+  // Deletes the batch's stored outputs. Returns false if there is no such batch. Requires the mutex of `id`.
+  bool prepare_deletion(const std::string& id, std::optional<int64_t> submit_unix_ms);
+  // Completes prepared deletions in one transaction. Requires the mutexes of `ids`.
+  void commit_deletions(std::span<const std::string> ids);
 
   LeaderServices services_;
   std::mutex output_planning_mutex_;  // Keeps two submissions from reserving the same disk space for output.

@@ -126,8 +126,13 @@ void BatchStore::write_publication(const std::string& id, JobIndex job) {
   store_.commit_writes({.puts = {{get_publication_prefix(id) + std::to_string(job), Bytes()}}});
 }
 
-void BatchStore::delete_batch(const std::string& id) {
-  store_.commit_writes({.deleted_keys = {get_index_key(id)}, .deleted_prefixes = {get_data_prefix(id)}});
+void BatchStore::delete_batches(std::span<const std::string> ids) {
+  WriteBatch writes;
+  for (const std::string& id : ids) {
+    writes.deleted_keys.push_back(get_index_key(id));
+    writes.deleted_prefixes.push_back(get_data_prefix(id));
+  }
+  if (!ids.empty()) store_.commit_writes(writes);
 }
 
 }  // namespace tercet

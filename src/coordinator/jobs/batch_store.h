@@ -45,7 +45,7 @@ class BatchStore {
   void write_export_commit(const std::string& id, const JobRecord& job);
   void write_placement(const std::string& id, JobIndex job, const PartPlacement& placement);
   void write_publication(const std::string& id, JobIndex job);
-  void delete_batch(const std::string& id);
+  void delete_batches(std::span<const std::string> ids);
 
  private:
   MetadataStore& store_;
