@@ -70,12 +70,14 @@ def test_compaction_does_not_wait_for_surplus_copies(start_cluster, has_returned
     merged_count = len(list_groups(cluster))
     stop_worker(cluster, 2)
     wait_until(lambda: cluster.get_status()["under_replicated_segment_count"] == 0, "the repair finishes")
-    if has_returned:  # A running job keeps the surplus copies from being deleted.
+    if has_returned:
+        cluster.set_failpoint("repair.keep_surplus_copies", "enable")  # As if a scan were reading each of them.
         gate = FailpointGate(cluster, "round.after_open")
         cluster.start_batch([build_sort_job("other")], cluster.create_path())
         gate.wait_for_thread()
         cluster.start_process("worker-2")
         cluster.wait_until_healthy()
+        wait_until(lambda: any(len(group["workers"]) > 2 for group in list_groups(cluster)), "a copy is surplus")
     configure_storage(cluster, groups_per_worker=32)
     cluster.run_command("dataset", "compact", "t")
     if has_returned:

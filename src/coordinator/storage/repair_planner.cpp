@@ -230,6 +230,7 @@ std::vector<WorkerId> RepairPlanner::list_readable_holders(GroupId id) const {
 }
 
 void RepairPlanner::delete_surplus_copies(const std::function<bool(GroupId, WorkerId)>& is_scanned) {
+  if (evaluate_failpoint("repair.keep_surplus_copies")) return;
   for (auto& [id, holders] : surplus_holders_) {
     const GroupState* group = replicas_.find_group(id);
     if (group == nullptr || !group->is_referenced() || replicas_.get_changed_groups().contains(id)) continue;
