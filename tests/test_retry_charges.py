@@ -181,12 +181,16 @@ def test_stored_parts_avoid_full_disks(start_cluster):
         assert shuffle["bytes_sent"] > 0 and not any(shuffle["worker_bytes"][: len(full_ids)])
 
 
-def test_many_workers_retry_nothing_without_a_fault(start_cluster):
+@pytest.mark.parametrize("extends_timeout", [False, True])
+def test_many_workers_retry_nothing_without_a_fault(start_cluster, request, extends_timeout):
     worker_count = 8 if is_sanitized_build() else 64
     cluster = start_loaded_cluster(start_cluster, "flows", worker_count)
-    # An overloaded host delays heartbeats, which the leader cannot distinguish from a pause.
-    cluster.set_failpoint("membership.extend_timeout", "enable")
+    if extends_timeout:
+        cluster.set_failpoint("membership.extend_timeout", "enable")
     (report,) = cluster.run_batch([SORT])["jobs"]
+    if not extends_timeout and "attempts_lost" in (cluster.cluster_directory / "logs/coordinator-0.log").read_text():
+        reason = "an overloaded host delays heartbeats, which looks like a pause"
+        request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
     assert sum(entry["retry_count"] for entry in report["round_details"]) == 0
 
 

@@ -138,19 +138,14 @@ def count_copies(cluster, worker_ids=("*",)):
 def count_copies_after_decommission(cluster, worker_id, other_ids):
     """Decommission `worker_id`, and return the lowest copy count on `other_ids` of a live segment of dataset "t".
 
-    Files that the catalog does not list, such as a compaction's unfinished output, do not count. If a compaction
-    commits meanwhile, then either its inputs or its outputs were live when the files were listed.
+    Files that the catalog does not list, such as a compaction's unfinished output, do not count.
     """
-    groups_before = list_groups(cluster)
     cluster.run_command("cluster", "decommission", worker_id)
     cluster.pause_processes(other_ids)  # Otherwise the listing can miss a copy that moves between two workers.
-    copy_counts = count_copies(cluster, other_ids)
+    groups, copy_counts = list_groups(cluster), count_copies(cluster, other_ids)
     for other_id in other_ids:
         cluster.resume_process(other_id)
-    return max(
-        min(copy_counts[f"{group['id']}.segment"] for group in groups)
-        for groups in (groups_before, list_groups(cluster))
-    )
+    return min(copy_counts[f"{group['id']}.segment"] for group in groups)
 
 
 def wait_for_copies(cluster, copy_count, worker_ids=("*",)):
