@@ -106,7 +106,7 @@ class CatalogModel {
 
   size_t write_checkpoint() const {
     Bytes stream;
-    append_commit_record(stream, catalog_.position, encode_message(catalog_));
+    append_checkpoint(stream, catalog_);
     write_file_durably(options_.directory / "catalog", stream);
     return stream.size();
   }
@@ -172,7 +172,7 @@ class CatalogModel {
   }
 
   const ModelOptions& options_;
-  DatasetCatalog catalog_;
+  DatasetCatalog catalog_{.feature_version = kNewestFeatureVersion};
   ReplicaMap replicas_;
   CompactionTrigger trigger_;
   const Schema schema_ = *find_builtin_schema("flow");

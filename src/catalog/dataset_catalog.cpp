@@ -2,9 +2,12 @@
 
 #include <ranges>
 
+#include "catalog/message_compression.h"
+
 namespace tercet {
 namespace {
 
+constexpr FeatureVersion kCompressedCheckpointVersion = 6;
 constexpr size_t kMaxTermCount = 1024;
 constexpr size_t kMaxReceiptCount = 4096;
 
@@ -215,12 +218,15 @@ void replay_changes(DatasetCatalog& catalog, ByteSpan stream) {
 
 DatasetCatalog take_checkpoint(ByteSpan& stream) {
   const CommitRecord record = take_commit_record(stream);
-  return decode_for_version<DatasetCatalog>(record.body, record.header.get_version());
+  const FeatureVersion version = record.header.get_version();
+  if (version < kCompressedCheckpointVersion) return decode_for_version<DatasetCatalog>(record.body, version);
+  return decode_for_version<DatasetCatalog>(decompress_message(record.body), version);
 }
 
 void append_checkpoint(Bytes& stream, const DatasetCatalog& catalog) {
-  append_commit_record(stream, catalog.position, encode_for_version(catalog, catalog.feature_version),
-                       catalog.feature_version);
+  Bytes body = encode_for_version(catalog, catalog.feature_version);
+  if (catalog.feature_version >= kCompressedCheckpointVersion) body = compress_message(body);
+  append_commit_record(stream, catalog.position, body, catalog.feature_version);
 }
 
 }  // namespace tercet

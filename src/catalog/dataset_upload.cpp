@@ -5,6 +5,7 @@
 #include "base/base64.h"
 #include "base/hash.h"
 #include "base/memory_cap.h"
+#include "catalog/message_compression.h"
 
 namespace tercet {
 namespace {
@@ -82,12 +83,7 @@ uint64_t estimate_commit_memory(const IngestProvenance& provenance) {
 }
 
 Json wrap_message(ByteSpan message) {
-  // The entries of input files repeat their paths and keys, and the size of an HTTP body limits their number.
-  std::string frame(ZSTD_compressBound(message.size()), '\0');
-  const size_t size = ZSTD_compress(frame.data(), frame.size(), message.data(), message.size(), ZSTD_CLEVEL_DEFAULT);
-  if (ZSTD_isError(size)) throw std::bad_alloc();  // No other error is possible with this capacity.
-  frame.resize(size);
-  return {{"version", kUploadProtocolVersion}, {"message", encode_base64(frame)}};
+  return {{"version", kUploadProtocolVersion}, {"message", encode_base64(view_text(compress_message(message)))}};
 }
 
 Bytes unwrap_message(const Json& document) {
@@ -100,10 +96,11 @@ Bytes unwrap_message(const Json& document) {
               kMaxMessageBytes);
   if (size > kMaxUncheckedMessageBytes)
     check_free_memory(estimate_message_memory(size), format_text("a message of {} bytes", size));
-  Bytes message(size);
-  check_input(ZSTD_decompress(message.data(), size, frame.data(), frame.size()) == size,
-              "the field \"message\" has a damaged zstd frame");
-  return message;
+  try {
+    return decompress_message(view_bytes(std::span(frame)));
+  } catch (const Error& error) {
+    throw_error(ErrorCode::kInvalidInput, "the field \"message\" is invalid: {}", error.what());
+  }
 }
 
 }  // namespace tercet

@@ -21,7 +21,10 @@ DatasetCatalog replay_history(ByteSpan stream) {
 
 // A catalog with its stream of commit records and the segments that it references.
 struct History {
-  History() { append_commit_record(stream, catalog.position, encode_message(catalog)); }
+  History() {
+    catalog.feature_version = kNewestFeatureVersion;
+    append_checkpoint(stream, catalog);
+  }
 
   void append_change(const CatalogChange& change) {
     const Bytes body = encode_message(change);
