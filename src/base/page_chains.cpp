@@ -13,6 +13,7 @@ constexpr size_t kMinPageBytes = 256;
 constexpr size_t kMaxPageBytes = 64 * kKiB;
 constexpr size_t kPagesPerChain = 16;
 constexpr size_t kHugePageBytes = 2 * kMiB;
+constexpr size_t kInitialSlabBytes = 2 * kMaxPageBytes;
 constexpr size_t kMaxSlabCount = 256;
 
 uint8_t* get_next_page(const uint8_t* page) {
@@ -46,8 +47,11 @@ uint8_t* PageArena::take_page() {
   --free_page_count_;
   if (released_pages_ != nullptr) return std::exchange(released_pages_, get_next_page(released_pages_));
   if (unused_bytes_.empty()) {
+    // A small content must not hold a whole huge page, since a worker keeps many outputs in its idle memory.
     const size_t slab_bytes =
-        divide_rounding_up(page_count_ * page_bytes_, kMaxSlabCount * kHugePageBytes) * kHugePageBytes;
+        get_allocated_bytes() < kHugePageBytes
+            ? kInitialSlabBytes
+            : divide_rounding_up(page_count_ * page_bytes_, kMaxSlabCount * kHugePageBytes) * kHugePageBytes;
     const size_t size = std::min(slab_bytes, (page_count_ - allocated_page_count_) * page_bytes_);
     unused_bytes_ = {static_cast<uint8_t*>(slabs_.emplace_back(budget_, size).get_data()), size};
     allocated_page_count_ += size / page_bytes_;
