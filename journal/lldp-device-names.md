@@ -12,9 +12,18 @@ error. One parser of prompts also recognizes the format, so `sh lldp nei` works 
 Removing every domain by default would rename the devices of existing datasets, and join `sw.paris` with `sw.lyon`. So
 `DeviceNameRegistry` refuses names that may be one device's, over all files of an ingest, and `--device-names` selects the reading.
 
-**Not covered.** Names in separate ingests are not compared.
+**Across ingests.** Names were at first compared only within one ingest, and with their case. Now the first LLDP name of an ingest
+into an existing dataset runs a `totals` job over the device columns (`stored_devices.cpp`), and `short` also converts to lower case.
 
-**Test.** `tests/test_ingest_lldp.py`.
+| Option | Result |
+| --- | --- |
+| Require `--device-names` for an existing dataset | Not built. A second log is ordinary input, and `short` would still miss a stored `sw2.example.org`. |
+| Keep the names in the catalog | Not built. It needs a bound, and lacks the names of 0.3.1's ingests and of CSV files. |
+| Read the names from the records | Chosen. It follows undo and retractions, and costs one job for each LLDP ingest. |
+
+**Not covered.** Two concurrent ingests read the dataset before either commits.
+
+**Test.** `tests/test_ingest_lldp.py` and `tests/test_ingest_lldp_datasets.py`.
 
 A pager's `--More--` or an escape sequence before an entry became part of the device's name. Such a line is now refused. Removing them
 would need a terminal emulator.

@@ -406,3 +406,22 @@ def test_drop_omits_a_field_that_no_column_holds(preview_files):
     assert '--drop "tags"' in preview_files(table, is_refused=True)
     assert preview_files(table, "--drop=tags")["records"] == [{"port": 1, "sign": 1}]
     assert "names no field" in preview_files(table, "--drop=tag", is_refused=True)
+
+
+@pytest.mark.parametrize("fields", [{}, {"_path": "conn"}])
+def test_unnamed_zeek_rows_that_repeat_a_connection_need_an_option(preview_files, fields):
+    interim_row, final_row = make_connection(3, uid="C1", duration=600), make_connection(9, uid="C1", duration=900)
+    files = {"a.json": format_lines(interim_row), "b.json": format_lines(final_row | fields)}
+    for contents in [files, "".join(files.values())]:
+        assert "--skip-type conn_long" in preview_files(contents, is_refused=True)
+        assert list_values(preview_files(contents, "--store-type=conn")) == [3, 9]
+    files["conn_long.json"] = files.pop("a.json")
+    assert list_values(preview_files(files, "--skip-type=conn_long")) == [9]
+    assert list_values(preview_files(format_lines(interim_row | {"uid": "C2"}, final_row))) == [3, 9]
+
+
+def test_output_with_the_content_of_a_collector_file_is_read_as_that_file(preview_files):
+    row = {"time_received_ns": START_SECONDS * 10**9, "src_addr": "10.0.0.1", "bytes": 1500, "sampling_rate": 100}
+    schema = {"src_addr": "ip", "bytes": "u64"}
+    assert list_values(preview_files(format_lines(row), schema=schema)) == [150000]
+    assert list_values(preview_files(format_lines(row), "--no-sampling-rate", schema=schema)) == [1500]

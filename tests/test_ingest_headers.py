@@ -118,7 +118,7 @@ def test_a_trailing_separator_needs_no_option():
 
 def test_a_mapped_position_means_that_there_is_no_header():
     text = "paris,lyon,5\nnice,metz,6\n"
-    assert read_rows(text, "--map=src_device=column2", "--map=dst_device=column1") == ["lyon,paris", "metz,nice"]
+    assert read_rows(text, "--map=src_device=column2", "--map=dst_device=column1") == ["lyon,paris,5", "metz,nice,6"]
 
 
 @pytest.mark.parametrize("header", NUMERIC_HEADERS)
@@ -279,3 +279,41 @@ def test_a_duration_is_inferred_in_the_unit_of_its_name():
     durations = pa.array([2], pa.duration("s"))
     assert read_rows(encode_arrow_file(pa.table({"age_ms": durations}))) == ["2000"]
     assert "_s, _ms, _us or _ns" in read_error(encode_arrow_file(pa.table({"age": durations})))
+
+
+def test_a_first_row_of_plain_words_is_the_header_unless_an_option_says_otherwise():
+    text = "red,green,blue\nlow,high,low\nhigh,low,low\n"
+    assert read_rows(text) == read_rows(text, "--header") == text.split()[1:]
+    assert read_rows(text, "--no-header") == text.split()
+
+
+@pytest.mark.parametrize(("line", "is_link"), [("Paris,Lyon,Bytes", False), ("DC1,core,2026", True)])
+def test_a_line_in_the_form_of_a_header_or_link_is_a_title_only_with_skip_lines(line, is_link):
+    rows = ["r1,r2,5", "r2,r3,6"]
+    text = "\n".join([line, *rows])
+    assert read_rows(text) == [line] * is_link + rows
+    assert read_rows(text, "--skip-lines=1") == rows
+
+
+@pytest.mark.parametrize(
+    ("title", "links"),
+    [
+        ("DC1 links March 2026", "r1 r2 5 9\nr2 r3 6 9\n"),
+        ("DC1 links 2026", "r1 r2 5 9\nr2 r3 6 9\n"),
+        ("DC1 links 2026-01-05", "r1 r2 5\nr2 r3 6\n"),
+        ("DC1 links, week 5, 2026", "r1,r2,5\nr2,r3,6\n"),
+        ("Report\nAuthor,alice", "r1,r2,5\nr2,r3,6\n"),
+    ],
+)
+def test_a_title_that_differs_from_the_links_names_skip_lines(title, links):
+    text = f"{title}\n{links}"
+    assert read_rows(text, list_skip_options(read_error(text))[-1]) == read_rows(links)
+
+
+def test_an_edge_list_keeps_its_further_fields_unless_it_is_in_a_graph_format():
+    text = "r1,r2,5,up1\nr2,r3,-1,up2\n"
+    assert read_rows(text) == read_rows(text, "--no-header") == text.split()
+    assert read_rows(text, "--drop=column3") == ["r1,r2,up1", "r2,r3,up2"]
+    graph = text.replace(",", " ")
+    assert read_rows(graph) == read_rows(text, "--drop=column3,column4") == ["r1,r2", "r2,r3"]
+    assert read_rows(graph, "--no-header") == read_rows(graph, "--keep=column3,column4") == text.split()

@@ -74,7 +74,7 @@ def test_a_name_with_and_without_its_domain_needs_an_option(tmp_path, file_count
         assert f"--device-names {choice}" in message
         assert read_rows(tmp_path, "--device-names", choice, "--threads=1") == [
             f"sw1,{name}",
-            *(f"sw2,{other}" for other in others),
+            *(f"sw2,{other.lower() if choice == 'short' else other}" for other in others),
         ]
 
 
@@ -108,3 +108,10 @@ def test_terminal_output_does_not_become_part_of_a_name(output):
     assert "terminal length 0" in read_error(text.replace("sw3", output + "sw3"))
     assert "terminal length 0" in read_error("\x1b[?1034h" + text)
     assert read_rows(text) == ["sw1,sw2", "sw1,sw3"]
+
+
+def test_names_that_differ_in_case_need_an_option():
+    text = format_table("sw1# ", ["SW2"]) + format_table("sw2# ", ["ap"])
+    assert "--device-names short" in read_error(text)
+    assert read_rows(text, "--device-names=short") == ["sw1,sw2", "sw2,ap"]
+    assert read_rows(text, "--device-names=exact") == ["sw1,SW2", "sw2,ap"]

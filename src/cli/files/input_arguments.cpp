@@ -50,7 +50,7 @@ void add_input_options(CLI::App& command, InputArguments& arguments) {
                   "Skip this many lines of each text file; the next is its header or first record")
       ->type_name("N");
   add_choice(command, "--device-names", input.removes_domains, {{"short", true}, {"exact", false}},
-             "Store the names in LLDP tables without their domain, or as written");
+             "Store the names in LLDP tables in lower case without their domain, or as written");
   command.add_option("--timezone", values.timezone,
                      "Zone of times without an offset, such as Europe/Paris or +05:30; the dataset remembers it");
   add_choice(command, "--repeated-hour", values.repeated_hour,

@@ -27,6 +27,7 @@ class DelimitedTable final : public TextTable {
     has_header_line = !header_line_.empty();
     is_empty = trim_spaces(head.substr(layout.data_offset)).empty();
     is_delimited_text = true;
+    is_space_separated = dialect_.separator == ' ';
     line_end_ = dialect_.line_end;
     format_name = dialect_.separator == ' '    ? "space-separated text"
                   : dialect_.separator == '\t' ? "tab-separated text"

@@ -1,16 +1,30 @@
 #include "formats/input/device_name_registry.h"
 
+#include <ranges>
+
 #include "base/error.h"
 #include "record/address.h"
+#include "record/ascii.h"
 
 namespace tercet {
 namespace {
+
+constexpr size_t kTruncatedNameSize = 20;  // In Cisco IOS.
 
 // An address, a MAC address such as 00a1.b2c3.d4e5, and a description with spaces have no domain.
 std::string_view remove_domain(std::string_view name) {
   const bool is_mac_address = name.size() == 14 && name[4] == '.' && name[9] == '.' &&
                               name.find_first_not_of(".0123456789abcdefABCDEF") == name.npos;
   return is_mac_address || name.contains(' ') || parse_ip_address(name) ? name : name.substr(0, name.find('.', 1));
+}
+
+std::string shorten_name(std::string_view name) {
+  return remove_domain(name) | std::views::transform(convert_to_lower) | std::ranges::to<std::string>();
+}
+
+// For two names with equal shorten_name.
+bool can_be_one_device(std::string_view left, std::string_view right) {
+  return equals_ignoring_case(left.substr(0, right.size()), right.substr(0, left.size()));
 }
 
 [[noreturn]] void reject_truncated_name(std::string_view truncated_name, std::string_view other_name) {
@@ -33,26 +47,59 @@ void DeviceNameRegistry::check_truncated_hosts(std::string_view host, bool is_tr
   truncated_hosts_.emplace(host);
 }
 
+void DeviceNameRegistry::check_stored_names(std::string_view name, bool is_truncated, const InputOptions& options) {
+  if (!stored_spellings_) {
+    Spellings spellings;
+    for (const std::string& stored_name : options.list_stored_devices())
+      spellings[shorten_name(stored_name)].insert(stored_name);
+    stored_spellings_ = std::move(spellings);
+  }
+  const std::string host = shorten_name(name);
+  const auto own_entry = stored_spellings_->find(host);
+  const bool is_stored = own_entry != stored_spellings_->end() && own_entry->second.contains(std::string(name));
+  if (is_stored && (!is_truncated || options.is_retraction)) return;
+  const std::string prefix = host.substr(0, kTruncatedNameSize);
+  for (const auto& [stored_host, stored_names] :
+       std::ranges::subrange(stored_spellings_->lower_bound(prefix), stored_spellings_->end())) {
+    if (!stored_host.starts_with(prefix) || (!is_truncated && stored_host > host)) break;
+    for (const std::string& stored_name : stored_names) {
+      const bool can_be_same = (is_truncated && stored_host.starts_with(host)) ||
+                               equals_ignoring_case(stored_name, prefix) ||
+                               (stored_host == host && can_be_one_device(name, stored_name));
+      check_input(!can_be_same,
+                  "cannot tell whether \"{}\" and the dataset's \"{}\" are one device; if they are, {}; "
+                  "--device-names exact stores names as written",
+                  name, stored_name,
+                  is_truncated || stored_host != host
+                      ? "undo the earlier ingest, and write the full name in each log, since IOS truncates it"
+                  : stored_name == host ? "pass --device-names short"
+                                        : "undo the earlier ingests, and ingest every log with --device-names short");
+    }
+  }
+}
+
 std::string_view DeviceNameRegistry::resolve_name(std::string_view name, bool may_be_truncated,
-                                                  std::optional<bool> removes_domains) {
-  if (removes_domains == false) return name;
-  const std::string_view host = remove_domain(name);
+                                                  const InputOptions& options) {
+  if (options.removes_domains == false) return name;
+  const bool is_shortened = options.removes_domains.has_value();
+  const bool is_truncated = may_be_truncated && remove_domain(name) == name;
   const std::scoped_lock lock(mutex_);
-  check_truncated_hosts(host, may_be_truncated && host == name);
-  std::set<std::string>& spellings = spellings_[std::string(host)];
+  check_truncated_hosts(shorten_name(name), is_truncated);
+  auto& [host, spellings] = *spellings_.try_emplace(shorten_name(name)).first;
   for (const std::string& other_name : spellings) {
     if (other_name == name) continue;
-    const bool can_be_one_device = name.starts_with(other_name) || other_name.starts_with(name);
-    check_input(removes_domains.has_value() || !can_be_one_device,
-                "cannot tell whether \"{}\" and \"{}\" are one device; pass --device-names short to remove the domain "
-                "from every name, or --device-names exact to store names as written",
+    check_input(is_shortened || !can_be_one_device(name, other_name),
+                "cannot tell whether \"{}\" and \"{}\" are one device; pass --device-names short to store every name "
+                "in lower case without its domain, or --device-names exact to store names as written",
                 other_name, name);
-    check_input(!removes_domains.has_value() || can_be_one_device,
+    check_input(!is_shortened || can_be_one_device(name, other_name),
                 "--device-names short would join \"{}\" and \"{}\"; write the full name in each prompt instead",
                 other_name, name);
   }
   spellings.emplace(name);
-  return removes_domains.has_value() ? host : name;
+  if (is_shortened) name = host;
+  if (options.list_stored_devices) check_stored_names(name, is_truncated, options);
+  return name;
 }
 
 }  // namespace tercet

@@ -131,6 +131,7 @@ constexpr auto kFlowFormats = std::to_array<FlowFormat>({
      .flow_row_type = "conn",
      .interim_row_types = "conn_long|open_conn",
      .repeated_rows = "Zeek's conn log",
+     .connection_id = "uid",
      .required_keys = "id.orig_p|id.resp_p",
      .optional_keys = "service|duration|orig_bytes|resp_bytes|conn_state|local_orig|local_resp|missed_bytes|history|"
                       "orig_pkts|orig_ip_bytes|resp_pkts|resp_ip_bytes|tunnel_parents|vlan|inner_vlan|orig_l2_addr|"

@@ -57,6 +57,7 @@ struct FlowFormat {
   std::string_view interim_row_types;    // They have running counters, and are skipped.
   std::string_view undecided_row_types;  // They need --store-type or --skip-type, if they have bytes.
   std::string_view repeated_rows;        // Describes the rows that an undecided type can repeat.
+  std::string_view connection_id;        // See connection_registry.h.
   std::string_view required_keys;        // In JSON, a file has each in all records or in none.
   std::string_view optional_keys;        // In JSON, they are omitted if unset, so a whole file can lack them.
   std::string_view protocol_aliases;     // "name=number|...", which take precedence over find_protocol_number.

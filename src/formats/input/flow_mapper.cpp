@@ -2,9 +2,11 @@
 #include <mutex>
 #include <ranges>
 
+#include "base/hash.h"
 #include "formats/input/absent_keys.h"
 #include "formats/input/arrow_text.h"
 #include "formats/input/collector_trailer.h"
+#include "formats/input/connection_registry.h"
 #include "formats/input/flow_row_reader.h"
 #include "formats/input/row_types.h"
 
@@ -61,14 +63,15 @@ class FlowMapper final : public RecordMapper {
         row_types_(table, format, options),
         protocol_aliases_(parse_protocol_aliases(format)),
         empty_statuses_(split_names(format.empty_statuses, '|')),
-        field_names_(table.field_names),
-        is_field_selected_(table.is_field_selected),
         sign_word_(schema.get_sign_word()),
         default_sign_(get_default_sign(options)),
         has_header_line_(table.has_header_line),
         trailer_(format, table.zeek_log_name) {
     description = binding_.description;
     note_unstored_fields(table, description);
+    select_connection_field(table);
+    field_names_ = table.field_names;
+    is_field_selected_ = table.is_field_selected;
     value_options = resolve_value_options(options, format.has_utc_times);
     if (!value_options.date_order) value_options.date_order = format.date_order;
     value_options.infers_time_unit = true;
@@ -88,6 +91,7 @@ class FlowMapper final : public RecordMapper {
       reader.duration_unit = find_duration_unit(*array).value_or(reader.duration_unit);
     }
     RowStatistics statistics{.totals = {.row_count = end - begin}};
+    std::vector<ConnectionRegistry::Row> connections;
     try {
       for (reader.row = begin; reader.row < end; ++reader.row) {
         FlowRecord record{};
@@ -96,12 +100,15 @@ class FlowMapper final : public RecordMapper {
         } else {
           absent_keys_.check_row(reader);
           append_record(reader, record, context.parser, block);
+          if (connection_field_) append_connection(reader, record, connections);
         }
       }
     } catch (const Error& error) {
       reject_field(batch, reader.row, field_names_[reader.field_index], texts[reader.field_index][reader.row],
                    error.what());
     }
+    if (!connections.empty()) context.connections.add_rows(connections);
+    if (is_connection_key_unstored_) context.chunk.unstored_keys.emplace(field_names_[*connection_field_]);
     if (!format_.flow_event_type.empty() && binding_.selects_flows && statistics.totals.record_count > 0 &&
         !row_types_.find_requested_action(format_.flow_event_type)) {
       context.event_types.add_type(format_.flow_event_type);
@@ -146,6 +153,31 @@ class FlowMapper final : public RecordMapper {
   }
 
  private:
+  void select_connection_field(Table& table) {
+    if (format_.connection_id.empty() || row_types_.find_requested_action(format_.flow_row_type)) return;
+    connection_field_ = table.find_field(format_.connection_id);
+    if (!connection_field_) return;
+    is_connection_key_unstored_ = table.has_optional_fields && !table.is_field_selected[*connection_field_];
+    table.is_field_selected[*connection_field_] = true;
+  }
+
+  void append_connection(FlowRowReader& reader, const FlowRecord& record,
+                         std::vector<ConnectionRegistry::Row>& rows) const {
+    const std::string_view type = row_types_.resolve_type(read_row_type(reader));
+    const std::string_view id = reader.read_field(*connection_field_);
+    // Rows with a sign can retract a connection and correct its duration.
+    const bool has_sign = binding_.sign_field && !reader.read_field(*binding_.sign_field).empty();
+    if (has_sign || FlowRowReader::is_unset(id) || (!type.empty() && type != format_.flow_row_type)) return;
+    uint64_t hash = hash_bytes(view_bytes(id));
+    for (size_t word = kSrcAddr; word <= kProtocol; ++word) hash = mix_bits(hash ^ record[word]);
+    // The counters differ too, if the schema has no duration.
+    const Word duration = fields_.duration.empty() ? record[kByteCount] + record[kPacketCount] : record[kDuration];
+    rows.push_back({.connection_hash = hash,
+                    .start_time_bits = static_cast<uint32_t>(record[kStartTime]),
+                    .duration_bits = static_cast<uint32_t>(duration) & INT32_MAX,
+                    .has_log_name = !type.empty()});
+  }
+
   // Rows are read as text, which Arrow's own rendering of binary values, integer addresses and decimals does not give.
   void convert_arrays_to_text(FieldBatch& batch) const {
     cast_durations(batch, binding_.unconverted_columns);
@@ -326,8 +358,10 @@ class FlowMapper final : public RecordMapper {
   AbsentKeyCheck absent_keys_{binding_};
   const ProtocolAliases protocol_aliases_;
   const std::vector<std::string> empty_statuses_;
-  const std::vector<std::string> field_names_;
-  const std::vector<bool> is_field_selected_;
+  std::vector<std::string> field_names_;
+  std::vector<bool> is_field_selected_;
+  std::optional<size_t> connection_field_;
+  bool is_connection_key_unstored_ = false;  // The JSON decoder reports only the keys that are not selected.
   const size_t sign_word_;
   const Word default_sign_;
   const bool has_header_line_;

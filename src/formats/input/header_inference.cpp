@@ -40,6 +40,14 @@ bool is_mostly_typed(Rows records, size_t field_index) {
   return balance > 0;
 }
 
+// Returns true if `value` is a number, time or address, and a value of `records` at `field_index` is of that kind too.
+bool has_field_type(std::string_view value, Rows records, size_t field_index) {
+  const auto classify_value = [](std::string_view text) { return std::max(classify_text(text), TypeKind::kF64); };
+  return is_typed_value(value) && std::ranges::any_of(records, [&](const std::vector<std::string>& record) {
+           return field_index < record.size() && classify_value(record[field_index]) == classify_value(value);
+         });
+}
+
 // Returns true if one of `names` is text, while most values below it are numbers, times or addresses.
 bool has_name_above_typed_field(std::span<const std::string> names, Rows records) {
   return std::ranges::any_of(std::views::iota(size_t{0}, names.size()), [&](size_t index) {
@@ -102,14 +110,9 @@ bool has_only_common_names(std::span<const std::string> names, Rows records) {
 bool is_typed_value(std::string_view text) { return classify_text(text) != TypeKind::kString; }
 
 bool has_field_types(std::span<const std::string> values, Rows records) {
-  const auto classify_value = [](std::string_view text) { return std::max(classify_text(text), TypeKind::kF64); };
   int balance = 0;
   for (size_t index = 0; index < values.size(); ++index) {
-    const auto has_same_kind = [&](const std::vector<std::string>& record) {
-      return index < record.size() && classify_value(record[index]) == classify_value(values[index]);
-    };
-    if (is_mostly_typed(records, index))
-      balance += is_typed_value(values[index]) && std::ranges::any_of(records, has_same_kind) ? 1 : -1;
+    if (is_mostly_typed(records, index)) balance += has_field_type(values[index], records, index) ? 1 : -1;
   }
   return balance >= 0;
 }
@@ -149,8 +152,10 @@ std::optional<bool> infer_has_header(Rows rows, char separator) {
     const auto devices = std::span(names).first(std::min<size_t>(names.size(), 2));
     const bool has_record_types =
         records.empty() || std::ranges::all_of(std::views::iota(size_t{0}, names.size()), [&](size_t index) {
-          return (index >= devices.size() && !is_typed_value(names[index])) ||
-                 is_typed_value(names[index]) == is_mostly_typed(records, index);
+          if (index >= devices.size() && std::ranges::contains(kMissingValueWords, normalize_name(names[index])))
+            return true;
+          return is_mostly_typed(records, index) ? has_field_type(names[index], records, index)
+                                                 : !is_typed_value(names[index]);
         });
     const bool is_link = !names[0].empty() && has_record_types && std::ranges::any_of(devices, [&](const auto& name) {
       return has_digit(name) || is_repeated(name);

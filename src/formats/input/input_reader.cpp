@@ -12,6 +12,7 @@
 #include "base/parallel.h"
 #include "base/text_encoding.h"
 #include "formats/export_layout.h"
+#include "formats/input/connection_registry.h"
 #include "formats/input/input_files.h"
 #include "formats/input/readers.h"
 #include "formats/input/row_types.h"
@@ -106,6 +107,7 @@ struct InputReader::State {
   std::atomic<uint64_t> progress_bytes = 0;
   ExporterRegistry exporters;
   EventTypeRegistry event_types;
+  ConnectionRegistry connections;
   DeviceNameRegistry device_names;
 
   std::mutex mutex;  // Guards the rest.
@@ -334,7 +336,8 @@ struct InputReader::State {
       const OpenFile& file = *stream->file;
       if (file.index != file_index) run_at_position({}, flush_block);
       file_index = file.index;
-      MappingContext mapping{context, FieldParser(file.mapper->value_options), ExporterCache(exporters), event_types};
+      MappingContext mapping{context, FieldParser(file.mapper->value_options), ExporterCache(exporters), event_types,
+                             connections};
       context.consume_batch = [&] {
         file.table->fill_constant_fields(context.batch);
         for (size_t begin = 0, end = 0; begin < context.batch.row_count; begin = end) {
@@ -413,6 +416,7 @@ InputReport InputReader::read_blocks(size_t thread_count, const BlockConsumer& c
   state_->finish_closed_files(lock);
   if (state_->error) std::rethrow_exception(state_->error);
   check_invariant(state_->unfinished_files.empty(), "{} input files are still open", state_->unfinished_files.size());
+  state_->connections.check_rows();
   InputReport& report = state_->report;
   check_input(state_->options.applies_sampling_rate != true || state_->has_sampled_counters || report.record_count == 0,
               "--apply-sampling-rate would change no value, since no file has both a sampling rate and a counter; name "

@@ -123,8 +123,8 @@ class LldpParser {
 
   void add_link(std::string_view neighbor, bool fills_column) {
     check_terminal_output(prompt_.device);
-    links.push_back({device_names_.resolve_name(prompt_.device, /*may_be_truncated=*/false, options_.removes_domains),
-                     device_names_.resolve_name(neighbor, fills_column, options_.removes_domains)});
+    links.push_back({device_names_.resolve_name(prompt_.device, /*may_be_truncated=*/false, options_),
+                     device_names_.resolve_name(neighbor, fills_column, options_)});
   }
 
   const InputOptions& options_;

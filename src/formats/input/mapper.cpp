@@ -11,18 +11,6 @@
 namespace tercet {
 namespace {
 
-// Returns the indexes of the two ends of a link, if `schema` is that of links.
-std::optional<std::array<size_t, 2>> find_device_columns(const Schema& schema) {
-  const auto column_names = schema.columns | std::views::transform(&Column::name) | std::ranges::to<std::vector>();
-  for (const auto& [names, is_specific] : kDeviceNames) {
-    if (!is_specific && column_names.size() > names.size()) continue;
-    const std::vector<size_t> sources = match_field_name(column_names, names[0]);
-    const std::vector<size_t> destinations = match_field_name(column_names, names[1]);
-    if (!sources.empty() && !destinations.empty()) return std::array{sources[0], destinations[0]};
-  }
-  return std::nullopt;
-}
-
 // Returns true if `table` names its Zeek log, in a #path line or a _path key.
 bool is_zeek_log(const Table& table) {
   return !table.zeek_log_name.empty() ||
@@ -40,6 +28,17 @@ std::unique_ptr<RecordMapper> create_other_log_mapper(Table& table, const Schema
 }
 
 }  // namespace
+
+std::optional<std::array<size_t, 2>> find_device_columns(const Schema& schema) {
+  const auto column_names = schema.columns | std::views::transform(&Column::name) | std::ranges::to<std::vector>();
+  for (const auto& [names, is_specific] : kDeviceNames) {
+    if (!is_specific && column_names.size() > names.size()) continue;
+    const std::vector<size_t> sources = match_field_name(column_names, names[0]);
+    const std::vector<size_t> destinations = match_field_name(column_names, names[1]);
+    if (!sources.empty() && !destinations.empty()) return std::array{sources[0], destinations[0]};
+  }
+  return std::nullopt;
+}
 
 const Schema& get_flow_schema() {
   static const Schema kSchema = find_builtin_schema("flow").value();

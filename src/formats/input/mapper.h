@@ -18,6 +18,7 @@ struct MappingDescription {
   bool has_sampled_counters = false;  // The first rows have a sampling rate, and a column that it applies to.
 };
 
+class ConnectionRegistry;
 class EventTypeRegistry;
 
 // One thread's state while it maps the rows of one file.
@@ -26,6 +27,7 @@ struct MappingContext {
   FieldParser parser;
   ExporterCache exporters;
   EventTypeRegistry& event_types;
+  ConnectionRegistry& connections;
 };
 
 // Thread-safe. It does not refer to its table after construction.
@@ -66,6 +68,9 @@ inline constexpr auto kDeviceNames = std::to_array<DeviceNames>({
     {.names = {"local", "remote"}},
     {.names = {"column1", "column2"}},
 });
+
+// Returns the indexes of the two ends of a link, if `schema` is that of links.
+std::optional<std::array<size_t, 2>> find_device_columns(const Schema& schema);
 
 // Returns the built-in schema that `table` matches, or else one that fits its first rows.
 Schema infer_schema(Table& table, const InputOptions& options);

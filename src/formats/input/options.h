@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "record/schema.h"
@@ -43,8 +45,9 @@ struct InputOptions {
   std::vector<std::string> stored_row_types;   // Zeek logs or firewall events whose rows are flows,
   std::vector<std::string> skipped_row_types;  // and those whose rows are not.
   std::vector<std::string> dropped_fields;     // Left out of an inferred schema.
-  // Whether the device names of LLDP tables lose their domain. By default, names that may be one device's are an error.
+  // Whether LLDP names are stored in lower case without a domain. By default, two spellings of a name are an error.
   std::optional<bool> removes_domains;
+  std::function<std::set<std::string>()> list_stored_devices;  // Null for a new dataset.
   // Whether to remove the apostrophe that a CSV export writes before =, +, - or @. By default, only in an export.
   std::optional<bool> removes_formula_guards;
 };

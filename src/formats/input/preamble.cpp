@@ -22,25 +22,6 @@ bool is_name_list(const SampleRow& row) {
   });
 }
 
-// Returns true if `row` has a form that no row of `table` has: a space after a separator, a first value that ends in a
-// colon, or a time.
-bool is_prose(const SampleRow& row, std::span<const SampleRow> table, char separator) {
-  const auto is_unique = [&](const auto& has_form) {
-    return has_form(row) &&
-           std::ranges::none_of(table, [&](const SampleRow& other) { return !other.is_comment && has_form(other); });
-  };
-  const std::string spacing = table[0].fields.size() == 1 ? " " : std::string{separator, ' '};
-  const auto has_spacing = [&](const SampleRow& other) { return separator != ' ' && other.line.contains(spacing); };
-  const auto has_label = [](const SampleRow& other) {
-    return other.fields[0].ends_with(':') && !is_typed_value(other.fields[0]);
-  };
-  const auto has_time = [](const SampleRow& other) {
-    return std::ranges::contains(other.fields, TypeKind::kTimestamp, classify_text);
-  };
-  return table.size() > 1 &&
-         (is_unique(has_spacing) || is_unique(has_label) || (row.count_values() <= 2 && is_unique(has_time)));
-}
-
 // Throws if `header` has fewer names than `first_row` has values.
 void check_name_count(const SampleRow& header, const SampleRow& first_row) {
   check_input(
@@ -96,6 +77,23 @@ void check_second_row(std::span<const SampleRow> rows, char separator) {
 }
 
 }  // namespace
+
+bool is_prose(const SampleRow& row, std::span<const SampleRow> table, char separator) {
+  const auto is_unique = [&](const auto& has_form) {
+    return has_form(row) &&
+           std::ranges::none_of(table, [&](const SampleRow& other) { return !other.is_comment && has_form(other); });
+  };
+  const std::string spacing = table[0].fields.size() == 1 ? " " : std::string{separator, ' '};
+  const auto has_spacing = [&](const SampleRow& other) { return separator != ' ' && other.line.contains(spacing); };
+  const auto has_label = [](const SampleRow& other) {
+    return other.fields[0].ends_with(':') && !is_typed_value(other.fields[0]);
+  };
+  const auto has_time = [](const SampleRow& other) {
+    return std::ranges::contains(other.fields, TypeKind::kTimestamp, classify_text);
+  };
+  return table.size() > 1 &&
+         (is_unique(has_spacing) || is_unique(has_label) || (row.count_values() <= 2 && is_unique(has_time)));
+}
 
 std::vector<std::vector<std::string>> list_row_fields(std::span<const SampleRow> rows) {
   return rows | std::views::filter(std::not_fn(&SampleRow::is_comment)) | std::views::transform(&SampleRow::fields) |

@@ -21,6 +21,10 @@ struct SampleRow {
 // Returns the fields of the `rows` that are not comments.
 std::vector<std::vector<std::string>> list_row_fields(std::span<const SampleRow> rows);
 
+// Returns true if `row` has a form that no row of `table` has: a space after a separator, a first value that ends in a
+// colon, or a time.
+bool is_prose(const SampleRow& row, std::span<const SampleRow> table, char separator);
+
 // Returns the index of the header or first record in `rows`, which have no comments and mostly `field_count` fields.
 // Throws if a row can be a title or the header.
 size_t find_first_row(std::span<const SampleRow> rows, size_t field_count, char separator, const InputOptions& options);

@@ -168,11 +168,12 @@ Schema infer_schema(Table& table, const InputOptions& options) {
       device_fields.and_then([&](auto fields) { return infer_device_columns(table, sample, fields); });
   const bool has_types = sample.row_count > 0 || !sample.arrays.empty();
   if (device_schema) {
-    // The further fields of an edge list have no names, and --keep lists those to store.
-    if (!table.has_header || !options.kept_fields.empty()) return *device_schema;
+    // The graph formats of SNAP, KONECT, Matrix Market and Rocketfuel have a fixed schema, which --keep extends.
+    const bool is_graph_format = !table.has_header && table.is_space_separated && !options.has_header.has_value();
+    if (is_graph_format || !options.kept_fields.empty()) return *device_schema;
     excluded_indexes.insert_range(*device_fields);
   }
-  check_input(table.has_header || options.has_header == false,
+  check_input(table.has_header || options.has_header == false || device_schema,
               "the first row has a number, time or address; pass --header if it names the fields, or else "
               "--no-header, and --schema to name the columns");
   constexpr std::string_view kNoRowsMessage = "the file has no rows from which to infer a schema; pass --schema";

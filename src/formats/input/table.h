@@ -137,6 +137,7 @@ class Table {
   bool has_optional_fields = false;
   bool has_known_fields = false;  // False for an empty JSON array.
   bool is_delimited_text = false;
+  bool is_space_separated = false;
   std::optional<double> estimated_row_size;  // In bytes of the file.
   // Delimited text only. Whether a quoted row of empty fields, or of the header's names, is a record.
   bool is_any_row_a_record = false;

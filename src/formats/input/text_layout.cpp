@@ -175,6 +175,16 @@ bool is_position_name(std::string_view name) {
   return name.starts_with(kPositionPrefix) && try_parse_number<uint16_t>(name.substr(kPositionPrefix.size()));
 }
 
+// Returns whether the first of `rows` is the header, or nothing if neither the options nor the rows decide it.
+std::optional<bool> resolve_has_header(std::span<const SampleRow> rows, char separator, const InputOptions& options) {
+  if (options.has_header.has_value()) return options.has_header;
+  const std::optional<bool> has_header = infer_has_header(list_row_fields(rows), separator);
+  if (has_header.value_or(false)) return true;
+  const bool is_link = has_header.has_value() && (rows.size() == 1 || !is_prose(rows[0], rows.subspan(1), separator));
+  if (is_link || std::ranges::any_of(options.field_names | std::views::values, is_position_name)) return false;
+  return std::nullopt;
+}
+
 TextLayout infer_layout(std::string_view head, std::string_view separators, const InputOptions& options) {
   Candidate best;
   size_t field_count = 0;
@@ -207,10 +217,7 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, cons
     return build_header_layout(with_comments, *index);
   }
   const std::span<const SampleRow> rows(first_row, best.rows.end());
-  auto has_header =
-      options.has_header ? options.has_header : infer_has_header(list_row_fields(rows), best.dialect.separator);
-  if (!has_header.has_value() && std::ranges::any_of(options.field_names | std::views::values, is_position_name))
-    has_header = false;
+  std::optional<bool> has_header = resolve_has_header(rows, best.dialect.separator, options);
   const size_t first_row_index =
       std::ranges::find(with_comments.rows, first_row->line_number, &SampleRow::line_number) -
       with_comments.rows.begin();
@@ -220,17 +227,24 @@ TextLayout infer_layout(std::string_view head, std::string_view separators, cons
   // One column is no edge list, so its comment can be the header.
   if (!has_header.has_value() && field_count == 1 && find_header_index() != first_row_index) has_header = true;
   // Only a header has titles above it.
-  const bool has_title = has_header != true && first_row != best.rows.begin() &&
+  const bool has_title = !has_header.value_or(false) && first_row != best.rows.begin() &&
                          std::prev(first_row)->fields.size() < field_count && !best.rows[0].line.starts_with("sep=");
   const std::string skip_option = has_title ? format_text("--skip-lines {} with ", first_row->line_number - 1) : "";
   check_input(has_header.has_value(),
-              "line {}: cannot tell whether \"{:.80}\" is a header or a record; pass {}--header or --no-header{}",
-              first_row->line_number, trim_spaces(first_row->line), skip_option,
-              has_title ? "" : format_text(", or --skip-lines {} if it is a title", first_row->line_number));
+              "line {}: cannot tell whether \"{:.80}\" is a header or a record; pass {}--header or --no-header, or "
+              "--skip-lines {} if it is a title",
+              first_row->line_number, trim_spaces(first_row->line), skip_option, first_row->line_number);
   check_input(
       !has_title, "line {}: expected {} fields, found {}: \"{:.80}\"; if it is a title, pass {}--header or --no-header",
       best.rows[0].line_number, field_count, best.rows[0].count_values(), trim_spaces(best.rows[0].line), skip_option);
-  if (has_header == false) return build_headerless_layout(best, *first_row, options);
+  if (has_header == false) {
+    check_input(rows.size() < 3 || rows[0].fields.size() == field_count ||
+                    rows[0].count_values() == rows[1].count_values() ||
+                    (best.dialect.separator == '\t' && is_numeric_edge_list(best, rows[0], options)),
+                "line {0}: expected {1} fields, found {2}: \"{3:.80}\"; if it is a title, pass --skip-lines {0}",
+                rows[0].line_number, field_count, rows[0].fields.size(), trim_spaces(rows[0].line));
+    return build_headerless_layout(best, *first_row, options);
+  }
   if (rows.size() > 1) {
     check_input(rows[1].count_values() <= rows[0].fields.size() && rows[0].count_values() <= rows[1].fields.size(),
                 "line {0}: expected {1} fields, found {2}; if \"{3:.80}\" above it is a title and not the header, pass "

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <set>
+
+#include "client/cluster_client.h"
+#include "record/schema.h"
+
+namespace tercet {
+
+// Runs a job that returns the device names in the links of `dataset`, net of retractions. Throws if the job fails.
+std::set<std::string> list_stored_devices(ClusterClient& cluster, const std::string& dataset, const Schema& schema);
+
+}  // namespace tercet
