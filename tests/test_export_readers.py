@@ -2,6 +2,7 @@
 
 import contextlib
 import glob
+import os
 import signal
 import time
 import uuid
@@ -190,6 +191,47 @@ def test_an_exchange_without_space_for_its_markers_becomes_a_replacement_in_plac
     cluster.set_failpoint("export.before_grace_period", "once disk_full")
     cluster.run_batch([job | {"where": NEW_FILTER}], tmp_path)
     assert (count_rows(tmp_path / "sorted/**/*.parquet"), (tmp_path / "sorted").stat().st_ino) == (75, inode)
+
+
+def has_access_times(directory):
+    os.utime(directory, (0, 0))
+    list(directory.iterdir())
+    return directory.stat().st_atime > 0
+
+
+@pytest.mark.parametrize("listed_path", [None, ".", "site_value=1"])
+def test_an_exchange_waits_only_if_a_reader_has_listed_partitions(cluster, tmp_path, listed_path):
+    job = make_sort_job("numbers", key=["n"], partition_by=["site", "rack"])
+    old_id, new_id = (store_sort(cluster, job | {"where": where})["job_id"] for where in (OLD_FILTER, NEW_FILTER))
+    directory = tmp_path / "sorted"
+    cluster.run_command("export", old_id, "--output", directory)
+    assert count_rows(directory / "*/*/*.parquet") == 50  # This reader ends before the replacement starts.
+    gate = FailpointGate(cluster, "export.before_exchange")
+    cluster.set_failpoint("export.wait_for_reader", "once crash")
+    process = cluster.start_command("export", new_id, "--output", directory)
+    gate.wait_for_thread()
+    if listed_path:
+        list((directory / listed_path).iterdir())
+    gate.release_thread()
+    expects_wait = listed_path or not has_access_times(tmp_path)
+    try:
+        cluster.finish_command(process, expected_status=-signal.SIGKILL if expects_wait else 0)
+    finally:
+        cluster.clear_failpoints()
+    assert count_rows(directory / "*/*/*.parquet") == 75
+
+
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_a_reader_that_pauses_after_its_first_partition_gets_an_error(cluster, tmp_path, is_in_place):
+    job = make_sort_job("numbers", key=["n"], partition_by=["site"])
+    cluster.run_batch([job | {"where": OLD_FILTER}], tmp_path)
+    if is_in_place:
+        (tmp_path / "sorted/notes").mkdir()
+    paths = glob.iglob(str(tmp_path / "sorted/*/part-*.parquet"))
+    first_path = next(paths)
+    cluster.run_batch([job | {"where": NEW_FILTER}], tmp_path)
+    with pytest.raises(FileNotFoundError):
+        sum(map(count_file_rows, [first_path, *paths]))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reader pauses for longer than the markers exist")

@@ -12,6 +12,7 @@
 #include "base/message.h"
 #include "client/export/attributes.h"
 #include "client/export/entries.h"
+#include "client/export/listing_watch.h"
 #include "client/export/publication.h"
 #include "formats/export_layout.h"
 
@@ -183,6 +184,7 @@ std::string ExportDirectory::prepare_staging() const {
   const Path id_directory = staging_ / "id";
   if (!fs::exists(id_directory) || fs::is_empty(id_directory)) {
     create_directories_durably(staging_);
+    start_listing_watch(directory_);
     // Renaming onto a directory that has an entry fails, so the first process chooses the ID.
     const std::string id = generate_random_id();
     const Path candidate = staging_ / ("id." + id);

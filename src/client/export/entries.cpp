@@ -1,5 +1,8 @@
 #include "client/export/entries.h"
 
+#include <dirent.h>
+#include <fcntl.h>
+
 #include <algorithm>
 #include <ranges>
 #include <regex>
@@ -77,8 +80,20 @@ std::set<std::string> read_level_names(const Path& directory) {
 }
 
 std::vector<std::string> list_names(const Path& directory) {
+  const auto throw_listing_error = [&] {
+    throw fs::filesystem_error("cannot list the directory", directory, std::error_code(errno, std::generic_category()));
+  };
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream(opendir(directory.c_str()), closedir);
+  if (!stream) throw_listing_error();
+  fcntl(dirfd(stream.get()), F_SETFL, O_NOATIME);  // Only the owner and root may.
   std::vector<std::string> names;
-  for (const auto& entry : fs::directory_iterator(directory)) names.push_back(entry.path().filename());
+  while (true) {
+    errno = 0;
+    const dirent* entry = readdir(stream.get());
+    if (!entry) break;
+    if (const std::string_view name = entry->d_name; name != "." && name != "..") names.emplace_back(name);
+  }
+  if (errno != 0) throw_listing_error();
   return names;
 }
 

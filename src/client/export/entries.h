@@ -30,6 +30,7 @@ std::string get_first_file(const Json& manifest);
 // unfinished replacement lists them, one per line.
 std::set<std::string> read_level_names(const Path& directory);
 
+// Keeps the access time, which ListingWatch reads.
 std::vector<std::string> list_names(const Path& directory);
 // A directory with a manifest is another export.
 bool is_partition(const Path& path);

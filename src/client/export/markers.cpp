@@ -28,11 +28,10 @@ MarkerWriter::MarkerWriter(Path directory, const Path& staging, const std::set<s
 }
 
 void MarkerWriter::mark_directories(const std::set<std::string>& names) {
-  std::set<std::string> new_names;
   for (const Path path : names) {
     const std::string stem = path.parent_path() / kMarkerStem;
     const std::string extension = path.extension();
-    if (marker_names_.contains(stem + extension) || !new_names.insert(stem + extension).second) continue;
+    if (!marker_names_.insert(stem + extension).second) continue;
     fs::create_directories(directory_ / path.parent_path());
     // No content fails a program such as cat, but a dangling link does. Libraries skip it, and some file systems lack
     // it.
@@ -41,8 +40,6 @@ void MarkerWriter::mark_directories(const std::set<std::string>& names) {
       fs::create_symlink(kMarkerStem, directory_ / format_text("{}-link{}", stem, extension), ignored);
     create_invalid_file(stem + extension);  // Without the link, such a program would read it as rows.
   }
-  sync_part_names(directory_, new_names);
-  marker_names_.merge(new_names);
 }
 
 void MarkerWriter::create_invalid_file(const Path& name) {

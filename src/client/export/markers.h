@@ -16,7 +16,7 @@ inline constexpr Duration kListingGracePeriod = 1s;
 
 class MarkerWriter {
  public:
-  // Creates kIncompleteMarkerName, which lists `level_names`, and durable markers beside every existing part.
+  // Creates kIncompleteMarkerName, which lists `level_names`, and markers beside every existing part.
   MarkerWriter(Path directory, const Path& staging, const std::set<std::string>& level_names);
 
   // Creates markers in the directories of the relative paths `names`, in their format.

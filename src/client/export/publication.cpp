@@ -13,6 +13,7 @@
 #include "base/hash.h"
 #include "client/export/attributes.h"
 #include "client/export/entries.h"
+#include "client/export/listing_watch.h"
 #include "client/export/markers.h"
 #include "formats/export_layout.h"
 
@@ -45,7 +46,10 @@ std::set<std::string> read_both_level_names(const Path& directory, const Path& a
 // Adds markers and invalid files named `names` to the old export, whose manifest stays true. That can fail on a full
 // disk, where a replacement in place frees space first.
 bool try_announce_exchange(const Path& directory, const Path& staging, const Path& assembly,
-                           const std::set<std::string>& names) {
+                           const std::set<std::string>& names, const ListingWatch& watch) {
+  // A reader may have started just before the watch, so only a job that took less than the period waits here.
+  if (const std::optional<Duration> idle_time = watch.read_idle_time(directory))
+    std::this_thread::sleep_for(kListingGracePeriod - *idle_time);
   try {
     MarkerWriter markers(directory, staging, read_both_level_names(directory, assembly));
     markers.mark_directories(names);
@@ -54,7 +58,7 @@ bool try_announce_exchange(const Path& directory, const Path& staging, const Pat
   } catch (const std::runtime_error&) {
     return false;
   }
-  std::this_thread::sleep_for(kListingGracePeriod);
+  if (!watch.read_idle_time(directory)) std::this_thread::sleep_for(kListingGracePeriod);
   return true;
 }
 
@@ -113,7 +117,9 @@ bool try_exchange_directory(const Path& directory, const Path& assembly, const s
   // A pattern can span both versions only through a partition that both have.
   const bool has_common_partition = std::ranges::any_of(
       list_partitions(names), [&](const Path& partition) { return fs::exists(canonical / partition); });
-  if ((has_common_partition && !try_announce_exchange(canonical, assembly.parent_path(), other_version, names)) ||
+  std::optional<ListingWatch> watch;
+  if (has_common_partition) watch.emplace(canonical, other_version.parent_path());
+  if ((watch && !try_announce_exchange(canonical, assembly.parent_path(), other_version, names, *watch)) ||
       syscall(SYS_renameat2, AT_FDCWD, other_version.c_str(), AT_FDCWD, canonical.c_str(), RENAME_EXCHANGE) != 0) {
     hide_part_files(other_version);
     fs::rename(other_version, assembly);
@@ -122,8 +128,12 @@ bool try_exchange_directory(const Path& directory, const Path& assembly, const s
   evaluate_failpoint("export.after_exchange");
   sync_directory(canonical.parent_path());
   // A reader that has just opened a replaced directory needs it to stay complete until its listing ends.
-  if (has_common_partition || fs::exists(other_version / kExportManifestName))
-    std::this_thread::sleep_for(has_common_partition ? kListingGracePeriod : kRemovalDelay);
+  if (watch && !watch->read_idle_time(other_version)) {
+    evaluate_failpoint("export.wait_for_reader");
+    std::this_thread::sleep_for(kListingGracePeriod);
+  } else if (fs::exists(other_version / kExportManifestName)) {
+    std::this_thread::sleep_for(kRemovalDelay);
+  }
   return true;
 }
 
@@ -133,12 +143,16 @@ void replace_files_in_place(const Path& directory, const Path& assembly, const s
   std::optional<MarkerWriter> markers;
   if (!is_same_export) {
     markers.emplace(directory, assembly.parent_path(), level_names);
+    sync_part_names(directory, markers->get_marker_names());
     remove_manifest(directory);
   }
   evaluate_failpoint("export.before_remove_parts");
   remove_parts_except(directory, names, level_names, true);
   // New partitions need the space of the old parts.
-  if (markers) markers->mark_directories(names);
+  if (markers) {
+    markers->mark_directories(names);
+    sync_part_names(directory, names);
+  }
   for (const std::string& name : names) {
     if (const Path path = get_hidden_path(assembly / name); fs::exists(path)) move_part_file(path, directory / name);
     evaluate_failpoint("export.after_replace_part");
