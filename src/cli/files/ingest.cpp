@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "cli/files/ingest_files.h"
 #include "cli/files/input_arguments.h"
+#include "cli/files/stored_devices.h"
 #include "cli/terminal.h"
 #include "record/value.h"
 
@@ -74,6 +75,8 @@ InputOptions resolve_input_options(const IngestArguments& arguments, CommandCont
   options.schema = defaults->schema;
   options.kept_fields.clear();
   options.dataset_timezone = defaults->timezone;
+  options.list_stored_devices =
+      std::bind_front(list_stored_devices, std::ref(context.get_cluster()), arguments.dataset, defaults->schema);
   return options;
 }
 
