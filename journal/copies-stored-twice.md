@@ -30,12 +30,31 @@ Only the last was built.
 - *Store 32 bits of the records 1, 2, 4, 8 and so on of the first chunk,* about 60 bytes per version. If the longer file is still
   among the input, it is read and decides exactly. Otherwise agreeing samples give a refusal.
 
+## Edited files, and the files of earlier releases
+
+Four cases were first listed as known issues, because "no evidence exists". It did.
+
+| Case | Evidence | Now |
+| --- | --- | --- |
+| A file is edited at its path | 12 record checksums from all over the file, and its first and last. They cost 96 bytes, and 12 hashes per block. | Refused if any recurs |
+| A longer file lies beside an unchanged stored one | The stored file is its prefix. | Refused |
+| An incomplete row is completed, and the file converted or renamed | The other records. For a file of one row, the hash of its text; one entry lists the sizes of such texts. | Refused |
+| A file of 0.3.1 grows | Its digest, compared with every prefix. The client lists the old digests once per ingest. | The new rows are stored. |
+
+A threshold, such as half of the sampled records, would accept a log with a constant first record, but also `1 2 3` edited to `1 5 6`.
+So any shared record refuses. Masking one column would recognize an incomplete first row in any format, but would refuse all
+files of one row that differ only in their time. A version that loses the key of its first record to another file moves to a key of
+its first samples, which replaced the search among the reused paths.
+
 ## Limits
 
-- A file that was edited without growing counts as new, unless it is shorter and its samples agree.
-- So does a longer file beside an unchanged stored one, and without `--skip-stored`, a shorter one.
-- An incomplete row goes unnoticed if it was its file's first and the file was then renamed, or if the file was converted to another format.
-- A file that 0.3.1 stored, and that grew before `--skip-stored` saw it, counts as new. The index finds a digest only by its
-  checksum, so recognizing it would take a lookup per row, or a scan of the index.
+These are the contract in `docs/ingest.md`.
+
+- *An edit that changes all 14 remembered records.* Deciding whether two sets are disjoint takes a number of bits linear in their
+  size, which is an index of every record. An edit that keeps a fraction f of the rows at random is missed with probability (1 - f)^14,
+  and one that changes all rows equals a rotation.
+- *Files at different paths that overlap* are also what two collectors with equal records deliver.
+- *`1` without a newline, then a Parquet file `12 20` under another name,* are also two complete files.
+- *A digest of 0.3.1* is a count and a sum, so an edited file and a rotated log leave the same state. A forgotten ingest leaves none.
 
 **Tests.** `tests/test_ingest_spool_changes.py`.

@@ -69,5 +69,7 @@ See [copies and rewritten files](copies-stored-twice.md#limits).
   `--batch-id` is refused. File times cannot narrow this, since a second delivery has a new time.
 - A match of only the multiset checksum is refused as unverifiable. Refusing every such match would break the repeat of an old command, so
   a file that has not been modified since still counts as a repeat under the same batch ID, or with `--skip-stored` under the same name.
+  Only a file that is constructed to collide, and backdated, passes both tests. No stored checksum resists construction: the current one
+  is a sum of invertible hashes, so one chosen word gives it any value.
 
 **Tests.** `tests/test_ingest_skip_stored.py`, `tests/test_ingest_checksum.py`, `tests/test_upgrade_retention.py`.

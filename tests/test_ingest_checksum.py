@@ -43,10 +43,10 @@ def test_colliding_files_of_one_ingest_are_stored_and_both_remembered(ingest_fil
 
 
 @pytest.fixture
-def upgraded_cluster(tmp_path):
+def upgraded_cluster(request, tmp_path):
     cluster = Cluster(tmp_path)
     try:
-        extract_archive(cluster, get_archive_path("0.2.0", 1))
+        extract_archive(cluster, get_archive_path(getattr(request, "param", "0.2.0"), 1))
         cluster.run_command("cluster", "up")
         yield cluster
     finally:
@@ -77,3 +77,23 @@ def test_skip_stored_remembers_the_files_of_an_earlier_release_that_it_has_seen(
     assert "cannot verify" in error and "without --skip-stored" in error
     receipt = cluster.run_json("ingest", "events", unseen_path)
     assert receipt["record_count"] + receipt["expired_record_count"] == len(pq.read_table(unseen_path))
+
+
+@pytest.mark.parametrize(
+    ("upgraded_cluster", "has_weak_checksum"), [("0.3.0", True), ("0.3.1", False)], indirect=["upgraded_cluster"]
+)
+def test_a_file_of_an_earlier_release_is_not_stored_again_after_it_grows(upgraded_cluster, has_weak_checksum):
+    cluster, path = upgraded_cluster, upgraded_cluster.directory / "links-0.parquet"
+    table = pq.read_table(path)
+    stored_count = cluster.run_json("dataset", "describe", "links")["record_count"]
+    pq.write_table(pa.concat_tables([table, table.slice(3, 2)]), path)
+    error = cluster.run_command("ingest", "links", path, expected_status=2).stderr
+    assert f"{len(table)} records" in error and 'batch "links-0"' in error
+    if has_weak_checksum:
+        assert (
+            "delete those rows"
+            in cluster.run_command("ingest", "links", path, "--skip-stored", expected_status=2).stderr
+        )
+        pq.write_table(table.slice(3, 2), path)
+    assert [cluster.run_json("ingest", "links", path, "--skip-stored")["record_count"] for _ in range(2)] == [2, 0]
+    assert cluster.run_json("dataset", "describe", "links")["record_count"] == stored_count + 2

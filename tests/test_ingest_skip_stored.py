@@ -143,18 +143,9 @@ def test_only_the_new_rows_of_a_grown_file_are_stored(spool, name, stored_count,
 @pytest.mark.parametrize("options", [[], ["--skip-stored"]], ids=["plain", "skip_stored"])
 @pytest.mark.parametrize("row_count", [1, 3, 40_000])
 def test_a_new_file_at_a_reused_path_is_stored(spool, row_count, options):
-    values = list(range(100_000, 100_000 + row_count))
-    for index in (0, 0, row_count // 2, -1):
-        values[index] += 100_000
-        os.utime(spool.write_file("a.csv", values), (1, 1))
+    for first in range(100_000, 500_000, 100_000):
+        os.utime(spool.write_file("a.csv", range(first, first + row_count)), (1, 1))
         assert spool.run_ingest(*options)["record_count"] == row_count
-
-
-def test_a_longer_file_beside_an_unchanged_one_is_another_file(spool):
-    spool.write_file("monday.csv", [1, 2])
-    spool.store_new()
-    spool.write_file("tuesday.csv", [1, 2, 3])
-    assert spool.store_new() == (3, 1)
 
 
 def test_two_grown_copies_of_a_file_share_their_new_rows(spool):

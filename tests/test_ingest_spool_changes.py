@@ -75,9 +75,7 @@ def test_the_start_of_a_stored_file_is_stored_on_request(spool):
     assert spool.read_values() == [1, 1, 2, 2, 3, 4]
 
 
-@pytest.mark.parametrize(
-    ("name", "values"), [("a.csv", [0, 99]), ("a.csv", [0, 1, 2, 3, 99, 5]), ("b.csv", [0, 1, 2, 99, 4, 5])]
-)
+@pytest.mark.parametrize(("name", "values"), [("a.csv", [98, 99]), ("b.csv", [0, 1, 2, 99, 4, 5])])
 def test_a_shorter_file_with_other_records_is_new(spool, name, values):
     spool.write_file("a.csv", range(9))
     spool.store_new()
@@ -102,14 +100,83 @@ def test_rows_that_are_added_before_the_end_are_refused(spool, name, values, sto
     assert spool.read_values() == sorted(values + [1, 5, 9] * stores_all_rows)
 
 
+EDITS = {
+    "first": lambda values: [-1, *values[1:]],
+    "last": lambda values: [*values[:-1], -1],
+    "both_ends": lambda values: [-1, *values[1:-1], -2],
+    "middle": lambda values: [values[0], -1, *values[2:]],
+    "inner_third": lambda values: values[len(values) // 3 : -len(values) // 3],
+}
+
+
+@pytest.mark.parametrize("row_count", [3, 60_000])
+@pytest.mark.parametrize("edit", EDITS)
+def test_an_edited_file_is_refused_until_its_stored_rows_are_deleted(spool, edit, row_count):
+    stored_values = list(range(row_count))
+    spool.write_file("a.csv", stored_values)
+    spool.store_new("--schema", spool.cluster.write_schema({"n": "i64"}))
+    spool.write_file("a.csv", values := EDITS[edit](stored_values))
+    for error in (spool.get_error(), spool.get_error("--skip-stored")):
+        assert "a.csv has changed" in error and "delete the stored rows" in error
+    spool.write_file("a.csv", new_values := [value for value in values if value < 0])
+    spool.store_new()
+    assert spool.read_values() == sorted(new_values) + stored_values
+
+
+@pytest.mark.parametrize("is_later_version", [False, True])
+def test_a_longer_file_beside_an_unchanged_one_is_refused(spool, is_later_version):
+    spool.write_file("monday.csv", [1, 2])
+    spool.store_new()
+    spool.write_file("other.csv", [1, 7, 8])
+    spool.store_new()
+    path = spool.write_file("tuesday.parquet", [1, 2, 3])
+    plain_error = spool.cluster.run_command("ingest", spool.dataset, path, expected_status=2).stderr
+    for error in (plain_error, spool.get_error("--skip-stored")):
+        assert "tuesday.parquet starts with the 2 records" in error and "monday.csv" in error
+    if is_later_version:
+        spool.write_file(path.name, [3])
+    else:
+        store_whole_file(spool, path.name)
+    spool.store_new()
+    assert spool.read_values() == sorted([1, 2, 1, 7, 8, 3] + [1, 2] * (not is_later_version))
+
+
+@pytest.mark.parametrize(
+    ("stored_values", "name"), [([], "b.csv"), ([], "b.csv.gz"), ([5], "b.parquet"), ([5], "b.jsonl")]
+)
+def test_an_incomplete_row_is_noticed_after_a_renaming_or_conversion(spool, stored_values, name):
+    path = spool.write_file("a.csv", [*stored_values, 1])
+    path.write_text(path.read_text().rstrip())
+    spool.run_ingest("--batch-id", "first")
+    (spool.directory / "other.csv").write_text("n\n700")
+    spool.store_new()
+    path.unlink()
+    path = spool.write_file(name, [*stored_values, 12, 20])
+    plain_error = spool.cluster.run_command("ingest", spool.dataset, path, expected_status=2).stderr
+    for error in (plain_error, spool.get_error("--skip-stored")):
+        assert f'{name} was stored by batch "first", but its record {len(stored_values) + 1} now differs' in error
+    spool.cluster.run_command("ingest", spool.dataset, Spool(spool.cluster).write_file("row.csv", [1]), "--retract")
+    spool.write_file(name, [12, 20])
+    store_whole_file(spool, name)
+    assert spool.store_new() == (0, 2)
+    spool.cluster.run_command("dataset", "compact", spool.dataset, "--net")
+    assert spool.read_values() == [*stored_values, 12, 20, 700]
+
+
 def test_logs_with_the_same_first_record_are_rotated(spool):
     spool.write_file("a.csv", [0, 1])
     spool.write_file("b.csv", [0, 4])
     spool.store_new()
-    for name, values in {"a-1.csv.gz": [0, 1, 2], "a.csv": [0, 7, 8], "b-1.csv": [0, 4, 5], "b.csv": []}.items():
+    for name, values in {
+        "a-1.csv.gz": [0, 1, 2],
+        "a.csv": [7, 8],
+        "c.csv": [0, 9],
+        "b-1.csv": [0, 4, 5],
+        "b.csv": [],
+    }.items():
         spool.write_file(name, values)
     spool.store_new()
-    assert spool.read_values() == [0, 0, 0, 1, 2, 4, 5, 7, 8]
+    assert spool.read_values() == [0, 0, 0, 1, 2, 4, 5, 7, 8, 9]
 
 
 def test_a_log_that_got_its_first_row_during_an_ingest_is_rotated(start_cluster):

@@ -168,6 +168,18 @@ struct ReadRegistryRequest {
   std::vector<InputFileDigest> digests;
 };
 
+// Lists what one shard of the index has of the remembered ingests that the registry may not cover.
+struct ListUntrackedIngestsRequest {
+  static constexpr std::string_view kRoute = "/v1/uploads/list-untracked";
+  struct Response {
+    std::map<std::string, bool> are_undone;  // By ingest ID.
+    std::vector<IngestedFile> files;         // May include files of other ingests.
+    uint64_t next_hash = 0;                  // 0 after the last shard.
+  };
+  std::string dataset;
+  uint64_t first_hash = 0;
+};
+
 // Has no effect if one of the keys has changed since `position`.
 struct WriteRegistryRequest {
   static constexpr std::string_view kRoute = "/v1/uploads/write-registry";

@@ -30,6 +30,8 @@ struct FileVersion {
   bool is_size_exact = false;  // The file did not change between the reading of `size` and of its last record.
   bool is_last_record_complete = false;  // False if unknown.
   bool is_appended = false;              // Earlier ingests may have stored its first records.
+  std::vector<uint64_t>
+      scattered_checksums;  // Of a few records from all parts of the file. Only a path's entry has them.
 };
 
 // Replaces any entry with the same key.

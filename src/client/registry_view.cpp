@@ -20,6 +20,11 @@ void RegistryView::fetch_entries(std::span<const RegistryKey> keys) {
 }
 
 const RegistryMatch* RegistryView::find_entry(const RegistryKey& key) const {
+  const auto entry = assumed_matches_.find(key);
+  return entry == assumed_matches_.end() ? find_stored_entry(key) : &entry->second;
+}
+
+const RegistryMatch* RegistryView::find_stored_entry(const RegistryKey& key) const {
   const auto entry = matches_.find(key);
   return entry == matches_.end() ? nullptr : &entry->second;
 }
@@ -31,6 +36,25 @@ std::map<size_t, IngestedFile> RegistryView::fetch_ingested_files(std::span<cons
     for (const auto& [index, file] : response.files) files[chunk.data() - digests.data() + index] = file;
   }
   return files;
+}
+
+const UntrackedFiles& RegistryView::fetch_untracked_files() {
+  if (untracked_files_) return *untracked_files_;
+  std::map<std::string, bool> are_undone;
+  std::vector<IngestedFile> files;
+  for (ListUntrackedIngestsRequest request{.dataset = dataset_}; untracked_commit_time_ != 0;) {
+    auto response = call_upload_route(cluster_, request);
+    are_undone.merge(response.are_undone);
+    files.append_range(std::views::as_rvalue(response.files));
+    request.first_hash = response.next_hash;
+    if (request.first_hash == 0) break;
+  }
+  UntrackedFiles& untracked_files = untracked_files_.emplace();
+  for (const IngestedFile& file : files) {
+    if (const auto ingest = are_undone.find(file.ingest_id); ingest != are_undone.end())
+      untracked_files.insert({{file.digest.record_count, file.digest.checksum}, {file, ingest->second}});
+  }
+  return untracked_files;
 }
 
 void RegistryView::write_entries(std::span<const RegistryEntry> entries) {

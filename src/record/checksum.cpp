@@ -72,6 +72,12 @@ uint64_t compute_ingest_checksum(BlockView& block, size_t word_count) {
   return HWY_DYNAMIC_DISPATCH(sum_row_hashes)(block, word_count, true, nullptr);
 }
 
+std::vector<uint64_t> list_multiset_checksums(BlockView& block, size_t word_count) {
+  std::vector<uint64_t> checksums(block.get_row_count());
+  HWY_DYNAMIC_DISPATCH(sum_row_hashes)(block, word_count, false, checksums.data());
+  return checksums;
+}
+
 std::vector<uint64_t> list_ingest_checksums(BlockView& block, size_t word_count) {
   std::vector<uint64_t> checksums(block.get_row_count());
   HWY_DYNAMIC_DISPATCH(sum_row_hashes)(block, word_count, true, checksums.data());

@@ -9,7 +9,8 @@ namespace tercet {
 uint64_t compute_multiset_checksum(BlockView& block, size_t word_count);
 // Likewise, but slower: it mixes each word fully, so that no fixed change of the next word cancels a change of it.
 uint64_t compute_ingest_checksum(BlockView& block, size_t word_count);
-// Returns the ingest checksum of each row.
+// These two return the checksum of each row.
+std::vector<uint64_t> list_multiset_checksums(BlockView& block, size_t word_count);
 std::vector<uint64_t> list_ingest_checksums(BlockView& block, size_t word_count);
 
 }  // namespace tercet

@@ -2,8 +2,8 @@
 
 #include <ranges>
 
+#include "catalog/digest_name.h"
 #include "cli/files/ingest_digests.h"
-#include "formats/input/byte_stream.h"
 #include "record/checksum.h"
 
 namespace tercet {
@@ -19,34 +19,33 @@ bool have_equal_samples(const FileRecords& records, const FileVersion& version, 
   return true;
 }
 
-bool is_file_compressed(const std::string& path) {
-  std::atomic<uint64_t> progress_bytes = 0;
-  return ByteStream::open_path(path, progress_bytes)->is_compressed();
+// `file` does not start with the records of `version`. Requires that it cannot start with its rows either.
+void check_file_is_new(const TrackedFile& file, const FileVersion& version, bool differs_only_in_last_record) {
+  if (differs_only_in_last_record && !version.is_last_record_complete)
+    refuse_changed_record(file, version, version.record_count);
+  // If the file grew while it was read, `size` can be that of its header alone.
+  const bool has_sampled_record = version.is_size_exact || version.size >= kFileSampleBytes;
+  if (file.records.first_checksum != version.first_record_checksum && has_sampled_record && version.sample_hash != 0 &&
+      hash_file_sample(file.input.path, version.size) == version.sample_hash)
+    refuse_changed_record(file, version, 1);
 }
 
-// `file` does not start with the records of `version`. Requires that it does not start with its bytes either.
-void check_file_is_new(const TrackedFile& file, const FileVersion& version, bool differs_only_in_last_record) {
-  const std::string& path = file.input.path;
-  const auto has_stored_bytes = [&] {
-    return version.sample_hash != 0 && hash_file_sample(path, version.size) == version.sample_hash;
-  };
-  if (differs_only_in_last_record) {
-    if (version.is_last_record_complete) return;
-    // The bytes of a file that was compressed afterwards cannot be compared.
-    if (version.is_size_exact && !has_stored_bytes() && !is_file_compressed(path)) return;
-  } else {
-    // If the file grew while it was read, `size` can be that of its header alone.
-    const bool has_sampled_record = version.is_size_exact || version.size >= kFileSampleBytes;
-    if (file.records.first_checksum == version.first_record_checksum || !has_sampled_record || !has_stored_bytes())
-      return;
-  }
-  // An undo is no remedy, since the batch can also have the new rows of other files.
-  throw_error(ErrorCode::kInvalidInput,
-              "{} was stored by {}, but its record {} now differs, so nothing is stored. If the options differ, pass "
-              "those of that batch. If that row was incomplete{}, ingest the incomplete row with --retract, and delete "
-              "the rows above it from the file",
-              path, describe_ingests(version), differs_only_in_last_record ? version.record_count : 1,
-              version.is_size_exact ? format_text(" when the file had {} bytes", version.size) : "");
+// `stored_path` is as it was typed, so it can be relative to another directory.
+bool is_same_or_renamed_file(const TrackedFile& file, const Path& stored_path) {
+  std::error_code error;
+  return stored_path == parse_digest_name(file.make_digest().name).path ||
+         std::filesystem::equivalent(stored_path, file.input.path, error) ||
+         (stored_path.is_absolute() && !std::filesystem::exists(stored_path, error) && !error);
+}
+
+// Reads the records that `file` had, and any that were appended since.
+void read_blocks_in_order(const TrackedFile& file, const InputOptions& options,
+                          const std::function<void(Block&)>& consume_block) {
+  InputReader reader(options, InputFiles{.files = {file.input}});
+  const InputReport report = reader.read_blocks(1, [&](Block& block, size_t /*file_index*/) { consume_block(block); });
+  if (report.record_count < file.records.count || report.end_records[0].first_checksum != file.records.first_checksum)
+    throw_error(ErrorCode::kConflict, "{} was replaced while it was read, so nothing is stored; repeat the ingest",
+                file.input.path);
 }
 
 }  // namespace
@@ -56,17 +55,23 @@ void compute_prefix_checksums(const TrackedFile& file, const InputOptions& optio
   uint64_t record_count = 0;
   uint64_t checksum = 0;
   auto next_prefix = checksums.upper_bound(0);
-  InputReader reader(options, InputFiles{.files = {file.input}});
-  const InputReport report = reader.read_blocks(1, [&](Block& block, size_t /*file_index*/) {
+  read_blocks_in_order(file, options, [&](Block& block) {
     for (const uint64_t record_checksum : list_ingest_checksums(block, block.get_word_count())) {
       checksum += record_checksum;
       ++record_count;
       if (next_prefix != checksums.end() && next_prefix->first == record_count) (next_prefix++)->second = checksum;
     }
   });
-  if (record_count < file.records.count || report.end_records[0].first_checksum != file.records.first_checksum)
-    throw_error(ErrorCode::kConflict, "{} was replaced while it was read, so nothing is stored; repeat the ingest",
-                file.input.path);
+}
+
+void refuse_changed_record(const TrackedFile& file, const FileVersion& version, uint64_t record_number) {
+  // An undo is no remedy, since the batch can also have the new rows of other files.
+  throw_error(ErrorCode::kInvalidInput,
+              "{} was stored by {}, but its record {} now differs, so nothing is stored. If the options differ, pass "
+              "those of that batch. If that row was incomplete{}, ingest the incomplete row with --retract, and delete "
+              "the rows above it from the file. Then, or if it is another file, {}",
+              file.input.path, describe_ingests(version), record_number,
+              version.is_size_exact ? format_text(" when the file had {} bytes", version.size) : "", kWholeFileRemedy);
 }
 
 std::string describe_ingests(const FileVersion& version) {
@@ -86,8 +91,8 @@ bool may_be_start_of(const TrackedFile& file, const FileVersion& longer_version)
 
 std::optional<RegistryMatch> find_stored_prefix(const TrackedFile& file, std::vector<RegistryMatch> predecessors,
                                                 const InputOptions& options) {
-  std::ranges::sort(predecessors, std::greater(),
-                    [](const RegistryMatch& match) { return match.version.value().record_count; });
+  std::ranges::stable_sort(predecessors, std::greater(),
+                           [](const RegistryMatch& match) { return match.version.value().record_count; });
   PrefixChecksums checksums;
   for (const auto& [version, is_undone] : predecessors) {
     if (may_start_with(file, version.value()))
@@ -108,22 +113,63 @@ std::optional<RegistryMatch> find_stored_prefix(const TrackedFile& file, std::ve
   return std::nullopt;
 }
 
-void check_rows_not_inserted(TrackedFile file, const FileVersion& version, const InputOptions& options,
-                             size_t thread_count) {
-  if (file.records.count <= version.record_count) return;
-  std::atomic<bool> has_first_record = false;
-  std::atomic<bool> has_last_record = false;
+std::optional<RegistryMatch> find_untracked_prefix(const TrackedFile& file, const UntrackedFiles& untracked_files,
+                                                   bool includes_undone, const InputOptions& options) {
+  if (untracked_files.empty() || untracked_files.begin()->first.first >= file.records.count ||
+      !file.input.table_directory.empty())
+    return std::nullopt;
+  FileRecords prefix;
+  const UntrackedFile* longest_file = nullptr;
+  uint64_t stored_checksum = 0;
+  read_blocks_in_order(file, options, [&](Block& block) {
+    const size_t word_count = block.get_word_count();
+    for (const auto [multiset_checksum, checksum] :
+         std::views::zip(list_multiset_checksums(block, word_count), list_ingest_checksums(block, word_count))) {
+      if (++prefix.count >= file.records.count) return;
+      prefix.multiset_checksum += multiset_checksum;
+      prefix.checksum += checksum;
+      for (auto [entry, end] = untracked_files.equal_range({prefix.count, prefix.multiset_checksum}); entry != end;
+           ++entry) {
+        const UntrackedFile& stored_file = entry->second;
+        if ((stored_file.is_undone && !includes_undone) ||
+            !parse_digest_name(stored_file.digest.name).may_equal_content({.ingest_checksum = prefix.checksum}))
+          continue;
+        longest_file = &stored_file;
+        stored_checksum = prefix.checksum;
+      }
+    }
+  });
+  if (longest_file == nullptr) return std::nullopt;
+  const FileVersion version{.record_count = longest_file->digest.record_count,
+                            .checksum = stored_checksum,
+                            .ingest_id = longest_file->ingest_id};
+  const DigestName name = parse_digest_name(longest_file->digest.name);
+  if (!name.ingest_checksum || !is_same_or_renamed_file(file, name.path)) refuse_longer_file(file, version, name.path);
+  return RegistryMatch{.version = version, .is_undone = longest_file->is_undone};
+}
+
+void refuse_longer_file(const TrackedFile& file, const FileVersion& version, const std::string& stored_path) {
+  throw_error(ErrorCode::kInvalidInput,
+              "{} starts with the {} records that {} stored from {}, so nothing is stored; if it is a later version of "
+              "that file, delete those rows from it, and to store all its rows, {}",
+              file.input.path, version.record_count, describe_ingests(version), stored_path, kWholeFileRemedy);
+}
+
+void check_file_not_edited(TrackedFile file, const FileVersion& version, const InputOptions& options,
+                           size_t thread_count) {
+  std::vector<uint64_t> stored_checksums = version.scattered_checksums;
+  stored_checksums.append_range(std::array{version.first_record_checksum, version.last_record_checksum});
+  std::atomic<bool> has_stored_record = false;
   DigestingReader(options, {&file, 1}).read_new_records(thread_count, [&](Block& block) {
     const std::vector<uint64_t> checksums = list_ingest_checksums(block, block.get_word_count());
-    if (std::ranges::contains(checksums, version.first_record_checksum)) has_first_record = true;
-    if (std::ranges::contains(checksums, version.last_record_checksum)) has_last_record = true;
+    if (std::ranges::find_first_of(checksums, stored_checksums) != checksums.end()) has_stored_record = true;
     return BlockChecksums();
   });
-  check_input(!has_first_record || !has_last_record,
-              "{} has grown and still has records that {} stored from it, but does not start with all of them, so "
-              "nothing is stored; delete the stored rows from the file, or to store all its rows, ingest it alone with "
-              "a new --batch-id and without --skip-stored",
-              file.input.path, describe_ingests(version));
+  check_input(!has_stored_record,
+              "{} has {} and still has records that {} stored from it, but does not start with all of them, so "
+              "nothing is stored; delete the stored rows from the file, or to store all its rows, {}",
+              file.input.path, file.records.count > version.record_count ? "grown" : "changed",
+              describe_ingests(version), kWholeFileRemedy);
 }
 
 }  // namespace tercet

@@ -1,11 +1,13 @@
 // Compares an input file, whose `records` are set, with versions of files. What cannot be decided throws kInvalidInput.
 #pragma once
 
-#include "catalog/dataset_upload.h"
 #include "cli/files/tracked_file.h"
+#include "client/registry_view.h"
 #include "formats/input/options.h"
 
 namespace tercet {
+
+inline constexpr std::string_view kWholeFileRemedy = "ingest it alone with a new --batch-id and without --skip-stored";
 
 using PrefixChecksums = std::map<uint64_t, uint64_t>;  // The checksum of a file's first records, by their count.
 
@@ -22,8 +24,18 @@ bool may_be_start_of(const TrackedFile& file, const FileVersion& longer_version)
 std::optional<RegistryMatch> find_stored_prefix(const TrackedFile& file, std::vector<RegistryMatch> predecessors,
                                                 const InputOptions& options);
 
-// `file` does not start with the records of `version`. Requires that it has not grown from it in another order.
-void check_rows_not_inserted(TrackedFile file, const FileVersion& version, const InputOptions& options,
-                             size_t thread_count);
+// Returns the longest of `untracked_files` whose records are the first, but not all, of `file`.
+std::optional<RegistryMatch> find_untracked_prefix(const TrackedFile& file, const UntrackedFiles& untracked_files,
+                                                   bool includes_undone, const InputOptions& options);
+
+// `file` does not start with the records of `version`, which was at its path. Requires that it has no sampled one.
+void check_file_not_edited(TrackedFile file, const FileVersion& version, const InputOptions& options,
+                           size_t thread_count);
+
+// For a `file` that starts with the rows of `version`, although the record `record_number`, from 1, differs.
+[[noreturn]] void refuse_changed_record(const TrackedFile& file, const FileVersion& version, uint64_t record_number);
+// For a `file` that starts with the records of `version`, and may or may not be the same file.
+[[noreturn]] void refuse_longer_file(const TrackedFile& file, const FileVersion& version,
+                                     const std::string& stored_path);
 
 }  // namespace tercet

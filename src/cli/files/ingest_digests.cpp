@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "catalog/digest_name.h"
 #include "cli/terminal.h"
+#include "record/checksum.h"
 
 namespace tercet {
 namespace {
@@ -27,6 +28,34 @@ void add_records(FileRecords& records, size_t count, BlockChecksums checksums) {
   std::atomic_ref(records.count) += count;
   std::atomic_ref(records.multiset_checksum) += checksums.multiset_checksum;
   std::atomic_ref(records.checksum) += checksums.ingest_checksum;
+}
+
+std::string read_unterminated_text(const TrackedFile& file) {
+  if (!file.status || file.records.count != 1 || file.has_terminator) return "";
+  std::string text = file.read_leading_text();
+  if (file.has_changed()) text.resize(std::min<uint64_t>(text.size(), file.status->size));
+  return text.ends_with('\n') ? "" : text;
+}
+
+constexpr size_t kScatteredRecordCount = 12;
+
+// Returns the checksums of evenly spaced rows, which then replace the rows of `block`.
+std::vector<uint64_t> sample_checksums(Block& block) {
+  const size_t row_count = block.get_row_count();
+  block.set_row_count(std::min(row_count, kScatteredRecordCount));
+  for (size_t word = 0; word < block.get_word_count(); ++word) {
+    Word* words = block.get_mutable_words(word);
+    for (size_t row = 0; row < block.get_row_count(); ++row)
+      words[row] = words[row * row_count / block.get_row_count()];
+  }
+  return list_ingest_checksums(block, block.get_word_count());
+}
+
+// The lowest checksums of all blocks are a uniform sample.
+void merge_lowest_checksums(std::vector<uint64_t>& lowest, std::span<const uint64_t> checksums) {
+  lowest.append_range(checksums);
+  std::ranges::sort(lowest);
+  lowest.resize(std::min(lowest.size() - std::ranges::unique(lowest).size(), kScatteredRecordCount));
 }
 
 }  // namespace
@@ -75,6 +104,7 @@ std::optional<InputReport> DigestingReader::read_new_records(
     block.set_row_count(row_count - stored_count);
   };
   ProgressLine progress_line;
+  std::mutex mutex;
   std::atomic<uint64_t> record_count = 0;
   const auto start_time = Clock::now();
   InputReport report = read_blocks(thread_count, [&](Block& block, size_t file_index) {
@@ -86,6 +116,9 @@ std::optional<InputReport> DigestingReader::read_new_records(
     progress_line.show_text(format_text("ingest: {}{} records, {:.1f}M/s",
                                         fraction ? format_text("{:.0f}%, ", 100 * *fraction) : "", total_count,
                                         total_count / 1e6 / get_seconds_since(start_time)));
+    const std::vector<uint64_t> checksums = sample_checksums(block);
+    const std::scoped_lock lock(mutex);
+    merge_lowest_checksums(file.scattered_checksums, checksums);
   });
   report.record_count = record_count;
   for (const auto& [file, ends] : std::views::zip(files_, report.end_records)) {
@@ -93,6 +126,7 @@ std::optional<InputReport> DigestingReader::read_new_records(
     file.records.last_checksum = ends.last_checksum;
     file.records.samples = ends.samples;
     file.is_size_exact = file.status && !file.has_changed();
+    file.unterminated_text = read_unterminated_text(file);
     has_changed_prefix |= file.records.count < file.stored_record_count;
   }
   return has_changed_prefix ? std::nullopt : std::optional(std::move(report));

@@ -57,6 +57,7 @@ class IngestAttempt {
 
  private:
   bool has_batch_id() const { return !request_.batch_id.empty(); }
+  bool stores_whole_files() const { return has_batch_id() && !request_.skips_stored_files; }
 
   // A file may have grown since its selection, unless it has become a stored one.
   bool is_selection_current(std::span<const FileRecords> selected_records) {
@@ -70,14 +71,12 @@ class IngestAttempt {
     return std::ranges::none_of(keys, [&](const RegistryKey& key) { return registry_.find_entry(key) != nullptr; });
   }
 
-  IngestProvenance describe_provenance() {
+  IngestProvenance describe_provenance(const RegistryView& registry) {
     IngestProvenance provenance{.files = list_digests(selection_.files),
                                 .timezone = selection_.options.values.timezone};
     for (const auto& [id, name] : outcome_.report.exporter_names | std::views::take(kMaxReportedExporterCount))
       provenance.exporter_names.emplace(id, name.substr(0, kMaxReportedExporterSize));
-    std::vector<RegistryEntry>& entries = provenance.registry_entries.emplace();
-    for (const TrackedFile* file : sort_by_record_count(selection_.files))
-      entries.append_range(file->make_entries(outcome_.batch_id));
+    provenance.registry_entries = list_new_entries(selection_.files, registry, outcome_.batch_id);
     return provenance;
   }
 
@@ -85,28 +84,34 @@ class IngestAttempt {
   RegistryGuard make_guard(const RegistryView& registry) const {
     RegistryGuard guard{.position = registry.get_position()};
     for (const TrackedFile& file : selection_.files) {
-      if (file.status && file.records.count > 0)
+      if (file.status && file.records.count > 0 && !stores_whole_files())
         guard.keys.append_range(std::array{file.make_content_key(), file.make_first_record_key()});
+      if (!file.unterminated_text.empty()) guard.keys.push_back(make_text_sizes_key());
     }
     return guard;
   }
 
   std::optional<IngestReceipt> commit_files(IngestSession& session) {
-    if (has_batch_id() && !request_.skips_stored_files) mark_grown_files(selection_.files, registry_);
     CommitConditions conditions{.skips_stored_files = request_.skips_stored_files};
     conditions.modification_time =
         std::ranges::max(selection_.files | std::views::transform([](const TrackedFile& file) {
                            return file.status ? file.status->modification_time : INT64_MAX;
                          }));
-    if (request_.skips_stored_files) conditions.guard = make_guard(registry_);
-    if (request_.skips_stored_files || has_batch_id()) return session.commit_batch(describe_provenance(), conditions);
-    check_files_differ(selection_.files);
+    const auto commit_batch = [&](const RegistryView& registry) {
+      conditions.guard = make_guard(registry);
+      return session.commit_batch(describe_provenance(registry), conditions);
+    };
+    if (request_.skips_stored_files) return commit_batch(registry_);
+    if (!has_batch_id()) check_files_differ(selection_.files);
     // The input may include a pipe, so only the check is repeated. Each repetition follows another ingest's commit.
     while (true) {
       RegistryView registry(cluster_, request_.dataset);
-      check_files_not_grown(selection_.files, registry, selection_.options, request_.thread_count);
-      conditions.guard = make_guard(registry);
-      if (const auto receipt = session.commit_batch(describe_provenance(), conditions)) return receipt;
+      if (stores_whole_files()) {
+        mark_grown_files(selection_.files, registry);
+      } else {
+        check_files_not_grown(selection_.files, registry, selection_.options, request_.thread_count);
+      }
+      if (const auto receipt = commit_batch(registry)) return receipt;
     }
   }
 

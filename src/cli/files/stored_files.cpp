@@ -11,45 +11,80 @@ namespace tercet {
 namespace {
 
 void fetch_versions(std::span<const TrackedFile> files, RegistryView& registry) {
-  std::vector<RegistryKey> keys;
+  std::vector<RegistryKey> keys = {make_text_sizes_key()};
   for (const TrackedFile& file : files) {
     if (file.status) keys.push_back(file.make_path_key());
     if (file.status && file.records.count > 0) keys.push_back(file.make_first_record_key());
   }
   evaluate_failpoint("ingest.before_version_lookup");
   registry.fetch_entries(keys);
+  keys.clear();
+  for (const TrackedFile& file : files) {
+    if (registry.find_entry(file.make_first_record_key()) != nullptr) keys.append_range(file.list_sample_keys());
+  }
+  registry.fetch_entries(keys);
 }
 
-// Returns the stored files from which `file` may have grown: the one at its path, and one that may have been rotated.
+// Returns whether a longer file may be a second one, rather than what `version` has grown into.
+bool is_unchanged_at_own_path(const FileVersion& version) {
+  const std::optional<FileStatus> status = read_file_status(version.path);
+  return status && status->hash == version.status_hash && !version.is_appended;
+}
+
+// Returns the stored files from which `file` may have grown: the one at its path, and those that start as it does.
 std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const RegistryView& registry) {
   std::vector<RegistryMatch> matches;
   if (!file.input.table_directory.empty()) return matches;  // Such a file is immutable.
-  if (const RegistryMatch* match = registry.find_entry(file.make_path_key())) matches.push_back(*match);
-  if (const RegistryMatch* match = registry.find_entry(file.make_first_record_key())) {
-    // A file that is still unchanged at its own path has not grown into another.
-    const std::optional<FileStatus> status = read_file_status(match->version.value().path);
-    if (!status || status->hash != match->version->status_hash || match->version->is_appended)
-      matches.push_back(*match);
+  std::vector<RegistryKey> keys = {file.make_path_key(), file.make_first_record_key()};
+  if (registry.find_entry(keys.back()) != nullptr) keys.append_range(file.list_sample_keys());
+  for (const RegistryKey& key : keys) {
+    if (const RegistryMatch* match = registry.find_entry(key)) matches.push_back(*match);
   }
+  const RegistryMatch* stored_match = registry.find_stored_entry(keys[1]);
+  if (stored_match != nullptr && stored_match != registry.find_entry(keys[1])) matches.push_back(*stored_match);
   return matches;
 }
 
-// Returns the versions that other files have replaced at the paths of `files`, as a rotation does.
-std::vector<RegistryMatch> list_replaced_versions(std::span<const TrackedFile> files, const RegistryView& registry) {
-  std::vector<RegistryMatch> matches;
-  for (const TrackedFile& file : files) {
-    const RegistryMatch* match = registry.find_entry(file.make_path_key());
-    if (match != nullptr && !may_start_with(file, match->version.value())) matches.push_back(*match);
+bool may_have_live_records(const RegistryMatch* match) {
+  return match != nullptr && (!match->is_undone || match->version.value().is_appended);
+}
+
+// Requires that none of `files` completes the only row of a stored file, which no record's checksum can show.
+void check_first_rows_are_new(std::span<const TrackedFile* const> files, RegistryView& registry) {
+  const RegistryMatch* sizes = registry.find_entry(make_text_sizes_key());
+  if (sizes == nullptr) return;
+  constexpr size_t kFilesPerLookup = 256;
+  for (const auto chunk : files | std::views::chunk(kFilesPerLookup)) {
+    std::map<RegistryKey, const TrackedFile*> files_by_key;
+    for (const TrackedFile* file : chunk) {
+      const std::string text = file->read_leading_text();
+      for (const uint32_t size : sizes->version.value().record_samples)
+        files_by_key[file->make_text_key(std::string_view(text).substr(0, size))] = file;
+    }
+    registry.fetch_entries(files_by_key | std::views::keys | std::ranges::to<std::vector>());
+    for (const auto& [key, file] : files_by_key) {
+      const RegistryMatch* match = registry.find_entry(key);
+      if (may_have_live_records(match) && match->version->sample_hash != file->sample_hash &&
+          match->version->first_record_checksum != file->records.first_checksum)
+        refuse_changed_record(*file, *match->version, 1);
+    }
   }
-  return matches;
+}
+
+// For a `file` that starts with no file of the registry. Returns an untracked file with which it starts.
+std::optional<RegistryMatch> check_unmatched_file(const TrackedFile& file, RegistryView& registry, bool includes_undone,
+                                                  const InputOptions& options, size_t thread_count) {
+  const RegistryMatch* match = registry.find_entry(file.make_path_key());
+  if (may_have_live_records(match) && match->version->checksum != file.records.checksum)
+    check_file_not_edited(file, *match->version, options, thread_count);
+  return find_untracked_prefix(file, registry.fetch_untracked_files(), includes_undone, options);
 }
 
 [[noreturn]] void refuse_partial_copy(const TrackedFile& file, const std::string& longer_name) {
   throw_error(ErrorCode::kInvalidInput,
               "{} may be an incomplete copy of {}, which starts with the same records, so nothing is stored; complete "
-              "or omit it, "
-              "or to store its rows anyway, ingest it alone with a new --batch-id and without --skip-stored",
-              file.input.path, longer_name);
+              "or omit it, or to store its rows anyway, {}",
+              file.input.path, longer_name, kWholeFileRemedy);
 }
 
 // Requires that `longer_file` starts with the records of none of `files`.
@@ -73,11 +108,8 @@ using FilesByStatus = std::map<uint64_t, TrackedFile>;  // By FileStatus::hash.
 // Requires that `file` is not the start of a stored file. Unless that is among `unchanged_files`, its samples decide.
 void check_not_partial_copy(const TrackedFile& file, const RegistryView& registry, const FilesByStatus& unchanged_files,
                             const InputOptions& options) {
-  if (!file.input.table_directory.empty()) return;
-  for (const RegistryKey& key : {file.make_path_key(), file.make_first_record_key()}) {
-    const RegistryMatch* match = registry.find_entry(key);
-    if (match == nullptr) continue;
-    const FileVersion& version = match->version.value();
+  for (const RegistryMatch& match : list_predecessors(file, registry)) {
+    const FileVersion& version = match.version.value();
     if (!may_be_start_of(file, version)) continue;
     if (!unchanged_files.contains(version.status_hash))
       refuse_partial_copy(file, "a file of " + describe_ingests(version));
@@ -88,27 +120,30 @@ void check_not_partial_copy(const TrackedFile& file, const RegistryView& registr
 }
 
 // Sets `stored_record_count` and `stored_checksum` of `files`, none of which has the same records as a stored file.
-void find_stored_records(std::span<TrackedFile> files, std::span<const RegistryMatch> replaced_versions,
-                         RegistryView& registry, const InputOptions& options, size_t thread_count) {
+void find_stored_records(std::span<TrackedFile> files, RegistryView& registry, const InputOptions& options,
+                         size_t thread_count) {
   std::map<uint64_t, std::vector<const TrackedFile*>> unstored_files;  // By the first record's checksum.
+  std::vector<const TrackedFile*> new_files;
   // Of two grown copies of one file, the longer continues the shorter.
   for (TrackedFile* file : sort_by_record_count(files)) {
     std::vector<const TrackedFile*>& shorter_files = unstored_files[file->records.first_checksum];
     check_not_prefixes(shorter_files, *file, options);
-    std::vector<RegistryMatch> predecessors = list_predecessors(*file, registry);
-    std::ranges::copy_if(replaced_versions, std::back_inserter(predecessors),
-                         [&](const RegistryMatch& match) { return may_start_with(*file, match.version.value()); });
-    const std::optional<RegistryMatch> prefix = find_stored_prefix(*file, std::move(predecessors), options);
+    std::optional<RegistryMatch> prefix = find_stored_prefix(*file, list_predecessors(*file, registry), options);
+    if (!prefix) prefix = check_unmatched_file(*file, registry, /*includes_undone=*/true, options, thread_count);
     if (!prefix) {
-      if (const RegistryMatch* match = registry.find_entry(file->make_path_key()))
-        check_rows_not_inserted(*file, match->version.value(), options, thread_count);
       shorter_files.push_back(file);
+      new_files.push_back(file);
       continue;
     }
+    if (is_unchanged_at_own_path(prefix->version.value()))
+      refuse_longer_file(*file, *prefix->version, prefix->version->path);
     file->stored_record_count = prefix->version->record_count;
     file->stored_checksum = prefix->version->checksum;
-    registry.assume_entry({file->make_first_record_key(), file->make_version("")});
+    const FileVersion version = file->make_version("");
+    for (const RegistryKey& key : {file->make_first_record_key(), make_sample_key(version)})
+      registry.assume_entry({key, version});
   }
+  check_first_rows_are_new(new_files, registry);
 }
 
 bool is_content_stored(const TrackedFile& file, const RegistryView& registry) {
@@ -150,9 +185,9 @@ std::map<RegistryKey, std::string> find_untracked_ingests(std::span<const Tracke
 
 // Requires that the registry would know it if records of `file` were stored from another file.
 void check_registry_covers(const TrackedFile& file, const RegistryView& registry) {
+  const int64_t untracked_time = registry.get_untracked_commit_time();
   check_input(
-      !registry.has_forgotten_ingests() || registry.get_untracked_commit_time() == 0 ||
-          file.status->modification_time > registry.get_untracked_commit_time(),
+      !registry.has_forgotten_ingests() || untracked_time == 0 || file.status->modification_time > untracked_time,
       "cannot verify whether {} is stored, since the dataset has forgotten the files of some batches that may be "
       "newer than it; omit the file, or if it is not stored, ingest it alone without --skip-stored",
       file.input.path);
@@ -208,7 +243,6 @@ std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, 
                          std::ranges::to<std::vector>());
   fetch_versions(files, registry);
   const std::map<RegistryKey, std::string> untracked_ingest_ids = find_untracked_ingests(files, registry);
-  const std::vector<RegistryMatch> replaced_versions = list_replaced_versions(files, registry);
   // This precedes the entries that the loop assumes.
   std::vector<bool> are_stored;
   are_stored.reserve(files.size());
@@ -239,13 +273,14 @@ std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, 
                                [&](const RegistryMatch& match) { return is_overtaken(file, match.version.value()); });
   });
   for (const TrackedFile& file : files) check_not_partial_copy(file, registry, unchanged_files, options);
-  find_stored_records(files, replaced_versions, registry, options, thread_count);
+  find_stored_records(files, registry, options, thread_count);
   return entries | std::views::values | std::ranges::to<std::vector>();
 }
 
 void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& registry, const InputOptions& options,
                            size_t thread_count) {
   fetch_versions(files, registry);
+  std::vector<const TrackedFile*> new_files;
   for (const TrackedFile& file : files) {
     if (!file.status || file.records.count == 0) continue;
     std::vector<RegistryMatch> predecessors = list_predecessors(file, registry);
@@ -258,10 +293,15 @@ void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& reg
     // A file that has not grown is left to the leader, which refuses it if a remembered ingest has its records.
     std::erase_if(predecessors, [&](const RegistryMatch& match) {
       const FileVersion& version = match.version.value();
+      if (version.record_count == 1 && is_unchanged_at_own_path(version)) return true;  // Two files can start alike.
       const bool has_same_length = version.record_count == file.records.count && version.size == file.status->size;
       return !version.is_appended && (match.is_undone || has_same_length || version.checksum == file.records.checksum);
     });
-    if (const std::optional<RegistryMatch> prefix = find_stored_prefix(file, std::move(predecessors), options)) {
+    std::optional<RegistryMatch> prefix = find_stored_prefix(file, std::move(predecessors), options);
+    if (!prefix) prefix = check_unmatched_file(file, registry, /*includes_undone=*/false, options, thread_count);
+    if (prefix) {
+      if (is_unchanged_at_own_path(prefix->version.value()))
+        refuse_longer_file(file, *prefix->version, prefix->version->path);
       throw_error(
           ErrorCode::kInvalidInput,
           "{} has grown: its first {} records were stored by {}, so nothing is stored; pass --skip-stored to "
@@ -269,10 +309,9 @@ void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& reg
           file.input.path, prefix->version->record_count, describe_ingests(*prefix->version),
           prefix->is_undone ? ", or if all those batches were undone, ingest it alone with a new --batch-id" : "");
     }
-    const RegistryMatch* match = registry.find_entry(file.make_path_key());
-    if (match != nullptr && (!match->is_undone || match->version.value().is_appended))
-      check_rows_not_inserted(file, match->version.value(), options, thread_count);
+    new_files.push_back(&file);
   }
+  check_first_rows_are_new(new_files, registry);
 }
 
 void mark_grown_files(std::span<TrackedFile> files, RegistryView& registry) {
@@ -280,10 +319,37 @@ void mark_grown_files(std::span<TrackedFile> files, RegistryView& registry) {
   for (TrackedFile& file : files) {
     file.may_have_grown = std::ranges::any_of(list_predecessors(file, registry), [&](const RegistryMatch& match) {
       const FileVersion& version = match.version.value();
-      return version.first_record_checksum == file.records.first_checksum &&
+      return version.first_record_checksum == file.records.first_checksum && !is_unchanged_at_own_path(version) &&
              (version.is_appended || (!match.is_undone && version.record_count < file.records.count));
     });
   }
+}
+
+std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const RegistryView& registry,
+                                            const std::string& ingest_id) {
+  std::vector<RegistryEntry> entries;
+  std::map<RegistryKey, FileVersion> latest_versions;  // By first record.
+  std::set<uint32_t> text_sizes;
+  for (const TrackedFile* file : sort_by_record_count(files)) {
+    entries.append_range(file->make_entries(ingest_id));
+    if (!file->status || file->records.count == 0) continue;
+    const auto [key, version] = entries.back();
+    if (const RegistryMatch* match = registry.find_stored_entry(key))
+      latest_versions.try_emplace(key, match->version.value());
+    FileVersion replaced = std::exchange(latest_versions[key], version.value());
+    if (replaced.record_count > 0 && replaced.checksum != file->stored_checksum &&
+        replaced.checksum != version->checksum)
+      entries.push_back({make_sample_key(replaced), std::move(replaced)});
+    const std::string& text = file->unterminated_text;
+    if (text.empty()) continue;
+    entries.push_back({file->make_text_key(text), version});
+    text_sizes.insert(text.size());
+  }
+  if (text_sizes.empty()) return entries;
+  if (const RegistryMatch* match = registry.find_entry(make_text_sizes_key()))
+    text_sizes.insert_range(match->version.value().record_samples);
+  entries.push_back({make_text_sizes_key(), FileVersion{.record_samples = {text_sizes.begin(), text_sizes.end()}}});
+  return entries;
 }
 
 }  // namespace tercet

@@ -19,4 +19,8 @@ void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& reg
 // Sets `may_have_grown` instead, for an ingest that stores the whole files anyway.
 void mark_grown_files(std::span<TrackedFile> files, RegistryView& registry);
 
+// Returns the entries for the ingest of `files`, which one of the functions above has compared with `registry`.
+std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const RegistryView& registry,
+                                            const std::string& ingest_id);
+
 }  // namespace tercet

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "catalog/digest_name.h"
+#include "formats/input/byte_stream.h"
 
 namespace tercet {
 namespace {
@@ -29,8 +30,22 @@ Duration convert_to_duration(const timespec& time) {
          std::chrono::duration_cast<Duration>(std::chrono::nanoseconds(time.tv_nsec));
 }
 
-bool has_newline_before(const std::string& path, uint64_t offset) {
-  return std::ifstream(path).seekg(static_cast<std::streamoff>(offset) - 1).get() == '\n';
+// Returns whether the first `size` bytes end as a line, a JSON value or a Parquet file does.
+bool has_terminator_before(const std::string& path, uint64_t size) {
+  std::ifstream stream(path);
+  std::string head(4, '\0');
+  stream.read(head.data(), std::ssize(head)).clear();
+  const int last = stream.seekg(static_cast<std::streamoff>(size) - 1).get();
+  return last == '\n' || head == "PAR1" || (head[0] == '{' && last == '}') || (head[0] == '[' && last == ']');
+}
+
+// Every format's first chunk has this many samples, unless the file ends before.
+constexpr size_t kMaxKeySampleCount = 8;
+
+RegistryKey hash_samples(uint64_t first_checksum, std::span<const uint32_t> samples) {
+  std::string text = format_text("samples {}", first_checksum);
+  for (const uint32_t sample : samples) text += format_text(" {}", sample);
+  return hash_key_text(text);
 }
 
 }  // namespace
@@ -62,6 +77,16 @@ uint64_t hash_file_sample(const std::string& path, uint64_t size) {
   return hash_bytes(sample, hash);
 }
 
+RegistryKey make_text_sizes_key() { return hash_key_text("text sizes"); }
+
+RegistryKey make_sample_key(const FileVersion& version) {
+  const uint64_t complete_count = version.record_count - (version.is_last_record_complete ? 0 : 1);
+  const size_t sample_count = std::bit_width(std::max<uint64_t>(complete_count, 1) - 1);
+  const std::span samples(version.record_samples);
+  return hash_samples(version.first_record_checksum,
+                      samples.first(std::min({sample_count, samples.size(), kMaxKeySampleCount})));
+}
+
 TrackedFile::TrackedFile(InputFile file, bool is_retraction)
     : input(std::move(file)),
       identity((is_retraction ? '-' : '+') + input.canonical_path),
@@ -79,6 +104,24 @@ RegistryKey TrackedFile::make_content_key() const {
 RegistryKey TrackedFile::make_path_key() const { return hash_key_text("path " + identity); }
 RegistryKey TrackedFile::make_first_record_key() const {
   return hash_key_text(format_text("first {}", records.first_checksum));
+}
+
+std::vector<RegistryKey> TrackedFile::list_sample_keys() const {
+  std::vector<RegistryKey> keys;
+  for (size_t count = 0; count <= std::min(records.samples.size(), kMaxKeySampleCount); ++count)
+    keys.push_back(hash_samples(records.first_checksum, std::span(records.samples).first(count)));
+  return keys;
+}
+
+RegistryKey TrackedFile::make_text_key(std::string_view text) const {
+  return hash_key_text(format_text("text {} {}", identity.front(), text));
+}
+
+std::string TrackedFile::read_leading_text() const {
+  constexpr size_t kMaxTextBytes = 4 * kKiB;
+  std::atomic<uint64_t> progress_bytes = 0;
+  return std::string(ByteStream::open_path(input.path, progress_bytes, /*may_be_compressed=*/!input.export_schema)
+                         ->peek_bytes(kMaxTextBytes));
 }
 
 FileVersion TrackedFile::make_version(const std::string& ingest_id) const {
@@ -107,7 +150,7 @@ std::vector<RegistryEntry> TrackedFile::make_entries(const std::string& ingest_i
   entries.push_back({.key = make_content_key()});
   if (!status) return entries;
   FileVersion version = make_version(ingest_id);
-  entries.push_back({make_path_key(), version});
+  entries.emplace_back(make_path_key(), version).version->scattered_checksums = scattered_checksums;
   if (copies.empty() && input.canonical_path.size() <= kMaxRegistryPathBytes) version.path = input.canonical_path;
   entries.push_back({make_first_record_key(), std::move(version)});
   return entries;
@@ -127,7 +170,7 @@ void sample_files(std::span<TrackedFile> files) {
   for (TrackedFile& file : files) {
     if (!file.status) continue;
     file.sample_hash = hash_file_sample(file.input.path, file.status->size);
-    file.ends_with_newline = has_newline_before(file.input.path, file.status->size);
+    file.has_terminator = has_terminator_before(file.input.path, file.status->size);
   }
 }
 

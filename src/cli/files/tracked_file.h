@@ -30,6 +30,11 @@ std::optional<FileStatus> read_file_status(const std::string& path);
 // Hashes the start and the end of the first `size` bytes of a file. Returns 0 if it has fewer.
 uint64_t hash_file_sample(const std::string& path, uint64_t size);
 
+// The `record_samples` of this key's version are the sizes of the texts of all TrackedFile::make_text_key.
+RegistryKey make_text_sizes_key();
+// Has `version` once another file with the same first record is stored.
+RegistryKey make_sample_key(const FileVersion& version);
+
 struct TrackedFile {
   // Reads the status, which must precede any reading of the content.
   TrackedFile(InputFile file, bool is_retraction);
@@ -40,14 +45,20 @@ struct TrackedFile {
   // These two have the last version that was stored from this path, and with this first record.
   RegistryKey make_path_key() const;
   RegistryKey make_first_record_key() const;
+  // Returns the keys of the other versions with which the file may start; see make_sample_key.
+  std::vector<RegistryKey> list_sample_keys() const;
+  // Has the version of a file that consisted of `text`, and whose only record may have been incomplete.
+  RegistryKey make_text_key(std::string_view text) const;
+  // Returns the first decompressed bytes.
+  std::string read_leading_text() const;
 
   FileVersion make_version(const std::string& ingest_id) const;
-  // Returns the entries that say that `records` are stored.
+  // Returns the entries that say that `records` are stored. That of the first record is the last.
   std::vector<RegistryEntry> make_entries(const std::string& ingest_id) const;
   InputFileDigest make_digest() const;
   bool has_changed() const;  // Since `status` was read.
 
-  bool is_last_record_complete() const { return is_size_exact && ends_with_newline; }
+  bool is_last_record_complete() const { return is_size_exact && has_terminator; }
   // These two omit a last record that may be incomplete.
   uint64_t get_complete_record_count() const { return records.count - (is_last_record_complete() ? 0 : 1); }
   uint64_t get_complete_checksum() const {
@@ -58,9 +69,11 @@ struct TrackedFile {
   std::string identity;              // The path, and what else makes its records those of another file.
   std::optional<FileStatus> status;  // Absent for a pipe.
   uint64_t sample_hash = 0;
-  bool ends_with_newline = false;
+  bool has_terminator = false;
   FileRecords records;
-  bool is_size_exact = false;       // `status` still held after `records` were read.
+  std::string unterminated_text;              // The leading text, if the file has one record, which may be incomplete.
+  std::vector<uint64_t> scattered_checksums;  // Ascending; see FileVersion.
+  bool is_size_exact = false;                 // `status` still held after `records` were read.
   std::vector<TrackedFile> copies;  // The other files of this ingest that had the same records, and are skipped.
   // Of the first records, which earlier ingests have stored.
   uint64_t stored_record_count = 0;
@@ -68,7 +81,7 @@ struct TrackedFile {
   bool may_have_grown = false;  // All records are stored now, although an earlier ingest may have the first ones.
 };
 
-// Sets `sample_hash` and `ends_with_newline`, which must precede the reading of the records.
+// Sets `sample_hash` and `has_terminator`, which must precede the reading of the records.
 void sample_files(std::span<TrackedFile> files);
 std::vector<TrackedFile*> sort_by_record_count(std::span<TrackedFile> files);
 

@@ -138,6 +138,15 @@ std::vector<IndexEntry> IngestIndex::read_pages(Lock& lock, const std::string& d
   return entries;
 }
 
+std::vector<IndexEntry> IngestIndex::read_shard(Lock& lock, const std::string& dataset, uint64_t hash) {
+  const IngestHistory& ingests = catalog_.get_catalog().get_dataset(dataset).ingests;
+  const IndexShard shard = ingests.get_shard(hash);
+  const uint64_t forgotten_count = ingests.forgotten_count;
+  std::vector<IndexEntry> buffered = list_buffered_entries(ingests, shard.layout.first_hash, shard.layout.last_hash);
+  return merge_entries(std::move(buffered),
+                       read_pages(lock, dataset, shard.file.info.id, 0, shard.layout.page_count, 0), forgotten_count);
+}
+
 IndexShard IngestIndex::write_shard(Lock& lock, SegmentId id, ShardLayout layout, std::span<const IndexEntry> entries) {
   IndexShard shard{.layout = layout};
   if (entries.empty()) return shard;

@@ -13,6 +13,9 @@ class IngestIndex {
   IngestIndex(CatalogService& catalog, ReplicaMap& replicas, PlacementService& placement, UploadTable& uploads,
               const Credentials& credentials);
 
+  // Returns the remembered entries in the range of the shard of `hash`. Releases `lock` while it waits for workers.
+  std::vector<IndexEntry> read_shard(Lock& lock, const std::string& dataset, uint64_t hash);
+
  private:
   friend class IngestLookup;
 

@@ -44,6 +44,23 @@ ReadRegistryRequest::Response RegistryService::read_entries(const ReadRegistryRe
   return response;
 }
 
+ListUntrackedIngestsRequest::Response RegistryService::list_untracked_ingests(
+    const ListUntrackedIngestsRequest& request) {
+  Lock lock = catalog_.lock_for_serving();
+  const Dataset* dataset = catalog_.get_catalog().find_dataset(request.dataset);
+  if (dataset == nullptr) return {};
+  const IngestHistory& ingests = dataset->ingests;
+  const int64_t commit_time = ingests.untracked_commit_time.value_or(ingests.last_commit_time);
+  ListUntrackedIngestsRequest::Response response{.next_hash =
+                                                     ingests.get_shard(request.first_hash).layout.last_hash + 1};
+  for (auto& [key, value] : index_.read_shard(lock, request.dataset, request.first_hash)) {
+    if (auto* file = std::get_if<IngestedFile>(&value.content)) response.files.push_back(std::move(*file));
+    const auto* ingest = std::get_if<IngestRecord>(&value.content);
+    if (ingest != nullptr && ingest->commit_time <= commit_time) response.are_undone[ingest->id] = ingest->is_undone;
+  }
+  return response;
+}
+
 EmptyMessage RegistryService::write_entries(const WriteRegistryRequest& request) {
   check_input(request.entries.size() <= kMaxRegistryRequestSize, "a request is limited to {} entries",
               kMaxRegistryRequestSize);

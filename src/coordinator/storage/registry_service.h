@@ -10,6 +10,7 @@ class RegistryService {
   RegistryService(CatalogService& catalog, IngestIndex& index) : catalog_(catalog), index_(index) {}
 
   ReadRegistryRequest::Response read_entries(const ReadRegistryRequest& request);
+  ListUntrackedIngestsRequest::Response list_untracked_ingests(const ListUntrackedIngestsRequest& request);
   EmptyMessage write_entries(const WriteRegistryRequest& request);
 
  private:
