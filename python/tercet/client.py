@@ -111,7 +111,7 @@ class Client:
 
         `skip_stored` leaves out the files that the dataset has already.
         `options` are those of `tercet ingest`, with underscores: timezone="Europe/Paris", keep=["src_as"],
-        map={"bytes": "octets"} or allow_truncated=True.
+        map={"bytes": "octets"}, sort_key=["dst_addr"] or allow_truncated=True.
         """
         path_list = [paths] if isinstance(paths, str | os.PathLike) else paths
         arguments = [dataset, *(os.fspath(path) for path in path_list)]
@@ -131,6 +131,11 @@ class Client:
     def expire_records(self, dataset: str, *, before: str | date) -> dict[str, Any]:
         """Remove the records whose time is earlier than `before`, which is in UTC unless it has an offset."""
         return self._run_command(["dataset", "expire"], [dataset], {"before": before})
+
+    def set_sort_key(self, dataset: str, columns: str | Sequence[str] | None) -> dict[str, Any]:
+        """Order the dataset's later segments by `columns`. With None or no column, they keep the order of arrival."""
+        text = columns if isinstance(columns, str) else ",".join(columns or ["none"])
+        return self._run_command(["dataset", "set-sort-key"], [dataset, text])
 
     def run_batch(
         self,

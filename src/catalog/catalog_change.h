@@ -4,6 +4,7 @@
 #include "catalog/dataset_group.h"
 #include "catalog/dataset_upload.h"
 #include "catalog/ingest_index_file.h"
+#include "storage/sort_key.h"
 
 namespace tercet {
 
@@ -74,6 +75,8 @@ struct CommitIngest {
   IngestProvenance provenance;
   RecordSummary summary;
   std::vector<DatasetGroup> groups;
+  SinceVersion<6> since_version_6;
+  std::optional<SortKey> sort_key;  // Of a dataset that this ingest creates.
 };
 // Compaction, expiry, undo or the restoration of an ingest.
 struct ReplaceGroups {
@@ -166,12 +169,17 @@ struct WriteRegistry {
   std::string dataset;
   std::vector<RegistryEntry> entries;
 };
+struct SetSortKey {
+  static constexpr FeatureVersion kSinceVersion = 6;
+  std::string dataset;
+  SortKey sort_key;
+};
 
 // The order of the alternatives is part of the stored format.
 using CatalogChange =
     std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups, DropDataset,
                  PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput, StorageSettings, SetRecorders,
                  CopysetTable, RenameOutput, OperationReceipt, RegisterWorker, RemoveWorker, SetRetentionTime,
-                 StartSequence, RaiseFeatureVersion, WriteRegistry>;
+                 StartSequence, RaiseFeatureVersion, WriteRegistry, SetSortKey>;
 
 }  // namespace tercet

@@ -199,6 +199,7 @@ bool Dataset::is_readable(uint64_t sequence) const {
 
 DatasetSnapshot Dataset::make_snapshot(uint64_t sequence) const {
   DatasetSnapshot snapshot{.schema = schema, .sequence = sequence, .watermark = get_watermark(sequence)};
+  snapshot.sort_key_words = list_sort_key_words(schema, get_sort_key());
   const auto select_visible = std::views::filter(
       [&](const auto& item) { return item.added_sequence <= sequence && sequence < item.removed_sequence; });
   if (sequence >= truncation_sequence)

@@ -97,6 +97,10 @@ struct Dataset {
   // The ingests with a lower ordinal may have one digest of their whole input, as release 0.1.0 stored it.
   uint64_t single_digest_ingest_count = 0;
 
+  SinceVersion<6> since_version_6;
+  std::optional<SortKey> sort_key;  // Absent for the schema's default.
+
+  SortKey get_sort_key() const { return sort_key ? *sort_key : get_default_sort_key(schema); }
   Word get_watermark(uint64_t sequence = kNeverRemoved) const;
   bool has_single_digests() const { return ingests.forgotten_count < single_digest_ingest_count; }
   bool is_readable(uint64_t sequence) const;

@@ -51,7 +51,8 @@ struct ChangeApplier {
       catalog.datasets.emplace(change.dataset, Dataset{.schema = change.schema,
                                                        .replica_count = change.replica_count,
                                                        .created_sequence = sequence,
-                                                       .ingests = {.hash_seed = catalog.position.history_hash}});
+                                                       .ingests = {.hash_seed = catalog.position.history_hash},
+                                                       .sort_key = change.sort_key});
     }
     catalog.open_uploads.erase(change.ingest.upload);
     const int64_t time = catalog.retention_time.value_or(change.ingest.commit_time);
@@ -87,6 +88,8 @@ struct ChangeApplier {
   void operator()(const WriteRegistry& change) const {
     get_dataset(change.dataset).ingests.write_registry(change.entries, catalog.position.index);
   }
+
+  void operator()(const SetSortKey& change) const { get_dataset(change.dataset).sort_key = change.sort_key; }
 
   void operator()(const CommitOutput& change) const {
     catalog.outputs[change.output_id] = change.parts;

@@ -21,6 +21,8 @@ DatasetGroup summarize_members(GroupId id, std::span<const GroupMember> members)
     info.retraction_count += member.info.retraction_count;
     info.time_bounds = merge_bounds(info.time_bounds, member.time_bounds);
     info.digest += hash_member_id(member.info.id);
+    info.sort_key_id = member.info.sort_key_id;
+    info.sorted_run_count += member.info.sorted_run_count;
     group.run_count += member.runs.size();
     for (const RowRun& run : member.runs) {
       group.ingest_sequences = {.first = std::min(group.ingest_sequences.first, run.sequence),

@@ -79,13 +79,15 @@ struct OpenUploadRequest {
     Word watermark = 0;
     uint64_t other_record_count = 0;  // Of the dataset and of its other open uploads.
     std::vector<PlacementOffer> offers;
+    std::vector<uint32_t> sort_key_words;
   };
   std::string dataset;
   std::string ingest_id;
   Schema schema;
   uint32_t replica_count = 0;  // 0 for the dataset's.
   uint64_t estimated_record_count = 0;
-  bool has_explicit_id = true;  // If not, a file that a live ingest has stored is refused.
+  bool has_explicit_id = true;                       // If not, a file that a live ingest has stored is refused.
+  std::optional<std::vector<std::string>> sort_key;  // Absent for the dataset's, or else the schema's default.
 };
 
 // Renews the lease, and places `segment_count` more segments.

@@ -1,10 +1,12 @@
-// tercet dataset list|describe|undo|expire|compact|drop, and tercet storage status|configure.
+// tercet dataset list|describe|undo|expire|compact|set-sort-key|drop, and tercet storage status|configure.
 
 #include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/join.hpp>
 
 #include "base/hash.h"
 #include "base/units.h"
 #include "cli/command.h"
+#include "cli/sort_key_option.h"
 #include "cli/terminal.h"
 #include "cli/utf8_check.h"
 #include "rpc/http.h"
@@ -19,12 +21,14 @@ struct DatasetArguments {
   bool is_future_allowed = false;
   bool is_emptying_allowed = false;
   bool is_net = false;
+  std::optional<std::vector<std::string>> sort_key;
 };
 
 std::string get_dataset_target(const std::string& name) { return "/v1/datasets/" + encode_url_component(name); }
 
 std::string format_field(const std::string& name, const Json& value) {
   if (value.is_null()) return "-";
+  if (name == "sort_key") return value.empty() ? "none" : boost::join(value.get<std::vector<std::string>>(), ",");
   if (name.ends_with("_bytes")) return format_byte_size(value.get<double>());
   return value.is_string() ? value.get<std::string>() : format_json(value);
 }
@@ -43,7 +47,7 @@ std::string format_objects(const Json& objects, const std::vector<std::pair<std:
 std::string format_scalar_fields(const Json& object) {
   std::vector<std::vector<std::string>> rows;
   for (const auto& [name, value] : object.items()) {
-    if (value.is_primitive()) rows.push_back({name, format_field(name, value)});
+    if (value.is_primitive() || name == "sort_key") rows.push_back({name, format_field(name, value)});
   }
   return format_table(rows);
 }
@@ -88,7 +92,7 @@ void print_snapshot_holders(CommandContext& context, const std::string& dataset,
       batch_ids.size(), batch_ids.back()));
 }
 
-void run_operation(CommandContext& context, const std::string& name, std::string_view verb, Json body) {
+Json wait_for_operation(CommandContext& context, const std::string& name, std::string_view verb, Json body) {
   body["request_id"] = generate_random_id();
   body["created_sequence"] = context.get_cluster().call_api("GET", get_dataset_target(name)).at("created_sequence");
   ProgressLine progress;
@@ -101,6 +105,11 @@ void run_operation(CommandContext& context, const std::string& name, std::string
   }
   progress.erase_line();
   result.erase("is_finished");
+  return result;
+}
+
+void run_operation(CommandContext& context, const std::string& name, std::string_view verb, Json body) {
+  const Json result = wait_for_operation(context, name, verb, std::move(body));
   if (result.at("removed_record_count") != 0) print_snapshot_holders(context, name, result.at("sequence"));
   context.print_result(result, format_text("Removed {} records from {} at sequence {}\n",
                                            result.at("removed_record_count").get<uint64_t>(),
@@ -126,6 +135,14 @@ void drop_dataset(CommandContext& context, const DatasetArguments& arguments) {
 
 void compact_dataset(CommandContext& context, const DatasetArguments& arguments) {
   run_operation(context, arguments.name, "compact", {{"net", arguments.is_net}});
+}
+
+void set_sort_key(CommandContext& context, const DatasetArguments& arguments) {
+  const Json document = {{"sort_key", arguments.sort_key.value()}};
+  wait_for_operation(context, arguments.name, "set-sort-key", document);
+  context.print_result(document,
+                       format_text("The sort key of {} is now {}\n", escape_control_characters(arguments.name),
+                                   format_field("sort_key", document["sort_key"])));
 }
 
 void show_storage_status(CommandContext& context) {
@@ -172,6 +189,9 @@ void add_dataset_commands(CLI::App& app, CommandContext& context) {
   add_command("compact", "Merge small segments now", compact_dataset)
       ->add_flag("--net", arguments->is_net,
                  "Cancel retractions against equal records instead; this ends undo for earlier batches");
+  add_sort_key_option(*add_command("set-sort-key", "Change the order in which later segments are stored", set_sort_key),
+                      "columns", arguments->sort_key, "Comma-separated columns, or none for the order of arrival")
+      ->required();
   add_command("drop", "Delete a dataset", drop_dataset);
 
   CLI::App* storage = app.add_subcommand("storage", "Show disk use and change storage settings")->require_subcommand(1);

@@ -26,6 +26,7 @@ constexpr auto kExamples = std::to_array<std::string_view>({
     "dataset undo flows day-2026-01-05",
     "dataset expire flows --before 2026-01-01",
     "dataset compact links --net",
+    "dataset set-sort-key flows dst_addr,src_addr",
     "dataset drop flows",
     "storage status",
     "storage configure repair_grace_seconds=600",

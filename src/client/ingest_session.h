@@ -15,6 +15,7 @@ struct IngestOptions {
   bool has_explicit_batch_id = true;    // If not, the leader refuses a file that a live ingest has stored.
   // A segment stays in memory until it is durable, so that any replica can be replaced. All threads share this limit.
   size_t open_segment_bytes = 128 * kMiB;
+  std::optional<std::vector<std::string>> sort_key;  // Absent for the dataset's, or else the schema's default.
 };
 
 struct IngestReceipt {

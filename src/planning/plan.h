@@ -62,6 +62,10 @@ struct DatasetProfile {
   std::optional<Word> watermark;  // Records below this time have expired.
   std::vector<TimeBucketProfile> time_buckets;
   Word truncation_watermark = 0;  // Records below this time have expired without being folded.
+  std::vector<uint32_t> sort_key_words;
+  // Of the segments that are ordered by `sort_key_words`.
+  uint64_t ordered_record_count = 0;
+  uint64_t sorted_run_count = 0;
 };
 
 struct StageSpec {

@@ -30,6 +30,8 @@ class BlockView {
   virtual const Word* get_words(size_t word) = 0;
   // Returns bounds that hold for every row, without decoding. They need not be tight.
   virtual WordBounds get_bounds(size_t /*word*/) const { return {}; }
+  // Returns false only if no row has `value` in `word`, without decoding.
+  virtual bool may_contain_value(size_t /*word*/, Word /*value*/) const { return true; }
 };
 
 // A block that owns its words.

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/feature_version.h"
 #include "base/file.h"
 #include "record/block.h"
 
@@ -21,6 +22,10 @@ struct SegmentInfo {
   uint64_t size = 0;  // Of the file, in bytes.
   uint64_t record_count = 0;
   uint64_t retraction_count = 0;
+  SinceVersion<6> since_version_6;
+  // An *ordered* segment is a sequence of *sorted runs*, in each of which the rows ascend. See sort_key.h.
+  uint32_t sort_key_id = 0;  // 0 if the segment is unordered.
+  uint32_t sorted_run_count = 0;
 };
 
 // Receives a sequence of records. Calls must not overlap, but may come from different threads.

@@ -26,11 +26,16 @@ struct GroupInfo {
   uint64_t retraction_count = 0;
   WordBounds time_bounds;  // Of the word that find_time_word returns; meaningless if the schema has none.
   uint64_t digest = 0;     // The sum of hash_member_id over the members.
+  SinceVersion<6> since_version_6;
+  uint32_t sort_key_id = 0;  // Of every member.
+  uint32_t sorted_run_count = 0;
 
   // Returns whether the group is one segment file, without a member list.
   bool is_single_segment() const { return member_count == 1 && digest == hash_member_id(id); }
   // Valid if is_single_segment.
-  SegmentInfo get_segment() const { return {id, size, record_count, retraction_count}; }
+  SegmentInfo get_segment() const {
+    return {id, size, record_count, retraction_count, {}, sort_key_id, sorted_run_count};
+  }
 };
 
 constexpr GroupInfo make_single_segment_group(const SegmentInfo& info, WordBounds time_bounds = {}) {
@@ -40,7 +45,9 @@ constexpr GroupInfo make_single_segment_group(const SegmentInfo& info, WordBound
           .record_count = info.record_count,
           .retraction_count = info.retraction_count,
           .time_bounds = time_bounds,
-          .digest = hash_member_id(info.id)};
+          .digest = hash_member_id(info.id),
+          .sort_key_id = info.sort_key_id,
+          .sorted_run_count = info.sorted_run_count};
 }
 
 // Consecutive members of a group. Every replica lists the members in the same order.
@@ -63,9 +70,10 @@ struct DatasetSnapshot {
   Schema schema;
   uint64_t sequence = 0;
   RecordSummary summary;
-  std::vector<GroupInfo> groups;  // Ascending by ID, and so in the same order on every leader.
-  Word watermark = 0;             // As of `sequence`; 0 if nothing had expired.
-  Word truncation_watermark = 0;  // Records below this time have expired without being folded.
+  std::vector<GroupInfo> groups;         // Ascending by ID, and so in the same order on every leader.
+  Word watermark = 0;                    // As of `sequence`; 0 if nothing had expired.
+  Word truncation_watermark = 0;         // Records below this time have expired without being folded.
+  std::vector<uint32_t> sort_key_words;  // Of the current sort key, which takes no sequence.
 };
 
 // A worker's statement that it has fsynced a segment.

@@ -3,9 +3,13 @@
 #pragma once
 
 #include "record/filter.h"
+#include "storage/sort_key.h"
 #include "task/task.h"
 
 namespace tercet {
+
+// Whether a consumer reads the segments that are ordered by its declaration's `sort_key_words`, or all the others.
+enum class SegmentSelection : uint8_t { kAll, kOrdered, kUnordered };
 
 struct ScanDeclaration {
   BlockKind block_kind = BlockKind::kRecords;
@@ -14,12 +18,18 @@ struct ScanDeclaration {
   std::vector<uint32_t> words;
   // At least one; an empty expression selects every row. A block in which none selects a row may be skipped.
   std::vector<std::string> filters;
+  SegmentSelection segments = SegmentSelection::kAll;  // The others are skipped, but count in the task's coverage.
+  std::vector<uint32_t> sort_key_words;
+  SortKeyRange range;  // Needs kOrdered and BlockKind::kRecords. Only the blocks that may have rows in it are read.
 };
 
 struct ScannedBlock {
   BlockView* block = nullptr;
   SegmentId segment_id = 0;
   uint64_t first_row = 0;  // The index of the block's first row among the segment's rows of its kind.
+  // The rows of `block` that are in the declared range; at least one. The filters also cover the other rows.
+  size_t begin_row = 0;
+  size_t end_row = 0;
 };
 
 // The results of one consumer's filters for the current block, by their index in its declaration. See FilterSet.

@@ -9,8 +9,10 @@
 #include "cli/files/ingest_files.h"
 #include "cli/files/input_arguments.h"
 #include "cli/files/stored_devices.h"
+#include "cli/sort_key_option.h"
 #include "cli/terminal.h"
 #include "record/value.h"
+#include "storage/sort_key.h"
 
 namespace tercet {
 namespace {
@@ -140,6 +142,7 @@ void preview_input(const IngestArguments& arguments, CommandContext& context) {
     return print_outcome({.skipped_file_count = selection.skipped_file_count}, arguments.dataset, context);
   DigestingReader reader(selection.options, selection.files, selection.listing);
   const Schema& schema = reader.get_schema();
+  if (arguments.sort_key) parse_sort_key(schema, *arguments.sort_key);
   Json records = Json::array();
   // One thread keeps the records in input order.
   const std::optional<InputReport> report = reader.read_new_records(1, [&](Block& block) {
@@ -199,6 +202,8 @@ void add_ingest_command(CLI::App& app, CommandContext& context) {
                    "Store only the files that are not stored yet, and the new rows of those that have grown");
   command.add_flag("--retract", arguments->input.is_retraction, "Negate the sign of every record");
   command.add_option("--replicas", arguments->replica_count, "Copies of each segment, at least 2");
+  add_sort_key_option(command, "--sort-key", arguments->sort_key,
+                      "Storage order of a new dataset; by default, the 5-tuple of flows");
   command.add_option("--threads", arguments->thread_count, "Reader threads; by default, one per CPU")
       ->check(CLI::Range(size_t{1}, kMaxIngestThreadCount));
   command.add_flag("--dry-run", arguments->is_dry_run,

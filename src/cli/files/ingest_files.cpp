@@ -46,7 +46,8 @@ class IngestAttempt {
                                      .replica_count = request_.replica_count,
                                      .estimated_record_count = reader.estimate_record_count(),
                                      .has_explicit_batch_id = has_batch_id(),
-                                     .open_segment_bytes = reader.choose_open_segment_bytes()});
+                                     .open_segment_bytes = reader.choose_open_segment_bytes(),
+                                     .sort_key = request_.sort_key});
     auto report =
         reader.read_new_records(request_.thread_count, [&](Block& block) { return session.append_block(block); });
     if (!report || (request_.skips_stored_files && !is_selection_current(selected_records))) return std::nullopt;

@@ -12,6 +12,7 @@ struct IngestRequest {
   std::optional<uint32_t> replica_count;
   size_t thread_count = 1;
   bool skips_stored_files = false;
+  std::optional<std::vector<std::string>> sort_key;
 };
 
 // Returns the names and types of the columns.

@@ -5,6 +5,7 @@
 
 #include "coordinator/space/disk_reports.h"
 #include "coordinator/storage_service.h"
+#include "storage/sort_key.h"
 #include "task/worker_memory.h"
 
 namespace tercet {
@@ -114,11 +115,16 @@ DatasetProfiles measure_dataset_profiles(const DatasetSnapshots& snapshots) {
         .schema = snapshot->schema, .summary = snapshot->summary, .time_buckets = summarize_times(*snapshot)};
     profile.truncation_watermark = snapshot->truncation_watermark;
     if (snapshot->watermark != 0) profile.watermark = snapshot->watermark;
+    profile.sort_key_words = snapshot->sort_key_words;
+    const uint32_t sort_key_id = hash_sort_key(profile.sort_key_words);
     for (const GroupInfo& group : snapshot->groups) {
       profile.record_count += group.record_count;
       profile.retraction_count += group.retraction_count;
       profile.stored_bytes += group.size;
       profile.segment_count += group.member_count;
+      if (sort_key_id == 0 || group.sort_key_id != sort_key_id) continue;
+      profile.ordered_record_count += group.record_count;
+      profile.sorted_run_count += group.sorted_run_count;
     }
   }
   return profiles;

@@ -94,14 +94,15 @@ class CompactionPlanner {
   }
 
   void plan_group_merges(std::span<const DatasetGroup* const> groups, CompactionPlan& plan) const {
-    // By copyset, holders, replica count and time bucket.
-    boost::unordered_flat_map<std::tuple<uint32_t, uint64_t, uint32_t, std::pair<int, uint64_t>>, Merge> merges;
+    // By copyset, holders, replica count, sort key and time bucket.
+    boost::unordered_flat_map<std::tuple<uint32_t, uint64_t, uint32_t, uint32_t, std::pair<int, uint64_t>>, Merge>
+        merges;
     for (const DatasetGroup* group : groups) {
       if (group->info.record_count >= group_row_count_) continue;
       const std::optional<uint64_t> holder_hash = hash_settled_holders(group->info.id, plan);
       if (!holder_hash) continue;
       Merge& merge = merges[{replicas_.get_copyset_index(group->info.id, group->placement), *holder_hash,
-                             group->placement.replica_count, get_group_bucket(*group)}];
+                             group->placement.replica_count, group->info.sort_key_id, get_group_bucket(*group)}];
       if (!merge.has_room(*group, group_row_count_, kMaxGroupMemberCount)) merge.finish_merge(plan.group_merges);
       merge.add_group(*group);
     }

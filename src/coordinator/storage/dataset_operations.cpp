@@ -142,6 +142,11 @@ Json DatasetOperations::drop_dataset(const OperationScope& scope, uint64_t creat
   return record_change(scope, record_count);
 }
 
+Json DatasetOperations::set_sort_key(const OperationScope& scope, std::span<const std::string> column_names) {
+  catalog_.append_change(SetSortKey{scope.dataset, parse_sort_key(get_dataset(scope).schema, column_names)});
+  return record_change(scope, 0);
+}
+
 Json DatasetOperations::undo_ingest(const OperationScope& scope, const std::string& ingest_id) {
   const std::optional<IndexEntry> entry = IngestLookup(index_, scope.lock, scope.dataset).find_ingest(ingest_id);
   const Dataset& dataset = get_dataset(scope);

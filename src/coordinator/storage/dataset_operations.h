@@ -41,6 +41,8 @@ class DatasetOperations {
   Json drop_dataset(const OperationScope& scope, uint64_t created_sequence);
   Json undo_ingest(const OperationScope& scope, const std::string& ingest_id);
   Json expire_records(const OperationScope& scope, const ExpiryRequest& request);
+  // Applies to later segments, and takes no sequence.
+  Json set_sort_key(const OperationScope& scope, std::span<const std::string> column_names);
   Json compact_groups(const OperationScope& scope);
   // Cancels each retraction against an equal record.
   Json net_records(const OperationScope& scope);

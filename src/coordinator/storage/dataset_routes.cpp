@@ -68,7 +68,8 @@ Json summarize_dataset(const std::string& name, const Dataset& dataset) {
           {"first_time", has_times ? format_time(totals.time_bounds.minimum) : Json()},
           {"last_time", has_times ? format_time(totals.time_bounds.maximum) : Json()},
           {"watermark", dataset.get_watermark() != 0 ? format_time(dataset.get_watermark()) : Json()},
-          {"timezone", dataset.timezone.empty() ? Json() : Json(dataset.timezone)}};
+          {"timezone", dataset.timezone.empty() ? Json() : Json(dataset.timezone)},
+          {"sort_key", list_sort_key_names(dataset.schema, dataset.get_sort_key())}};
 }
 
 Json describe_dataset(const std::string& name, const Dataset& dataset) {
@@ -188,6 +189,11 @@ void add_dataset_operations(HttpServer& server, CatalogService& catalog, Operati
                                         .is_emptying_allowed = get_flag(body, "allow_empty")};
                   return operations.expire_records(scope, request);
                 });
+  add_operation("set-sort-key", {"sort_key"}, [&](const OperationScope& scope, const Json& body) {
+    const Json& names = get_field(body, "sort_key", Json::value_t::array);
+    check_input(std::ranges::all_of(names, &Json::is_string), "field \"sort_key\" must be an array of column names");
+    return operations.set_sort_key(scope, names.get<std::vector<std::string>>());
+  });
   add_operation("compact", {"net"}, [&](const OperationScope& scope, const Json& body) {
     return get_flag(body, "net") ? operations.net_records(scope) : operations.compact_groups(scope);
   });

@@ -33,6 +33,17 @@ void validate_ingest(const OpenUploadRequest& request) {
   parse_schema(format_schema(request.schema));
 }
 
+SortKey resolve_sort_key(const Dataset* dataset, const OpenUploadRequest& request) {
+  SortKey default_key = dataset == nullptr ? get_default_sort_key(request.schema) : dataset->get_sort_key();
+  if (!request.sort_key) return default_key;
+  SortKey key = parse_sort_key(request.schema, *request.sort_key);
+  check_input(dataset == nullptr || key == default_key,
+              "dataset \"{}\" has the sort key {}, not {}; omit --sort-key, or first run `tercet dataset set-sort-key`",
+              request.dataset, format_json(list_sort_key_names(request.schema, default_key)),
+              format_json(*request.sort_key));
+  return key;
+}
+
 void validate_commit(const CommitUploadRequest& request) {
   validate_ingest(request.ingest);
   std::set<GroupId> ids;

@@ -7,6 +7,8 @@
 namespace tercet {
 
 void validate_ingest(const OpenUploadRequest& request);
+// `dataset` is null if the ingest creates it. Throws kInvalidInput if `request` names another sort key than it has.
+SortKey resolve_sort_key(const Dataset* dataset, const OpenUploadRequest& request);
 void validate_commit(const CommitUploadRequest& request);
 void validate_registry_entries(std::span<const RegistryEntry> entries);
 // Requires that `request` does not rely on file digests that `dataset` lacks.

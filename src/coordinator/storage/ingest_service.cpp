@@ -140,7 +140,8 @@ OpenUploadRequest::Response IngestService::open_upload(const OpenUploadRequest& 
       .lease_milliseconds = 1000 * catalog_.get_catalog().settings.upload_lease_seconds,
       .worker_count = static_cast<uint32_t>(worker_count),
       .copy_count = static_cast<uint32_t>(get_acknowledged_copy_count()),
-      .watermark = get_ingest_watermark(dataset)};
+      .watermark = get_ingest_watermark(dataset),
+      .sort_key_words = list_sort_key_words(request.schema, resolve_sort_key(dataset, request))};
   response.upload = acquire_upload(lock);
   catalog_.check_serving();
   open_ingests_[response.upload] = {.dataset = request.dataset,
@@ -268,6 +269,7 @@ CommitIngest IngestService::describe_ingest(const CommitUploadRequest& request, 
                                  .input_checksum = request.input_checksum},
                       .provenance = std::move(provenance),
                       .summary = request.summary};
+  if (ingest.sort_key) change.sort_key = parse_sort_key(ingest.schema, *ingest.sort_key);
   for (const UploadedGroup& group : request.groups) {
     change.groups.push_back({.info = group.info, .placement = group.placement});
     change.groups.back().placement.replica_count = change.replica_count;
