@@ -171,8 +171,22 @@ def check_fingerprint(record_count: int, fingerprint: int, expected: Document) -
     check_condition(fingerprint == expected["fingerprint"], "the exported rows are not the selected records")
 
 
+def check_day_partition(dataset: Dataset, job: Document, directory: Path) -> tuple[int, int]:
+    """Return the row count and fingerprint of a partition of a job whose `partition_by` is [COLUMN/1d]."""
+    [term] = job["partition_by"]
+    name, paths = term.removesuffix("/1d"), list_parts(directory)
+    days = pc.floor_temporal(pq.read_table(paths, columns=[name], partitioning=None)[name], unit="day").unique()
+    expected_names = [f"{name}_bin={day:%Y-%m-%d}T00%3A00%3A00.000Z" for day in days.to_pylist()]
+    check_equal("the partition's name", [directory.name], expected_names)
+    return check_parts(dataset, job, paths)[:2]
+
+
 def check_sorted_output(dataset: Dataset, job: Document, part_count: int, directory: Path, expected: Document) -> None:
     check_condition((directory / "_manifest.json").is_file(), f"{directory} has no _manifest.json")
+    if job.get("partition_by"):
+        sums = [check_day_partition(dataset, job, path) for path in directory.glob("*=*")]
+        check_fingerprint(sum(count for count, _ in sums), sum(fingerprint for _, fingerprint in sums), expected)
+        return
     paths = list_parts(directory)
     check_part_names([path.name for path in paths], part_count)
     record_count, fingerprint, _ = check_parts(dataset, job, paths)

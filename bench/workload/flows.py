@@ -121,21 +121,33 @@ def resolve_retractions(
 def build_flow_table(
     seed: int, record_count: int, file_index: int, distribution: FlowDistribution = DISTRIBUTIONS["nightly"]
 ) -> pa.Table:
-    random = CounterRandom(seed)
     first_index = file_index * RECORDS_PER_FILE
     positions = np.arange(first_index, min(first_index + RECORDS_PER_FILE, record_count))
-    indexes, signs = resolve_retractions(random, positions, record_count, distribution.records_per_retraction)
+    return build_flows(seed, record_count, positions, distribution)
+
+
+def build_flows(
+    seed: int,
+    day_record_count: int,
+    positions: Int64Array,
+    distribution: FlowDistribution = DISTRIBUTIONS["nightly"],
+    host_day_count: int = 1,
+) -> pa.Table:
+    """Return the records at `positions` of the arrival order. The number of hosts suits `host_day_count` days."""
+    random = CounterRandom(seed)
+    indexes, signs = resolve_retractions(random, positions, day_record_count, distribution.records_per_retraction)
 
     # The record rate peaks at 12:00 and is lowest at 00:00. Export delay is up to 30 seconds.
-    progress = indexes / record_count
+    days, day_indexes = np.divmod(indexes, day_record_count)
+    progress = day_indexes / day_record_count
     day_fractions = progress + 0.35 * np.sin(2 * np.pi * progress) / (2 * np.pi)
-    start_times = DAY_START_MS + (day_fractions * (DAY_MS - 30_000)).astype(np.int64)
+    start_times = DAY_START_MS + days * DAY_MS + (day_fractions * (DAY_MS - 30_000)).astype(np.int64)
     start_times += random.draw_integer("export_delay", indexes, 30_000)
 
     is_hot_key = random.draw_uniform("hot_key", indexes) < distribution.hot_key_fraction
     ipv6_fraction = distribution.ipv6_fraction / (1 - distribution.hot_key_fraction)  # The hot key is IPv4.
     is_ipv6 = (random.draw_uniform("ipv6", indexes) < ipv6_fraction) & ~is_hot_key
-    host_count = max(record_count // distribution.records_per_host, 1000)
+    host_count = max(host_day_count * day_record_count // distribution.records_per_host, 1000)
     src_hosts = np.where(
         is_hot_key, 2 * host_count, random.draw_zipf("src_host", indexes, host_count, 4 * distribution.zipf_offset)
     )
