@@ -60,7 +60,11 @@ struct BatchSubmission {
   std::vector<PlanRevision> revisions;  // Numbered from 1. Revision 0 is the original.
   // Set if the batch repairs another version's exports by running their jobs whole: that batch's export time.
   std::optional<int64_t> repaired_submit_unix_ms;
+  SinceVersion<6> since_version_6;
+  std::optional<int64_t> original_now_unix_ms;  // Set for a rerun or a repair.
 
+  // Returns the time that the literal 'now' denotes.
+  int64_t get_now_unix_ms() const { return original_now_unix_ms.value_or(submit_unix_ms); }
   bool is_repair() const { return repair || repaired_submit_unix_ms; }
   // Returns the submit_unix_ms of the exports' manifests, which orders them.
   int64_t get_export_submit_unix_ms() const {
@@ -94,6 +98,7 @@ struct BatchSummary {
   std::optional<int64_t> end_retention_time;  // See SetRetentionTime. Absent while the batch runs, and in version 3.
   SinceVersion<6> since_version_6;
   std::map<std::string, double> resource_seconds;  // See BatchResourceMeter.
+  uint64_t table_bytes = 0;                        // The part of `stored_bytes` that the manifest's `tables` take.
 };
 
 // What one stage moved for one job, with the job's share of the data that served several.

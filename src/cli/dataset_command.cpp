@@ -9,6 +9,8 @@
 #include "cli/sort_key_option.h"
 #include "cli/terminal.h"
 #include "cli/utf8_check.h"
+#include "record/timestamp.h"
+#include "record/value.h"
 #include "rpc/http.h"
 
 namespace tercet {
@@ -123,8 +125,11 @@ void undo_batch(CommandContext& context, const DatasetArguments& arguments) {
 }
 
 void expire_records(CommandContext& context, const DatasetArguments& arguments) {
+  // The request is repeated through a failover, so it must name one fixed time.
+  const std::optional<int64_t> unix_ms = parse_relative_time(arguments.time, get_unix_milliseconds());
   run_operation(context, arguments.name, "expire",
-                {{"before", arguments.time},
+                {{"before", unix_ms ? format_json_value({TypeKind::kTimestamp}, std::array{encode_i64(*unix_ms)})
+                                    : Json(arguments.time)},
                  {"allow_future", arguments.is_future_allowed},
                  {"allow_empty", arguments.is_emptying_allowed}});
 }
@@ -183,7 +188,10 @@ void add_dataset_commands(CLI::App& app, CommandContext& context) {
       ->required();
   CLI::App* expire =
       add_command("expire", "Remove the records before a time, and skip such records from now on", expire_records);
-  expire->add_option("--before", arguments->time, "ISO 8601; compared with the first timestamp column")->required();
+  expire
+      ->add_option("--before", arguments->time,
+                   "ISO 8601, or a time such as today-30d; compared with the first timestamp column")
+      ->required();
   expire->add_flag("--allow-future", arguments->is_future_allowed, "Accept a time that has not passed");
   expire->add_flag("--allow-empty", arguments->is_emptying_allowed, "Accept a time that removes every record");
   add_command("compact", "Merge small segments now", compact_dataset)

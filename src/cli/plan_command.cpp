@@ -8,6 +8,7 @@
 #include "cli/manifest_file.h"
 #include "cli/terminal.h"
 #include "jobs/planner.h"
+#include "planning/manifest_resolution.h"
 #include "task/worker_memory.h"
 
 namespace tercet {
@@ -127,13 +128,14 @@ Json plan_on_cluster(CommandContext& context, const PlanArguments& arguments, co
 }
 
 Json plan_hypothetically(const PlanArguments& arguments, const Json& document) {
-  const Manifest manifest = parse_manifest(document);
+  Manifest manifest = parse_manifest(document);
   const ClusterProfile cluster = build_hypothetical_cluster(arguments);
   DatasetProfiles datasets;
   for (const JobSpec& job : manifest.jobs) {
     if (!manifest.invalid_reasons.contains(job.index) && !datasets.contains(job.dataset))
       datasets[job.dataset] = build_dataset_profile(arguments, job);
   }
+  manifest = resolve_manifest(std::move(manifest), datasets, get_unix_milliseconds());
   for (auto& [name, dataset] : datasets)
     dataset.time_buckets = build_day_buckets(manifest, name, dataset, arguments.day_count);
   return describe_plan(manifest, datasets, cluster);

@@ -3,6 +3,7 @@
 namespace tercet {
 
 const JobFamily& JobKind::get_family(const Json& job_fields) const {
+  if (limited_family != nullptr && !has_parts(job_fields)) return *limited_family;
   FieldReader reader(job_fields);
   const bool is_grouped = reader.has_field("group_by") || reader.has_field("sum_per");
   return is_grouped && grouped_family != nullptr ? *grouped_family : *family;

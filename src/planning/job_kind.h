@@ -14,6 +14,11 @@ struct JobField {
   std::string description;
 };
 
+// The most rows that a result holds.
+inline constexpr uint32_t kMaxResultRowCount = 10'000;
+// This field makes a sort or a totals job compute only that many of its rows, as its result and without parts.
+inline constexpr const char* kPreviewField = "preview";
+
 // What a job's answer depends on.
 struct JobInput {
   std::string where;                 // The job's filter, with any that its other fields imply.
@@ -56,6 +61,8 @@ struct JobKind {
   std::string (*summarize_result)(const Json& result) = nullptr;
   // If not null, replaces `family` for a job with the field `group_by` or `sum_per`.
   const JobFamily* grouped_family = nullptr;
+  // If not null, replaces `family` for a job without parts.
+  const JobFamily* limited_family = nullptr;
 
   const JobFamily& get_family(const Json& job_fields) const;
 };

@@ -6,7 +6,6 @@ namespace {
 
 constexpr size_t kMaxJobNameBytes = 200;
 constexpr size_t kMaxTableCount = 64;
-constexpr size_t kMaxTableNameBytes = 64;
 constexpr uint64_t kMaxRoundBudget = 1000;
 constexpr double kDefaultStallTimeoutSeconds = 60;
 constexpr double kDefaultRetentionSeconds = 3 * 24 * 3600;
@@ -40,11 +39,7 @@ PrefixTables parse_tables(const Json& document) {
   PrefixTables tables;
   FieldReader tables_reader(document);
   for (const auto& [name, ignored] : document.items()) {
-    const auto is_allowed = [](unsigned char character) { return std::isalnum(character) != 0 || character == '_'; };
-    check_input(!name.empty() && name.size() <= kMaxTableNameBytes && std::ranges::all_of(name, is_allowed) &&
-                    std::isdigit(name[0]) == 0,
-                "table name \"{:.80}\" must have 1 to {} letters, digits or underscores, and not start with a digit",
-                name, kMaxTableNameBytes);
+    validate_table_name(name);
     tables[name] = tables_reader.read_field(name, [](const Json& table) {
       check_input(table.is_object() && !table.contains("file"),
                   "expected an object with the CSV text as \"content\"; only a client reads a \"file\"");

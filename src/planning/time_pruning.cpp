@@ -9,7 +9,8 @@ const SelectedRanges& TimePruner::get_filter_times(const std::string& where, std
   if (const auto entry = filter_times_.find(where); entry != filter_times_.end()) return entry->second;
   try {
     if (const std::optional<uint32_t> time_word = find_time_word(dataset_.schema))
-      return filter_times_[where] = compute_selected_ranges(dataset_.schema, where, *time_word);
+      return filter_times_[where] =
+                 compute_selected_ranges(dataset_.schema, where, *time_word, dataset_.summary.bounds);
     validate_filter(dataset_.schema, where);
     return filter_times_[where] = SelectedRanges();
   } catch (const Error& error) {

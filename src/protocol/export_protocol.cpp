@@ -14,7 +14,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ExportState, {{ExportState::kRunning, "running"},
 NLOHMANN_JSON_SERIALIZE_ENUM(TermKind, {{TermKind::kColumn, "column"},
                                         {TermKind::kMaskedAddress, "masked_address"},
                                         {TermKind::kTimeBin, "time_bin"},
-                                        {TermKind::kLookup, "lookup"}})
+                                        {TermKind::kLookup, "lookup"},
+                                        {TermKind::kEndTime, "end_time"}})
 
 static void to_json(Json& document, const std::optional<PartLayout>& layout) {
   document = layout ? format_part_layout(*layout) : Json();

@@ -6,6 +6,7 @@
 #include "record/boundary_matcher.h"
 #include "record/filter_graph.h"
 #include "record/filter_kernels.h"
+#include "record/term_matcher.h"
 
 namespace tercet {
 namespace {
@@ -14,7 +15,7 @@ using enum FilterNode::Operation;
 
 // Above this many words in its boundaries, a table lookup per row is faster than vector passes over the block.
 constexpr size_t kMaxScannedWordCount = 48;
-constexpr size_t kNodeOverheadBytes = 320;
+constexpr size_t kNodeOverheadBytes = 344;
 // A scan holds an expression's text in its decoded parameters, its declaration, its driver and the parser's token.
 constexpr size_t kTextCopyCount = 4;
 // A word that spans fewer than 2^8 or 2^16 values in a block is narrowed once for all its sets; 16-bit offsets serve
@@ -72,6 +73,7 @@ struct CompiledFilters {
   FilterGraph graph;
   std::vector<FilterNodeIndex> roots;
   std::map<const FilterNode*, LargeSetMatcher> large_sets;
+  std::map<const FilterNode*, TermMatcher> terms;
   size_t word_count;
 
   CompiledFilters(const Schema& schema, std::span<const std::string> expressions)
@@ -95,6 +97,7 @@ std::shared_ptr<const CompiledFilters> compile_filters(const Schema& schema, std
   for (size_t index = 0; index < filters->graph.get_node_count(); ++index) {
     const FilterNode& node = filters->graph.get_node(index);
     if (is_large_set(node)) filters->large_sets.try_emplace(&node, node.boundaries, node.word_count);
+    if (node.operation == kTerm) filters->terms.try_emplace(&node, schema, node);
   }
   return filters;
 }
@@ -161,6 +164,10 @@ struct FilterSet::State {
 
   Outcome compute_outcome(const NodeState& state) const {
     if (state.operation == kLess || state.operation == kMask) return Outcome::kUndecided;
+    if (state.operation == kTerm) {
+      const std::optional<bool> result = compiled->terms.at(state.node).try_decide_block(*block);
+      return !result ? Outcome::kUndecided : *result ? Outcome::kEveryRow : Outcome::kNoRow;
+    }
     if (state.operation == kSet) {
       const auto count_below = [&](Word WordBounds::* bound) {
         if (!state.boundaries.empty()) {
@@ -187,6 +194,9 @@ struct FilterSet::State {
     state.are_words_marked = true;
     for (const Operand& operand : state.operands) mark_needed_words(operand.index, is_needed);
     std::ranges::fill(is_needed.subspan(state.word, state.node->word_count), 1);
+    for (const TermCondition& condition : state.node->conditions) {
+      for (const uint32_t word : condition.source_words) is_needed[word] = 1;
+    }
     if (state.operation == kLess)
       std::ranges::fill(is_needed.subspan(state.node->other_word, state.node->word_count), 1);
   }
@@ -217,6 +227,8 @@ struct FilterSet::State {
     const FilterNode& node = *state.node;
     if (node.operation == kSet) {
       if (!match_narrow_set(state, result)) match_set(node, result);
+    } else if (node.operation == kTerm) {
+      compiled->terms.at(&node).match_rows(*block, result);
     } else if (node.operation == kMask) {
       match_masked_words(block->get_words(node.word), group_count, node.boundaries[0], node.boundaries[1],
                          result.data());
@@ -299,7 +311,7 @@ size_t FilterSet::get_memory_bytes(const Schema& schema, std::span<const std::st
   // The parser's temporary memory is freed before the state is allocated.
   size_t size = filters.get_graph_bytes() + std::max(filters.graph.get_peak_temporary_bytes(), state_bytes);
   for (const std::string& expression : expressions) size += kTextCopyCount * expression.size();
-  return size;
+  return size + TermMatcher::get_memory_bytes(filters.graph);
 }
 
 void FilterSet::start_block(BlockView& block) {

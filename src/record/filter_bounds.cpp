@@ -36,6 +36,25 @@ PossibleValues describe_set(const WordSet& set) {
   return values;
 }
 
+// Returns `end_times` together with the start times from which a duration within `durations` can reach one of them.
+WordSet add_start_times(const WordSet& end_times, const ColumnTerm& term, WordBounds durations) {
+  constexpr Word kMaxWord = ~Word{0};
+  const Word max_increase = compute_end_time(term, 0, durations.maximum);
+  const Word max_decrease = kMaxWord - compute_end_time(term, kMaxWord, durations.minimum);
+  WordSet times;
+  for (size_t index = 0; index < end_times.size(); index += 2) {
+    const Word begin = end_times[index] - std::min(end_times[index], max_increase);
+    if (!times.empty() && begin <= times.back()) {
+      times.pop_back();
+    } else {
+      times.push_back(begin);
+    }
+    if (index + 1 == end_times.size() || end_times[index + 1] > kMaxWord - max_decrease) break;
+    times.push_back(end_times[index + 1] + max_decrease);
+  }
+  return times;
+}
+
 PossibleValues negate_values(const PossibleValues& child) {
   PossibleValues values{
       .if_true = {.boundaries = child.if_false, .has_column_comparison = child.if_true.has_column_comparison},
@@ -62,7 +81,8 @@ SelectedRanges intersect_ranges(SelectedRanges left, const SelectedRanges& right
   return left;
 }
 
-SelectedRanges compute_selected_ranges(const Schema& schema, std::string_view where, size_t word) {
+SelectedRanges compute_selected_ranges(const Schema& schema, std::string_view where, size_t word,
+                                       std::span<const WordBounds> word_bounds) {
   using enum FilterNode::Operation;
   FilterGraph graph;
   const FilterNodeIndex root = parse_filter(schema, where, graph);
@@ -72,6 +92,15 @@ SelectedRanges compute_selected_ranges(const Schema& schema, std::string_view wh
     auto& [if_true, if_false] = values[index];
     if (node.operation == kSet && node.word == word && node.word_count == 1) {
       values[index] = describe_set(node.boundaries);  // The graph has no such set that starts at 0.
+    } else if (node.operation == kTerm && node.conditions[0].term.kind == TermKind::kEndTime &&
+               node.conditions[0].source_words[0] == word) {
+      const TermCondition& condition = node.conditions[0];
+      const WordBounds durations =
+          word_bounds.empty()
+              ? WordBounds{0, ~Word{0} >> (64 - schema.list_word_bit_counts()[condition.source_words[1]])}
+              : word_bounds[condition.source_words[1]];
+      values[index] = describe_set(node.boundaries);
+      for (WordSet* set : {&if_true.boundaries, &if_false}) *set = add_start_times(*set, condition.term, durations);
     } else if (node.operation == kLess) {
       if_true.has_column_comparison = node.word == word || node.other_word == word;
     } else if (node.operation == kNot) {

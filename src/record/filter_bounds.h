@@ -19,8 +19,10 @@ struct SelectedRanges {
   WordBounds get_bounds() const;
 };
 
-// Throws kInvalidInput unless `where` is valid for `schema`.
-SelectedRanges compute_selected_ranges(const Schema& schema, std::string_view where, size_t word);
+// Throws kInvalidInput unless `where` is valid for `schema`. A bound on `end_time` counts as a first or last value
+// of `start_time`, whose boundaries it limits as far as `word_bounds`, those of the dataset if known, allow.
+SelectedRanges compute_selected_ranges(const Schema& schema, std::string_view where, size_t word,
+                                       std::span<const WordBounds> word_bounds = {});
 // Describes the conjunction of two filters.
 SelectedRanges intersect_ranges(SelectedRanges left, const SelectedRanges& right);
 

@@ -1,6 +1,7 @@
 #include "record/filter_graph.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 namespace tercet {
@@ -11,6 +12,10 @@ using enum FilterNode::Operation;
 // A set of two-word values with at most this many distinct high words is evaluated as sets of single words.
 constexpr size_t kMaxSplitHighWordCount = 16;
 constexpr size_t kAllocationOverheadBytes = 24;
+
+size_t get_range_bytes(size_t word_count) {
+  return 2 * (sizeof(ValueRange) + word_count * sizeof(Word) + kAllocationOverheadBytes);
+}
 
 bool is_before(const Boundary& left, const Boundary& right) { return left && (!right || *left < *right); }
 
@@ -36,6 +41,13 @@ std::vector<Word> merge_ranges(std::vector<ValueRange> ranges, size_t word_count
 }
 
 }  // namespace
+
+std::vector<uint32_t> FilterNode::list_words() const {
+  if (operation == kTerm) return conditions[0].source_words;
+  std::vector<uint32_t> words(std::from_range, std::views::iota(word, word + word_count));
+  if (operation == kLess) words.append_range(std::views::iota(other_word, other_word + word_count));
+  return words;
+}
 
 FilterNodeIndex FilterGraph::add_node(FilterNode node) {
   const auto [entry, is_new] = indexes_.emplace(std::move(node), nodes_.size());
@@ -72,9 +84,20 @@ FilterNodeIndex FilterGraph::add_mask(uint32_t word, Word mask, Word value) {
   return add_node({.operation = kMask, .word = word, .word_count = 1, .boundaries = {mask, value}});
 }
 
+FilterNodeIndex FilterGraph::add_term(TermCondition condition, std::vector<ValueRange> ranges) {
+  if (condition.term.kind == TermKind::kLookup)
+    return add_node({.operation = kTerm, .conditions = {std::move(condition)}});
+  peak_temporary_bytes_ = std::max(peak_temporary_bytes_, ranges.size() * get_range_bytes(1));
+  std::vector<Word> boundaries = merge_ranges(std::move(ranges), 1);
+  const bool is_negated = !boundaries.empty() && boundaries[0] == 0;  // As in add_word_set.
+  if (is_negated) boundaries.erase(boundaries.begin());
+  const FilterNodeIndex node =
+      add_node({.operation = kTerm, .boundaries = std::move(boundaries), .conditions = {std::move(condition)}});
+  return is_negated ? add_not(node) : node;
+}
+
 FilterNodeIndex FilterGraph::add_ranges(uint32_t word, uint32_t word_count, std::vector<ValueRange> ranges) {
-  const size_t range_bytes = 2 * (sizeof(ValueRange) + word_count * sizeof(Word) + kAllocationOverheadBytes);
-  peak_temporary_bytes_ = std::max(peak_temporary_bytes_, ranges.size() * range_bytes);
+  peak_temporary_bytes_ = std::max(peak_temporary_bytes_, ranges.size() * get_range_bytes(word_count));
   std::vector<Word> boundaries = merge_ranges(std::move(ranges), word_count);
   return add_set(word, word_count, std::move(boundaries));
 }

@@ -1,6 +1,8 @@
 #include "record/filter_lookups.h"
 
+#include <boost/algorithm/string/replace.hpp>
 #include <ranges>
+#include <sstream>
 
 #include "record/address.h"
 #include "record/address_set.h"
@@ -22,6 +24,7 @@ struct LookupCondition {
   size_t begin_offset = 0;
   size_t end_offset = 0;
   std::string_view column;
+  bool has_several_columns = false;
   bool is_negated = false;
   LookupExpander::Lookup lookup;
 };
@@ -47,6 +50,11 @@ class LookupFinder : FilterTokenizer {
     LookupCondition condition{.begin_offset = table.offset, .lookup = {.table_name = table.text}};
     check_token(token_.is_name(), "a column name");
     const size_t column_offset = read_token().offset;
+    while (accept_token(",")) {
+      check_token(token_.is_name(), "a column name");
+      read_token();
+      condition.has_several_columns = true;
+    }
     condition.column = text_.substr(column_offset, token_.offset - column_offset);
     expect_token(")");
 
@@ -81,6 +89,36 @@ void append_boundaries(const LabelIntervals<Address>& intervals, const std::vect
 
 }  // namespace
 
+std::string resolve_stored_lookups(std::string_view where, const TableReferences& tables) {
+  std::string result;
+  size_t offset = 0;
+  for (const LookupCondition& condition : LookupFinder(where).list_conditions()) {
+    const auto& [name, labels] = condition.lookup;
+    check_input(tables.contains(name),
+                "the batch's field \"tables\" has no table \"{:.80}\", and none of that name is stored", name);
+    const TableReference& table = tables.at(name);
+    result +=
+        format_text("{} {}@'{} {} {} {} {} {} {}' {} in (", where.substr(offset, condition.begin_offset - offset),
+                    condition.is_negated ? "not " : "", name, table.content_hash, table.index_bytes, table.label_bytes,
+                    table.label_count, table.key_count, table.signed_key_mask, condition.column);
+    for (const std::string& label : labels) result += format_text("'{}' ", boost::replace_all_copy(label, "'", "''"));
+    result += ") ";
+    offset = condition.end_offset;
+  }
+  return result.append(where.substr(offset));
+}
+
+std::pair<std::string, TableReference> parse_table_reference(const std::string& text) {
+  std::string name;
+  TableReference table;
+  std::istringstream stream(text);
+  stream >> name >> table.content_hash >> table.index_bytes >> table.label_bytes >> table.label_count >>
+      table.key_count >> table.signed_key_mask;
+  check_input(!stream.fail() && table.key_count <= 2 && std::max(table.index_bytes, table.label_bytes) <= UINT32_MAX,
+              "{:.80?} is not a reference to a stored table", text);
+  return {name, table};
+}
+
 std::string LookupExpander::expand_filter(std::string_view where, size_t max_size) {
   check_filter_size(where, kMaxFilterBytes);
   auto entry = filters_.find(where);
@@ -99,6 +137,9 @@ std::string LookupExpander::replace_lookups(std::string_view where, size_t max_s
   std::string result;
   size_t offset = 0;
   for (const LookupCondition& condition : LookupFinder(where).list_conditions()) {
+    if (!tables_.contains(condition.lookup.table_name)) continue;
+    check_input(!condition.has_several_columns, "a lookup in table \"{}\" takes one column",
+                condition.lookup.table_name);
     result += format_text("{} {} {}<<= @'{}' ", where.substr(offset, condition.begin_offset - offset), condition.column,
                           condition.is_negated ? "not " : "", get_address_set(condition.lookup));
     offset = condition.end_offset;
@@ -110,8 +151,6 @@ std::string LookupExpander::replace_lookups(std::string_view where, size_t max_s
 
 const std::string& LookupExpander::get_address_set(const Lookup& lookup) {
   if (const auto entry = address_sets_.find(lookup); entry != address_sets_.end()) return entry->second;
-  check_input(tables_.contains(lookup.table_name), "the batch's field \"tables\" has no table \"{:.80}\"",
-              lookup.table_name);
   const PrefixTable& table = *tables_.at(lookup.table_name);
   std::vector<bool> is_selected(table.labels.size());
   for (const std::string& label : lookup.labels) {

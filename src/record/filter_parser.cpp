@@ -1,14 +1,19 @@
 // A recursive-descent parser for `where`. docs/filters.md has the grammar.
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
+#include <ranges>
+#include <set>
 
 #include "base/error.h"
 #include "base/number.h"
 #include "record/address_set.h"
 #include "record/filter.h"
 #include "record/filter_graph.h"
+#include "record/filter_lookups.h"
 #include "record/filter_tokenizer.h"
 #include "record/protocol_names.h"
+#include "record/timestamp.h"
+#include "record/value.h"
 
 namespace tercet {
 namespace {
@@ -39,8 +44,18 @@ std::optional<Word> parse_hexadecimal(std::string_view text) {
 
 class FilterParser : FilterTokenizer {
  public:
-  FilterParser(const Schema& schema, std::string_view text, FilterGraph& graph)
-      : FilterTokenizer(text), schema_(schema), graph_(graph) {}
+  FilterParser(const Schema& schema, std::string_view text, FilterGraph& graph, std::optional<int64_t> now_unix_ms = {})
+      : FilterTokenizer(text),
+        schema_(schema),
+        end_time_(find_end_time_term(schema)),
+        graph_(graph),
+        now_unix_ms_(now_unix_ms) {
+    check_filter_size(text, text.contains("@'") ? kMaxExpandedFilterBytes : kMaxFilterBytes);
+    if (end_time_) schema_.columns.push_back(get_term_column(schema, *end_time_));
+  }
+
+  // After parse_expression, returns the text with its relative times resolved.
+  std::string get_resolved_text() const { return resolved_text_ + std::string(text_.substr(resolved_offset_)); }
 
   FilterNodeIndex parse_expression() {
     return parse_with_position([&] {
@@ -52,6 +67,8 @@ class FilterParser : FilterTokenizer {
   }
 
  private:
+  bool is_end_time(size_t column) const { return end_time_ && column + 1 == schema_.columns.size(); }
+
   FilterNodeIndex parse_disjunction(size_t depth) {
     std::vector<FilterNodeIndex> alternatives;
     do {
@@ -76,6 +93,7 @@ class FilterParser : FilterTokenizer {
   FilterNodeIndex parse_predicate() {
     check_input(++predicate_count_ <= kMaxFilterPredicateCount,
                 "the expression has more than {} comparisons; use \"in (...)\" for a list", kMaxFilterPredicateCount);
+    if (accept_token("@")) return parse_stored_lookup();
     if (token_.kind == TokenKind::kNumber || token_.kind == TokenKind::kText) {
       const Token literal = read_token();
       Comparison comparison = parse_comparison();
@@ -149,6 +167,22 @@ class FilterParser : FilterTokenizer {
     return graph_.add_set(schema_.get_first_word(column), type.get_word_count(), std::move(boundaries));
   }
 
+  // What resolve_stored_lookups writes for a lookup.
+  FilterNodeIndex parse_stored_lookup() {
+    const auto [name, table] = parse_table_reference(parse_literal().text);
+    std::vector<size_t> columns;
+    do {
+      columns.push_back(parse_column());
+    } while (accept_token(","));
+    const ColumnTerm term = make_lookup_term(schema_, name, table.key_count, columns);
+    expect_token("in");
+    expect_token("(");
+    std::set<std::string> labels;
+    while (token_.kind == TokenKind::kText) labels.insert(read_token().text);
+    expect_token(")");
+    return graph_.add_term({term, term.list_source_words(schema_), table, {std::from_range, labels}}, {});
+  }
+
   Comparison parse_comparison() {
     const auto* match = std::ranges::find(kComparisons, token_.text, &Comparison::symbol);
     check_token(token_.kind == TokenKind::kSymbol && match != kComparisons.end(),
@@ -189,15 +223,31 @@ class FilterParser : FilterTokenizer {
                 literal.text, name, format_column_type(type));
   }
 
+  // Returns the text of the time that replaces `literal`.
+  std::string replace_time(const Token& literal, int64_t unix_ms) {
+    std::string time_text;
+    append_value_text({TypeKind::kTimestamp}, std::array{encode_i64(unix_ms)}, time_text);
+    const size_t offset = literal.offset + 1;  // After the opening quote.
+    resolved_text_.append(text_.substr(resolved_offset_, offset - resolved_offset_)).append(time_text);
+    resolved_offset_ = offset + literal.text.size();
+    return time_text;
+  }
+
   ValueRange locate_token(size_t column, const Token& literal) {
     if (const auto range = try_locate_code(schema_.columns[column], literal.text)) return *range;
     const ColumnType type = schema_.columns[column].type;
     check_quoting(column, literal);
+    if (type.kind == TypeKind::kTimestamp && now_unix_ms_) {
+      if (const auto time = parse_relative_time(literal.text, *now_unix_ms_))
+        return locate_literal(type, replace_time(literal, *time));
+    }
     const bool is_integer_address = type.kind == TypeKind::kIpv4 && literal.kind == TokenKind::kNumber;
     return locate_literal(is_integer_address ? ColumnType{TypeKind::kU32} : type, literal.text);
   }
 
   FilterNodeIndex add_ranges(size_t column, std::vector<ValueRange> ranges) {
+    if (end_time_ && is_end_time(column))
+      return graph_.add_term({*end_time_, end_time_->list_source_words(schema_)}, std::move(ranges));
     return graph_.add_ranges(schema_.get_first_word(column), schema_.columns[column].type.get_word_count(),
                              std::move(ranges));
   }
@@ -214,6 +264,8 @@ class FilterParser : FilterTokenizer {
   }
 
   FilterNodeIndex compare_columns(size_t left, const Comparison& comparison, size_t right) {
+    check_input(!is_end_time(left) && !is_end_time(right),
+                "end_time can be compared with a time, but not with a column");
     const ColumnType left_type = schema_.columns[left].type;
     const ColumnType right_type = schema_.columns[right].type;
     check_input(left_type == right_type || (left_type.is_unsigned() && right_type.is_unsigned()),
@@ -230,16 +282,30 @@ class FilterParser : FilterTokenizer {
     return comparison.accepts_equal ? graph_.add_not(node) : node;
   }
 
-  const Schema& schema_;
+  Schema schema_;  // With `end_time_` as a further column.
+  std::optional<ColumnTerm> end_time_;
   FilterGraph& graph_;
+  std::optional<int64_t> now_unix_ms_;
+  std::string resolved_text_;  // Replaces the text before `resolved_offset_`.
+  size_t resolved_offset_ = 0;
   size_t predicate_count_ = 0;
 };
 
 }  // namespace
 
 FilterNodeIndex parse_filter(const Schema& schema, std::string_view where, FilterGraph& graph) {
-  check_filter_size(where, where.contains("@'") ? kMaxExpandedFilterBytes : kMaxFilterBytes);
   return FilterParser(schema, where, graph).parse_expression();
+}
+
+std::string resolve_time_literals(const Schema& schema, std::string_view where, int64_t now_unix_ms) {
+  const auto may_be_relative = [](auto text) {
+    return boost::istarts_with(std::string_view(text), "now") || boost::istarts_with(std::string_view(text), "today");
+  };
+  if (std::ranges::none_of(std::views::split(where, '\''), may_be_relative)) return std::string(where);
+  FilterGraph graph;
+  FilterParser parser(schema, where, graph, now_unix_ms);
+  parser.parse_expression();
+  return parser.get_resolved_text();
 }
 
 }  // namespace tercet

@@ -178,6 +178,10 @@ std::optional<ValueRange> try_locate_code(const Column& column, std::string_view
   std::optional<Word> number;
   if (boost::icontains(column.name, "proto")) number = find_protocol_number(text);
   if (boost::istarts_with(text, "0x")) number = try_parse_number<Word>(text.substr(2), 16);
+  if (Word address = 0; column.name == "exporter_id" && std::ranges::count(text, '.') == 3 &&
+                        try_parse_value({TypeKind::kIpv4}, text, &address)) {
+    number = address;
+  }
   return number.transform([&](Word value) { return locate_literal(column.type, std::to_string(value)); });
 }
 

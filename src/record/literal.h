@@ -53,7 +53,8 @@ Boundary compute_successor(std::vector<Word> value);
 // Throws kInvalidInput if `text` is not a literal of that type.
 ValueRange locate_literal(ColumnType type, std::string_view text);
 
-// The same for the name of a protocol or a hexadecimal number. Returns nullopt for any other `text`.
+// The same for the name of a protocol, a hexadecimal number, or an IPv4 address as `exporter_id`. Returns nullopt for
+// any other `text`.
 std::optional<ValueRange> try_locate_code(const Column& column, std::string_view text);
 
 // Returns the addresses of an ip or ipv4 column within a prefix such as "10.0.0.0/8", in the prefix's family only.

@@ -2,10 +2,14 @@
 
 #include <boost/algorithm/string.hpp>
 #include <climits>
+#include <ranges>
 
+#include "base/number.h"
 #include "base/text_encoding.h"
 #include "record/address.h"
 #include "record/literal.h"
+#include "record/stored_table.h"
+#include "record/table_image.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -72,14 +76,16 @@ void read_csv_row(std::string_view& text, char separator, bool is_padded, std::v
 struct TableLayout {
   char separator = ',';
   size_t field_count = 0;
-  size_t prefix_index = 0;
+  std::vector<size_t> key_indexes;  // Of the prefix, or of the keys.
   size_t label_index = 0;
+  bool has_prefixes = true;
   bool is_padded = false;  // Spaces around a label are not part of it.
   uint32_t header_row_number = 0;
 };
 
 // Consumes the header from `text`, with any title and blank rows above it.
-TableLayout read_header(std::string_view& text) {
+TableLayout read_header(std::string_view& text, bool allows_keys) {
+  const std::vector<std::vector<std::string>> key_names = {{"prefix"}, {"key"}, {"key1", "key2"}};
   constexpr uint32_t kMaxHeaderRowNumber = 30;
   const std::string_view content = text;
   for (uint32_t row_number = 1; row_number <= kMaxHeaderRowNumber && !text.empty(); ++row_number) {
@@ -93,18 +99,59 @@ TableLayout read_header(std::string_view& text) {
                                          return parse_ip_address(name.substr(0, name.find('/'))).has_value();
                                        }),
                   "row {} has a prefix, but no header prefix,label precedes it", row_number);
-      if (std::ranges::count(names, "prefix") != 1 || std::ranges::count(names, "label") != 1) continue;
+      const auto has_name = [&](std::string_view name) { return std::ranges::count(names, name) == 1; };
       const auto find_name = [&](std::string_view name) -> size_t {
         return std::ranges::find(names, name) - names.begin();
       };
-      return {
-          separator, names.size(), find_name("prefix"), find_name("label"), line.contains(std::string{separator, ' '}),
-          row_number};
+      const auto has_keys = [&](const std::vector<std::string>& keys) {
+        return (allows_keys || keys == key_names[0]) && std::ranges::all_of(keys, has_name);
+      };
+      const auto keys = std::ranges::find_if(key_names, has_keys);
+      if (keys == key_names.end() || !has_name("label")) continue;
+      check_input(std::ranges::count_if(key_names, has_keys) == 1,
+                  "the header has more than one of prefix, key and key1,key2; rename the unused fields");
+      return {.separator = separator,
+              .field_count = names.size(),
+              .key_indexes = {std::from_range, std::views::transform(*keys, find_name)},
+              .label_index = find_name("label"),
+              .has_prefixes = keys == key_names.begin(),
+              .is_padded = line.contains(std::string{separator, ' '}),
+              .header_row_number = row_number};
     }
   }
-  throw_error(ErrorCode::kInvalidInput, "no header has the fields prefix and label; the first row is {:.80?}{}",
-              get_first_line(content), get_encoding_advice(content));
+  throw_error(ErrorCode::kInvalidInput, "no header has the fields prefix and label{}; the first row is {:.80?}{}",
+              allows_keys ? ", key and label, or key1, key2 and label" : "", get_first_line(content),
+              get_encoding_advice(content));
 }
+
+Prefix make_prefix(Uint128 first, int host_bit_count) {
+  return {.first = is_ipv4_mapped(first) ? static_cast<uint32_t>(first) : first,
+          .host_bit_count = static_cast<uint8_t>(host_bit_count),
+          .is_ipv6 = !is_ipv4_mapped(first)};
+}
+
+// A key is held in 64 bits, so the keys of one field are either all i64 or all u64 values.
+struct KeyParser {
+  uint32_t signed_mask = 0;
+  uint32_t unsigned_mask = 0;
+
+  Word parse_key(std::string_view text, size_t index) {
+    const auto address = text.contains('.') ? parse_ip_address(text) : std::nullopt;
+    if (address && is_ipv4_mapped(*address)) return static_cast<uint32_t>(*address);
+    const auto unsigned_key = try_parse_number<uint64_t>(text);
+    const auto signed_key = try_parse_number<int64_t>(text);
+    check_input(unsigned_key || signed_key, "the key {:.80?} is neither a 64-bit integer nor an IPv4 address", text);
+    if (!unsigned_key) signed_mask |= 1U << index;
+    if (!signed_key) unsigned_mask |= 1U << index;
+    check_input((signed_mask & unsigned_mask) == 0, "one field has negative keys and keys from 2^63 up");
+    return unsigned_key.value_or(signed_key.value_or(0));
+  }
+
+  Prefix parse_keys(std::span<const std::string> fields, std::span<const size_t> indexes) {
+    const Word first_key = parse_key(fields[indexes[0]], 0);
+    return make_prefix(get_key_address(first_key, indexes.size() > 1 ? parse_key(fields[indexes[1]], 1) : 0), 0);
+  }
+};
 
 Prefix parse_prefix(std::string_view text) {
   const auto get_address = [](const Boundary& boundary) {
@@ -114,9 +161,7 @@ Prefix parse_prefix(std::string_view text) {
   const std::vector<ValueRange> ranges = locate_prefix({TypeKind::kIp}, text);
   const Uint128 first = get_address(ranges.front().begin);
   const Uint128 host_mask = get_address(ranges.back().end) - 1 - first;
-  return {.first = is_ipv4_mapped(first) ? static_cast<uint32_t>(first) : first,
-          .host_bit_count = static_cast<uint8_t>(std::popcount(host_mask)),
-          .is_ipv6 = !is_ipv4_mapped(first)};
+  return make_prefix(first, std::popcount(host_mask));
 }
 
 void append_varint(Uint128 value, Bytes& output) {
@@ -158,13 +203,12 @@ EncodedPrefixes encode_prefixes(std::span<const Prefix> prefixes) {
 
 size_t get_max_interval_count(size_t prefix_count) { return 2 * prefix_count + 1; }
 
-}  // namespace
-
-PrefixTable parse_prefix_table(std::string_view text) {
+PrefixTable parse_table(std::string_view text, bool allows_keys, TableReference& reference) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   std::vector<std::string> fields;
-  const TableLayout layout = read_header(text);
+  const TableLayout layout = read_header(text, allows_keys);
+  KeyParser key_parser;
 
   std::vector<Prefix> prefixes;
   std::vector<LabelUse> label_uses;
@@ -172,7 +216,8 @@ PrefixTable parse_prefix_table(std::string_view text) {
   for (uint32_t row_number = layout.header_row_number + 1; !text.empty(); ++row_number) {
     const std::string_view row = text;
     // No prefix starts with '#', but a label or another field can.
-    if (row.starts_with('#') && (layout.prefix_index == 0 || !get_first_line(row).contains(layout.separator))) {
+    if (row.starts_with('#') &&
+        (std::ranges::contains(layout.key_indexes, 0U) || !get_first_line(row).contains(layout.separator))) {
       read_line(text);
       continue;
     }
@@ -184,10 +229,12 @@ PrefixTable parse_prefix_table(std::string_view text) {
                   fields.size());
       std::string& label = fields[layout.label_index];
       if (layout.is_padded) boost::trim(label);
-      boost::trim(fields[layout.prefix_index]);
+      for (const size_t index : layout.key_indexes) boost::trim(fields[index]);
       parse_value(kLabelType, label, label_words);
       label_uses.push_back({std::move(label), prefixes.size()});
-      prefixes.emplace_back(parse_prefix(fields[layout.prefix_index])).row_number = row_number;
+      prefixes.push_back(layout.has_prefixes ? parse_prefix(fields[layout.key_indexes[0]])
+                                             : key_parser.parse_keys(fields, layout.key_indexes));
+      prefixes.back().row_number = row_number;
     } catch (const Error& error) {
       throw_error(error.get_code(), "row {}: {}{}", row_number, error.what(),
                   get_encoding_advice(row.substr(0, row.size() - text.size())));
@@ -202,12 +249,65 @@ PrefixTable parse_prefix_table(std::string_view text) {
   }
   std::ranges::stable_sort(prefixes, {}, &Prefix::get_sort_key);
   table.prefixes = encode_prefixes(prefixes);
+  reference.key_count = layout.has_prefixes ? 0 : layout.key_indexes.size();
+  reference.signed_key_mask = key_parser.signed_mask;
   return table;
+}
+
+}  // namespace
+
+PrefixTable parse_prefix_table(std::string_view text) {
+  TableReference reference;
+  return parse_table(text, false, reference);
+}
+
+PrefixTable parse_lookup_table(std::string_view text, TableReference& reference) {
+  return parse_table(text, true, reference);
+}
+
+void validate_table_name(std::string_view name) {
+  constexpr size_t kMaxNameBytes = 64;
+  const auto is_allowed = [](unsigned char character) { return std::isalnum(character) != 0 || character == '_'; };
+  check_input(!name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, is_allowed) &&
+                  std::isdigit(name[0]) == 0,
+              "table name \"{:.80}\" must have 1 to {} letters, digits or underscores, and not start with a digit",
+              name, kMaxNameBytes);
+}
+
+// Small single keys become IPv4 addresses, whose intervals are smaller. Small pairs differ in the high word, by which
+// the tree searches.
+Uint128 get_key_address(Word first_key, Word second_key) {
+  if (second_key == 0 && first_key <= UINT32_MAX) return map_ipv4_address(first_key);
+  const Word low_halves = first_key << 32 | (second_key & UINT32_MAX);
+  const Word high_halves = (first_key & ~Word{UINT32_MAX}) | second_key >> 32;
+  const Uint128 address = Uint128{low_halves} << 64 | high_halves;
+  // A pair that would collide with a small key takes the address that this key has vacated.
+  return is_ipv4_mapped(address) ? address << 96 : address;
+}
+
+std::string PrefixTable::get_label(size_t index) const {
+  return prefixes.stored_table ? std::string(open_stored_table(*prefixes.stored_table)->get_label(index))
+                               : labels.at(index);
+}
+
+std::vector<std::string> PrefixTable::list_labels() const {
+  if (!prefixes.stored_table) return labels;
+  const auto table = open_stored_table(*prefixes.stored_table);
+  std::vector<std::string> stored_labels(get_label_count());
+  for (size_t index = 0; index < stored_labels.size(); ++index) stored_labels[index] = table->get_label(index);
+  return stored_labels;
 }
 
 template <class Address>
 LabelIntervals<Address>::LabelIntervals(MemoryBudget& budget, ByteSpan& input, size_t prefix_count)
-    : starts_(budget, get_max_interval_count(prefix_count)), labels_(budget, starts_.size()) {
+    : start_storage_(budget, get_max_interval_count(prefix_count)), label_storage_(budget, start_storage_.size()) {
+  size_t count = 1;
+  const auto start_interval = [&](Address start, uint32_t label) {
+    if (start_storage_[count - 1] == start) --count;
+    if (count > 0 && label_storage_[count - 1] == label) return;
+    start_storage_[count] = start;
+    label_storage_[count++] = label;
+  };
   constexpr Address kMaxAddress = ~Address{0};
   struct OpenPrefix {
     Address last = kMaxAddress;
@@ -231,7 +331,9 @@ LabelIntervals<Address>::LabelIntervals(MemoryBudget& budget, ByteSpan& input, s
     stack.push_back({static_cast<Address>(first | (shift_left(1, host_bit_count) - 1)), label});
   }
   close_prefixes_below(kMaxAddress);
-  tree_ = {budget, count_, [&](size_t index) {
+  starts_ = {start_storage_.data(), count};
+  labels_ = {label_storage_.data(), count};
+  tree_ = {budget, count, [&](size_t index) {
              return static_cast<Key>(starts_[index] >> CHAR_BIT * (sizeof(Address) - sizeof(Key)));
            }};
 }
@@ -243,11 +345,16 @@ size_t LabelIntervals<Address>::get_memory_bytes(size_t prefix_count) {
 }
 
 template <class Address>
-void LabelIntervals<Address>::start_interval(Address start, uint32_t label) {
-  if (starts_[count_ - 1] == start) --count_;
-  if (count_ > 0 && labels_[count_ - 1] == label) return;
-  starts_[count_] = start;
-  labels_[count_++] = label;
+LabelIntervals<Address>::LabelIntervals(ByteSpan& image)
+    : starts_(take_image_array<Address>(image)),
+      labels_(take_image_array<uint32_t>(image)),
+      tree_(take_image_array<Key>(image), labels_.size()) {}
+
+template <class Address>
+void LabelIntervals<Address>::append_image(Bytes& image) const {
+  append_image_array(image, std::same_as<Address, Key> ? ByteSpan() : view_bytes(starts_));
+  append_image_array(image, view_bytes(labels_));
+  append_image_array(image, view_bytes(tree_.get_keys()));
 }
 
 template <class Address>
@@ -259,13 +366,15 @@ void LabelIntervals<Address>::find_labels(const Word* high_words, const Word* lo
   for (size_t index = 0; index < rows.size(); ++index) keys[index] = (kIsIpv6 ? high_words : low_words)[rows[index]];
   tree_.find_indexes({keys.data(), rows.size()}, intervals.data());
   for (size_t index = 0; index < rows.size(); ++index) {
-    const Address* start = &starts_[intervals[index]];
+    size_t interval = intervals[index];
     if constexpr (kIsIpv6) {
       // Only a prefix longer than /64 can start an interval above an address with the same key.
       const Address address = Uint128{keys[index]} << 64 | low_words[rows[index]];
-      if (*start > address) start = std::upper_bound(starts_.begin(), start, address) - 1;
+      if (starts_[interval] > address) --interval;
+      if (starts_[interval] > address)
+        interval = std::ranges::upper_bound(starts_.first(interval), address) - starts_.begin() - 1;
     }
-    labels[rows[index]] = labels_[start - starts_.begin()];
+    labels[rows[index]] = labels_[interval];
   }
 }
 
@@ -275,7 +384,13 @@ template class LabelIntervals<Uint128>;
 PrefixIndex::PrefixIndex(MemoryBudget& budget, const EncodedPrefixes& prefixes, ByteSpan input)
     : ipv4_(budget, input, prefixes.ipv4_count), ipv6_(budget, input, prefixes.ipv6_count) {}
 
+void PrefixIndex::append_image(Bytes& image) const {
+  ipv4_.append_image(image);
+  ipv6_.append_image(image);
+}
+
 size_t PrefixIndex::get_memory_bytes(const EncodedPrefixes& prefixes) {
+  if (prefixes.stored_table) return prefixes.stored_table->index_bytes;
   return LabelIntervals<uint32_t>::get_memory_bytes(prefixes.ipv4_count) +
          LabelIntervals<Uint128>::get_memory_bytes(prefixes.ipv6_count);
 }

@@ -1,7 +1,6 @@
 #include "record/search_tree.h"
 
 #include <algorithm>
-#include <ranges>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "record/search_tree.cpp"
@@ -37,8 +36,13 @@ namespace tercet {
 template <class Key>
 void SearchTree<Key>::find_indexes(std::span<const Key> values, uint32_t* indexes) const {
   std::fill_n(indexes, values.size(), 0);
-  for (const Level& level : std::views::reverse(levels_)) {
-    HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(descend_level<Key>)(level.keys.data(), level.key_count, values, indexes);
+  size_t stride = 1;
+  while (stride < key_count_) stride *= kNodeKeyCount;
+  for (const Key* level = keys_.data() + keys_.size(); stride > 1;) {
+    stride /= kNodeKeyCount;
+    level -= get_level_size(key_count_, stride);
+    HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(descend_level<Key>)(level, divide_rounding_up(key_count_, stride), values,
+                                                          indexes);
   }
 }
 

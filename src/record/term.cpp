@@ -1,9 +1,12 @@
 #include "record/term.h"
 
+#include <boost/algorithm/string/trim.hpp>
 #include <ranges>
 
 #include "base/number.h"
 #include "record/address.h"
+#include "record/stored_table.h"
+#include "record/timestamp.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -19,26 +22,25 @@ uint8_t parse_prefix_length(std::string_view text, unsigned maximum, std::string
 }
 
 uint64_t parse_bin_milliseconds(std::string_view text) {
-  for (const auto& [unit, duration] : {std::pair<char, Duration>{'s', 1s}, {'m', 1min}, {'h', 1h}, {'d', 24h}}) {
-    if (!text.ends_with(unit)) continue;
-    const uint64_t count = try_parse_number<uint32_t>(text.substr(0, text.size() - 1)).value_or(0);
-    if (count > 0) return count * duration.count();
-  }
-  throw_error(ErrorCode::kInvalidInput, "time bin \"{:.40}\" is not a positive integer with the unit s, m, h or d",
-              text);
+  const Duration bin = try_parse_time_span(text).value_or(0ms);
+  check_input(bin > 0ms, "time bin \"{:.40}\" is not a positive integer with the unit s, m, h or d", text);
+  return bin.count();
 }
 
 ColumnTerm parse_lookup(const Schema& schema, const PrefixTables& tables, std::string_view text) {
   const size_t parenthesis = text.find('(');
-  const std::string_view column_name = text.substr(parenthesis + 1, text.size() - parenthesis - 2);
-  ColumnTerm term{.column_index = static_cast<uint32_t>(schema.get_column_index(column_name)),
-                  .kind = TermKind::kLookup,
-                  .table_name = std::string(text.substr(0, parenthesis))};
-  check_input(tables.contains(term.table_name), "table \"{:.80}\" is not in the batch's \"tables\"", term.table_name);
-  const ColumnType type = schema.columns[term.column_index].type;
-  check_input(is_address(type), "column \"{}\" has type {}; a lookup takes an ip or ipv4 column", column_name,
-              format_column_type(type));
-  return term;
+  std::vector<size_t> columns;
+  for (const auto name : std::views::split(text.substr(parenthesis + 1, text.size() - parenthesis - 2), ','))
+    columns.push_back(schema.get_column_index(boost::trim_copy(std::string(std::from_range, name))));
+  const std::string name(text.substr(0, parenthesis));
+  check_input(tables.contains(name), "table \"{:.80}\" is not in the batch's \"tables\", and not stored", name);
+  return make_lookup_term(schema, name, tables.at(name)->prefixes.stored_table.value_or(TableReference()).key_count,
+                          columns);
+}
+
+// Returns the value of a word of an integer or ipv4 column.
+Int128 decode_integer(TypeKind kind, Word word) {
+  return Int128{word} - (kind == TypeKind::kI32 ? encode_i32(0) : kind == TypeKind::kI64 ? encode_i64(0) : 0);
 }
 
 Word get_high_bit_mask(int bit_count) { return bit_count <= 0 ? 0 : ~Word{0} << std::max(64 - bit_count, 0); }
@@ -52,17 +54,74 @@ Word compute_bin_start(Word time, uint64_t bin_milliseconds) {
   return time - std::min<Word>(time, remainder < 0 ? remainder + width : remainder);
 }
 
+Word compute_binned_end_time(const ColumnTerm& term, Word start_time, Word duration) {
+  const Word time = compute_end_time(term, start_time, duration);
+  return term.bin_milliseconds == 0 ? time : compute_bin_start(time, term.bin_milliseconds);
+}
+
 size_t get_word_stride(size_t record_word_count) {
   return get_block_capacity(record_word_count) + kArrayPaddingBytes / sizeof(Word);
 }
 
 }  // namespace
 
+std::vector<uint32_t> ColumnTerm::list_columns() const {
+  return second_column_index ? std::vector{column_index, *second_column_index} : std::vector{column_index};
+}
+
+std::vector<uint32_t> ColumnTerm::list_source_words(const Schema& schema) const {
+  std::vector<uint32_t> words;
+  for (const uint32_t column : list_columns()) words.append_range(schema.list_words(column));
+  return words;
+}
+
+std::optional<ColumnTerm> find_end_time_term(const Schema& schema) {
+  const std::optional<size_t> start = schema.find_column("start_time");
+  const std::optional<size_t> duration = schema.find_column("duration_ms");
+  if (!start || !duration || schema.find_column(kEndTimeName) ||
+      schema.columns[*start].type.kind != TypeKind::kTimestamp ||
+      schema.columns[*duration].type.kind > TypeKind::kI64) {
+    return std::nullopt;
+  }
+  return ColumnTerm{.column_index = static_cast<uint32_t>(*start),
+                    .kind = TermKind::kEndTime,
+                    .second_column_index = *duration,
+                    .second_column_kind = schema.columns[*duration].type.kind};
+}
+
+Word compute_end_time(const ColumnTerm& term, Word start_time, Word duration) {
+  return static_cast<Word>(
+      std::clamp<Int128>(start_time + decode_integer(term.second_column_kind, duration), 0, ~Word{0}));
+}
+
+ColumnTerm make_lookup_term(const Schema& schema, const std::string& table_name, size_t key_count,
+                            std::span<const size_t> columns) {
+  check_input(columns.size() == std::max<size_t>(key_count, 1), "a lookup in table \"{}\" takes {}, not {}", table_name,
+              key_count > 1 ? "two columns" : "one column", columns.size());
+  for (const size_t column : columns) {
+    const auto& [name, type] = schema.columns[column];
+    check_input(is_address(type) || (key_count > 0 && type.kind <= TypeKind::kI64),
+                "column \"{}\" has type {}; a lookup takes an {}ip or ipv4 column", name, format_column_type(type),
+                key_count > 0 ? "integer, " : "");
+  }
+  ColumnTerm term{
+      .column_index = static_cast<uint32_t>(columns[0]), .kind = TermKind::kLookup, .table_name = table_name};
+  if (columns.size() > 1) {
+    term.second_column_index = columns[1];
+    term.second_column_kind = schema.columns[columns[1]].type.kind;
+  }
+  return term;
+}
+
 ColumnTerm parse_term(const Schema& schema, const PrefixTables& tables, std::string_view text) {
   if (const auto column = schema.find_column(text)) return {.column_index = static_cast<uint32_t>(*column)};
   if (text.contains('(') && text.ends_with(')')) return parse_lookup(schema, tables, text);
   std::vector<std::string_view> parts;
   for (const auto part : std::views::split(text, '/')) parts.emplace_back(part);
+  if (auto end_time = find_end_time_term(schema); end_time && !parts.empty() && parts[0] == kEndTimeName) {
+    if (parts.size() > 1) end_time->bin_milliseconds = parse_bin_milliseconds(text.substr(kEndTimeName.size() + 1));
+    return *end_time;
+  }
   ColumnTerm term{.column_index = static_cast<uint32_t>(schema.get_column_index(parts.empty() ? text : parts[0]))};
   const auto& [name, type] = schema.columns[term.column_index];
   if (type.kind == TypeKind::kTimestamp) {
@@ -90,12 +149,21 @@ ColumnType get_term_type(const Schema& schema, const ColumnTerm& term) {
 
 Column get_term_column(const Schema& schema, const ColumnTerm& term) {
   const Column& column = schema.columns.at(term.column_index);
-  return term.kind == TermKind::kLookup ? Column{term.table_name + '_' + column.name, kLabelType} : column;
+  if (term.kind == TermKind::kEndTime) return {std::string(kEndTimeName), column.type};
+  if (term.kind != TermKind::kLookup) return column;
+  std::string name = term.table_name;
+  for (const uint32_t index : term.list_columns()) name += '_' + schema.columns.at(index).name;
+  return {name, kLabelType};
 }
 
 std::vector<WordBounds> compute_term_bounds(const ColumnTerm& term, const PrefixTables& tables,
                                             std::vector<WordBounds> column_bounds) {
-  if (term.kind == TermKind::kLookup) return {{0, tables.at(term.table_name)->labels.size() - 1}};
+  if (term.kind == TermKind::kLookup) return {{0, tables.at(term.table_name)->get_label_count() - 1}};
+  if (term.kind == TermKind::kEndTime) {
+    const Word max_duration = ~Word{0} >> (64 - ColumnType{term.second_column_kind}.get_word_bit_count(0));
+    return {{compute_binned_end_time(term, column_bounds[0].minimum, 0),
+             compute_binned_end_time(term, column_bounds[0].maximum, max_duration)}};
+  }
   for (WordBounds& bounds : column_bounds) {
     if (term.kind == TermKind::kMaskedAddress) bounds.minimum = 0;
     if (term.kind == TermKind::kTimeBin) bounds.minimum = compute_bin_start(bounds.minimum, term.bin_milliseconds);
@@ -123,17 +191,15 @@ std::vector<uint32_t> TermSet::add_term(const Schema& schema, const PrefixTables
 }
 
 std::vector<uint32_t> TermSet::list_source_words(const Schema& schema, std::span<const uint32_t> words) const {
-  std::vector<uint32_t> computed_word_columns;
-  for (const ColumnTerm& term : computed_terms) {
-    computed_word_columns.insert(computed_word_columns.end(), get_term_type(schema, term).get_word_count(),
-                                 term.column_index);
-  }
+  std::vector<const ColumnTerm*> word_terms;
+  for (const ColumnTerm& term : computed_terms)
+    word_terms.insert(word_terms.end(), get_term_type(schema, term).get_word_count(), &term);
   const size_t record_word_count = schema.get_word_count();
   std::vector<uint32_t> source_words;
   for (const uint32_t word : words) {
     source_words.append_range(word < record_word_count
                                   ? std::vector{word}
-                                  : schema.list_words(computed_word_columns.at(word - record_word_count)));
+                                  : word_terms.at(word - record_word_count)->list_source_words(schema));
   }
   return source_words;
 }
@@ -142,9 +208,22 @@ TermEvaluator::TermEvaluator(MemoryBudget& budget, const Schema& schema, const T
     : record_word_count_(schema.get_word_count()) {
   for (const ColumnTerm& term : terms.computed_terms) {
     for (size_t offset = 0; offset < get_term_type(schema, term).get_word_count(); ++offset)
-      words_.push_back({term, schema.list_words(term.column_index), offset});
+      words_.push_back({term, term.list_source_words(schema), offset});
+    if (term.kind != TermKind::kLookup) continue;
+    if (const auto& table = terms.prefixes.at(term.table_name).stored_table; table && table->key_count > 0) {
+      for (const uint32_t column : term.list_columns())
+        words_.back().key_kinds.push_back(schema.columns[column].type.kind);
+      words_.back().signed_key_mask = table->signed_key_mask;
+    }
   }
-  for (const auto& [name, prefixes] : terms.prefixes) indexes_.try_emplace(name, budget, prefixes);
+  for (const auto& [name, prefixes] : terms.prefixes) {
+    if (prefixes.stored_table) {
+      const auto table = open_stored_table(*prefixes.stored_table);
+      indexes_.try_emplace(name, table, &table->get_index());
+    } else {
+      indexes_.emplace(name, std::make_shared<PrefixIndex>(budget, prefixes));
+    }
+  }
 }
 
 size_t TermEvaluator::get_memory_bytes(const TermSet& terms) {
@@ -155,13 +234,53 @@ size_t TermEvaluator::get_memory_bytes(const TermSet& terms) {
   return size;
 }
 
+void TermEvaluator::find_key_labels(const ComputedWord& word, BlockView& block, Word* output) const {
+  constexpr size_t kBatchRowCount = 256;
+  for (size_t first_row = 0; first_row < block.get_row_count(); first_row += kBatchRowCount) {
+    const size_t row_count = std::min(kBatchRowCount, block.get_row_count() - first_row);
+    std::array<std::array<Word, kBatchRowCount>, 2> keys{};
+    std::array<bool, kBatchRowCount> is_out_of_range{};  // No row of the table can have one of the keys.
+    for (size_t key_index = 0, source_index = 0; const TypeKind kind : word.key_kinds) {
+      const Word* high_words =
+          kind == TypeKind::kIp ? block.get_words(word.source_words[source_index++]) + first_row : nullptr;
+      const Word* words = block.get_words(word.source_words[source_index++]) + first_row;
+      const bool is_signed = (word.signed_key_mask >> key_index & 1) != 0;
+      for (size_t row = 0; row < row_count; ++row) {
+        const Int128 key = high_words != nullptr ? words[row] & UINT32_MAX : decode_integer(kind, words[row]);
+        keys[key_index][row] = static_cast<Word>(key);
+        is_out_of_range[row] |= high_words != nullptr ? !is_ipv4_mapped(Uint128{high_words[row]} << 64 | words[row])
+                                : is_signed           ? key > INT64_MAX
+                                                      : key < 0;
+      }
+      ++key_index;
+    }
+    for (size_t row = 0; row < row_count; ++row) {
+      const Uint128 address = get_key_address(keys[0][row], keys[1][row]);
+      keys[0][row] = static_cast<Word>(address >> 64);
+      keys[1][row] = static_cast<Word>(address);
+    }
+    indexes_.at(word.term.table_name)->find_labels(keys[0].data(), keys[1].data(), {output + first_row, row_count});
+    for (size_t row = 0; row < row_count; ++row) {
+      if (is_out_of_range[row]) output[first_row + row] = 0;
+    }
+  }
+}
+
 void TermEvaluator::compute_words(size_t index, BlockView& block, Word* output) const {
-  const auto& [term, source_words, word_offset] = words_.at(index);
+  const auto& [term, source_words, word_offset, key_kinds, signed_key_mask] = words_.at(index);
+  if (!key_kinds.empty()) return find_key_labels(words_[index], block, output);
   const size_t row_count = block.get_row_count();
+  if (term.kind == TermKind::kEndTime) {
+    const Word* start_times = block.get_words(source_words[0]);
+    const Word* durations = block.get_words(source_words[1]);
+    for (size_t row = 0; row < row_count; ++row)
+      output[row] = compute_binned_end_time(term, start_times[row], durations[row]);
+    return;
+  }
   const Word* high_words = source_words.size() > 1 ? block.get_words(source_words.front()) : nullptr;
   const Word* words = block.get_words(source_words.back());
   if (term.kind == TermKind::kLookup) {
-    indexes_.at(term.table_name).find_labels(high_words, words, {output, row_count});
+    indexes_.at(term.table_name)->find_labels(high_words, words, {output, row_count});
   } else if (term.kind == TermKind::kTimeBin) {
     for (size_t row = 0; row < row_count; ++row) output[row] = compute_bin_start(words[row], term.bin_milliseconds);
   } else {

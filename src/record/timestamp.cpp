@@ -1,7 +1,11 @@
 #include "record/timestamp.h"
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include <array>
 #include <utility>
+#include "base/error.h"
+#include "base/number.h"
 
 #include "base/format.h"
 
@@ -124,6 +128,31 @@ char* write_iso_time(int64_t milliseconds, char* output) {
   output[16] = static_cast<char>('0' + fraction / 100);
   write_two_digits(output + 17, fraction % 100);
   return output + kPattern.size();
+}
+
+std::optional<Duration> try_parse_time_span(std::string_view text) {
+  for (const auto& [unit, duration] : {std::pair<char, Duration>{'s', 1s}, {'m', 1min}, {'h', 1h}, {'d', 24h}}) {
+    if (!text.ends_with(unit)) continue;
+    if (const auto count = try_parse_number<uint32_t>(text.substr(0, text.size() - 1))) return *count * duration;
+  }
+  return std::nullopt;
+}
+
+std::optional<int64_t> parse_relative_time(std::string_view text, int64_t now_unix_ms) {
+  const int64_t today_unix_ms = Duration(std::chrono::floor<std::chrono::days>(Duration(now_unix_ms))).count();
+  for (const auto& [name, time] :
+       {std::pair<std::string_view, int64_t>{"now", now_unix_ms}, {"today", today_unix_ms}}) {
+    if (!boost::istarts_with(text, name)) continue;
+    const std::string_view offset = text.substr(name.size());
+    if (offset.empty()) return time;
+    const std::optional<Duration> span = try_parse_time_span(offset.substr(1));
+    if (span && offset[0] == '+') return time + span->count();
+    if (span && offset[0] == '-') return time - span->count();
+    throw_error(ErrorCode::kInvalidInput,
+                "the offset of the time {:.80?} must be + or -, an integer and the unit s, m, h or d, as in {}-15m",
+                text, name);
+  }
+  return std::nullopt;
 }
 
 }  // namespace tercet

@@ -33,6 +33,7 @@ void read_rerun(BatchRun& original, FieldReader& reader, BatchRequest& request) 
   const JobTable& table = original.get_table();
   request.manifest =
       select_manifest_jobs(table.get_manifest_document(), table.get_manifest(), select_jobs(original, reader, false));
+  request.now_unix_ms = table.get_submission().get_now_unix_ms();
   if (reader.read_boolean("current_data", false) || request.manifest["jobs"].empty()) return;
   request.sequence = table.get_submission().sequence;
   request.default_seed = table.get_submission().default_seed;
@@ -61,6 +62,7 @@ void read_repair(BatchRun& original, MetadataStore& store, FieldReader& reader, 
   request.is_streaming = true;
   request.sequence = submission.sequence;
   request.default_seed = submission.default_seed;
+  request.now_unix_ms = submission.get_now_unix_ms();
   if (table.get_planning_inputs()) {
     request.manifest = table.get_manifest_document();
     request.repaired_submission = std::move(submission);

@@ -12,6 +12,7 @@
 #include "coordinator/jobs/profiles.h"
 #include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/storage_service.h"
+#include "planning/manifest_resolution.h"
 
 namespace tercet {
 namespace {
@@ -155,7 +156,7 @@ Json plan_manifest(const LeaderServices& services, const HttpRequest& request, c
     check_input(rack_size >= 1 && rack_size <= 100'000, "field \"rack_size\": {} is not from 1 to 100000", rack_size);
     cluster.rack_machine_count = rack_size;
   }
-  return describe_plan(manifest, datasets, cluster);
+  return describe_plan(resolve_manifest(manifest, datasets, get_unix_milliseconds()), datasets, cluster);
 }
 
 }  // namespace

@@ -305,7 +305,8 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
                              .request_id = request.request_id,
                              .instance_id = generate_random_id(),
                              .default_seed = request.default_seed ? *request.default_seed : storage.get_cluster_seed(),
-                             .repaired_submit_unix_ms = request.repaired_submit_unix_ms};
+                             .repaired_submit_unix_ms = request.repaired_submit_unix_ms,
+                             .original_now_unix_ms = request.now_unix_ms};
   Reservation memory = reserve_batch_memory(
       estimate_manifest_memory(manifest, submission.manifest_text.size(), services_.membership.list_workers().size()));
   const DatasetSnapshots snapshots = pin_manifest_snapshots(storage, manifest, submission.sequence);

@@ -22,6 +22,7 @@ struct BatchRequest {
   // A rerun or a repair takes these from the original batch.
   std::optional<uint64_t> sequence;
   std::optional<uint64_t> default_seed;
+  std::optional<int64_t> now_unix_ms;
   std::optional<BatchSubmission> repaired_submission;  // With `repair` set.
   std::optional<int64_t> repaired_submit_unix_ms;      // See BatchSubmission.
   uint64_t export_file_system_id = 0;                  // See read_file_system_id.

@@ -1,6 +1,7 @@
 #include "coordinator/jobs/job_table.h"
 
 #include "base/hash.h"
+#include "planning/manifest_resolution.h"
 
 namespace tercet {
 namespace {
@@ -53,6 +54,10 @@ JobTable::JobTable(BatchSubmission submission, const std::vector<JobRecord>& end
       manifest_(parse_manifest(manifest_document_, submission_.default_seed)),
       planning_inputs_(try_decode_planning_inputs(submission_.planning_inputs)),
       signal_(std::make_shared<ChangeSignal>(generate_random_bits() % kMaxInitialVersion)) {
+  if (planning_inputs_) {
+    manifest_ = resolve_manifest(std::move(manifest_), planning_inputs_->datasets, submission_.get_now_unix_ms(),
+                                 planning_inputs_->tables);
+  }
   for (const JobSpec& spec : manifest_.jobs) {
     if (!submission_.repair || submission_.repair->jobs.contains(spec.index)) jobs_.emplace(spec.index, JobEntry{spec});
   }

@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "coordinator/storage/storage_routes.h"
 #include "record/time_notation.h"
+#include "record/timestamp.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -45,6 +46,7 @@ std::string parse_batch_id(const Json& body) {
 }
 
 Word parse_watermark(const Json& text) {
+  if (const auto time = parse_relative_time(text.get<std::string>(), get_unix_milliseconds())) return encode_i64(*time);
   Word watermark = 0;
   const bool is_number = try_parse_value({TypeKind::kI64}, text.get<std::string>(), &watermark);
   const auto notation = is_number ? find_other_time_bound_notation(decode_i64(watermark)) : std::nullopt;

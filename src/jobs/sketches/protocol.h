@@ -19,7 +19,7 @@ inline constexpr std::string_view kReduceFunction = "statistics.reduce.v4";
 
 // Returns whether a scan reads `term` from its TermSet. Address masks are applied while a key is hashed.
 inline bool is_computed_term(const ColumnTerm& term) {
-  return term.kind == TermKind::kTimeBin || term.kind == TermKind::kLookup;
+  return term.kind != TermKind::kColumn && term.kind != TermKind::kMaskedAddress;
 }
 
 // A key and its hash function.

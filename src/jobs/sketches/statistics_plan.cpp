@@ -31,12 +31,15 @@ double estimate_max_key_count(const DatasetProfile& dataset, const PrefixTables&
   if (dataset.summary.bounds.empty()) return INFINITY;
   double key_count = 1;
   for (const ColumnTerm& term : key) {
+    if (term.kind == TermKind::kEndTime) return INFINITY;
     const size_t column = term.column_index;
     double range_size = 1;
     for (const auto [minimum, maximum] : get_column_bounds(dataset, column)) range_size *= 1.0 + (maximum - minimum);
     if (term.kind == TermKind::kTimeBin) range_size = range_size / term.bin_milliseconds + 2;
-    if (term.kind == TermKind::kLookup) range_size = tables.at(term.table_name)->labels.size();
-    key_count *= std::min(range_size, kValueCountMargin * dataset.summary.estimate_value_count({&column, 1}));
+    if (term.kind == TermKind::kLookup) range_size = tables.at(term.table_name)->get_label_count();
+    key_count *= term.second_column_index
+                     ? range_size
+                     : std::min(range_size, kValueCountMargin * dataset.summary.estimate_value_count({&column, 1}));
   }
   return key_count;
 }
@@ -172,7 +175,7 @@ JobEstimate estimate_query(const Query& query, const Resources& resources, std::
 double estimate_column_share(std::span<const Query> queries, const Schema& schema) {
   std::set<uint32_t> words;
   for (const Query& query : queries) {
-    for (const ColumnTerm& term : query.key) words.insert_range(schema.list_words(term.column_index));
+    for (const ColumnTerm& term : query.key) words.insert_range(term.list_source_words(schema));
     if (query.weight.word) words.insert(*query.weight.word);
   }
   const bool has_filters = std::ranges::any_of(queries, &JobSpec::has_filter, &Query::job);
@@ -280,7 +283,7 @@ class BatchRunner {
 JobInput describe_statistics_input(const JobSpec& job, const DatasetProfile& dataset) {
   const statistics::Query query = statistics::parse_query(job, dataset, /*thread_count=*/1);
   JobInput input{.where = job.where};
-  for (const ColumnTerm& term : query.key) input.words.append_range(dataset.schema.list_words(term.column_index));
+  for (const ColumnTerm& term : query.key) input.words.append_range(term.list_source_words(dataset.schema));
   if (query.weight.word) input.words.push_back(*query.weight.word);
   return input;
 }

@@ -55,11 +55,8 @@ std::vector<uint32_t> list_filter_words(const Schema& schema, std::span<const st
   FilterGraph graph;
   for (const std::string& where : filters) parse_filter(schema, where, graph);
   std::vector<uint32_t> words;
-  for (FilterNodeIndex index = 0; index < graph.get_node_count(); ++index) {
-    const FilterNode& node = graph.get_node(index);
-    if (node.word_count > 0) words.push_back(node.word);
-    if (node.operation == FilterNode::Operation::kLess) words.push_back(node.other_word);
-  }
+  for (FilterNodeIndex index = 0; index < graph.get_node_count(); ++index)
+    words.append_range(graph.get_node(index).list_words());
   return words;
 }
 
@@ -71,10 +68,12 @@ std::vector<uint32_t> find_words(const SortSpec& spec, std::vector<uint32_t> sou
 
 // The name differs from the column's, which the files can have too.
 std::string get_partition_name(const Schema& schema, const ColumnTerm& term) {
-  const std::map<TermKind, std::string> suffixes = {{TermKind::kColumn, "_value"},
-                                                    {TermKind::kMaskedAddress, "_prefix"},
-                                                    {TermKind::kTimeBin, "_bin"},
-                                                    {TermKind::kLookup, ""}};
+  const std::map<TermKind, std::string> suffixes = {
+      {TermKind::kColumn, "_value"},
+      {TermKind::kMaskedAddress, "_prefix"},
+      {TermKind::kTimeBin, "_bin"},
+      {TermKind::kLookup, ""},
+      {TermKind::kEndTime, term.bin_milliseconds > 0 ? "_bin" : "_value"}};
   return get_term_column(schema, term).name + suffixes.at(term.kind);
 }
 
@@ -96,8 +95,10 @@ void read_partition_terms(FieldReader& reader, const PrefixTables& tables, const
   const Schema& schema = dataset.schema;
   for (const std::string& text : reader.read_strings("partition_by")) {
     ColumnTerm term = reader.read_field("partition_by", [&](const Json&) { return parse_term(schema, tables, text); });
-    check_input(std::ranges::contains(allowed_columns, term.column_index),
-                "field \"net_by\": the column of the term \"{:.80}\" is not in \"columns\"", text);
+    for (const size_t column : term.list_columns()) {
+      check_input(std::ranges::contains(allowed_columns, column),
+                  "field \"net_by\": the column of the term \"{:.80}\" is not in \"columns\"", text);
+    }
     const std::vector<uint32_t> words = spec.terms.add_term(schema, tables, term);
     if (!std::ranges::contains(spec.source_words, words[0])) {
       spec.source_words.append_range(words);
@@ -107,7 +108,7 @@ void read_partition_terms(FieldReader& reader, const PrefixTables& tables, const
     append_output_column(layout, {get_partition_name(schema, term), get_term_type(schema, term)}, "partition_by");
     term.column_index = layout.partition_levels.size();
     PartitionLevel& level = layout.partition_levels.emplace_back(term);
-    if (term.kind == TermKind::kLookup) level.labels = tables.at(term.table_name)->labels;
+    if (term.kind == TermKind::kLookup) level.labels = tables.at(term.table_name)->list_labels();
   }
 }
 

@@ -176,8 +176,9 @@ TEST(FilterTest, RejectsInvalidExpressionsWithPositionAndCause) {
       {std::string(kMaxFilterBytes + 1, ' '), "the limit is"},
       {many_predicates, "more than 1024 comparisons"}};
   for (const auto& [where, message] : cases) {
-    EXPECT_THAT([&] { validate_filter(schema, LookupExpander(get_tables()).expand_filter(where)); },
-                testing::ThrowsMessage<Error>(testing::HasSubstr(message)));
+    EXPECT_THAT(
+        [&] { validate_filter(schema, resolve_stored_lookups(LookupExpander(get_tables()).expand_filter(where), {})); },
+        testing::ThrowsMessage<Error>(testing::HasSubstr(message)));
   }
 }
 

@@ -1,0 +1,49 @@
+#include "planning/manifest_resolution.h"
+
+#include "record/filter_graph.h"
+#include "record/filter_lookups.h"
+
+namespace tercet {
+
+TableReferences select_named_tables(const Manifest& manifest, TableReferences tables) {
+  TableReferences named_tables;
+  for (const JobSpec& job : manifest.jobs) {
+    if (tables.empty()) break;
+    const std::string fields = format_json(job.fields);
+    std::erase_if(tables, [&](const auto& entry) {
+      const std::string& name = entry.first;
+      return !job.tables.contains(name) &&
+             (fields.contains(name + '(') || job.where.contains(name) || job.batch_where.contains(name)) &&
+             named_tables.insert(entry).second;
+    });
+  }
+  return named_tables;
+}
+
+Manifest resolve_manifest(Manifest manifest, const DatasetProfiles& datasets, int64_t now_unix_ms,
+                          const TableReferences& stored_tables) {
+  PrefixTables tables;
+  for (const auto& [name, reference] : stored_tables)
+    tables[name] = std::make_shared<const PrefixTable>(PrefixTable{.prefixes = {.stored_table = reference}});
+  std::map<std::string, std::string> batch_filters;  // By dataset.
+  for (JobSpec& job : manifest.jobs) {
+    if (manifest.invalid_reasons.contains(job.index) || !datasets.contains(job.dataset)) continue;
+    job.tables.insert_range(tables);  // This keeps the batch's own table of the same name.
+    const auto resolve_filter = [&](const std::string& where) {
+      return resolve_time_literals(datasets.at(job.dataset).schema, resolve_stored_lookups(where, stored_tables),
+                                   now_unix_ms);
+    };
+    std::string_view field = "field \"where\"";
+    try {
+      job.where = resolve_filter(job.where);
+      field = "the batch's field \"where\"";
+      if (!batch_filters.contains(job.dataset)) batch_filters.emplace(job.dataset, resolve_filter(job.batch_where));
+      job.batch_where = batch_filters.at(job.dataset);
+    } catch (const Error& error) {
+      manifest.invalid_reasons[job.index] = format_text("{}: {}", field, error.what());
+    }
+  }
+  return manifest;
+}
+
+}  // namespace tercet
