@@ -137,6 +137,14 @@ class Client:
         text = columns if isinstance(columns, str) else ",".join(columns or ["none"])
         return self._run_command(["dataset", "set-sort-key"], [dataset, text])
 
+    def list_summaries(self) -> dict[str, Any]:
+        """Return what incremental jobs have kept, and its size."""
+        return self._run_command(["summary", "list"], [])
+
+    def clear_summaries(self, dataset: str | None = None) -> dict[str, Any]:
+        """Delete the summaries of `dataset`, by default of all datasets."""
+        return self._run_command(["summary", "clear"], [] if dataset is None else [dataset])
+
     def run_batch(
         self,
         manifest: Document,

@@ -204,13 +204,20 @@ DatasetSnapshot Dataset::make_snapshot(uint64_t sequence) const {
       [&](const auto& item) { return item.added_sequence <= sequence && sequence < item.removed_sequence; });
   if (sequence >= truncation_sequence)
     snapshot.truncation_watermark = std::min(truncation_watermark, snapshot.watermark);
-  std::vector<GroupInfo>& infos = snapshot.groups;
-  infos.reserve(groups.size());
-  for (const DatasetGroup& group : removed_groups | select_visible) infos.push_back(group.info);
-  std::ranges::sort(infos, {}, &GroupInfo::id);
-  const auto removed_count = std::ssize(infos);
-  for (const DatasetGroup& group : groups | select_visible) infos.push_back(group.info);
-  std::ranges::inplace_merge(infos, infos.begin() + removed_count, {}, &GroupInfo::id);
+  std::vector<std::reference_wrapper<const DatasetGroup>> visible(std::from_range, removed_groups | select_visible);
+  std::ranges::sort(visible, {}, get_group_id);
+  const auto removed_count = std::ssize(visible);
+  visible.append_range(groups | select_visible);
+  std::ranges::inplace_merge(visible, visible.begin() + removed_count, {}, get_group_id);
+  SnapshotHistory& history = snapshot.history;
+  history = {.removals = removal_log.list_removals(sequence), .has_time_word = find_time_word(schema).has_value()};
+  snapshot.groups.reserve(visible.size());
+  history.group_sequences.reserve(visible.size());
+  for (const DatasetGroup& group : visible) {
+    snapshot.groups.push_back(group.info);
+    history.group_sequences.push_back(group.ingest_sequences);
+    if (!group.runs.empty()) history.segment_runs[group.info.id] = group.runs;
+  }
   for (const auto& partition : summaries | select_visible) snapshot.summary.merge_summary(partition.summary);
   return snapshot;
 }
@@ -245,7 +252,9 @@ void Dataset::replace_groups(const ReplaceGroups& change, const HistoryPosition&
   }
   std::vector<GroupId> removed = change.removed;
   std::ranges::sort(removed);
+  const size_t earlier_count = removed_groups.size();
   remove_groups(*this, position.sequence, [&](GroupId id) { return std::ranges::binary_search(removed, id); });
+  removal_log.add_change(schema, change, position.sequence, std::span(removed_groups).subspan(earlier_count));
   add_groups(*this, change.added, position.sequence, observer);
   if (change.watermark != 0 || change.undone_ingest || change.netted_sequence != 0) {
     last_deletion_sequence = position.sequence;

@@ -3,6 +3,7 @@
 
 #include "catalog/catalog_change.h"
 #include "catalog/dataset_history.h"
+#include "catalog/removal_log.h"
 #include "storage/block_packer.h"
 
 namespace tercet {
@@ -98,6 +99,7 @@ struct Dataset {
   uint64_t single_digest_ingest_count = 0;
 
   SinceVersion<6> since_version_6;
+  RemovalLog removal_log;
   std::optional<SortKey> sort_key;  // Absent for the schema's default.
 
   SortKey get_sort_key() const { return sort_key ? *sort_key : get_default_sort_key(schema); }

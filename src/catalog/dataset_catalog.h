@@ -45,6 +45,10 @@ struct DatasetCatalog {
   const Dataset* find_dataset(const std::string& name, uint64_t sequence = kNeverRemoved - 1) const;
   // Throws kNotFound.
   const Dataset& get_dataset(const std::string& name) const;
+  // See SnapshotHistory::dataset_id. It is never 0.
+  uint64_t get_dataset_id(const Dataset& dataset) const {
+    return mix_bits(mix_bits(mix_bits(cluster_seed) + position.generation) + dataset.created_sequence) | 1;
+  }
   void visit_groups(const GroupObserver& observer) const;
   // Returns whether `purge` would release or forget anything.
   bool is_purge_effective(const PurgeHistory& purge) const;

@@ -11,22 +11,6 @@ inline constexpr uint64_t kNeverRemoved = UINT64_MAX;
 inline constexpr size_t kMaxGroupMemberCount = 2048;
 inline constexpr size_t kMaxGroupRunCount = 16'384;
 
-// Consecutive rows of a segment that came from the ingest with `sequence`; 0 for rows that netting produced.
-struct RowRun {
-  uint64_t sequence = 0;
-  uint64_t row_count = 0;
-};
-
-// Inclusive. The default is empty.
-struct SequenceRange {
-  uint64_t first = UINT64_MAX;
-  uint64_t last = 0;
-
-  bool has_sequence(uint64_t sequence) const { return first <= sequence && sequence <= last; }
-};
-
-inline constexpr SequenceRange kAllSequences{.first = 0, .last = UINT64_MAX};
-
 struct GroupMember {
   SegmentInfo info;
   WordBounds time_bounds;

@@ -30,6 +30,8 @@ constexpr auto kExamples = std::to_array<std::string_view>({
     "dataset drop flows",
     "storage status",
     "storage configure repair_grace_seconds=600",
+    "summary list",
+    "summary clear flows",
     "export nightly-2026-01-05.0 --output by-source --format csv",
     "exporter exporter-0.json",
     "batch list --limit 5",

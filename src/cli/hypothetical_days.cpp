@@ -10,9 +10,7 @@ constexpr Word kEpochWord = Word{1} << 63;
 constexpr Word kDayMilliseconds = 86'400'000;
 
 // Returns 0 for a time before 1970.
-int64_t get_day_index(Word time) {
-  return static_cast<int64_t>((std::max(time, kEpochWord) - kEpochWord) / kDayMilliseconds);
-}
+DayIndex get_clamped_day(Word time) { return get_day_index(std::max(time, kEpochWord)); }
 
 }  // namespace
 
@@ -40,9 +38,9 @@ std::vector<TimeBucketProfile> build_day_buckets(const Manifest& manifest, const
   }
   const Word end_time =
       named_bounds.maximum != kEmptyBounds.maximum ? named_bounds.maximum : kEpochWord + get_unix_milliseconds();
-  const int64_t last_day = get_day_index(std::max(end_time, open_minimum));
+  const int64_t last_day = get_clamped_day(std::max(end_time, open_minimum));
   const int64_t bucket_count = day_count.value_or(
-      std::clamp<int64_t>(last_day - get_day_index(named_bounds.minimum) + 1, 1, kMaxHypotheticalDayCount));
+      std::clamp<int64_t>(last_day - get_clamped_day(named_bounds.minimum) + 1, 1, kMaxHypotheticalDayCount));
   std::vector<TimeBucketProfile> buckets;
   for (int64_t index = 0; index < bucket_count; ++index) {
     const Word start_time = kEpochWord + (last_day - bucket_count + 1 + index) * kDayMilliseconds;

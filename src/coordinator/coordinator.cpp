@@ -12,6 +12,8 @@
 #include "coordinator/status_routes.h"
 #include "coordinator/storage/catalog_history.h"
 #include "coordinator/storage_service.h"
+#include "coordinator/summaries/summary_index.h"
+#include "coordinator/summaries/summary_routes.h"
 #include "metadata/process_probe.h"
 
 namespace tercet {
@@ -60,12 +62,15 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   leader_storage = &storage;
   start_leader_watchdog(config, store, storage);
   Scheduler scheduler(sessions, membership, storage);
+  SummaryIndex summaries(store, membership, storage);
   const LeaderServices services{
-      store, membership, storage, scheduler, !config.credentials.certificate_path.empty(), config.rates};
+      store, membership, storage, scheduler, summaries, !config.credentials.certificate_path.empty(), config.rates};
   BatchService batches(services);
   record_leader_start();
   storage.start_collection();
   scheduler.start_serving(rpc_server);
+  summaries.start_serving(rpc_server);
+  add_summary_routes(http_server, services);
   add_batch_routes(http_server, batches);
   add_cluster_route(http_server, config, services);
   leader_batches = &batches;
@@ -76,6 +81,7 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
     membership.persist_changes();
     if (Clock::now() < expiry_time || !storage.is_serving()) continue;
     batches.expire_batches();
+    summaries.expire_summaries();
     malloc_trim(0);
     expiry_time = Clock::now() + kExpiryInterval;
   }

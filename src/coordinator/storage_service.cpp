@@ -156,6 +156,7 @@ std::shared_ptr<const DatasetSnapshot> StorageService::pin_snapshot(const std::s
   }
   const auto pinned =
       std::make_shared<PinnedSnapshot>(dataset->make_snapshot(sequence), state_->collector.add_hold(sequence, name));
+  pinned->snapshot.history.dataset_id = state_->catalog.get_catalog().get_dataset_id(*dataset);
   return {pinned, &pinned->snapshot};
 }
 
@@ -262,6 +263,19 @@ void StorageService::delete_output(const std::string& output_id) {
 uint64_t StorageService::get_generation() const {
   const Lock lock = state_->catalog.acquire_lock();
   return state_->catalog.get_catalog().position.generation;
+}
+
+SnapshotHistory StorageService::get_removal_history(const std::string& name) const {
+  const Lock lock = state_->catalog.acquire_lock();
+  const DatasetCatalog& catalog = state_->catalog.get_catalog();
+  const Dataset* dataset = catalog.find_dataset(name);
+  if (dataset == nullptr) return {};
+  return {catalog.get_dataset_id(*dataset), dataset->removal_log.list_removals(catalog.position.sequence)};
+}
+
+uint64_t StorageService::get_scrub_interval_seconds() const {
+  const Lock lock = state_->catalog.acquire_lock();
+  return state_->catalog.get_catalog().settings.scrub_interval_seconds;
 }
 
 bool StorageService::is_inventory_pending() const {

@@ -71,6 +71,9 @@ class StorageService {
 
   // Returns the catalog's generation, which `cluster recover` raises when it rebuilds the catalog.
   uint64_t get_generation() const;
+  // Returns the `dataset_id` and the `removals` of the dataset's latest snapshot. The ID is 0 if it does not exist.
+  SnapshotHistory get_removal_history(const std::string& name) const;
+  uint64_t get_scrub_interval_seconds() const;
   // Returns whether this leader is so new that running workers may have yet to report.
   bool is_inventory_pending() const;
   size_t count_under_replicated_segments() const;

@@ -46,6 +46,10 @@ class OutputWriter::Writer final : public ChunkWriter {
   }
 
   void finish_chunk(Partition partition, size_t size) override {
+    const uint64_t index = uint64_t{partition.index} * owner_.slice_count_ + owner_.slice_index_;
+    check_invariant(index <= UINT32_MAX, "partition index {} is too high for {} slices", partition.index,
+                    owner_.slice_count_);
+    partition.index = index;
     uint8_t* frame = get_next_frame();
     const size_t framed_size = get_framed_size(size);
     const ByteSpan bytes(frame + sizeof(ChunkHeader), size);
@@ -94,7 +98,15 @@ OutputWriter::~OutputWriter() = default;
 
 ChunkWriter& OutputWriter::open_writer() {
   const std::scoped_lock lock(mutex_);
-  return *writers_.emplace_back(std::make_unique<Writer>(*this, writers_.size() + 1));
+  if (open_writer_count_ == writers_.size()) writers_.push_back(std::make_unique<Writer>(*this, writers_.size() + 1));
+  return *writers_[open_writer_count_++];
+}
+
+void OutputWriter::start_slice(uint32_t slice_index, uint32_t slice_count) {
+  const std::scoped_lock lock(mutex_);
+  open_writer_count_ = 0;
+  slice_index_ = slice_index;
+  slice_count_ = slice_count;
 }
 
 RunBuffer& OutputWriter::open_run_buffer(const RunBufferOptions& options) {

@@ -18,6 +18,9 @@ class OutputWriter {
   ~OutputWriter();
 
   ChunkWriter& open_writer();
+  // Numbers the partitions of later chunks as SliceNumbering describes. No writer may be in use, since open_writer
+  // returns them again.
+  void start_slice(uint32_t slice_index, uint32_t slice_count);
   // Flushes the writers, and makes the output readable.
   WrittenOutput finish_output(const Coverage& coverage);
 
@@ -31,6 +34,9 @@ class OutputWriter {
   std::unique_ptr<RunBuffer> run_buffer_;
   bool may_stay_in_memory_ = false;
   std::vector<std::unique_ptr<Writer>> writers_;
+  size_t open_writer_count_ = 0;
+  uint32_t slice_index_ = 0;
+  uint32_t slice_count_ = 1;
 };
 
 }  // namespace tercet

@@ -188,6 +188,7 @@ std::vector<JobField> list_common_job_fields() {
           {"seed", kNumber, "Seed of the hash functions; by default the cluster's"},
           {"min_record_count", kNumber, "Fail if the filter selects fewer records"},
           {"allow_expired", kBoolean, "Accept that records which the job would read have expired"},
+          {"incremental", kBoolean, "Keep work for later jobs, and use what earlier ones have kept"},
           {"deadline_seconds", kNumber, "Abort the job after this time"},
           {"priority", kNumber, "Higher runs first"},
           {"name", kText, "The job's name; by default the command's"}};

@@ -121,7 +121,7 @@ std::string describe_round_refusal(const JobSpec& job, uint32_t planned_rounds) 
 PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datasets, const ClusterProfile& cluster) {
   PlanningResult result;
   // Jobs share a plan only within one priority, so that an urgent job does not wait for the others' work.
-  std::map<std::tuple<int, int, std::string>, std::vector<JobSpec>> groups;
+  std::map<std::tuple<int, int, std::string, bool>, std::vector<JobSpec>> groups;
   std::map<std::string, TimePruner> pruners;
   for (const JobSpec& job : manifest.jobs) {
     if (manifest.invalid_reasons.contains(job.index)) {
@@ -133,7 +133,7 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
       check_input(datasets.contains(job.dataset), "field \"dataset\": \"{}\" does not exist", job.dataset);
       const DatasetProfile& dataset = datasets.at(job.dataset);
       JobSpec resolved_job = resolve_job(job, dataset, pruners.try_emplace(job.dataset, dataset).first->second);
-      groups[{-job.priority, rank, job.dataset}].push_back(std::move(resolved_job));
+      groups[{-job.priority, rank, job.dataset, job.is_incremental}].push_back(std::move(resolved_job));
     } catch (const Error& error) {
       result.estimates[job.index].invalid_reason = error.what();
     }

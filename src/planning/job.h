@@ -27,7 +27,8 @@ struct JobSpec {
   // The share of the dataset that remains after pruning by time. It depends on the layout, so it may size buffers and
   // tasks, but must not choose an estimator.
   double scanned_share = 1;
-  PrefixTables tables;  // The batch's.
+  PrefixTables tables;          // The batch's.
+  bool is_incremental = false;  // Whether it may keep work for later batches, and use that of earlier ones.
 
   bool has_filter() const { return !where.empty() || !batch_where.empty(); }
 };

@@ -17,6 +17,7 @@ struct BatchDefaults {
   double deadline_seconds = 0;
   uint64_t min_record_count = 0;
   bool allows_expired = false;
+  bool is_incremental = false;
   Json where;  // Null, a filter for every job, or an object with a filter per dataset.
   PrefixTables tables;
 };
@@ -80,6 +81,7 @@ void parse_job(const Json& document, std::span<const JobKind> kinds, const Batch
                                    "the batch's field \"where\"");
   job.min_record_count = reader.read_unsigned("min_record_count", defaults.min_record_count);
   job.allows_expired = reader.read_boolean("allow_expired", defaults.allows_expired);
+  job.is_incremental = reader.read_boolean("incremental", defaults.is_incremental);
   job.seed = reader.read_unsigned("seed", defaults.seed);
   job.deadline_seconds = read_seconds(reader, "deadline_seconds");
   if (job.deadline_seconds == 0 ||
@@ -141,7 +143,8 @@ Manifest parse_manifest(const Json& document, std::span<const JobKind> kinds, ui
   BatchDefaults defaults{.seed = reader.read_unsigned("seed", default_seed),
                          .deadline_seconds = read_seconds(reader, "deadline_seconds"),
                          .min_record_count = reader.read_unsigned("min_record_count", 0),
-                         .allows_expired = reader.read_boolean("allow_expired", false)};
+                         .allows_expired = reader.read_boolean("allow_expired", false),
+                         .is_incremental = reader.read_boolean("incremental", false)};
   if (reader.has_field("tables")) defaults.tables = reader.read_field("tables", parse_tables);
   if (reader.has_field("where")) {
     defaults.where = document["where"];

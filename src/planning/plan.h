@@ -77,6 +77,7 @@ struct StageSpec {
   std::vector<JobIndex> jobs;
   BlockKind block_kind = BlockKind::kRecords;  // For a scan.
   bool has_fixed_output_size = false;          // Each task of the scan sends a large output, however little it reads.
+  ScanSlicing slicing;                         // For a scan.
 };
 
 // Task i of a stage writes part `first_part_index` + i of `job`.
@@ -107,7 +108,11 @@ struct RoundSpec {
   uint32_t window_count = 1;
   // Two rounds of a job each read a part of one scan's output. Their retries are charged together, as one shuffle's.
   bool shares_shuffle = false;
+  // Computes its jobs' latest round again, because a summary that it read was lost. Like a window, it is not charged.
+  bool is_repetition = false;
 };
+
+class ReuseContext;
 
 class PlanContext {
  public:
@@ -125,6 +130,8 @@ class PlanContext {
   virtual void release_stage(StageId stage) = 0;
   // Returns when the rounds that read the released `stage` have delivered their parts, so that its chunks are deleted.
   virtual void wait_for_release(StageId stage) = 0;
+  // For a plan of incremental jobs.
+  virtual ReuseContext& get_reuse_context() { throw Error(ErrorCode::kInternal, "this plan context keeps no work"); }
 
   // The remaining methods have no effect on a job that has ended.
   // Fails the job if `net_record_count`, the sum of the signs that its filters selected, is below min_record_count.

@@ -81,6 +81,8 @@ struct AttemptAssignment {
 struct ScanUnit {
   uint32_t index = 0;
   GroupRange range;
+  uint32_t slice_index = 0;
+  std::vector<RowRun> runs;  // Set for a single segment in a scan with slices.
 };
 
 struct PartAssignment {
@@ -104,6 +106,7 @@ struct TaskAssignment {
 
   std::vector<ScanUnit> scan_units;  // In the order of scanning. Empty in a round.
   std::string batch_where;           // The batch's filter, which a scan evaluates once for all its consumers.
+  ScanSlicing slicing;
 
   Bytes task_parameters;
   std::vector<JobIndex> ledger_jobs;  // The jobs for which the ledger has opened this round.

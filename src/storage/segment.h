@@ -6,7 +6,7 @@
 
 #include "base/feature_version.h"
 #include "base/file.h"
-#include "record/block.h"
+#include "record/record_extent.h"
 
 namespace tercet {
 
@@ -68,6 +68,7 @@ enum class BlockKind : uint8_t { kRecords, kSample };
 struct ScanSegment {
   SegmentInfo info;  // What the file must contain.
   Path path;
+  std::vector<RowRun> runs;  // Set only if the scan calls get_ingest_sequences.
 };
 
 // A failure to read `segment`. A damaged, truncated or different file has the code kCorrupt.
@@ -111,6 +112,8 @@ class SegmentReader {
   SegmentId get_segment_id() const;
   // Returns the index of the current block's first row among the segment's rows of its kind.
   uint64_t get_first_row() const;
+  // Returns the ingest of each row of the current block, before keep_rows. A sampled row's is approximate.
+  const uint64_t* get_ingest_sequences();
 
  private:
   struct State;

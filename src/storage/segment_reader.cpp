@@ -113,11 +113,15 @@ SegmentError::SegmentError(const Error& cause, ScanSegment segment)
 
 struct SegmentReader::State {
   State(MemoryBudget& budget, size_t word_count, ReadPlan& plan)
-      : windows(budget, word_count, plan), block(budget, word_count, windows.get_window()) {}
+      : row_interval(plan.block_kind == BlockKind::kSample ? kSampleInterval : 1),
+        windows(budget, word_count, plan),
+        block(budget, word_count, windows.get_window()) {}
 
+  uint64_t row_interval;
   WindowSequence windows;
   StoredBlock block;
   size_t next_block_index = 0;
+  std::vector<uint64_t> ingest_sequences;
 };
 
 SegmentReader::SegmentReader(MemoryBudget& budget, size_t word_count, ReadPlan& plan)
@@ -144,6 +148,19 @@ void SegmentReader::keep_rows(std::span<const uint16_t> rows) { state_->block.ke
 SegmentId SegmentReader::get_segment_id() const { return state_->windows.get_window().segment->info.id; }
 
 uint64_t SegmentReader::get_first_row() const { return state_->block.get_position().first_row; }
+
+const uint64_t* SegmentReader::get_ingest_sequences() {
+  std::vector<uint64_t>& sequences = state_->ingest_sequences;
+  sequences.clear();
+  const uint64_t first_row = get_first_row();
+  const uint64_t end_row = first_row + state_->block.get_position().row_count;
+  for (uint64_t run_end = 0; const RowRun& run : state_->windows.get_window().segment->runs) {
+    run_end += run.row_count;
+    sequences.resize(std::clamp(divide_rounding_up(run_end, state_->row_interval), first_row, end_row) - first_row,
+                     run.sequence);
+  }
+  return sequences.data();
+}
 
 void read_segment_file(MemoryBudget& budget, size_t word_count, const ScanSegment& segment,
                        const std::function<void(BlockView&)>& consume) {

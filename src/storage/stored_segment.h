@@ -1,6 +1,8 @@
 // Stored segments, as the catalog, the scheduler, the workers and the client describe them to each other.
 #pragma once
 
+#include <map>
+
 #include "base/hash.h"
 #include "record/summary.h"
 #include "storage/file_location.h"
@@ -63,6 +65,16 @@ struct LocalSegment {
   WordBounds time_bounds;
   GroupId group = 0;
   Path path;
+  std::vector<RowRun> runs;  // Empty for a single segment, whose runs are in the catalog.
+};
+
+// Relates a snapshot to the earlier ones of its dataset.
+struct SnapshotHistory {
+  uint64_t dataset_id = 0;  // Differs between clusters, between datasets of one name, and after `cluster recover`.
+  std::vector<RecordRemoval> removals;
+  bool has_time_word = false;
+  std::vector<SequenceRange> group_sequences;           // For each group, bounds of its ingests.
+  std::map<GroupId, std::vector<RowRun>> segment_runs;  // Of the single segments that have several runs.
 };
 
 // An immutable view of a dataset. Its segments are not deleted while a shared_ptr to it exists.
@@ -74,6 +86,12 @@ struct DatasetSnapshot {
   Word watermark = 0;                    // As of `sequence`; 0 if nothing had expired.
   Word truncation_watermark = 0;         // Records below this time have expired without being folded.
   std::vector<uint32_t> sort_key_words;  // Of the current sort key, which takes no sequence.
+  SnapshotHistory history;
+
+  RecordCell get_group_cell(size_t group_index) const {
+    return {history.has_time_word ? get_day_range(groups[group_index].time_bounds) : DayRange(),
+            history.group_sequences.at(group_index)};
+  }
 };
 
 // A worker's statement that it has fsynced a segment.

@@ -14,16 +14,6 @@ namespace {
 // to this share of the available memory, is cached. See journal/segment-format.md.
 constexpr double kCacheableMemoryShare = 0.25;
 
-bool is_segment_intact(const ScanSegment& segment) {
-  try {
-    const SegmentInfo info = verify_segment_file(segment.path);
-    return info.id == segment.info.id && info.size == segment.info.size &&
-           info.record_count == segment.info.record_count;
-  } catch (const Error&) {
-    return false;
-  }
-}
-
 // One task of a scan. Its first exception ends it alone, except that a SegmentError propagates.
 class Participant {
  public:
@@ -129,6 +119,7 @@ class SharedScan {
              BlockKind block_kind, const ScanEnvironment& environment)
       : word_count_(schema.get_word_count()),
         participants_(participants),
+        restriction_(environment.row_restriction),
         segments_(environment.segments),
         batch_filter_(budget_, schema, {&environment.batch_filter, 1}),
         filters_(budget_, schema, filters),
@@ -173,6 +164,7 @@ class SharedScan {
   }
 
   void select_words(BlockView& bounds, std::span<uint8_t> is_needed) {
+    if (restriction_ != nullptr && !restriction_->can_select_rows(bounds)) return;
     const std::scoped_lock lock(filter_mutex_);
     batch_filter_.start_block(bounds);
     if (!batch_filter_.can_select_rows(0)) return;
@@ -182,6 +174,7 @@ class SharedScan {
       for (const size_t index : participant.list_filter_indexes()) filters_.mark_needed_words(index, is_needed);
       for (const uint32_t word : participant.get_declaration().words) is_needed[word] = 1;
       batch_filter_.mark_needed_words(0, is_needed);
+      if (restriction_ != nullptr) restriction_->mark_needed_words(bounds, is_needed);
       is_needed.back() = 1;  // The sign.
     }
   }
@@ -190,13 +183,19 @@ class SharedScan {
     FilterSet batch_filter(budget_, batch_filter_);
     FilterSet filters(budget_, filters_);
     SegmentReader reader(budget_, word_count_, plan_);
+    std::vector<uint16_t> restricted_rows;
     while (has_active_participant()) {
       BlockView* const block = reader.read_next_block();
       if (block == nullptr) return;
       batch_filter.start_block(*block);
       const size_t selected_count = batch_filter.count_rows(0);
       if (selected_count == 0) continue;
-      if (selected_count < block->get_row_count()) reader.keep_rows(batch_filter.select_rows(0));
+      if (selected_count < block->get_row_count() || restriction_ != nullptr) {
+        std::span<const uint16_t> rows = batch_filter.select_rows(0);
+        if (restriction_ != nullptr) rows = restriction_->restrict_rows(reader, *block, rows, restricted_rows);
+        if (rows.empty()) continue;
+        if (rows.size() < block->get_row_count()) reader.keep_rows(rows);
+      }
 
       const ScannedBlock scanned{
           .block = block, .segment_id = reader.get_segment_id(), .first_row = reader.get_first_row()};
@@ -210,6 +209,7 @@ class SharedScan {
   MemoryBudget budget_;  // Unlimited, since the participants have reserved the driver's memory.
   size_t word_count_;
   std::deque<Participant>& participants_;
+  const RowRestriction* restriction_;
 
   std::mutex segment_mutex_;  // Guards the next three members.
   SegmentSource& segments_;
@@ -224,6 +224,16 @@ class SharedScan {
 };
 
 }  // namespace
+
+bool is_segment_intact(const ScanSegment& segment) {
+  try {
+    const SegmentInfo info = verify_segment_file(segment.path);
+    return info.id == segment.info.id && info.size == segment.info.size &&
+           info.record_count == segment.info.record_count;
+  } catch (const Error&) {
+    return false;
+  }
+}
 
 size_t get_scan_driver_thread_bytes(const Schema& schema, std::span<const std::string> filters) {
   return SegmentReader::get_memory_bytes(schema.get_word_count()) + FilterSet::get_memory_bytes(schema, filters);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "task/row_restriction.h"
 #include "task/scan_consumer.h"
 
 namespace tercet {
@@ -25,12 +26,16 @@ struct ScanEnvironment {
   // Shared by a worker's scans, and limited to WorkerMemory::scan_bytes. Without it, reads are smaller.
   MemoryBudget& read_buffer_budget;
   std::string batch_filter;
+  const RowRestriction* row_restriction = nullptr;
 };
 
 struct ScanOutcome {
   std::vector<std::exception_ptr> errors;  // By task; null if the task has consumed every claimed segment.
   std::vector<SegmentId> damaged_segments;
 };
+
+// Reads the whole file, to tell damage from a transient failure.
+bool is_segment_intact(const ScanSegment& segment);
 
 // Passes the blocks of the segments to all `tasks`, on as many threads as the task with the most. It ends early once
 // every task has failed or been cancelled. An unreadable segment fails them all. Does not throw.

@@ -17,6 +17,7 @@
 namespace tercet {
 
 using StageId = uint32_t;
+class SummaryTransport;
 
 // All methods are thread-safe. Reads and writes throw when the attempt is cancelled or an input is lost; a task
 // function lets every exception propagate.
@@ -28,6 +29,8 @@ class TaskContext {
   // The parameters and index of a round's task; empty and 0 in a scan.
   virtual ByteSpan get_task_parameters() const = 0;
   virtual uint32_t get_task_index() const = 0;
+  // The slice that a scan's consumer was created for; see ScanSlicing.
+  virtual uint32_t get_slice_index() const { return 0; }
   virtual const Schema& get_schema() const = 0;
   // Limited to the stage's memory_bytes. Every allocation that grows with data or parameters is charged to it.
   virtual MemoryBudget& get_memory() = 0;
@@ -48,6 +51,8 @@ class TaskContext {
   // Returns an unnamed file on the worker's disk.
   virtual File create_spill_file() = 0;
   virtual void record_spilled_bytes(JobIndex job, uint64_t size) = 0;
+  // For SummaryAccess.
+  virtual std::unique_ptr<SummaryTransport> open_summary_transport();
 };
 
 // Returns what open_part charges to the task's memory. The worker accounts for the encoded part separately.

@@ -292,7 +292,8 @@ std::vector<LocalSegment> StorageNode::resolve_range(const GroupRange& range) co
     segments.push_back({.info = member.info,
                         .time_bounds = member.time_bounds,
                         .group = group.id,
-                        .path = state_->groups.get_member_path(group.id, member.info.id)});
+                        .path = state_->groups.get_member_path(group.id, member.info.id),
+                        .runs = member.runs});
   }
   return segments;
 }

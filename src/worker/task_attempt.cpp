@@ -6,6 +6,7 @@
 #include "base/failpoint.h"
 #include "base/units.h"
 #include "worker/part_checksum.h"
+#include "worker/summary_store.h"
 
 namespace tercet {
 namespace {
@@ -109,6 +110,21 @@ void TaskAttempt::prepare_attempt() {
     parts_.push_back({.file = std::make_shared<PartBuffer>(environment_.parts, name.id, parts_.size(), part)});
   }
   environment_.parts.close_released_files();
+}
+
+void TaskAttempt::start_scan_pass(uint32_t slice_index) {
+  if (!output_writer_) prepare_attempt();
+  slice_index_ = slice_index;
+  output_writer_->start_slice(slice_index, std::max<size_t>(task_.slicing.slices.size(), 1));
+}
+
+void TaskAttempt::write_slice_counts(const SliceCounts& counts) {
+  output_writer_->start_slice(0, 1);
+  tercet::write_slice_counts(counts, open_output());
+}
+
+std::unique_ptr<SummaryTransport> TaskAttempt::open_summary_transport() {
+  return environment_.summaries.open_transport(stop_source_.get_token());
 }
 
 void TaskAttempt::finish_outputs(const Coverage& coverage) {

@@ -4,10 +4,13 @@
 
 #include "exchange/input_reader.h"
 #include "exchange/output_writer.h"
+#include "task/slice_output.h"
 #include "worker/part_store.h"
 #include "worker/storage_node.h"
 
 namespace tercet {
+
+class SummaryStore;
 
 // What tasks need from their worker.
 struct TaskEnvironment {
@@ -17,6 +20,7 @@ struct TaskEnvironment {
   StorageNode& storage;
   OutputStore& outputs;
   PartStore& parts;
+  SummaryStore& summaries;
   MemoryBudget& read_buffer_budget;
   std::function<std::shared_ptr<const Bytes>(const AttemptName&, const std::stop_token&)> fetch_parameters;
   std::function<void(AttemptId)> request_input_permit;
@@ -34,6 +38,9 @@ class TaskAttempt final : public TaskContext {
   void append_part_checksums(Bytes& report) const;
   // Frees the attempt's memory. `error` is null if it has succeeded.
   AttemptStatus end_attempt(const std::exception_ptr& error);
+  // Precedes the creation of a scan's consumer, and calls prepare_attempt the first time.
+  void start_scan_pass(uint32_t slice_index);
+  void write_slice_counts(const SliceCounts& counts);
 
   // The remaining methods are thread-safe.
   const AttemptAssignment& get_assignment() const { return assignment_; }
@@ -46,6 +53,7 @@ class TaskAttempt final : public TaskContext {
   ByteSpan get_stage_parameters() const override;
   ByteSpan get_task_parameters() const override { return task_.task_parameters; }
   uint32_t get_task_index() const override { return task_.is_scan() ? 0 : assignment_.name.units.at(0); }
+  uint32_t get_slice_index() const override { return slice_index_; }
   const Schema& get_schema() const override { return task_.schema; }
   MemoryBudget& get_memory() override { return budget_; }
   size_t get_thread_count() const override { return task_.thread_count; }
@@ -55,6 +63,7 @@ class TaskAttempt final : public TaskContext {
   SegmentEncoder& open_part(size_t output_index) override;
   File create_spill_file() override { return File::create_temporary(environment_.scratch_directory); }
   void record_spilled_bytes(JobIndex job, uint64_t size) override;
+  std::unique_ptr<SummaryTransport> open_summary_transport() override;
 
  private:
   struct OpenPart {
@@ -73,6 +82,7 @@ class TaskAttempt final : public TaskContext {
   std::shared_ptr<const Bytes> fetched_parameters_;
   AttemptInputs inputs_;
   std::unique_ptr<OutputWriter> output_writer_;
+  uint32_t slice_index_ = 0;
   mutable std::atomic<uint64_t> work_count_ = 0;
 
   std::mutex permit_mutex_;

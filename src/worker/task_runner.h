@@ -6,6 +6,7 @@
 #include "rpc/monitoring.h"
 #include "worker/admission_queue.h"
 #include "worker/link_prober.h"
+#include "worker/summary_store.h"
 #include "worker/worker_task.h"
 
 namespace tercet {
@@ -89,6 +90,7 @@ class TaskRunner {
 
   OutputStore outputs_;
   PartStore parts_;
+  SummaryStore summaries_;
   MemoryBudget read_buffer_budget_;
   const TaskEnvironment environment_;
 

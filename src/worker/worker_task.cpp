@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "jobs/planner.h"
+#include "worker/unit_segment_source.h"
 
 namespace tercet {
 namespace {
@@ -16,53 +17,6 @@ std::exception_ptr capture_exception(const auto& function) {
     return std::current_exception();
   }
 }
-
-// Resolves the claimed units to local segments, and adds up their coverage.
-class UnitSegmentSource final : public SegmentSource {
- public:
-  UnitSegmentSource(ScanUnitQueue& units, const StorageNode& storage) : units_(units), storage_(storage) {}
-
-  std::optional<ScanSegment> claim_segment() override {
-    while (next_segments_.empty()) {
-      evaluate_failpoint("task.scan.before_claim");
-      const std::optional<ScanUnit> unit = units_.claim_unit();
-      if (!unit) return std::nullopt;
-      error_ = capture_exception([&] {
-        evaluate_failpoint("task.scan.after_claim");
-        next_segments_.assign_range(storage_.resolve_range(unit->range));
-      });
-      if (!error_) continue;
-      unresolved_group_ = unit->range.group.id;
-      return std::nullopt;
-    }
-    LocalSegment segment = std::move(next_segments_.front());
-    next_segments_.pop_front();
-    coverage_.add_unit(segment.info.id, segment.info.record_count);
-    segment_groups_.emplace_back(segment.info.id, segment.group);
-    return ScanSegment{segment.info, std::move(segment.path)};
-  }
-
-  const Coverage& get_coverage() const { return coverage_; }
-  // Returns the failure to resolve a unit, or null.
-  const std::exception_ptr& get_error() const { return error_; }
-  std::vector<GroupId> list_bad_groups(std::span<const SegmentId> damaged_segments) const {
-    std::vector<GroupId> groups;
-    if (error_) groups.push_back(unresolved_group_);
-    for (const auto& [segment, group] : segment_groups_) {
-      if (std::ranges::contains(damaged_segments, segment)) groups.push_back(group);
-    }
-    return groups;
-  }
-
- private:
-  ScanUnitQueue& units_;
-  const StorageNode& storage_;
-  std::deque<LocalSegment> next_segments_;
-  std::vector<std::pair<SegmentId, GroupId>> segment_groups_;
-  Coverage coverage_;
-  std::exception_ptr error_;
-  GroupId unresolved_group_ = 0;
-};
 
 }  // namespace
 
@@ -101,30 +55,48 @@ AttemptStatus WorkerTask::run_round_attempt() {
 }
 
 std::vector<AttemptStatus> WorkerTask::run_scan_attempts() {
+  UnitSegmentSource source(assignment_, scan_units_, environment_.storage);
+  ScanOutcome outcome{.errors = std::vector<std::exception_ptr>(attempts_.size())};
   std::vector<ScanTask> tasks;
   tasks.reserve(attempts_.size());
   for (TaskAttempt& attempt : attempts_) {
-    tasks.push_back({attempt, [&attempt](TaskContext& context) {
-                       attempt.prepare_attempt();
+    tasks.push_back({attempt, [&, index = tasks.size()](TaskContext& context) {
+                       if (outcome.errors[index]) std::rethrow_exception(outcome.errors[index]);
+                       attempt.start_scan_pass(source.get_slice_index());
                        return find_scan_consumer(attempt.get_assignment().function)(context);
                      }});
   }
-  UnitSegmentSource source(scan_units_, environment_.storage);
-  const ScanEnvironment environment{.segments = source,
-                                    .counters = scan_counters_,
-                                    .read_buffer_budget = environment_.read_buffer_budget,
-                                    .batch_filter = assignment_.batch_where};
-  ScanOutcome outcome;
+  ScanEnvironment environment{.segments = source,
+                              .counters = scan_counters_,
+                              .read_buffer_budget = environment_.read_buffer_budget,
+                              .batch_filter = assignment_.batch_where};
+  SliceCounts slice_counts;
   const std::exception_ptr scan_error = capture_exception([&] {
     evaluate_failpoint("task.scan.before_start");
-    outcome = run_scan(tasks, environment);
-    if (source.get_error()) std::rethrow_exception(source.get_error());
+    while (source.start_pass()) {
+      const SliceSelector* selector = source.get_selector();
+      environment.row_restriction = selector;
+      outcome = run_scan(tasks, environment);
+      if (source.get_error()) std::rethrow_exception(source.get_error());
+      const size_t active_index = std::ranges::find(outcome.errors, nullptr) - outcome.errors.begin();
+      if (active_index == tasks.size()) return;
+      const auto& boundaries = assignment_.slicing.count_boundaries;
+      if (!boundaries || selector == nullptr) continue;
+      try {
+        selector->count_records(attempts_[active_index].get_memory(), *boundaries,
+                                slice_counts[source.get_slice_index()]);
+      } catch (const SegmentError& error) {
+        if (!is_segment_intact(error.segment)) outcome.damaged_segments.push_back(error.segment.info.id);
+        throw;
+      }
+    }
   });
   scan_units_.close_queue();
 
   std::vector<AttemptStatus> statuses;
   for (TaskAttempt& attempt : attempts_) {
     std::exception_ptr error = scan_error ? scan_error : outcome.errors[statuses.size()];
+    if (!error && !slice_counts.empty()) error = capture_exception([&] { attempt.write_slice_counts(slice_counts); });
     if (!error) error = capture_exception([&] { attempt.finish_outputs(source.get_coverage()); });
     AttemptStatus& status = statuses.emplace_back(attempt.end_attempt(error));
     status.name.units = scan_units_.list_units();

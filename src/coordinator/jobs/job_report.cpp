@@ -1,5 +1,7 @@
 #include "coordinator/jobs/job_report.h"
 
+#include "planning/reuse_context.h"
+
 namespace tercet {
 namespace {
 
@@ -113,6 +115,10 @@ Json build_job_report(const JobTable& table, JobEntry& job, bool has_outcome, Sc
   report.update(job.report_fields);
   if (!has_outcome || !job.lifecycle.has_succeeded()) return report;
   for (const std::string& name : get_job_kind(spec.kind).reported_fields) report[name] = spec.fields.at(name);
+  if (spec.is_incremental && !report.contains("reuse")) {
+    report["reuse"] = format_reuse(0, report["snapshot"]["record_count"],
+                                   format_text("this {} job cannot keep work for later batches", spec.kind));
+  }
   report["result"] = outcome.result;
   return report;
 }

@@ -7,12 +7,14 @@
 namespace tercet {
 
 class StorageService;
+class SummaryIndex;
 
 struct LeaderServices {
   MetadataStore& store;
   Membership& membership;
   StorageService& storage;
   Scheduler& scheduler;
+  SummaryIndex& summaries;
   bool has_tls = false;
   DeclaredRates rates;
 };

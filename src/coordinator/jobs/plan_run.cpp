@@ -6,6 +6,7 @@
 #include "base/message.h"
 #include "coordinator/jobs/profiles.h"
 #include "coordinator/jobs/stored_outputs.h"
+#include "coordinator/summaries/plan_reuse_context.h"
 #include "planning/time_pruning.h"
 #include "record/value.h"
 
@@ -55,6 +56,11 @@ PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table
       skipped_stages_.append_range(submission_.repair->jobs.at(index).output.value().skipped_stages);
   }
   const JobSpec& first_job = manifest.jobs[plan_.jobs[0]];
+  if (first_job.is_incremental) {
+    reuse_context_ = std::make_unique<PlanReuseContext>(services.summaries, submission_.instance_id + id_, manifest,
+                                                        first_job.dataset, snapshot,
+                                                        std::bind_front(&PlanRun::record_decision, this));
+  }
   scheduler_.add_plan({.id = id_,
                        .batch_id = get_instance_name(submission_),
                        .priority = first_job.priority,
@@ -74,6 +80,7 @@ void PlanRun::run_plan() {
   } catch (const std::exception& exception) {
     error = convert_exception(exception);
   }
+  reuse_context_.reset();
   scheduler_.close_plan(id_);
   const OutcomeKind kind = error.get_code() == ErrorCode::kConflict ? OutcomeKind::kAborted : OutcomeKind::kFailed;
   for (const JobIndex index : plan_.jobs) {
@@ -224,7 +231,8 @@ StageDefinition PlanRun::define_stage(StageSpec stage) const {
   check_invariant(stage.parameters.size() <= cluster_.max_parameter_bytes,
                   "{} has {} bytes of parameters, above max_parameter_bytes={}", stage.function,
                   stage.parameters.size(), cluster_.max_parameter_bytes);
-  const uint64_t parameter_hash = hash_bytes(stage.parameters, hash_bytes(view_bytes(stage.function)));
+  uint64_t parameter_hash = hash_bytes(stage.parameters, hash_bytes(view_bytes(stage.function)));
+  if (!stage.slicing.slices.empty()) parameter_hash = hash_bytes(encode_message(stage.slicing), parameter_hash);
   return {.id = static_cast<StageId>(parameter_hashes_.size()),
           .parameter_hash = parameter_hash,
           .function = std::move(stage.function),
@@ -232,7 +240,17 @@ StageDefinition PlanRun::define_stage(StageSpec stage) const {
           .memory_bytes = stage.memory_bytes,
           .thread_count = std::clamp(stage.thread_count, 1U, cluster_.thread_count),
           .block_kind = stage.block_kind,
-          .has_fixed_output_size = stage.has_fixed_output_size};
+          .has_fixed_output_size = stage.has_fixed_output_size,
+          .slicing = std::move(stage.slicing)};
+}
+
+Bytes PlanRun::record_decision(const std::function<Bytes()>& decide) {
+  const StageId id = parameter_hashes_.size();
+  parameter_hashes_.emplace_back();
+  if (ledger_.find_result(id) != nullptr) return std::move(ledger_.read_reports(id).value().at(0));
+  Bytes decision = decide();
+  ledger_.close_stage(id, {.reports = std::vector<Bytes>{decision}});
+  return decision;
 }
 
 StageId PlanRun::define_scan(StageSpec stage) {
@@ -243,6 +261,8 @@ StageId PlanRun::define_scan(StageSpec stage) {
   definition.is_scan = true;
   for (const WordBounds bounds : merge_time_bounds(std::move(job_bounds)))
     definition.time_intervals.push_back({decode_i64(bounds.minimum), decode_i64(bounds.maximum)});
+  // The counts are of whole slices.
+  if (definition.slicing.count_boundaries) definition.time_intervals.clear();
   parameter_hashes_.push_back(definition.parameter_hash);
   scheduler_.add_stage(id_, std::move(definition));
   return parameter_hashes_.size() - 1;
@@ -333,6 +353,8 @@ StageId PlanRun::start_round(RoundSpec round) {
     is_opening_extra_round_ = false;
   }
   std::ranges::sort(round.jobs);
+  if (const auto lock = table_->lock_jobs(); round.is_repetition)
+    round.window_index = latest_rounds_.at(round.jobs.at(0))->window_count++;
   if (const auto lock = table_->lock_jobs(); round.window_index == 0) check_budgets(round);
   StageDefinition definition = define_round_stage(round);
   const StageId id = definition.id;

@@ -3,6 +3,7 @@
 #include "coordinator/jobs/job_table.h"
 #include "coordinator/jobs/leader_services.h"
 #include "coordinator/jobs/round_ledger.h"
+#include "planning/reuse_context.h"
 
 namespace tercet {
 
@@ -30,6 +31,9 @@ class PlanRun final : public PlanContext {
   std::optional<std::vector<Bytes>> wait_for_round(StageId round) override;
   void release_stage(StageId stage) override { scheduler_.release_stage(id_, stage); }
   void wait_for_release(StageId stage) override;
+  ReuseContext& get_reuse_context() override {
+    return reuse_context_ ? *reuse_context_ : PlanContext::get_reuse_context();
+  }
   void record_selected_count(JobIndex job, int64_t net_record_count) override;
   void add_report_field(JobIndex job, const std::string& name, const Json& value) override;
   void finish_job(JobIndex job, Json result) override;
@@ -42,6 +46,8 @@ class PlanRun final : public PlanContext {
   void wait_until(const std::function<bool()>& is_done);
   // Returns the reports as the workers sent them.
   std::optional<std::vector<Bytes>> wait_for_reports(StageId round);
+  // See ReuseContext. A decision takes a stage ID, and is stored as that stage's report.
+  Bytes record_decision(const std::function<Bytes()>& decide);
   StageDefinition define_stage(StageSpec stage) const;
   // Takes the stage and the task parameters from `round`.
   StageDefinition define_round_stage(RoundSpec& round) const;
@@ -77,6 +83,7 @@ class PlanRun final : public PlanContext {
   std::string id_;
   Scheduler& scheduler_;
   RoundLedger ledger_;
+  std::unique_ptr<ReuseContext> reuse_context_;  // Set while a plan of incremental jobs runs.
   std::map<JobIndex, WordBounds> time_bounds_;
   std::vector<uint64_t> parameter_hashes_;  // By StageId.
   std::map<StageId, std::vector<StageId>> consumers_;

@@ -43,6 +43,7 @@ TaskAssignment build_assignment(TaskId id, std::span<const Stage* const> stages,
   if (definition.is_scan) {
     task.scan_units = first_stage.get_scan_input()->describe_units(units);
     task.batch_where = plan.batch_where;
+    task.slicing = definition.slicing;
     return task;
   }
   task.attempts[0].name.units = units;

@@ -82,6 +82,7 @@ struct StageDefinition {
   // A scan reads the groups that overlap one of these closed intervals of Unix milliseconds, or all groups if there is
   // none.
   std::vector<std::pair<int64_t, int64_t>> time_intervals;
+  ScanSlicing slicing;
 
   std::vector<JobIndex> jobs;  // Sorted.
   std::vector<StageId> inputs;

@@ -107,8 +107,7 @@ class ScanTargets {
       target_units[index].push_back(unit);
     }
     for (auto& [index, task_units] : target_units) {
-      // In this order, any tail of the task has replicas on many different workers.
-      std::ranges::sort(task_units, {}, [](uint32_t unit) { return mix_bits(unit); });
+      stages_[0]->get_scan_input()->sort_task_units(task_units);
       const Target& target = targets_[index];
       if (target.task != nullptr && !straggler) {
         graph.add_scan_units(*target.task, task_units);

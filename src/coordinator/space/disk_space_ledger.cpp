@@ -11,6 +11,8 @@ namespace {
 // Substitute copies leave these fractions of the capacity to ingest and jobs; see journal/disk-space-ledger.md.
 constexpr uint64_t kMinHeadroomDivisor = 10;
 constexpr uint64_t kHeadroomDivisor = 4;
+// New summaries leave this fraction more than kept ones, so that they do not cause their own deletion.
+constexpr uint64_t kSummaryMarginDivisor = 20;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ void DiskSpaceLedger::set_reports(std::span<const DiskReport> reports, Clock::ti
     ++file_system.worker_count;
     file_system.stored_bytes += account.stored_bytes;
     file_system.copy_bytes += account.copy_bytes;
+    file_system.summary_bytes += account.summary_bytes;
   }
 }
 
@@ -77,6 +80,20 @@ void DiskSpaceLedger::reserve_copy(WorkerId worker, uint64_t size) {
 void DiskSpaceLedger::release_copy(WorkerId worker, uint64_t size, Clock::time_point now) {
   const std::scoped_lock lock(mutex_);
   ended_copies_.push_back({now, worker, size});
+}
+
+void DiskSpaceLedger::set_summary_bytes(const std::map<WorkerId, uint64_t>& byte_counts) {
+  const std::scoped_lock lock(mutex_);
+  for (WorkerAccount& account : accounts_ | std::views::values) account.summary_bytes = 0;
+  for (const auto& [worker, byte_count] : byte_counts) accounts_[worker].summary_bytes = byte_count;
+}
+
+bool DiskSpaceLedger::has_space_for_summaries(WorkerId worker) const {
+  std::unique_lock lock(mutex_);
+  const FileSystem* file_system = find_file_system(worker);
+  const uint64_t margin_bytes = file_system == nullptr ? 0 : file_system->get_capacity_bytes() / kSummaryMarginDivisor;
+  lock.unlock();
+  return has_space_for_copy(worker, margin_bytes, CopyPurpose::kSubstitute);
 }
 
 void DiskSpaceLedger::set_output_demand(const OutputDemand& demand, Clock::time_point now) {

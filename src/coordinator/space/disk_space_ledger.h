@@ -74,6 +74,12 @@ class DiskSpaceLedger {
   // The reservation ends kReportDelay after `now`.
   void release_copy(WorkerId worker, uint64_t size, Clock::time_point now);
 
+  // Replaces the size of each worker's summaries. It takes effect with the next set_reports.
+  void set_summary_bytes(const std::map<WorkerId, uint64_t>& byte_counts);
+  // Summaries can be recomputed, so they are the first to leave space to ingest and jobs.
+  bool has_space_for_summaries(WorkerId worker) const;
+  bool must_delete_summaries(WorkerId worker) const { return !has_space_for_copy(worker, 0, CopyPurpose::kSubstitute); }
+
   // A lower demand frees space for copies only after kReportDelay.
   void set_output_demand(const OutputDemand& demand, Clock::time_point now);
   // Returns nullopt without any report. A batch whose parts go to the workers' disks does not get
@@ -87,16 +93,18 @@ class DiskSpaceLedger {
     uint64_t free_bytes = 0;
     uint64_t total_bytes = 0;
     uint32_t worker_count = 0;
-    uint64_t stored_bytes = 0;  // The sum over its workers.
-    uint64_t copy_bytes = 0;    // The sum over its workers.
+    uint64_t stored_bytes = 0;   // The sum over its workers.
+    uint64_t copy_bytes = 0;     // The sum over its workers.
+    uint64_t summary_bytes = 0;  // The sum over its workers.
 
     // Excludes other programs' files, so that the headroom is in proportion on a shared disk.
-    uint64_t get_capacity_bytes() const { return free_bytes + stored_bytes; }
+    uint64_t get_capacity_bytes() const { return free_bytes + stored_bytes + summary_bytes; }
   };
   struct WorkerAccount {
     FileSystem* file_system = nullptr;
     uint64_t stored_bytes = 0;
     uint64_t copy_bytes = 0;  // Of the copies that run, or that the reports may not include yet.
+    uint64_t summary_bytes = 0;
   };
   struct EndedCopy {
     Clock::time_point end_time;

@@ -10,6 +10,7 @@
 #include "metadata/log_position.h"
 #include "metadata/value_reader.h"
 #include "protocol/export_protocol.h"
+#include "task/summary_set.h"
 
 namespace tercet {
 namespace {
@@ -93,7 +94,7 @@ struct LayoutPrinter {
 TEST(StoredFormatTest, ReleasedLayoutsAreUnchanged) {
   LayoutPrinter printer;
   printer.describe_types<DatasetCatalog, GroupMember, IndexEntry, StoredWorker, BatchSubmission, BatchSummary,
-                         JobRecord, LedgerEntry, LedgerCheckpoint>();
+                         JobRecord, LedgerEntry, LedgerCheckpoint, SummarySet>();
   printer.lines.insert("CatalogChange " + printer.describe_type<CatalogChange>());
   printer.lines.insert("PartPlacement " + printer.describe_type<PartPlacement>());
   // These are read without a version, so they cannot gain a field.
