@@ -43,20 +43,14 @@ def partition_workers(cluster, *sides):
     )
 
 
-def list_isolated_workers(cluster):
-    log = (cluster.cluster_directory / f"logs/{cluster.wait_for_leader()}.log").read_text()
-    states = dict(re.findall(r"worker_isolation_changed worker=(\S+) is_isolated=(\w+)", log))
-    return {worker_id for worker_id, state in states.items() if state == "true"}
-
-
 def test_jobs_finish_while_a_rack_is_cut_off_and_use_it_again_afterwards(cluster):
     load_cluster(cluster, 24, 24, "--racks", 3)
     racks = list_rack_workers(cluster)
     with partition_workers(cluster, racks[0], racks[1] + racks[2]):
         cluster.run_checked_batch([F2])  # Its round has one task, whose own fetches reveal few links.
-        wait_until(lambda: list_isolated_workers(cluster) == set(racks[0]), "exactly the cut-off rack is isolated")
+        wait_until(lambda: cluster.list_isolated_workers() == set(racks[0]), "exactly the cut-off rack is isolated")
         cluster.run_checked_batch([SORT])
-    wait_until(lambda: not list_isolated_workers(cluster), "no worker is isolated")
+    wait_until(lambda: not cluster.list_isolated_workers(), "no worker is isolated")
 
 
 def test_jobs_finish_while_two_racks_reach_only_the_third(cluster):
@@ -66,11 +60,10 @@ def test_jobs_finish_while_two_racks_reach_only_the_third(cluster):
         # The seed selects the worker of the round's only task, and those of the third rack need no broken link.
         for seed in range(6):
             cluster.run_checked_batch([F2], seed)
-        wait_until(lambda: list_isolated_workers(cluster) in map(set, racks[:2]), "one of the two racks is isolated")
+        wait_until(lambda: cluster.list_isolated_workers() in map(set, racks[:2]), "one of the two racks is isolated")
         cluster.run_checked_batch([SORT])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="isolation ignores which workers the client can reach")
 def test_an_export_finishes_while_its_client_reaches_only_the_smaller_side(cluster):
     load_cluster(cluster, 3, 6)
     cluster.run_command("cluster", "up", "--workers", 7)
@@ -79,8 +72,7 @@ def test_an_export_finishes_while_its_client_reaches_only_the_smaller_side(clust
     condition = f"ip saddr != {format_set(hosts[3:])} ip daddr {format_set(hosts[3:])} tcp flags & (syn | ack) == syn"
     # Connections fail at once, as they do to a host name that does not resolve.
     cluster.run_nft(f"table ip hosts {{ chain input {{ type filter hook input priority 0; {condition} reject; }}; }}\n")
-    (report,) = cluster.run_batch([SORT], cluster.create_path(), expected_status=None)["jobs"]
-    assert report["state"] == "succeeded", report["error"]
+    cluster.run_checked_batch([SORT])
 
 
 def test_job_aborts_if_only_the_smaller_side_holds_a_segment(cluster):

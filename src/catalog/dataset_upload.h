@@ -97,6 +97,7 @@ struct ExtendUploadRequest {
     uint64_t other_record_count = 0;  // 0 if an earlier leader opened the upload.
     uint32_t worker_count = 0;        // Without the draining workers.
     std::vector<PlacementOffer> offers;
+    std::vector<std::string> slow_addresses;  // Of the workers behind slow links.
   };
   UploadId upload = 0;
   uint32_t segment_count = 0;

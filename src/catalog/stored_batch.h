@@ -78,6 +78,8 @@ struct SlowMachineRecord {
   std::string resource;
   double relative_speed = 0;
   double cost_seconds = 0;
+  SinceVersion<6> since_version_6;
+  std::string rack;  // Set if the slow link is this rack's uplink.
 };
 
 struct BatchSummary {

@@ -63,7 +63,14 @@ std::string format_seconds(double seconds) {
 
 std::string format_slow_machines(const Json& machines) {
   std::string text;
+  std::set<Json> racks;
   for (const Json& machine : machines) {
+    if (const Json& rack = machine["rack"]; !rack.is_null()) {
+      if (!racks.insert(rack).second) continue;
+      text += format_text("Slow rack {}: its uplink delayed or lost packets, so its workers were not used for {}\n",
+                          format_result_value(rack), format_seconds(machine["cost_seconds"]));
+      continue;
+    }
     text += format_text("Slow machine {} ({}): its {} ran at {:.0f}% of the median rate, which cost it {}\n",
                         format_result_value(machine["machine"]), format_result_value(machine["worker"]),
                         format_result_value(machine["resource"]), 100 * machine["relative_speed"].get<double>(),

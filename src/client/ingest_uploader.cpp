@@ -1,5 +1,7 @@
 #include "client/ingest_uploader.h"
 
+#include <boost/scope/scope_exit.hpp>
+
 #include "base/failpoint.h"
 #include "base/parallel.h"
 
@@ -88,6 +90,7 @@ void SegmentUploader::run_lease_loop(Duration interval, uint32_t worker_count) t
     evaluate_failpoint("ingest.before_renewal");
     const auto response = call_upload_route(cluster_, ExtendUploadRequest{upload_});
     other_record_count_ = std::max(other_record_count_.load(), response.other_record_count);
+    update_slow_addresses(response.slow_addresses);
     if (std::exchange(worker_count, response.worker_count) == response.worker_count) continue;
     // The remaining offers can name workers that are being decommissioned.
     const std::scoped_lock lock(placement_mutex_);
@@ -95,6 +98,38 @@ void SegmentUploader::run_lease_loop(Duration interval, uint32_t worker_count) t
   }
 } catch (...) {
   record_failure(std::current_exception());
+}
+
+void SegmentUploader::update_slow_addresses(const std::vector<std::string>& addresses) {
+  const std::scoped_lock lock(placement_mutex_, mutex_);
+  const auto is_newly_slow = [&](const std::string& address) {
+    return std::ranges::contains(addresses, address) && !std::ranges::contains(slow_addresses_, address);
+  };
+  if (std::ranges::any_of(addresses, is_newly_slow)) unused_placement_count_ = 0;
+  for (RunningWrite& write : running_writes_) {
+    if (std::ranges::any_of(write.addresses, is_newly_slow)) write.stop_source.request_stop();
+  }
+  slow_addresses_ = addresses;
+}
+
+std::optional<std::vector<std::expected<ReplicaReceipt, Error>>> SegmentUploader::try_write_replicas(
+    const SegmentInfo& info, std::span<const std::string> addresses,
+    const std::function<ByteSpan(uint64_t)>& read_chunk, Duration timeout) {
+  std::unique_lock lock(mutex_);
+  const auto write = running_writes_.emplace(running_writes_.end(), addresses);
+  lock.unlock();
+  const boost::scope::scope_exit remove_write([&] {
+    lock.lock();
+    running_writes_.erase(write);
+  });
+  const std::stop_callback forward_stop(stop_source_.get_token(), [&] { write->stop_source.request_stop(); });
+  try {
+    return write_replicas(cluster_.get_rpc_client(), {info.id, info.size}, addresses, read_chunk,
+                          {timeout, write->stop_source.get_token()});
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::kCancelled || stop_source_.stop_requested()) throw;
+    return std::nullopt;
+  }
 }
 
 void SegmentUploader::run_upload_loop() try {
@@ -186,8 +221,12 @@ UploadedGroup SegmentUploader::upload_segment(const EncodedSegment& segment, Pla
     for (std::span remaining(candidates); !remaining.empty();) {
       const auto targets = remaining.first(std::min(remaining.size(), copy_count_ - receipts.size()));
       remaining = remaining.subspan(targets.size());
-      const auto outcomes =
-          write_replicas(cluster_.get_rpc_client(), {segment.info.id, segment.info.size}, targets, read_chunk, options);
+      const auto result = try_write_replicas(segment.info, targets, read_chunk, options.timeout);
+      if (!result) {
+        has_unreachable_worker = true;
+        break;
+      }
+      const auto& outcomes = *result;
       for (size_t index = 0; index < targets.size(); ++index) {
         if (outcomes[index]) {
           receipts.push_back(*outcomes[index]);

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -48,8 +49,19 @@ class SegmentUploader {
     uint64_t all_copy_bytes = 0;
   };
 
+  struct RunningWrite {
+    std::span<const std::string> addresses;
+    std::stop_source stop_source;
+  };
+
   void run_upload_loop();
   void run_lease_loop(Duration interval, uint32_t worker_count);
+  // Cancels the writes to the `addresses` that were not slow before.
+  void update_slow_addresses(const std::vector<std::string>& addresses);
+  // Returns nothing if one of the `addresses` has become slow.
+  std::optional<std::vector<std::expected<ReplicaReceipt, Error>>> try_write_replicas(
+      const SegmentInfo& info, std::span<const std::string> addresses,
+      const std::function<ByteSpan(uint64_t)>& read_chunk, Duration timeout);
   UploadedGroup upload_segment(const EncodedSegment& segment, PlacementOffer offer);
   PlacementOffer choose_placement(const EncodedSegment& segment, bool is_retry);
   void record_failure(std::exception_ptr failure);
@@ -70,10 +82,12 @@ class SegmentUploader {
   std::unordered_map<std::string, WorkerShare> shares_;     // By address.
   std::map<uint32_t, uint64_t> copyset_bytes_;              // By copyset index.
   std::map<std::string, Clock::time_point> failure_times_;  // By address.
+  std::vector<std::string> slow_addresses_;
 
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<EncodedSegment> queue_;
+  std::list<RunningWrite> running_writes_;
   std::vector<Bytes> free_chunks_;
   size_t pending_bytes_ = 0;
   size_t pending_count_ = 0;

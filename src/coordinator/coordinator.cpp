@@ -9,6 +9,7 @@
 #include "coordinator/isolation_detector.h"
 #include "coordinator/jobs/batch_memory.h"
 #include "coordinator/leader_watchdog.h"
+#include "coordinator/output/part_relay.h"
 #include "coordinator/status_routes.h"
 #include "coordinator/storage/catalog_history.h"
 #include "coordinator/storage_service.h"
@@ -63,8 +64,10 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   start_leader_watchdog(config, store, storage);
   Scheduler scheduler(sessions, membership, storage);
   SummaryIndex summaries(store, membership, storage);
-  const LeaderServices services{
-      store, membership, storage, scheduler, summaries, !config.credentials.certificate_path.empty(), config.rates};
+  PartRelay part_relay(sessions, membership, rpc_server);
+  const bool has_tls = !config.credentials.certificate_path.empty();
+  const LeaderServices services{store,     membership, storage,      scheduler,
+                                summaries, has_tls,    config.rates, config.address};
   BatchService batches(services);
   record_leader_start();
   storage.start_collection();

@@ -208,6 +208,14 @@ ResourceTimes Membership::get_mean_resource_times() const {
   return mean_resource_times_;
 }
 
+void Membership::set_slow_link_workers(std::set<WorkerId> ids) {
+  const std::scoped_lock lock(mutex_);
+  if (ids == slow_link_ids_) return;
+  slow_link_ids_ = std::move(ids);
+  for (auto& [id, entry] : entries_) entry.has_slow_link = slow_link_ids_.contains(id);
+  ++version_;
+}
+
 void Membership::record_disk_failure(WorkerId id, const std::string& error) {
   const std::scoped_lock lock(mutex_);
   if (const auto entry = entries_.find(id); entry != entries_.end()) entry->second.disk_error = error;

@@ -29,6 +29,7 @@ struct WorkerInfo {
   // Of its current outage: how long earlier leaders observed it, and how much of it the record in etcd has.
   Duration inherited_down_duration{};
   Duration stored_down_duration{};
+  bool has_slow_link = false;  // Writers and readers of segments prefer other workers.
 };
 
 // Returns each member's WorkerInfo::stored_down_duration, which is 0 unless it has been down for about 3 s.
@@ -42,7 +43,7 @@ class Membership {
 
   std::vector<WorkerInfo> list_workers() const;
   std::optional<WorkerInfo> find_worker(WorkerId id) const;
-  // Increases whenever a worker's state, incarnation or rack changes.
+  // Increases whenever a worker's state, incarnation, rack or `has_slow_link` changes.
   uint64_t get_version() const;
   // Returns the mean over the members, since their first heartbeats to this leader.
   ResourceTimes get_mean_resource_times() const;
@@ -54,6 +55,8 @@ class Membership {
 
   // Makes this incarnation kUp, now or at its next heartbeat.
   void mark_reconciled(WorkerId id, uint64_t incarnation);
+  // Sets WorkerInfo::has_slow_link for exactly these workers. Does not block.
+  void set_slow_link_workers(std::set<WorkerId> ids);
   // Durable on return.
   void set_draining(WorkerId id, bool is_draining);
   // Adds a member that etcd has lost, as kDown.
@@ -90,6 +93,7 @@ class Membership {
   std::set<WorkerId> contacted_ids_;
   std::set<WorkerId> unconfigured_ids_;
   std::set<WorkerId> removed_ids_;
+  std::set<WorkerId> slow_link_ids_;
   std::set<WorkerId> changed_ids_;  // Their records in etcd are outdated.
   uint64_t version_ = 0;
   const Clock::time_point start_time_ = Clock::now();

@@ -14,6 +14,9 @@ constexpr uint64_t kMaxResponseBytes = 16 * kMiB;
 // Bounds the time between two signs of progress on a slow disk.
 constexpr uint64_t kMaxDiskReadBytes = 2 * kMiB;
 
+// Exceeds the largest stream that a reader receives whole.
+constexpr uint64_t kMaxAnnouncedBytes = kMiB;
+
 struct SavedRun {
   std::string file_name;
   std::vector<RunIndexPage> pages;
@@ -38,8 +41,9 @@ uint64_t compute_manifest_checksum(ByteSpan manifest) { return hash_bytes(manife
 // Fails once the run has left memory. The reader then asks for the rest of the stream, and gets it from the file.
 class AttemptOutput::ResidentChunks final : public PayloadSource {
  public:
-  ResidentChunks(std::shared_ptr<const AttemptOutput> output, std::vector<PageChainReader> chains)
-      : output_(std::move(output)) {
+  ResidentChunks(std::shared_ptr<const AttemptOutput> output, std::vector<PageChainReader> chains,
+                 const ReadChunksRequest& request)
+      : output_(std::move(output)), start_offset_(request.position.offset), max_size_(request.max_bytes) {
     for (PageChainReader& chain : chains) {
       while (chain.get_remaining_size() > 0) {
         pages_.push_back(chain.read_some(chain.get_remaining_size()));
@@ -48,11 +52,13 @@ class AttemptOutput::ResidentChunks final : public PayloadSource {
     }
   }
 
-  uint64_t get_size() const override { return offsets_.back(); }
+  uint64_t get_size() const override { return std::min(get_remaining_stream_size(), max_size_); }
+  uint64_t get_remaining_stream_size() const { return offsets_.back() - std::min(offsets_.back(), start_offset_); }
 
   void read_at(uint64_t offset, MutableByteSpan output) const override {
     const std::shared_lock lock(output_->mutex_);
     if (!output_->buffer_) throw Error(ErrorCode::kUnavailable, "the output has left memory during the response");
+    offset += start_offset_;
     for (size_t page = std::ranges::upper_bound(offsets_, offset) - offsets_.begin() - 1; !output.empty(); ++page) {
       ByteSpan bytes = pages_[page].subspan(offset - offsets_[page]);
       const size_t size = move_bytes(bytes, output);
@@ -63,6 +69,8 @@ class AttemptOutput::ResidentChunks final : public PayloadSource {
 
  private:
   std::shared_ptr<const AttemptOutput> output_;
+  uint64_t start_offset_;
+  uint64_t max_size_;
   std::vector<ByteSpan> pages_;
   std::vector<uint64_t> offsets_ = {0};  // Of each page, and of the end.
 };
@@ -86,7 +94,12 @@ LoadedChunks AttemptOutput::load_chunks(const ReadChunksRequest& request,
   if (!coverage_) throw_error(ErrorCode::kNotFound, "attempt {:016x} has no finished output", request.attempt_id);
   LoadedChunks chunks{.response = {.is_last = true, .is_from_file = !buffer_, .coverage = *coverage_}};
   if (buffer_) {
-    chunks.payload.source = std::make_shared<ResidentChunks>(shared_from_this(), buffer_->open_chains(request.ranges));
+    const auto source =
+        std::make_shared<ResidentChunks>(shared_from_this(), buffer_->open_chains(request.ranges), request);
+    chunks.payload.source = source;
+    chunks.response.further_size = source->get_remaining_stream_size() - source->get_size();
+    chunks.response.is_last = chunks.response.further_size == 0;
+    chunks.response.next_position.offset = request.position.offset + source->get_size();
     return chunks;
   }
   const IoScope io_scope(IoKind::kDisk);
@@ -105,6 +118,13 @@ LoadedChunks AttemptOutput::load_chunks(const ReadChunksRequest& request,
   });
   chunks.response.is_last = !end;
   chunks.response.next_position = end.value_or(FetchPosition{});
+  if (end && payload_size == request.max_bytes) {
+    uint64_t size = 0;
+    const auto add_size = [&](const StoredRun&, const FileExtent& extent) {
+      return (size += extent.size) <= kMaxAnnouncedBytes;
+    };
+    if (!visit_extents({.ranges = request.ranges, .position = *end}, add_size)) chunks.response.further_size = size;
+  }
   chunks.read_count = reads->get_read_count() + chunks.payload.extents.size();
   if (reads->has_reads()) {
     chunks.payload.spans = reads->execute_reads();
@@ -117,14 +137,17 @@ std::optional<FetchPosition> AttemptOutput::visit_extents(
     const ReadChunksRequest& request,
     const std::function<bool(const StoredRun&, const FileExtent&)>& try_add_extent) const {
   uint64_t skipped_size = request.position.offset;
+  uint64_t allowed_size = request.max_bytes;
   for (uint32_t run_index = request.position.run_index; run_index < runs_.size(); ++run_index) {
     uint64_t run_offset = 0;
     for (const FileExtent& extent : runs_[run_index].find_extents(request.ranges)) {
-      for (uint64_t offset = skipped_size; offset < extent.size; offset += kMaxDiskReadBytes) {
-        if (!try_add_extent(runs_[run_index],
-                            {extent.file, extent.offset + offset, std::min(extent.size - offset, kMaxDiskReadBytes)})) {
+      for (uint64_t offset = skipped_size; offset < extent.size;) {
+        const uint64_t size = std::min({extent.size - offset, kMaxDiskReadBytes, allowed_size});
+        if (size == 0 || !try_add_extent(runs_[run_index], {extent.file, extent.offset + offset, size})) {
           return FetchPosition{.run_index = run_index, .offset = run_offset + offset};
         }
+        offset += size;
+        allowed_size -= size;
       }
       skipped_size -= std::min(skipped_size, extent.size);
       run_offset += extent.size;

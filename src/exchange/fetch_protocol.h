@@ -20,11 +20,15 @@ struct ReadChunksRequest {
     bool is_from_file = false;
     FetchPosition next_position;
     Coverage coverage;
+    // The bytes of all further pieces, if `max_bytes` has cut this one and they are few. Otherwise UINT64_MAX.
+    uint64_t further_size = UINT64_MAX;
+    uint32_t service_ms = 0;  // From the request's arrival to the response.
   };
   uint64_t attempt_id = 0;
   std::vector<PartitionRange> ranges;
   FetchPosition position;
-  uint32_t waited_ms = 0;  // Through earlier busy responses. It preserves the request's position in the queue.
+  uint32_t waited_ms = 0;           // Through earlier busy responses. It preserves the request's position in the queue.
+  uint64_t max_bytes = UINT64_MAX;  // Of the payload. See FetchWindow.
 };
 
 }  // namespace tercet

@@ -37,6 +37,7 @@ void FetchQueue::serve_oldest_request() {
       answer_overdue_requests();
       return Clock::now() < deadline;
     });
+    chunks.response.service_ms = (Clock::now() - (queued.deadline - kMaxSilence)) / 1ms;
     served_bytes_ += get_payload_size(chunks.payload);
     queued.responder.send_response(chunks.response, std::move(chunks.payload));
   } catch (const std::exception& exception) {

@@ -64,7 +64,8 @@ void StageReader::start_streams() {
     if (entry.second <= now) unstarted_ids_.push_back(entry.first);
     return entry.second <= now;
   });
-  for (; !unstarted_ids_.empty() && waiting_streams_.size() < request_limit_; unstarted_ids_.pop_front()) {
+  const size_t max_stream_count = request_limit_ + std::ranges::count_if(waiting_streams_, &SourceStream::is_overdue);
+  for (; !unstarted_ids_.empty() && waiting_streams_.size() < max_stream_count; unstarted_ids_.pop_front()) {
     const auto source = unfinished_addresses_.find(unstarted_ids_.front());
     if (source == unfinished_addresses_.end()) continue;
     try {

@@ -25,12 +25,12 @@ static void from_json(const Json& document, std::optional<PartLayout>& layout) {
   layout = document.is_null() ? std::nullopt : std::optional(parse_part_layout(document));
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartReplica, address, machine)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartReplica, address, machine, has_slow_link)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReadyPart, index, size, record_count, first_rank, record_offset,
                                                 replicas, segment_id, attempt_id, output_index, report_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartListing, job_id, name, export_id, state, layout, part_count,
                                                 scheduled_part_count, result, provenance, parts,
-                                                is_publication_unconfirmed, report_digest)
+                                                is_publication_unconfirmed, report_digest, relay_address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartReference, job_id, index, attempt_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeRequest, exported, unreadable, version, wait_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeResponse, version, epoch, is_repair, jobs)

@@ -23,6 +23,7 @@ enum class ExportState : uint8_t {
 struct PartReplica {
   std::string address;
   std::string machine;
+  bool has_slow_link = false;
 };
 
 // A part that can be read from a worker.
@@ -52,6 +53,7 @@ struct PartListing {
   std::vector<ReadyPart> parts;
   bool is_publication_unconfirmed = false;  // As of the job's end.
   uint32_t report_digest = 0;               // In kPublishing: compute_report_digest of the verified parts.
+  std::string relay_address;                // Serves RelayPartRequest.
 };
 
 struct PartReference {

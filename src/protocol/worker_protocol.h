@@ -6,6 +6,7 @@
 #include <string>
 #include <variant>
 
+#include "base/error.h"
 #include "base/resource_times.h"
 #include "protocol/part.h"
 #include "storage/stored_segment.h"
@@ -256,6 +257,12 @@ struct LinkProbeCommand {
   uint64_t survey_id = 0;  // Unique across leaders.
   uint32_t timeout_ms = 0;
   std::map<WorkerId, std::string> peer_addresses;
+  bool measures_delays = false;  // Selects the fields of the result.
+};
+
+struct ProbeDelay {
+  uint32_t delay_ms = 0;  // A lower bound on the time for which the peer's kernel left packets unacknowledged.
+  std::optional<uint32_t> round_trip_us;  // The shortest. Absent if the peer acknowledged nothing.
 };
 
 struct LinkProbeResult {
@@ -266,10 +273,40 @@ struct LinkProbeResult {
   WorkerId worker = 0;
   uint64_t survey_id = 0;
   std::vector<WorkerId> reachable_peers;
+  std::vector<WorkerId> congested_peers;  // Their links delayed the probes for long, but still delivered packets.
+
+  // With LinkProbeCommand::measures_delays.
+  std::map<WorkerId, ProbeDelay> delays;
+  double seconds = 0;
+  uint64_t transferred_bytes = 0;  // By the whole worker, in `seconds`.
 };
 
-using WorkerCommand =
-    std::variant<TaskAssignment, AttemptCommand, ScanUpdate, SourceReplacement, SessionRestart, LinkProbeCommand>;
+// Reads a streamed part through the leader, for a client or exporter that cannot connect to its worker. The leader
+// passes the request on as a command, which the worker answers with a RelayedPiece.
+struct RelayPartRequest {
+  static constexpr std::string_view kMethod = "part.relay";
+  struct Response {
+    Bytes bytes;  // From `offset` on. Empty at the part's end.
+  };
+  uint64_t request_id = 0;  // Random.
+  std::string worker_address;
+  ReadPartRequest part;
+  uint64_t offset = 0;
+};
+
+struct RelayedPiece {
+  static constexpr std::string_view kMethod = "part.relayed_piece";
+  struct Response {
+    uint64_t epoch = 0;
+  };
+  uint64_t request_id = 0;
+  Bytes bytes;
+  std::optional<ErrorCode> error_code;
+  std::string error_message;
+};
+
+using WorkerCommand = std::variant<TaskAssignment, AttemptCommand, ScanUpdate, SourceReplacement, SessionRestart,
+                                   LinkProbeCommand, RelayPartRequest>;
 
 inline constexpr Duration kHeartbeatInterval = 500ms;
 

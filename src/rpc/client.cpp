@@ -1,7 +1,10 @@
 #include "rpc/client.h"
 
+#include <map>
+
 #include "base/hash.h"
 #include "rpc/client_connection.h"
+#include "rpc/tcp_status.h"
 #include "rpc/wire.h"
 
 namespace tercet {
@@ -13,8 +16,27 @@ constexpr size_t kReadBufferBytes = 2 * kKiB;
 // The number of new connections in a row that may be closed before they deliver anything.
 constexpr int kMaxConnectionAttempts = 3;
 
+constexpr uint64_t kJumboFrameBytes = 9 * kKiB;
+
+// The sockets of a client's connections, idle or not.
+struct OpenSockets {
+  std::mutex mutex;
+  std::multimap<std::string, int> descriptors;  // By address.
+};
+
 struct RpcConnection : ClientConnection {
-  using ClientConnection::ClientConnection;
+  RpcConnection(const std::string& address, const TlsContext* tls, const WaitLimits& limits, OpenSockets& sockets)
+      : ClientConnection(address, tls, limits), sockets(sockets) {
+    const std::scoped_lock lock(sockets.mutex);
+    socket_entry = sockets.descriptors.emplace(address, get_socket().get_descriptor());
+  }
+  ~RpcConnection() {
+    const std::scoped_lock lock(sockets.mutex);
+    sockets.descriptors.erase(socket_entry);
+  }
+
+  OpenSockets& sockets;
+  decltype(OpenSockets::descriptors)::iterator socket_entry;
   SessionSecrets secrets;
   uint64_t request_count = 0;
 };
@@ -27,6 +49,7 @@ struct ClientContext {
 
   Authenticator authenticator;
   std::unique_ptr<TlsContext> tls;
+  OpenSockets sockets;
   ConnectionPool<RpcConnection> pool;
 };
 
@@ -56,6 +79,7 @@ struct PendingCall::State {
   std::optional<ResponseHeader> response_header;
   uint64_t response_hash = 0;
   uint64_t payload_offset = 0;
+  std::optional<uint64_t> timeout_offset;  // The payload_offset at the last timeout.
 
   ~State() {
     const bool is_complete = response_header && payload_offset == response_header->payload_size;
@@ -109,25 +133,25 @@ struct PendingCall::State {
       throw_error(ErrorCode::kUnavailable, "the server closed {} {} connections without a complete response",
                   kMaxConnectionAttempts, context->tls ? "TLS" : "plaintext");
     }
-    connection = std::make_unique<RpcConnection>(address, context->tls.get(), limits);
+    connection = std::make_unique<RpcConnection>(address, context->tls.get(), limits, context->sockets);
     ClientGreeting greeting{.nonce = {generate_random_bits(), generate_random_bits()}};
     connection->secrets = context->authenticator.derive_secrets(greeting.nonce);
     greeting.proof = connection->secrets.client_proof;
     std::ranges::copy(view_frame(greeting), request_frame.begin());
   }
 
+  // Returns 0 if the connection was closed.
+  size_t read_some(MutableByteSpan output) {
+    if (unread_bytes.empty() && output.size() >= read_buffer.size()) return connection->read_some(output, limits);
+    if (unread_bytes.empty()) unread_bytes = {read_buffer.data(), connection->read_some(read_buffer, limits)};
+    return move_bytes(unread_bytes, output);
+  }
+
   // Returns the number of bytes read, which is below output.size() only if the connection was closed.
   size_t read_bytes(MutableByteSpan output) {
     size_t offset = 0;
     while (offset < output.size()) {
-      const MutableByteSpan rest = output.subspan(offset);
-      size_t size = 0;
-      if (unread_bytes.empty() && rest.size() >= read_buffer.size()) {
-        size = connection->read_some(rest, limits);
-      } else {
-        if (unread_bytes.empty()) unread_bytes = {read_buffer.data(), connection->read_some(read_buffer, limits)};
-        size = move_bytes(unread_bytes, rest);
-      }
+      const size_t size = read_some(output.subspan(offset));
       if (size == 0) break;
       offset += size;
     }
@@ -177,15 +201,30 @@ struct PendingCall::State {
     }
   }
 
+  // Returns 0 if the payload must resume on another connection.
+  size_t read_some_payload(MutableByteSpan output) {
+    try {
+      return read_some(output);
+    } catch (const Error& error) {
+      // After repeated packet loss, the sender's retransmission timer can exceed the timeout although the link works.
+      if (!limits.should_keep_waiting || error.get_code() != ErrorCode::kUnavailable ||
+          std::exchange(timeout_offset, payload_offset) == payload_offset)
+        throw;
+      return 0;
+    }
+  }
+
   void read_payload(MutableByteSpan output) {
     check_invariant(connection != nullptr, "read_payload follows a failure");
-    while (true) {
-      const size_t size = read_bytes(output);
+    while (!output.empty()) {
+      const size_t size = read_some_payload(output);
       payload_offset += size;
       output = output.subspan(size);
-      if (size > 0) connection_attempt_count = 0;
-      if (output.empty()) return;
-      resume_response();
+      if (size > 0) {
+        connection_attempt_count = 0;
+      } else {
+        resume_response();
+      }
     }
   }
 };
@@ -243,6 +282,16 @@ RpcClient::RpcClient(const Credentials& credentials, size_t idle_memory_bytes)
     : state_(std::make_unique<State>(std::make_shared<ClientContext>(credentials, idle_memory_bytes))) {}
 
 RpcClient::~RpcClient() = default;
+
+bool RpcClient::has_received_from(const std::string& address, Duration max_age) const {
+  OpenSockets& sockets = state_->context->sockets;
+  const std::scoped_lock lock(sockets.mutex);
+  const auto [begin, end] = sockets.descriptors.equal_range(address);
+  return std::any_of(begin, end, [&](const auto& entry) {
+    const TcpStatus status = read_tcp_status(entry.second);
+    return status.received_bytes > kJumboFrameBytes && status.receive_idle_time < max_age;
+  });
+}
 
 PendingCall RpcClient::begin_encoded_call(const std::string& address, std::string_view method, Bytes message,
                                           const CallOptions& options, ByteSpan payload) {

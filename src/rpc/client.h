@@ -4,6 +4,7 @@
 
 #include <poll.h>
 
+#include <functional>
 #include <memory>
 #include <stop_token>
 
@@ -15,6 +16,9 @@ namespace tercet {
 struct CallOptions {
   Duration timeout = 10s;      // The longest wait without progress; then kUnavailable.
   std::stop_token stop_token;  // A stop request throws kCancelled at once.
+  // If set, a wait continues after `timeout` while this returns true. If the wait then fails within a payload, the
+  // payload resumes on another connection, and the call fails only if that delivers nothing either.
+  std::function<bool()> should_keep_waiting;
 };
 
 // One request in flight, which owns a connection. Destroying it returns the connection to the pool if the whole
@@ -79,6 +83,10 @@ class RpcClient {
                                 ByteSpan payload = {}) {
     return start_call(address, request, options, payload).template read_response<typename Request::Response>();
   }
+
+  // Returns whether the kernel has received data from `address` within `max_age`, on any connection of this client that
+  // has carried more than a jumbo frame.
+  bool has_received_from(const std::string& address, Duration max_age) const;
 
  private:
   PendingCall begin_encoded_call(const std::string& address, std::string_view method, Bytes message,

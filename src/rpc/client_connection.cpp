@@ -64,6 +64,9 @@ void ClientConnection::wait_until_ready(Transfer::Status status, const WaitLimit
     ioctl(descriptor, SIOCOUTQ, &size);
     if (size < queued_bytes.value_or(0)) deadline = compute_deadline();
     queued_bytes = size;
+    if (Clock::now() >= deadline && limits.should_keep_waiting && limits.should_keep_waiting()) {
+      deadline = Clock::now() + kSendQueueInterval;
+    }
   } while (ready_count < 0 ? errno == EINTR : ready_count == 0 && Clock::now() < deadline);
   check_not_stopped(limits);
   if (ready_count <= 0) throw_error(ErrorCode::kUnavailable, "no answer within timeout={}", limits.timeout);

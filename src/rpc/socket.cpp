@@ -13,6 +13,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <condition_variable>
 #include <cstring>
 #include <mutex>
@@ -173,9 +174,15 @@ bool has_ip_address(const ifaddrs& interface, const sockaddr& address) {
 }
 
 std::optional<Endpoint> source_endpoint;
+std::atomic<uint64_t> transferred_bytes = 0;
+
+Transfer count_transfer(Transfer transfer) {
+  transferred_bytes.fetch_add(transfer.size, std::memory_order_relaxed);
+  return transfer;
+}
 
 Transfer convert_result(ssize_t result, Transfer::Status blocked_status) {
-  if (result > 0) return {.size = static_cast<size_t>(result)};
+  if (result > 0) return count_transfer({.size = static_cast<size_t>(result)});
   return convert_socket_error(result == 0 ? 0 : errno, blocked_status);
 }
 
@@ -185,6 +192,8 @@ void set_source_host(const std::string& host) {
   source_endpoint = resolve_address(host + ":0");
   set_throttled_host(host);
 }
+
+uint64_t get_transferred_bytes() { return transferred_bytes; }
 
 bool try_cache_address(const std::string& address, Duration timeout) {
   try {
@@ -290,12 +299,12 @@ std::optional<Socket> Socket::accept_connection(const TlsContext* tls) const {
 }
 
 Transfer Socket::read_some(MutableByteSpan output) {
-  if (tls_) return tls_->read_some(output);
+  if (tls_) return count_transfer(tls_->read_some(output));
   return convert_result(recv(descriptor_, output.data(), output.size(), 0), Transfer::kNeedsReadable);
 }
 
 Transfer Socket::write_some(ByteSpan bytes, bool has_more) {
-  if (tls_) return tls_->write_some(bytes);
+  if (tls_) return count_transfer(tls_->write_some(bytes));
   const int flags = MSG_NOSIGNAL | (has_more ? MSG_MORE : 0);
   return convert_result(send(descriptor_, bytes.data(), bytes.size(), flags), Transfer::kNeedsWritable);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -12,6 +13,7 @@ struct WaitLimits {
   Duration timeout;  // For one wait.
   Clock::time_point deadline = Clock::time_point::max();
   std::stop_token stop_token;
+  std::function<bool()> should_keep_waiting;  // See CallOptions.
 };
 
 inline const WaitLimits kNoWaitLimits{.timeout = Duration::max()};
@@ -54,6 +56,9 @@ class Socket {
 // Makes `host` the source address of this process's outgoing connections, so that packet filters can tell apart the
 // processes of a local cluster. Call it before the first thread starts.
 void set_source_host(const std::string& host);
+
+// Returns the bytes that all sockets of this process have read and written.
+uint64_t get_transferred_bytes();
 
 // Returns whether the host of `address` refuses a connection at once, because no process listens there.
 bool is_connection_refused(const std::string& address);

@@ -62,6 +62,7 @@ void ModelWorker::execute_command(WorkerCommand command) {
 }
 
 void ModelWorker::probe_links(const LinkProbeCommand& command, const std::deque<ModelWorker>& workers) {
+  if (command.measures_delays) return;  // The modelled links have no queues and lose no packets.
   LinkProbeResult& result = probe_result_.emplace(description_.id, command.survey_id);
   for (const WorkerId id : command.peer_addresses | std::views::keys) {
     const ServingState& peer = workers[id].serving_;

@@ -109,16 +109,20 @@ void PartBuffer::move_to_disk() {
 
 PartStore::PartStore(RpcServer& server, Path directory, PartMemory memory,
                      const std::function<ErrorCode()>& get_missing_code)
-    : directory_(std::move(directory)), memory_(std::move(memory)) {
+    : directory_(std::move(directory)), memory_(std::move(memory)), get_missing_code_(get_missing_code) {
   server.add_handler<ReadPartRequest>(
-      HandlerKind::kInline,
-      [this, get_missing_code](const ReadPartRequest& request, ByteSpan, const Responder& responder) {
-        evaluate_failpoint("part.before_serve");
-        const std::shared_ptr<File> file = find_file(request.attempt_id, request.output_index);
-        if (!file) throw_error(get_missing_code(), "attempt {:016x} has no part here", request.attempt_id);
+      HandlerKind::kInline, [this](const ReadPartRequest& request, ByteSpan, const Responder& responder) {
+        const std::shared_ptr<File> file = open_part(request);
         responder.send_response(locate_part_file(*file),
                                 {.extents = {{file, 0, request.has_payload ? file->get_size() : 0}}});
       });
+}
+
+std::shared_ptr<File> PartStore::open_part(const ReadPartRequest& request) {
+  evaluate_failpoint("part.before_serve");
+  std::shared_ptr<File> file = find_file(request.attempt_id, request.output_index);
+  if (!file) throw_error(get_missing_code_(), "attempt {:016x} has no part here", request.attempt_id);
+  return file;
 }
 
 // The page pool shrinks by what parts take.

@@ -69,6 +69,8 @@ class PartStore {
   // Closes the released files that have expired, or that exceed the idle memory. That takes
   // milliseconds for a large file, so delete_parts leaves it to this method.
   void close_released_files();
+  // Throws if the part is absent.
+  std::shared_ptr<File> open_part(const ReadPartRequest& request);
 
  private:
   friend class PartBuffer;
@@ -89,6 +91,7 @@ class PartStore {
 
   const Path directory_;
   const PartMemory memory_;
+  const std::function<ErrorCode()> get_missing_code_;
   std::atomic<int> memory_file_count_ = 0;
   std::mutex mutex_;
   std::map<std::pair<AttemptId, uint32_t>, std::shared_ptr<PartBuffer>> parts_;

@@ -41,7 +41,7 @@ TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, 
                        LeaderConnection& leader, StorageNode& storage)
     : leader_(leader),
       memory_cap_bytes_(config.memory_bytes),
-      link_prober_(config, server, leader),
+      link_prober_(config, server, client, leader),
       queue_(memory, config.thread_count),
       outputs_(server, {.directory = config.data_directory / "scratch",
                         .memory_cap_bytes = memory_cap_bytes_,
@@ -152,6 +152,8 @@ void TaskRunner::execute_command(WorkerCommand command) {
     for (auto& [id, entry] : tasks_) entry.task->replace_source(*replacement);
   } else if (auto* probe = std::get_if<LinkProbeCommand>(&command)) {
     link_prober_.start_probes(std::move(*probe));
+  } else if (auto* relay = std::get_if<RelayPartRequest>(&command)) {
+    part_sender_.send_piece(std::move(*relay));
   }
 }
 

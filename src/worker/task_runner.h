@@ -6,6 +6,7 @@
 #include "rpc/monitoring.h"
 #include "worker/admission_queue.h"
 #include "worker/link_prober.h"
+#include "worker/part_sender.h"
 #include "worker/summary_store.h"
 #include "worker/worker_task.h"
 
@@ -91,6 +92,7 @@ class TaskRunner {
   OutputStore outputs_;
   PartStore parts_;
   SummaryStore summaries_;
+  PartSender part_sender_{parts_, leader_};
   MemoryBudget read_buffer_budget_;
   const TaskEnvironment environment_;
 

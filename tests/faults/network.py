@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import re
 import subprocess
 import uuid
 from pathlib import Path
@@ -21,6 +22,19 @@ def has_network_namespaces():
         return subprocess.run(command, env=TOOL_ENVIRONMENT, capture_output=True).returncode == 0
     except FileNotFoundError:
         return False
+
+
+@functools.cache
+def has_traffic_control():
+    """Return whether this user can also limit rates in such a namespace."""
+    script = (
+        "tc qdisc add dev lo root handle 1: htb && tc class add dev lo parent 1: classid 1:1 htb rate 1mbit"
+        " && tc qdisc add dev lo parent 1:1 bfifo && tc filter add dev lo parent 1: u32 match u8 0 0 flowid 1:1"
+    )
+    return (
+        has_network_namespaces()
+        and subprocess.run([*CREATE_NAMESPACE, script], env=TOOL_ENVIRONMENT, capture_output=True).returncode == 0
+    )
 
 
 def list_local_ports(pid):
@@ -63,10 +77,36 @@ class IsolatedCluster(Cluster):
     def get_host(self, process_id):
         return self.known_processes[process_id]["address"].rpartition(":")[0]
 
+    def run_script(self, command, script):
+        subprocess.run([*self.command_prefix, *command], input=script.encode(), env=TOOL_ENVIRONMENT, check=True)
+
     def run_nft(self, script):
-        subprocess.run(
-            [*self.command_prefix, "nft", "-f", "-"], input=script.encode(), env=TOOL_ENVIRONMENT, check=True
-        )
+        self.run_script(["nft", "-f", "-"], script)
+
+    @contextlib.contextmanager
+    def limit_rates(self, queues, bits_per_second, queue_bytes):
+        """Each of `queues` lists the pairs of source and destination hosts whose packets share one link."""
+        self.run_script(["ip", "-batch", "-"], "link set lo mtu 1500\n")
+        lines = ["qdisc add dev lo root handle 1: htb"]
+        for index, host_pairs in enumerate(queues, 1):
+            lines.append(f"class add dev lo parent 1: classid 1:{index} htb rate {bits_per_second}bit quantum 1514")
+            lines.append(f"qdisc add dev lo parent 1:{index} bfifo limit {queue_bytes}")
+            lines += [
+                f"filter add dev lo parent 1: u32 match ip src {source} match ip dst {target} flowid 1:{index}"
+                for source, target in host_pairs
+            ]
+        self.run_script(["tc", "-batch", "-"], "\n".join(lines) + "\n")
+        try:
+            yield
+        finally:
+            self.run_script(["tc", "-batch", "-"], "qdisc del dev lo root\n")
+
+    def read_leader_log(self):
+        return (self.cluster_directory / f"logs/{self.wait_for_leader()}.log").read_text()
+
+    def list_isolated_workers(self):
+        states = dict(re.findall(r"worker_isolation_changed worker=(\S+) is_isolated=(\w+)", self.read_leader_log()))
+        return {worker_id for worker_id, state in states.items() if state == "true"}
 
     @contextlib.contextmanager
     def drop_packets(self, conditions):

@@ -112,20 +112,24 @@ ExportDispatcher::Exporter* ExportDispatcher::choose_exporter(const std::string&
 
 bool ExportDispatcher::try_submit_task(PartTask& task, const std::vector<PartReplica>& replicas,
                                        std::stop_token stop_token) {
-  // Prefer the worker that failed least recently, then the one that has been given the fewest parts.
+  // Prefer the worker that failed least recently, then one with a healthy link, then the one that has been given the
+  // fewest parts.
   const auto replica = std::ranges::min_element(replicas, {}, [&](const PartReplica& candidate) {
-    return std::pair(get_failure_time(candidate.address), submitted_counts_[candidate.address]);
+    return std::tuple(get_failure_time(candidate.address), candidate.has_slow_link,
+                      submitted_counts_[candidate.address]);
   });
   if (replica == replicas.end()) return false;
   task.worker_address = replica->address;
   Exporter* const exporter = exporters_.empty() ? nullptr : choose_exporter(replica->machine);
+  std::unique_ptr<LocalRead> read;
   if (exporter == nullptr) {
     if (pool_ == nullptr) {
       release_thread_ = {};
       pool_ = std::make_unique<PartPool>(rpc_client_, get_cpu_count(), kClientMemoryBytes);
     }
     if (running_tasks_.size() >= 4 * pool_->get_thread_count()) return false;
-    pool_->submit_task(task, std::move(stop_token),
+    read = std::make_unique<LocalRead>(task.index, replica->has_slow_link, std::move(stop_token));
+    pool_->submit_task(task, read->stop_source.get_token(),
                        [this](PartOutcome outcome) { record_outcome(std::move(outcome)); });
   } else {
     if (exporter->running_task_count >= get_max_task_count(task.layout)) return false;
@@ -139,8 +143,22 @@ bool ExportDispatcher::try_submit_task(PartTask& task, const std::vector<PartRep
     exporter->condition.notify_one();
   }
   ++submitted_counts_[replica->address];
-  running_tasks_[task.task_id] = {replica->address, exporter, task.target.export_id};
+  running_tasks_[task.task_id] = {replica->address, exporter, task.target.export_id, std::move(read)};
   return true;
+}
+
+void ExportDispatcher::cancel_obsolete_reads(const std::string& export_id, std::span<const ReadyPart> parts) {
+  for (const auto& [task_id, task] : running_tasks_) {
+    if (task.local_read == nullptr || task.export_id != export_id) continue;
+    const auto part = std::ranges::lower_bound(parts, task.local_read->part_index, {}, &ReadyPart::index);
+    if (part == parts.end() || part->index != task.local_read->part_index) continue;
+    const auto is_current = [&](const PartReplica& replica) {
+      return replica.address == task.worker_address && (!replica.has_slow_link || task.local_read->had_slow_link);
+    };
+    if (std::ranges::none_of(part->replicas, is_current) &&
+        !std::ranges::all_of(part->replicas, &PartReplica::has_slow_link))
+      task.local_read->stop_source.request_stop();
+  }
 }
 
 void ExportDispatcher::release_pool() {
@@ -184,7 +202,7 @@ std::vector<PartOutcome> ExportDispatcher::wait_for_outcomes(Duration timeout) {
   std::unique_lock lock(mutex_);
   outcome_condition_.wait_for(lock, timeout, [&] { return !outcomes_.empty(); });
   for (const PartOutcome& outcome : outcomes_) {
-    const RunningTask task = running_tasks_.extract(outcome.task_id).mapped();
+    const RunningTask task = std::move(running_tasks_.extract(outcome.task_id).mapped());
     if (task.exporter != nullptr) {
       --task.exporter->running_task_count;
       if (outcome.status == PartStatus::kStaged) task.exporter->export_ids.insert(task.export_id);

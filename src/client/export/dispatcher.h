@@ -15,6 +15,9 @@ class ExportDispatcher {
 
   // Chooses the task's worker from `replicas`, and its exporter. Returns false if they have no capacity for it now.
   bool try_submit_task(PartTask& task, const std::vector<PartReplica>& replicas, std::stop_token stop_token);
+  // Cancels this process's reads from workers that `parts` no longer list, or whose link has become slow, if another
+  // worker with a healthy link has the part. `parts` ascend by index.
+  void cancel_obsolete_reads(const std::string& export_id, std::span<const ReadyPart> parts);
   // Returns the outcomes since the last call, waiting up to `timeout` for the first.
   std::vector<PartOutcome> wait_for_outcomes(Duration timeout);
   bool has_running_tasks() const { return !running_tasks_.empty(); }
@@ -36,10 +39,18 @@ class ExportDispatcher {
 
  private:
   struct Exporter;
+  struct LocalRead {
+    uint32_t part_index = 0;
+    bool had_slow_link = false;
+    std::stop_token export_stop_token;
+    std::stop_source stop_source;
+    std::stop_callback<std::function<void()>> forward_stop{export_stop_token, [this] { stop_source.request_stop(); }};
+  };
   struct RunningTask {
     std::string worker_address;
     Exporter* exporter = nullptr;
     std::string export_id;
+    std::unique_ptr<LocalRead> local_read;  // Null with an exporter.
   };
 
   Clock::time_point get_failure_time(const std::string& address) const;

@@ -177,6 +177,7 @@ void JobExport::update_job(const PartListing& job) {
   check_input(part_count_ <= kMaxPartCount, "part_count={} exceeds the limit of {}", part_count_, kMaxPartCount);
   if (!is_locked_) open_directory(job);
   const std::vector<const ReadyPart*> startable_parts = parts_.update_listing(job, Clock::now());
+  dispatcher_.cancel_obsolete_reads(target_.export_id, job.parts);
   // While the cluster computes the remaining parts, the leader's stall timeout bounds the wait.
   if (job.state == ExportState::kRunning && job.parts.empty()) stall_time_.reset();
   // After the timeout no part starts, but a long one that is running can still end the stall.
@@ -189,6 +190,7 @@ void JobExport::update_job(const PartListing& job) {
       record_stall(format_text("part {}: every replica of segment {} is down", part->index, part->segment_id));
     PartTask task = make_part_task(*job.layout, *part, kind_ == ExportKind::kStored);
     task.target = target_;
+    task.relay_address = job.relay_address;
     if (dispatcher_.try_submit_task(task, part->replicas, stop_source_.get_token()))
       parts_.start_task(part->index, task.task_id);
   }

@@ -20,6 +20,7 @@ struct PartTask {
   uint64_t source_id = 0;     // A segment ID if `is_stored`, and otherwise an attempt ID.
   uint32_t output_index = 0;  // Among the parts that the attempt wrote.
   uint32_t report_hash = 0;
+  std::string relay_address;  // May be empty. See PartListing.
 };
 
 enum class PartStatus : uint8_t {

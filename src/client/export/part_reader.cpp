@@ -4,6 +4,8 @@
 #include "base/hash.h"
 #include "base/write_pacing.h"
 #include "pages/page_stream.h"
+#include "protocol/worker_protocol.h"
+#include "rpc/wire.h"
 #include "storage/stored_segment.h"
 
 namespace tercet {
@@ -31,23 +33,29 @@ class RankedBlock final : public BlockView {
   size_t rank_word_;
 };
 
-// A part's bytes: from the worker's file if this process can open it, and otherwise from the worker's response.
+// A part's bytes: from the worker's file if this process can open it, otherwise from the worker's response, and
+// through the leader if the worker does not answer.
 class PartSource {
  public:
-  PartSource(RpcClient& client, const PartTask& task, const std::stop_token& stop_token) {
+  PartSource(RpcClient& client, const PartTask& task, const std::stop_token& stop_token)
+      : client_(client), task_(task), options_{kFetchTimeout, stop_token} {
     const auto request_part = [&](bool has_payload) {
-      const CallOptions options{kFetchTimeout, stop_token};
       call_ = task.is_stored
-                  ? client.start_call(task.worker_address, ReadSegmentRequest{task.source_id, has_payload}, options)
+                  ? client.start_call(task.worker_address, ReadSegmentRequest{task.source_id, has_payload}, options_)
                   : client.start_call(task.worker_address,
-                                      ReadPartRequest{task.source_id, has_payload, task.output_index}, options);
+                                      ReadPartRequest{task.source_id, has_payload, task.output_index}, options_);
       return call_->read_response<FileLocation>();
     };
-    const FileLocation location = request_part(false);
-    call_.reset();
-    if (!evaluate_failpoint("export.force_remote_read")) file_ = try_open_location(location);
-    if (file_) set_write_pacing(location.is_disk_paced);
-    if (!file_) request_part(true);
+    try {
+      const FileLocation location = request_part(false);
+      call_.reset();
+      if (!evaluate_failpoint("export.force_remote_read")) file_ = try_open_location(location);
+      if (file_) set_write_pacing(location.is_disk_paced);
+      if (!file_) request_part(true);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::kUnavailable || task.is_stored || task.relay_address.empty()) throw;
+      call_.reset();
+    }
     const MutableByteSpan magic_bytes = view_mutable_bytes(std::span(&magic_, 1));
     read_bytes(magic_bytes);
     unread_bytes_ = magic_bytes;
@@ -57,16 +65,32 @@ class PartSource {
   uint64_t get_magic() const { return magic_; }
 
   void read_bytes(MutableByteSpan output) {
-    const size_t copied_size = std::min(output.size(), unread_bytes_.size());
-    std::ranges::copy(unread_bytes_.first(copied_size), output.begin());
-    unread_bytes_ = unread_bytes_.subspan(copied_size);
-    output = output.subspan(copied_size);
+    output = output.subspan(move_bytes(unread_bytes_, output));
     if (output.empty()) return;
+    if (!file_ && !call_) return read_relayed_bytes(output);
     file_ ? file_->read_at(offset_, output) : call_.value().read_payload(output);
     offset_ += output.size();
   }
 
  private:
+  void read_relayed_bytes(MutableByteSpan output) {
+    for (; !output.empty(); output = output.subspan(move_bytes(unread_piece_, output))) {
+      if (!unread_piece_.empty()) continue;
+      const RelayPartRequest request{
+          generate_random_bits(), task_.worker_address, {task_.source_id, true, task_.output_index}, offset_};
+      relayed_piece_ = client_.call_method(task_.relay_address, request, options_).bytes;
+      if (relayed_piece_.empty())
+        throw_error(ErrorCode::kCorrupt, "source_id={} ends at offset={}", task_.source_id, offset_);
+      offset_ += relayed_piece_.size();
+      unread_piece_ = relayed_piece_;
+    }
+  }
+
+  RpcClient& client_;
+  const PartTask& task_;
+  CallOptions options_;
+  Bytes relayed_piece_;
+  ByteSpan unread_piece_;  // Of `relayed_piece_`.
   std::optional<PendingCall> call_;
   std::optional<File> file_;
   uint64_t offset_ = 0;

@@ -102,6 +102,7 @@ Json describe_slow_machines(const BatchSummary& summary) {
     machines.push_back({{"worker", machine.worker},
                         {"machine", machine.machine},
                         {"resource", machine.resource},
+                        {"rack", machine.rack.empty() ? Json() : Json(machine.rack)},
                         {"relative_speed", machine.relative_speed},
                         {"cost_seconds", machine.cost_seconds}});
   }

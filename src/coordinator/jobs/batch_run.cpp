@@ -39,13 +39,15 @@ void add_usage(BatchSummary& summary, const BatchUsage& usage) {
     const auto known = std::ranges::find(summary.slow_machines, worker.name, &SlowMachineRecord::worker);
     if (known != summary.slow_machines.end()) {
       known->cost_seconds += worker.cost_seconds;
+      if (!worker.rack.empty()) std::tie(known->resource, known->rack) = std::tie(worker.resource, worker.rack);
       continue;
     }
     summary.slow_machines.push_back({.worker = worker.name,
                                      .machine = worker.machine,
                                      .resource = worker.resource,
                                      .relative_speed = worker.relative_speed,
-                                     .cost_seconds = worker.cost_seconds});
+                                     .cost_seconds = worker.cost_seconds,
+                                     .rack = worker.rack});
   }
 }
 

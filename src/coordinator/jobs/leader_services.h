@@ -17,6 +17,7 @@ struct LeaderServices {
   SummaryIndex& summaries;
   bool has_tls = false;
   DeclaredRates rates;
+  std::string rpc_address;
 };
 
 using DatasetSnapshots = std::map<std::string, std::shared_ptr<const DatasetSnapshot>>;

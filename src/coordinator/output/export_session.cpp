@@ -73,6 +73,7 @@ PartListing ExportSession::describe_job(const JobEntry& job) const {
                       .state = get_export_state(job.lifecycle),
                       .is_publication_unconfirmed = job.report.contains(kUnconfirmedPublicationField)};
   if (!job.parts) return listing;
+  listing.relay_address = services_.rpc_address;
   listing.layout = job.parts->get_layout();
   listing.part_count = job.parts->get_part_count();
   listing.scheduled_part_count = job.parts->count_scheduled_parts();

@@ -80,8 +80,11 @@ ReadyPart PartTable::describe_part(uint32_t index, const SegmentInfo& info, std:
   for (const WorkerId id : workers) {
     const std::optional<WorkerInfo> worker = membership.find_worker(id);
     if (!worker || worker->state == WorkerState::kDown) continue;
-    part.replicas.push_back({.address = worker->description.address, .machine = worker->description.machine});
+    part.replicas.push_back({.address = worker->description.address,
+                             .machine = worker->description.machine,
+                             .has_slow_link = worker->has_slow_link});
   }
+  std::ranges::stable_sort(part.replicas, {}, &PartReplica::has_slow_link);
   return part;
 }
 

@@ -144,6 +144,7 @@ struct SlowWorker {
   std::string resource;       // "cpu", "disk" or "link".
   double relative_speed = 0;  // Its last measured rate, relative to the median worker's.
   double cost_seconds = 0;    // The working time that it lost, relative to the median worker.
+  std::string rack;           // Set if the slow link is this rack's uplink.
 };
 
 // Totals over all attempts of a batch under this leader.

@@ -6,6 +6,9 @@
 
 namespace tercet {
 
+// Keeps a survey linear in the cluster's size, and its TLS sessions within the memory of the smallest worker.
+inline constexpr size_t kMaxProbedPeerCount = 8;
+
 // The worker that sends a request, and the one that answers it.
 using WorkerLink = std::pair<WorkerId, WorkerId>;
 

@@ -8,13 +8,16 @@
 namespace tercet {
 namespace {
 
-// Keeps a survey linear in the cluster's size, and its TLS sessions within the memory of the smallest worker.
-constexpr size_t kProbedPeerCount = 8;
 // In heartbeat timeouts: the wait for a survey's results, and the age up to which a survey is recent.
 constexpr int kSurveyTimeoutFactor = 4;
 constexpr int kRecentSurveyFactor = 5;
 constexpr Duration kSurveyInterval = 5s;
 constexpr Duration kFetchFailureLifetime = 20s;
+// A long queue delivers one link's bytes at a time, so a survey can miss the congestion that the previous one saw.
+constexpr Duration kCongestionLifetime = 60s;
+constexpr Duration kCongestedSurveyInterval = 15s;
+// A link that drops only large packets looks slow, but delivers nothing.
+constexpr Duration kMaxSlowLinkSilence = 30s;
 
 // Adds random `candidates` other than `worker` until `peers` has `count` elements.
 void add_random_peers(std::set<WorkerId>& peers, size_t count, WorkerId worker, std::span<WorkerId> candidates,
@@ -28,6 +31,7 @@ void add_random_peers(std::set<WorkerId>& peers, size_t count, WorkerId worker, 
 }  // namespace
 
 bool LinkMonitor::require_survey(TimePoint min_start_time) {
+  if (graph_.get_time().now < probe_pause_end_time_) return false;
   if (finished_survey_start_time_ >= min_start_time) return true;
   if (!survey_) start_survey();
   return false;
@@ -56,9 +60,17 @@ void LinkMonitor::start_survey() {
     if (failed_peers.contains(id)) {
       // A known broken link shows the end of the fault. Unknown ones are most likely between affected workers.
       add_random_peers(peers, 1, id, failed_peers.at(id), generator);
-      if (!isolated_ids_.contains(id)) add_random_peers(peers, 1 + kProbedPeerCount / 2, id, affected_ids, generator);
+      if (!isolated_ids_.contains(id))
+        add_random_peers(peers, 1 + kMaxProbedPeerCount / 2, id, affected_ids, generator);
     }
-    add_random_peers(peers, kProbedPeerCount, id, candidate_ids, generator);
+    // Only a link that carries fetches can show that it is congested and not broken.
+    std::vector<WorkerId> awaited_ids;
+    for (const ScheduledTask* task : graph_.get_tasks().get_worker_tasks(id)) {
+      const AttemptLocation* source = graph_.find_attempt(task->progress.input.awaited_source);
+      if (source != nullptr && !is_suspect(source->worker)) awaited_ids.push_back(source->worker);
+    }
+    add_random_peers(peers, peers.size() + 1, id, awaited_ids, generator);
+    add_random_peers(peers, kMaxProbedPeerCount, id, candidate_ids, generator);
     LinkProbeCommand command{.survey_id = survey_id_,
                              .timeout_ms = static_cast<uint32_t>(time.get_fetch_timeout().count())};
     for (const WorkerId peer : peers) command.peer_addresses[peer] = workers_.get_worker(peer).description.address;
@@ -68,10 +80,12 @@ void LinkMonitor::start_survey() {
 }
 
 void LinkMonitor::record_probe_result(const LinkProbeResult& result) {
-  if (!survey_ || result.survey_id != survey_id_) return;
+  if (!survey_ || result.survey_id != survey_id_) return delay_monitor_.record_probe_result(result);
   Survey& survey = *survey_;
   const auto entry = survey.pending_peers.extract(result.worker);
   if (!entry) return;
+  survey.has_congested_link |= std::ranges::any_of(
+      result.congested_peers, [&](WorkerId peer) { return !has_endpoint_in({result.worker, peer}, slow_ids_); });
   for (const WorkerId peer : entry.mapped()) {
     const bool is_reachable = std::ranges::contains(result.reachable_peers, peer);
     (is_reachable ? survey.working_links : survey.broken_links).emplace(result.worker, peer);
@@ -80,9 +94,18 @@ void LinkMonitor::record_probe_result(const LinkProbeResult& result) {
 
 void LinkMonitor::record_fetch_failure(const WorkerLink& link) {
   // The probes explain this failure, and will show its end.
-  if (!probe_failures_.empty() && has_endpoint_in(link, isolated_ids_)) return;
+  if (has_endpoint_in(link, probe_failures_.empty() ? slow_ids_ : isolated_ids_)) return;
   fetch_failure_time_ = graph_.get_time().now;
   if (fetch_failures_.insert(link).second) update_isolation();
+}
+
+bool LinkMonitor::is_slow_but_working(const WorkerLink& link, TimePoint advance_time) const {
+  return graph_.get_time().now - advance_time < kMaxSlowLinkSilence &&
+         (has_recent_congestion() || has_endpoint_in(link, slow_ids_));
+}
+
+bool LinkMonitor::has_recent_congestion() const {
+  return congestion_time_ && graph_.get_time().now - *congestion_time_ < kCongestionLifetime;
 }
 
 std::vector<WorkerId> LinkMonitor::check_links() {
@@ -93,15 +116,49 @@ std::vector<WorkerId> LinkMonitor::check_links() {
   };
   if (std::erase_if(fetch_failures_, is_obsolete) > 0) update_isolation();
 
-  std::vector<WorkerId> added_ids;
+  const std::set<WorkerId> previous_ids = isolated_ids_;
+  apply_slow_links();
   if (survey_ && is_survey_finished(*survey_)) {
-    const std::set<WorkerId> previous_ids = isolated_ids_;
     apply_survey(std::move(*survey_));
     survey_.reset();
-    std::ranges::set_difference(isolated_ids_, previous_ids, std::back_inserter(added_ids));
   }
-  if (!survey_ && !probe_failures_.empty() && time.now >= next_survey_time_) start_survey();
+  if (!survey_ && !probe_failures_.empty() && time.now >= std::max(next_survey_time_, probe_pause_end_time_))
+    start_survey();
+  std::vector<WorkerId> added_ids;
+  std::ranges::set_difference(isolated_ids_, previous_ids, std::back_inserter(added_ids));
   return added_ids;
+}
+
+void LinkMonitor::apply_slow_links() {
+  workers_.set_slow_links(delay_monitor_.check_delays(graph_.get_time().now >= probe_pause_end_time_));
+  const auto ids = workers_.get_slow_links() | std::views::keys;
+  if (std::ranges::equal(ids, slow_ids_)) return;
+  for (const WorkerId id : ids) {
+    if (!slow_ids_.contains(id)) abandon_undelivered_parts(id);
+  }
+  slow_ids_ = {std::from_range, ids};
+  const auto is_explained = [&](const WorkerLink& link) { return has_endpoint_in(link, slow_ids_); };
+  std::erase_if(probe_failures_, is_explained);
+  std::erase_if(fetch_failures_, is_explained);
+  update_isolation();
+}
+
+// A part would cross the slow link on its way to the client or to its second replica.
+void LinkMonitor::abandon_undelivered_parts(WorkerId worker) {
+  for (const AttemptId id : graph_.list_worker_attempts(worker)) {
+    const Stage& stage = *graph_.find_attempt(id)->stage;
+    if (!stage.has_parts() || !stage.can_repeat_tasks(1)) continue;
+    const auto& outputs = stage.get_units().get_outputs();
+    if (!outputs.contains(id) || !stage.get_parts().is_task_delivered(outputs.at(id).units[0]))
+      graph_.abandon_attempt(id);
+  }
+}
+
+bool LinkMonitor::is_network_congested(const Survey& survey) const {
+  if (!has_recent_congestion() || survey.broken_links.empty()) return false;
+  const size_t count =
+      choose_isolated_workers(survey.broken_links, find_largest_component(survey.working_links)).size();
+  return 2 * count >= workers_.get_workers().size() - workers_.count_suspects();
 }
 
 bool LinkMonitor::is_survey_finished(const Survey& survey) const {
@@ -116,6 +173,19 @@ void LinkMonitor::apply_survey(Survey survey) {
            !workers_.get_worker(link.second).is_responsive_since(survey.start_time);
   };
   std::erase_if(survey.broken_links, has_unresponsive_endpoint);
+  std::erase_if(survey.broken_links, [&](const WorkerLink& link) { return has_endpoint_in(link, slow_ids_); });
+  if (survey.has_congested_link) congestion_time_ = graph_.get_time().now;
+  if (is_network_congested(survey)) {
+    spdlog::info("network_congested timed_out_probe_count={}", survey.broken_links.size());
+    probe_pause_end_time_ = graph_.get_time().now + kCongestedSurveyInterval;
+    finished_survey_start_time_.reset();
+    // Readers that wait behind other fetches are not stalled.
+    for (const Stage* stage : graph_.list_active_stages()) {
+      if (survey.has_congested_link && !stage->is_scan() && stage->has_running_attempts())
+        graph_.clear_blockage(*stage);
+    }
+    return;
+  }
   const auto has_suspect_endpoint = [&](const WorkerLink& link) {
     return is_suspect(link.first) || is_suspect(link.second);
   };
@@ -146,6 +216,7 @@ void LinkMonitor::update_isolation() {
   std::set<WorkerLink> links = probe_failures_;
   links.insert_range(fetch_failures_);
   isolated_ids_ = choose_isolated_workers(links, main_component_);
+  isolated_ids_.insert_range(slow_ids_);
   for (const auto& [id, worker] : workers_.get_workers()) {
     if (worker.is_isolated == isolated_ids_.contains(id)) continue;
     workers_.set_isolated(id, !worker.is_isolated);

@@ -112,6 +112,8 @@ void LossDetector::check_unreachable_source(AttemptId reader, AttemptId source) 
   // A dead producer would have become suspect by then.
   if (time.now - failure.first_time < get_suspicion_timeout(time.heartbeat_timeout) + kHeartbeatInterval) return;
 
+  const TimePoint advance_time = graph_.get_tasks().get_attempt_task(reader).advance_time;
+  if (links_.is_slow_but_working({reader_id, producer.description.id}, advance_time)) return;
   const ScheduledWorker& reader_worker = workers_.get_worker(reader_id);
   // One link does not tell which of its endpoints is cut off.
   const bool is_explained = producer.is_isolated || reader_worker.is_isolated;

@@ -1,5 +1,6 @@
 #include "coordinator/scheduling/scheduler.h"
 
+#include <ranges>
 #include <thread>
 
 #include "base/failpoint.h"
@@ -178,6 +179,8 @@ void Scheduler::run_passes() {
     core_->set_responsive_workers(sessions_.list_responsive_workers(members), members.size());
     for (const WorkerInfo& member : members) core_->set_draining(member.description.id, member.is_draining);
     std::vector<AddressedCommand> commands = core_->run_pass();
+    membership_.set_slow_link_workers(
+        {std::from_range, std::views::keys(core_->get_graph().get_workers().get_slow_links())});
     const bool has_plans = !core_->get_graph().get_plans().empty();
     if (!has_plans) {
       surplus_deletion_time = start_time;

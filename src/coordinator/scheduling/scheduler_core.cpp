@@ -88,6 +88,8 @@ std::vector<AddressedCommand> SchedulerCore::run_pass() {
   if (!isolated_ids.empty()) speed_monitor_.discard_partition_evidence();
   graph_.propagate_requirements();
   const std::vector<const Stage*> stages = graph_.list_active_stages();
+  // A short batch can end between two checks of the speeds.
+  if (!workers_.get_slow_links().empty()) speed_monitor_.add_costs(stages, 0);
   if (time_.now >= rebalance_time_) {
     rebalance_time_ = time_.now + kRebalanceInterval;
     workers_.expire_penalties(time_.now);

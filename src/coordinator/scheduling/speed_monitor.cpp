@@ -83,7 +83,7 @@ void SpeedMonitor::check_speeds(std::span<const Stage* const> active_stages) {
     if (stage->is_scan()) check_scan_rates(*stage);
   }
   check_serving_rates(active_stages);
-  add_costs(active_stages);
+  add_costs(active_stages, convert_to_seconds(graph_.get_time().now - check_time_));
   check_time_ = graph_.get_time().now;
 }
 
@@ -233,17 +233,20 @@ bool SpeedMonitor::mark_slow(WorkerId id, Slowdown slowdown) {
   return true;
 }
 
-void SpeedMonitor::add_costs(std::span<const Stage* const> active_stages) {
-  const double seconds = convert_to_seconds(graph_.get_time().now - check_time_);
+void SpeedMonitor::add_costs(std::span<const Stage* const> active_stages, double seconds) {
   std::set<std::string> batch_ids;
   for (const Stage* stage : active_stages) batch_ids.insert(stage->get_plan().batch_id);
   for (const auto& [id, worker] : workers_.get_workers()) {
-    if (!worker.slowdown || worker.suspect_time) continue;
-    const auto [resource, speed] = *worker.slowdown;
+    const auto link = workers_.get_slow_links().find(id);
+    const bool has_slow_link = link != workers_.get_slow_links().end();
+    if (!has_slow_link && (!worker.slowdown || worker.suspect_time)) continue;
+    const auto [resource, speed] =
+        has_slow_link ? Slowdown{SlowResource::kLink, link->second.relative_speed} : worker.slowdown.value();
     for (const std::string& batch_id : batch_ids) {
       const SlowWorker initial{.name = worker.description.name, .machine = worker.description.machine};
       SlowWorker& entry = slow_workers_[batch_id].try_emplace(id, initial).first->second;
       entry.resource = get_resource_name(resource);
+      entry.rack = has_slow_link && link->second.is_uplink ? worker.description.rack : "";
       entry.relative_speed = speed;
       entry.cost_seconds += seconds * (1 - speed);
     }

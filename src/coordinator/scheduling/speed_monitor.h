@@ -20,6 +20,8 @@ class SpeedMonitor {
   // Call it when workers become isolated, since their readers have queued for healthy workers.
   void discard_partition_evidence();
   void check_speeds(std::span<const Stage* const> active_stages);
+  // Lists the slow workers for the stages' batches, and charges them `seconds`.
+  void add_costs(std::span<const Stage* const> active_stages, double seconds);
   std::vector<SlowWorker> list_slow_workers(const std::string& batch_id) const;
   void remove_batch(const std::string& batch_id) { slow_workers_.erase(batch_id); }
 
@@ -58,7 +60,6 @@ class SpeedMonitor {
   void abandon_outputs(WorkerId worker, const Stage& awaited_stage);
   // Returns false if the worker is slow already, or too many are avoided.
   bool mark_slow(WorkerId id, Slowdown slowdown);
-  void add_costs(std::span<const Stage* const> active_stages);
 
   TaskGraph& graph_;
   WorkerTable& workers_;

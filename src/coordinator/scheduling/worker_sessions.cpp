@@ -40,7 +40,10 @@ void WorkerSessions::serve_poll(PollRequest request, const Responder& responder)
   if (request.session_id == 0) {
     // This poll is due at once, because the worker cannot report before it knows its session.
     const uint64_t id = generate_random_bits() | 1;
-    sessions_[worker] = {.id = id, .incarnation = request.description.incarnation, .response_time = now};
+    sessions_[worker] = {.id = id,
+                         .incarnation = request.description.incarnation,
+                         .address = request.description.address,
+                         .response_time = now};
     progress_.erase(worker);
     events_.emplace_back(SessionStarted{std::move(request.description), id, std::move(request.attempts)});
     signal_.notify_change();
@@ -115,6 +118,19 @@ void WorkerSessions::send_commands(std::vector<AddressedCommand> commands) {
     for (const AddressedCommand& command : commands) collect_response(sessions_.at(command.worker), now, responses);
   }
   send_responses(responses);
+}
+
+std::optional<WorkerId> WorkerSessions::try_send_command(const std::string& address, WorkerCommand command) {
+  std::unique_lock lock(mutex_);
+  const auto min_response_time = Clock::now() - get_timeout();
+  const auto entry = std::ranges::find_if(sessions_, [&](const auto& candidate) {
+    return candidate.second.address == address && candidate.second.response_time >= min_response_time;
+  });
+  if (entry == sessions_.end()) return std::nullopt;
+  const AddressedCommand addressed_command{entry->first, entry->second.id, std::move(command)};
+  lock.unlock();
+  send_commands({addressed_command});
+  return addressed_command.worker;
 }
 
 std::vector<WorkerId> WorkerSessions::list_responsive_workers(std::span<const WorkerInfo> members) {

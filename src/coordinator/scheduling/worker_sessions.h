@@ -23,6 +23,8 @@ class WorkerSessions {
   ChangeSignal& get_signal() { return signal_; }
   std::vector<WorkerEvent> take_events();
   void send_commands(std::vector<AddressedCommand> commands);
+  // Returns the ID of the worker at `address`, or nothing if none has a session.
+  std::optional<WorkerId> try_send_command(const std::string& address, WorkerCommand command);
   // Returns, in ascending order, those of `members` that are up and poll on time.
   std::vector<WorkerId> list_responsive_workers(std::span<const WorkerInfo> members);
 
@@ -30,6 +32,7 @@ class WorkerSessions {
   struct Session {
     uint64_t id = 0;
     uint64_t incarnation = 0;
+    std::string address;
     std::deque<WorkerCommand> commands;  // Not acknowledged.
     uint64_t acknowledged_count = 0;
     std::optional<Responder> held_poll;

@@ -19,6 +19,12 @@ struct Slowdown {
   double relative_speed = 1;  // To the median worker.
 };
 
+// See LinkDelayMonitor.
+struct SlowLink {
+  bool is_uplink = false;  // Of the worker's rack. Otherwise the link is its machine's.
+  double relative_speed = 1;
+};
+
 struct ScheduledWorker {
   WorkerDescription description;
   uint64_t session_id = 0;
@@ -27,7 +33,7 @@ struct ScheduledWorker {
   std::optional<TimePoint> restart_time;  // When its process replaced one that had a session with this leader.
   std::optional<TimePoint> quarantine_end_time;
   std::optional<Slowdown> slowdown;
-  bool is_isolated = false;  // Left out so that all other workers can reach each other.
+  bool is_isolated = false;  // Left out so that all other workers can reach each other quickly.
   bool is_disk_full = false;
   bool is_draining = false;
   uint64_t cpu_pool_id = 0;
@@ -45,6 +51,7 @@ class WorkerTable {
   void start_quarantine(WorkerId id, TimePoint now);
   void set_slowdown(WorkerId id, std::optional<Slowdown> slowdown) { workers_.at(id).slowdown = slowdown; }
   void set_isolated(WorkerId id, bool is_isolated) { workers_.at(id).is_isolated = is_isolated; }
+  void set_slow_links(std::map<WorkerId, SlowLink> slow_links) { slow_links_ = std::move(slow_links); }
   void set_disk_full(WorkerId id, bool is_disk_full) { workers_.at(id).is_disk_full = is_disk_full; }
   void set_draining(WorkerId id, bool is_draining) {
     if (workers_.contains(id)) workers_.at(id).is_draining = is_draining;
@@ -55,6 +62,8 @@ class WorkerTable {
 
   const std::map<WorkerId, ScheduledWorker>& get_workers() const { return workers_; }
   const ScheduledWorker& get_worker(WorkerId id) const { return workers_.at(id); }
+  // These workers are isolated too.
+  const std::map<WorkerId, SlowLink>& get_slow_links() const { return slow_links_; }
   size_t count_suspects() const;
   // Returns whether all responsive workers compete for the same CPUs with the same limits.
   bool has_single_cpu_pool() const;
@@ -65,6 +74,7 @@ class WorkerTable {
 
  private:
   std::map<WorkerId, ScheduledWorker> workers_;
+  std::map<WorkerId, SlowLink> slow_links_;
   uint64_t task_memory_bytes_ = UINT64_MAX;
 };
 

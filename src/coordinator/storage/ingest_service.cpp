@@ -179,7 +179,8 @@ ExtendUploadRequest::Response IngestService::extend_upload(const ExtendUploadReq
   uploads_.renew_client_lease(request.upload);
   return {.other_record_count = count_other_records(request.upload),
           .worker_count = static_cast<uint32_t>(services_.replicas.get_worker_count()),
-          .offers = services_.placement.offer_placements(request.segment_count)};
+          .offers = services_.placement.offer_placements(request.segment_count),
+          .slow_addresses = services_.placement.list_slow_addresses()};
 }
 
 EmptyMessage IngestService::admit_commit(const AdmitCommitRequest& request) {

@@ -109,8 +109,21 @@ void PlacementService::check_capacity() {
 }
 
 std::vector<std::string> PlacementService::list_addresses(std::span<const WorkerId> workers) {
+  std::vector ids(std::from_range, workers);
+  std::set<uint32_t> domains;
+  const auto has_new_domain = [&](WorkerId id) { return domains.insert(replicas_.get_worker(id).domain).second; };
+  std::ranges::stable_partition(ids.begin(), std::ranges::find_if_not(ids, has_new_domain),
+                                [&](WorkerId id) { return !replicas_.get_worker(id).info.has_slow_link; });
   const auto get_address = [&](WorkerId id) { return replicas_.get_worker(id).info.description.address; };
-  return {std::from_range, workers | std::views::transform(get_address)};
+  return {std::from_range, ids | std::views::transform(get_address)};
+}
+
+std::vector<std::string> PlacementService::list_slow_addresses() const {
+  std::vector<std::string> addresses;
+  for (const StorageWorker& worker : replicas_.get_workers() | std::views::values) {
+    if (worker.info.has_slow_link) addresses.push_back(worker.info.description.address);
+  }
+  return addresses;
 }
 
 std::vector<PlacementOffer> PlacementService::offer_placements(size_t count) {

@@ -27,9 +27,11 @@ class PlacementService {
   std::vector<std::string> list_peer_addresses(uint32_t copyset_index, WorkerId writer, bool may_use_reserve = false);
   // The same for each of the copysets of `writer` in turn.
   std::vector<std::string> list_peer_addresses(WorkerId writer, bool may_use_reserve);
+  std::vector<std::string> list_slow_addresses() const;
 
  private:
   bool can_take_file(const StorageWorker& worker, bool may_use_reserve = false) const;
+  // Of the `workers` that have different domains, those behind slow links come last.
   std::vector<std::string> list_addresses(std::span<const WorkerId> workers);
 
   CatalogService& catalog_;

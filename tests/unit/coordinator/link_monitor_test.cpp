@@ -4,18 +4,13 @@
 
 #include <ranges>
 
+#include "coordinator/empty_replica_directory.h"
+
 namespace tercet {
 namespace {
 
 using testing::IsEmpty;
 using LinkPredicate = std::function<bool(WorkerId, WorkerId)>;
-
-class EmptyReplicaDirectory final : public ReplicaDirectory {
- public:
-  std::vector<std::vector<WorkerId>> list_replicas(std::span<const GroupId>) const override { return {}; }
-  void report_bad_replica(GroupId, WorkerId) override {}
-  SegmentPlacement place_output_segment(const std::string&, WorkerId) override { return {}; }
-};
 
 // The parameter is the worker count.
 class LinkMonitorTest : public testing::TestWithParam<WorkerId> {
@@ -29,13 +24,14 @@ class LinkMonitorTest : public testing::TestWithParam<WorkerId> {
   }
 
   // Answers the pending probes, and advances the time to the next survey.
-  void finish_survey(const LinkPredicate& is_reachable) {
+  void finish_survey(const LinkPredicate& is_reachable, bool has_congested_link = false) {
     for (const AddressedCommand& command : graph_.take_commands()) {
       const auto& probe = std::get<LinkProbeCommand>(command.command);
       LinkProbeResult result{.worker = command.worker, .survey_id = probe.survey_id};
       for (const WorkerId peer : probe.peer_addresses | std::views::keys) {
         if (is_reachable(command.worker, peer)) result.reachable_peers.push_back(peer);
       }
+      if (has_congested_link && command.worker == 0) result.congested_peers = {probe.peer_addresses.begin()->first};
       monitor_.record_probe_result(result);
     }
     monitor_.check_links();
@@ -95,6 +91,19 @@ TEST_P(LinkMonitorTest, WorkerThatWasPausedDuringASurveyIsNotIsolated) {
   workers_.set_responsive(0, true, time_.now);
   finish_survey([](WorkerId, WorkerId server) { return server != 0; });
   EXPECT_THAT(list_isolated_workers(), IsEmpty());
+}
+
+TEST_P(LinkMonitorTest, TimeoutsIsolateNoWorkerWhileTheNetworkStillDelivers) {
+  const auto time_out_all_probes = [&](bool has_congested_link) {
+    for (int index = 0; index < 20; ++index) {
+      finish_survey([](WorkerId, WorkerId) { return false; }, has_congested_link);
+      if (!list_isolated_workers().empty()) break;
+      monitor_.require_recent_survey();
+    }
+    return list_isolated_workers();
+  };
+  EXPECT_THAT(time_out_all_probes(true), IsEmpty());
+  EXPECT_THAT(time_out_all_probes(false), testing::Not(IsEmpty()));
 }
 
 INSTANTIATE_TEST_SUITE_P(WorkerCounts, LinkMonitorTest, testing::Values(5, 24, 45, 1000));
