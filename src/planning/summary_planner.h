@@ -26,6 +26,7 @@ struct SummaryDecision {
 class SummaryRound {
  public:
   const SummarySeries& get_series(uint32_t demand_index) const { return decision_.series[demand_index]; }
+  const RecordExtent& get_slice(uint32_t slice_index) const { return decision_.slices[slice_index]; }
   // Judges by the layout, so it may size tables and tasks, but must not choose an estimator.
   double estimate_record_count(uint32_t slice_index) const { return record_counts_[slice_index]; }
 

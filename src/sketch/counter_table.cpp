@@ -6,25 +6,12 @@
 #include <cstring>
 
 #include "record/block.h"
-#include "record/codec.h"
 #include "record/filter_kernels.h"
 #include "sketch/kernels.h"
 
 namespace tercet {
 namespace {
 
-// A partial is a sequence of runs. Each starts with a varint: twice the index of its first counter in the slice, plus 1
-// if the run is dense. A dense run continues with its length (a varint) and its counters as a word array. A sparse run
-// continues with a 64-bit mask of its non-zero counters, and their values (varints). Signed values are in zigzag form.
-constexpr size_t kDenseRunSize = 1024;
-constexpr size_t kSparseRunSize = 64;
-// A run is dense if more than one in this many counters is not zero.
-constexpr size_t kMaxDenseInterval = 16;
-// Of kDenseRunSize counters, in either form.
-constexpr size_t kMaxEncodedBytes =
-    kDenseRunSize / kSparseRunSize * (sizeof(uint64_t) + (1 + kSparseRunSize) * kMaxVarintBytes);
-static_assert(kMaxEncodedBytes >= 2 * kMaxVarintBytes + get_max_encoded_size(kDenseRunSize));
-using DenseRun = std::array<Word, kDenseRunSize + kArrayPaddingBytes / sizeof(Word)>;
 // The size avoids cache set conflicts between adjacent lists.
 template <class T>
 using RowList = std::array<T, kMaxBlockRowCount + 17 * kArrayPaddingBytes / sizeof(T)>;
@@ -46,6 +33,12 @@ size_t get_carry_array_bytes(CounterRange range, size_t weight_bit_count) {
 }
 
 }  // namespace
+
+CounterMapping get_counter_mapping(CounterRange range) {
+  return {range.kind == CounterKind::kCountSketch, range.row_bucket_count,
+          static_cast<uint32_t>(range.first_bucket * range.get_counters_per_bucket()),
+          static_cast<uint32_t>(range.get_counter_count())};
+}
 
 CounterTable::CounterTable(TableArena& arena, UpdateLog& log, CounterRange range, size_t weight_bit_count)
     : range_(range),
@@ -76,9 +69,10 @@ size_t CounterTable::get_memory_bytes(CounterRange range, size_t weight_bit_coun
 }
 
 void CounterTable::add_records(const uint32_t* codes, WeightHalves weights, size_t row_count, RowSet rows) {
-  const CounterMapping mapping{range_.kind == CounterKind::kCountSketch, range_.row_bucket_count,
-                               static_cast<uint32_t>(range_.first_bucket * range_.get_counters_per_bucket()),
-                               static_cast<uint32_t>(range_.get_counter_count())};
+  if (std::exchange(is_drained_, false)) {
+    std::ranges::fill(counters_, 0);
+    std::ranges::fill(carries_, 0);
+  }
   const size_t count = rows.count;
   record_count_ += count;
   alignas(64) std::array<RowList<uint32_t>, 3> selections;
@@ -99,7 +93,7 @@ void CounterTable::add_records(const uint32_t* codes, WeightHalves weights, size
     }
   }
   alignas(64) RowList<uint32_t> indexes;
-  map_codes(mapping, codes, count, indexes.data());
+  map_codes(get_counter_mapping(range_), codes, count, indexes.data());
   CounterUpdates updates{.indexes = {indexes.data(), count}};
   alignas(64) RowList<int32_t> signed_amounts;
   if (range_.kind == CounterKind::kCountSketch) {
@@ -112,8 +106,7 @@ void CounterTable::add_records(const uint32_t* codes, WeightHalves weights, size
     updates.amounts = reinterpret_cast<const uint32_t*>(signed_amounts.data());
   } else {
     for (size_t update = 0; update < count; ++update) {
-      const Int128 weight = weights.get_weight(update);
-      add_signed_weight(indexes[update], ((codes[update] ^ codes[update] >> 1) & 1) != 0 ? -weight : weight);
+      add_signed_weight(indexes[update], apply_code_sign(codes[update], weights.get_weight(update)));
     }
     return;
   }
@@ -145,12 +138,12 @@ inline Uint128 CounterTable::get_counter(size_t index) const {
   return encode_zigzag(carry + static_cast<int32_t>(counters_[index]));
 }
 
-uint8_t* CounterTable::encode_run(size_t slice_begin, size_t begin, size_t end, uint8_t* output) const {
+void CounterTable::encode_run(size_t begin, size_t end, CounterEncoder& encoder) const {
   static constexpr std::array<uint8_t, kDenseRunSize * sizeof(Word)> kZeros{};
   const size_t size = end - begin;
   const bool has_carries = std::memcmp(&carries_[begin * carry_bytes_], kZeros.data(), size * carry_bytes_) != 0;
   const size_t nonzero_count = count_nonzero_counters(&counters_[begin], size);
-  if (nonzero_count == 0 && !has_carries) return output;
+  if (nonzero_count == 0 && !has_carries) return;
   if (nonzero_count * kMaxDenseInterval > size) {
     alignas(64) DenseRun words;
     widen_counters(&counters_[begin], size, range_.kind == CounterKind::kSignedCountSketch, words.data());
@@ -160,24 +153,11 @@ uint8_t* CounterTable::encode_run(size_t slice_begin, size_t begin, size_t end, 
       words[index - begin] = static_cast<Word>(get_counter(index));
       all_bits |= get_counter(index);
     }
-    if (all_bits <= INT64_MAX) {
-      output = write_varint(size, write_varint(2 * (begin - slice_begin) + 1, output));
-      return output + encode_words({words.data(), size}, output);
-    }
+    if (all_bits <= INT64_MAX) return encoder.add_dense_run(begin, {words.data(), size});
   }
-  for (size_t first = begin; first < end; first += kSparseRunSize) {
-    output = encode_sparse_run(slice_begin, first, std::min(first + kSparseRunSize, end), output);
+  for (size_t index = begin; index < end; ++index) {
+    if (counters_[index] != 0 || (has_carries && get_carry(index) != 0)) encoder.add_counter(index, get_counter(index));
   }
-  return output;
-}
-
-uint8_t* CounterTable::encode_sparse_run(size_t slice_begin, size_t begin, size_t end, uint8_t* output) const {
-  uint64_t mask = 0;
-  for (size_t index = end; index-- > begin;) mask = 2 * mask + ((counters_[index] | get_carry(index)) != 0);
-  if (mask == 0) return output;
-  output = std::ranges::copy(view_bytes(std::span(&mask, 1)), write_varint(2 * (begin - slice_begin), output)).out;
-  for (; mask != 0; mask &= mask - 1) output = write_varint(get_counter(begin + std::countr_zero(mask)), output);
-  return output;
 }
 
 void CounterTable::drain_table(size_t slice_bucket_count, const PartialSink& sink) {
@@ -185,52 +165,18 @@ void CounterTable::drain_table(size_t slice_bucket_count, const PartialSink& sin
   log_.apply_updates(table_index_);
   const size_t counter_count = range_.get_counter_count();
   const size_t slice_size = slice_bucket_count * range_.get_counters_per_bucket();
-  std::array<uint8_t, kMaxPartialBytes> buffer;
+  CounterEncoder encoder(slice_size, sink);
   for (size_t slice_begin = 0; slice_begin < counter_count; slice_begin += slice_size) {
     const size_t slice_end = std::min(slice_begin + slice_size, counter_count);
-    uint8_t* output = buffer.data();
-    for (size_t begin = slice_begin; begin < slice_end; begin += kDenseRunSize) {
-      const size_t end = std::min(begin + kDenseRunSize, slice_end);
-      output = encode_run(slice_begin, begin, end, output);
-      const size_t size = output - buffer.data();
-      if (size > 0 && (size + kMaxEncodedBytes > buffer.size() || end == slice_end)) {
-        sink(slice_begin / slice_size, {buffer.data(), size});
-        output = buffer.data();
-      }
-    }
+    for (size_t begin = slice_begin; begin < slice_end; begin += kDenseRunSize)
+      encode_run(begin, std::min(begin + kDenseRunSize, slice_end), encoder);
+    encoder.send_partials();
   }
-  std::ranges::fill(counters_, 0);
-  std::ranges::fill(carries_, 0);
+  is_drained_ = true;
 }
 
 void merge_counter_partial(CounterKind kind, ByteSpan partial, std::span<Uint128> counters) {
-  const bool is_signed = kind == CounterKind::kSignedCountSketch;
-  while (!partial.empty()) {
-    const Uint128 header = read_varint(partial);
-    const auto select_counters = [&](Uint128 count) {
-      if (count == 0 || count > kDenseRunSize || header / 2 + count > counters.size()) {
-        throw_error(ErrorCode::kCorrupt, "sketch partial does not fit a slice of {} counters", counters.size());
-      }
-      return counters.subspan(header / 2, count);
-    };
-    if (header % 2 == 1) {
-      const std::span<Uint128> run = select_counters(read_varint(partial));
-      alignas(64) DenseRun words;
-      partial = partial.subspan(decode_words(partial, run.size(), words.data()));
-      for (size_t index = 0; index < run.size(); ++index) {
-        const Word word = words[index];
-        run[index] += static_cast<int64_t>(is_signed ? word >> 1 ^ -(word & 1) : word);
-      }
-      continue;
-    }
-    uint64_t mask = 0;
-    if (partial.size() >= sizeof(mask)) std::memcpy(&mask, partial.data(), sizeof(mask));
-    const std::span<Uint128> run = select_counters(std::bit_width(mask));
-    for (partial = partial.subspan(sizeof(mask)); mask != 0; mask &= mask - 1) {
-      const Uint128 value = read_varint(partial);
-      run[std::countr_zero(mask)] += is_signed ? static_cast<Uint128>(decode_zigzag(value)) : value;
-    }
-  }
+  add_counter_partial(partial, kind == CounterKind::kSignedCountSketch, counters);
 }
 
 }  // namespace tercet

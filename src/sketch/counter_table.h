@@ -1,7 +1,8 @@
 #pragma once
 
 #include "record/block.h"
-#include "sketch/records.h"
+#include "sketch/counter_partial.h"
+#include "sketch/kernels.h"
 #include "sketch/table_arena.h"
 #include "sketch/update_log.h"
 
@@ -31,6 +32,13 @@ struct CounterRange {
   size_t get_counter_count() const { return size_t{end_bucket - first_bucket} * get_counters_per_bucket(); }
 };
 
+CounterMapping get_counter_mapping(CounterRange range);
+
+// Returns what a record with `code`, as in HashArrays, adds to its signed counter.
+constexpr Int128 apply_code_sign(uint32_t code, Int128 weight) {
+  return ((code ^ code >> 1) & 1) != 0 ? -weight : weight;
+}
+
 // A mapper's part of a CountSketch row. Counters have 32 bits, to stay in cache; their carries are in a second array.
 class CounterTable {
  public:
@@ -54,14 +62,13 @@ class CounterTable {
   int64_t get_carry(size_t index) const;
   // Returns a signed counter in zigzag form.
   Uint128 get_counter(size_t index) const;
-  // These encode the counters [begin, end) of the slice that starts at `slice_begin`, and return the end of the output.
-  uint8_t* encode_run(size_t slice_begin, size_t begin, size_t end, uint8_t* output) const;
-  uint8_t* encode_sparse_run(size_t slice_begin, size_t begin, size_t end, uint8_t* output) const;
+  void encode_run(size_t begin, size_t end, CounterEncoder& encoder) const;
 
   CounterRange range_;
   size_t carry_bytes_;
   uint64_t max_record_count_;
   uint64_t record_count_ = 0;
+  bool is_drained_ = false;       // If so, the counters are cleared before their next use.
   std::span<uint32_t> counters_;  // The extra last counter receives the records outside the range.
   std::span<uint8_t> carries_;    // Signed and little-endian, with `carry_bytes_` per counter.
   UpdateLog& log_;

@@ -18,10 +18,14 @@ class EntryPartitioner {
     return buffer_bytes + layout.get_max_entry_bytes() + partition_count * sizeof(uint32_t);
   }
 
+  static size_t find_partition(NetLayout layout, uint64_t hash, uint64_t second_hash, uint64_t salt,
+                               size_t partition_count) {
+    return reduce_hash(mix_bits(hash + salt) + (layout.is_wide ? mix_bits(second_hash - salt) : 0), partition_count);
+  }
+
   // The parameters are those of write_net_entry.
   [[gnu::always_inline]] void add_entry(uint64_t hash, uint64_t second_hash, auto get_key_word, Int128 weight) {
-    const size_t partition =
-        reduce_hash(mix_bits(hash + salt_) + (layout_.is_wide ? mix_bits(second_hash - salt_) : 0), sizes_.size());
+    const size_t partition = find_partition(layout_, hash, second_hash, salt_, sizes_.size());
     uint8_t* const buffer = buffers_.data() + partition * stride_;
     const size_t size =
         write_net_entry(layout_, hash, second_hash, get_key_word, weight, buffer + sizes_[partition]) - buffer;

@@ -24,6 +24,7 @@ class PageReader {
     for (; holder_index_ < holders_.size(); ++holder_index_) {
       try {
         if (!source_) {
+          evaluate_failpoint("summary.before_open");
           source_ = transport_.open_file(holders_[holder_index_], name_);
           for (uint64_t offset = 0; offset < offset_;) read_page(page, offset);
         }

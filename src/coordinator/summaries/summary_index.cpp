@@ -26,6 +26,13 @@ constexpr Duration kContactTimeout = 3s;
 
 std::string get_set_key(SummaryId id) { return format_text("{}{:016x}/{}", kKeyPrefix, id.writer_id, id.index); }
 
+int64_t get_use_time(const StorageService& storage) {
+  const Duration offset = evaluate_failpoint("summary.after_8_days")   ? 8 * 24h
+                          : evaluate_failpoint("summary.after_4_days") ? 4 * 24h
+                                                                       : 0h;
+  return storage.get_retention_time() + offset.count();
+}
+
 uint64_t estimate_memory_bytes(const SummarySet& set) {
   uint64_t size = sizeof(set) + (set.extent.size() + set.empty_extent.size()) * sizeof(RecordCell);
   for (const SummaryEntry& entry : set.entries) size += sizeof(entry) + entry.tag.size() + entry.job_name.size();
@@ -157,7 +164,7 @@ void SummaryIndex::publish_disk_use(std::span<const SetPointer> sets) const {
 }
 
 void SummaryIndex::apply_update(SummaryUpdate update) {
-  const int64_t now = storage_.get_retention_time();
+  const int64_t now = get_use_time(storage_);
   for (SummarySet& set : update.added_sets) {
     set.use_time = now;
     for (SummaryEntry& entry : set.entries) entry.use_time = now;
@@ -195,7 +202,7 @@ std::vector<SummaryIndex::SetPointer> SummaryIndex::clear_sets(const std::option
 }
 
 void SummaryIndex::expire_summaries() {
-  const int64_t min_use_time = storage_.get_retention_time() - (kMaxUnusedDuration + kUseTimeResolution).count();
+  const int64_t min_use_time = get_use_time(storage_) - (kMaxUnusedDuration + kUseTimeResolution).count();
   const std::set<SummaryId> excess_ids = list_excess_sets(list_sets());
   const auto lacks_space = [&](WorkerId holder) { return storage_.get_disk_space().must_delete_summaries(holder); };
   std::map<std::string, SnapshotHistory> histories;

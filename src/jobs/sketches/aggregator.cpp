@@ -2,6 +2,7 @@
 
 #include "base/message.h"
 #include "record/filter_kernels.h"
+#include "sketch/pending_updates.h"
 
 namespace tercet::statistics {
 namespace {
@@ -34,9 +35,7 @@ Int128 sum_weights(WeightHalves weights, RowSet rows) {
 class CounterAggregator final : public Aggregator {
  public:
   CounterAggregator(const ThreadState& state, const Aggregation& aggregation, const CounterSpec& spec)
-      : Aggregator(state, aggregation),
-        spec_(spec),
-        table_(state.arena, state.update_log, spec.range, spec.weight_bit_count) {}
+      : Aggregator(state, aggregation), spec_(spec), state_(state), pending_(state.arena, spec.range) {}
 
   void add_demand(HashDemand& demand) const override {
     (spec_.uses_low_codes ? demand.needs_low_codes : demand.needs_codes)[get_aggregation().hash_half] = true;
@@ -46,18 +45,28 @@ class CounterAggregator final : public Aggregator {
     const HashArrays& half = keys.hashed.halves[get_aggregation().hash_half];
     const size_t weight_index = get_aggregation().weight_index;
     alignas(64) std::array<uint32_t, kMaxBlockRowCount + kArrayPaddingBytes> codes;
-    table_.add_records(
-        get_input().apply_weight_signs(weight_index, spec_.uses_low_codes ? half.low_codes : half.codes, codes.data()),
-        get_input().get_weight_halves(weight_index), get_input().get_row_count(), rows);
-    if (table_.is_full()) drain_table();
+    const uint32_t* const signed_codes =
+        get_input().apply_weight_signs(weight_index, spec_.uses_low_codes ? half.low_codes : half.codes, codes.data());
+    const WeightHalves weights = get_input().get_weight_halves(weight_index);
+    if (!table_) {
+      if (pending_.try_add_records(signed_codes, weights, rows)) return {};
+      pending_.move_records(table_.emplace(state_.arena, state_.update_log, spec_.range, spec_.weight_bit_count));
+    }
+    table_->add_records(signed_codes, weights, get_input().get_row_count(), rows);
+    if (table_->is_full()) drain_table();
     return {};
   }
 
-  void drain_table() override { table_.drain_table(spec_.slice_bucket_count, make_sink()); }
+  void drain_table() override {
+    table_ ? table_->drain_table(spec_.slice_bucket_count, make_sink())
+           : pending_.drain_records(spec_.slice_bucket_count, make_sink());
+  }
 
  private:
   const CounterSpec& spec_;
-  CounterTable table_;
+  const ThreadState& state_;
+  PendingUpdates pending_;
+  std::optional<CounterTable> table_;
 };
 
 class CountMinAggregator final : public Aggregator {
@@ -249,7 +258,8 @@ size_t get_rejection_table_size(const Aggregation& aggregation) {
 
 size_t get_arena_bytes(const Aggregation& aggregation) {
   if (const auto* counters = std::get_if<CounterSpec>(&aggregation.table)) {
-    return CounterTable::get_memory_bytes(counters->range, counters->weight_bit_count);
+    return CounterTable::get_memory_bytes(counters->range, counters->weight_bit_count) +
+           PendingUpdates::get_memory_bytes(counters->range);
   }
   if (const auto* row = std::get_if<CountMinSpec>(&aggregation.table))
     return SampledCountMin::get_memory_bytes(row->bucket_count);

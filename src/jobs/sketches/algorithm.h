@@ -36,7 +36,11 @@ class Algorithm {
 
  protected:
   const Resources& get_resources() const { return resources_; }
-  bool has_small_input() const { return resources_.record_count <= kMaxSmallRecordCount; }
+  // The first step of an incremental job must not change as the dataset grows, or its summaries would be useless.
+  bool has_small_input() const { return !resources_.is_incremental && resources_.record_count <= kMaxSmallRecordCount; }
+  bool has_at_most_keys(double count) const {
+    return (resources_.is_incremental ? query_.key_domain_size : query_.max_key_count) <= count;
+  }
 
  private:
   const Query& query_;
@@ -46,6 +50,12 @@ class Algorithm {
 std::unique_ptr<Algorithm> create_f2_algorithm(const Query& query, const Resources& resources);
 std::unique_ptr<Algorithm> create_distinct_algorithm(const Query& query, const Resources& resources);
 std::unique_ptr<Algorithm> create_heavy_hitters_algorithm(const Query& query, const Resources& resources);
+
+inline std::unique_ptr<Algorithm> create_algorithm(const Query& query, const Resources& resources) {
+  if (query.job.kind == "f2") return create_f2_algorithm(query, resources);
+  if (query.job.kind == "distinct") return create_distinct_algorithm(query, resources);
+  return create_heavy_hitters_algorithm(query, resources);
+}
 
 // The plan of a job that the dataset's summary shows to have few keys.
 inline JobEstimate describe_few_keys_plan() {

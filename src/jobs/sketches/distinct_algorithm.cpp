@@ -7,6 +7,8 @@ namespace tercet::statistics {
 namespace {
 
 constexpr uint32_t kMaxRoundCount = 3;
+// A summary's rate exceeds the one that is needed now by this factor, which covers the noise of later pilots.
+constexpr double kKeptRateMargin = 1.25;
 
 class DistinctAlgorithm final : public Algorithm {
  public:
@@ -79,15 +81,36 @@ class DistinctAlgorithm final : public Algorithm {
     step.is_full_shuffle |= max_hash == UINT64_MAX && !has_small_input() &&
                             (round_count_ == 1 || key_count > std::max(4.0 * max_sample_size_, selected_count_ / 16));
     step.is_full_shuffle &= !do_keys_fit_cache_;
+    if (get_resources().is_incremental)
+      step.select_slice_keys = std::bind_front(&DistinctAlgorithm::widen_sample, this);
     return step;
+  }
+
+  // A sample that suffices for the slice alone also does for any time range that contains it, unless keys are
+  // retracted.
+  void widen_sample(double /*record_count*/, const SliceSample* pilot, SliceKeys& keys) const {
+    const double step_rate = get_sampling_rate(keys.max_hash);
+    double rate = kKeptRateMargin * step_rate;
+    if (pilot != nullptr) {
+      // A slice whose keys all cancel would otherwise be netted in full.
+      KeySample sample = pilot->keys;
+      sample.live_key_count = std::max(sample.live_key_count, sample.key_count / 4);
+      rate = std::max(
+          rate, get_sampling_rate(choose_max_hash(sample, get_query().epsilon, sample_delta_, round_ == round_count_)));
+    }
+    keys.max_hash = rate >= 1 ? UINT64_MAX : static_cast<uint64_t>(std::ldexp(rate, 64));
+    rate = get_sampling_rate(keys.max_hash);
+    keys.load = pilot != nullptr
+                    ? NettingLoad{rate * pilot->record_count,
+                                  rate * pilot->keys.key_count / get_sampling_rate(pilot->keys.max_hash)}
+                    : NettingLoad{rate / step_rate * keys.load.record_count, rate / step_rate * keys.load.key_count};
   }
 
   // Each of the two samples may miss with probability delta / 2.
   const double sample_delta_ = get_query().delta / 2;
   // If so, the pilot would lead to the exact count, so skipping it changes no result.
   const bool do_keys_fit_cache_ =
-      get_query().max_key_count <=
-      std::min(kMaxCachedKeyCount, get_max_unsampled_key_count(get_query().epsilon, sample_delta_));
+      has_at_most_keys(std::min(kMaxCachedKeyCount, get_max_unsampled_key_count(get_query().epsilon, sample_delta_)));
   const uint32_t round_count_ =
       has_small_input() || do_keys_fit_cache_ ? 1 : std::min(get_query().job.round_budget, kMaxRoundCount);
   const double max_sample_size_ = std::ceil(compute_required_key_count(0, get_query().epsilon, sample_delta_));

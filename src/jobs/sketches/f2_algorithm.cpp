@@ -1,6 +1,6 @@
 // F2: one narrow CountSketch row whose heavy buckets are netted exactly, or, if the keys are too even for that to
 // meet epsilon, wide rows: a few that agree, or else the median of more. Every branch depends only on the query and the
-// multiset of records.
+// multiset of records. An incremental job starts with the wide rows, since the heavy buckets change between nights.
 #include <ranges>
 
 #include "base/units.h"
@@ -23,6 +23,9 @@ constexpr double kCountersPerNettedKey = 8;
 constexpr double kMaxNettedKeyCount = 65'000;
 // Covers the error of the estimate from the empty buckets.
 constexpr double kKeyCountMargin = 1.1;
+// An incremental job with a larger sketch takes the usual plan, which can avoid it.
+constexpr uint64_t kMaxLinearCounterCount = uint64_t{1} << 25;
+constexpr double kMaxNettedDomainSize = 1 << 16;
 
 SquareSum add_square_sums(std::span<const Report> reports) {
   SquareSum sum;
@@ -44,13 +47,13 @@ class F2Algorithm final : public Algorithm {
 
   JobEstimate estimate_job() const override {
     const uint64_t record_count = get_resources().record_count;
+    if (do_keys_fit_cache()) return describe_few_keys_plan();
     if (should_net_all_keys(record_count) && !can_split()) {
       return {.plan_name = "exact",
               .explanation = "The dataset is smaller than the sketch, so every key is netted.",
               .planned_rounds = 1,
               .full_shuffle_count = has_small_input() ? 0U : 1U};
     }
-    if (do_keys_fit_cache()) return describe_few_keys_plan();
     const double sketch_bytes =
         1.0 * CounterTable::get_counter_bytes(get_query().weight_bit_count) * shape_.get_counter_count();
     const double excess = sketch_bytes / kMaxMedianScanCount / get_resources().get_max_table_bytes(get_query());
@@ -66,6 +69,12 @@ class F2Algorithm final : public Algorithm {
     }
     const std::string median =
         format_text("the median of {} rows of {} buckets", shape_.row_count, shape_.bucket_count);
+    if (starts_with_agreement()) {
+      return {.plan_name = "agreeing-rows",
+              .explanation = format_text("Compares {} rows of {} buckets. If they do not certify epsilon, takes {}.",
+                                         agreement_shape_.row_count, agreement_shape_.bucket_count, median),
+              .planned_rounds = 2};
+    }
     if (!can_split()) return {.plan_name = "fast-ams", .explanation = "Takes " + median + ".", .planned_rounds = 1};
     return {
         .plan_name = "split-count-sketch",
@@ -80,6 +89,7 @@ class F2Algorithm final : public Algorithm {
 
   Step build_first_step() override {
     if (do_keys_fit_cache()) return build_exact_step();
+    if (starts_with_agreement()) return build_row_step(State::kComparingRows, agreement_shape_);
     if (!can_split()) return build_final_step();
     state_ = State::kSummarizing;
     Step step =
@@ -112,12 +122,15 @@ class F2Algorithm final : public Algorithm {
   enum class State : uint8_t { kSummarizing, kNettingHeavyBuckets, kComparingRows, kNettingAllKeys, kSummingRows };
 
   // The split may fail in round 2, so it needs a third.
-  bool can_split() const { return get_query().job.round_budget >= 3 && !has_small_input(); }
+  bool can_split() const { return get_query().job.round_budget >= 3 && !has_small_input() && !is_linear_; }
+  bool starts_with_agreement() const { return is_linear_ && get_query().job.round_budget >= 2; }
   // If so, round 1 would find at most get_max_heavy_count() used buckets, so skipping it changes no result.
-  bool do_keys_fit_cache() const { return can_split() && get_query().max_key_count <= get_max_heavy_count(); }
+  bool do_keys_fit_cache() const {
+    return is_linear_ ? has_at_most_keys(kMaxNettedDomainSize) : can_split() && has_at_most_keys(get_max_heavy_count());
+  }
   bool needs_wide_row() const { return get_resources().record_count >= kMinWideRowRecordCount; }
   bool should_net_all_keys(uint64_t record_count) const {
-    return record_count <= std::max(kMaxSmallRecordCount, 2 * shape_.get_counter_count());
+    return !is_linear_ && record_count <= std::max(kMaxSmallRecordCount, 2 * shape_.get_counter_count());
   }
   bool can_shuffle_fully() const {
     const uint64_t max_netted_record_count =
@@ -208,8 +221,12 @@ class F2Algorithm final : public Algorithm {
     return format_estimate(estimate, get_query().delta, reports, [](const Uint256& value) { return value.str(); });
   }
 
-  // Each of the three estimators may miss with this probability. Only the median serves a smaller round budget.
-  const double estimator_delta_ = get_query().delta / (can_split() ? 3 : 1);
+  // If so, the job's fields alone determine each step.
+  const bool is_linear_ =
+      get_resources().is_incremental &&
+      choose_median_shape(get_query().epsilon, get_query().delta).get_counter_count() <= kMaxLinearCounterCount;
+  // Each estimator that the job can take may miss with this probability.
+  const double estimator_delta_ = get_query().delta / (can_split() ? 3 : starts_with_agreement() ? 2 : 1);
   const SketchShape shape_ = choose_median_shape(get_query().epsilon, estimator_delta_);
   const AgreementShape agreement_shape_ = choose_agreement_shape(get_query().epsilon, estimator_delta_);
   const uint32_t bucket_count_ =

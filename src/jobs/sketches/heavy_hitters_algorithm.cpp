@@ -3,6 +3,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/message.h"
 #include "jobs/sketches/algorithm.h"
 
 namespace tercet::statistics {
@@ -19,6 +20,8 @@ constexpr double kMinBucketsPerHeavyKey = 12;
 constexpr double kLargeBucketsPerHeavyKey = 128;
 // Filters that pass more than one in this many buckets save too little.
 constexpr size_t kBucketsPerHeavyBucket = 4;
+// The summary of a slice with at most this many records nets every key, and so suffices on any night.
+constexpr double kMaxUnfilteredRecordCount = 1 << 15;
 
 class HeavyHittersAlgorithm final : public Algorithm {
  public:
@@ -72,7 +75,7 @@ class HeavyHittersAlgorithm final : public Algorithm {
   }
 
  private:
-  bool do_keys_fit_cache() const { return get_query().max_key_count <= kMaxCachedKeyCount; }
+  bool do_keys_fit_cache() const { return has_at_most_keys(kMaxCachedKeyCount); }
   bool has_sketch() const { return !has_small_input() && !do_keys_fit_cache() && get_query().job.round_budget >= 2; }
   bool has_retractions() const { return get_resources().retraction_count > 0 || get_query().may_have_negative_weights; }
   bool can_resample() const { return has_retractions() && get_query().job.round_budget >= 3 && !is_resampled_; }
@@ -95,7 +98,8 @@ class HeavyHittersAlgorithm final : public Algorithm {
     const double sample_size = SamplingPolicy::kRecordsPerHeavyKey / get_query().phi * gross_ratio;
     const bool is_narrow = row_size * get_query().phi < kMinBucketsPerHeavyKey;
     return {.kind = CounterKind::kCountMin,
-            .row_count = is_large ? 2U : 1U,
+            // Summaries would otherwise hold a share of all keys.
+            .row_count = is_large || get_resources().is_incremental ? 2U : 1U,
             .bucket_count = static_cast<uint32_t>(row_size),
             .sampling = {.sample_size = static_cast<uint32_t>(
                              std::min<double>(is_narrow ? INFINITY : sample_size, SamplingPolicy::kMaxSampleSize))}};
@@ -104,7 +108,7 @@ class HeavyHittersAlgorithm final : public Algorithm {
   Step build_sketch_step(CounterRows rows) const {
     Step step = build_counter_step("sketch", get_query(), get_resources(), rows,
                                    {.kind = ReductionKind::kFindHeavyBuckets, .phi = get_query().phi});
-    step.max_report_bytes = rows.row_count * rows.bucket_count / 8;
+    step.max_report_bytes = rows.row_count * rows.bucket_count / (get_resources().is_incremental ? 4 : 8);
     return step;
   }
 
@@ -119,28 +123,49 @@ class HeavyHittersAlgorithm final : public Algorithm {
     return build_sketch_step(rows);
   }
 
-  Outcome filter_keys(std::span<const Report> reports) {
+  std::vector<BucketFilter> build_filters(std::span<const Report> reports,
+                                          std::vector<uint64_t> Report::* member) const {
     std::vector<BucketFilter> filters;
-    uint64_t max_item_count = reports[0].totals.record_count;
     for (const auto row : std::views::chunk(reports, reports.size() / rows_.row_count)) {
       BucketFilter& filter = filters.emplace_back(rows_.bucket_count);
-      uint64_t row_item_count = 0;
       uint32_t first_bucket = 0;
-      for (const Report& report : row) {
-        row_item_count += report.max_heavy_key_count;
-        for (uint64_t bits : report.heavy_bucket_bits) {
-          for (; bits != 0; bits &= bits - 1) filter.buckets.push_back(first_bucket + std::countr_zero(bits));
-          first_bucket += 64;
-        }
+      for (uint64_t bits : row | std::views::transform(member) | std::views::join) {
+        for (; bits != 0; bits &= bits - 1) filter.buckets.push_back(first_bucket + std::countr_zero(bits));
+        first_bucket += 64;
       }
-      max_item_count = std::min(max_item_count, row_item_count);
     }
-    if (max_item_count == 0) return format_items({});
-    if (filters[0].buckets.size() > rows_.bucket_count / kBucketsPerHeavyBucket) {
+    return filters;
+  }
+
+  bool is_selective(std::span<const BucketFilter> filters) const {
+    return filters[0].buckets.size() <= rows_.bucket_count / kBucketsPerHeavyBucket;
+  }
+
+  Outcome filter_keys(std::span<const Report> reports) {
+    std::vector<BucketFilter> filters = build_filters(reports, &Report::heavy_bucket_bits);
+    uint64_t max_item_count = reports[0].totals.record_count;
+    for (const auto row : std::views::chunk(reports, reports.size() / rows_.row_count)) {
+      const auto counts = row | std::views::transform(&Report::max_heavy_key_count);
+      max_item_count = std::min(max_item_count, std::ranges::fold_left(counts, uint64_t{0}, std::plus()));
+    }
+    // A key that is not yet heavy may need the summaries on a later night.
+    if (max_item_count == 0 && (!get_resources().is_incremental || reports[0].totals.record_count == 0))
+      return format_items({});
+    if (!is_selective(filters)) {
       if (auto step = try_resample(reports[0].totals.max_sampling_exponent)) return std::move(*step);
       filters.clear();
     }
-    return build_list_step(std::move(filters), reports[0].totals.record_count, max_item_count);
+    Step step = build_list_step(filters, reports[0].totals.record_count, max_item_count);
+    if (!get_resources().is_incremental) return step;
+    if (auto kept_filters = build_filters(reports, &Report::kept_bucket_bits); is_selective(kept_filters))
+      filters = std::move(kept_filters);
+    step.kept_filter_bytes = encode_message(filters).size();
+    step.select_slice_keys = [filters](double record_count, const SliceSample* /*pilot*/, SliceKeys& keys) {
+      keys.bucket_filters = filters;
+      if (!filters.empty()) keys.load.hot_key_count = static_cast<double>(filters[0].buckets.size());
+      if (record_count <= kMaxUnfilteredRecordCount) keys = {.load = {record_count, record_count}};
+    };
+    return step;
   }
 
   Step build_list_step(std::vector<BucketFilter> filters, uint64_t selected_count, uint64_t max_item_count) {

@@ -10,12 +10,12 @@
 #include "sketch/key_sample.h"
 #include "sketch/net_table.h"
 #include "sketch/sampled_count_min.h"
-#include "task/task.h"
+#include "task/summary_access.h"
 
 namespace tercet::statistics {
 
-inline constexpr std::string_view kScanFunction = "statistics.scan.v4";
-inline constexpr std::string_view kReduceFunction = "statistics.reduce.v4";
+inline constexpr std::string_view kScanFunction = "statistics.scan.v5";
+inline constexpr std::string_view kReduceFunction = "statistics.reduce.v5";
 
 // Returns whether a scan reads `term` from its TermSet. Address masks are applied while a key is hashed.
 inline bool is_computed_term(const ColumnTerm& term) {
@@ -95,13 +95,30 @@ struct KeyGroup {
   std::vector<Aggregation> aggregations;
 };
 
+// How an incremental job treats one slice of the scan.
+struct SliceScan {
+  uint32_t slice_index = 0;
+  // For a NettingSpec: the hash that replaces its `max_hash`, and whether its `bucket_filters` apply.
+  uint64_t max_hash = UINT64_MAX;
+  bool uses_bucket_filters = false;
+};
+
 struct ScanParameters {
   std::vector<std::string> filters;
   std::vector<WeightSpec> weights;
   TermSet terms;
   std::vector<KeyGroup> groups;
-  uint64_t update_log_bytes = 0;  // Per thread.
+  uint64_t update_log_bytes = 0;                          // Per thread.
+  std::map<JobIndex, std::vector<SliceScan>> job_slices;  // Of incremental jobs, which skip the other slices.
 };
+
+// Returns the index of `value` in `values`, and appends it if it is missing.
+template <class T>
+uint32_t find_or_append(std::vector<T>& values, const T& value) {
+  const size_t index = std::ranges::find(values, value) - values.begin();
+  if (index == values.size()) values.push_back(value);
+  return index;
+}
 
 // The first byte of a chunk.
 enum class ChunkKind : uint8_t { kPartial, kTotals };
@@ -114,13 +131,19 @@ struct Totals {
   uint8_t max_sampling_exponent = 0;
 
   int64_t get_net_count() const { return static_cast<int64_t>(record_count - 2 * retraction_count); }
+  void add_totals(const Totals& other) {
+    record_count += other.record_count;
+    retraction_count += other.retraction_count;
+    net_weight += other.net_weight;
+    max_sampling_exponent = std::max(max_sampling_exponent, other.max_sampling_exponent);
+  }
 };
 
 // What a reducer computes, and the member of Report that holds it.
 enum class ReductionKind : uint8_t {
   kSummarizeBuckets,  // bucket_summary
   kSumBucketSquares,  // square_sum
-  kFindHeavyBuckets,  // heavy_bucket_bits, max_heavy_key_count
+  kFindHeavyBuckets,  // heavy_bucket_bits, kept_bucket_bits, max_heavy_key_count
   kSumKeySquares,     // square_sum
   kCountKeys,         // sample
   kCountPilotKeys,    // sample
@@ -135,11 +158,17 @@ struct Reduction {
   uint32_t max_list_size = 0;       // Of top buckets, or of heavy keys.
   double phi = 0;
   std::optional<Int128> total_weight;  // If absent, phi applies to the partition's Totals.
+  // For an incremental job: its SummarySeries, its step's partitions, and the keys to take from the summaries.
+  uint32_t demand_index = 0;
+  uint32_t partition_count = 0;
+  uint64_t max_hash = UINT64_MAX;
+  std::vector<BucketFilter> bucket_filters;
 };
 
 struct ReduceTask {
   StageId scan = 0;
   std::vector<Reduction> reductions;
+  std::optional<SummaryParameters> summaries;  // Set for incremental jobs.
 };
 
 struct ReduceParameters {
@@ -152,6 +181,16 @@ struct HeavyKey {
   Int128 weight = 0;
 };
 
+// The pilot of one slice, and its selected records.
+struct SliceSample {
+  KeySample keys;
+  uint64_t record_count = 0;
+};
+
+// A summary of heavy hitters nets the keys of the buckets that reach this fraction of a heavy one's weight, so that it
+// stays sufficient while the weights change.
+inline constexpr int kKeptWeightDivisor = 3;
+
 // A reducer reports one of these for each of its reductions.
 struct Report {
   Totals totals;
@@ -162,6 +201,14 @@ struct Report {
   uint32_t max_heavy_key_count = 0;  // Saturates.
   std::vector<HeavyKey> heavy_keys;
   bool has_negative_keys = false;
+  // Only for an incremental job.
+  std::vector<uint64_t> kept_bucket_bits;
+  std::vector<SliceSample> slice_samples;  // Of a pilot, in the order of SummarySeries::slice_indexes.
+};
+
+struct TaskReport {
+  std::vector<Report> reports;
+  SummaryReport summaries;
 };
 
 }  // namespace tercet::statistics

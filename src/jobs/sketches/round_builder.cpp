@@ -6,6 +6,7 @@
 
 #include "base/message.h"
 #include "jobs/sketches/partial_log.h"
+#include "jobs/sketches/step_summaries.h"
 #include "jobs/sketches/tasks.h"
 #include "task/output_limit.h"
 
@@ -16,8 +17,9 @@ namespace {
 constexpr double kFreeRequestCount = 256;
 constexpr double kMinRequestBytes = 128 * kKiB;
 constexpr double kMinReducerBytes = 256 * kKiB;
-constexpr size_t kListEntryBytes = 16;   // Of a filter and a weight in ScanParameters, without the text.
-constexpr size_t kReductionBytes = 128;  // An upper bound on an encoded Reduction, and on a Report without lists.
+constexpr double kMinKeptBytes = 16 * kMiB;  // Of the summaries that justify another reducer.
+constexpr size_t kListEntryBytes = 16;       // Of a filter and a weight in ScanParameters, without the text.
+constexpr size_t kReductionBytes = 128;      // An upper bound on an encoded Reduction, and on a Report without lists.
 
 size_t choose_reducer_count(double total_bytes, double max_job_bytes, size_t reduction_count, double max_buffer_bytes,
                             const ClusterProfile& cluster) {
@@ -44,19 +46,25 @@ double estimate_table_bytes(const Reduction& reduction, double input_bytes) {
 
 // Appends the reducers of one scan to `packed`, and returns the greatest expected input of any.
 double add_reducers(const PackedScan& scan, StageId scan_id, double max_buffer_bytes, const ClusterProfile& cluster,
-                    PackedRound& packed) {
+                    const SummaryRound* summaries, PackedRound& packed) {
   double total_bytes = 0;
   double max_job_bytes = 0;
+  double kept_bytes = 0;
   for (const Step* step : scan.reductions | std::views::keys) {
     total_bytes += step->get_partition_bytes();
+    kept_bytes += step->kept_bytes / step->reductions.size();
     max_job_bytes = std::max(max_job_bytes, step->expected_bytes);
   }
   // Deals out the reductions by descending size. Those of one job are adjacent, so they go to different tasks.
   auto reductions = scan.reductions;
   std::ranges::stable_sort(reductions, std::greater(),
                            [](const auto& entry) { return entry.first->get_partition_bytes(); });
-  const size_t task_count = choose_reducer_count(total_bytes, std::min(max_job_bytes, total_bytes), reductions.size(),
-                                                 max_buffer_bytes, cluster);
+  // Summaries are added as they arrive, so they need threads but no buffer.
+  const size_t summary_task_count = std::min({reductions.size(), size_t{cluster.worker_count} * cluster.thread_count,
+                                              static_cast<size_t>(kept_bytes / kMinKeptBytes)});
+  const size_t task_count =
+      std::max(summary_task_count, choose_reducer_count(total_bytes, std::min(max_job_bytes, total_bytes),
+                                                        reductions.size(), max_buffer_bytes, cluster));
   double max_input_bytes = 0;
   for (size_t task_index = 0; task_index < task_count; ++task_index) {
     ReduceTask task{.scan = scan_id};
@@ -67,6 +75,11 @@ double add_reducers(const PackedScan& scan, StageId scan_id, double max_buffer_b
       input_bytes += step->get_partition_bytes();
       task.reductions.push_back(*reduction);
       partitions.push_back(reduction->partition);
+    }
+    if (summaries != nullptr) {
+      task.summaries = summaries->get_task_parameters(
+          std::vector(std::from_range, task.reductions | std::views::transform(&Reduction::demand_index)),
+          std::vector<StageId>(task_index == 0 ? 1 : 0, scan_id));
     }
     packed.round.task_parameters.push_back(encode_message(task));
     max_input_bytes = std::max(max_input_bytes, input_bytes);
@@ -89,7 +102,7 @@ void divide_by_scan_count(std::span<const Step> steps, const Resources& resource
 }  // namespace
 
 PackedRound pack_round(std::span<const Step> steps, std::span<const PackedScan> scans, std::vector<StageId> scan_ids,
-                       const Resources& resources) {
+                       const Resources& resources, const SummaryRound* summaries) {
   PackedRound packed;
   RoundSpec& round = packed.round;
   std::set<std::string> names;
@@ -99,14 +112,17 @@ PackedRound pack_round(std::span<const Step> steps, std::span<const PackedScan> 
     round.jobs.push_back(step.query->job.index);
     if (step.is_full_shuffle) round.full_shuffle_jobs.push_back(round.jobs.back());
     for (const Reduction& reduction : step.reductions) {
-      table_bytes = std::max(table_bytes, estimate_table_bytes(reduction, step.get_partition_bytes()));
+      const double kept_bytes = std::min(step.kept_bytes, step.merged_bytes) / step.reductions.size();
+      // A slice is merged beside the total.
+      table_bytes = std::max(table_bytes, (resources.is_incremental ? 2 : 1) *
+                                              estimate_table_bytes(reduction, step.get_partition_bytes() + kept_bytes));
     }
   }
   const double max_buffer_bytes = std::min<double>(resources.task_bytes / 4.0 / resources.scan_thread_count, 64 * kMiB);
   double max_input_bytes = 0;
   for (const auto& [scan, scan_id] : std::views::zip(scans, scan_ids)) {
     max_input_bytes =
-        std::max(max_input_bytes, add_reducers(scan, scan_id, max_buffer_bytes, resources.cluster, packed));
+        std::max(max_input_bytes, add_reducers(scan, scan_id, max_buffer_bytes, resources.cluster, summaries, packed));
   }
   const ReduceParameters parameters{
       .buffer_bytes =
@@ -116,7 +132,8 @@ PackedRound pack_round(std::span<const Step> steps, std::span<const PackedScan> 
   round.inputs = std::move(scan_ids);
   round.stage = {.function = std::string(kReduceFunction),
                  .parameters = encode_message(parameters),
-                 .memory_bytes = get_reduce_overhead_bytes() + parameters.buffer_bytes + parameters.table_bytes};
+                 .memory_bytes = get_reduce_overhead_bytes() + parameters.buffer_bytes + parameters.table_bytes +
+                                 (resources.is_incremental ? SummaryAccess::kMemoryBytes : 0)};
   return packed;
 }
 
@@ -139,10 +156,13 @@ std::vector<std::span<const Step>> divide_steps(std::span<const Step> steps, con
   std::set<std::string_view> table_names;
   for (const Step& step : steps) {
     const std::string& where = step.query->job.where;
-    const auto get_parameter_bytes = [&, size = encode_message(step.aggregations).size() + kListEntryBytes] {
+    const size_t slice_bytes = resources.is_incremental ? kMaxStepSliceBytes : 0;
+    const size_t size =
+        encode_message(step.aggregations).size() + step.kept_filter_bytes + kListEntryBytes + slice_bytes;
+    const auto get_parameter_bytes = [&] {
       return size + (filters.contains(where) ? 0 : where.size()) + get_prefix_table_bytes(*step.query, table_names);
     };
-    const uint64_t step_report_bytes = step.max_report_bytes + step.reductions.size() * kReductionBytes;
+    const uint64_t step_report_bytes = step.max_report_bytes + step.reductions.size() * kReductionBytes + slice_bytes;
     if (groups.empty() || parameter_bytes + get_parameter_bytes() > limit || report_bytes + step_report_bytes > limit) {
       groups.emplace_back(&step, 0);
       parameter_bytes = report_bytes = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "jobs/sketches/scan_builder.h"
+#include "planning/summary_planner.h"
 
 namespace tercet::statistics {
 
@@ -10,9 +11,9 @@ struct PackedRound {
   std::vector<std::vector<Partition>> task_partitions;  // In the order of each task's reports.
 };
 
-// `scans` are those of `steps`, and have the IDs `scan_ids`.
+// `scans` are those of `steps`, and have the IDs `scan_ids`. `summaries` is set if the steps have slices.
 PackedRound pack_round(std::span<const Step> steps, std::span<const PackedScan> scans, std::vector<StageId> scan_ids,
-                       const Resources& resources);
+                       const Resources& resources, const SummaryRound* summaries = nullptr);
 
 // Returns the limit on the encoded filters, prefix tables and steps of a round, and on its reports.
 inline uint64_t get_max_round_bytes(const ClusterProfile& cluster) { return cluster.max_parameter_bytes / 10 * 9; }

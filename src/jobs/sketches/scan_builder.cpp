@@ -43,14 +43,6 @@ struct KeyedAggregation {
   Aggregation aggregation;
 };
 
-// Returns the index of `value` in `values`, and appends it if it is missing.
-template <class T>
-uint32_t find_or_append(std::vector<T>& values, const T& value) {
-  const size_t index = std::ranges::find(values, value) - values.begin();
-  if (index == values.size()) values.push_back(value);
-  return index;
-}
-
 class ScanBuilder {
  public:
   ScanBuilder(const Resources& resources, double max_memory_share)
@@ -85,6 +77,7 @@ class ScanBuilder {
     aggregation.filter_index = find_or_append(parameters_.filters, query.job.where);
     aggregation.weight_index = find_or_append(parameters_.weights, query.weight);
     jobs_.insert(aggregation.job);
+    if (resources_->is_incremental) parameters_.job_slices[aggregation.job] = entry.step->slices;
     for (const Reduction& reduction :
          std::span(entry.step->reductions).subspan(aggregation.first_partition, aggregation.partition_count)) {
       reductions_.emplace_back(entry.step, &reduction);

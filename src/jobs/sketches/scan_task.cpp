@@ -45,11 +45,36 @@ class SketchScanThread final : public ScanThread {
   std::vector<GroupAggregator> groups_;
 };
 
+// Leaves the aggregations that need the slice, with its keys.
+ScanParameters select_slice(ScanParameters parameters, uint32_t slice_index) {
+  if (parameters.job_slices.empty()) return parameters;
+  const std::vector<std::string> filters = std::exchange(parameters.filters, {});
+  const std::vector<WeightSpec> weights = std::exchange(parameters.weights, {});
+  for (KeyGroup& group : parameters.groups) {
+    for (Aggregation& aggregation : std::exchange(group.aggregations, {})) {
+      const std::vector<SliceScan>& slices = parameters.job_slices.at(aggregation.job);
+      const auto slice = std::ranges::find(slices, slice_index, &SliceScan::slice_index);
+      if (slice == slices.end()) continue;
+      if (auto* netting = std::get_if<NettingSpec>(&aggregation.table)) {
+        netting->max_hash = slice->max_hash;
+        if (!slice->uses_bucket_filters) netting->bucket_filters.clear();
+      }
+      aggregation.filter_index = find_or_append(parameters.filters, filters[aggregation.filter_index]);
+      aggregation.weight_index = find_or_append(parameters.weights, weights[aggregation.weight_index]);
+      group.aggregations.push_back(std::move(aggregation));
+    }
+  }
+  std::erase_if(parameters.groups, [](const KeyGroup& group) { return group.aggregations.empty(); });
+  if (parameters.filters.empty()) parameters.filters.push_back(filters.at(0));  // The task has given up all its units.
+  return parameters;
+}
+
 class SketchScan final : public ScanConsumer {
  public:
   explicit SketchScan(TaskContext& context)
       : context_(context),
-        parameters_(decode_message<ScanParameters>(context.get_stage_parameters())),
+        parameters_(
+            select_slice(decode_message<ScanParameters>(context.get_stage_parameters()), context.get_slice_index())),
         terms_(context.get_memory(), context.get_schema(), parameters_.terms) {}
 
   ScanDeclaration declare_scan() const override {

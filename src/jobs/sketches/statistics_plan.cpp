@@ -2,9 +2,8 @@
 #include <deque>
 #include <ranges>
 
-#include "base/message.h"
 #include "base/units.h"
-#include "jobs/sketches/algorithm.h"
+#include "jobs/sketches/batch_runner.h"
 #include "jobs/sketches/block_input.h"
 #include "jobs/sketches/round_builder.h"
 #include "jobs/sketches/tasks.h"
@@ -22,8 +21,6 @@ constexpr double kMinDelta = 1e-18;
 constexpr double kMinPhi = 1e-6;
 // Over 10 standard errors of the summary's estimate.
 constexpr double kValueCountMargin = 2;
-// The workers keep a round's reports, outside every task's budget, until the plan releases the round.
-constexpr size_t kMaxOpenRoundCount = 2;
 
 // Returns the product of the terms' value counts, each the lesser of the column's range and its HyperLogLog estimate.
 double estimate_max_key_count(const DatasetProfile& dataset, const PrefixTables& tables,
@@ -42,6 +39,17 @@ double estimate_max_key_count(const DatasetProfile& dataset, const PrefixTables&
                      : std::min(range_size, kValueCountMargin * dataset.summary.estimate_value_count({&column, 1}));
   }
   return key_count;
+}
+
+// Counts only whole columns.
+double count_key_values(const Schema& schema, std::span<const ColumnTerm> key) {
+  int bit_count = 0;
+  for (const ColumnTerm& term : key) {
+    const ColumnType type = schema.columns[term.column_index].type;
+    if (term.kind != TermKind::kColumn || type.get_word_count() > 1) return INFINITY;
+    bit_count += static_cast<int>(type.get_word_bit_count(0));
+  }
+  return std::ldexp(1.0, bit_count);
 }
 
 bool is_short_key(const DatasetProfile& dataset, const PrefixTables& tables, std::span<const ColumnTerm> key) {
@@ -88,6 +96,7 @@ Query parse_query(const JobSpec& job, const DatasetProfile& dataset, size_t thre
   reader.reject_unread_fields();
   query.has_short_key = is_short_key(dataset, job.tables, query.key);
   query.max_key_count = estimate_max_key_count(dataset, job.tables, query.key);
+  query.key_domain_size = count_key_values(schema, query.key);
   query.filter_bytes = get_scan_driver_thread_bytes(schema, {&job.where, 1}) - get_scan_driver_thread_bytes(schema, {});
   query.scan_overhead_bytes = get_scan_overhead_bytes(schema) + BlockInput::get_weight_bytes(schema) +
                               query.filter_bytes + get_term_overhead_bytes(schema, job.tables, query.key, thread_count);
@@ -102,12 +111,6 @@ std::string describe_limit_violation(const Query& query) {
   if (query.phi > 0) return describe_minimum("phi", query.phi, kMinPhi);
   return query.epsilon < kMinEpsilon ? describe_minimum("epsilon", query.epsilon, kMinEpsilon)
                                      : describe_minimum("delta", query.delta, kMinDelta);
-}
-
-std::unique_ptr<Algorithm> create_algorithm(const Query& query, const Resources& resources) {
-  if (query.job.kind == "f2") return create_f2_algorithm(query, resources);
-  if (query.job.kind == "distinct") return create_distinct_algorithm(query, resources);
-  return create_heavy_hitters_algorithm(query, resources);
 }
 
 // Estimates a job without its share of the scans. Unless the job is refused, appends its first step to `steps`.
@@ -182,101 +185,6 @@ double estimate_column_share(std::span<const Query> queries, const Schema& schem
   return std::min(1.0, (words.size() + (has_filters ? 2.0 : 1.0)) / schema.get_word_count());
 }
 
-class BatchRunner {
- public:
-  BatchRunner(PlanContext& context, const Resources& resources) : context_(context), resources_(resources) {}
-
-  void run_queries(std::span<const Query> queries) {
-    for (const Query& query : queries) {
-      JobState& job = jobs_[query.job.index] = {.algorithm = create_algorithm(query, resources_)};
-      Step step = job.algorithm->build_first_step();
-      uint32_t& totals_partition_count = step.aggregations[0].second.totals_partition_count;
-      totals_partition_count = std::max(totals_partition_count, 1U);
-      queue_step(job, std::move(step));
-    }
-    while (!next_steps_.empty()) {
-      std::vector<Step> steps = std::exchange(next_steps_, {});
-      // If the steps need several rounds, those with the same key stay together and share its hashes.
-      std::ranges::stable_sort(steps, {},
-                               [](const Step& step) -> const KeySpec& { return step.aggregations[0].first; });
-      for (const std::span<const Step> group : divide_steps(steps, resources_)) {
-        const std::vector<PackedScan> scans = pack_scans(group, resources_);
-        if (open_rounds_.size() == kMaxOpenRoundCount) finish_oldest_round();
-        const auto scan_ids =
-            scans | std::views::transform([&](const PackedScan& scan) { return context_.define_scan(scan.stage); }) |
-            std::ranges::to<std::vector>();
-        PackedRound packed = pack_round(group, scans, scan_ids, resources_);
-        open_rounds_.push_back({context_.start_round(std::move(packed.round)), std::move(packed.task_partitions)});
-        for (const StageId scan : scan_ids) context_.release_stage(scan);
-      }
-      while (!open_rounds_.empty()) finish_oldest_round();
-    }
-  }
-
- private:
-  struct JobState {
-    std::unique_ptr<Algorithm> algorithm;
-    bool is_first_step = true;
-    bool nets_all_keys = false;  // In the current step.
-    std::optional<bool> has_negative_keys;
-  };
-
-  struct OpenRound {
-    StageId id;
-    std::vector<std::vector<Partition>> task_partitions;
-  };
-
-  void finish_oldest_round() {
-    const OpenRound& round = open_rounds_.front();
-    if (const auto reports = context_.wait_for_round(round.id)) process_round(round.task_partitions, *reports);
-    context_.release_stage(round.id);
-    open_rounds_.pop_front();
-  }
-
-  void queue_step(JobState& job, Step step) {
-    job.nets_all_keys = step.nets_all_keys;
-    next_steps_.push_back(std::move(step));
-  }
-
-  void process_round(std::span<const std::vector<Partition>> task_partitions, std::span<const Bytes> task_reports) {
-    std::map<JobIndex, std::vector<Report>> job_reports;
-    for (const auto& [partitions, message] : std::views::zip(task_partitions, task_reports)) {
-      auto reports = decode_message<std::vector<Report>>(message);
-      check_invariant(reports.size() == partitions.size(), "a task reported on {} of {} partitions", reports.size(),
-                      partitions.size());
-      for (auto [partition, report] : std::views::zip(partitions, reports)) {
-        std::vector<Report>& target = job_reports[partition.job];
-        target.resize(std::max<size_t>(target.size(), partition.index + 1));
-        target[partition.index] = std::move(report);
-      }
-    }
-    for (const auto& [index, reports] : job_reports) process_step(index, reports);
-  }
-
-  void process_step(JobIndex index, std::span<const Report> reports) {
-    JobState& job = jobs_.at(index);
-    if (std::exchange(job.is_first_step, false)) {
-      context_.record_selected_count(index, reports[0].totals.get_net_count());
-      if (reports[0].totals.retraction_count == 0 && !job.algorithm->get_query().may_have_negative_weights)
-        job.has_negative_keys = false;
-    }
-    if (job.nets_all_keys && reports[0].sample.is_complete()) job.has_negative_keys = false;
-    if (std::ranges::any_of(reports, &Report::has_negative_keys)) job.has_negative_keys = true;
-    Outcome outcome = job.algorithm->process_reports(reports);
-    if (auto* step = std::get_if<Step>(&outcome)) return queue_step(job, std::move(*step));
-    context_.add_report_field(index, "has_negative_keys",
-                              job.has_negative_keys ? Json(*job.has_negative_keys) : Json());
-    if (auto* result = std::get_if<Json>(&outcome)) return context_.finish_job(index, std::move(*result));
-    context_.fail_job(index, std::get<Failure>(outcome).message);
-  }
-
-  PlanContext& context_;
-  const Resources& resources_;
-  std::map<JobIndex, JobState> jobs_;
-  std::vector<Step> next_steps_;
-  std::deque<OpenRound> open_rounds_;
-};
-
 }  // namespace
 }  // namespace statistics
 
@@ -291,7 +199,7 @@ JobInput describe_statistics_input(const JobSpec& job, const DatasetProfile& dat
 PlanningResult plan_statistics_jobs(std::span<const JobSpec> jobs, const DatasetProfile& dataset,
                                     const ClusterProfile& cluster) {
   using namespace statistics;
-  const Resources resources(dataset, cluster);
+  const Resources resources(dataset, cluster, std::ranges::any_of(jobs, &JobSpec::is_incremental));
   PlanningResult result;
   Plan plan;
   std::deque<Query> parsed_queries;  // `first_steps` points to these.
@@ -328,7 +236,7 @@ PlanningResult plan_statistics_jobs(std::span<const JobSpec> jobs, const Dataset
     estimate.request_count = share * reducer_count * cluster.worker_count;
   }
   plan.run = [resources, queries = std::move(queries)](PlanContext& context) {
-    BatchRunner(context, resources).run_queries(queries);
+    run_queries(context, resources, queries);
   };
   result.plans.push_back(std::move(plan));
   return result;

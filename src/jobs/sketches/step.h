@@ -27,13 +27,14 @@ struct Query {
   double phi = 0;
   // An estimate from the dataset's summary, which may cover more than the snapshot. No result may depend on it.
   double max_key_count = INFINITY;
-  uint64_t filter_bytes = 0;         // Per scan thread.
-  uint64_t scan_overhead_bytes = 0;  // The buffers of a scan thread, for this key, weight and filter.
+  double key_domain_size = INFINITY;  // A bound from the key's types alone.
+  uint64_t filter_bytes = 0;          // Per scan thread.
+  uint64_t scan_overhead_bytes = 0;   // The buffers of a scan thread, for this key, weight and filter.
 };
 
 // The dataset, the cluster, and how the statistics on the dataset use a worker.
 struct Resources {
-  Resources(const DatasetProfile& dataset, const ClusterProfile& cluster);
+  Resources(const DatasetProfile& dataset, const ClusterProfile& cluster, bool is_incremental = false);
 
   // Returns the memory that one table of `query` may take in a scan thread, in any step.
   uint64_t get_max_table_bytes(const Query& query) const;
@@ -43,10 +44,25 @@ struct Resources {
   uint64_t retraction_count;
   uint64_t stored_bytes;  // Of one replica.
   ClusterProfile cluster;
+  bool is_incremental;  // Of all the jobs.
   uint32_t scan_thread_count;
   uint64_t producer_count;  // Scan threads, over the cluster, that have records.
   uint64_t task_bytes;      // The memory that a task should stay within.
   uint64_t reducer_table_bytes;
+};
+
+// What a netting step expects to pass its filters, over the cluster.
+struct NettingLoad {
+  double record_count = 0;
+  double key_count = 0;
+  double hot_key_count = 0;  // Keys that may repeat often, and that are not in `record_count`.
+};
+
+// The keys that the summary of a slice holds, as in NettingSpec. All slices of a step that have filters have the same.
+struct SliceKeys {
+  uint64_t max_hash = UINT64_MAX;
+  std::vector<BucketFilter> bucket_filters;
+  NettingLoad load;
 };
 
 struct Step {
@@ -59,6 +75,16 @@ struct Step {
   double local_record_count = 0;      // Expected in one producer's net table.
   bool is_full_shuffle = false;
   bool nets_all_keys = false;  // Unless it is a pilot with more keys than it keeps.
+  NettingLoad load;
+  double merged_bytes = 0;  // Of the reducers' sums.
+
+  // The remaining members are for incremental jobs.
+  // If set, widens `keys`, which start as the step's, so that a slice's summary also serves other nights.
+  // `record_count` estimates the slice's records. `pilot` may be null.
+  std::function<void(double record_count, const SliceSample* pilot, SliceKeys& keys)> select_slice_keys;
+  uint64_t kept_filter_bytes = 0;  // Of the encoded filters that it selects.
+  std::vector<SliceScan> slices;
+  double kept_bytes = 0;  // Of the summaries that the reducers read.
 
   double get_partition_bytes() const { return expected_bytes / reductions.size(); }
 };
@@ -75,16 +101,17 @@ struct CounterRows {
 Step build_counter_step(std::string name, const Query& query, const Resources& resources, CounterRows rows,
                         Reduction reduction);
 
-// What a netting step expects to pass its filters, over the cluster.
-struct NettingLoad {
-  double record_count = 0;
-  double key_count = 0;
-  double hot_key_count = 0;  // Keys that may repeat often, and that are not in `record_count`.
-};
-
 // Chooses the sizes in `netting`, and the partitions. A pilot uses half 1 of hash function `function_index`, and any
 // other table half 0.
 Step build_netting_step(std::string name, const Query& query, const Resources& resources, NettingSpec netting,
                         NettingLoad load, Reduction reduction, uint32_t function_index = 0);
+
+// Returns the size of the partials that the producers send for `record_count` records.
+double estimate_counter_bytes(const Step& step, const Resources& resources, double record_count);
+// Returns the size of the partials that the producers send for `load`.
+double estimate_netting_bytes(const Query& query, const Resources& resources, const NettingSpec& netting,
+                              NettingLoad load);
+// Sizes the producers' table and buffer of a netting step for `load`.
+void size_net_table(Step& step, const Resources& resources, NettingLoad load);
 
 }  // namespace tercet::statistics

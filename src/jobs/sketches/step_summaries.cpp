@@ -1,0 +1,139 @@
+#include "jobs/sketches/step_summaries.h"
+
+#include <ranges>
+
+#include "base/message.h"
+#include "base/units.h"
+
+namespace tercet::statistics {
+namespace {
+
+// Raise it if a key's hash, a sketch's mapping or a chunk's encoding changes.
+constexpr uint16_t kKernelVersion = 1;
+// A few workers hold all summaries of a day, so a step with larger ones keeps none.
+constexpr double kMaxSummaryBytes = kGiB;
+
+// Hashes what the merged chunks of a step depend on, beyond the job's fields.
+uint64_t hash_step(const Step& step) {
+  Bytes bytes;
+  MessageWriter writer(bytes);
+  const auto& [key, aggregation] = step.aggregations[0];
+  writer(key.function_index, aggregation.hash_half, aggregation.totals_partition_count > 0);
+  if (const auto* netting = std::get_if<NettingSpec>(&aggregation.table)) {
+    writer(netting->layout, netting->is_pilot, netting->sums_weights, netting->key_multiplier);
+    if (!step.select_slice_keys) writer(netting->max_hash, netting->bucket_filters);
+  } else {
+    for (const Reduction& reduction : step.reductions) writer(reduction.input);
+    if (const auto* row = std::get_if<CountMinSpec>(&aggregation.table)) writer(row->sampling.max_exponent);
+  }
+  return hash_bytes(bytes, hash_job_fields(step.query->job));
+}
+
+// A tag is a sequence of varints: the greatest hash, and each filter's bucket count, list size and bucket differences.
+Bytes encode_tag(const SliceKeys& keys) {
+  Bytes tag;
+  const auto append_number = [&](uint64_t number) {
+    std::array<uint8_t, kMaxVarintBytes> buffer{};
+    tag.insert(tag.end(), buffer.data(), write_varint(number, buffer.data()));
+  };
+  append_number(keys.max_hash);
+  for (const BucketFilter& filter : keys.bucket_filters) {
+    append_number(filter.bucket_count);
+    append_number(filter.buckets.size());
+    for (uint32_t previous = 0; const uint32_t bucket : filter.buckets)
+      append_number(bucket - std::exchange(previous, bucket));
+  }
+  return tag;
+}
+
+// Returns whether a summary with `tag` has every key that `netting` selects.
+bool does_tag_cover(ByteSpan tag, const NettingSpec& netting) {
+  if (read_varint(tag) < netting.max_hash) return false;
+  for (size_t half = 0; !tag.empty(); ++half) {
+    if (half >= netting.bucket_filters.size() || read_varint(tag) != netting.bucket_filters[half].bucket_count)
+      return false;
+    std::vector<uint32_t> buckets(read_varint(tag));
+    for (uint32_t sum = 0; uint32_t& bucket : buckets) bucket = sum += read_varint(tag);
+    if (!std::ranges::includes(buckets, netting.bucket_filters[half].buckets)) return false;
+  }
+  return true;
+}
+
+SummaryDemand describe_demand(const Step& step) {
+  SummaryDemand demand{.job = &step.query->job, .kernel_version = kKernelVersion, .content_hash = hash_step(step)};
+  if (step.select_slice_keys)
+    demand.accepts_tag = std::bind_back(does_tag_cover, std::get<NettingSpec>(step.aggregations[0].second.table));
+  if (step.merged_bytes > kMaxSummaryBytes) {
+    demand.unkept_reason = format_text("a summary of its round \"{}\" could take {}, above the limit of {}", step.name,
+                                       format_byte_size(step.merged_bytes), format_byte_size(kMaxSummaryBytes));
+  }
+  return demand;
+}
+
+}  // namespace
+
+SummaryRound StepSummaries::plan_round(std::span<Step> steps) {
+  SummaryRound round = planner_.plan_round({std::from_range, std::views::transform(steps, describe_demand)});
+  for (uint32_t index = 0; index < steps.size(); ++index) slice_step(round, index, steps[index]);
+  return round;
+}
+
+void StepSummaries::slice_step(SummaryRound& round, uint32_t demand_index, Step& step) {
+  const SummarySeries& series = round.get_series(demand_index);
+  auto* const netting = std::get_if<NettingSpec>(&step.aggregations[0].second.table);
+  round.set_partition_count(demand_index, step.reductions.size());
+  for (Reduction& reduction : step.reductions) {
+    reduction.demand_index = demand_index;
+    reduction.partition_count = step.reductions.size();
+    if (netting == nullptr || !step.select_slice_keys) continue;
+    reduction.max_hash = netting->max_hash;
+    reduction.bucket_filters = netting->bucket_filters;
+  }
+  step.kept_bytes = step.merged_bytes * series.kept_summaries.size();
+  step.expected_bytes = 0;
+  NettingLoad max_load;
+  const auto& pilots = pilots_[step.query->job.index];
+  for (const uint32_t slice_index : series.slice_indexes) {
+    const double record_count = round.estimate_record_count(slice_index);
+    SliceScan& scan = step.slices.emplace_back(slice_index);
+    if (netting == nullptr) {
+      step.expected_bytes += estimate_counter_bytes(step, resources_, record_count);
+      continue;
+    }
+    const double share = record_count / std::max(1.0, step.query->job.scanned_share * resources_.record_count);
+    SliceKeys keys{.max_hash = netting->max_hash, .bucket_filters = netting->bucket_filters, .load = step.load};
+    keys.load.record_count *= std::min(share, 1.0);
+    if (step.select_slice_keys && series.first_new_index) {
+      const auto pilot = pilots.find(round.get_slice(slice_index));
+      step.select_slice_keys(record_count, pilot == pilots.end() ? nullptr : &pilot->second, keys);
+      round.set_tag(demand_index, slice_index, encode_tag(keys));
+    }
+    scan.max_hash = keys.max_hash;
+    scan.uses_bucket_filters = !keys.bucket_filters.empty();
+    if (scan.uses_bucket_filters) netting->bucket_filters = std::move(keys.bucket_filters);
+    keys.load.key_count = std::min(keys.load.key_count, keys.load.record_count);
+    step.expected_bytes += estimate_netting_bytes(*step.query, resources_, *netting, keys.load);
+    for (const auto member : {&NettingLoad::record_count, &NettingLoad::key_count, &NettingLoad::hot_key_count})
+      max_load.*member = std::max(max_load.*member, keys.load.*member);
+  }
+  if (netting != nullptr) size_net_table(step, resources_, max_load);
+}
+
+std::set<uint32_t> StepSummaries::finish_round(const SummaryRound& round, std::span<const Step> steps,
+                                               const std::map<JobIndex, std::vector<Report>>& job_reports,
+                                               std::span<const SummaryReport> summary_reports) {
+  for (uint32_t index = 0; index < steps.size(); ++index) {
+    const JobIndex job = steps[index].query->job.index;
+    for (const auto& [slice_index, sample] :
+         std::views::zip(round.get_series(index).slice_indexes, job_reports.at(job)[0].slice_samples))
+      pilots_[job][round.get_slice(slice_index)] = sample;
+  }
+  return planner_.finish_round(round, summary_reports);
+}
+
+void StepSummaries::finish_job(JobIndex job) {
+  pilots_.erase(job);
+  planner_.report_reuse(job);
+}
+
+}  // namespace tercet::statistics

@@ -1,0 +1,32 @@
+// Connects the steps of incremental jobs to summaries.
+#pragma once
+
+#include "jobs/sketches/step.h"
+#include "planning/summary_planner.h"
+
+namespace tercet::statistics {
+
+// What a step adds to a round's parameters, and to its reports, for its slices.
+inline constexpr size_t kMaxStepSliceBytes = 3 * kKiB;
+
+class StepSummaries {
+ public:
+  StepSummaries(PlanContext& context, const Resources& resources) : planner_(context), resources_(resources) {}
+
+  // Chooses the summaries and slices of `steps`, and sizes the steps for those. Step i is demand i of the result.
+  SummaryRound plan_round(std::span<Step> steps);
+  // `job_reports` are by partition. Returns the indexes of the steps that must be repeated.
+  std::set<uint32_t> finish_round(const SummaryRound& round, std::span<const Step> steps,
+                                  const std::map<JobIndex, std::vector<Report>>& job_reports,
+                                  std::span<const SummaryReport> summary_reports);
+  void finish_job(JobIndex job);
+
+ private:
+  void slice_step(SummaryRound& round, uint32_t demand_index, Step& step);
+
+  SummaryPlanner planner_;
+  const Resources& resources_;
+  std::map<JobIndex, std::map<RecordExtent, SliceSample>> pilots_;
+};
+
+}  // namespace tercet::statistics
