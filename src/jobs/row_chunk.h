@@ -9,5 +9,6 @@ namespace tercet {
 // `word_count` words. Word w of row r is `words[w * stride + r]`.
 void write_row_chunks(ChunkWriter& writer, Partition partition, const Word* words, size_t stride, size_t word_count,
                       size_t row_count);
+void write_row_chunks(ChunkWriter& writer, Partition partition, BlockView& block, size_t word_count);
 
 }  // namespace tercet

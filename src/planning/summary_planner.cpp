@@ -101,8 +101,10 @@ std::vector<std::vector<Bytes>> SummaryPlanner::list_kept_tags(std::span<const S
     std::vector<std::vector<Bytes>> tags;
     for (const SummaryDemand& demand : demands) {
       const SummaryCover cover = finder.find_cover(demand, get_filter(*demand.job).days, /*may_use_kept=*/true);
-      tags.emplace_back(std::from_range,
-                        cover.kept_summaries | std::views::values | std::views::transform(&SummaryEntry::tag));
+      tags.emplace_back();
+      for (const SummaryEntry* entry : cover.kept_summaries | std::views::values) {
+        if (tags.back().empty() || tags.back().back() != entry->tag) tags.back().push_back(entry->tag);
+      }
     }
     return encode_message(tags);
   }));
@@ -233,7 +235,7 @@ std::set<uint32_t> SummaryPlanner::finish_round(const SummaryRound& round, std::
     }
     for (const JobIndex job : list_jobs(demand)) {
       JobUsage& usage = usages_[job];
-      usage.record_count = record_count;
+      usage.record_count = std::max(usage.record_count, record_count);  // A later round can have a narrower filter.
       usage.has_used_summaries |= !series.kept_summaries.empty();
       if (!demand.unkept_reason.empty()) usage.unkept_reason = demand.unkept_reason;
     }

@@ -10,6 +10,10 @@ namespace {
 // A bracket extends this many standard deviations each way, plus a constant for the Poisson tail near 0 and 100.
 constexpr double kDeviationCount = 4.5;
 constexpr double kTailMargin = 16;
+// A kept bracket lets the median drift by half of this share of the records, and other percentiles by less.
+constexpr double kDriftShare = 0.02;
+// A percentile that leaves its kept bracket costs the shuffle of a bucket, which has at most this share of the records.
+constexpr double kMaxKeptBucketShare = 1.0 / 16;
 
 double get_gross_count(BucketCount count) {
   return static_cast<double>(count.insertion_count + count.retraction_count);
@@ -18,7 +22,9 @@ double get_gross_count(BucketCount count) {
 }  // namespace
 
 BucketSelector::BucketSelector(const BucketPolicy& policy, std::span<const Decimal> percentiles, BucketCount total)
-    : policy_(policy), dominant_size_(get_gross_count(total) / 64) {
+    : policy_(policy),
+      dominant_size_(get_gross_count(total) / 64),
+      max_counted_size_(policy.is_kept ? kMaxKeptBucketShare * get_gross_count(total) : INFINITY) {
   constexpr uint64_t kScale = uint64_t{1} << 52;
   const double gross_count = get_gross_count(total);
   const double net_count = std::max<double>(total.get_net_count(), 1);
@@ -26,7 +32,8 @@ BucketSelector::BucketSelector(const BucketPolicy& policy, std::span<const Decim
   double spooled_count = 0;
   for (const Decimal& percentile : percentiles) {
     const double fraction = static_cast<double>(compute_percentile_rank(percentile, kScale)) / kScale;
-    const double margin = kDeviationCount * std::sqrt(gross_count * fraction * (1 - fraction)) + kTailMargin;
+    const double margin = kDeviationCount * std::sqrt(gross_count * fraction * (1 - fraction)) + kTailMargin +
+                          (policy.is_kept ? kDriftShare * net_count * std::sqrt(fraction * (1 - fraction)) : 0);
     open_brackets_.push_back({fraction * net_count - margin, fraction * net_count + margin});
     spooled_count += 2.5 * margin * gross_count / net_count;
   }
@@ -64,8 +71,10 @@ void BucketSelector::add_value(std::span<const Word> value, BucketCount count) {
   const bool was_spooled = layout_.is_spooled.back() != 0;
   const auto retraction_count = static_cast<double>(bucket_count_.retraction_count);
   const double min_slack = retraction_count + kDeviationCount * std::sqrt(retraction_count * retraction_variance_);
-  const bool is_full = was_spooled ? !is_near || get_gross_count(bucket_count_) >= spooled_size_ : slack <= min_slack;
+  const bool is_full = was_spooled ? !is_near || get_gross_count(bucket_count_) >= spooled_size_
+                                   : slack <= min_slack || get_gross_count(bucket_count_) >= max_counted_size_;
   if (is_full) start_bucket(value, is_near);
+  spooled_row_count_ += layout_.is_spooled.back() * (count.insertion_count + count.retraction_count);
   if (layout_.is_spooled.back() != 0 && get_gross_count(count) >= std::max(spooled_size_, 2.0)) {
     // A frequent value gets its own bucket, which its counts describe completely.
     start_bucket(value, policy_.spools_every_bucket || get_gross_count(count) < dominant_size_);

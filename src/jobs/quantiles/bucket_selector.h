@@ -17,6 +17,7 @@ class BucketSelector {
   // Adds the next distinct value of the sample.
   void add_value(std::span<const Word> value, BucketCount count);
   BucketLayout finish_layout();
+  uint64_t get_spooled_row_count() const { return spooled_row_count_; }
 
  private:
   // The cumulative net counts of the sample between which a percentile lies with high probability.
@@ -31,6 +32,8 @@ class BucketSelector {
   std::vector<Bracket> open_brackets_;  // Descending by `low`.
   double spooled_size_ = 0;
   double dominant_size_ = 0;
+  double max_counted_size_ = 0;
+  uint64_t spooled_row_count_ = 0;
   double retraction_variance_ = 0;  // What each retraction in a bucket adds to the variance of its distance to a rank.
   BucketLayout layout_;
   double net_count_ = 0;      // Of the values added so far.

@@ -10,6 +10,7 @@ enum class OrderMethod : uint8_t {
   kCounters,  // Ranks. Count the buckets that the job's values define.
   kNarrow,    // Net every possible value in the scan; select.
   kGather,    // Send every value to one reducer; select.
+  kHours,     // Incremental percentiles of the time column. Count each hour; scan those that can hold a percentile.
   kRoute,     // Sample; send every value to the reducer of its bucket; select.
   kBracket,   // Sample; count buckets; gather those that can hold a percentile.
 };
@@ -25,11 +26,13 @@ struct PlannedSeries {
   BucketLayout layout;               // Unless the sample decides it.
   uint32_t counter_count = 0;        // Per bucket, with kNarrow.
   BucketPolicy policy;
+  std::shared_ptr<const JobSpec> incremental_job;  // Set if the series is kept. Its jobs then have equal fields.
 
   bool is_sampled() const { return method >= OrderMethod::kRoute; }
 };
 
 inline constexpr size_t kMinBufferRowCount = 8;
+inline constexpr Word kHourMilliseconds = 3'600'000;
 
 // Its series have one word count, and those with one filter are adjacent.
 struct OrderPlan {
@@ -45,5 +48,7 @@ struct OrderPlan {
 };
 
 void run_order_plan(const OrderPlan& plan, PlanContext& context);
+// Every series of `plan` has an incremental_job.
+void run_incremental_order_plan(OrderPlan plan, PlanContext& context);
 
 }  // namespace tercet

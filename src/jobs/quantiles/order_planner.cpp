@@ -3,11 +3,15 @@
 #include <ranges>
 
 #include "base/units.h"
+#include "jobs/quantiles/kept_series.h"
 #include "jobs/quantiles/order_plan.h"
 #include "jobs/word_bounds.h"
+#include "planning/job_fingerprint.h"
 #include "planning/memory_cap.h"
 #include "planning/result_table.h"
 #include "planning/time_estimate.h"
+#include "record/value.h"
+#include "storage/block_packer.h"
 #include "task/output_limit.h"
 
 namespace tercet {
@@ -19,6 +23,8 @@ constexpr uint64_t kMaxNarrowValueCount = 65536;
 constexpr uint64_t kMaxSmallRecordCount = 131072;  // Up to here, a sample costs more than it saves.
 constexpr size_t kMaxSharedWordCount = 256;  // Of the percentiles or rank boundaries of a series with several jobs.
 constexpr size_t kMaxBucketCount = 32768;
+constexpr size_t kMaxHourCount = 2400;
+constexpr size_t kMaxKeptPercentileCount = 64;  // The brackets of more would hold most of the column.
 constexpr size_t kPreferredBufferRowCount = 256;
 constexpr double kMaxReportShare = 0.4;  // Of the task memory. A reducer's sorter takes up to a third.
 constexpr uint64_t kMaxSuggestedCapBytes = 1024 * kGiB;
@@ -36,6 +42,8 @@ constexpr auto kMethods = std::to_array<MethodDescription>(
      {"narrow", 1, cpu_cost::kHistogramCount,
       "The column has at most 65,536 possible values, so workers count each one."},
      {"gather", 1, cpu_cost::kValueSort, "One worker receives and sorts the column."},
+     {"hours", 2, cpu_cost::kRankCount,
+      "Workers count the records of each hour, and then scan only the hours that can hold a percentile."},
      {"route", 2, cpu_cost::kValueSort, "A sample divides the column into ranges, and workers sort one range each."},
      {"bracket", 3, cpu_cost::kHistogramCount,
       "A sample brackets each percentile, a scan counts the buckets, and only the buckets that can hold a percentile "
@@ -98,7 +106,8 @@ class OrderPlanner {
       }
       const Demand demand = get_demand(series, get_bucket_weight(series));
       if (!group.empty() &&
-          (group[0].bounds.size() != series.bounds.size() || get_capacity(series) / (group_demand + demand) < 1)) {
+          (group[0].bounds.size() != series.bounds.size() || !group[0].incremental_job != !series.incremental_job ||
+           get_capacity(series) / (group_demand + demand) < 1)) {
         add_plan(std::exchange(group, {}));
         group_demand = {};
       }
@@ -136,6 +145,25 @@ class OrderPlanner {
       series.method = job.round_budget >= 3 ? kBracket : kRoute;
     }
     series.jobs.push_back(std::move(parsed));
+    return job.is_incremental ? try_keep_series(job, series).value_or(series) : series;
+  }
+
+  std::optional<PlannedSeries> try_keep_series(const JobSpec& job, PlannedSeries series) const {
+    if (series.is_sampled() && series.percentiles.size() > kMaxKeptPercentileCount) return std::nullopt;
+    if (series.is_sampled() && series.first_word == find_time_word(dataset_.schema)) {
+      // Folded events are just below the watermark. No first boundary is ever lower than one with records before it.
+      const Word minimum = std::max(series.bounds[0].minimum, dataset_.watermark.value_or(1) - 1);
+      const Word first_hour = minimum - (minimum - encode_i64(0) % kHourMilliseconds) % kHourMilliseconds;
+      const Word hour_count = (std::max(series.bounds[0].maximum, minimum) - first_hour) / kHourMilliseconds + 1;
+      if (hour_count <= kMaxHourCount) {
+        series.method = kHours;
+        for (Word hour = 0; hour <= hour_count; ++hour)
+          series.layout.boundaries.push_back(first_hour + hour * kHourMilliseconds);
+        series.layout.is_spooled.resize(series.layout.boundaries.size() + 1);
+      }
+    }
+    if (series.method == kRoute || count_scans(series) != 1 || has_large_report(series)) return std::nullopt;
+    series.incremental_job = std::make_shared<const JobSpec>(job);
     return series;
   }
 
@@ -166,7 +194,9 @@ class OrderPlanner {
 
   // Jobs with one column, filter and method become one series.
   void add_series(PlannedSeries series) {
-    const std::tuple key(series.bounds.size(), series.where, series.first_word, series.method);
+    const bool is_kept = series.incremental_job != nullptr;
+    const std::tuple key(series.bounds.size(), is_kept, series.where, series.first_word, series.method,
+                         is_kept ? hash_job_fields(*series.incremental_job) : 0);
     const auto [first, end] = series_.equal_range(key);
     const auto get_size = [](const PlannedSeries& member) {
       return (member.percentiles.size() + (member.method == kCounters ? member.layout.is_spooled.size() : 0)) *
@@ -334,7 +364,10 @@ class OrderPlanner {
     for (const JobIndex job : jobs) {
       result_.estimates[job].scanned_bytes = kPassColumnShare * dataset_.stored_bytes / jobs.size();
     }
-    result_.plans.push_back({jobs, [plan = std::move(plan)](PlanContext& context) { run_order_plan(plan, context); }});
+    result_.plans.push_back({jobs, [plan = std::move(plan)](PlanContext& context) {
+                               plan.series[0].incremental_job ? run_incremental_order_plan(plan, context)
+                                                              : run_order_plan(plan, context);
+                             }});
   }
 
   void estimate_job(const PlannedSeries& series, JobEstimate& estimate) const {
@@ -344,6 +377,7 @@ class OrderPlanner {
     const double bucket_count = series.layout.is_spooled.size() + get_bucket_weight(series);
     const double counter_bytes = static_cast<double>(cluster_.worker_count) * bucket_count * sizeof(BucketCount);
     double spooled_bytes = series.method == kCounters ? 0 : column_bytes;
+    if (series.method == kHours) spooled_bytes *= std::min(1.0, series.percentiles.size() / bucket_count);
     double gathered_bytes = spooled_bytes;
     if (series.method == kNarrow) {
       spooled_bytes = gathered_bytes = std::min(column_bytes, counter_bytes * thread_count_ * series.counter_count / 2);
@@ -381,7 +415,7 @@ class OrderPlanner {
   const DatasetProfile& dataset_;
   const ClusterProfile& cluster_;
   uint32_t thread_count_;
-  std::multimap<std::tuple<size_t, std::string, uint32_t, OrderMethod>, PlannedSeries> series_;
+  std::multimap<std::tuple<size_t, bool, std::string, uint32_t, OrderMethod, uint64_t>, PlannedSeries> series_;
   PlanningResult result_;
 };
 
@@ -397,7 +431,8 @@ PlanningResult plan_order_jobs(std::span<const JobSpec> jobs, const DatasetProfi
 TaskFunctionTable list_order_task_functions() {
   return {{"order.scan", create_series_scan},
           {"order.choose_buckets", choose_bucket_layouts},
-          {"order.select", select_percentiles}};
+          {"order.select", select_percentiles},
+          {"order.select_kept", select_kept_percentiles}};
 }
 
 }  // namespace tercet

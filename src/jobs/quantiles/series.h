@@ -14,6 +14,14 @@ namespace tercet {
 struct BucketLayout {
   std::vector<Word> boundaries;     // The first value of every bucket but the first.
   std::vector<uint8_t> is_spooled;  // One per bucket.
+
+  std::vector<Word> get_first_value(size_t bucket, size_t word_count) const {
+    if (bucket == 0) return std::vector<Word>(word_count);
+    return {std::from_range, std::span(boundaries).subspan((bucket - 1) * word_count, word_count)};
+  }
+  size_t find_bucket(std::span<const Word> value) const {
+    return count_boundaries(boundaries, value.size(), [&](size_t word) { return value[word]; });
+  }
 };
 
 struct BucketCount {
@@ -33,6 +41,7 @@ struct ScannedSeries {
   uint32_t first_partition = 0;
   // Per spooled bucket. A bucket with no more possible values than this is netted in the scan.
   uint32_t buffer_word_count = 0;
+  std::vector<uint32_t> slice_indexes = {0};  // Of a sliced scan: the slices in which the series is counted.
 };
 
 struct SeriesScanParameters {
@@ -65,6 +74,7 @@ struct BucketPolicy {
   uint32_t max_spooled_count = 1;  // Approximate.
   uint64_t min_spooled_size = 1;
   bool spools_every_bucket = false;
+  bool is_kept = false;  // Whether later batches use the layout for other records.
 };
 
 // The stage parameters of every round.
@@ -80,6 +90,7 @@ struct SeriesSample {
   BucketLayout layout;
   // The sum of the widths of the gaps between its distinct values, which no encoding of spooled rows undercuts.
   uint64_t min_bit_count = 0;
+  uint64_t spooled_row_count = 0;  // Of the sample.
 };
 
 // The first value within a task's runs whose cumulative net count reaches the ranks of percentiles [begin, end).

@@ -3,8 +3,9 @@
 #include "base/message.h"
 #include "jobs/quantiles/bucket_selector.h"
 #include "jobs/quantiles/histogram_kernels.h"
-#include "jobs/quantiles/order_job.h"
+#include "jobs/quantiles/percentile_selector.h"
 #include "jobs/row_chunk.h"
+#include "jobs/sorted_row_cursor.h"
 #include "jobs/task_sorter.h"
 #include "sort/block_builder.h"
 #include "sort/block_projection.h"
@@ -53,21 +54,9 @@ class SortedRuns {
   // Calls `visit(value, count)` for each distinct value of a run, ascending. Runs must be visited in order.
   template <class Visit>
   void visit_values(size_t run_index, Visit visit) {
-    std::vector<Word> value(word_count_);
-    std::vector<const Word*> words(word_count_ + 2);
-    while (sorter_) {
-      if (sorted_block_ == nullptr || row_ == sorted_block_->get_row_count()) {
-        row_ = 0;
-        sorted_block_ = sorter_->read_next_block();
-        if (sorted_block_ == nullptr) return sorter_.reset();
-      }
-      for (size_t word = 0; word < words.size(); ++word) words[word] = sorted_block_->get_words(word);
-      for (const size_t row_count = sorted_block_->get_row_count(); row_ < row_count; ++row_) {
-        if (words[0][row_] != run_index) return;
-        for (size_t word = 0; word < word_count_; ++word) value[word] = words[word + 1][row_];
-        visit(value, words.back()[row_]);
-      }
-    }
+    if (!sorter_) return;
+    if (!cursor_) cursor_.emplace(*sorter_, word_count_ + 2);
+    cursor_->visit_rows({run_index}, [&](std::span<const Word> row) { visit(row.first(word_count_), row.back()); });
   }
 
  private:
@@ -131,8 +120,7 @@ class SortedRuns {
   Reservation reservation_;
   std::vector<uint32_t> summed_series_;
   std::unique_ptr<ExternalSorter> sorter_;
-  BlockView* sorted_block_ = nullptr;
-  size_t row_ = 0;
+  std::optional<SortedRowCursor> cursor_;
 };
 
 }  // namespace
@@ -183,7 +171,7 @@ Bytes choose_bucket_layouts(TaskContext& context) {
       previous_value.assign_range(value);
       selector.add_value(value, {weight % kRetractionWeight, weight / kRetractionWeight});
     });
-    samples.push_back({selector.finish_layout(), min_bit_count});
+    samples.push_back({selector.finish_layout(), min_bit_count, selector.get_spooled_row_count()});
     // Has the effect of a sample whose brackets miss every percentile.
     if (!policy.spools_every_bucket && evaluate_failpoint("order.miss_brackets"))
       std::ranges::fill(samples.back().layout.is_spooled, 0);
@@ -197,32 +185,15 @@ Bytes select_percentiles(TaskContext& context) {
   SelectionReport report;
   for (const uint32_t index : input.get_summed_series()) report.counts[index] = all_series[index].counts;
 
-  // The position within the current series: every rank before `next_rank` is reached before `bucket`.
-  std::vector<int64_t> ranks;
-  uint32_t next_rank = 0;
-  uint32_t bucket = 0;
-  int64_t bucket_prefix = 0;
-  const auto skip_ranks = [&](int64_t net_count) {
-    while (next_rank < ranks.size() && ranks[next_rank] <= net_count) ++next_rank;
-  };
+  std::optional<PercentileSelector> selector;
   const std::vector<BucketRun>& runs = input.get_runs();
   for (size_t index = 0; index < runs.size(); ++index) {
     const BucketRun& run = runs[index];
-    const ReducedSeries& series = all_series[run.series_index];
-    if (index == 0 || runs[index - 1].series_index != run.series_index) {
-      ranks = compute_percentile_ranks(series.percentiles, series.counts);
-      next_rank = bucket = bucket_prefix = 0;
-    }
-    for (; bucket < run.begin; ++bucket) skip_ranks(bucket_prefix += series.counts[bucket].get_net_count());
-    int64_t net_count = bucket_prefix;
-    input.visit_values(index, [&](const std::vector<Word>& value, uint64_t count) {
-      const uint32_t first_rank = next_rank;
-      skip_ranks(net_count += static_cast<int64_t>(count));
-      if (first_rank < next_rank) report.matches.push_back({run.series_index, first_rank, next_rank, value});
-    });
-    const int64_t expected_count = sum_net_counts(std::span(series.counts).subspan(run.begin, run.end - run.begin));
-    check_invariant(net_count - bucket_prefix == expected_count, "buckets [{}, {}) hold net_count={}, but counted {}",
-                    run.begin, run.end, net_count - bucket_prefix, expected_count);
+    if (index == 0 || runs[index - 1].series_index != run.series_index)
+      selector.emplace(run.series_index, all_series[run.series_index], report.matches);
+    selector->start_buckets(run.begin);
+    input.visit_values(index, std::bind_front(&PercentileSelector::add_value, &*selector));
+    selector->finish_buckets(run.end);
   }
   return encode_message(report);
 }

@@ -342,8 +342,10 @@ class SeriesScanThread final : public ScanThread {
                   context.get_schema().get_sign_word()) {
     ChunkWriter& writer = context.open_output();
     accumulators_.reserve(parameters.series.size());
-    for (const ScannedSeries& series : parameters.series)
-      accumulators_.emplace_back(series, !sample_threshold_, context.get_memory(), writer);
+    for (const ScannedSeries& series : parameters.series) {
+      if (std::ranges::binary_search(series.slice_indexes, context.get_slice_index()))
+        accumulators_.emplace_back(series, !sample_threshold_, context.get_memory(), writer);
+    }
   }
 
   void add_block(const ScannedBlock& scanned, ScanFilters& filters) override {
