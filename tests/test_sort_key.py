@@ -2,11 +2,15 @@
 
 import json
 
-from support.cluster import TERCET_PROGRAM
-from support.data import generate_flows
+import numpy as np
+import pytest
+from support.cluster import TERCET_PROGRAM, get_comparable_results
+from support.data import build_table, generate_flows, load_nightly_jobs
 from support.http_api import send_request
-from support.storage import assert_dataset_equals, generate_rows, ingest_rows
+from support.storage import DAY_MS, SCHEMA, assert_dataset_equals, generate_rows, ingest_rows
 from tercet import Client
+
+from bench.values import FLOW_SCHEMA
 
 FLOW_KEY = ["src_addr", "dst_addr", "src_port", "dst_port", "protocol"]
 
@@ -46,3 +50,52 @@ def test_an_invalid_or_conflicting_sort_key_changes_nothing(cluster):
     cluster.run_command("dataset", "set-sort-key", "t", "time")
     ingest_rows(cluster, "t", tables[2], "--sort-key", "time")
     assert_dataset_equals(cluster, "t", tables)
+
+
+def measure_bytes_per_record(cluster, dataset):
+    description = cluster.run_json("dataset", "describe", dataset)
+    return description["size_bytes"] / description["record_count"]
+
+
+def test_results_are_equal_for_any_sort_key(cluster):
+    flows = generate_flows(240_000, seed=5)
+    jobs = [job for job in load_nightly_jobs() if job["dataset"] == "flows"]
+    jobs = jobs[:4] + jobs[12::16]
+    results = []
+    for dataset, keys in {
+        "none": ["none"],
+        "default": [",".join(FLOW_KEY)],
+        "mixed": ["bytes", "none", "src_addr"],
+    }.items():
+        row_count = len(flows) // len(keys)
+        for index, key in enumerate(keys):
+            if index > 0:
+                cluster.run_command("dataset", "set-sort-key", dataset, key)
+            cluster.ingest_table(dataset, flows.slice(index * row_count, row_count), FLOW_SCHEMA, "--sort-key", key)
+        results.append(get_comparable_results(cluster.run_checked_batch([job | {"dataset": dataset} for job in jobs])))
+    assert results[0] == results[1] == results[2]
+    assert measure_bytes_per_record(cluster, "default") < 0.9 * measure_bytes_per_record(cluster, "none")
+
+
+@pytest.mark.parametrize("later_key", ["value", "time", "none"])
+def test_compaction_orders_small_ingests_and_keeps_them_removable(cluster, later_key):
+    dataset = f"compacted-{later_key}"
+    base = generate_rows(60_000, seed=9, first_day=5)
+    ingest_rows(cluster, dataset, base, "--sort-key", "value")
+    base_size = cluster.run_json("dataset", "describe", dataset)["size_bytes"]
+    # Every ingest has the same 2,000 values, which only an order across the ingests makes adjacent.
+    values = np.random.default_rng(1).integers(0, 2**63, 2000)
+    tables = [build_table(SCHEMA, {"time": np.full(2000, DAY_MS + index), "value": values}) for index in range(8)]
+    for index, table in enumerate(tables):
+        ingest_rows(cluster, dataset, table, "--batch-id", index)
+    cluster.run_command("dataset", "compact", dataset)
+    assert cluster.run_json("dataset", "describe", dataset)["size_bytes"] - base_size < 2 * 16_000
+
+    cluster.run_command("dataset", "set-sort-key", dataset, later_key)
+    for index in (5, 3):
+        assert cluster.run_json("dataset", "undo", dataset, index)["removed_record_count"] == len(tables.pop(index))
+    cluster.run_command("dataset", "expire", dataset, "--before", "1970-01-02T00:00:00.002Z")
+    assert_dataset_equals(cluster, dataset, [base, *tables[2:]])
+    ingest_rows(cluster, dataset, tables.pop(), "--retract")
+    cluster.run_command("dataset", "compact", dataset, "--net")
+    assert_dataset_equals(cluster, dataset, [base, *tables[2:]])

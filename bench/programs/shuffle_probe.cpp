@@ -137,7 +137,7 @@ class ShuffleProbe {
       if (!std::filesystem::is_regular_file(path)) continue;
       const ScanSegment& segment = segments_.emplace_back(verify_segment_file(path), path);
       read_segment_file(get_unlimited_budget(), schema_.get_word_count(), segment,
-                        [&](BlockView& block) { dataset_.summary.add_block(schema_, block); });
+                        [&](BlockView& block, const Word*) { dataset_.summary.add_block(schema_, block); });
       local_record_count_ += segment.info.record_count;
       stored_bytes += segment.info.size;
     }

@@ -14,7 +14,7 @@ inline constexpr size_t kMaxGroupRunCount = 16'384;
 struct GroupMember {
   SegmentInfo info;
   WordBounds time_bounds;
-  std::vector<RowRun> runs;  // They cover all rows, in order.
+  std::vector<RowRun> runs;  // They cover all rows: in order, unless the segment stores each row's sequence.
 };
 
 // Says which workers should hold a group.

@@ -105,17 +105,19 @@ struct RewriteInput {
   std::vector<WorkerId> holders;  // In the order in which to try them.
 };
 
-// Concatenates the rows of `inputs` that `rule` keeps into one new segment.
+// Writes the rows of `inputs` that `rule` keeps as one new segment.
 struct RewriteTask {
   uint32_t word_count = 0;
   uint32_t time_word = 0;
+  SegmentLayout layout;
   DeletionRule rule;
   std::optional<Word> inserted_time;  // If set, the inputs lack the time word, and every row gets this time.
   std::vector<RewriteInput> inputs;
   std::map<WorkerId, std::string> addresses;  // Of the inputs' holders.
   SegmentPlacement placement;
-  uint32_t retry_count = 0;  // Each retry waits longer for the peer, which may be slow rather than paused.
-  bool is_inverted = false;  // The segment gets the rows that `rule` deletes instead.
+  uint32_t retry_count = 0;          // Each retry waits longer for the peer, which may be slow rather than paused.
+  bool is_inverted = false;          // The segment gets the rows that `rule` deletes instead.
+  bool has_found_full_disk = false;  // An earlier attempt has.
 };
 
 // Makes the group `id` from the members of the worker's own `sources` that `rule` leaves whole. It copies no data, and

@@ -2,12 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/scope/scope_exit.hpp>
 #include <ranges>
 
 #include "base/failpoint.h"
+#include "base/parallel.h"
 #include "client/ingest_uploader.h"
+#include "client/row_pool.h"
 #include "record/checksum.h"
-#include "record/codec.h"
 #include "record/value.h"
 #include "storage/block_packer.h"
 
@@ -18,6 +20,31 @@ constexpr size_t kMaxSegmentBytes = 64 * kMiB;
 constexpr int64_t kDayMilliseconds = 86'400'000;
 constexpr size_t kTimeSampleCount = 15;
 constexpr size_t kMaxLateRowDivisor = 4;
+constexpr size_t kPooledSegmentsPerThread = 2;
+
+// Makes threads wait until their memory fits a limit. A thread that exceeds it runs alone.
+class MemoryGate {
+ public:
+  explicit MemoryGate(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
+
+  // The memory is released with the result.
+  auto acquire_bytes(size_t size) {
+    std::unique_lock lock(mutex_);
+    condition_.wait(lock, [&] { return used_bytes_ == 0 || used_bytes_ + size <= limit_bytes_; });
+    used_bytes_ += size;
+    return boost::scope::scope_exit([this, size] {
+      const std::scoped_lock release_lock(mutex_);
+      used_bytes_ -= size;
+      condition_.notify_all();
+    });
+  }
+
+ private:
+  size_t limit_bytes_;
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  size_t used_bytes_ = 0;
+};
 
 // Returns the start of the day of most rows, if a few rows are from earlier days, as late retractions are.
 std::optional<Word> find_late_time_limit(std::span<const Word> times) {
@@ -35,12 +62,15 @@ std::optional<Word> find_late_time_limit(std::span<const Word> times) {
 }  // namespace
 
 struct IngestSession::State {
-  // One thread's open segment. Consecutive blocks stay together, which keeps their bounds narrow.
+  // One thread's open segment. Without a sort key, consecutive blocks stay together, which keeps their bounds narrow.
   struct Encoder {
-    explicit Encoder(State& state)
+    Encoder(State& state, RowPool& row_pool)
         : packer(get_unlimited_budget(), state.word_count, state.filter,
-                 [this, &state](BlockView& block) { state.encode_block(*this, block); }) {}
+                 [this, &state](BlockView& block) { state.encode_block(*this, block); }),
+          pool(row_pool) {}
     BlockPacker packer;
+    RowPool& pool;
+    std::optional<BucketSplitter> splitter;
     std::optional<SegmentWriter> writer;
     EncodedSegment segment;
     RecordSummary summary;
@@ -67,7 +97,9 @@ struct IngestSession::State {
 
   Encoder& get_encoder(bool is_for_late_rows = false) {
     const std::scoped_lock lock(mutex);
-    Encoder& encoder = encoders.try_emplace({std::this_thread::get_id(), is_for_late_rows}, *this).first->second;
+    Encoder& encoder =
+        encoders.try_emplace({std::this_thread::get_id(), is_for_late_rows}, *this, is_for_late_rows ? late_pool : pool)
+            .first->second;
     encoder_count = encoders.size();
     return encoder;
   }
@@ -76,7 +108,7 @@ struct IngestSession::State {
   void pack_block(Encoder& encoder, BlockView& block) {
     const std::span times(block.get_words(filter.time_word), block.get_row_count());
     // A second file would double the cost of a tiny ingest, which compaction rewrites anyway.
-    const bool may_split = has_time_word && encoder.input_record_count >= kMaxBlockRowCount;
+    const bool may_split = layout.time_word && encoder.input_record_count >= kMaxBlockRowCount;
     const std::optional<Word> limit = may_split ? find_late_time_limit(times) : std::nullopt;
     if (!limit) {
       encoder.packer.append_unordered(block);
@@ -90,53 +122,99 @@ struct IngestSession::State {
     }
   }
 
-  void encode_block(Encoder& encoder, BlockView& block) {
+  // Starts the encoder's next segment unless one is open.
+  SegmentWriter& open_segment(Encoder& encoder) {
     EncodedSegment& segment = encoder.segment;
-    if (segment.info.record_count == 0) {
-      const uint64_t index = segment_count++;
-      if (index >= kMaxIngestSegmentCount) {
-        throw_error(ErrorCode::kInvalidInput,
-                    "a batch is limited to {} segments; ingest these files in several batches", kMaxIngestSegmentCount);
-      }
-      const SegmentId id = make_segment_id(upload.upload, index);
-      if (encoder.writer) {
-        encoder.writer->start_segment(id);
-      } else {
-        encoder.writer.emplace(
-            get_unlimited_budget(), id, word_count, true,
-            [this, &segment](ByteSpan bytes) { uploader->append_bytes(segment, bytes); }, kMaxSegmentFrameBytes);
-      }
+    if (segment.info.record_count > 0) return *encoder.writer;
+    const uint64_t index = segment_count++;
+    if (index >= kMaxIngestSegmentCount) {
+      throw_error(ErrorCode::kInvalidInput, "a batch is limited to {} segments; ingest these files in several batches",
+                  kMaxIngestSegmentCount);
     }
-    const size_t row_count = block.get_row_count();
-    segment.time_bounds =
-        merge_bounds(segment.time_bounds, compute_bounds({block.get_words(filter.time_word), row_count}));
+    const SegmentId id = make_segment_id(upload.upload, index);
+    if (encoder.writer) {
+      encoder.writer->start_segment(id);
+    } else {
+      encoder.writer.emplace(
+          get_unlimited_budget(), id, word_count, true,
+          [this, &segment](ByteSpan bytes) { uploader->append_bytes(segment, bytes); }, kMaxSegmentFrameBytes, layout);
+    }
+    return *encoder.writer;
+  }
+
+  uint64_t get_segment_row_count() const {
+    return choose_ingest_segment_row_count(std::max(ingest.estimated_record_count, encoded_record_count.load()),
+                                           uploader->get_other_record_count(), upload.worker_count);
+  }
+
+  void encode_block(Encoder& encoder, BlockView& block) {
     encoder.summary.add_block(ingest.schema, block);
-    encoder.writer->append_block(block);
-    segment.info.record_count += row_count;
-    const uint64_t expected_record_count = std::max(ingest.estimated_record_count, encoded_record_count += row_count);
-    if (segment.info.record_count >= choose_ingest_segment_row_count(expected_record_count,
-                                                                     uploader->get_other_record_count(),
-                                                                     upload.worker_count) ||
+    encoded_record_count += block.get_row_count();
+    if (!layout.sort_key_words.empty()) return pool_block(encoder, block);
+    open_segment(encoder).append_block(block);
+    EncodedSegment& segment = encoder.segment;
+    segment.info.record_count += block.get_row_count();
+    if (segment.info.record_count >= get_segment_row_count() ||
         segment.chunks.size() * kSegmentChunkBytes >= std::min(open_segment_bytes / encoder_count, kMaxSegmentBytes)) {
       finish_segment(encoder);
+    }
+  }
+
+  void pool_block(Encoder& encoder, BlockView& block) {
+    if (!encoder.splitter) encoder.splitter.emplace(get_unlimited_budget(), word_count, layout.time_word);
+    encoder.splitter->split_block(block, std::bind_front(&RowPool::add_rows, &encoder.pool));
+    SegmentRows rows =
+        encoder.pool.take_full_segment(get_segment_row_count(), kPooledSegmentsPerThread * encoder_count);
+    if (!rows.empty()) write_ordered_segment(encoder, std::move(rows));
+  }
+
+  void write_ordered_segment(Encoder& encoder, SegmentRows rows) {
+    const auto memory = sort_memory.acquire_bytes(get_sort_memory_bytes(rows));
+    SegmentWriter& writer = open_segment(encoder);
+    for (const BucketRows& bucket : rows) encoder.segment.info.record_count += bucket.row_count;
+    write_sorted_runs(std::move(rows), layout, writer);
+    finish_segment(encoder);
+  }
+
+  // Uses as many threads as the input did.
+  void write_pooled_rows() {
+    std::vector<SegmentRows> full_segments;
+    std::vector<SegmentRows> last_segments;
+    for (RowPool* source : {&pool, &late_pool}) {
+      while (!source->is_empty()) {
+        SegmentRows rows = source->take_first_segment(get_segment_row_count());
+        (source->is_empty() ? last_segments : full_segments).push_back(std::move(rows));
+      }
+    }
+    std::atomic<size_t> next_index = 0;
+    run_in_parallel(std::max<size_t>(std::min(encoders.size(), full_segments.size()), 1), [&](size_t thread_index) {
+      for (size_t index = next_index++; index < full_segments.size(); index = next_index++) {
+        write_ordered_segment(std::next(encoders.begin(), thread_index)->second, std::move(full_segments[index]));
+      }
+    });
+    for (SegmentRows& rows : last_segments) {
+      encoders.begin()->second.segment.is_partial = true;
+      write_ordered_segment(encoders.begin()->second, std::move(rows));
     }
   }
 
   void finish_segment(Encoder& encoder) {
     if (encoder.segment.info.record_count == 0) return;
     encoder.segment.info = encoder.writer->finish_segment();
+    encoder.segment.time_bounds = encoder.writer->get_time_bounds();
     uploader->submit_segment(std::exchange(encoder.segment, {}));
   }
 
   CommitUploadRequest finish_upload() {
     CommitUploadRequest request{.upload = upload.upload, .ingest = ingest, .watermark = upload.watermark};
+    for (Encoder& encoder : encoders | std::views::values) encoder.packer.flush_rows();
+    write_pooled_rows();
     std::vector<Encoder*> sorted_encoders;
     for (Encoder& encoder : encoders | std::views::values) sorted_encoders.push_back(&encoder);
     // Placement is greedy, so the last, short segments balance best in order of size.
     std::ranges::sort(sorted_encoders, std::greater(),
                       [](auto* encoder) { return encoder->segment.info.record_count; });
     for (Encoder* encoder : sorted_encoders) {
-      encoder->packer.flush_rows();
       encoder->segment.is_partial = true;
       finish_segment(*encoder);
       request.input_record_count += encoder->input_record_count;
@@ -154,7 +232,10 @@ struct IngestSession::State {
   const size_t open_segment_bytes;
   const OpenUploadRequest::Response upload;
   const TimeFilter filter;
-  const bool has_time_word = find_time_word(ingest.schema).has_value();
+  const SegmentLayout layout = choose_segment_layout(ingest.schema, upload.sort_key_words);
+  RowPool pool{word_count, open_segment_bytes, kMaxSegmentBytes};
+  RowPool late_pool{word_count, open_segment_bytes / kMaxLateRowDivisor, kMaxSegmentBytes};
+  MemoryGate sort_memory{2 * open_segment_bytes};
   std::optional<SegmentUploader> uploader;  // Absent for a repeated batch ID.
   std::atomic<uint64_t> segment_count = 0;
   std::atomic<uint64_t> encoded_record_count = 0;

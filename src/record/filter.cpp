@@ -21,6 +21,7 @@ constexpr size_t kTextCopyCount = 4;
 // A word that spans fewer than 2^8 or 2^16 values in a block is narrowed once for all its sets; 16-bit offsets serve
 // only sets of up to this size.
 constexpr size_t kMaxShortBoundaryCount = 24;
+constexpr size_t kMaxTestedValueCount = 32;
 constexpr size_t kNarrowColumnCount = 6;
 using NarrowColumn = std::array<uint16_t, kMaxBlockRowCount>;
 
@@ -44,6 +45,7 @@ struct NodeState {
   FilterNode::Operation operation = kAnd;
   Outcome outcome = Outcome::kUndecided;
   bool are_words_marked = false;
+  bool has_few_values = false;
 };
 
 // Most comparisons of wide values end within their first two words.
@@ -59,6 +61,20 @@ void visit_offset_ranges(std::span<const Word> boundaries, WordBounds bounds, au
     const Word last = std::min(index + 1 < boundaries.size() ? boundaries[index + 1] - 1 : ~Word{0}, bounds.maximum);
     if (first <= last) visit(first - bounds.minimum, last - bounds.minimum);
   }
+}
+
+// Returns whether `node` is a set of one word with so few values that a block can be asked for each.
+bool has_few_values(const FilterNode& node) {
+  if (node.operation != kSet || node.word_count != 1 || node.boundaries.size() % 2 != 0) return false;
+  Word count = 0;
+  visit_offset_ranges(node.boundaries, {}, [&](Word first, Word last) { count += last - first + 1; });
+  return count <= kMaxTestedValueCount;
+}
+
+// Returns the values of a set for which has_few_values holds.
+auto list_values(std::span<const Word> boundaries) {
+  return std::views::chunk(boundaries, 2) |
+         std::views::transform([](auto range) { return std::views::iota(range[0], range[1]); }) | std::views::join;
 }
 
 // Sets the bits [first, last].
@@ -137,6 +153,7 @@ struct FilterSet::State {
       nodes[index] = {.node = &node, .word = node.word, .operation = node.operation};
       if (node.operation == kSet && node.word_count == 1) {
         nodes[index].boundaries = node.boundaries;
+        nodes[index].has_few_values = has_few_values(node);
         if (!std::ranges::contains(set_words, node.word)) set_words.push_back(node.word);
       }
       for (const FilterNodeIndex child : node.children) {
@@ -177,7 +194,12 @@ struct FilterSet::State {
                                 [&](size_t offset) { return block->get_bounds(state.word + offset).*bound; });
       };
       const size_t below_minimum = count_below(&WordBounds::minimum);
-      if (below_minimum != count_below(&WordBounds::maximum)) return Outcome::kUndecided;
+      if (below_minimum != count_below(&WordBounds::maximum)) {
+        const auto may_contain_value = [&](Word value) { return block->may_contain_value(state.word, value); };
+        const bool is_absent =
+            state.has_few_values && std::ranges::none_of(list_values(state.boundaries), may_contain_value);
+        return is_absent ? Outcome::kNoRow : Outcome::kUndecided;
+      }
       return below_minimum % 2 == 1 ? Outcome::kEveryRow : Outcome::kNoRow;
     }
     Outcome outcome = Outcome::kEveryRow;
@@ -312,6 +334,14 @@ size_t FilterSet::get_memory_bytes(const Schema& schema, std::span<const std::st
   size_t size = filters.get_graph_bytes() + std::max(filters.graph.get_peak_temporary_bytes(), state_bytes);
   for (const std::string& expression : expressions) size += kTextCopyCount * expression.size();
   return size + TermMatcher::get_memory_bytes(filters.graph);
+}
+
+std::vector<std::pair<uint32_t, Word>> FilterSet::list_tested_values() const {
+  std::vector<std::pair<uint32_t, Word>> values;
+  for (const NodeState& state : state_->nodes | std::views::filter(&NodeState::has_few_values)) {
+    for (const Word value : list_values(state.boundaries)) values.emplace_back(state.word, value);
+  }
+  return values;
 }
 
 void FilterSet::start_block(BlockView& block) {

@@ -31,6 +31,9 @@ class FilterSet {
   // Returns what the constructor charges to its budget.
   static size_t get_memory_bytes(const Schema& schema, std::span<const std::string> expressions);
 
+  // Returns the pairs (word, value) for which start_block may call may_contain_value: those of tests for equality.
+  std::vector<std::pair<uint32_t, Word>> list_tested_values() const;
+
   // Discards the previous block's results. `block` must stay valid until the next call.
   void start_block(BlockView& block);
   // Returns false if the block's bounds show that the filter selects no row. Decodes nothing.

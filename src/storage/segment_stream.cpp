@@ -1,4 +1,6 @@
 // Reads a whole segment front to back.
+#include <ranges>
+
 #include "storage/segment_format.h"
 
 namespace tercet {
@@ -8,14 +10,27 @@ using namespace segment_format;
 namespace {
 
 constexpr size_t kVerificationBufferBytes = 128 * kKiB;
+constexpr size_t kVerifiedPageCount = 32;
+
+void verify_pages(const FrameParser& parser, const ByteSource& source) {
+  Bytes buffer;
+  for (size_t offset = 0; offset < parser.frame.size;) {
+    buffer.resize(std::min(parser.frame.size - offset, kVerifiedPageCount * kPageBytes));
+    source(buffer);
+    for (const auto page : std::views::chunk(buffer, kPageBytes)) {
+      parser.verify_page(parser.offset + sizeof(FrameHeader) + offset, page);
+      offset += page.size();
+    }
+  }
+}
 
 // Calls `read_words` after each frame's directory, to consume the rest of the frame from `source`.
 SegmentInfo read_frames(FrameParser& parser, const ByteSource& source, const std::function<void()>& read_words) {
   uint64_t record_count = 0;
   for (uint64_t offset = sizeof(FileHeader); parser.read_frame_prefix(offset, source);
        offset += parser.get_frame_size()) {
-    read_words();
-    if (parser.frame.kind == FrameKind::kRecords) record_count += parser.frame.row_count;
+    parser.block_count > 0 ? read_words() : verify_pages(parser, source);
+    if (parser.frame.kind == FrameKind::kRecords) record_count += parser.frame.size;
   }
   parser.check_condition(parser.frame.record_count == record_count, "the record count differs from the frames' sum");
   return {.id = parser.file.id,
@@ -56,7 +71,7 @@ SegmentInfo read_segment_stream(MemoryBudget& budget, size_t word_count, const B
                                 const std::function<void(BlockView&)>& consume) {
   FrameParser parser{.name = "the segment stream"};
   parser.read_file_header(source);
-  parser.check_word_count(word_count);
+  parser.check_condition(parser.file.word_count == word_count, "the word count differs from the schema's");
   DecodedBlock block(budget, parser);
   Array<uint8_t> buffer(budget, get_max_block_size(word_count));
   return read_frames(parser, source, [&] {

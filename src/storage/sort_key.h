@@ -1,6 +1,8 @@
 // A dataset's *sort key* lists the columns by which the rows of each new segment are ordered. No result depends on it.
 #pragma once
 
+#include <compare>
+
 #include "record/schema.h"
 
 namespace tercet {
@@ -28,5 +30,13 @@ struct SortKeyRange {
 
   bool is_unbounded() const { return first.empty() && last.empty(); }
 };
+
+// Compares the first `word_count` words of a row, in its order, with those of `bound`, as far as both have words.
+std::strong_ordering compare_with_bound(auto get_word, size_t word_count, std::span<const Word> bound) {
+  for (size_t index = 0; index < std::min(word_count, bound.size()); ++index) {
+    if (const Word word = get_word(index); word != bound[index]) return word <=> bound[index];
+  }
+  return std::strong_ordering::equal;
+}
 
 }  // namespace tercet

@@ -6,6 +6,7 @@
 
 #include "base/parallel.h"
 #include "storage/scan_file.h"
+#include "task/scan_selection.h"
 
 namespace tercet {
 namespace {
@@ -25,6 +26,7 @@ class Participant {
       consumer_ = task.create_consumer(context_);
       declaration_ = consumer_->declare_scan();
       check_invariant(!declaration_.filters.empty(), "a scan declares no filter");
+      selector_ = RangeSelector(declaration_, context_.get_schema().get_word_count());
       driver_memory_ = {context_.get_memory(),
                         slots_.size() * get_scan_driver_thread_bytes(context_.get_schema(), declaration_.filters)};
       first_filter_index_ = scan_filters.size();
@@ -35,6 +37,7 @@ class Participant {
   bool is_active() const { return is_active_; }
   std::exception_ptr get_error() const { return error_; }
   const ScanDeclaration& get_declaration() const { return declaration_; }
+  const RangeSelector& get_selector() const { return selector_; }
   auto list_filter_indexes() const {
     return std::views::iota(first_filter_index_, first_filter_index_ + declaration_.filters.size());
   }
@@ -43,11 +46,17 @@ class Participant {
            std::ranges::any_of(list_filter_indexes(), [&](size_t index) { return filters.can_select_rows(index); });
   }
 
-  void add_block(size_t thread_index, const ScannedBlock& block, FilterSet& filters) {
+  // Returns whether the task selects any row of `block`.
+  bool add_block(size_t thread_index, const SegmentInfo& segment, ScannedBlock block, FilterSet& filters) {
+    const auto has_rows = [&](size_t index) { return filters.count_rows(index) > 0; };
+    if (!can_select_rows(filters) || !selector_.selects_segment(segment)) return false;
+    std::tie(block.begin_row, block.end_row) = selector_.find_rows(*block.block);
+    if (block.begin_row == block.end_row || std::ranges::none_of(list_filter_indexes(), has_rows)) return false;
     use_slot(thread_index, [&](Slot& slot) {
       ScanFilters own_filters(filters, first_filter_index_);
       slot.thread->add_block(block, own_filters);
     });
+    return true;
   }
 
   void finish_thread(size_t thread_index) {
@@ -106,6 +115,7 @@ class Participant {
   TaskContext& context_;
   std::unique_ptr<ScanConsumer> consumer_;
   ScanDeclaration declaration_;
+  RangeSelector selector_;
   size_t first_filter_index_ = 0;
   Reservation driver_memory_;
   std::vector<Slot> slots_;
@@ -128,7 +138,12 @@ class SharedScan {
               .select_words = std::bind_front(&SharedScan::select_words, this),
               .counters = environment.counters,
               .read_ahead_budget = &environment.read_buffer_budget,
-              .cacheable_bytes = static_cast<int64_t>(kCacheableMemoryShare * read_available_memory_bytes())} {}
+              .cacheable_bytes = static_cast<int64_t>(kCacheableMemoryShare * read_available_memory_bytes()),
+              .probes = list_probes(schema, batch_filter_, filters_, filters),
+              .boundary_cache = environment.boundary_cache},
+        deferral_(!plan_.probes.empty()) {
+    for (const Participant& participant : participants_) participant.get_selector().add_range(plan_);
+  }
 
   void scan_on_thread(size_t thread_index) {
     try {
@@ -155,28 +170,37 @@ class SharedScan {
   bool has_active_participant() const { return std::ranges::any_of(participants_, &Participant::is_active); }
 
   std::optional<ScanSegment> claim_segment() {
-    std::ranges::for_each(participants_, &Participant::poll_cancellation);
-    const std::scoped_lock lock(segment_mutex_);
-    if (is_exhausted_ || !has_active_participant()) return std::nullopt;
-    std::optional<ScanSegment> segment = segments_.claim_segment();
-    is_exhausted_ = !segment;
-    return segment;
+    while (true) {
+      std::ranges::for_each(participants_, &Participant::poll_cancellation);
+      const std::scoped_lock lock(segment_mutex_);
+      if (is_exhausted_ || !has_active_participant()) return std::nullopt;
+      std::optional<ScanSegment> segment = segments_.claim_segment();
+      is_exhausted_ = !segment;
+      const auto selects_segment = [&](const auto& participant) {
+        return participant.get_selector().selects_segment(segment->info);
+      };
+      if (!segment || std::ranges::any_of(participants_, selects_segment)) return segment;
+      plan_.counters.scanned_record_count += segment->info.record_count;
+    }
   }
 
-  void select_words(BlockView& bounds, std::span<uint8_t> is_needed) {
-    if (restriction_ != nullptr && !restriction_->can_select_rows(bounds)) return;
+  void select_words(BlockSummary& summary, std::span<uint8_t> uses) {
+    if (restriction_ != nullptr && !restriction_->can_select_rows(summary)) return;
     const std::scoped_lock lock(filter_mutex_);
-    batch_filter_.start_block(bounds);
+    batch_filter_.start_block(summary);
     if (!batch_filter_.can_select_rows(0)) return;
-    filters_.start_block(bounds);
+    filters_.start_block(summary);
     for (const Participant& participant : participants_) {
-      if (!participant.can_select_rows(filters_)) continue;
-      for (const size_t index : participant.list_filter_indexes()) filters_.mark_needed_words(index, is_needed);
-      for (const uint32_t word : participant.get_declaration().words) is_needed[word] = 1;
-      batch_filter_.mark_needed_words(0, is_needed);
-      if (restriction_ != nullptr) restriction_->mark_needed_words(bounds, is_needed);
-      is_needed.back() = 1;  // The sign.
+      if (!participant.can_select_rows(filters_) || !participant.get_selector().may_select_rows(summary)) continue;
+      for (const uint32_t word : participant.get_declaration().words) mark_deferred_word(uses[word]);
+      mark_deferred_word(uses.back());  // The sign.
+      for (const size_t index : participant.list_filter_indexes()) filters_.mark_needed_words(index, uses);
     }
+    if (uses.back() == kUnusedWord) return;
+    for (const Participant& participant : participants_) participant.get_selector().mark_key_words(uses);
+    batch_filter_.mark_needed_words(0, uses);
+    if (restriction_ != nullptr) restriction_->mark_needed_words(summary, uses);
+    deferral_.resolve_deferred_words(uses);
   }
 
   void pass_blocks(size_t thread_index) {
@@ -187,6 +211,7 @@ class SharedScan {
     while (has_active_participant()) {
       BlockView* const block = reader.read_next_block();
       if (block == nullptr) return;
+      deferral_.record_read_block();
       batch_filter.start_block(*block);
       const size_t selected_count = batch_filter.count_rows(0);
       if (selected_count == 0) continue;
@@ -198,11 +223,13 @@ class SharedScan {
       }
 
       const ScannedBlock scanned{
-          .block = block, .segment_id = reader.get_segment_id(), .first_row = reader.get_first_row()};
+          .block = block, .segment_id = reader.get_segment().id, .first_row = reader.get_first_row()};
       filters.start_block(*block);
+      bool is_selected = false;
       for (Participant& participant : participants_) {
-        if (participant.can_select_rows(filters)) participant.add_block(thread_index, scanned, filters);
+        is_selected |= participant.add_block(thread_index, reader.get_segment(), scanned, filters);
       }
+      if (is_selected) deferral_.record_selected_block();
     }
   }
 
@@ -221,6 +248,7 @@ class SharedScan {
   FilterSet filters_;
 
   ReadPlan plan_;
+  DeferralPolicy deferral_;
 };
 
 }  // namespace

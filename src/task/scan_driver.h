@@ -27,6 +27,7 @@ struct ScanEnvironment {
   MemoryBudget& read_buffer_budget;
   std::string batch_filter;
   const RowRestriction* row_restriction = nullptr;
+  BoundaryCache* boundary_cache = nullptr;  // Optional; for a scan whose tasks declare a range.
 };
 
 struct ScanOutcome {

@@ -51,7 +51,7 @@ void recompute_checksums(const Bytes& original, Bytes& file) {
         const auto original_entry = read_structure<WordEntry>(original, entry_offset);
         frame_size = std::max<size_t>(frame_size, original_entry.offset + original_entry.size);
       }
-      frame.entries_checksum = hash_bytes({file.data() + entries_offset, kWordCount * sizeof(WordEntry)});
+      frame.directory_checksum = hash_bytes({file.data() + entries_offset, kWordCount * sizeof(WordEntry)});
     }
     frame.checksum = compute_frame_checksum(read_structure<FileHeader>(file, 0), offset, frame);
     std::memcpy(file.data() + offset, &frame, sizeof(frame));

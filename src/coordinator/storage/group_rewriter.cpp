@@ -34,7 +34,8 @@ GroupRewriter::GroupRewriter(const RewriteServices& services, Lock& lock, std::s
       lock_(lock),
       stop_token_(std::move(stop_token)),
       word_count_(dataset.schema.get_word_count()),
-      time_word_(find_time_word(dataset.schema).value_or(0)) {
+      time_word_(find_time_word(dataset.schema).value_or(0)),
+      layout_(choose_segment_layout(dataset.schema, list_sort_key_words(dataset.schema, dataset.get_sort_key()))) {
   services_.placement.refresh_copysets();
 }
 
@@ -46,7 +47,8 @@ GroupPlacement GroupRewriter::get_current_placement(const DatasetGroup& group) c
 
 void GroupRewriter::queue_rewrite(std::vector<RewriteInput> inputs, const DeletionRule& rule,
                                   const GroupPlacement& placement, std::vector<GroupId> replaced) {
-  RewriteTask task{.word_count = word_count_, .time_word = time_word_, .rule = rule, .inputs = std::move(inputs)};
+  RewriteTask task{
+      .word_count = word_count_, .time_word = time_word_, .layout = layout_, .rule = rule, .inputs = std::move(inputs)};
   steps_.push_back({.task = std::move(task), .placement = placement, .replaced = std::move(replaced)});
 }
 
@@ -148,6 +150,7 @@ void GroupRewriter::start_attempts(Step& step, RewriteTask task) {
   const std::optional<WorkerId> writer = choose_writer(step, task.inputs.front().holders);
   if (!writer) return;
   task.retry_count = step.start_count;
+  task.has_found_full_disk = step.has_found_full_disk;
   task.placement = {upload_->allocate_id(),
                     services_.placement.list_peer_addresses(step.placement.copyset_index, *writer)};
   if (task.placement.peer_addresses.empty()) {

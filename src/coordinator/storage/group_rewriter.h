@@ -87,6 +87,7 @@ class GroupRewriter {
   std::stop_token stop_token_;
   uint32_t word_count_;
   uint32_t time_word_;
+  SegmentLayout layout_;
   std::optional<LeaderUpload> upload_;
   std::list<Step> steps_;
   std::vector<GroupId> deleted_groups_;

@@ -8,15 +8,15 @@
 #include "base/failpoint.h"
 #include "base/hash.h"
 #include "base/parallel.h"
-#include "record/codec.h"
+#include "storage/segment_builder.h"
 
 namespace tercet {
 namespace {
 
 constexpr size_t kBufferBytes = 128 * kKiB;
 constexpr size_t kMaxMemberListBytes = 4 * kMiB;
-// A packed block of the widest schema, and one inserted word.
-constexpr size_t kPackerBytes = kMiB;
+// A rewrite's reader, packer and builder take about this much in any case.
+constexpr size_t kMinRewriteBytes = 3 * kMiB;
 constexpr Duration kFailureDelay = 50ms;  // Keeps a task that fails at once from spinning.
 // The copy of a group ends its task after this time, so that more urgent tasks can run.
 constexpr Duration kCopySliceDuration = 1s;
@@ -171,6 +171,8 @@ class TaskRunner {
   }
 
  private:
+  using RowCounts = std::map<uint64_t, uint64_t>;  // By the sequence of their ingest.
+
   void report_progress() const { ++control_.progress_count; }
 
   void record_deletion(uint64_t sequence) const {
@@ -280,42 +282,53 @@ class TaskRunner {
     read(path);
   }
 
+  SegmentBuilderOptions choose_builder_options(const RewriteTask& task, const Path& path) const {
+    SegmentBuilderOptions options{.id = task.placement.id,
+                                  .word_count = task.word_count,
+                                  .layout = task.layout,
+                                  .memory_bytes = local_.memory_bytes - std::min(local_.memory_bytes, kMinRewriteBytes),
+                                  .create_spill_file = [path] { return File::create_temporary(path.parent_path()); },
+                                  .report_progress = [this] { report_progress(); }};
+    const GroupMember& first = task.inputs.front().member;
+    for (const RewriteInput& input : task.inputs) {
+      options.max_row_count += input.member.info.record_count;
+      for (const RowRun& run : input.member.runs)
+        options.layout.has_sequence_word |= run.sequence != first.runs.front().sequence;
+    }
+    options.is_input_ordered =
+        task.inputs.size() == 1 && first.info.sort_key_id == hash_sort_key(task.layout.sort_key_words);
+    // A removal must succeed on a disk that has no space for a spill file.
+    if (task.has_found_full_disk && !options.is_input_ordered) options.layout.sort_key_words.clear();
+    return options;
+  }
+
   GroupMember write_kept_rows(const RewriteTask& task, const Path& path) {
-    const size_t min_memory_bytes = SegmentReader::get_memory_bytes(task.word_count) + kPackerBytes +
-                                    SegmentWriter::get_memory_bytes(task.word_count, true);
-    const size_t memory_bytes = std::max(local_.memory_bytes, min_memory_bytes);
-    MemoryBudget budget(memory_bytes);
-    // A frame takes up to twice its size, with its sample.
-    const size_t frame_bytes = std::min((memory_bytes - min_memory_bytes) / 2, kMaxSegmentFrameBytes);
     File file = File::create_file(path);
     uint64_t file_size = 0;
-    const auto append_bytes = [&](ByteSpan bytes) {
-      file.write_at(file_size, bytes);
-      file_size += bytes.size();
-    };
-    SegmentWriter writer(budget, task.placement.id, task.word_count, true, append_bytes, frame_bytes);
-    GroupMember output{.time_bounds = kEmptyBounds};
+    SegmentBuilderOptions options = choose_builder_options(task, path);
+    options.sink = [&](ByteSpan bytes) { file.write_at(std::exchange(file_size, file_size + bytes.size()), bytes); };
+    SegmentBuilder builder(options);
     const TimeFilter filter{
         .time_word = task.time_word, .watermark = task.rule.watermark.value_or(0), .is_inverted = task.is_inverted};
-    BlockPacker packer(budget, task.word_count, filter, [&](BlockView& block) {
-      const WordBounds bounds = compute_bounds({block.get_words(task.time_word), block.get_row_count()});
-      output.time_bounds = merge_bounds(output.time_bounds, bounds);
-      writer.append_block(block);
-      report_progress();
-    });
-    for (const RewriteInput& input : task.inputs) {
-      open_input(task, input, [&](const Path& input_path) {
-        pack_input(task, input.member, input_path, budget, packer, output.runs);
-      });
+    RowCounts row_counts;
+    {
+      BlockPacker packer(get_unlimited_budget(), task.word_count + (options.layout.has_sequence_word ? 1 : 0), filter,
+                         [&](BlockView& block) { builder.append_block(block); });
+      for (const RewriteInput& input : task.inputs) {
+        open_input(task, input,
+                   [&](const Path& input_path) { pack_input(task, input.member, input_path, packer, row_counts); });
+      }
+      packer.flush_rows();
     }
-    packer.flush_rows();
-    output.info = writer.finish_segment();
+    GroupMember output;
+    std::tie(output.info, output.time_bounds) = builder.finish_segment();
+    for (const auto [sequence, row_count] : row_counts) output.runs.push_back({sequence, row_count});
     return output;
   }
 
   // Appends the kept rows in [`begin`, `end`), which came from the ingest with `sequence`.
   void pack_rows(const RewriteTask& task, uint64_t sequence, BlockView& block, size_t begin, size_t end,
-                 BlockPacker& packer, std::vector<RowRun>& output_runs) const {
+                 BlockPacker& packer, RowCounts& row_counts) const {
     const bool is_covered = task.rule.sequences.has_sequence(sequence);
     size_t row_count = 0;
     if (is_covered && task.rule.watermark) {
@@ -325,36 +338,27 @@ class TaskRunner {
       row_count = end - begin;
     }
     if (row_count < end - begin) record_deletion(sequence);
-    if (row_count == 0) return;
-    if (output_runs.empty() || output_runs.back().sequence != sequence) output_runs.push_back({.sequence = sequence});
-    output_runs.back().row_count += row_count;
+    if (row_count > 0) row_counts[sequence] += row_count;
   }
 
-  void pack_input(const RewriteTask& task, const GroupMember& input, const Path& path, MemoryBudget& budget,
-                  BlockPacker& packer, std::vector<RowRun>& output_runs) const {
-    auto run = input.runs.begin();
-    uint64_t run_offset = 0;
-    const auto pack_block = [&](BlockView& block) {
-      for (size_t row = 0; row < block.get_row_count();) {
-        if (run == input.runs.end()) throw_error(ErrorCode::kCorrupt, "segment {} has too many rows", input.info.id);
-        const size_t count = std::min<uint64_t>(block.get_row_count() - row, run->row_count - run_offset);
-        pack_rows(task, run->sequence, block, row, row + count, packer, output_runs);
-        row += count;
-        run_offset += count;
-        if (run_offset == run->row_count) {
-          ++run;
-          run_offset = 0;
-        }
+  void pack_input(const RewriteTask& task, const GroupMember& input, const Path& path, BlockPacker& packer,
+                  RowCounts& row_counts) const {
+    const auto pack_block = [&](BlockView& records, const Word* sequences) {
+      WordInsertionView block(records, task.word_count, sequences);
+      for (size_t begin = 0, end = 0; begin < block.get_row_count(); begin = end) {
+        while (end < block.get_row_count() && sequences[end] == sequences[begin]) ++end;
+        pack_rows(task, sequences[begin], block, begin, end, packer, row_counts);
       }
     };
-    Array<Word> times(budget, task.inserted_time ? kMaxBlockRowCount : 0);
+    Array<Word> times(get_unlimited_budget(), task.inserted_time ? kMaxBlockRowCount : 0);
     std::ranges::fill(times, task.inserted_time.value_or(0));
     const size_t word_count = task.word_count - (task.inserted_time ? 1 : 0);
-    read_segment_file(budget, word_count, {input.info, path}, [&](BlockView& block) {
-      if (!task.inserted_time) return pack_block(block);
-      WordInsertionView view(block, task.time_word, times.data());
-      pack_block(view);
-    });
+    read_segment_file(get_unlimited_budget(), word_count, {input.info, path, input.runs},
+                      [&](BlockView& block, const Word* sequences) {
+                        if (!task.inserted_time) return pack_block(block, sequences);
+                        WordInsertionView view(block, task.time_word, times.data());
+                        pack_block(view, sequences);
+                      });
   }
 
   const LocalStorage& local_;

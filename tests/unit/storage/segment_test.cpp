@@ -16,7 +16,8 @@ namespace {
 
 using Columns = std::vector<std::vector<Word>>;
 
-class SegmentTest : public testing::Test {
+// The parameter is whether the segment is indexed.
+class SegmentTest : public testing::TestWithParam<bool> {
  protected:
   void TearDown() override { std::filesystem::remove(path); }
 
@@ -29,9 +30,11 @@ class SegmentTest : public testing::Test {
     std::iota(columns[0].begin(), columns[0].end(), 0);
     for (Word& sign : columns.back()) sign = random() % 8 != 0 ? 1 : 0;
     content.clear();
-    MemoryBudget budget(SegmentWriter::get_memory_bytes(word_count, true, frame_bytes));
+    std::optional<SegmentLayout> layout;
+    if (GetParam()) layout = {.sort_key_words = {0}, .block_filter_words = {1}};
+    MemoryBudget budget(SegmentWriter::get_memory_bytes(word_count, true, frame_bytes, layout));
     SegmentWriter writer(
-        budget, 77, word_count, true, [&](ByteSpan bytes) { content.append_range(bytes); }, frame_bytes);
+        budget, 77, word_count, true, [&](ByteSpan bytes) { content.append_range(bytes); }, frame_bytes, layout);
     Block block(get_unlimited_budget(), word_count);
     for (size_t row = 0; row < row_count; row += block.get_row_count()) {
       block.set_row_count(std::min(
@@ -102,7 +105,9 @@ class SegmentTest : public testing::Test {
   SegmentInfo info;
 };
 
-TEST_F(SegmentTest, RoundTripsRecordsAndSamplesEachInterval) {
+INSTANTIATE_TEST_SUITE_P(Formats, SegmentTest, testing::Bool());
+
+TEST_P(SegmentTest, RoundTripsRecordsAndSamplesEachInterval) {
   const std::vector<std::pair<size_t, size_t>> shapes{
       {2, 0}, {2, 1}, {3, 200'000}, {14, 400'001}, {kMaxRecordWordCount, 5000}};
   const std::vector<size_t> frame_sizes{0, kMaxSegmentFrameBytes};
@@ -130,19 +135,26 @@ TEST_F(SegmentTest, RoundTripsRecordsAndSamplesEachInterval) {
   }
 }
 
-TEST_F(SegmentTest, DetectsAChangeOfAnyByte) {
+TEST_P(SegmentTest, DetectsAChangeOfAnyByte) {
   write_segment(3, 150);
+  const Columns sample = read_blocks(BlockKind::kSample);
   for (uint8_t& byte : content) {
     byte ^= 0x10;
     store_content();
     ASSERT_THROW(verify_segment_file(path), Error);
     ASSERT_THROW(read_stream(), Error);
-    ASSERT_THROW((read_blocks(BlockKind::kRecords), read_blocks(BlockKind::kSample)), Error);
+    try {
+      // A scan reads neither the value filter nor the headers of page frames.
+      ASSERT_EQ(read_blocks(BlockKind::kRecords), columns);
+      ASSERT_EQ(read_blocks(BlockKind::kSample), sample);
+      ASSERT_TRUE(GetParam());
+    } catch (const SegmentError&) {  // NOLINT(bugprone-empty-catch): the expected outcome.
+    }
     byte ^= 0x10;
   }
 }
 
-TEST_F(SegmentTest, DetectsTruncationAndAnotherSegment) {
+TEST_P(SegmentTest, DetectsTruncationAndAnotherSegment) {
   write_segment(3, 150);
   ++info.id;
   EXPECT_THROW(read_blocks(BlockKind::kRecords), Error);

@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 #include "storage/scan_file.h"
+#include "task/scan_task_context.h"
 
 namespace tercet {
 namespace {
@@ -45,27 +46,13 @@ struct SumSpec {
   std::function<void(BlockView&)> inspect_block = [](BlockView&) {};
 };
 
-struct SumTask final : TaskContext {
-  explicit SumTask(SumSpec sum_spec) : spec(std::move(sum_spec)) {}
-
-  ByteSpan get_stage_parameters() const override { return {}; }
-  ByteSpan get_task_parameters() const override { return {}; }
-  uint32_t get_task_index() const override { return 0; }
-  const Schema& get_schema() const override { return kSchema; }
-  MemoryBudget& get_memory() override { return budget; }
-  size_t get_thread_count() const override { return spec.thread_count; }
-  void check_cancelled() const override {
-    if (is_cancelled) throw Error(ErrorCode::kCancelled, "cancelled");
-  }
-  std::unique_ptr<ChunkReader> open_input(StageId, std::span<const PartitionRange>) override { std::abort(); }
-  ChunkWriter& open_output() override { std::abort(); }
-  BlockWriter& open_part(size_t) override { std::abort(); }
-  File create_spill_file() override { std::abort(); }
-  void record_spilled_bytes(JobIndex, uint64_t) override {}
+struct SumTask final : ScanTaskContext {
+  explicit SumTask(SumSpec sum_spec)
+      : ScanTaskContext(kSchema, sum_spec.thread_count,
+                        sum_spec.thread_count * get_scan_driver_thread_bytes(kSchema, {&sum_spec.where, 1})),
+        spec(std::move(sum_spec)) {}
 
   SumSpec spec;
-  MemoryBudget budget{spec.thread_count * get_scan_driver_thread_bytes(kSchema, {&spec.where, 1})};
-  std::atomic<bool> is_cancelled = false;
   std::atomic<Word> sum = 0;
   std::atomic<size_t> finished_thread_count = 0;
 };

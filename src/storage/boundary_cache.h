@@ -1,0 +1,60 @@
+// Consecutive key ranges of a sorted run share a block, the device pages around it, a directory and the segment's
+// index. The scan of one range keeps those bytes in memory for the next, so that each byte is read from the device
+// once.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "base/memory.h"
+#include "storage/scan_file.h"
+
+namespace tercet {
+
+// Returns the memory that a BoundaryCache takes for one sorted run, which is also what a range's scan reads in excess
+// without it.
+size_t estimate_boundary_bytes(size_t word_count, double stored_bytes_per_record);
+
+// Copies of ranges of one file.
+class RetainedRanges {
+ public:
+  // Fills `output` from the copies, and from `file` where there is none.
+  void read_at(const ScanFile& file, uint64_t offset, MutableByteSpan output) const;
+  // Returns `range` without the leading bytes that have a copy.
+  FileRange trim_range(FileRange range) const;
+  // Copies `bytes`, which start at `offset`, and the rest of the file up to `end`, unless `budget` is exhausted.
+  void retain_range(MemoryBudget& budget, const ScanFile& file, uint64_t offset, ByteSpan bytes, uint64_t end = 0);
+  // Frees the copies for which retain_range has not been called since the previous call of this method.
+  void release_stale_ranges();
+  bool is_empty() const { return copies_.empty(); }
+
+ private:
+  struct Copy {
+    Reservation reservation;
+    Bytes bytes;
+    bool is_stale = false;
+  };
+
+  // Returns the copied bytes from `offset` to the end of their copy, which may be none.
+  ByteSpan find_bytes(uint64_t offset) const;
+
+  std::map<uint64_t, Copy> copies_;  // By offset.
+};
+
+// Shared by the scans of one ascending sequence of key ranges. Thread-safe.
+class BoundaryCache {
+ public:
+  // `budget` limits the cache, and outlives it.
+  explicit BoundaryCache(MemoryBudget& budget) : budget_(budget) {}
+
+  MemoryBudget& get_budget() const { return budget_; }
+  RetainedRanges take_ranges(SegmentId id);
+  void store_ranges(SegmentId id, RetainedRanges ranges);
+
+ private:
+  MemoryBudget& budget_;
+  std::mutex mutex_;
+  std::map<SegmentId, RetainedRanges> segments_;
+};
+
+}  // namespace tercet
