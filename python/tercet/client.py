@@ -111,7 +111,7 @@ class Client:
 
         `skip_stored` leaves out the files that the dataset has already.
         `options` are those of `tercet ingest`, with underscores: timezone="Europe/Paris", keep=["src_as"],
-        map={"bytes": "octets"}, sort_key=["dst_addr"] or allow_truncated=True.
+        map={"bytes": "octets"}, sort_key=["dst_addr"], replace="monday" or allow_truncated=True.
         """
         path_list = [paths] if isinstance(paths, str | os.PathLike) else paths
         arguments = [dataset, *(os.fspath(path) for path in path_list)]
@@ -144,6 +144,10 @@ class Client:
     def clear_summaries(self, dataset: str | None = None) -> dict[str, Any]:
         """Delete the summaries of `dataset`, by default of all datasets."""
         return self._run_command(["summary", "clear"], [] if dataset is None else [dataset])
+
+    def delete_records(self, dataset: str, *, where: str) -> dict[str, Any]:
+        """Remove the records and retractions that match the filter `where`."""
+        return self._run_command(["dataset", "delete"], [dataset], {"where": where})
 
     def run_batch(
         self,

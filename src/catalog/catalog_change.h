@@ -67,18 +67,7 @@ struct OpenUpload {
 struct CloseUpload {
   UploadId upload = 0;
 };
-struct CommitIngest {
-  std::string dataset;
-  Schema schema;
-  uint32_t replica_count = 0;
-  IngestRecord ingest;
-  IngestProvenance provenance;
-  RecordSummary summary;
-  std::vector<DatasetGroup> groups;
-  SinceVersion<6> since_version_6;
-  std::optional<SortKey> sort_key;  // Of a dataset that this ingest creates.
-};
-// Compaction, expiry, undo or the restoration of an ingest.
+// Compaction, expiry, deletion, undo or the restoration of an ingest.
 struct ReplaceGroups {
   std::string dataset;
   std::vector<GroupId> removed;
@@ -89,6 +78,20 @@ struct ReplaceGroups {
   uint64_t netted_sequence = 0;
   std::string netting_job_id;
   std::optional<IndexEntry> undone_ingest;
+  SinceVersion<6> since_version_6;
+  std::optional<uint64_t> filtered_sequence;  // Set if a filter chose the rows: the latest ingest that loses one.
+};
+struct CommitIngest {
+  std::string dataset;
+  Schema schema;
+  uint32_t replica_count = 0;
+  IngestRecord ingest;
+  IngestProvenance provenance;
+  RecordSummary summary;
+  std::vector<DatasetGroup> groups;
+  SinceVersion<6> since_version_6;
+  std::optional<SortKey> sort_key;    // Of a dataset that this ingest creates.
+  std::optional<ReplaceGroups> undo;  // Of the ingest that this one replaces.
 };
 struct DropDataset {
   std::string dataset;
@@ -174,12 +177,18 @@ struct SetSortKey {
   std::string dataset;
   SortKey sort_key;
 };
+struct AddColumn {
+  static constexpr FeatureVersion kSinceVersion = 6;
+  std::string dataset;
+  Column column;
+  std::vector<Word> default_value;
+};
 
 // The order of the alternatives is part of the stored format.
 using CatalogChange =
     std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups, DropDataset,
                  PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput, StorageSettings, SetRecorders,
                  CopysetTable, RenameOutput, OperationReceipt, RegisterWorker, RemoveWorker, SetRetentionTime,
-                 StartSequence, RaiseFeatureVersion, WriteRegistry, SetSortKey>;
+                 StartSequence, RaiseFeatureVersion, WriteRegistry, SetSortKey, AddColumn>;
 
 }  // namespace tercet

@@ -26,8 +26,14 @@ void release_forgotten_shards(IngestHistory& ingests, const GroupObserver& obser
   }
 }
 
+void mark_ingests_untracked(IngestHistory& ingests) {
+  ingests.untracked_commit_time = ingests.last_commit_time;
+  ingests.untracked_ingest_count = ingests.ingest_count;
+}
+
 // Starts a partition whenever the last one holds 1/16 of the records.
-void add_summary(std::vector<SummaryPartition>& summaries, const CommitIngest& change, uint64_t sequence) {
+void add_summary(Dataset& dataset, const CommitIngest& change, uint64_t sequence) {
+  std::vector<SummaryPartition>& summaries = dataset.summaries;
   if (change.ingest.record_count == 0) return;
   uint64_t total_count = 0;
   for (const SummaryPartition& partition : summaries) total_count += partition.record_count;
@@ -35,7 +41,9 @@ void add_summary(std::vector<SummaryPartition>& summaries, const CommitIngest& c
       (summaries.back().record_count * 16 >= total_count && summaries.size() < kMaxSummaryCount)) {
     summaries.push_back({.added_sequence = sequence});
   }
-  summaries.back().summary.merge_summary(change.summary);
+  RecordSummary summary = change.summary;
+  summary.convert_to_schema(dataset.schema);
+  summaries.back().summary.merge_summary(summary);
   summaries.back().record_count += change.ingest.record_count;
 }
 
@@ -114,7 +122,7 @@ void IngestHistory::add_ingest(const IngestRecord& ingest, std::span<const Input
 }
 
 void IngestHistory::write_registry(std::span<const RegistryEntry> entries, uint64_t change_index) {
-  if (!untracked_commit_time) untracked_commit_time = last_commit_time;
+  if (!untracked_commit_time) mark_ingests_untracked(*this);
   for (const auto& [key, version] : entries)
     buffer[make_index_key(key, hash_seed)] = {change_index, RegistryValue{version}};
 }
@@ -151,7 +159,7 @@ void IngestHistory::flush_buffer(const FlushIngestIndex& change, const GroupObse
   }
   if (old_shard->registry_change_index >
       std::ranges::max(change.shards | std::views::transform(&IndexShard::registry_change_index)))
-    untracked_commit_time = last_commit_time;  // The shard was lost.
+    mark_ingests_untracked(*this);  // The shard was lost.
   report_shard(*old_shard, false, observer);
   for (const IndexShard& shard : change.shards) report_shard(shard, true, observer);
   shards.insert_range(shards.erase(old_shard), change.shards);
@@ -198,8 +206,14 @@ bool Dataset::is_readable(uint64_t sequence) const {
 }
 
 DatasetSnapshot Dataset::make_snapshot(uint64_t sequence) const {
-  DatasetSnapshot snapshot{.schema = schema, .sequence = sequence, .watermark = get_watermark(sequence)};
+  const auto later_column_count = column_sequences.end() - std::ranges::upper_bound(column_sequences, sequence);
+  const size_t column_count = schema.columns.size() - later_column_count;
+  DatasetSnapshot snapshot{
+      .schema = schema.make_earlier_schema(column_count), .sequence = sequence, .watermark = get_watermark(sequence)};
   snapshot.sort_key_words = list_sort_key_words(schema, get_sort_key());
+  if (std::ranges::any_of(snapshot.sort_key_words,
+                          [&](size_t word) { return word >= snapshot.schema.get_sign_word(); }))
+    snapshot.sort_key_words.clear();
   const auto select_visible = std::views::filter(
       [&](const auto& item) { return item.added_sequence <= sequence && sequence < item.removed_sequence; });
   if (sequence >= truncation_sequence)
@@ -219,6 +233,7 @@ DatasetSnapshot Dataset::make_snapshot(uint64_t sequence) const {
     if (!group.runs.empty()) history.segment_runs[group.info.id] = group.runs;
   }
   for (const auto& partition : summaries | select_visible) snapshot.summary.merge_summary(partition.summary);
+  snapshot.summary.convert_to_schema(snapshot.schema);
   return snapshot;
 }
 
@@ -230,6 +245,7 @@ void Dataset::visit_groups(const GroupObserver& observer) const {
 
 void Dataset::commit_ingest(const CommitIngest& change, const HistoryPosition& position, int64_t time,
                             const StorageSettings& settings, const GroupObserver& observer) {
+  if (change.undo) replace_groups(*change.undo, position, observer);
   IngestRecord ingest = change.ingest;
   ingest.sequence = position.sequence;
   if (const auto& entries = change.provenance.registry_entries) ingests.write_registry(*entries, position.index);
@@ -242,7 +258,7 @@ void Dataset::commit_ingest(const CommitIngest& change, const HistoryPosition& p
   std::vector<DatasetGroup> added = change.groups;
   for (DatasetGroup& group : added) group.ingest_sequences = {.first = position.sequence, .last = position.sequence};
   add_groups(*this, std::move(added), position.sequence, observer);
-  add_summary(summaries, change, position.sequence);
+  add_summary(*this, change, position.sequence);
 }
 
 void Dataset::replace_groups(const ReplaceGroups& change, const HistoryPosition& position,
@@ -256,16 +272,25 @@ void Dataset::replace_groups(const ReplaceGroups& change, const HistoryPosition&
   remove_groups(*this, position.sequence, [&](GroupId id) { return std::ranges::binary_search(removed, id); });
   removal_log.add_change(schema, change, position.sequence, std::span(removed_groups).subspan(earlier_count));
   add_groups(*this, change.added, position.sequence, observer);
-  if (change.watermark != 0 || change.undone_ingest || change.netted_sequence != 0) {
+  if (change.watermark != 0 || change.undone_ingest || change.netted_sequence != 0 || change.filtered_sequence) {
     last_deletion_sequence = position.sequence;
   }
   if (change.undone_ingest) {
     ingests.mark_undone(*change.undone_ingest, position.index);
     undo_timezone(*this, std::get<IngestRecord>(change.undone_ingest->second.content).sequence);
   }
+  filtered_sequence = std::max(filtered_sequence, change.filtered_sequence.value_or(0));
   netted_sequence = std::max(netted_sequence, change.netted_sequence);
   if (!change.netting_job_id.empty()) netting_job_id = change.netting_job_id;
   if (change.watermark != 0) apply_watermark(*this, change, position.sequence);
+}
+
+void Dataset::add_column(const AddColumn& change, uint64_t sequence) {
+  sort_key = get_sort_key();  // The new schema can have another default.
+  schema.columns.push_back(change.column);
+  schema.default_values.push_back(change.default_value);
+  column_sequences.push_back(sequence);
+  for (SummaryPartition& partition : summaries) partition.summary.convert_to_schema(schema);
 }
 
 void Dataset::record_truncation(uint64_t sequence, Word watermark) {

@@ -40,6 +40,7 @@ struct IngestHistory {
   SinceVersion<6> since_version_6;
   // The `last_commit_time` when the file registry began or lost entries: it may lack the files of ingests up to then.
   std::optional<int64_t> untracked_commit_time;
+  uint64_t untracked_ingest_count = UINT64_MAX;  // The `ingest_count` at that time.
 
   void add_ingest(const IngestRecord& ingest, std::span<const InputFileDigest> files, uint64_t change_index,
                   int64_t time, const StorageSettings& settings);
@@ -100,7 +101,9 @@ struct Dataset {
 
   SinceVersion<6> since_version_6;
   RemovalLog removal_log;
-  std::optional<SortKey> sort_key;  // Absent for the schema's default.
+  std::optional<SortKey> sort_key;         // Absent for the schema's default.
+  uint64_t filtered_sequence = 0;          // A filter may have deleted records of the ingests up to this sequence.
+  std::vector<uint64_t> column_sequences;  // At which each of the schema's added columns was added.
 
   SortKey get_sort_key() const { return sort_key ? *sort_key : get_default_sort_key(schema); }
   Word get_watermark(uint64_t sequence = kNeverRemoved) const;
@@ -114,6 +117,7 @@ struct Dataset {
   void commit_ingest(const CommitIngest& change, const HistoryPosition& position, int64_t time,
                      const StorageSettings& settings, const GroupObserver& observer);
   void replace_groups(const ReplaceGroups& change, const HistoryPosition& position, const GroupObserver& observer);
+  void add_column(const AddColumn& change, uint64_t sequence);
   // Notes that the change with `sequence` discarded records below `watermark`, unless that is 0.
   void record_truncation(uint64_t sequence, Word watermark);
   void drop_groups(uint64_t sequence);

@@ -91,6 +91,10 @@ struct ChangeApplier {
 
   void operator()(const SetSortKey& change) const { get_dataset(change.dataset).sort_key = change.sort_key; }
 
+  void operator()(const AddColumn& change) const {
+    get_dataset(change.dataset).add_column(change, ++catalog.position.sequence);
+  }
+
   void operator()(const CommitOutput& change) const {
     catalog.outputs[change.output_id] = change.parts;
     for (const PlacedFile& part : change.parts) observer(make_single_segment_group(part.info), part.placement);

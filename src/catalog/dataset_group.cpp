@@ -37,12 +37,27 @@ void save(MessageWriter& writer, const std::vector<DatasetGroup>& groups) { save
 
 void load(MessageReader& reader, std::vector<DatasetGroup>& groups) { load_packed_list(reader, groups); }
 
+void save(MessageWriter& writer, const std::shared_ptr<const RecordFilter>& filter) {
+  writer(filter ? std::optional(*filter) : std::nullopt);
+}
+
+void load(MessageReader& reader, std::shared_ptr<const RecordFilter>& filter) {
+  std::optional<RecordFilter> value;
+  reader(value);
+  filter = value ? std::make_shared<const RecordFilter>(std::move(*value)) : nullptr;
+}
+
 bool DeletionRule::may_delete_rows(const GroupMember& member) const {
+  if (filter) return match_counts.value().contains(member.info.id);
   return (!watermark || member.time_bounds.minimum < *watermark) &&
          std::ranges::any_of(member.runs, [&](const RowRun& run) { return sequences.has_sequence(run.sequence); });
 }
 
 bool DeletionRule::may_delete_rows(const DatasetGroup& group) const {
+  if (filter) {
+    const WordBounds& times = group.info.time_bounds;
+    return std::max(times.minimum, filter->time_bounds.minimum) <= std::min(times.maximum, filter->time_bounds.maximum);
+  }
   if (watermark && group.info.time_bounds.minimum >= *watermark) return false;
   const SequenceRange& own = group.ingest_sequences;
   if (std::max(own.first, sequences.first) > std::min(own.last, sequences.last)) return false;
@@ -50,12 +65,13 @@ bool DeletionRule::may_delete_rows(const DatasetGroup& group) const {
 }
 
 bool DeletionRule::deletes_all_rows(const GroupMember& member) const {
+  if (filter) return may_delete_rows(member) && match_counts.value().at(member.info.id) == member.info.record_count;
   return (!watermark || member.time_bounds.maximum < *watermark) &&
          std::ranges::all_of(member.runs, [&](const RowRun& run) { return sequences.has_sequence(run.sequence); });
 }
 
 bool DeletionRule::deletes_all_rows(const DatasetGroup& group) const {
-  return (!watermark || group.info.time_bounds.maximum < *watermark) &&
+  return !filter && (!watermark || group.info.time_bounds.maximum < *watermark) &&
          sequences.has_sequence(group.ingest_sequences.first) && sequences.has_sequence(group.ingest_sequences.last);
 }
 

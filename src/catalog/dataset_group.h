@@ -44,11 +44,26 @@ DatasetGroup summarize_members(GroupId id, std::span<const GroupMember> members)
 void save(MessageWriter& writer, const std::vector<DatasetGroup>& groups);
 void load(MessageReader& reader, std::vector<DatasetGroup>& groups);
 
+struct RecordFilter {
+  Schema schema;
+  std::string where;
+  WordBounds time_bounds;  // Of the records that `where` can select.
+};
+
+// The steps of a deletion share one filter.
+void save(MessageWriter& writer, const std::shared_ptr<const RecordFilter>& filter);
+void load(MessageReader& reader, std::shared_ptr<const RecordFilter>& filter);
+
+using MatchCounts = std::map<SegmentId, uint64_t>;  // The rows that a filter selects, of each segment that has any.
+
 // Deletes the rows of the ingests in `sequences`; with a `watermark`, only those whose time is below it. The default
 // deletes nothing.
 struct DeletionRule {
   SequenceRange sequences;
   std::optional<Word> watermark;
+  // If set, only its rows are deleted. `sequences` is then kAllSequences, and there is no watermark.
+  std::shared_ptr<const RecordFilter> filter;
+  std::optional<MatchCounts> match_counts;  // Of `filter`, in a rule for one group whose rows a worker has read.
 
   // The methods below judge by bounds: may_delete_rows has false positives, and deletes_all_rows false negatives.
   bool may_delete_rows(const GroupMember& member) const;

@@ -118,6 +118,7 @@ struct RewriteTask {
   uint32_t retry_count = 0;          // Each retry waits longer for the peer, which may be slow rather than paused.
   bool is_inverted = false;          // The segment gets the rows that `rule` deletes instead.
   bool has_found_full_disk = false;  // An earlier attempt has.
+  std::vector<Word> default_words;   // Of the schema.
 };
 
 // Makes the group `id` from the members of the worker's own `sources` that `rule` leaves whole. It copies no data, and
@@ -132,7 +133,13 @@ struct AssembleTask {
   bool is_inverted = false;  // The group gets the members that `rule` deletes whole instead.
 };
 
-using StorageTask = std::variant<CopyTask, VerifyTask, RewriteTask, AssembleTask>;
+// Counts the rows that the filter of `rule` selects in the worker's own `source`.
+struct MatchTask {
+  DatasetGroup source;
+  DeletionRule rule;
+};
+
+using StorageTask = std::variant<CopyTask, VerifyTask, RewriteTask, AssembleTask, MatchTask>;
 
 struct StorageTaskResult {
   uint64_t task_id = 0;
@@ -147,6 +154,7 @@ struct StorageTaskResult {
   bool is_source_unchanged = false;             // The rule deletes nothing from the only source, so no group was made.
   uint64_t last_deleted_sequence = 0;           // Of the latest ingest that lost a row.
   ErrorCode error_code = ErrorCode::kInternal;  // Of `error`.
+  MatchCounts match_counts;                     // Of a MatchTask.
 };
 
 // A worker runs one task at a time, so a task that this request does not report was lost.

@@ -17,6 +17,7 @@ using RegistryKey = std::array<uint64_t, 2>;  // A hash.
 
 // A file as it was when its records were stored. The checksums are those of compute_ingest_checksum.
 struct FileVersion {
+  uint32_t added_column_count = 0;  // Of the schema that the checksums cover.
   uint64_t record_count = 0;
   uint64_t checksum = 0;
   uint64_t first_record_checksum = 0;

@@ -39,11 +39,20 @@ struct RegistryGuard {
   std::vector<RegistryKey> keys;
 };
 
+// The checksums of an input without some of the columns that were added to its dataset.
+struct EarlierChecksums {
+  uint64_t input_checksum = 0;
+  uint64_t legacy_input_checksum = 0;
+  std::vector<InputFileDigest> files;
+};
+
 // What the leader needs to tell a new ingest from a repeated one.
 struct CommitConditions {
   RegistryGuard guard;                    // If it is stale, nothing is committed.
   bool skips_stored_files = false;        // The client has omitted the records that the registry shows as stored.
   int64_t modification_time = INT64_MAX;  // The latest of the files, in Unix milliseconds.
+  std::string replaced_ingest_id;         // If not empty, the commit also undoes this ingest.
+  std::vector<EarlierChecksums> earlier_checksums;  // One for each earlier schema.
 };
 
 // What an ingest takes from its dataset unless the user overrides it.

@@ -1,4 +1,4 @@
-// tercet dataset list|describe|undo|expire|compact|set-sort-key|drop, and tercet storage status|configure.
+// tercet dataset and tercet storage.
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/join.hpp>
@@ -20,6 +20,7 @@ struct DatasetArguments {
   std::string name;
   std::string batch_id;
   std::string time;
+  std::string where;
   bool is_future_allowed = false;
   bool is_emptying_allowed = false;
   bool is_net = false;
@@ -134,6 +135,12 @@ void expire_records(CommandContext& context, const DatasetArguments& arguments) 
                  {"allow_empty", arguments.is_emptying_allowed}});
 }
 
+void delete_records(CommandContext& context, const DatasetArguments& arguments) {
+  const Json body = {{"where", arguments.where}};
+  check_input(!has_invalid_utf8(body), "--where is not valid UTF-8");
+  run_operation(context, arguments.name, "delete", body);
+}
+
 void drop_dataset(CommandContext& context, const DatasetArguments& arguments) {
   run_operation(context, arguments.name, "drop", Json::object());
 }
@@ -194,6 +201,9 @@ void add_dataset_commands(CLI::App& app, CommandContext& context) {
       ->required();
   expire->add_flag("--allow-future", arguments->is_future_allowed, "Accept a time that has not passed");
   expire->add_flag("--allow-empty", arguments->is_emptying_allowed, "Accept a time that removes every record");
+  add_command("delete", "Remove the records and retractions that match a filter", delete_records)
+      ->add_option("--where", arguments->where, "The filter, as in a job")
+      ->required();
   add_command("compact", "Merge small segments now", compact_dataset)
       ->add_flag("--net", arguments->is_net,
                  "Cancel retractions against equal records instead; this ends undo for earlier batches");

@@ -11,6 +11,8 @@ ReadRegistryRequest::Response RegistryView::read_registry(const ReadRegistryRequ
   if (!position_) position_ = response.position;
   untracked_commit_time_ = response.untracked_commit_time;
   has_forgotten_ingests_ = response.has_forgotten_ingests;
+  for (auto& [key, match] : response.matches)
+    match.is_undone |= !replaced_id_.empty() && match.version && match.version->ingest_id == replaced_id_;
   return response;
 }
 
@@ -52,7 +54,8 @@ const UntrackedFiles& RegistryView::fetch_untracked_files() {
   UntrackedFiles& untracked_files = untracked_files_.emplace();
   for (const IngestedFile& file : files) {
     if (const auto ingest = are_undone.find(file.ingest_id); ingest != are_undone.end())
-      untracked_files.insert({{file.digest.record_count, file.digest.checksum}, {file, ingest->second}});
+      untracked_files.insert(
+          {{file.digest.record_count, file.digest.checksum}, {file, ingest->second || file.ingest_id == replaced_id_}});
   }
   return untracked_files;
 }

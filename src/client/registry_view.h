@@ -14,7 +14,9 @@ using UntrackedFiles = std::multimap<std::pair<uint64_t, uint64_t>, UntrackedFil
 // The entries that a client has read of a dataset's file registry.
 class RegistryView {
  public:
-  RegistryView(ClusterClient& cluster, std::string dataset) : cluster_(cluster), dataset_(std::move(dataset)) {}
+  // The ingest `replaced_id`, unless that is empty, appears as undone.
+  RegistryView(ClusterClient& cluster, std::string dataset, std::string replaced_id = "")
+      : cluster_(cluster), dataset_(std::move(dataset)), replaced_id_(std::move(replaced_id)) {}
 
   void fetch_entries(std::span<const RegistryKey> keys);
   // Returns null unless `key` was fetched and has an entry.
@@ -41,6 +43,7 @@ class RegistryView {
 
   ClusterClient& cluster_;
   std::string dataset_;
+  std::string replaced_id_;
   std::optional<RegistryPosition> position_;  // Of the first response.
   std::map<RegistryKey, RegistryMatch> matches_;
   std::map<RegistryKey, RegistryMatch> assumed_matches_;

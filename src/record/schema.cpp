@@ -73,6 +73,24 @@ std::string format_column_type(ColumnType type) {
   return size > 0 ? std::string(name) : format_text("{}({})", name, type.length);
 }
 
+const std::vector<Word>* Schema::find_default_value(size_t column_index) const {
+  const size_t original_count = get_original_column_count();
+  return column_index < original_count ? nullptr : &default_values.at(column_index - original_count);
+}
+
+std::vector<Word> Schema::list_default_words() const {
+  std::vector<Word> words;
+  for (const std::vector<Word>& value : default_values) words.append_range(value);
+  return words;
+}
+
+Schema Schema::make_earlier_schema(size_t column_count) const {
+  Schema schema = *this;
+  schema.columns.resize(column_count);
+  schema.default_values.resize(column_count - get_original_column_count());
+  return schema;
+}
+
 size_t Schema::get_first_word(size_t column_index) const {
   size_t word = 0;
   for (size_t index = 0; index < column_index; ++index) word += columns[index].type.get_word_count();

@@ -16,6 +16,7 @@
 #include <optional>
 #include <string>
 
+#include "base/feature_version.h"
 #include "base/json.h"
 #include "base/types.h"
 
@@ -69,7 +70,16 @@ inline constexpr size_t kMaxRecordWordCount = kMaxRecordBytesWithLengths / sizeo
 
 struct Schema {
   std::vector<Column> columns;
+  SinceVersion<6> since_version_6;
+  // For each of the last columns that was added to a dataset, the words of its value in the records that lack it.
+  std::vector<std::vector<Word>> default_values;
 
+  size_t get_original_column_count() const { return columns.size() - default_values.size(); }
+  // Returns null unless `column_index` was added.
+  const std::vector<Word>* find_default_value(size_t column_index) const;
+  std::vector<Word> list_default_words() const;
+  // Returns the schema as it was when it had `column_count` columns.
+  Schema make_earlier_schema(size_t column_count) const;
   // Includes the sign word.
   size_t get_word_count() const { return get_sign_word() + 1; }
   size_t get_sign_word() const { return get_first_word(columns.size()); }
@@ -83,7 +93,7 @@ struct Schema {
   std::optional<size_t> find_column(std::string_view name) const;
   // Throws kInvalidInput, listing the columns, if `name` is absent.
   size_t get_column_index(std::string_view name) const;
-  bool operator==(const Schema&) const = default;
+  bool operator==(const Schema& other) const { return columns == other.columns; }
 };
 
 // Returns the schema named "flow" or "edge".

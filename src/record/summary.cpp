@@ -116,6 +116,21 @@ void RecordSummary::merge_summary(const RecordSummary& other) {
   merge_registers(pair_registers, other.pair_registers);
 }
 
+void RecordSummary::convert_to_schema(const Schema& schema) {
+  const size_t word_count = schema.get_word_count();
+  if (bounds.empty() || bounds.size() == word_count) return;
+  const WordBounds sign_bounds = bounds.back();
+  bounds.resize(std::min(bounds.size(), word_count) - 1);
+  column_registers.resize(schema.columns.size());
+  for (size_t column = schema.get_original_column_count(); column < schema.columns.size(); ++column) {
+    if (schema.get_first_word(column) < bounds.size()) continue;
+    for (const Word word : *schema.find_default_value(column)) bounds.push_back({word, word});
+    if (has_registers(schema.columns[column].type))
+      update_registers(column_registers[column], 1, [&](size_t /*row*/) { return bounds.back().minimum; });
+  }
+  bounds.push_back(sign_bounds);
+}
+
 double RecordSummary::estimate_value_count(std::span<const size_t> column_indexes) const {
   Bytes registers;
   for (const size_t column : column_indexes) {

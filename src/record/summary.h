@@ -15,6 +15,8 @@ struct RecordSummary {
 
   void add_block(const Schema& schema, BlockView& block);
   void merge_summary(const RecordSummary& other);
+  // For the summary of an earlier or later schema of the same dataset: adds the defaults, or removes the later columns.
+  void convert_to_schema(const Schema& schema);
   // Estimates the number of distinct values in the union of `column_indexes`, which have one type. The standard
   // error is about 5%. Returns infinity for a column without registers.
   double estimate_value_count(std::span<const size_t> column_indexes) const;

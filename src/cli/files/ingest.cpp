@@ -200,6 +200,9 @@ void add_ingest_command(CLI::App& app, CommandContext& context) {
                      "Makes a repeat of this batch store nothing; by default, generated");
   command.add_flag("--skip-stored", arguments->skips_stored_files,
                    "Store only the files that are not stored yet, and the new rows of those that have grown");
+  command.add_option("--replace", arguments->replaced_id, "Remove the records of this batch in the same commit")
+      ->type_name("BATCH_ID")
+      ->excludes("--skip-stored");
   command.add_flag("--retract", arguments->input.is_retraction, "Negate the sign of every record");
   command.add_option("--replicas", arguments->replica_count, "Copies of each segment, at least 2");
   add_sort_key_option(command, "--sort-key", arguments->sort_key,

@@ -93,7 +93,8 @@ class IngestAttempt {
   }
 
   std::optional<IngestReceipt> commit_files(IngestSession& session) {
-    CommitConditions conditions{.skips_stored_files = request_.skips_stored_files};
+    CommitConditions conditions{.skips_stored_files = request_.skips_stored_files,
+                                .replaced_ingest_id = request_.replaced_id};
     conditions.modification_time =
         std::ranges::max(selection_.files | std::views::transform([](const TrackedFile& file) {
                            return file.status ? file.status->modification_time : INT64_MAX;
@@ -106,7 +107,7 @@ class IngestAttempt {
     if (!has_batch_id()) check_files_differ(selection_.files);
     // The input may include a pipe, so only the check is repeated. Each repetition follows another ingest's commit.
     while (true) {
-      RegistryView registry(cluster_, request_.dataset);
+      RegistryView registry(cluster_, request_.dataset, request_.replaced_id);
       if (stores_whole_files()) {
         mark_grown_files(selection_.files, registry);
       } else {

@@ -8,7 +8,8 @@ namespace tercet {
 
 struct IngestRequest {
   std::string dataset;
-  std::string batch_id;  // Generated if empty.
+  std::string batch_id;     // Generated if empty.
+  std::string replaced_id;  // Of the ingest to undo, if not empty.
   std::optional<uint32_t> replica_count;
   size_t thread_count = 1;
   bool skips_stored_files = false;

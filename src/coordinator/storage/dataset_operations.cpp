@@ -9,6 +9,8 @@
 #include "base/parallel.h"
 #include "coordinator/storage/net_sort.h"
 #include "coordinator/storage/row_separation.h"
+#include "record/filter_bounds.h"
+#include "record/filter_graph.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -93,12 +95,16 @@ Json DatasetOperations::commit_change(const OperationScope& scope, ReplaceGroups
   return record_change(scope, old_record_count - dataset.totals.record_count);
 }
 
-// Ingest continues during a rewrite. Ingests with rows below a new watermark wait only from the second pass on.
+// Ingest continues during a rewrite. Ingests with rows below a new watermark wait only from the second pass on. Any
+// ingest can match a filter, so all wait, from the third pass on.
 bool DatasetOperations::try_delete_rows(const OperationScope& scope, const DeletionRule& rule, GroupRewriter& rewriter,
                                         bool stops_on_full_disks) {
-  const boost::scope::scope_exit cleanup([&] { pending_watermarks_.erase(scope.dataset); });
+  const boost::scope::scope_exit cleanup([&] {
+    pending_watermarks_.erase(scope.dataset);
+    suspended_datasets_.erase(scope.dataset);
+  });
   GroupSet examined;
-  while (true) {
+  for (size_t pass_index = 0;; ++pass_index) {
     for (const DatasetGroup& group : get_dataset(scope).groups) {
       if (rule.may_delete_rows(group) && examined.insert(group.info.id).second) rewriter.delete_rows(group, rule);
     }
@@ -108,6 +114,7 @@ bool DatasetOperations::try_delete_rows(const OperationScope& scope, const Delet
       if (stops_on_full_disks && rewriter.is_out_of_space()) return false;
     }
     if (rule.watermark && rule.sequences.last > sequence) pending_watermarks_[scope.dataset] = *rule.watermark;
+    if (rule.filter && pass_index > 0) suspended_datasets_.insert(scope.dataset);
   }
 }
 
@@ -149,19 +156,66 @@ Json DatasetOperations::set_sort_key(const OperationScope& scope, std::span<cons
 
 Json DatasetOperations::undo_ingest(const OperationScope& scope, const std::string& ingest_id) {
   const std::optional<IndexEntry> entry = IngestLookup(index_, scope.lock, scope.dataset).find_ingest(ingest_id);
-  const Dataset& dataset = get_dataset(scope);
   if (!entry) {
     throw_error(ErrorCode::kNotFound, "dataset \"{}\" has no batch \"{}\" within the retention limits", scope.dataset,
                 ingest_id);
   }
   const auto& ingest = std::get<IngestRecord>(entry->second.content);
   if (ingest.is_undone) return describe_no_change();
-  if (ingest.sequence <= dataset.netted_sequence) {
+  return commit_change(scope, {.dataset = scope.dataset, .undone_ingest = entry}, *prepare_undo(scope, ingest));
+}
+
+std::unique_ptr<GroupRewriter> DatasetOperations::prepare_undo(const OperationScope& scope,
+                                                               const IngestRecord& ingest) {
+  if (ingest.sequence <= get_dataset(scope).netted_sequence) {
     throw_error(ErrorCode::kConflict, "batch \"{}\" cannot be undone: dataset \"{}\" was compacted to its net records",
-                ingest_id, scope.dataset);
+                ingest.id, scope.dataset);
   }
-  const auto rewriter = delete_rows(scope, {.sequences = {.first = ingest.sequence, .last = ingest.sequence}});
-  return commit_change(scope, {.dataset = scope.dataset, .undone_ingest = entry}, *rewriter);
+  return delete_rows(scope, {.sequences = {.first = ingest.sequence, .last = ingest.sequence}});
+}
+
+Json DatasetOperations::delete_records(const OperationScope& scope, const std::string& where) {
+  check_input(std::ranges::any_of(where, [](unsigned char character) { return character > ' '; }),
+              "field \"where\" is empty; to delete every record, drop the dataset");
+  RecordFilter filter{.schema = get_dataset(scope).schema};
+  filter.where = resolve_time_literals(filter.schema, where, get_unix_milliseconds());
+  if (const std::optional<uint32_t> time_word = find_time_word(filter.schema))
+    filter.time_bounds = compute_selected_ranges(filter.schema, filter.where, *time_word).get_bounds();
+  const auto rewriter =
+      delete_rows(scope, {.sequences = kAllSequences, .filter = std::make_shared<RecordFilter>(filter)});
+  ReplaceGroups change;
+  rewriter->describe_change(change);
+  if (change.removed.empty()) return record_change(scope, 0);
+  const uint64_t filtered_sequence =
+      std::max(rewriter->get_last_deleted_sequence(), get_dataset(scope).netted_sequence);
+  return commit_change(scope, {.dataset = scope.dataset, .filtered_sequence = filtered_sequence}, *rewriter);
+}
+
+Json DatasetOperations::add_column(const OperationScope& scope, const AddColumn& change) {
+  const Dataset& dataset = get_dataset(scope);
+  const Column& column = change.column;
+  Schema schema = dataset.schema;
+  if (const std::optional<size_t> index = schema.find_column(column.name)) {
+    const std::vector<Word>* default_value = schema.find_default_value(*index);
+    check_input(schema.columns[*index] == column && default_value != nullptr && *default_value == change.default_value,
+                "dataset \"{}\" already has the column \"{}\", with another type or default", scope.dataset,
+                column.name);
+    return describe_no_change();
+  }
+  schema.columns.push_back(column);
+  parse_schema(format_schema(schema));
+  // The catalog and the member lists have the bounds of the first timestamp column.
+  check_input(
+      find_time_word(schema) == find_time_word(dataset.schema),
+      "dataset \"{}\" has no timestamp column, and cannot gain its first; add \"{}\" as i64, or ingest an export "
+      "into a new dataset with --set",
+      scope.dataset, column.name);
+  check_input(
+      is_link_log(schema) == is_link_log(dataset.schema) || dataset.get_watermark() == 0,
+      "column \"{}\" would make dataset \"{}\" a link log, but its expired records were not folded; use another name",
+      column.name, scope.dataset);
+  catalog_.append_change(change);
+  return record_change(scope, 0);
 }
 
 Json DatasetOperations::replace_ingest(const OperationScope& scope, uint64_t sequence, std::vector<DatasetGroup> groups,
@@ -230,6 +284,10 @@ Json DatasetOperations::import_net_records(const OperationScope& scope, const st
   if (output == catalog.outputs.end()) throw_error(ErrorCode::kNotFound, "job \"{}\" has no stored output", job_id);
   if (sequence < std::max({dataset.created_sequence, dataset.last_deletion_sequence, dataset.netted_sequence})) {
     throw_error(ErrorCode::kConflict, "records of dataset \"{}\" were removed after sequence={}; compact it again",
+                scope.dataset, sequence);
+  }
+  if (!dataset.column_sequences.empty() && sequence < dataset.column_sequences.back()) {
+    throw_error(ErrorCode::kConflict, "dataset \"{}\" gained a column after sequence={}; compact it again",
                 scope.dataset, sequence);
   }
   const DeletionRule rule{.sequences = {.first = 0, .last = sequence}, .watermark = watermark};

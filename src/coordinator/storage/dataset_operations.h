@@ -34,12 +34,18 @@ class DatasetOperations {
   JobGateway& get_gateway() const;
   // Returns the dataset's ingest watermark, or the higher one that an expiry is about to commit.
   Word get_pending_watermark(const std::string& dataset) const;
+  // Returns whether commits must wait, so that a deletion can finish.
+  bool are_ingests_suspended(const std::string& dataset) const { return suspended_datasets_.contains(dataset); }
   // Starts a compaction of each dataset that has changed and needs one. Called about once a second.
   void start_compactions(const DiskSpaceLedger& disk_space);
 
   // `created_sequence` identifies the dataset, so that a repeated request spares a new one of the same name.
   Json drop_dataset(const OperationScope& scope, uint64_t created_sequence);
   Json undo_ingest(const OperationScope& scope, const std::string& ingest_id);
+  // Returns a complete rewriter that removes the records of `ingest`, for the caller to commit.
+  std::unique_ptr<GroupRewriter> prepare_undo(const OperationScope& scope, const IngestRecord& ingest);
+  Json delete_records(const OperationScope& scope, const std::string& where);
+  Json add_column(const OperationScope& scope, const AddColumn& change);
   Json expire_records(const OperationScope& scope, const ExpiryRequest& request);
   // Applies to later segments, and takes no sequence.
   Json set_sort_key(const OperationScope& scope, std::span<const std::string> column_names);
@@ -86,6 +92,7 @@ class DatasetOperations {
   IngestIndex& index_;
   JobGateway* gateway_ = nullptr;
   std::map<std::string, Word> pending_watermarks_;
+  std::set<std::string> suspended_datasets_;
   std::map<std::string, CompactionState> compaction_states_;
 };
 

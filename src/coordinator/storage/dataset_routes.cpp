@@ -129,8 +129,9 @@ Json poll_request(CatalogService& catalog, OperationRunner& runner, const std::s
     }
     return action({lock, stop_token, name, request_hash}, body);
   };
-  ResultDependencies dependencies{.has_dataset_instance = !request_hash && !created_sequence,
-                                  .has_ingests = !request_hash && (verb == "compact" || verb == "replace")};
+  ResultDependencies dependencies{
+      .has_dataset_instance = !request_hash && !created_sequence,
+      .has_ingests = !request_hash && (verb == "compact" || verb == "replace" || verb == "delete")};
   // Only its uncollected result shows that a repeated removal may be meant for a dropped dataset.
   if (dependencies.has_dataset_instance && !dependencies.has_ingests) dependencies.lifetime = 24h;
   Lock lock = catalog.lock_for_serving();
@@ -195,6 +196,9 @@ void add_dataset_operations(HttpServer& server, CatalogService& catalog, Operati
     const Json& names = get_field(body, "sort_key", Json::value_t::array);
     check_input(std::ranges::all_of(names, &Json::is_string), "field \"sort_key\" must be an array of column names");
     return operations.set_sort_key(scope, names.get<std::vector<std::string>>());
+  });
+  add_operation("delete", {"where"}, [&](const OperationScope& scope, const Json& body) {
+    return operations.delete_records(scope, get_field(body, "where", Json::value_t::string));
   });
   add_operation("compact", {"net"}, [&](const OperationScope& scope, const Json& body) {
     return get_flag(body, "net") ? operations.net_records(scope) : operations.compact_groups(scope);

@@ -35,7 +35,8 @@ GroupRewriter::GroupRewriter(const RewriteServices& services, Lock& lock, std::s
       stop_token_(std::move(stop_token)),
       word_count_(dataset.schema.get_word_count()),
       time_word_(find_time_word(dataset.schema).value_or(0)),
-      layout_(choose_segment_layout(dataset.schema, list_sort_key_words(dataset.schema, dataset.get_sort_key()))) {
+      layout_(choose_segment_layout(dataset.schema, list_sort_key_words(dataset.schema, dataset.get_sort_key()))),
+      default_words_(dataset.schema.list_default_words()) {
   services_.placement.refresh_copysets();
 }
 
@@ -57,6 +58,8 @@ void GroupRewriter::delete_rows(const DatasetGroup& group, const DeletionRule& r
   if (rule.deletes_all_rows(group)) {
     deleted_groups_.push_back(id);
     last_deleted_sequence_ = std::max(last_deleted_sequence_, group.ingest_sequences.last);
+  } else if (rule.filter && !rule.match_counts) {
+    steps_.push_back({.task = MatchTask{.source = group, .rule = rule}});
   } else if (group.info.is_single_segment()) {
     queue_rewrite({{.group = id, .member = group.get_single_member()}}, rule, get_current_placement(group), {id});
   } else {
@@ -67,12 +70,15 @@ void GroupRewriter::delete_rows(const DatasetGroup& group, const DeletionRule& r
 }
 
 void GroupRewriter::invert_last_step() {
-  std::visit([](auto& task) { task.is_inverted = true; }, steps_.back().task);
+  auto* rewrite = std::get_if<RewriteTask>(&steps_.back().task);
+  (rewrite != nullptr ? rewrite->is_inverted : std::get<AssembleTask>(steps_.back().task).is_inverted) = true;
 }
 
 void GroupRewriter::separate_rows(const DatasetGroup& group, const DeletionRule& rule) {
   if (rule.deletes_all_rows(group)) return;
   delete_rows(group, rule);
+  steps_.back().keeps_matches = std::holds_alternative<MatchTask>(steps_.back().task);
+  if (steps_.back().keeps_matches) return;
   // Only the first step replaces the group, which stays if it has no row to delete.
   steps_.push_back({.task = steps_.back().task, .placement = steps_.back().placement});
   invert_last_step();
@@ -149,6 +155,7 @@ void GroupRewriter::start_attempts(Step& step, RewriteTask task) {
   }
   const std::optional<WorkerId> writer = choose_writer(step, task.inputs.front().holders);
   if (!writer) return;
+  task.default_words = default_words_;
   task.retry_count = step.start_count;
   task.has_found_full_disk = step.has_found_full_disk;
   task.placement = {upload_->allocate_id(),
@@ -175,6 +182,14 @@ void GroupRewriter::start_attempts(Step& step, AssembleTask task) {
   for (const WorkerId holder : source_counts | std::views::keys) {
     step.attempts.push_back(services_.dispatcher.queue_attempt(holder, task));
   }
+}
+
+void GroupRewriter::start_attempts(Step& step, MatchTask task) {
+  const GroupId id = task.source.info.id;
+  const WorkerList holders = list_up_holders(id);
+  if (holders.empty()) return;
+  const WorkerId holder = holders[(mix_bits(id) + step.start_count) % holders.size()];
+  step.attempts = {services_.dispatcher.queue_attempt(holder, std::move(task))};
 }
 
 void GroupRewriter::collect_attempts(Step& step) {
@@ -214,9 +229,15 @@ void GroupRewriter::finish_step(Step& step, const StorageTaskResult& result, std
   last_deleted_sequence_ = std::max(last_deleted_sequence_, result.last_deleted_sequence);
   progress_time_ = Clock::now();
   if (result.is_source_unchanged) step.replaced.clear();
+  if (!result.match_counts.empty()) {
+    auto [source, rule] = std::get<MatchTask>(step.task);
+    rule.match_counts = result.match_counts;
+    step.keeps_matches ? separate_rows(source, rule) : delete_rows(source, rule);
+  }
   for (const GroupMember& member : result.split_members) {
     const auto& assembly = std::get<AssembleTask>(step.task);
-    queue_rewrite({{.group = assembly.sources.front().info.id, .member = member}}, assembly.rule, step.placement, {});
+    const DeletionRule rule{assembly.rule.sequences, assembly.rule.watermark, assembly.rule.filter};
+    queue_rewrite({{.group = assembly.sources.front().info.id, .member = member}}, rule, step.placement, {});
     if (assembly.is_inverted) invert_last_step();
   }
 }

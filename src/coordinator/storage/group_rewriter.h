@@ -55,11 +55,12 @@ class GroupRewriter {
   enum class StepState : uint8_t { kWaiting, kRunning, kFinished };
 
   struct Step {
-    std::variant<RewriteTask, AssembleTask> task;
+    std::variant<RewriteTask, AssembleTask, MatchTask> task;
     GroupPlacement placement;
     std::vector<GroupId> replaced;
     StepState state = StepState::kWaiting;
     uint32_t start_count = 0;
+    bool keeps_matches = false;  // Of a MatchTask: the matching rows are then separated, not deleted.
     bool was_finished = false;
     bool has_found_full_disk = false;
     std::vector<std::shared_ptr<const StorageAttempt>> attempts;  // An assembly has one on each replica.
@@ -75,6 +76,7 @@ class GroupRewriter {
   std::optional<WorkerId> choose_writer(const Step& step, std::span<const WorkerId> holders);
   void start_attempts(Step& step, RewriteTask task);
   void start_attempts(Step& step, AssembleTask task);
+  void start_attempts(Step& step, MatchTask task);
   void collect_attempts(Step& step);
   void finish_step(Step& step, const StorageTaskResult& result, std::span<const ReplicaReceipt> receipts);
   // Returns whether the step's output is durable, and repeats the step if it is unlikely to become so.
@@ -88,6 +90,7 @@ class GroupRewriter {
   uint32_t word_count_;
   uint32_t time_word_;
   SegmentLayout layout_;
+  std::vector<Word> default_words_;
   std::optional<LeaderUpload> upload_;
   std::list<Step> steps_;
   std::vector<GroupId> deleted_groups_;

@@ -368,6 +368,7 @@ std::optional<IndexEntry> IngestLookup::find_ingest(const std::string& id) {
 bool IngestLookup::is_file_removed(const IndexEntry& entry) {
   const auto* file = std::get_if<IngestedFile>(&entry.second.content);
   if (file == nullptr) return false;
+  if (file->ingest_id == replaced_id_) return true;
   const std::optional<IndexEntry> ingest = find_ingest(file->ingest_id);
   return !ingest || ingest->first.ordinal != entry.first.ordinal ||
          std::get<IngestRecord>(ingest->second.content).is_undone;

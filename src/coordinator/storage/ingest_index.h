@@ -50,8 +50,8 @@ struct RepeatedFile {
 // kUnavailable if no replica answers.
 class IngestLookup {
  public:
-  IngestLookup(IngestIndex& index, Lock& lock, std::string dataset)
-      : index_(index), lock_(lock), dataset_(std::move(dataset)) {}
+  IngestLookup(IngestIndex& index, Lock& lock, std::string dataset, std::string replaced_id = "")
+      : index_(index), lock_(lock), dataset_(std::move(dataset)), replaced_id_(std::move(replaced_id)) {}
 
   // Returns the entry, whose content is an IngestRecord, of the remembered ingest `id`.
   std::optional<IndexEntry> find_ingest(const std::string& id);
@@ -81,6 +81,7 @@ class IngestLookup {
   IngestIndex& index_;
   Lock& lock_;
   std::string dataset_;
+  std::string replaced_id_;  // The files of this ingest count as removed.
   size_t source_offset_ = 0;
   Clock::duration source_duration_{};  // Of the reads with this `source_offset_`.
   std::set<uint64_t> expected_hashes_;

@@ -109,6 +109,33 @@ void check_repeat(const CommitUploadRequest& request, const IngestRecord& ingest
               "batch \"{}\" was undone; use another batch ID to ingest its records again", ingest.id);
 }
 
+void check_restoration(const Dataset& dataset, const CommitUploadRequest& request, const IngestRecord& ingest) {
+  const bool has_same_schema =
+      ingest.input_checksum == request.input_checksum || ingest.input_checksum == request.legacy_input_checksum;
+  if (has_same_schema && ingest.sequence > dataset.filtered_sequence) return;
+  throw_error(
+      ErrorCode::kConflict,
+      "no worker that is up holds some records of batch \"{0}\", and a repeat cannot restore them after `dataset {1}`; "
+      "start the workers that are down, or to store all its rows again, pass a new --batch-id and --replace \"{0}\"",
+      ingest.id, has_same_schema ? "delete" : "add-column");
+}
+
+void check_replacement(const CommitUploadRequest& request, bool is_committed, const IngestRecord* replaced) {
+  const std::string& id = request.conditions.replaced_ingest_id;
+  const bool is_live = replaced != nullptr && !replaced->is_undone;
+  check_input(!is_committed || !is_live,
+              "batch ID \"{}\" was already used without --replace \"{}\"; use a new --batch-id",
+              request.ingest.ingest_id, id);
+  if (is_committed) return;
+  check_input(replaced != nullptr,
+              "--replace: dataset \"{}\" has no batch \"{}\" within the retention limits, so nothing is stored",
+              request.ingest.dataset, id);
+  check_input(is_live,
+              "--replace: batch \"{}\" was already undone or replaced, so nothing is stored; name the batch that "
+              "replaced it, or omit --replace",
+              id);
+}
+
 void refuse_duplicate_file(const RepeatedFile& repeat) {
   const auto& [file, earlier_file] = repeat;
   const std::string path = parse_digest_name(file.name).path;

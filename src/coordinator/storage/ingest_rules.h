@@ -17,6 +17,10 @@ void check_digests_complete(const Dataset& dataset, const CommitUploadRequest& r
 void check_exporter_names(const Dataset& dataset, const IngestProvenance& provenance);
 // Requires that `request` repeats the records of `ingest`, which has the same ID, and that it was not undone.
 void check_repeat(const CommitUploadRequest& request, const IngestRecord& ingest);
+// Requires that the repeat `request` has exactly the records that `dataset` had of `ingest`.
+void check_restoration(const Dataset& dataset, const CommitUploadRequest& request, const IngestRecord& ingest);
+// `replaced` is the ingest that `request` replaces, or null if that is unknown.
+void check_replacement(const CommitUploadRequest& request, bool is_committed, const IngestRecord* replaced);
 [[noreturn]] void refuse_duplicate_file(const RepeatedFile& repeat);
 
 }  // namespace tercet

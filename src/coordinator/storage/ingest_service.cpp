@@ -212,15 +212,20 @@ void IngestService::check_upload_open(const CommitUploadRequest& request) const 
 
 IngestService::CommitState IngestService::check_commit(IngestLookup& lookup, const CommitUploadRequest& request) {
   const bool refuses_duplicates = !request.ingest.has_explicit_id && !request.conditions.skips_stored_files;
+  const std::string& replaced_id = request.conditions.replaced_ingest_id;
   CommitState state;
   std::optional<RepeatedFile> duplicate;
   lookup.run_atomically([&] {
     state = {.entry = lookup.find_ingest(request.ingest.ingest_id)};
+    if (!replaced_id.empty()) state.replaced_entry = lookup.find_ingest(replaced_id);
     if (state.entry) return;
     state.is_stale = lookup.is_guard_stale(request.conditions.guard);
     if (refuses_duplicates) duplicate = lookup.find_repeated_file(request.provenance.files);
   });
   const Dataset* dataset = find_dataset(request.ingest);
+  if (!replaced_id.empty())
+    check_replacement(request, state.entry.has_value(),
+                      state.replaced_entry ? &get_ingest(*state.replaced_entry) : nullptr);
   if (state.entry) return state;
   if (duplicate) refuse_duplicate_file(*duplicate);
   if (dataset != nullptr) {
@@ -299,22 +304,31 @@ void IngestService::append_ingest(CommitIngest change, const CommitConditions& c
   open_spare_upload();
 }
 
-// For an ingest that was uploaded while the dataset's watermark rose.
-void IngestService::commit_unexpired_rows(const OperationScope& scope, const CommitUploadRequest& request) {
+// For an ingest that replaces another, or that was uploaded while the dataset's watermark rose.
+void IngestService::commit_with_rewrite(const OperationScope& scope, const CommitUploadRequest& request) {
   const Dataset* dataset = find_dataset(request.ingest);
   if (dataset == nullptr) return;
-  const DeletionRule rule{.sequences = kAllSequences, .watermark = dataset->get_watermark()};
+  IngestLookup lookup(index_, scope.lock, scope.dataset, request.conditions.replaced_ingest_id);
+  CommitState state = check_commit(lookup, request);
+  if (state.is_final()) return;
+  const std::unique_ptr<GroupRewriter> undo_rewriter =
+      state.replaced_entry ? operations_.prepare_undo(scope, get_ingest(*state.replaced_entry)) : nullptr;
+  const DeletionRule rule{.sequences = kAllSequences, .watermark = get_ingest_watermark(dataset)};
   CommitIngest change = describe_ingest(request, request.provenance);
   GroupRewriter rewriter(services_, scope.lock, scope.stop_token, *dataset);
   for (DatasetGroup& group : change.groups) {
     group.ingest_sequences = kAllSequences;
     if (rule.may_delete_rows(group)) rewriter.delete_rows(group, rule);
   }
-  IngestLookup lookup(index_, scope.lock, scope.dataset);
   do {
-    if (check_commit(lookup, request).is_final()) return;
-  } while (!rewriter.advance_steps());
+    state = check_commit(lookup, request);
+    if (state.is_final()) return;
+  } while (!rewriter.advance_steps() || (undo_rewriter && !undo_rewriter->advance_steps()));
   if (!are_groups_durable(request)) return;
+  if (undo_rewriter) {
+    change.undo = {.dataset = scope.dataset, .undone_ingest = state.replaced_entry};
+    undo_rewriter->describe_change(*change.undo);
+  }
   ReplaceGroups replacement;
   rewriter.describe_change(replacement);
   const GroupSet removed(replacement.removed.begin(), replacement.removed.end());
@@ -328,6 +342,7 @@ void IngestService::restore_ingest(const OperationScope& scope, const CommitUplo
       IngestLookup(index_, scope.lock, scope.dataset).find_ingest(request.ingest.ingest_id);
   if (!entry || get_ingest_health(*find_dataset(request.ingest), get_ingest(*entry)) == IngestHealth::kStored) return;
   check_repeat(request, get_ingest(*entry));
+  check_restoration(*find_dataset(request.ingest), request, get_ingest(*entry));
   operations_.replace_ingest(scope, get_ingest(*entry).sequence, describe_ingest(request, {}).groups, [&] {
     check_upload_open(request);
     if (request.watermark == get_ingest_watermark(find_dataset(request.ingest)) && are_groups_durable(request)) {
@@ -366,11 +381,12 @@ IngestService::CommitState IngestService::try_commit(Lock& lock, IngestLookup& l
     if (are_groups_durable(request)) poll_operation(&IngestService::restore_ingest);
     return {};
   }
-  if (!are_groups_durable(request)) return {};
+  if (!are_groups_durable(request) || operations_.are_ingests_suspended(name)) return {};
   const Word watermark = operations_.get_pending_watermark(name);
-  if (std::ranges::any_of(request.groups,
-                          [&](const auto& group) { return group.info.time_bounds.minimum < watermark; })) {
-    poll_operation(&IngestService::commit_unexpired_rows);
+  if (state.replaced_entry || std::ranges::any_of(request.groups, [&](const auto& group) {
+        return group.info.time_bounds.minimum < watermark;
+      })) {
+    poll_operation(&IngestService::commit_with_rewrite);
     return {};
   }
   append_ingest(describe_ingest(request, std::move(request.provenance)), request.conditions);
@@ -380,7 +396,7 @@ IngestService::CommitState IngestService::try_commit(Lock& lock, IngestLookup& l
 CommitUploadRequest::Response IngestService::commit_upload(CommitUploadRequest request) {
   validate_commit(request);
   Lock lock = catalog_.lock_for_serving();
-  IngestLookup lookup(index_, lock, request.ingest.dataset);
+  IngestLookup lookup(index_, lock, request.ingest.dataset, request.conditions.replaced_ingest_id);
   std::optional<IndexEntry> entry;
   try {
     for (const auto deadline = Clock::now() + kRequestWaitTime / 2;; catalog_.wait_for_progress(lock, 20ms)) {

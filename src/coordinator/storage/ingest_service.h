@@ -29,10 +29,11 @@ class IngestService {
     Clock::time_point progress_time;
   };
 
-  // Neither member is set while a commit is possible or pending.
+  // It is not final while a commit is possible or pending.
   struct CommitState {
     std::optional<IndexEntry> entry;  // Of the ingest with the request's ID.
     bool is_stale = false;            // There is no such ingest, and the request's guard is stale.
+    std::optional<IndexEntry> replaced_entry;
 
     bool is_final() const { return entry || is_stale; }
   };
@@ -64,7 +65,7 @@ class IngestService {
   // provenance.
   CommitState try_commit(Lock& lock, IngestLookup& lookup, CommitUploadRequest& request);
   // These two are run by the OperationRunner.
-  void commit_unexpired_rows(const OperationScope& scope, const CommitUploadRequest& request);
+  void commit_with_rewrite(const OperationScope& scope, const CommitUploadRequest& request);
   void restore_ingest(const OperationScope& scope, const CommitUploadRequest& request);
 
   RewriteServices services_;

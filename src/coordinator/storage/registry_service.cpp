@@ -50,13 +50,15 @@ ListUntrackedIngestsRequest::Response RegistryService::list_untracked_ingests(
   const Dataset* dataset = catalog_.get_catalog().find_dataset(request.dataset);
   if (dataset == nullptr) return {};
   const IngestHistory& ingests = dataset->ingests;
-  const int64_t commit_time = ingests.untracked_commit_time.value_or(ingests.last_commit_time);
+  const uint64_t untracked_count = ingests.untracked_ingest_count;
+  if (untracked_count <= ingests.forgotten_count) return {};
   ListUntrackedIngestsRequest::Response response{.next_hash =
                                                      ingests.get_shard(request.first_hash).layout.last_hash + 1};
   for (auto& [key, value] : index_.read_shard(lock, request.dataset, request.first_hash)) {
+    if (key.ordinal >= untracked_count) continue;
     if (auto* file = std::get_if<IngestedFile>(&value.content)) response.files.push_back(std::move(*file));
     const auto* ingest = std::get_if<IngestRecord>(&value.content);
-    if (ingest != nullptr && ingest->commit_time <= commit_time) response.are_undone[ingest->id] = ingest->is_undone;
+    if (ingest != nullptr) response.are_undone[ingest->id] = ingest->is_undone;
   }
   return response;
 }

@@ -81,7 +81,8 @@ void TaskDispatcher::finish_task(StorageWorker& worker, WorkerTasks& tasks, Stor
   // One bad file says nothing about the worker's other tasks.
   const bool is_worker_failure = has_failed && !has_new_suspect && verification == nullptr;
   // Only a task that used the network shows that the worker reaches its peers.
-  const bool is_local = verification != nullptr || std::holds_alternative<AssembleTask>(attempt->task);
+  const bool is_local =
+      !std::holds_alternative<CopyTask>(attempt->task) && !std::holds_alternative<RewriteTask>(attempt->task);
   if (has_failed ? is_worker_failure : !is_local) replicas_.record_task_outcome(worker, has_failed);
   if (const auto* copy = std::get_if<CopyTask>(&attempt->task)) {
     const CopyOutcome success = result.is_unfinished ? CopyOutcome::kUnfinished : CopyOutcome::kSucceeded;

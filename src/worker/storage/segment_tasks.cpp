@@ -8,6 +8,7 @@
 #include "base/failpoint.h"
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "record/filter.h"
 #include "storage/segment_builder.h"
 
 namespace tercet {
@@ -101,6 +102,19 @@ boost::scope::scope_exit<std::function<void()>> remove_on_exit(const Path& path)
   });
 }
 
+// Appends the rows in [`begin`, `end`) whose bit in `bitmap` is `kept_bit`, and returns their number.
+size_t copy_marked_rows(BlockPacker& packer, BlockView& block, size_t begin, size_t end,
+                        std::span<const uint64_t> bitmap, bool kept_bit) {
+  size_t row_count = 0;
+  for (size_t row = begin; row < end; ++row) {
+    const size_t first_row = row;
+    while (row < end && (bitmap[row / 64] >> row % 64 & 1) == uint64_t{kept_bit}) ++row;
+    if (row > first_row) packer.copy_rows(block, first_row, row);
+    row_count += row - first_row;
+  }
+  return row_count;
+}
+
 class TaskRunner {
  public:
   TaskRunner(const LocalStorage& local, StorageTaskControl& control, const std::stop_token& stop_token,
@@ -126,6 +140,7 @@ class TaskRunner {
 
   void operator()(const RewriteTask& task) {
     evaluate_failpoint("rewrite.before_task");
+    if (task.rule.filter) parse_filter(*task.rule.filter);
     const Path path = local_.store.get_incoming_path(task.placement.id, generate_random_bits());
     const auto cleanup = remove_on_exit(path);
     const GroupMember output = write_kept_rows(task, path);
@@ -170,7 +185,45 @@ class TaskRunner {
     result_.receipts = {local_.make_receipt()};
   }
 
+  void operator()(const MatchTask& task) {
+    evaluate_failpoint("deletion.before_match");
+    FilterSet& filters = parse_filter(*task.rule.filter);
+    const GroupId group = task.source.info.id;
+    std::vector<GroupMember> members = read_own_members(task.source);
+    const auto claim_segment = [&]() -> std::optional<ScanSegment> {
+      if (members.empty()) return std::nullopt;
+      const SegmentInfo info = members.back().info;
+      members.pop_back();
+      return ScanSegment{info, local_.groups.get_member_path(group, info.id)};
+    };
+    const auto select_words = [&](BlockView& bounds, std::span<uint8_t> is_needed) {
+      report_progress();
+      filters.start_block(bounds);
+      if (!filters.can_select_rows(0)) return;
+      filters.mark_needed_words(0, is_needed);
+      is_needed.back() = 1;  // The bounds can show that all rows match.
+    };
+    ScanCounters counters;
+    ReadPlan plan{.claim_segment = claim_segment,
+                  .select_words = select_words,
+                  .counters = counters,
+                  .default_words = task.rule.filter->schema.list_default_words()};
+    SegmentReader reader(get_unlimited_budget(), task.rule.filter->schema.get_word_count(), plan);
+    try {
+      while (BlockView* block = reader.read_next_block()) {
+        filters.start_block(*block);
+        if (const size_t count = filters.count_rows(0)) result_.match_counts[reader.get_segment_id()] += count;
+      }
+    } catch (const SegmentError&) {
+      result_.damaged_sources.emplace_back(group, local_.worker);
+      throw;
+    }
+  }
+
  private:
+  FilterSet& parse_filter(const RecordFilter& filter) {
+    return filters_.emplace(get_unlimited_budget(), filter.schema, std::span(&filter.where, 1));
+  }
   using RowCounts = std::map<uint64_t, uint64_t>;  // By the sequence of their ingest.
 
   void report_progress() const { ++control_.progress_count; }
@@ -328,10 +381,12 @@ class TaskRunner {
 
   // Appends the kept rows in [`begin`, `end`), which came from the ingest with `sequence`.
   void pack_rows(const RewriteTask& task, uint64_t sequence, BlockView& block, size_t begin, size_t end,
-                 BlockPacker& packer, RowCounts& row_counts) const {
+                 BlockPacker& packer, RowCounts& row_counts) {
     const bool is_covered = task.rule.sequences.has_sequence(sequence);
     size_t row_count = 0;
-    if (is_covered && task.rule.watermark) {
+    if (filters_) {
+      row_count = copy_marked_rows(packer, block, begin, end, filters_->get_bitmap(0), task.is_inverted);
+    } else if (is_covered && task.rule.watermark) {
       row_count = packer.append_rows(block, begin, end);
     } else if (is_covered == task.is_inverted) {
       packer.copy_rows(block, begin, end);
@@ -342,8 +397,9 @@ class TaskRunner {
   }
 
   void pack_input(const RewriteTask& task, const GroupMember& input, const Path& path, BlockPacker& packer,
-                  RowCounts& row_counts) const {
+                  RowCounts& row_counts) {
     const auto pack_block = [&](BlockView& records, const Word* sequences) {
+      if (filters_) filters_->start_block(records);
       WordInsertionView block(records, task.word_count, sequences);
       for (size_t begin = 0, end = 0; begin < block.get_row_count(); begin = end) {
         while (end < block.get_row_count() && sequences[end] == sequences[begin]) ++end;
@@ -353,12 +409,14 @@ class TaskRunner {
     Array<Word> times(get_unlimited_budget(), task.inserted_time ? kMaxBlockRowCount : 0);
     std::ranges::fill(times, task.inserted_time.value_or(0));
     const size_t word_count = task.word_count - (task.inserted_time ? 1 : 0);
-    read_segment_file(get_unlimited_budget(), word_count, {input.info, path, input.runs},
-                      [&](BlockView& block, const Word* sequences) {
-                        if (!task.inserted_time) return pack_block(block, sequences);
-                        WordInsertionView view(block, task.time_word, times.data());
-                        pack_block(view, sequences);
-                      });
+    read_segment_file(
+        get_unlimited_budget(), word_count, {input.info, path, input.runs},
+        [&](BlockView& block, const Word* sequences) {
+          if (!task.inserted_time) return pack_block(block, sequences);
+          WordInsertionView view(block, task.time_word, times.data());
+          pack_block(view, sequences);
+        },
+        task.default_words);
   }
 
   const LocalStorage& local_;
@@ -366,6 +424,7 @@ class TaskRunner {
   const std::stop_token& stop_token_;
   StorageTaskResult& result_;
   ReplicaReader reader_;
+  std::optional<FilterSet> filters_;  // Of the task's rule.
   Clock::time_point start_time_ = Clock::now();
   uint64_t copied_bytes_ = 0;
 };
