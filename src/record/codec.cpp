@@ -2,6 +2,7 @@
 #include "record/codec.h"
 
 #include "base/error.h"
+#include "record/codec_forms.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "record/codec.cpp"
@@ -13,8 +14,7 @@ HWY_BEFORE_NAMESPACE();
 namespace tercet::HWY_NAMESPACE {
 namespace {
 
-// A form's children have only lower forms, and those of kPatched are packed.
-enum Form : uint8_t { kPacked, kPatched, kDelta, kRepeat };
+using namespace codec;
 
 // Makes the unsigned order of differences their signed order.
 constexpr Word kDeltaBias = Word{1} << 63;
@@ -120,13 +120,6 @@ size_t estimate_delta_bit_count(const Sample& sample, const Word* values, size_t
   }
   return std::min(choose_patch(differences, 0, full_width).sample_bit_count,
                   kSampleSize * (std::bit_width(all_bits) + 1));
-}
-
-uint8_t* write_header(Form form, Word base, uint8_t* output) {
-  const size_t base_size = (std::bit_width(base) + 7) / 8;
-  *output = static_cast<uint8_t>(form | base_size << 4);
-  std::memcpy(output + 1, &base, sizeof(base));
-  return output + 1 + base_size;
 }
 
 uint8_t* encode_packed(const Word* values, size_t count, WordBounds bounds, uint8_t* output) {
@@ -340,17 +333,13 @@ HWY_INLINE WordVector expand_over(WordVector others, uint8_t bits, const Word* v
 #endif
 }
 
-HWY_NOINLINE void decode_patched(ByteSpan& input, const uint8_t* bitmap, size_t exception_count, size_t count,
-                                 Word* output) {
-  alignas(64) Scratch exceptions;
-  // The common values end where the output ends, so the merge never overwrites an unread one.
-  Word* const common = output + exception_count;
-  const Header common_header = exception_count < count ? read_header(input, kPacked) : Header{};
-  if (common_header.width > 0) decode_packed(input, common_header, count - exception_count, common);
-  if (exception_count > 0) decode_packed(input, read_header(input, kPacked), exception_count, exceptions.data());
-  const WordVector constant = hn::Set(kWordTag, common_header.base);
+// The common values end where the output ends, so the merge never overwrites an unread one. Without `common`, they are
+// all `constant_value`.
+HWY_NOINLINE void merge_by_bitmap(const uint8_t* bitmap, const Word* exceptions, const Word* common,
+                                  Word constant_value, size_t count, Word* output) {
+  const WordVector constant = hn::Set(kWordTag, constant_value);
   const auto merge_values = [&](auto is_common_constant) HWY_ATTR {
-    const Word* next_exception = exceptions.data();
+    const Word* next_exception = exceptions;
     const Word* next_common = common;
     TERCET_UNROLL(2)
     for (size_t octet = 0; 8 * octet < count; ++octet) {
@@ -360,25 +349,72 @@ HWY_NOINLINE void decode_patched(ByteSpan& input, const uint8_t* bitmap, size_t 
             is_common_constant ? constant : expand_over(constant, bits ^ ((1 << kLaneCount) - 1), next_common);
         hn::StoreU(expand_over(others, bits, next_exception), kWordTag, output + index);
         next_exception += std::popcount(bits);
-        next_common += kLaneCount - std::popcount(bits);
+        if (!is_common_constant) next_common += kLaneCount - std::popcount(bits);
       });
     }
   };
-  common_header.width == 0 ? merge_values(std::true_type{}) : merge_values(std::false_type{});
+  common == nullptr ? merge_values(std::true_type{}) : merge_values(std::false_type{});
 }
 
-void decode_array(ByteSpan& input, size_t count, Form max_form, Word* output) {
+HWY_NOINLINE void decode_patched(ByteSpan& input, const uint8_t* bitmap, size_t exception_count, size_t count,
+                                 Word* output) {
+  alignas(64) Scratch exceptions;
+  const Header common_header = exception_count < count ? read_header(input, kPacked) : Header{};
+  Word* const common = common_header.width > 0 ? output + exception_count : nullptr;
+  if (common != nullptr) decode_packed(input, common_header, count - exception_count, common);
+  if (exception_count > 0) decode_packed(input, read_header(input, kPacked), exception_count, exceptions.data());
+  merge_by_bitmap(bitmap, exceptions.data(), common, common_header.base, count, output);
+}
+
+void decode_array(ByteSpan& input, size_t count, Form max_form, Word* output, size_t depth = 0);
+
+// These two decode the second child of a form whose first is in `output`.
+HWY_NOINLINE void finish_split(ByteSpan& input, Form max_form, const uint8_t* bitmap, size_t set_count, size_t count,
+                               Word* output) {
+  alignas(64) Scratch values;
+  decode_array(input, set_count, max_form, values.data());
+  merge_by_bitmap(bitmap, values.data(), output + set_count, 0, count, output);
+}
+
+HWY_NOINLINE void finish_dictionary(ByteSpan& input, Form max_form, size_t entry_count, size_t count, Word* output) {
+  if (entry_count == 0 || entry_count > count) throw_malformed("invalid dictionary size");
+  alignas(64) Scratch entries;
+  decode_array(input, entry_count, max_form, entries.data());
+  if (find_bounds(output, count).maximum >= entry_count) throw_malformed("an index exceeds its dictionary");
+  if (kLaneCount == 8 && entry_count <= 2 * kLaneCount) {
+    const WordVector lower = hn::Load(kWordTag, entries.data());
+    const WordVector upper = entry_count > kLaneCount ? hn::Load(kWordTag, entries.data() + kLaneCount) : lower;
+    visit_vectors(output, count, [&](WordVector indexes, size_t index, WordMask) HWY_ATTR {
+      hn::StoreU(hn::TwoTablesLookupLanes(kWordTag, lower, upper, hn::IndicesFromVec(kWordTag, indexes)), kWordTag,
+                 output + index);
+    });
+    return;
+  }
+  TERCET_UNROLL(8)
+  for (size_t index = 0; index < count; ++index) output[index] = entries[output[index]];
+}
+
+void decode_array(ByteSpan& input, size_t count, Form max_form, Word* output, size_t depth) {
   if (count == 0) return;
+  if (depth > kMaxFormDepth) throw_malformed("the forms are nested too deeply");
   const Header header = read_header(input, max_form);
   if (header.form == kPacked) return decode_packed(input, header, count, output);
-  if (header.form == kDelta) {
-    decode_array(input, count, kPatched, output);
-    return accumulate_deltas(header.base, count, output);
+  // This limits the stack to three Scratch arrays.
+  const auto max_second_form = static_cast<Form>(max_form - 1);
+  // The first child ends where the output ends.
+  const auto decode_child = [&](size_t child_count) HWY_ATTR {
+    decode_array(input, child_count, max_form, output + count - child_count, depth + 1);
+  };
+  if (header.form == kDelta || header.form == kDictionary) {
+    decode_child(count);
+    return header.form == kDelta ? accumulate_deltas(header.base, count, output)
+                                 : finish_dictionary(input, max_second_form, header.base, count, output);
   }
   const uint8_t* bitmap = consume_bytes(input, get_packed_size(count, 1));
   const size_t set_count = count_set_bits(bitmap, count);
   if (header.form == kPatched) return decode_patched(input, bitmap, set_count, count, output);
-  decode_array(input, set_count, kDelta, output + count - set_count);
+  decode_child(header.form == kSplit ? count - set_count : set_count);
+  if (header.form == kSplit) return finish_split(input, max_second_form, bitmap, set_count, count, output);
   expand_runs(bitmap, output + count - set_count, count, output);
 }
 
@@ -415,8 +451,25 @@ size_t encode_root(std::span<const Word> words, uint8_t* output, WordBounds& bou
 
 size_t decode_root(ByteSpan input, size_t count, Word* output) {
   ByteSpan remainder = input;
-  decode_array(remainder, count, kRepeat, output);
+  decode_array(remainder, count, kDictionary, output);
   return input.size() - remainder.size();
+}
+
+uint8_t* pack_span(std::span<const Word> values, uint8_t* output) {
+  return encode_packed(values.data(), values.size(), find_bounds(values.data(), values.size()), output);
+}
+
+size_t split_span(std::span<const Word> values, WordBounds bounds, Word* selected, Word* output, uint8_t* bitmap) {
+  const WordVector minimums = hn::Set(kWordTag, bounds.minimum);
+  const WordVector limits = hn::Set(kWordTag, bounds.maximum - bounds.minimum);
+  size_t count = 0;
+  visit_vectors(values.data(), values.size(), [&](WordVector vector, size_t index, WordMask is_valid) HWY_ATTR {
+    const WordMask is_selected = hn::And(is_valid, hn::Le(hn::Sub(vector, minimums), limits));
+    store_mask(is_selected, index, bitmap);
+    store_selected(vector, hn::Not(is_selected), output + index - count);
+    count += store_selected(vector, is_selected, selected + count);
+  });
+  return count;
 }
 
 WordBounds find_span_bounds(std::span<const Word> words) { return find_bounds(words.data(), words.size()); }
@@ -440,6 +493,27 @@ HWY_EXPORT(decode_root);
 HWY_EXPORT(widen_by_root);
 HWY_EXPORT(find_span_bounds);
 HWY_EXPORT(count_zeros);
+HWY_EXPORT(pack_span);
+HWY_EXPORT(collapse_runs);
+HWY_EXPORT(compute_deltas);
+HWY_EXPORT(split_span);
+
+uint8_t* codec::write_packed_array(std::span<const Word> values, uint8_t* output) {
+  return HWY_DYNAMIC_DISPATCH(pack_span)(values, output);
+}
+
+size_t codec::find_runs(std::span<const Word> values, Word* output, uint8_t* bitmap) {
+  return HWY_DYNAMIC_DISPATCH(collapse_runs)(values.data(), values.size(), output, bitmap);
+}
+
+void codec::find_deltas(std::span<const Word> values, Word* output) {
+  HWY_DYNAMIC_DISPATCH(compute_deltas)(values.data(), values.size(), output);
+}
+
+size_t codec::split_values(std::span<const Word> values, WordBounds bounds, Word* selected, Word* output,
+                           uint8_t* bitmap) {
+  return HWY_DYNAMIC_DISPATCH(split_span)(values, bounds, selected, output, bitmap);
+}
 
 size_t encode_words(std::span<const Word> words, uint8_t* output, WordBounds& bounds) {
   check_invariant(words.size() <= kMaxBlockRowCount, "cannot encode {} words at once", words.size());

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "storage/value_filter.h"
-
 namespace tercet {
 
 using namespace segment_format;
@@ -213,7 +211,8 @@ void FrameCursor::read_filter_pages(const IndexedPiece& piece) {
   }
 }
 
-ProbeMask FrameCursor::find_absent_probes(std::span<const uint32_t> words, uint64_t scope) const {
+ProbeMask FrameCursor::find_absent_probes(FilterScope scope) const {
+  const auto& words = scope.is_block ? index_->layout.block_filter_words : index_->layout.piece_filter_words;
   ProbeMask absent_probes = 0;
   for (const auto [index, page] : std::views::enumerate(filter_pages_)) {
     const auto [word, value] = plan_.probes[index];
@@ -227,11 +226,11 @@ ProbeMask FrameCursor::find_absent_probes(std::span<const uint32_t> words, uint6
 FrameCursor::Summary FrameCursor::summarize_piece(const Piece& piece) const {
   Summary summary(*this, piece);
   const size_t capacity = get_block_capacity(parser_.file.word_count);
-  ProbeMask absent_probes = find_absent_probes(index_->layout.block_filter_words, piece.first_row);
+  ProbeMask absent_probes = find_absent_probes({.first_row = piece.first_row, .is_block = true});
   for (size_t row = capacity; absent_probes != 0 && row < piece.row_count; row += capacity) {
-    absent_probes &= find_absent_probes(index_->layout.block_filter_words, piece.first_row + row);
+    absent_probes &= find_absent_probes({.first_row = piece.first_row + row, .is_block = true});
   }
-  summary.absent_probes = absent_probes | find_absent_probes(index_->layout.piece_filter_words, piece.first_row);
+  summary.absent_probes = absent_probes | find_absent_probes({.first_row = piece.first_row});
   return summary;
 }
 
@@ -245,8 +244,8 @@ FrameCursor::Summary FrameCursor::summarize_block(size_t block) const {
     summary.first_key[index] = first_values[0];
     summary.last_key[index] = is_last_block ? piece.last_key[index] : first_values[1];
   }
-  summary.absent_probes = find_absent_probes(index_->layout.block_filter_words, get_first_row(block)) |
-                          find_absent_probes(index_->layout.piece_filter_words, piece.first_row);
+  summary.absent_probes = find_absent_probes({.first_row = get_first_row(block), .is_block = true}) |
+                          find_absent_probes({.first_row = piece.first_row});
   return summary;
 }
 

@@ -4,6 +4,7 @@
 #include "storage/boundary_cache.h"
 #include "storage/segment_format.h"
 #include "storage/segment_index.h"
+#include "storage/value_filter.h"
 
 namespace tercet {
 
@@ -77,7 +78,7 @@ class FrameCursor {
   bool advance_by_headers();
   bool advance_by_index();
   void read_filter_pages(const segment_format::IndexedPiece& piece);
-  ProbeMask find_absent_probes(std::span<const uint32_t> words, uint64_t scope) const;
+  ProbeMask find_absent_probes(segment_format::FilterScope scope) const;
   bool is_piece_selected(const Piece& piece) const;
   const Piece& find_piece(size_t block) const;
   Summary summarize_piece(const Piece& piece) const;

@@ -29,7 +29,9 @@ SegmentLayout choose_segment_layout(const Schema& schema, std::vector<uint32_t> 
   SegmentLayout layout{.sort_key_words = std::move(sort_key_words), .time_word = find_time_word(schema)};
   visit_filtered_columns(schema, [&](const auto& words) {
     const bool is_leading_column = !layout.sort_key_words.empty() && layout.sort_key_words[0] == words[0];
-    (is_leading_column ? layout.piece_filter_words : layout.block_filter_words).append_range(words);
+    (is_leading_column ? layout.piece_filter_words : layout.block_filter_words).push_back(words.back());
+    // The high word matters only for IPv6 addresses whose low word is common, such as ::1.
+    if (!is_leading_column && words.size() > 1) layout.piece_filter_words.push_back(words.front());
   });
   return layout;
 }

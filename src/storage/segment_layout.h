@@ -10,7 +10,7 @@ struct SegmentLayout {
   std::optional<uint32_t> time_word;
   // The value filter tells which blocks have a value in one of these words...
   std::vector<uint32_t> block_filter_words;
-  // ...and which pieces of sorted runs have one in these, whose order leaves only one block.
+  // ...and which pieces of sorted runs have one in these. The key's first column then leaves one block.
   std::vector<uint32_t> piece_filter_words;
   // Whether each row has one more word after its sign: the sequence of its ingest.
   bool has_sequence_word = false;

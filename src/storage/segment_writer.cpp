@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/write_buffer.h"
+#include "record/compact_encoder.h"
 #include "storage/block_packer.h"
 #include "storage/segment_format.h"
 #include "storage/segment_index.h"
@@ -58,6 +59,8 @@ struct SegmentWriter::State {
   std::vector<uint32_t> key_words = list_key_words(index.layout, file.word_count);
   ValueFilterBuilder filter;
   size_t filtered_piece_count = 0;  // These pieces of `index` precede those that `filter` covers.
+  std::optional<CompactEncoder> encoder;
+  std::vector<EncodingHint> hints;  // By stored word.
 
   // The open frame, in the order of its blocks. The entries' offsets refer to `encoded`.
   FrameHeader frame;
@@ -100,7 +103,8 @@ struct SegmentWriter::State {
       const std::span words(get_words(word), row_count);
       uint8_t* const start = encoded.data() + encoded_size;
       WordEntry entry{.offset = static_cast<uint32_t>(encoded_size)};
-      entry.size = encode_words(words, start, entry.bounds);
+      entry.size = encoder ? encoder->encode_array(words, start, entry.bounds, hints[word])
+                           : encode_words(words, start, entry.bounds);
       entry.checksum = hash_bytes({start, entry.size});
       entries.push_back(entry);
       first_values.push_back(words[0]);
@@ -193,10 +197,10 @@ struct SegmentWriter::State {
       index.pieces.push_back({.offset = get_size(), .time_bounds = kEmptyBounds, .first_key = get_key(0)});
     IndexedPiece& piece = index.pieces.back();
     for (const uint32_t word : index.layout.block_filter_words) {
-      filter.add_values(word, {block.get_words(word), row_count}, info.record_count);
+      filter.add_values(word, {block.get_words(word), row_count}, {.first_row = info.record_count, .is_block = true});
     }
     for (const uint32_t word : index.layout.piece_filter_words) {
-      filter.add_values(word, {block.get_words(word), row_count}, info.record_count - piece.row_count);
+      filter.add_values(word, {block.get_words(word), row_count}, {.first_row = info.record_count - piece.row_count});
     }
     piece.row_count += row_count;
     piece.last_key = get_key(row_count - 1);
@@ -244,6 +248,8 @@ SegmentWriter::SegmentWriter(MemoryBudget& budget, SegmentId id, size_t word_cou
                        .sample_capacity = has_sample ? get_sample_capacity(word_count, frame_bytes) : 0}) {
   if (layout) check_feature_enabled("segment format 3", kIndexedFeatureVersion);
   state_->sample = {budget, state_->file.get_stored_word_count() * state_->sample_capacity};
+  if (layout) state_->encoder.emplace(budget);
+  state_->hints.resize(state_->file.get_stored_word_count());
   start_segment(id);
 }
 
@@ -262,7 +268,8 @@ SegmentWriter::~SegmentWriter() = default;
 size_t SegmentWriter::get_memory_bytes(size_t word_count, bool has_sample, size_t frame_bytes,
                                        const std::optional<SegmentLayout>& layout) {
   const FileHeader file = make_file_header(word_count, layout);
-  return kWriteAlignment + kMaxAppendBytes + get_frame_buffer_size(file, frame_bytes) +
+  return kWriteAlignment + kMaxAppendBytes + (layout ? CompactEncoder::get_memory_bytes() : 0) +
+         get_frame_buffer_size(file, frame_bytes) +
          ValueFilterBuilder::get_memory_bytes(get_filter_capacity(word_count, frame_bytes, layout)) +
          (has_sample ? file.get_stored_word_count() * get_sample_capacity(word_count, frame_bytes) * sizeof(Word) : 0);
 }

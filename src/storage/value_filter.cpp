@@ -1,20 +1,26 @@
 #include "storage/value_filter.h"
 
+#include <numbers>
+#include <numeric>
+
 #include "storage/segment_format.h"
 
 namespace tercet::segment_format {
 namespace {
 
-// These give about 2.3% false positives.
-constexpr size_t kBytesPerTriple = 1;
-constexpr size_t kBitsSetPerTriple = 5;
+// Half of a filter's bits are set, so n bits per triple give about 2^-n false positives.
+constexpr size_t kBitsPerBlockTriple = 6;
+constexpr size_t kBitsPerPieceTriple = 4;
 constexpr size_t kMinFilterBytes = 16;
 constexpr size_t kRecentHashCount = 16'384;
 
-// The high half depends only on the word and the value. The hash is never 0.
-uint64_t hash_triple(size_t word, Word value, uint64_t scope) {
-  return (mix_bits(value + mix_bits(word + 1)) ^ (mix_bits(scope) >> 32)) | 1;
+// The high half depends only on the word and the value. Bit 0 tells the kind of scope, and bit 1 is set.
+uint64_t hash_triple(size_t word, Word value, FilterScope scope) {
+  const uint64_t hash = mix_bits(value + mix_bits(word + 1)) ^ (mix_bits(scope.first_row) >> 32);
+  return (hash | 3) - (scope.is_block ? 0 : 1);
 }
+
+size_t get_bit_count(uint64_t hash) { return hash % 2 == 1 ? kBitsPerBlockTriple : kBitsPerPieceTriple; }
 
 size_t select_page(uint64_t hash, size_t page_count) { return (hash >> 32) * page_count >> 32; }
 
@@ -22,7 +28,7 @@ size_t select_page(uint64_t hash, size_t page_count) { return (hash >> 32) * pag
 void visit_bits(uint64_t hash, size_t size, auto visit) {
   uint64_t bits = mix_bits(hash);
 #pragma GCC unroll 8
-  for (size_t index = 0; index < kBitsSetPerTriple; ++index, bits = std::rotl(bits, 13)) {
+  for (size_t index = 0; index < get_bit_count(hash); ++index, bits = std::rotl(bits, 11)) {
     const size_t position = (bits >> 32) * (8 * size) >> 32;
     visit(position / 8, static_cast<uint8_t>(1 << position % 8));
   }
@@ -37,12 +43,12 @@ size_t ValueFilterBuilder::get_memory_bytes(size_t capacity) {
   return capacity > 0 ? (capacity + kRecentHashCount) * sizeof(uint64_t) : 0;
 }
 
-void ValueFilterBuilder::add_values(size_t word, std::span<const Word> values, uint64_t scope) {
+void ValueFilterBuilder::add_values(size_t word, std::span<const Word> values, FilterScope scope) {
   uint64_t* const recent_hashes = recent_hashes_.data();
   uint64_t* output = hashes_.data() + count_;
   for (const Word value : values) {
     const uint64_t hash = hash_triple(word, value, scope);
-    const bool is_new = std::exchange(recent_hashes[hash / 2 % kRecentHashCount], hash) != hash;
+    const bool is_new = std::exchange(recent_hashes[hash / 4 % kRecentHashCount], hash) != hash;
     *output = hash;
     output += static_cast<size_t>(is_new) & static_cast<size_t>(value != kUnfilteredValue);
   }
@@ -50,11 +56,14 @@ void ValueFilterBuilder::add_values(size_t word, std::span<const Word> values, u
 }
 
 Bytes ValueFilterBuilder::finish_filter() {
-  const size_t size = std::max(count_ * kBytesPerTriple, kMinFilterBytes);
+  const auto hashes = std::span(hashes_).first(std::exchange(count_, 0));
+  const size_t bit_count = std::transform_reduce(hashes.begin(), hashes.end(), size_t{0}, std::plus(), get_bit_count);
+  const size_t size =
+      std::max(static_cast<size_t>(static_cast<double>(bit_count) / std::numbers::ln2 / 8), kMinFilterBytes);
   const size_t page_count = divide_rounding_up(size, kPageContentBytes);
   const size_t page_size = std::min(size, kPageContentBytes);
   Bytes content(page_count * page_size);
-  for (const uint64_t hash : std::span(hashes_).first(std::exchange(count_, 0))) {
+  for (const uint64_t hash : hashes) {
     uint8_t* const page = content.data() + select_page(hash, page_count) * page_size;
     visit_bits(hash, page_size, [page](size_t index, uint8_t mask) { page[index] |= mask; });
   }
@@ -66,7 +75,7 @@ size_t find_filter_page(size_t word, Word value, size_t page_count) {
   return select_page(hash_triple(word, value, 0), page_count);
 }
 
-bool may_page_contain_value(ByteSpan page, size_t word, Word value, uint64_t scope) {
+bool may_page_contain_value(ByteSpan page, size_t word, Word value, FilterScope scope) {
   bool are_bits_set = true;
   visit_bits(hash_triple(word, value, scope), page.size(),
              [&](size_t index, uint8_t mask) { are_bits_set &= (page[index] & mask) != 0; });

@@ -9,6 +9,11 @@ namespace tercet::segment_format {
 // The high word of every IPv4 address has this value, so it is neither inserted nor looked up.
 inline constexpr Word kUnfilteredValue = 0;
 
+struct FilterScope {
+  uint64_t first_row = 0;
+  bool is_block = false;
+};
+
 class ValueFilterBuilder {
  public:
   // `capacity` is the number of triples.
@@ -18,7 +23,7 @@ class ValueFilterBuilder {
   size_t get_free_count() const { return hashes_.size() - count_; }
   bool is_half_full() const { return 2 * count_ > hashes_.size(); }
   // `values` has at most get_free_count elements.
-  void add_values(size_t word, std::span<const Word> values, uint64_t scope);
+  void add_values(size_t word, std::span<const Word> values, FilterScope scope);
   // Returns the content of the filter's pages, and starts the next filter.
   Bytes finish_filter();
 
@@ -30,6 +35,6 @@ class ValueFilterBuilder {
 
 size_t find_filter_page(size_t word, Word value, size_t page_count);
 // `page` is the content of the page that find_filter_page selects.
-bool may_page_contain_value(ByteSpan page, size_t word, Word value, uint64_t scope);
+bool may_page_contain_value(ByteSpan page, size_t word, Word value, FilterScope scope);
 
 }  // namespace tercet::segment_format

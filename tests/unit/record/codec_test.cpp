@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "record/checksum.h"
+#include "record/compact_encoder.h"
 #include "record/word_patterns.h"
 
 namespace tercet {
@@ -91,6 +92,49 @@ TEST(Codec, RejectsTruncationAndSurvivesCorruption) {
       ASSERT_EQ(error.get_code(), ErrorCode::kCorrupt);
     }
   }
+}
+
+Bytes encode_compactly(const std::vector<Word>& words, EncodingHint& hint) {
+  static CompactEncoder encoder(get_unlimited_budget());
+  Bytes encoded(get_max_encoded_size(words.size()));
+  WordBounds bounds;
+  encoded.resize(encoder.encode_array(words, encoded.data(), bounds, hint));
+  return encoded;
+}
+
+TEST(CompactEncoder, RoundTripsWithAnyHintAndSurvivesCorruption) {
+  std::mt19937_64 random(5);
+  for (size_t trial = 0; trial < 2000; ++trial) {
+    const size_t count = trial % 4 == 0 ? kMaxBlockRowCount : 1 + random() % (size_t{2} << random() % 12);
+    const std::vector<Word> words = generate_words(trial % kPatternCount, count, random);
+    const EncodingHint first_hint(random() % 7, random() % 2, encode_to_bytes(words).size());
+    EncodingHint hint = first_hint;
+    Bytes expected = encode_compactly(words, hint);
+    ASSERT_LE(expected.size(), first_hint.remaining_use_count == 0 ? first_hint.size : get_max_encoded_size(count));
+    size_t consumed_size = 0;
+    run_on_every_target([&] {
+      ASSERT_EQ(encode_compactly(words, hint = first_hint), expected) << "trial " << trial;
+      ASSERT_EQ(decode_from_bytes(expected, count, consumed_size), words) << "trial " << trial;
+      ASSERT_EQ(consumed_size, expected.size());
+    });
+    expected[random() % expected.size()] = random();
+    expected[0] = random() % 2 == 0 ? expected[0] : random() % 6;
+    try {
+      decode_from_bytes(expected, count, consumed_size);
+    } catch (const Error& error) {
+      ASSERT_EQ(error.get_code(), ErrorCode::kCorrupt);
+    }
+  }
+}
+
+TEST(CompactEncoder, CompressesRepeatedAndSkewedValues) {
+  std::mt19937_64 random(6);
+  EncodingHint hint;
+  std::vector<Word> words(kMaxBlockRowCount);
+  for (Word& word : words) word = random() % 4 == 0 ? random() : (random() % 16 + 1) * 0x9E3779B97F4A7C15;
+  EXPECT_LT(8 * encode_compactly(words, hint).size(), 22 * kMaxBlockRowCount);
+  for (Word& word : words) word = random() >> std::array{62, 62, 54, 34}[random() % 4];
+  EXPECT_LT(8 * encode_compactly(words, hint).size(), 13 * kMaxBlockRowCount);
 }
 
 TEST(Codec, RejectsRepeatFormWhoseFirstValueStartsNoRun) {
