@@ -20,17 +20,17 @@ constexpr size_t kMaxSegmentBytes = 64 * kMiB;
 constexpr int64_t kDayMilliseconds = 86'400'000;
 constexpr size_t kTimeSampleCount = 15;
 constexpr size_t kMaxLateRowDivisor = 4;
+// Sorts take half of the time, so this many keep eight cores busy.
+constexpr size_t kMinConcurrentSortCount = 4;
 constexpr size_t kPooledSegmentsPerThread = 2;
 
-// Makes threads wait until their memory fits a limit. A thread that exceeds it runs alone.
+// Makes threads wait until their memory fits a limit.
 class MemoryGate {
  public:
-  explicit MemoryGate(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
-
   // The memory is released with the result.
-  auto acquire_bytes(size_t size) {
+  auto acquire_bytes(size_t size, size_t limit_bytes) {
     std::unique_lock lock(mutex_);
-    condition_.wait(lock, [&] { return used_bytes_ == 0 || used_bytes_ + size <= limit_bytes_; });
+    condition_.wait(lock, [&] { return used_bytes_ + size <= limit_bytes; });
     used_bytes_ += size;
     return boost::scope::scope_exit([this, size] {
       const std::scoped_lock release_lock(mutex_);
@@ -40,7 +40,6 @@ class MemoryGate {
   }
 
  private:
-  size_t limit_bytes_;
   std::mutex mutex_;
   std::condition_variable condition_;
   size_t used_bytes_ = 0;
@@ -169,10 +168,13 @@ struct IngestSession::State {
   }
 
   void write_ordered_segment(Encoder& encoder, SegmentRows rows) {
-    const auto memory = sort_memory.acquire_bytes(get_sort_memory_bytes(rows));
     SegmentWriter& writer = open_segment(encoder);
     for (const BucketRows& bucket : rows) encoder.segment.info.record_count += bucket.row_count;
-    write_sorted_runs(std::move(rows), layout, writer);
+    {
+      const size_t size = get_sort_memory_bytes(rows);
+      const auto memory = sort_memory.acquire_bytes(size, std::max(open_segment_bytes, kMinConcurrentSortCount * size));
+      write_sorted_runs(std::move(rows), layout, writer);
+    }
     finish_segment(encoder);
   }
 
@@ -235,7 +237,7 @@ struct IngestSession::State {
   const SegmentLayout layout = choose_segment_layout(ingest.schema, upload.sort_key_words);
   RowPool pool{word_count, open_segment_bytes, kMaxSegmentBytes};
   RowPool late_pool{word_count, open_segment_bytes / kMaxLateRowDivisor, kMaxSegmentBytes};
-  MemoryGate sort_memory{2 * open_segment_bytes};
+  MemoryGate sort_memory;
   std::optional<SegmentUploader> uploader;  // Absent for a repeated batch ID.
   std::atomic<uint64_t> segment_count = 0;
   std::atomic<uint64_t> encoded_record_count = 0;

@@ -9,8 +9,8 @@
 namespace tercet {
 namespace {
 
-// Of a segment's words while they are sorted; a million flows fit.
-constexpr size_t kMaxDecodedSegmentBytes = 128 * kMiB;
+// Of a segment's words while they are sorted; two million flows fit.
+constexpr size_t kMaxDecodedSegmentBytes = 256 * kMiB;
 constexpr size_t kPieceOverheadBytes = 128;
 
 // The buckets are numbered from 0.

@@ -1,6 +1,6 @@
 #include "storage/boundary_cache.h"
 
-#include "record/block.h"
+#include "storage/segment.h"
 
 namespace tercet {
 namespace {
@@ -13,6 +13,16 @@ constexpr size_t kTypicalMetadataBytes = 16 * kKiB;
 size_t estimate_boundary_bytes(size_t word_count, double stored_bytes_per_record) {
   return static_cast<size_t>(stored_bytes_per_record * static_cast<double>(get_block_capacity(word_count))) +
          word_count * (ScanFile::kPageBytes / 2 + kCopyOverheadBytes) + kTypicalMetadataBytes;
+}
+
+double estimate_range_read_count(size_t word_count, double stored_bytes_per_record, double rows_per_range) {
+  const auto words = static_cast<double>(word_count);
+  const double size = rows_per_range * stored_bytes_per_record;
+  const double new_block_probability =
+      std::min(rows_per_range / static_cast<double>(get_block_capacity(word_count)), 1.0);
+  // A range that enters the next frame also reads its directory, and each word a second time.
+  return std::min(words * new_block_probability, size / ScanFile::kPageBytes) +
+         (words + 1) * size / kMaxSegmentFrameBytes;
 }
 
 ByteSpan RetainedRanges::find_bytes(uint64_t offset) const {

@@ -14,6 +14,8 @@ namespace tercet {
 // Returns the memory that a BoundaryCache takes for one sorted run, which is also what a range's scan reads in excess
 // without it.
 size_t estimate_boundary_bytes(size_t word_count, double stored_bytes_per_record);
+// Returns an upper estimate of the device requests for `rows_per_range` rows of one sorted run, with a BoundaryCache.
+double estimate_range_read_count(size_t word_count, double stored_bytes_per_record, double rows_per_range);
 
 // Copies of ranges of one file.
 class RetainedRanges {
@@ -44,15 +46,14 @@ class RetainedRanges {
 // Shared by the scans of one ascending sequence of key ranges. Thread-safe.
 class BoundaryCache {
  public:
-  // `budget` limits the cache, and outlives it.
-  explicit BoundaryCache(MemoryBudget& budget) : budget_(budget) {}
+  explicit BoundaryCache(size_t limit_bytes) : budget_(limit_bytes) {}
 
-  MemoryBudget& get_budget() const { return budget_; }
+  MemoryBudget& get_budget() { return budget_; }
   RetainedRanges take_ranges(SegmentId id);
   void store_ranges(SegmentId id, RetainedRanges ranges);
 
  private:
-  MemoryBudget& budget_;
+  MemoryBudget budget_;
   std::mutex mutex_;
   std::map<SegmentId, RetainedRanges> segments_;
 };

@@ -21,6 +21,8 @@ struct ScanDeclaration {
   SegmentSelection segments = SegmentSelection::kAll;  // The others are skipped, but count in the task's coverage.
   std::vector<uint32_t> sort_key_words;
   SortKeyRange range;  // Needs kOrdered and BlockKind::kRecords. Only the blocks that may have rows in it are read.
+  // For a BoundaryCache from each range to the next. The stage's memory includes it, but the task does not allocate it.
+  uint64_t boundary_cache_bytes = 0;
 };
 
 struct ScannedBlock {

@@ -139,10 +139,16 @@ class SharedScan {
               .counters = environment.counters,
               .read_ahead_budget = &environment.read_buffer_budget,
               .cacheable_bytes = static_cast<int64_t>(kCacheableMemoryShare * read_available_memory_bytes()),
-              .probes = list_probes(schema, batch_filter_, filters_, filters),
-              .boundary_cache = environment.boundary_cache},
+              .probes = list_probes(schema, batch_filter_, filters_, filters)},
         deferral_(!plan_.probes.empty()) {
-    for (const Participant& participant : participants_) participant.get_selector().add_range(plan_);
+    uint64_t cache_bytes = 0;
+    for (const Participant& participant : participants_) {
+      participant.get_selector().add_range(plan_);
+      cache_bytes = std::max(cache_bytes, participant.get_declaration().boundary_cache_bytes);
+    }
+    if (cache_bytes == 0 || !environment.get_boundary_cache) return;
+    boundary_cache_ = environment.get_boundary_cache(cache_bytes, !plan_.boundary);
+    plan_.boundary_cache = boundary_cache_.get();
   }
 
   void scan_on_thread(size_t thread_index) {
@@ -247,6 +253,7 @@ class SharedScan {
   FilterSet batch_filter_;
   FilterSet filters_;
 
+  std::shared_ptr<BoundaryCache> boundary_cache_;
   ReadPlan plan_;
   DeferralPolicy deferral_;
 };

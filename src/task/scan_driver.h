@@ -27,7 +27,8 @@ struct ScanEnvironment {
   MemoryBudget& read_buffer_budget;
   std::string batch_filter;
   const RowRestriction* row_restriction = nullptr;
-  BoundaryCache* boundary_cache = nullptr;  // Optional; for a scan whose tasks declare a range.
+  // Optional. Called if a task declares `boundary_cache_bytes`.
+  std::function<std::shared_ptr<BoundaryCache>(size_t limit_bytes, bool is_last_range)> get_boundary_cache;
 };
 
 struct ScanOutcome {

@@ -5,6 +5,7 @@
 #include "exchange/input_reader.h"
 #include "exchange/output_writer.h"
 #include "task/slice_output.h"
+#include "worker/boundary_caches.h"
 #include "worker/part_store.h"
 #include "worker/storage_node.h"
 
@@ -24,6 +25,7 @@ struct TaskEnvironment {
   MemoryBudget& read_buffer_budget;
   std::function<std::shared_ptr<const Bytes>(const AttemptName&, const std::stop_token&)> fetch_parameters;
   std::function<void(AttemptId)> request_input_permit;
+  mutable BoundaryCaches boundary_caches;
 };
 
 // The context in which one stage's function runs within a task, and the outputs that it writes.

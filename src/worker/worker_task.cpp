@@ -29,6 +29,7 @@ WorkerTask::WorkerTask(const TaskEnvironment& environment, TaskAssignment assign
 std::vector<AttemptStatus> WorkerTask::run_task() {
   const CpuWaitMeter::ThreadScope scope(&cpu_wait_meter_);
   start_time_ = Clock::now();
+  environment_.boundary_caches.release_idle_caches(assignment_);
   std::vector<AttemptStatus> statuses = assignment_.is_scan() ? run_scan_attempts() : std::vector{run_round_attempt()};
   for (AttemptStatus& status : statuses) {
     status.run_seconds = get_run_seconds();
@@ -69,7 +70,9 @@ std::vector<AttemptStatus> WorkerTask::run_scan_attempts() {
   ScanEnvironment environment{.segments = source,
                               .counters = scan_counters_,
                               .read_buffer_budget = environment_.read_buffer_budget,
-                              .batch_filter = assignment_.batch_where};
+                              .batch_filter = assignment_.batch_where,
+                              .get_boundary_cache = std::bind_front(
+                                  &BoundaryCaches::get_cache, &environment_.boundary_caches, std::cref(assignment_))};
   SliceCounts slice_counts;
   const std::exception_ptr scan_error = capture_exception([&] {
     evaluate_failpoint("task.scan.before_start");

@@ -60,7 +60,8 @@ ScanDeclaration declare_scan(std::string where, SegmentSelection segments = Segm
           .filters = {std::move(where)},
           .segments = segments,
           .sort_key_words = kKeyWords,
-          .range = std::move(range)};
+          .range = std::move(range),
+          .boundary_cache_bytes = kMiB};
 }
 
 std::vector<Row> select_rows(std::vector<Row> rows, const std::function<bool(const Row&)>& is_selected) {
@@ -117,7 +118,7 @@ class KeyRangeScanTest : public testing::Test, SegmentSource {
 
   // Runs one shared scan on evicted files, and returns each task's rows.
   std::vector<std::vector<Row>> scan_rows(const std::vector<ScanDeclaration>& declarations,
-                                          BoundaryCache* cache = nullptr) {
+                                          const std::shared_ptr<BoundaryCache>& cache = nullptr) {
     std::deque<CollectingTask> contexts;
     std::vector<ScanTask> tasks;
     for (const ScanDeclaration& declaration : declarations) {
@@ -126,8 +127,10 @@ class KeyRangeScanTest : public testing::Test, SegmentSource {
     }
     claimed_count = 0;
     counters.scanned_record_count = 0;
-    const ScanEnvironment environment{
-        .segments = *this, .counters = counters, .read_buffer_budget = get_unlimited_budget(), .boundary_cache = cache};
+    const ScanEnvironment environment{.segments = *this,
+                                      .counters = counters,
+                                      .read_buffer_budget = get_unlimited_budget(),
+                                      .get_boundary_cache = [&](size_t, bool) { return cache; }};
     for (const std::exception_ptr& error : run_scan(tasks, environment).errors) {
       if (error) std::rethrow_exception(error);
     }
@@ -171,14 +174,13 @@ TEST_F(KeyRangeScanTest, ConsecutiveRangesReadEachByteOnce) {
   std::ranges::sort(bounds);
   bounds.emplace_back();
   for (const size_t cache_bytes : {kMiB, 40 * kKiB}) {
-    MemoryBudget budget(cache_bytes);
-    BoundaryCache cache(budget);
+    const auto cache = std::make_shared<BoundaryCache>(cache_bytes);
     counters.storage_read_bytes = 0;
     for (const auto& [first, last] : bounds | std::views::pairwise) {
-      ASSERT_TRUE(scan_rows({declare_scan("", SegmentSelection::kOrdered, {first, last})}, &cache)[0] ==
+      ASSERT_TRUE(scan_rows({declare_scan("", SegmentSelection::kOrdered, {first, last})}, cache)[0] ==
                   select_range(rows, {first, last}));
     }
-    EXPECT_EQ(budget.get_available_bytes(), cache_bytes);
+    EXPECT_EQ(cache->get_budget().get_available_bytes(), cache_bytes);
     // A file system in memory reads nothing.
     if (counters.storage_read_bytes == 0) continue;
     EXPECT_EQ(counters.storage_read_bytes < stored_bytes * 11 / 10, cache_bytes == kMiB)
