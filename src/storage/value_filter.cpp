@@ -72,7 +72,7 @@ Bytes ValueFilterBuilder::finish_filter() {
 }
 
 size_t find_filter_page(size_t word, Word value, size_t page_count) {
-  return select_page(hash_triple(word, value, 0), page_count);
+  return select_page(hash_triple(word, value, {}), page_count);
 }
 
 bool may_page_contain_value(ByteSpan page, size_t word, Word value, FilterScope scope) {
