@@ -9,7 +9,7 @@ namespace tercet::segment_format {
 namespace {
 
 // Half of a filter's bits are set, so n bits per triple give about 2^-n false positives.
-constexpr size_t kBitsPerBlockTriple = 6;
+constexpr size_t kBitsPerBlockTriple = 7;
 constexpr size_t kBitsPerPieceTriple = 4;
 constexpr size_t kMinFilterBytes = 16;
 constexpr size_t kRecentHashCount = 16'384;
@@ -28,7 +28,7 @@ size_t select_page(uint64_t hash, size_t page_count) { return (hash >> 32) * pag
 void visit_bits(uint64_t hash, size_t size, auto visit) {
   uint64_t bits = mix_bits(hash);
 #pragma GCC unroll 8
-  for (size_t index = 0; index < get_bit_count(hash); ++index, bits = std::rotl(bits, 11)) {
+  for (size_t index = 0; index < get_bit_count(hash); ++index, bits = std::rotl(bits, 9)) {
     const size_t position = (bits >> 32) * (8 * size) >> 32;
     visit(position / 8, static_cast<uint8_t>(1 << position % 8));
   }

@@ -134,7 +134,7 @@ TEST(CompactEncoder, CompressesRepeatedAndSkewedValues) {
   for (Word& word : words) word = random() % 4 == 0 ? random() : (random() % 16 + 1) * 0x9E3779B97F4A7C15;
   EXPECT_LT(8 * encode_compactly(words, hint).size(), 22 * kMaxBlockRowCount);
   for (Word& word : words) word = random() >> std::array{62, 62, 54, 34}[random() % 4];
-  EXPECT_LT(8 * encode_compactly(words, hint).size(), 13 * kMaxBlockRowCount);
+  EXPECT_LT(8 * encode_compactly(words, hint = {}).size(), 13 * kMaxBlockRowCount);
 }
 
 TEST(Codec, RejectsRepeatFormWhoseFirstValueStartsNoRun) {
