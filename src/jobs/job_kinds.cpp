@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/join.hpp>
 
 #include "jobs/grouping/grouping_spec.h"
+#include "jobs/top/top_plan.h"
 #include "planning/time_estimate.h"
 
 namespace tercet {
@@ -12,7 +13,7 @@ using enum JobFieldType;
 
 // The last round of a components job is one task, so it starts first and overlaps the other jobs. Sorts follow, so
 // that their transfer and export overlap the statistics' computation.
-enum ScheduleRank : uint8_t { kComponentsRank, kSortRank, kGroupingRank, kQuantilesRank, kSketchesRank };
+enum ScheduleRank : uint8_t { kComponentsRank, kSortRank, kTopRank, kGroupingRank, kQuantilesRank, kSketchesRank };
 
 std::string format_member(const Json& result, const char* name) { return format_result_value(result.at(name)); }
 
@@ -21,7 +22,22 @@ std::string summarize_parts(const Json& result) {
                      format_member(result, "part_count"));
 }
 
+std::string summarize_rows(const Json& result) {
+  if (!result.contains("rows")) return summarize_parts(result);
+  const Json& rows = result["rows"];
+  if (rows.size() == 1) return format_result_value(rows[0]);
+  return rows.empty() ? "0 rows" : format_text("{} rows, top {}", rows.size(), format_result_value(rows[0]));
+}
+
+JobField describe_preview_field() {
+  return {kPreviewField, kBoolean, "Compute only the first 10000 rows, and store no output"};
+}
+
 std::vector<JobKind> list_sort_kinds() {
+  static const JobFamily top_family{.schedule_rank = kTopRank,
+                                    .plan_jobs = plan_top_jobs,
+                                    .describe_input = describe_top_input,
+                                    .task_functions = list_top_task_functions()};
   static const JobFamily family{.schedule_rank = kSortRank,
                                 .plan_jobs = plan_sort_jobs,
                                 .describe_input = describe_sort_input,
@@ -36,10 +52,14 @@ std::vector<JobKind> list_sort_kinds() {
                       {"net_by", kText, "With --net: match on the whole record (default) or on the output columns"},
                       {"on_unmatched", kText, "With --net: fail, drop or keep a retraction that has no record"},
                       {"rank_column", kBoolean, "Add each record's rank"},
-                      {"partition_by", kTextList, "Terms whose values name the export's subdirectories"}},
+                      {"partition_by", kTextList, "Terms whose values name the export's subdirectories"},
+                      {"limit", kNumber, "Return only this many rows, from 1 to 10000"},
+                      {"descending", kBoolean, "With --limit: return the last rows, last first"},
+                      describe_preview_field()},
            .family = &family,
-           .has_parts = [](const Json&) { return true; },
-           .summarize_result = summarize_parts}};
+           .has_parts = has_sort_parts,
+           .summarize_result = summarize_rows,
+           .limited_family = &top_family}};
 }
 
 const JobFamily& get_grouping_family() {
@@ -52,16 +72,11 @@ const JobFamily& get_grouping_family() {
 }
 
 JobField describe_group_field() {
-  return {"group_by", kTextList, "Terms: columns, masked addresses (src_addr/24/48) or time bins (start_time/5m)"};
+  return {"group_by", kTextList,
+          "Terms: columns, masked addresses (src_addr/24/48), time bins (end_time/5m) or lookups (TABLE(COLUMN))"};
 }
 
 std::vector<JobKind> list_grouping_kinds() {
-  const auto summarize_result = [](const Json& result) -> std::string {
-    if (!result.contains("rows")) return summarize_parts(result);
-    const Json& rows = result["rows"];
-    if (rows.size() == 1) return format_result_value(rows[0]);
-    return rows.empty() ? "0 rows" : format_text("{} rows, top {}", rows.size(), format_result_value(rows[0]));
-  };
   return {{.name = "totals",
            .description = "Exact counts, sums and distinct counts per group",
            .example = "flows --group-by src_addr --sum bytes --order-by sum_bytes --limit 10",
@@ -70,10 +85,11 @@ std::vector<JobKind> list_grouping_kinds() {
                       {"distinct", kTextList, "Terms whose distinct tuples are counted"},
                       {"order_by", kText, "With --limit: count, sum_COLUMN or distinct_count"},
                       {"limit", kNumber, "Keep this many rows with the greatest figure"},
-                      {"limit_per", kTextList, "Apply the limit to each value of these leading terms"}},
+                      {"limit_per", kTextList, "Apply the limit to each value of these leading terms"},
+                      describe_preview_field()},
            .family = &get_grouping_family(),
            .has_parts = has_totals_parts,
-           .summarize_result = summarize_result}};
+           .summarize_result = summarize_rows}};
 }
 
 std::string summarize_percentiles(const Json& result) {

@@ -104,9 +104,11 @@ PlanningResult plan_family(std::vector<JobSpec> jobs, const DatasetProfile& data
 template <class Function>
 Function find_function(std::string_view name) {
   for (const JobKind& kind : list_job_kinds()) {
-    const auto entry = kind.family->task_functions.find(name);
-    if (entry == kind.family->task_functions.end()) continue;
-    return std::holds_alternative<Function>(entry->second) ? std::get<Function>(entry->second) : nullptr;
+    for (const JobFamily* family : {kind.family, kind.limited_family}) {
+      if (family == nullptr || !family->task_functions.contains(name)) continue;
+      const auto* function = std::get_if<Function>(&family->task_functions.at(name));
+      return function != nullptr ? *function : nullptr;
+    }
   }
   throw_error(ErrorCode::kInternal, "unknown task function \"{}\"", name);
 }

@@ -32,14 +32,15 @@ Json get_rank_value(const Json& job, size_t index) {
 }
 
 // Returns whether `value`, which is field `field_index` of one of the job's rows, is a number or the text of one.
-bool is_number(const Json& job, size_t field_index, const Json& value) {
+bool is_number(const Json& job, size_t field_index, const std::string& field_name, const Json& value) {
   if (!value.is_string()) return value.is_number();
   const Json& parameters = job["parameters"];
   const auto& kind = parameters.at("kind").get_ref<const std::string&>();
   const auto count_elements = [&](const char* name) { return parameters.contains(name) ? parameters[name].size() : 0; };
   const size_t term_count = count_elements("group_by");
-  const std::string column_name = field_index < term_count ? parameters["group_by"][field_index].get<std::string>()
-                                                           : parameters.value("column", "");
+  const std::string column_name = field_index < term_count
+                                      ? parameters["group_by"][field_index].get<std::string>()
+                                      : parameters.value("column", kind == "sort" ? field_name : "");
   if (find_column_kind(job, column_name) == TypeKind::kF64) return true;  // JSON has infinities and NaN as strings.
   if (kind == "totals" || count_elements("sum_per") > 0) return field_index >= term_count;
   if (kind == "percentiles") return term_count == 0 && field_index == 0;
@@ -51,6 +52,7 @@ bool is_number(const Json& job, size_t field_index, const Json& value) {
 std::string get_term_name(std::string term) {
   std::erase_if(term, [](char character) { return character == ')' || character == ' '; });
   std::ranges::replace(term, '(', '_');
+  std::ranges::replace(term, ',', '_');
   return term.substr(0, term.find('/'));
 }
 
@@ -97,6 +99,13 @@ std::vector<std::string> list_result_fields(const Json& job) {
   if (!names.empty()) return names;
   if (job.at("result").contains("items")) return {"key", "weight"};
   const Json& parameters = job["parameters"];
+  if (parameters.at("kind") == "sort") {
+    for (const auto& [name, type] : job.at("column_types").items()) names.push_back(name);
+    if (const Json columns = parameters.value("columns", Json()); columns.is_array()) columns.get_to(names);
+    names.emplace_back("sign");
+    if (parameters.value("rank_column", Json()) == true) names.emplace_back("rank");
+    return names;
+  }
   for (const Json& term : parameters.at("group_by")) names.push_back(get_term_name(term));
   names.emplace_back("count");
   for (const Json& column : parameters.value("sum", Json())) names.push_back("sum_" + column.get<std::string>());
@@ -114,7 +123,7 @@ ResultTable::ResultTable(const std::string& batch_id, std::function<void(const J
       for (size_t index = 0; const auto& [name, value] : row.items()) {
         const auto [entry, is_new] = field_indexes.try_emplace(name, fields.size());
         ResultColumn& field = is_new ? fields.emplace_back(name) : fields[entry->second];
-        (is_number(job, index++, value) ? field.has_numbers : field.has_other_values) |= !value.is_null();
+        (is_number(job, index++, name, value) ? field.has_numbers : field.has_other_values) |= !value.is_null();
       }
       ++row_count_;
       repeated_bytes_ += job_column_bytes;
@@ -151,7 +160,7 @@ void ResultTable::visit_rows(const JsonVisitor& visit) const {
       for (size_t index = 0; const auto& [field_name, value] : fields.items()) {
         const auto& [name, number_name] = columns_by_field_.at(field_name);
         row[name] = value;
-        if (!number_name.empty()) row[number_name] = is_number(job, index, value) ? value : Json();
+        if (!number_name.empty()) row[number_name] = is_number(job, index, field_name, value) ? value : Json();
         ++index;
       }
       visit(row);

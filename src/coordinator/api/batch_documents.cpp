@@ -56,7 +56,8 @@ Json describe_job_outcome(const JobTable& table, const JobEntry& job) {
     Json names = outcome["parameters"].value("group_by", Json::array());
     names.push_back(outcome["parameters"].value("column", Json()));
     for (const auto& [name, type] : inputs->datasets.at(job.spec.dataset).schema.columns) {
-      if (std::ranges::contains(names, Json(name))) outcome["column_types"][name] = format_column_type(type);
+      if (job.spec.kind == "sort" ? !job.spec.has_parts : std::ranges::contains(names, Json(name)))
+        outcome["column_types"][name] = format_column_type(type);
     }
   }
   return outcome;

@@ -4,6 +4,8 @@
 
 #include "base/message.h"
 #include "jobs/grouping/top_rows.h"
+#include "planning/job_kind.h"
+#include "planning/row_formatter.h"
 
 namespace tercet {
 namespace {
@@ -156,7 +158,8 @@ void run_grouping_plan(PlanContext& context, GroupingPlan plan) {
     const Json result = {{"record_count", report.output_row_count}, {"part_count", plan.rounds.back().task_count}};
     context.finish_job_with_parts(job, result, stage, {});
   } else {
-    context.finish_job(job, {{"rows", format_rows(plan, std::move(report.rows))}});
+    const bool is_preview = plan.job.spec.limit && plan.job.spec.limit->row_count > kMaxResultRowCount;
+    context.finish_job(job, build_row_result(format_rows(plan, std::move(report.rows)), is_preview));
   }
 }
 

@@ -113,7 +113,7 @@ class GroupingPlanner {
       count *= std::floor(static_cast<double>(bounds.maximum - bounds.minimum) /
                           static_cast<double>(std::max<uint64_t>(term.bin_milliseconds, 1))) +
                1;
-    if (dataset_.summary.bounds.empty()) return count;
+    if (dataset_.summary.bounds.empty() || term.second_column_index) return count;
     return std::min(count, dataset_.summary.estimate_value_count(std::array{size_t{term.column_index}}));
   }
 

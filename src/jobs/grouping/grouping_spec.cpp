@@ -3,11 +3,11 @@
 #include "jobs/quantiles/order_job.h"
 #include "jobs/word_bounds.h"
 #include "planning/job_kind.h"
+#include "planning/row_formatter.h"
 
 namespace tercet {
 namespace {
 
-constexpr uint64_t kMaxLimit = 10'000;
 constexpr uint64_t kMaxBinCount = 1'000'000;
 constexpr int64_t kMaxFractionDigitCount = 64;
 constexpr ColumnType kCountType{TypeKind::kI64};
@@ -121,6 +121,8 @@ class GroupedJobParser {
 
   void parse_totals() {
     for (const ColumnTerm& term : read_terms("sum")) {
+      check_input(term.kind != TermKind::kLookup,
+                  "field \"sum\": a lookup gives text; a sum needs a signed or unsigned integer column");
       add_sum(term.column_index, "sum");
       add_column({"sum_" + schema_.columns[term.column_index].name, kSumType});
     }
@@ -128,22 +130,24 @@ class GroupedJobParser {
     spec_.has_distinct_count = !parsed_.item_terms.empty();
     if (spec_.has_distinct_count) add_count("distinct_count");
     if (reader_.has_field("order_by") || reader_.has_field("limit") || reader_.has_field("limit_per")) parse_limit();
+    if (reader_.read_boolean(kPreviewField, false)) {
+      check_input(!reader_.has_field("limit_per"), "field \"preview\" cannot be combined with \"limit_per\"");
+      // A figure without limbs is 0, so the groups keep their order.
+      if (!spec_.limit) spec_.limit = {.figure = {.limb_count = 0}, .row_count = kMaxResultRowCount + 1};
+    }
     reader_.reject_unread_fields();
   }
 
   void parse_limit() {
     check_input(reader_.has_field("order_by") && reader_.has_field("limit"),
                 "fields \"order_by\" and \"limit\" require each other, and \"limit_per\" requires both");
-    const uint64_t row_count = reader_.read_unsigned("limit");
-    check_input(row_count >= 1 && row_count <= kMaxLimit, "field \"limit\": {} is not from 1 to {}", row_count,
-                kMaxLimit);
+    const uint32_t row_count = read_row_limit(reader_);
     const std::string name = reader_.read_string("order_by");
     const std::optional<size_t> column = parsed_.output_schema.find_column(name);
     check_input(column && *column >= parsed_.group_terms.size(),
                 "field \"order_by\": \"{:.80}\" is not a figure of this job: count, sum_COLUMN or distinct_count",
                 name);
-    RowLimit limit{.figure = spec_.figures[column.value() - parsed_.group_terms.size()],
-                   .row_count = static_cast<uint32_t>(row_count)};
+    RowLimit limit{.figure = spec_.figures[column.value() - parsed_.group_terms.size()], .row_count = row_count};
     const std::vector<ColumnTerm> prefix = read_terms("limit_per");
     check_input(std::ranges::mismatch(prefix, parsed_.group_terms).in1 == prefix.end(),
                 "field \"limit_per\" must be a prefix of \"group_by\"");
@@ -219,7 +223,8 @@ std::vector<WordBounds> GroupingSpec::list_row_bounds(bool has_items) const {
 
 bool has_totals_parts(const Json& fields) {
   FieldReader reader(fields);
-  return reader.has_field("group_by") && (!reader.has_field("limit") || reader.has_field("limit_per"));
+  return fields.value(kPreviewField, Json()) != true && reader.has_field("group_by") &&
+         (!reader.has_field("limit") || reader.has_field("limit_per"));
 }
 
 GroupedJob parse_grouped_job(const JobSpec& job, const DatasetProfile& dataset) {

@@ -158,6 +158,10 @@ SortJob parse_sort_job(const JobSpec& job, const DatasetProfile& dataset) {
   read_partition_terms(reader, job.tables, dataset, is_net_by_columns ? output_columns : all_columns, spec, layout);
   check_input(!output.has_rank || spec.partition_words.empty(),
               "field \"rank_column\" cannot be combined with \"partition_by\"");
+  // A sort for which one of these holds is planned in jobs/top.
+  check_input(!reader.has_field("limit") && !reader.read_boolean(kPreviewField, false) &&
+                  !reader.read_boolean("descending", false),
+              "field \"descending\" requires \"limit\"");
   reader.reject_unread_fields();
 
   for (const size_t column : key_columns) {
