@@ -94,7 +94,8 @@ def test_each_job_whose_rows_are_cut_or_omitted_is_named(cluster):
     remedy = messages[0].split("`")[1].split()[1:]
     assert cluster.run_command(*remedy).stdout.split() == ["n,count", *(f"{n},1" for n in range(RECORD_COUNT))]
     document = json.loads(send_request(cluster, "get", f"/v1/batches/{batch_id}/results")[1])
-    assert [job["name"] for job in document["truncated_jobs"]] == list(jobs)
+    assert [job["name"] for job in document["truncated_jobs"]] == ["cut", "deleted", "sorted"]
+    assert document["rows"] == rows
 
 
 def test_an_exported_job_is_named(cluster, tmp_path):

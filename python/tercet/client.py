@@ -5,6 +5,7 @@ import os
 import subprocess
 import tempfile
 import warnings
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date
@@ -14,22 +15,13 @@ from typing import IO, Any, cast
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from tercet._connection import LeaderConnection
 from tercet._data_frames import convert_data_frame
-from tercet.documents import BatchReport, IngestReceipt
+from tercet.documents import BatchReport, IngestReceipt, JobReport
+from tercet.errors import TercetError as TercetError
 
 PathLike = str | os.PathLike[str]
 Document = Mapping[str, Any]
-
-
-class TercetError(Exception):
-    """A command failed. `code` is the API's error code, such as "invalid_input"."""
-
-    def __init__(self, code: str, message: str) -> None:
-        super().__init__(code, message)  # Unpickling passes both to this constructor.
-        self.code = code
-
-    def __str__(self) -> str:
-        return str(self.args[1])
 
 
 def _convert_numpy_value(value: Any) -> Any:
@@ -58,6 +50,10 @@ class Client:
     def __init__(self, cluster: PathLike | None = None, program: PathLike = "tercet") -> None:
         self.cluster = cluster
         self.program = program
+        self._connection: LeaderConnection | None = None
+
+    def __reduce__(self) -> tuple[type["Client"], tuple[PathLike | None, PathLike]]:
+        return type(self), (self.cluster, self.program)  # Connections cannot be pickled.
 
     def ingest_table(
         self,
@@ -148,6 +144,33 @@ class Client:
     def delete_records(self, dataset: str, *, where: str) -> dict[str, Any]:
         """Remove the records and retractions that match the filter `where`."""
         return self._run_command(["dataset", "delete"], [dataset], {"where": where})
+
+    def put_table(self, name: str, path: PathLike) -> dict[str, Any]:
+        """Store or replace a lookup table. `path` is CSV with the header prefix,label, key,label or key1,key2,label."""
+        return self._run_command(["table", "put"], [name, os.fspath(path)])
+
+    def list_tables(self) -> list[dict[str, Any]]:
+        return cast(list[dict[str, Any]], self._run_command(["table", "list"], [])["tables"])
+
+    def drop_table(self, name: str) -> dict[str, Any]:
+        return self._run_command(["table", "drop"], [name])
+
+    def run_query(self, job: Document) -> JobReport:
+        """Run one job over a connection that stays open. A job that does not succeed raises nothing: check `state`.
+
+        If the job outputs rows, its result has the first 10,000 as `rows`, and `is_truncated`.
+        """
+        if self._connection is None:
+            location = self.cluster or os.environ.get("TERCET_CLUSTER")
+            if not location:
+                raise TercetError("invalid_input", "no cluster was named: pass `cluster` or set TERCET_CLUSTER")
+            try:
+                self._connection = LeaderConnection(os.fspath(location))
+            except OSError as error:
+                raise TercetError("invalid_input", f"cannot read the cluster's files: {error}") from error
+            weakref.finalize(self, self._connection.close_connections)
+        body = json.dumps(job, default=_convert_numpy_value).encode()
+        return cast(JobReport, self._connection.post_document("/v1/query", body))
 
     def run_batch(
         self,

@@ -4,6 +4,7 @@
 #include "catalog/dataset_group.h"
 #include "catalog/dataset_upload.h"
 #include "catalog/ingest_index_file.h"
+#include "record/prefix_table.h"
 #include "storage/sort_key.h"
 
 namespace tercet {
@@ -51,6 +52,16 @@ struct IndexShard {
   uint64_t last_ordinal = 0;  // The highest of its entries, without those of the file registry.
   SinceVersion<6> since_version_6;
   uint64_t registry_change_index = 0;  // The highest of its entries of the file registry; 0 if it has none.
+};
+
+// One content of a stored lookup table.
+struct TableVersion {
+  TableReference reference;
+  uint64_t row_count = 0;
+  PlacedFile file;
+  uint64_t added_sequence = 0;
+  uint64_t removed_sequence = kNeverRemoved;
+  int64_t removal_time = 0;  // On the retention clock.
 };
 
 // The first change of each leader.
@@ -183,12 +194,19 @@ struct AddColumn {
   Column column;
   std::vector<Word> default_value;
 };
+// Stores, replaces or drops a lookup table.
+struct SetTable {
+  static constexpr FeatureVersion kSinceVersion = 6;
+  std::string name;
+  std::optional<TableVersion> version;
+  int64_t time = 0;  // On the retention clock.
+};
 
 // The order of the alternatives is part of the stored format.
 using CatalogChange =
     std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups, DropDataset,
                  PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput, StorageSettings, SetRecorders,
                  CopysetTable, RenameOutput, OperationReceipt, RegisterWorker, RemoveWorker, SetRetentionTime,
-                 StartSequence, RaiseFeatureVersion, WriteRegistry, SetSortKey, AddColumn>;
+                 StartSequence, RaiseFeatureVersion, WriteRegistry, SetSortKey, AddColumn, SetTable>;
 
 }  // namespace tercet

@@ -16,6 +16,15 @@ std::span<const uint64_t> list_pins(const PurgeHistory& purge, const std::string
   return pins == purge.pinned_sequences.end() ? std::span<const uint64_t>() : pins->second;
 }
 
+// A succeeded batch pins no snapshot, but it can be rerun, so a removed table stays for a day.
+bool is_table_purgeable(const TableVersion& table, const PurgeHistory& purge) {
+  const auto is_unseen = [&](std::span<const uint64_t> pins) {
+    return is_purgeable(table.added_sequence, table.removed_sequence, purge.sequence, pins);
+  };
+  return is_unseen({}) && Duration(purge.time - table.removal_time) >= 24h &&
+         std::ranges::all_of(purge.pinned_sequences | std::views::values, is_unseen);
+}
+
 struct ChangeApplier {
   DatasetCatalog& catalog;
   const GroupObserver& observer;
@@ -70,7 +79,23 @@ struct ChangeApplier {
     dataset.ingests.clear_index(observer);
   }
 
+  void operator()(const SetTable& change) const {
+    const uint64_t sequence = ++catalog.position.sequence;
+    if (auto* previous = const_cast<TableVersion*>(catalog.find_table(change.name))) {
+      previous->removed_sequence = sequence;
+      previous->removal_time = change.time;
+    }
+    if (!change.version) return;
+    catalog.tables.emplace(change.name, *change.version)->second.added_sequence = sequence;
+    observer(make_single_segment_group(change.version->file.info), change.version->file.placement);
+  }
+
   void operator()(const PurgeHistory& change) const {
+    std::erase_if(catalog.tables, [&](const auto& entry) {
+      if (!is_table_purgeable(entry.second, change)) return false;
+      observer(make_single_segment_group(entry.second.file.info), {});
+      return true;
+    });
     for (auto& [name, dataset] : catalog.datasets) {
       dataset.purge_groups(change.sequence, list_pins(change, name), observer);
       dataset.ingests.forget_ingests(dataset.ingests.count_expired_ingests(catalog.settings, change.time, 0), observer);
@@ -171,7 +196,15 @@ const Dataset& DatasetCatalog::get_dataset(const std::string& name) const {
   return *dataset;
 }
 
+const TableVersion* DatasetCatalog::find_table(const std::string& name, uint64_t sequence) const {
+  for (auto [entry, end] = tables.equal_range(name); entry != end; ++entry) {
+    if (entry->second.added_sequence <= sequence && sequence < entry->second.removed_sequence) return &entry->second;
+  }
+  return nullptr;
+}
+
 void DatasetCatalog::visit_groups(const GroupObserver& observer) const {
+  for (const auto& [name, table] : tables) observer(make_single_segment_group(table.file.info), table.file.placement);
   for (const Dataset& dataset : datasets | std::views::values) dataset.visit_groups(observer);
   for (const PlacedFile& part : outputs | std::views::values | std::views::join) {
     observer(make_single_segment_group(part.info), part.placement);
@@ -179,6 +212,8 @@ void DatasetCatalog::visit_groups(const GroupObserver& observer) const {
 }
 
 bool DatasetCatalog::is_purge_effective(const PurgeHistory& purge) const {
+  if (std::ranges::any_of(tables, [&](const auto& entry) { return is_table_purgeable(entry.second, purge); }))
+    return true;
   return std::ranges::any_of(datasets, [&](const auto& entry) {
     const auto& [name, dataset] = entry;
     const std::span<const uint64_t> pins = list_pins(purge, name);

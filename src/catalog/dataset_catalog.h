@@ -35,7 +35,8 @@ struct DatasetCatalog {
   std::set<WorkerId> removed_workers;     // They are never admitted again.
   std::optional<int64_t> retention_time;  // Of the last SetRetentionTime.
   SinceVersion<6> since_version_6;
-  FeatureVersion feature_version = 5;  // Of the commit records that are written now.
+  FeatureVersion feature_version = 5;               // Of the commit records that are written now.
+  std::multimap<std::string, TableVersion> tables;  // A removed version stays until it is purged.
 
   // Returns the body of the commit record of `change`. Throws kConflict if it needs a higher `feature_version`.
   Bytes encode_change(const CatalogChange& change) const;
@@ -49,6 +50,7 @@ struct DatasetCatalog {
   uint64_t get_dataset_id(const Dataset& dataset) const {
     return mix_bits(mix_bits(mix_bits(cluster_seed) + position.generation) + dataset.created_sequence) | 1;
   }
+  const TableVersion* find_table(const std::string& name, uint64_t sequence = kNeverRemoved - 1) const;
   void visit_groups(const GroupObserver& observer) const;
   // Returns whether `purge` would release or forget anything.
   bool is_purge_effective(const PurgeHistory& purge) const;
@@ -56,7 +58,9 @@ struct DatasetCatalog {
   bool shares_history(const HistoryPosition& other) const;
   // The same, but also true if `other` precedes every dataset or the last recovery.
   bool includes_position(const HistoryPosition& other) const;
-  bool has_only_settings() const { return position.sequence == StartSequence{}.sequence && datasets.empty(); }
+  bool has_only_settings() const {
+    return position.sequence == StartSequence{}.sequence && datasets.empty() && tables.empty();
+  }
   // Counts the changes to datasets that this catalog's leaders made after its history left that of `other`.
   uint64_t count_forked_changes(const DatasetCatalog& other) const;
 };

@@ -100,7 +100,7 @@ struct BatchSummary {
   std::optional<int64_t> end_retention_time;  // See SetRetentionTime. Absent while the batch runs, and in version 3.
   SinceVersion<6> since_version_6;
   std::map<std::string, double> resource_seconds;  // See BatchResourceMeter.
-  uint64_t table_bytes = 0;                        // The part of `stored_bytes` that the manifest's `tables` take.
+  uint64_t table_bytes = 0;  // The part of `stored_bytes` that the manifest's `tables` take, if they are large.
 };
 
 // What one stage moved for one job, with the job's share of the data that served several.

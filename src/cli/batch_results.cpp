@@ -10,12 +10,12 @@
 #include "cli/batch_runner.h"
 #include "cli/file_support.h"
 #include "cli/terminal.h"
+#include "planning/job_kind.h"
 #include "planning/result_table.h"
+#include "rpc/http.h"
 
 namespace tercet {
 namespace {
-
-constexpr size_t kMaxStoredRowCount = 10'000;
 
 // As in a sort's CSV export, text that a spreadsheet would evaluate gains an apostrophe. A decimal string is a number.
 std::string format_csv_cell(const Json& value) {
@@ -61,27 +61,24 @@ std::optional<std::string> add_stored_rows(ClusterClient& cluster, Json& job, in
     return format_text("the table omits the rows of job \"{}\": only an export has those of a {} job", name,
                        job["parameters"]["kind"].get<std::string>());
   try {
-    Json rows = load_file_support().read_grouped_rows(cluster, job, submit_unix_ms, kMaxStoredRowCount);
-    job["result"]["rows"] = std::move(rows);
+    Json document = read_first_rows(cluster, job["job_id"], submit_unix_ms);
+    job["result"]["rows"] = std::move(document.at("rows"));
   } catch (const Error& error) {
     // These two mean that the output was exported instead of stored, or was deleted.
     if (error.get_code() != ErrorCode::kInvalidInput && error.get_code() != ErrorCode::kNotFound) throw;
     return format_text("the table omits the rows of job \"{}\": {}", name, error.what());
   }
   const uint64_t row_count = job["result"].at("record_count");
-  if (row_count <= kMaxStoredRowCount) return std::nullopt;
+  if (row_count <= kMaxResultRowCount) return std::nullopt;
   return format_text(
       "the table has the first {} of the {} rows of job \"{}\"; `tercet export {} --output -` prints all",
-      kMaxStoredRowCount, row_count, name, job["job_id"].get<std::string>());
+      kMaxResultRowCount, row_count, name, job["job_id"].get<std::string>());
 }
 
 // Calls add_stored_rows for each job that has parts, names those whose rows are incomplete, and returns the exit
 // status.
 int complete_results(ClusterClient& cluster, Json& document, std::vector<std::string>& notes) {
   auto jobs = std::views::filter(document.at("jobs"), [](const Json& job) { return job.contains("job_id"); });
-  // This can run the command again, so it precedes every message.
-  if (std::ranges::any_of(jobs, [](const Json& job) { return job["parameters"].contains("group_by"); }))
-    load_file_support();
   int exit_status = 0;
   for (Json& job : jobs) {
     try {
@@ -114,6 +111,13 @@ int note_missing_results(const Json& jobs, std::vector<std::string>& notes) {
 }
 
 }  // namespace
+
+Json read_first_rows(ClusterClient& cluster, const std::string& job_id, int64_t submit_unix_ms) {
+  constexpr Duration kResponseTimeout = 10s;  // The leader may wait for a paused worker.
+  return cluster.call_api(
+      "GET", format_text("/v1/jobs/{}/rows?submit_unix_ms={}", encode_url_component(job_id), submit_unix_ms), nullptr,
+      kResponseTimeout);
+}
 
 std::string encode_csv_result(const Json& job) {
   std::string text = boost::join(list_result_fields(job), ",") + '\n';

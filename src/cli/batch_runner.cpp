@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "cli/batch_report.h"
 #include "cli/file_support.h"
+#include "cli/row_printer.h"
 #include "cli/terminal.h"
 #include "client/export/service.h"
 #include "jobs/job_kinds.h"
@@ -199,7 +200,8 @@ void run_batch(CommandContext& context, Json request, RunOptions options) {
   for (const std::string& warning : options.warnings) print_warning(warning);
   if (options.is_detached) return context.print_result(batch, batch_id + '\n');
   if (batch["is_finished"] == false && !context.is_json) print_diagnostic("Running batch " + batch_id);
-  follow_batch(context, std::move(batch), has_export ? options.output : ExportOptions());
+  follow_batch(context, std::move(batch), has_export ? options.output : ExportOptions(),
+               options.prints_rows && !is_streaming);
 }
 
 void finish_batch(CommandContext& context, Json& batch, const ExportOptions& output, bool prints_job_errors) {
@@ -235,9 +237,11 @@ void finish_batch(CommandContext& context, Json& batch, const ExportOptions& out
   if (!output_errors.empty()) batch["output_errors"] = output_errors;
 }
 
-void follow_batch(CommandContext& context, Json batch, const ExportOptions& output) {
+void follow_batch(CommandContext& context, Json batch, const ExportOptions& output, bool prints_rows) {
   finish_batch(context, batch, output, context.is_json);
-  context.print_result(batch, context.is_json ? "" : format_run(batch));
+  context.print_result(batch, context.is_json ? ""
+                              : prints_rows   ? format_run_with_rows(context.get_cluster(), batch)
+                                              : format_run(batch));
 }
 
 }  // namespace tercet

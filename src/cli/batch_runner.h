@@ -6,8 +6,9 @@
 namespace tercet {
 
 struct RunOptions {
-  std::string batch_id;  // Generated if empty.
-  ExportOptions output;  // The sorts stream if it has a directory.
+  std::string batch_id;      // Generated if empty.
+  ExportOptions output;      // The sorts stream if it has a directory.
+  bool prints_rows = false;  // Whether the text report of a single job shows its stored rows.
   bool is_detached = false;
   std::vector<std::string> warnings;  // Printed once the batch is submitted.
 };
@@ -25,7 +26,7 @@ ExportProblems wait_for_batch(ClusterClient& cluster, Json& batch, ExportOptions
 // Also reports the problems on stderr and sets the exit status. Throws kConflict for a locked directory.
 void finish_batch(CommandContext& context, Json& batch, const ExportOptions& output, bool prints_job_errors);
 // Also prints the batch's report.
-void follow_batch(CommandContext& context, Json batch, const ExportOptions& output);
+void follow_batch(CommandContext& context, Json batch, const ExportOptions& output, bool prints_rows = false);
 // Submits `request`, then follows the batch unless `options.is_detached`.
 void run_batch(CommandContext& context, Json request, RunOptions options);
 

@@ -13,7 +13,6 @@ struct FileSupport {
   decltype(tercet::export_batch)* export_batch;
   decltype(tercet::print_stored_rows)* print_stored_rows;
   decltype(tercet::print_streamed_rows)* print_streamed_rows;
-  decltype(tercet::read_grouped_rows)* read_grouped_rows;
   decltype(tercet::encode_parquet_table)* encode_parquet_table;
 };
 

@@ -54,14 +54,6 @@ void fill_parameters(Json& value, std::string_view field, Parameters& parameters
   value = number.is_number() ? number : Json(filled_text);
 }
 
-std::string read_input_file(const Path& path) {
-  try {
-    return read_file(path);
-  } catch (const Error& error) {
-    throw Error(ErrorCode::kInvalidInput, error.what());
-  }
-}
-
 // Replaces each table's `file` by its `content`. parse_manifest reports any other form.
 void embed_tables(Json& manifest, const Path& directory) {
   if (!manifest.contains("tables") || !manifest["tables"].is_object()) return;
@@ -80,6 +72,14 @@ void embed_tables(Json& manifest, const Path& directory) {
 }
 
 }  // namespace
+
+std::string read_input_file(const Path& path) {
+  try {
+    return read_file(path);
+  } catch (const Error& error) {
+    throw Error(ErrorCode::kInvalidInput, error.what());
+  }
+}
 
 Json read_manifest_file(const Path& path, const std::vector<std::string>& parameters,
                         std::vector<std::string>& warnings) {

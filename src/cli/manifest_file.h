@@ -10,4 +10,7 @@ namespace tercet {
 Json read_manifest_file(const Path& path, const std::vector<std::string>& parameters,
                         std::vector<std::string>& warnings);
 
+// Like read_file, but a failure is kInvalidInput.
+std::string read_input_file(const Path& path);
+
 }  // namespace tercet

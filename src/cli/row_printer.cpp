@@ -1,5 +1,6 @@
 #include "cli/row_printer.h"
 
+#include "cli/batch_report.h"
 #include "cli/batch_results.h"
 #include "cli/file_support.h"
 #include "cli/terminal.h"
@@ -39,6 +40,17 @@ void check_stdout_options(const CommandContext& context, const CLI::App& command
   check_input(!options.is_distributed, "--output - excludes --distributed; pass a directory instead");
   check_input(command.count("--format") == 0 || options.format == "csv",
               "--output - prints CSV, so it excludes --format {}; pass a directory instead", options.format);
+}
+
+std::string format_run_with_rows(ClusterClient& cluster, Json batch) {
+  Json& job = batch["jobs"].at(0);
+  if (!job.contains("result") || !job.contains("output_bytes") || job.contains("is_output_missing"))
+    return format_run(batch);
+  Json document = read_first_rows(cluster, job["job_id"], batch["submit_unix_ms"]);
+  if (!document.at("rows").empty()) job["result"]["rows"] = std::move(document["rows"]);
+  if (document.at("is_truncated") == false) return format_run(batch);
+  return format_text("{}\nThere are more than these {} rows; `tercet export {} --output -` prints all.\n",
+                     format_run(batch), kMaxResultRowCount, job["job_id"].get<std::string>());
 }
 
 void run_and_print_job(CommandContext& context, const Json& manifest, const RunOptions& options) {

@@ -10,5 +10,7 @@ void check_stdout_options(const CommandContext& context, const CLI::App& command
 
 // Runs the only job of `manifest`, prints its rows as CSV and sets the exit status.
 void run_and_print_job(CommandContext& context, const Json& manifest, const RunOptions& options);
+// Like format_run for a finished batch of one job, with the first rows of its stored output as a table.
+std::string format_run_with_rows(ClusterClient& cluster, Json batch);
 
 }  // namespace tercet

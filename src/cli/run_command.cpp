@@ -19,6 +19,19 @@ Json parse_field_value(const std::string& text, bool is_number) {
   return number.is_number() ? number : Json(text);
 }
 
+// With `has_terms`, the comma of a term such as interface(exporter_id,in_if) separates nothing.
+std::vector<std::string> split_list(std::string_view list, bool has_terms) {
+  std::vector<std::string> values(1);
+  for (const char character : list) {
+    if (character == ',' && !(has_terms && values.back().contains('(') && !values.back().contains(')'))) {
+      values.emplace_back();
+    } else {
+      values.back() += character;
+    }
+  }
+  return values;
+}
+
 void add_field_flag(CLI::App& command, const JobField& flag, const std::shared_ptr<Json>& job) {
   std::string option_names = "--" + boost::replace_all_copy(flag.name, "_", "-");
   if (flag.name.contains('_')) option_names += ",--" + flag.name;
@@ -37,10 +50,8 @@ void add_field_flag(CLI::App& command, const JobField& flag, const std::shared_p
         const bool is_separated = index == 0 || texts[index - 1].ends_with(',') || text.starts_with(',');
         list += is_separated ? text : ',' + text;
       }
-      if (list.empty()) (*job)[flag.name].push_back("");
-      for (const auto value : std::views::split(list, ','))
-        (*job)[flag.name].push_back(
-            parse_field_value(boost::trim_copy(std::string(std::from_range, value)), is_number));
+      for (const std::string& value : split_list(list, flag.name != "values"))
+        (*job)[flag.name].push_back(parse_field_value(boost::trim_copy(value), is_number));
     };
     command.add_option_function<std::vector<std::string>>(option_names, set_values, flag.description)->type_name("A,B");
   }
@@ -81,6 +92,7 @@ void add_job_command(CLI::App& app, CommandContext& context, const JobKind& kind
     check_input(
         output_path.empty() || output_path == kStdoutPath || (kind.has_parts != nullptr && kind.has_parts(*job)),
         "--output: this job has no rows to export; `tercet batch results` writes its result to a file");
+    options->prints_rows = true;
     run_manifest(context, *command, {{"jobs", Json::array({*job})}}, *options);
   });
 }

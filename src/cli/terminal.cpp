@@ -37,7 +37,8 @@ std::string format_table(const std::vector<std::vector<std::string>>& rows) {
   std::vector<size_t> widths;
   for (const auto& row : rows) {
     widths.resize(std::max(widths.size(), row.size()));
-    for (size_t index = 0; index < row.size(); ++index) widths[index] = std::max(widths[index], row[index].size());
+    for (size_t index = 0; index < row.size(); ++index)
+      widths[index] = std::max(widths[index], escape_control_characters(row[index]).size());
   }
   std::string output;
   for (const auto& row : rows) {

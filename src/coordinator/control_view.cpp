@@ -24,9 +24,25 @@ ControlView::ControlView(const ProcessConfig& config, RpcServer& rpc_server, Htt
   });
   http_server.add_json_route("GET", "/control.json",
                              [this](const HttpRequest&, const Json&) { return describe_processes(); });
+  // A leader replaces this route.
+  http_server.add_route("POST", "/v1/query", [this](const HttpRequest&) { return redirect_to_leader("/v1/query"); });
 }
 
-Json ControlView::describe_coordinator(size_t index) {
+HttpResponse ControlView::redirect_to_leader(std::string_view path) {
+  std::vector<Json> coordinators(config_.coordinator_addresses.size());
+  std::stop_source stop_source;
+  run_in_parallel(coordinators.size(), [&](size_t index) {
+    coordinators[index] = describe_coordinator(index, stop_source.get_token());
+    if (coordinators[index]["leader_epoch"] != 0) stop_source.request_stop();
+  });
+  const Json& leader = *std::ranges::max_element(
+      coordinators, {}, [](const Json& coordinator) { return coordinator["leader_epoch"].get<uint64_t>(); });
+  if (leader["leader_epoch"] == 0 || leader_epoch_ != 0)
+    throw Error(ErrorCode::kNotLeader, "no coordinator serves as the leader yet");
+  return {.status = 307, .body = "{}", .location = leader["url"].get<std::string>().append(path)};
+}
+
+Json ControlView::describe_coordinator(size_t index, const std::stop_token& stop_token) {
   const std::string_view scheme = config_.credentials.certificate_path.empty() ? "http" : "https";
   Json document = {{"id", format_text("coordinator-{}", index)},
                    {"state", "down"},
@@ -34,7 +50,7 @@ Json ControlView::describe_coordinator(size_t index) {
                    {"leader_epoch", 0}};
   try {
     document["leader_epoch"] =
-        client_.call_method(config_.coordinator_addresses[index], ReadLeaderEpochRequest{}, {.timeout = kProbeTimeout})
+        client_.call_method(config_.coordinator_addresses[index], ReadLeaderEpochRequest{}, {kProbeTimeout, stop_token})
             .epoch;
     document["state"] = "up";
   } catch (const Error& error) {

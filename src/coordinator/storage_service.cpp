@@ -9,6 +9,7 @@
 #include "coordinator/storage/garbage_collector.h"
 #include "coordinator/storage/ingest_service.h"
 #include "coordinator/storage/storage_routes.h"
+#include "coordinator/storage/table_routes.h"
 #include "coordinator/storage/worker_sync.h"
 
 namespace tercet {
@@ -44,11 +45,14 @@ struct StorageService::State {
                    runner, index),
         ingest({catalog, replicas, placement, uploads, dispatcher}, index, runner, operations, activity, http_server),
         outputs(catalog, replicas, placement, uploads),
+        files(catalog, replicas, config.credentials),
+        tables(config, catalog, replicas, placement, uploads, files, store.get_epoch(), rpc_server),
         collector(catalog, replicas, uploads, outputs, store),
         recovery(catalog, replicas, config.credentials),
         routes(http_server, catalog, replicas, placement, membership, registry, recovery, operations) {
     add_dataset_queries(http_server, catalog, replicas);
     add_dataset_operations(http_server, catalog, runner, operations);
+    add_table_routes(http_server, tables);
     scheduling_thread = std::jthread(std::bind_front(&State::run_scheduling_loop, this));
   }
 
@@ -74,6 +78,8 @@ struct StorageService::State {
   DatasetOperations operations;
   IngestService ingest;
   JobOutputStore outputs;
+  StoredFileReader files;
+  TableStore tables;
   GarbageCollector collector;
   CatalogRecovery recovery;
   StorageRoutes routes;
@@ -117,7 +123,8 @@ void StorageService::State::run_scheduling_loop(const std::stop_token& stop_toke
     if (catalog.is_serving()) {
       registry.store_members();
       // The first ingest builds the table, when all workers have joined.
-      if (!catalog.get_catalog().datasets.empty() || !catalog.get_catalog().outputs.empty())
+      if (!catalog.get_catalog().datasets.empty() || !catalog.get_catalog().outputs.empty() ||
+          !catalog.get_catalog().tables.empty())
         placement.refresh_copysets();
       dispatcher.abandon_lost_tasks();
       planner.set_policy(get_repair_policy());
@@ -174,6 +181,12 @@ std::shared_ptr<const uint64_t> StorageService::hold_snapshot(const std::string&
 void StorageService::hold_orphans(std::weak_ptr<const void> owner) {
   const Lock lock = state_->catalog.acquire_lock();
   state_->collector.hold_orphans(std::move(owner));
+}
+
+TableReferences StorageService::list_tables(uint64_t sequence) {
+  TableReferences references;
+  for (const auto& [name, table] : state_->tables.list_tables(sequence)) references[name] = table.reference;
+  return references;
 }
 
 void StorageService::start_collection() { state_->collector.start_collection(); }
@@ -237,6 +250,10 @@ std::optional<std::vector<SegmentInfo>> StorageService::find_output(const std::s
   const auto output = outputs.find(output_id);
   if (output == outputs.end()) return std::nullopt;
   return std::vector(std::from_range, output->second | std::views::transform(&PlacedFile::info));
+}
+
+void StorageService::read_output_segment(SegmentId id, const std::function<void(const ByteSource&)>& consume) {
+  state_->files.read_file(id, [&](uint64_t, const ByteSource& source) { consume(source); });
 }
 
 bool StorageService::has_output(const std::string& output_id) const {

@@ -2,6 +2,7 @@
 
 #include "coordinator/membership.h"
 #include "coordinator/storage/job_gateway.h"
+#include "record/prefix_table.h"
 #include "rpc/http.h"
 #include "rpc/server.h"
 #include "storage/stored_segment.h"
@@ -28,6 +29,8 @@ class StorageService {
   // Keeps every dataset readable as of the pointed-to sequence while the pointer exists. The default is the latest
   // sequence, which includes every acknowledged ingest.
   std::shared_ptr<const uint64_t> hold_sequence(std::optional<uint64_t> sequence = {});
+  // Returns the stored tables as of `sequence`. A pinned snapshot of that sequence keeps them readable.
+  TableReferences list_tables(uint64_t sequence);
   // Called once, after the resumed batches have taken their holds.
   void start_collection();
   // Enables the dataset operations that run a sort. `gateway` must outlive every request.
@@ -61,6 +64,8 @@ class StorageService {
   std::vector<size_t> commit_output(const std::string& output_id, std::span<const StoredSegment> segments);
   // Returns the committed segments in their order.
   std::optional<std::vector<SegmentInfo>> find_output(const std::string& output_id) const;
+  // Passes a committed segment to `consume`, again from another replica if it fails.
+  void read_output_segment(SegmentId id, const std::function<void(const ByteSource&)>& consume);
   // Unlike find_output, this does not count as a use of the disks.
   bool has_output(const std::string& output_id) const;
   // Returns the IDs that start with `prefix`, of committed and of uncommitted output.

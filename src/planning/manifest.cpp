@@ -165,6 +165,8 @@ Manifest parse_manifest(const Json& document, std::span<const JobKind> kinds, ui
     }
   }
 
+  for (const auto& [name, table] : defaults.tables)
+    manifest.table_bytes += document["tables"][name]["content"].get_ref<const std::string&>().size();
   LookupExpander lookups(defaults.tables);
   for (const Json& job_document : document["jobs"]) {
     const auto index = static_cast<JobIndex>(manifest.jobs.size());

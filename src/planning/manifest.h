@@ -12,6 +12,7 @@ struct Manifest {
   std::vector<JobSpec> jobs;
   std::map<JobIndex, std::string> invalid_reasons;  // Jobs whose common fields are wrong.
   std::map<std::string, JobIndex> job_indexes;      // By name. Of several jobs with one name, the valid one.
+  uint64_t table_bytes = 0;                         // Of the CSV text in `tables`.
   double stall_timeout_seconds = 0;                 // How long a job waits for a lost segment or worker.
   double retention_seconds = 0;                     // How long results and stored output are kept after the batch ends.
 };

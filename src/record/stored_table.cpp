@@ -33,24 +33,24 @@ TableImage build_table_image(std::string_view text) {
   append_image_array(image.bytes, view_bytes(label_text));
   image.reference.label_bytes = image.bytes.size() - image.reference.index_bytes;
   image.reference.label_count = table.labels.size();
-  image.reference.content_hash = hash_bytes(image.bytes);
+  for (const ByteSpan piece : std::views::chunk(image.bytes, kTablePieceBytes))
+    image.reference.content_hash = hash_bytes(piece, image.reference.content_hash);
   image.row_count = table.prefixes.ipv4_count + table.prefixes.ipv6_count;
   return image;
 }
 
-StoredTable::Mapping::Mapping(const Path& path) {
-  const File file = File::open_for_reading(path);
+StoredTable::Mapping::Mapping(const File& file) {
   const size_t size = file.get_size();
   void* address = mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get_descriptor(), 0);
   if (address == MAP_FAILED)
-    throw_error(ErrorCode::kIo, "cannot map {}: {}", path.string(), std::generic_category().message(errno));
+    throw_error(ErrorCode::kIo, "cannot map {}: {}", file.get_path().string(), std::generic_category().message(errno));
   bytes = {static_cast<uint8_t*>(address), size};
 }
 
 StoredTable::Mapping::~Mapping() { munmap(bytes.data(), bytes.size()); }
 
-StoredTable::StoredTable(const Path& path)
-    : mapping_(path),
+StoredTable::StoredTable(const File& file)
+    : mapping_(file),
       index_(unread_bytes_),
       label_offsets_(take_image_array<uint32_t>(unread_bytes_)),
       label_text_(take_image_array<char>(unread_bytes_)) {}

@@ -9,6 +9,9 @@
 
 namespace tercet {
 
+// An image is hashed and stored in pieces of this size. Each piece's hash is the seed of the next one's.
+inline constexpr size_t kTablePieceBytes = kMaxBlockRowCount * sizeof(Word);
+
 struct TableImage {
   TableReference reference;
   uint64_t row_count = 0;
@@ -21,8 +24,8 @@ TableImage build_table_image(std::string_view text);
 // Thread-safe.
 class StoredTable {
  public:
-  // `path` holds a verified image.
-  explicit StoredTable(const Path& path);
+  // `file` holds a verified image.
+  explicit StoredTable(const File& file);
 
   const PrefixIndex& get_index() const { return index_; }
   std::string_view get_label(size_t index) const;
@@ -30,7 +33,7 @@ class StoredTable {
 
  private:
   struct Mapping {
-    explicit Mapping(const Path& path);
+    explicit Mapping(const File& file);
     Mapping(const Mapping&) = delete;
     ~Mapping();
     MutableByteSpan bytes;

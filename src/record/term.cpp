@@ -173,7 +173,7 @@ std::vector<WordBounds> compute_term_bounds(const ColumnTerm& term, const Prefix
 
 Json format_term_value(const Schema& schema, const PrefixTables& tables, const ColumnTerm& term,
                        std::span<const Word> words) {
-  if (term.kind == TermKind::kLookup) return tables.at(term.table_name)->labels.at(words[0]);
+  if (term.kind == TermKind::kLookup) return tables.at(term.table_name)->get_label(words[0]);
   Json value = format_json_value(get_term_type(schema, term), words);
   if (term.kind != TermKind::kMaskedAddress) return value;
   const bool is_ipv4 = words.size() == 1 || is_ipv4_mapped(Uint128{words[0]} << 64 | words[1]);

@@ -22,6 +22,7 @@ struct HttpResponse {
   unsigned status = 200;
   std::string content_type = "application/json";
   std::string body;
+  std::string location;  // Of a redirect.
 };
 
 // Returns the response to a request for `path`, or throws. `run_handler` returns its route's response or error.

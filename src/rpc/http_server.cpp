@@ -70,10 +70,11 @@ size_t compute_body_budget_bytes(size_t max_body_bytes) {
 std::string encode_response(const HttpResponse& response, bool is_persistent, std::string_view body_prefix) {
   return format_text(
       "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nCache-Control: no-store\r\n"
-      "X-Content-Type-Options: nosniff\r\nX-Frame-Options: DENY\r\n{}Connection: {}\r\n\r\n{}",
+      "X-Content-Type-Options: nosniff\r\nX-Frame-Options: DENY\r\n{}{}Connection: {}\r\n\r\n{}",
       response.status, std::string_view(http::obsolete_reason(http::int_to_status(response.status))),
       response.content_type, response.body.size(),
       response.status == 401 ? "WWW-Authenticate: Basic realm=\"Tercet\"\r\n" : "",
+      response.location.empty() ? "" : format_text("Location: {}\r\n", response.location),
       is_persistent ? "keep-alive" : "close", body_prefix);
 }
 

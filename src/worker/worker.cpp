@@ -19,6 +19,7 @@
 #include "metadata/process_probe.h"
 #include "worker/resident_memory.h"
 #include "worker/storage/disk_monitor.h"
+#include "worker/table_loader.h"
 #include "worker/task_runner.h"
 #include "worker/throttle_meter.h"
 
@@ -217,6 +218,7 @@ void run_worker(const ProcessConfig& config) {
   RpcClient leader_client(config.credentials, 256 * kKiB);
   LeaderConnection leader(config, leader_client);
   StorageNode storage(config, incarnation, memory.storage_bytes, server, client, leader);
+  install_table_loader(config.data_directory / "scratch", client, leader);
   TaskRunner runner(config, memory, server, client, leader, storage);
   const DiskMonitor disk_monitor(config.data_directory, [&] { storage.rescan_files(); });
   LeaderSession session(config, incarnation, leader, runner, disk_monitor);

@@ -1,7 +1,10 @@
 #include "coordinator/api/batch_documents.h"
 
+#include <deque>
+
 #include "base/json_text.h"
 #include "base/memory_cap.h"
+#include "coordinator/api/job_rows.h"
 #include "coordinator/jobs/batch_retention.h"
 #include "migrations/batch_migration.h"
 #include "planning/result_table.h"
@@ -93,6 +96,14 @@ std::string format_with_jobs(Json document, JobTable& table, bool has_results, c
   return text;
 }
 
+// Returns null if the output was exported instead of stored, or was deleted.
+Json try_read_job_rows(StorageService& storage, BatchRun& batch, JobIndex index) try {
+  return read_job_rows(storage, batch, index);
+} catch (const Error& error) {
+  if (error.get_code() != ErrorCode::kInvalidInput && error.get_code() != ErrorCode::kNotFound) throw;
+  return nullptr;
+}
+
 double get_elapsed_seconds(const BatchSummary& summary) {
   return ((summary.end_unix_ms != 0 ? summary.end_unix_ms : get_unix_milliseconds()) - summary.submit_unix_ms) / 1e3;
 }
@@ -180,20 +191,32 @@ std::string list_job_results(BatchRun& batch) {
   });
 }
 
-std::string list_result_rows(BatchRun& batch) {
+std::string list_result_rows(StorageService& storage, BatchRun& batch) {
   JobTable& table = batch.get_table();
   std::vector<std::pair<Json, std::string_view>> results;
   uint64_t size = kTypicalReportBytes;
   std::string omitted_jobs;
-  std::string truncated_jobs;
+  std::map<JobIndex, size_t> result_indexes;  // Of the jobs with parts.
   for (const auto lock = table.lock_jobs(); const JobEntry& job : table.list_jobs()) {
     if (get_result_text(job).empty()) {
       append_job_state(omitted_jobs, job);
       continue;
     }
-    if (job.spec.has_parts) append_job_state(truncated_jobs, job);
+    if (job.spec.has_parts) result_indexes[job.spec.index] = results.size();
     results.emplace_back(describe_job_outcome(table, job), job.result_text);
     size += job.result_text.size();
+  }
+  std::string truncated_jobs;
+  std::deque<std::string> stored_results;
+  for (const auto& [job_index, result_index] : result_indexes) {
+    auto& [job, result_text] = results[result_index];
+    const Json result = job["parameters"].contains("group_by") ? try_read_job_rows(storage, batch, job_index) : Json();
+    if (!result.is_null()) {
+      result_text = stored_results.emplace_back(format_json(result));
+      size += result_text.size();
+    }
+    if (const auto lock = table.lock_jobs(); result.is_null() || result["is_truncated"] == true)
+      append_job_state(truncated_jobs, table.get_job(job_index));
   }
   const ResultTable result_table(table.get_submission().id, [&](const JsonVisitor& visit) {
     for (auto [job, result_text] : results) {

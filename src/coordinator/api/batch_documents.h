@@ -14,6 +14,6 @@ std::string describe_job(BatchRun& batch, JobIndex index);
 // Returns `jobs` with each one's state, and the members that a ResultTable reads.
 std::string list_job_results(BatchRun& batch);
 // Returns the `rows` of that table. Throws kResourceExhausted if they are too large.
-std::string list_result_rows(BatchRun& batch);
+std::string list_result_rows(StorageService& storage, BatchRun& batch);
 
 }  // namespace tercet

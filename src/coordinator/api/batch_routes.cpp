@@ -8,6 +8,8 @@
 #include "coordinator/api/batch_documents.h"
 #include "coordinator/api/batch_lookup.h"
 #include "coordinator/api/batch_request.h"
+#include "coordinator/api/job_rows.h"
+#include "coordinator/api/query.h"
 #include "coordinator/jobs/batch_memory.h"
 #include "coordinator/jobs/profiles.h"
 #include "coordinator/jobs/stored_outputs.h"
@@ -31,6 +33,7 @@ class LongPoll {
     if (has_permit_) get_permits().release();
   }
 
+  bool has_permit() const { return has_permit_; }
   Duration limit_wait(uint64_t milliseconds) const {
     // Limits the rate at which clients repeat their requests. Fewer threads must serve the same queue.
     const uint64_t short_wait_milliseconds = std::clamp<uint64_t>(get_max_handler_count() / 10, 10, 50);
@@ -73,8 +76,10 @@ std::string wait_and_describe(BatchRun& batch, const HttpRequest& request, bool 
 std::string submit_batch(BatchService& batches, const HttpRequest& request, const Json& body) {
   if (body.contains("manifest") && !batches.has_batch(request.parameters.at("batch_id")))
     check_manifest_memory(body["manifest"]);
-  const auto [batch, is_replayed] =
-      batches.submit_batch(parse_batch_request(batches, request.parameters.at("batch_id"), body));
+  BatchRequest batch_request = parse_batch_request(batches, request.parameters.at("batch_id"), body);
+  check_input(!is_query({.id = batch_request.id, .has_generated_id = batch_request.id == batch_request.request_id}),
+              "a batch ID that starts with \"{}\" must differ from request_id", kQueryBatchPrefix);
+  const auto [batch, is_replayed] = batches.submit_batch(std::move(batch_request));
   return wait_and_describe(*batch, request, is_replayed);
 }
 
@@ -156,7 +161,9 @@ Json plan_manifest(const LeaderServices& services, const HttpRequest& request, c
     check_input(rack_size >= 1 && rack_size <= 100'000, "field \"rack_size\": {} is not from 1 to 100000", rack_size);
     cluster.rack_machine_count = rack_size;
   }
-  return describe_plan(resolve_manifest(manifest, datasets, get_unix_milliseconds()), datasets, cluster);
+  return describe_plan(
+      resolve_manifest(manifest, datasets, get_unix_milliseconds(), services.storage.list_tables(*sequence)), datasets,
+      cluster);
 }
 
 }  // namespace
@@ -183,6 +190,12 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
   server.add_json_route("POST", "/v1/plan", [services](Request request, const Json& body) {
     return plan_manifest(services, request, body);
   });
+  server.add_json_text_route("POST", "/v1/query", [&](Request request, const Json& body) {
+    const LongPoll long_poll(request);
+    if (!long_poll.has_permit())
+      throw Error(ErrorCode::kUnavailable, "too many requests are waiting for jobs; repeat this query later");
+    return run_query(batches, body);
+  });
   server.add_json_route("GET", "/v1/batches",
                         [&](Request request, const Json&) { return list_batches(batches, request); });
   server.add_json_text_route("PUT", "/v1/batches/{batch_id}",
@@ -203,8 +216,9 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
     request.wait_ms = long_poll.limit_wait(request.wait_ms).count();
     return format_json(format_export_message(batch.get_export_session().exchange_parts(request)));
   });
-  add_batch_route("GET", "/results", [](BatchRun& batch, Request request, const Json&) {
-    return get_number_parameter(request, "compact", 0) != 0 ? list_job_results(batch) : list_result_rows(batch);
+  add_batch_route("GET", "/results", [services](BatchRun& batch, Request request, const Json&) {
+    return get_number_parameter(request, "compact", 0) != 0 ? list_job_results(batch)
+                                                            : list_result_rows(services.storage, batch);
   });
 
   add_job_route("GET", "", [](BatchRun& batch, JobIndex index, const Json&) {
@@ -214,6 +228,9 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
   });
   add_job_route("GET", "/parts", [](BatchRun& batch, JobIndex index, const Json&) {
     return format_json(format_export_message(batch.get_export_session().list_stored_parts(index)));
+  });
+  add_job_route("GET", "/rows", [services](BatchRun& batch, JobIndex index, const Json&) {
+    return format_json(read_job_rows(services.storage, batch, index));
   });
   add_job_route("POST", "/cancel", [](BatchRun& batch, JobIndex index, const Json&) {
     batch.cancel_jobs(index);

@@ -54,6 +54,8 @@ uint64_t estimate_table_memory(const JobSpec& job) {
     if (!format_json(job.fields).contains(name + "(")) continue;
     size += table->prefixes.bytes.size();
     if (!job.fields.contains("partition_by")) continue;
+    if (const auto& stored = table->prefixes.stored_table)
+      size += stored->label_count * sizeof(std::string) + stored->label_bytes;
     for (const std::string& label : table->labels) size += sizeof(std::string) + label.size();
   }
   return kResultFactor * size;

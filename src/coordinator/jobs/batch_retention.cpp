@@ -11,6 +11,7 @@ struct KeptTotals {
   size_t batch_count = 0;
   uint64_t byte_count = 0;
   uint64_t memory_bytes = 0;
+  uint64_t table_bytes = 0;
 
   bool is_past_limits() const { return batch_count > kMaxKeptBatchCount || byte_count > kMaxKeptResultBytes; }
 };
@@ -27,6 +28,10 @@ uint64_t estimate_summary_memory(const BatchSummary& summary) {
 }
 
 }  // namespace
+
+bool is_query(const BatchSummary& summary) {
+  return summary.has_generated_id && summary.id.starts_with(kQueryBatchPrefix);
+}
 
 bool is_within_rerun_period(const BatchSummary& summary, int64_t retention_time) {
   return get_age_seconds(summary, retention_time) < kRerunPeriodSeconds;
@@ -47,21 +52,25 @@ RetentionDecision apply_retention(std::generator<const BatchSummary&> summaries,
   KeptTotals evictable_totals;
   KeptTotals retained_totals;
   for (const BatchSummary& summary : summaries) {
-    if (summary.end_unix_ms == 0) continue;
+    if (summary.end_unix_ms == 0 || is_query(summary)) continue;
     if (get_age_seconds(summary, retention_time) > summary.retention_seconds) {
       expire_batch(summary);
       continue;
     }
     KeptTotals& totals = summary.is_evictable ? evictable_totals : retained_totals;
     ++totals.batch_count;
-    totals.byte_count += summary.stored_bytes;
+    totals.byte_count += summary.stored_bytes - summary.table_bytes;
+    totals.table_bytes += summary.table_bytes;
+    const bool has_excess_tables = summary.table_bytes > 0 && totals.table_bytes > kMaxKeptTableBytes;
     totals.memory_bytes += estimate_summary_memory(summary);
-    if (summary.is_evictable && (totals.is_past_limits() || totals.memory_bytes > max_evictable_memory_bytes))
+    if (summary.is_evictable &&
+        (totals.is_past_limits() || has_excess_tables || totals.memory_bytes > max_evictable_memory_bytes))
       expire_batch(summary);
   }
   decision.evictable_memory_bytes = std::min(evictable_totals.memory_bytes, max_evictable_memory_bytes);
   decision.retained_memory_bytes = retained_totals.memory_bytes;
   decision.is_full = retained_totals.is_past_limits();
+  decision.has_too_many_tables = retained_totals.table_bytes > kMaxKeptTableBytes;
   return decision;
 }
 

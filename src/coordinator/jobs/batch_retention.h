@@ -10,6 +10,13 @@ namespace tercet {
 // These two apply to the evictable batches, and separately to all others.
 inline constexpr size_t kMaxKeptBatchCount = 20'000;
 inline constexpr uint64_t kMaxKeptResultBytes = 256 * kMiB;
+// Large tables of manifests have their own limit, so that they displace or block no batch without such tables.
+inline constexpr uint64_t kMaxKeptTableBytes = 256 * kMiB;
+inline constexpr uint64_t kMinLargeTableBytes = kMiB;
+
+// A batch of /v1/query has a generated ID with this prefix. It counts toward no limit, and is deleted once answered.
+inline constexpr std::string_view kQueryBatchPrefix = "query:";
+bool is_query(const BatchSummary& summary);
 
 // Returns whether the batch runs, or has ended recently enough to be rerun or repaired on its own snapshot.
 bool is_within_rerun_period(const BatchSummary& summary, int64_t retention_time);
@@ -22,6 +29,7 @@ struct RetentionDecision {
   std::vector<std::string> expired_ids;
   std::vector<int64_t> expired_submit_times;  // The submit_unix_ms of each.
   bool is_full = false;                       // Whether the batches that cannot be evicted exceed a limit.
+  bool has_too_many_tables = false;           // The same for kMaxKeptTableBytes.
   // The leader's memory for the ended batches that do not expire.
   uint64_t evictable_memory_bytes = 0;
   uint64_t retained_memory_bytes = 0;

@@ -6,6 +6,7 @@
 #include "base/json_text.h"
 #include "base/message.h"
 #include "coordinator/jobs/batch_memory.h"
+#include "coordinator/jobs/batch_retention.h"
 #include "coordinator/jobs/job_report.h"
 #include "coordinator/jobs/plan_run.h"
 #include "coordinator/jobs/profiles.h"
@@ -366,6 +367,7 @@ BatchSummary BatchRun::build_summary() const {
                        .has_generated_id = submission.id == submission.request_id,
                        .end_retention_time = inherited_summary_.end_retention_time,
                        .resource_seconds = resource_meter_.get_seconds()};
+  if (const uint64_t size = table_->get_manifest().table_bytes; size >= kMinLargeTableBytes) summary.table_bytes = size;
   uint64_t export_bytes = 0;
   std::set<std::string> held_datasets;
   for (const JobEntry& job : table_->list_jobs()) {

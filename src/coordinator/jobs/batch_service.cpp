@@ -14,6 +14,7 @@
 #include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/storage_service.h"
 #include "migrations/batch_migration.h"
+#include "planning/manifest_resolution.h"
 
 namespace tercet {
 namespace {
@@ -171,7 +172,8 @@ void BatchService::resume_batch(const BatchSummary& summary) {
 }
 
 void BatchService::restore_batch(BatchSummary summary) {
-  if (summary.id.starts_with(kNetSortBatchPrefix)) orphaned_ids_[summary.id] = summary.submit_unix_ms;
+  if (summary.id.starts_with(kNetSortBatchPrefix) || is_query(summary))
+    orphaned_ids_[summary.id] = summary.submit_unix_ms;
   if (summary.end_unix_ms == 0) {
     try {
       return resume_batch(summary);
@@ -271,6 +273,12 @@ void BatchService::check_capacity(const BatchSummary& summary) {
                 "shorter retention_seconds",
                 kMaxKeptBatchCount, kMaxKeptResultBytes / kMiB);
   }
+  if (has_too_many_tables_ && !summary.is_evictable && summary.table_bytes > 0) {
+    throw_error(ErrorCode::kResourceExhausted,
+                "the retained batches' \"tables\" exceed {} MiB; store the table once with `tercet table put`, and "
+                "remove it from the manifest",
+                kMaxKeptTableBytes / kMiB);
+  }
   if (!summary.is_evictable)
     check_memory_cap(kRetentionMemoryDivisor * retained_memory_bytes_,
                      "more retained batches (see `tercet batch delete`)");
@@ -332,7 +340,8 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
     submission.planning_inputs = encode_planning_inputs(
         {.cluster = cluster,
          .datasets = measure_dataset_profiles(snapshots),
-         .unreadable_datasets = list_unreadable_datasets(storage, manifest, snapshots, *latest_sequence)});
+         .unreadable_datasets = list_unreadable_datasets(storage, manifest, snapshots, *latest_sequence),
+         .tables = select_named_tables(manifest, storage.list_tables(submission.sequence))});
   }
   auto run = std::make_shared<BatchRun>(services_, std::move(submission));
   check_capacity(run->get_summary());
@@ -457,6 +466,7 @@ RetentionDecision BatchService::update_retention(int64_t retention_time) {
   set_ended_batch_memory(decision.retained_memory_bytes, decision.evictable_memory_bytes);
   const std::scoped_lock lock(mutex_);
   is_retention_full_ = decision.is_full;
+  has_too_many_tables_ = decision.has_too_many_tables;
   retained_memory_bytes_ = decision.retained_memory_bytes;
   return decision;
 }
@@ -478,11 +488,34 @@ void BatchService::evict_batches() {
   }
 }
 
+void BatchService::discard_batch(const std::string& id) {
+  const std::scoped_lock lock(mutex_);
+  discarded_ids_.push_back(id);
+}
+
+void BatchService::delete_discarded_batches() {
+  std::unique_lock lock(mutex_);
+  const std::vector<std::string> discarded_ids = discarded_ids_;
+  lock.unlock();
+  for (const auto chunk : discarded_ids | std::views::chunk(kEvictionsPerTransaction)) {
+    std::list<KeyedMutex::Lock> locks;
+    std::vector<std::string> ids;
+    for (const std::string& id : chunk) {
+      locks.emplace_back(batch_mutexes_, id);
+      if (prepare_deletion(id, std::nullopt)) ids.push_back(id);
+    }
+    commit_deletions(ids);
+  }
+  lock.lock();
+  discarded_ids_.erase(discarded_ids_.begin(), discarded_ids_.begin() + std::ssize(discarded_ids));
+}
+
 void BatchService::expire_batches() {
   evaluate_failpoint("batch.before_expiry");
   update_output_demand();
   try {
     delete_outdated_batches();
+    delete_discarded_batches();
     collect_outputs(services_.storage, std::bind_front(&BatchService::owns_output, this));
   } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
     spdlog::debug("collection_postponed error={:?}", std::string_view(error.what()));

@@ -7,6 +7,7 @@
 #include "base/failpoint.h"
 #include "base/parallel.h"
 #include "catalog/digest_name.h"
+#include "coordinator/storage/file_replication.h"
 
 namespace tercet {
 namespace {
@@ -163,17 +164,7 @@ IndexShard IngestIndex::write_shard(Lock& lock, SegmentId id, ShardLayout layout
     const ScopedUnlock unlock(lock);
     const Bytes file = encode_index_file(id, entries, shard.layout);
     shard.file = {.info = {.id = id, .size = file.size()}, .placement = offer.placement};
-    const auto read_chunk = [&](uint64_t offset) {
-      return ByteSpan(file).subspan(offset, std::min<uint64_t>(kSegmentChunkBytes, file.size() - offset));
-    };
-    for (std::span addresses(offer.addresses); !addresses.empty() && receipts.size() < kDefaultReplicaCount;) {
-      const auto targets = addresses.first(std::min(addresses.size(), kDefaultReplicaCount - receipts.size()));
-      addresses = addresses.subspan(targets.size());
-      for (const auto& outcome :
-           write_replicas(client_, {.id = id, .size = file.size()}, targets, read_chunk, {kPeerTimeout})) {
-        if (outcome) receipts.push_back(*outcome);
-      }
-    }
+    receipts = replicate_file(client_, id, file, offer.addresses);
   }
   shard.file.placement.replica_count = kShardReplicaCount;
   replicas_.stage_group(make_single_segment_group(shard.file.info), shard.file.placement, receipts);

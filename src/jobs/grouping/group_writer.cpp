@@ -2,6 +2,8 @@
 
 #include <zstd.h>
 
+#include "record/stored_table.h"
+
 namespace tercet {
 namespace {
 
@@ -24,8 +26,13 @@ CompressedLabels compress_labels(std::span<const std::string> labels) {
 GroupLayout build_group_layout(const GroupedJob& job) {
   GroupLayout layout{.output_schema = job.output_schema, .terms = job.group_terms};
   for (const ColumnTerm& term : job.group_terms) {
-    if (term.kind == TermKind::kLookup && !layout.labels.contains(term.table_name))
-      layout.labels[term.table_name] = compress_labels(job.tables.at(term.table_name)->labels);
+    if (term.kind != TermKind::kLookup || layout.labels.contains(term.table_name)) continue;
+    const PrefixTable& table = *job.tables.at(term.table_name);
+    if (table.prefixes.stored_table) {
+      layout.stored_tables[term.table_name] = *table.prefixes.stored_table;
+    } else {
+      layout.labels[term.table_name] = compress_labels(table.labels);
+    }
   }
   return layout;
 }
@@ -44,8 +51,12 @@ GroupWriter::GroupWriter(TaskContext& context, const GroupLayout& layout)
                [&part = context.open_part(0)](BlockView& block) { part.append_block(block); }) {
   for (const auto& [name, labels] : layout.labels) labels_.try_emplace(name, context.get_memory(), labels);
   for (const ColumnTerm& term : layout.terms) {
-    columns_.push_back({.word_count = layout.output_schema.columns[columns_.size()].type.get_word_count(),
-                        .labels = term.kind == TermKind::kLookup ? &labels_.at(term.table_name) : nullptr});
+    TermColumn& column = columns_.emplace_back(layout.output_schema.columns[columns_.size()].type.get_word_count());
+    if (const auto table = layout.stored_tables.find(term.table_name); table != layout.stored_tables.end()) {
+      column.get_label = std::bind_front(&StoredTable::get_label, open_stored_table(table->second));
+    } else if (term.kind == TermKind::kLookup) {
+      column.get_label = std::bind_front(&Labels::get_label, &labels_.at(term.table_name));
+    }
   }
   record_.back() = 1;  // The sign.
 }
@@ -55,6 +66,7 @@ size_t GroupWriter::get_memory_bytes(const GroupLayout& layout) {
   size_t size = get_part_writer_bytes(word_count) + get_block_bytes(word_count);
   for (const auto& [name, labels] : layout.labels)
     size += labels.decompressed_size + labels.label_count * sizeof(uint32_t) + 2 * labels.frame.size();
+  for (const auto& [name, table] : layout.stored_tables) size += table.label_bytes;
   return size;
 }
 
@@ -62,12 +74,11 @@ void GroupWriter::append_group(Row key, Row other_words) {
   const Word* input = key.data();
   Word* output = record_.data();
   for (TermColumn& column : columns_) {
-    if (column.labels == nullptr) {
+    if (!column.get_label) {
       std::copy_n(input, column.word_count, output);
       input += column.word_count;
     } else if (const Word label_index = *input++; std::exchange(column.label_index, label_index) != label_index) {
-      const uint8_t* label = &column.labels->bytes[column.labels->offsets[label_index]];
-      encode_bytes(kLabelType, view_text({label + 1, label[0]}), output);
+      encode_bytes(kLabelType, column.get_label(label_index), output);
     }
     output += column.word_count;
   }

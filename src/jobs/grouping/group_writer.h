@@ -16,6 +16,7 @@ struct GroupLayout {
   Schema output_schema;
   std::vector<ColumnTerm> terms;
   std::map<std::string, CompressedLabels> labels;
+  TableReferences stored_tables;
 };
 
 GroupLayout build_group_layout(const GroupedJob& job);
@@ -33,13 +34,16 @@ class GroupWriter {
  private:
   struct Labels {
     Labels(MemoryBudget& budget, const CompressedLabels& compressed);
+    std::string_view get_label(size_t index) const {
+      return view_text({&bytes[offsets[index] + 1], bytes[offsets[index]]});
+    }
     Array<uint8_t> bytes;
     Array<uint32_t> offsets;
   };
   struct TermColumn {
     size_t word_count = 0;
-    const Labels* labels = nullptr;
-    Word label_index = 0;  // Of the label in `record_`.
+    std::function<std::string_view(size_t)> get_label;  // Of a lookup.
+    Word label_index = 0;                               // Of the label in `record_`.
   };
 
   std::map<std::string, Labels> labels_;

@@ -35,6 +35,17 @@ TEST(BatchRetentionTest, QueriesDisplaceOnlyOtherQueries) {
   EXPECT_FALSE(decision.is_full);
 }
 
+TEST(BatchRetentionTest, LargeTablesDisplaceAndBlockOnlyOtherLargeTables) {
+  std::vector summaries = {make_summary("new", true), make_summary("old", true), make_summary("second", false),
+                           make_summary("first", false)};
+  for (BatchSummary& summary : summaries) summary.table_bytes = summary.stored_bytes;
+  summaries.push_back(make_summary("without_tables", true));
+  const RetentionDecision decision = apply_retention(generate_summaries(summaries), 2000);
+  EXPECT_THAT(decision.expired_ids, testing::ElementsAre("old"));
+  EXPECT_FALSE(decision.is_full);
+  EXPECT_TRUE(decision.has_too_many_tables);
+}
+
 TEST(BatchRetentionTest, NamedBatchesLastTheirWholeRetentionBeyondTheLimit) {
   const std::vector summaries = {make_summary("second", false), make_summary("first", false)};
   EXPECT_THAT(apply_retention(generate_summaries(summaries), 11'000).expired_ids, testing::IsEmpty());

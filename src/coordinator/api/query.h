@@ -1,0 +1,10 @@
+#pragma once
+
+#include "coordinator/jobs/batch_service.h"
+
+namespace tercet {
+
+// Runs `job` on a new snapshot, and returns its report with its first rows. Nothing of it is retained.
+std::string run_query(BatchService& batches, Json job);
+
+}  // namespace tercet
