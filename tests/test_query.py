@@ -75,7 +75,10 @@ def test_each_query_reads_a_new_snapshot_and_retains_nothing(cluster, client):
     assert client.run_query(job | {"min_record_count": 3})["state"] == "failed"
     with pytest.raises(TercetError, match="is not one of"):
         client.run_query({"kind": "select"})
-    wait_until(lambda: "query:" not in send_request(cluster, "get", "/v1/batches")[1], "the queries are deleted")
+    assert "query:" not in send_request(cluster, "get", "/v1/batches")[1]
+    event = f"output_collected output={client.run_query(job)['job_id'].removesuffix('.0')}"
+    log_path = cluster.cluster_directory / "logs/coordinator-0.log"
+    wait_until(lambda: event in log_path.read_text(), "the query's output is deleted")
 
 
 def test_commands_print_rows_as_text(cluster):
@@ -125,4 +128,3 @@ def test_queries_reach_the_leader_through_a_standby_and_a_failover(start_cluster
         reports = list(pool.map(client.run_query, [BY_LABEL] * 12))
     assert [report["result"]["rows"] for report in reports] == [LABEL_ROWS] * 12
     assert not failpoint_path.exists()
-    wait_until(lambda: not cluster.run_json("batch", "list")["batches"], "the queries are deleted")

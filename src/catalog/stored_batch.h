@@ -45,6 +45,10 @@ struct PlanRevision {
   std::map<JobIndex, DiscardedWork> jobs;
 };
 
+// A *query* is a batch of /v1/query, and has a generated ID with this prefix. Its client repeats it after a failover,
+// so nothing about it is written to etcd, and it counts toward no retention limit.
+inline constexpr std::string_view kQueryBatchPrefix = "query:";
+
 struct BatchSubmission {
   std::string id;
   std::string manifest_text;
@@ -65,6 +69,7 @@ struct BatchSubmission {
 
   // Returns the time that the literal 'now' denotes.
   int64_t get_now_unix_ms() const { return original_now_unix_ms.value_or(submit_unix_ms); }
+  bool is_query() const { return id == request_id && id.starts_with(kQueryBatchPrefix); }
   bool is_repair() const { return repair || repaired_submit_unix_ms; }
   // Returns the submit_unix_ms of the exports' manifests, which orders them.
   int64_t get_export_submit_unix_ms() const {
@@ -101,6 +106,8 @@ struct BatchSummary {
   SinceVersion<6> since_version_6;
   std::map<std::string, double> resource_seconds;  // See BatchResourceMeter.
   uint64_t table_bytes = 0;  // The part of `stored_bytes` that the manifest's `tables` take, if they are large.
+
+  bool is_query() const { return has_generated_id && id.starts_with(kQueryBatchPrefix); }
 };
 
 // What one stage moved for one job, with the job's share of the data that served several.

@@ -77,7 +77,7 @@ std::string submit_batch(BatchService& batches, const HttpRequest& request, cons
   if (body.contains("manifest") && !batches.has_batch(request.parameters.at("batch_id")))
     check_manifest_memory(body["manifest"]);
   BatchRequest batch_request = parse_batch_request(batches, request.parameters.at("batch_id"), body);
-  check_input(!is_query({.id = batch_request.id, .has_generated_id = batch_request.id == batch_request.request_id}),
+  check_input(!batch_request.id.starts_with(kQueryBatchPrefix) || batch_request.id != batch_request.request_id,
               "a batch ID that starts with \"{}\" must differ from request_id", kQueryBatchPrefix);
   const auto [batch, is_replayed] = batches.submit_batch(std::move(batch_request));
   return wait_and_describe(*batch, request, is_replayed);

@@ -21,7 +21,7 @@ std::pair<Json, std::string> run_job(BatchService& batches, const Json& job) {
   const std::string id = std::string(kQueryBatchPrefix) + generate_random_id();
   const auto batch =
       batches.submit_batch({.id = id, .request_id = id, .manifest = {{"jobs", Json::array({job})}}}).batch;
-  const boost::scope::scope_exit discard_batch([&] { batches.discard_batch(id); });
+  const boost::scope::scope_exit discard_query([&] { batches.discard_query(id); });
   JobTable& table = batch->get_table();
   const JobEntry& entry = table.get_job(0);
   table.wait_until([&] { return entry.lifecycle.has_ended(); });

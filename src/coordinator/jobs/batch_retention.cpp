@@ -29,10 +29,6 @@ uint64_t estimate_summary_memory(const BatchSummary& summary) {
 
 }  // namespace
 
-bool is_query(const BatchSummary& summary) {
-  return summary.has_generated_id && summary.id.starts_with(kQueryBatchPrefix);
-}
-
 bool is_within_rerun_period(const BatchSummary& summary, int64_t retention_time) {
   return get_age_seconds(summary, retention_time) < kRerunPeriodSeconds;
 }
@@ -52,7 +48,7 @@ RetentionDecision apply_retention(std::generator<const BatchSummary&> summaries,
   KeptTotals evictable_totals;
   KeptTotals retained_totals;
   for (const BatchSummary& summary : summaries) {
-    if (summary.end_unix_ms == 0 || is_query(summary)) continue;
+    if (summary.end_unix_ms == 0 || summary.is_query()) continue;
     if (get_age_seconds(summary, retention_time) > summary.retention_seconds) {
       expire_batch(summary);
       continue;

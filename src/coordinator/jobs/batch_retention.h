@@ -14,10 +14,6 @@ inline constexpr uint64_t kMaxKeptResultBytes = 256 * kMiB;
 inline constexpr uint64_t kMaxKeptTableBytes = 256 * kMiB;
 inline constexpr uint64_t kMinLargeTableBytes = kMiB;
 
-// A batch of /v1/query has a generated ID with this prefix. It counts toward no limit, and is deleted once answered.
-inline constexpr std::string_view kQueryBatchPrefix = "query:";
-bool is_query(const BatchSummary& summary);
-
 // Returns whether the batch runs, or has ended recently enough to be rerun or repaired on its own snapshot.
 bool is_within_rerun_period(const BatchSummary& summary, int64_t retention_time);
 bool holds_snapshot(const BatchSummary& summary, int64_t retention_time);

@@ -172,8 +172,7 @@ void BatchService::resume_batch(const BatchSummary& summary) {
 }
 
 void BatchService::restore_batch(BatchSummary summary) {
-  if (summary.id.starts_with(kNetSortBatchPrefix) || is_query(summary))
-    orphaned_ids_[summary.id] = summary.submit_unix_ms;
+  if (summary.id.starts_with(kNetSortBatchPrefix)) orphaned_ids_[summary.id] = summary.submit_unix_ms;
   if (summary.end_unix_ms == 0) {
     try {
       return resume_batch(summary);
@@ -244,7 +243,7 @@ void BatchService::supervise_batch(const std::shared_ptr<BatchRun>& run) {
   SnapshotHolds released_holds;  // Destroyed after the lock is released.
   const std::scoped_lock lock(mutex_);
   --running_count_;
-  if (!entries_.contains(id) || entries_.at(id).run != run) return;
+  if (!entries_.contains(id) || entries_.at(id).run != run || run->get_table().get_submission().is_query()) return;
   Entry& entry = entries_.at(id);
   released_holds = std::move(entry.holds);
   const BatchSummary summary = run->get_summary();
@@ -488,26 +487,11 @@ void BatchService::evict_batches() {
   }
 }
 
-void BatchService::discard_batch(const std::string& id) {
+void BatchService::discard_query(const std::string& id) {
+  decltype(entries_)::node_type entry;  // Keeps the snapshots until the locks are released.
+  const std::scoped_lock listing_lock(listing_mutex_);
   const std::scoped_lock lock(mutex_);
-  discarded_ids_.push_back(id);
-}
-
-void BatchService::delete_discarded_batches() {
-  std::unique_lock lock(mutex_);
-  const std::vector<std::string> discarded_ids = discarded_ids_;
-  lock.unlock();
-  for (const auto chunk : discarded_ids | std::views::chunk(kEvictionsPerTransaction)) {
-    std::list<KeyedMutex::Lock> locks;
-    std::vector<std::string> ids;
-    for (const std::string& id : chunk) {
-      locks.emplace_back(batch_mutexes_, id);
-      if (prepare_deletion(id, std::nullopt)) ids.push_back(id);
-    }
-    commit_deletions(ids);
-  }
-  lock.lock();
-  discarded_ids_.erase(discarded_ids_.begin(), discarded_ids_.begin() + std::ssize(discarded_ids));
+  entry = entries_.extract(id);
 }
 
 void BatchService::expire_batches() {
@@ -515,7 +499,6 @@ void BatchService::expire_batches() {
   update_output_demand();
   try {
     delete_outdated_batches();
-    delete_discarded_batches();
     collect_outputs(services_.storage, std::bind_front(&BatchService::owns_output, this));
   } catch (const Error& error) {  // A leader that refuses to serve deletes no output.
     spdlog::debug("collection_postponed error={:?}", std::string_view(error.what()));

@@ -52,8 +52,8 @@ class BatchService final : public JobGateway {
   std::generator<const BatchSummary&> list_batches();
   // Deletes results and releases snapshots, as batch_retention.h decides. Deletes the output that no batch owns.
   void expire_batches();
-  // Lets the next expire_batches delete the ended batch `id`.
-  void discard_batch(const std::string& id);
+  // Forgets an ended query. The next expire_batches deletes its stored output.
+  void discard_query(const std::string& id);
 
   std::string run_job(const std::string& batch_id, const Json& manifest, const std::stop_token& stop_token) override;
   void delete_batch(const std::string& id, std::optional<int64_t> submit_unix_ms) override;
@@ -105,7 +105,6 @@ class BatchService final : public JobGateway {
   // Deletes the oldest evictable batches until the others fit their memory limit. It skips the IDs whose mutex is
   // locked, since its caller may hold one.
   void evict_batches();
-  void delete_discarded_batches();
   // Deletes the batch's stored outputs. Returns false if there is no such batch. Requires the mutex of `id`.
   bool prepare_deletion(const std::string& id, std::optional<int64_t> submit_unix_ms);
   // Completes prepared deletions in one transaction. Requires the mutexes of `ids`.
@@ -117,13 +116,12 @@ class BatchService final : public JobGateway {
   BatchStore store_;
   std::atomic<uint64_t> generation_ = 0;  // As stored.
   std::mutex generation_mutex_;           // Serializes delete_outdated_batches. Taken first.
-  // Of the dataset operations and queries of earlier leaders, with their submit_unix_ms. Constant after construction.
+  // Of the dataset operations of earlier leaders, with their submit_unix_ms. Constant after construction.
   std::map<std::string, int64_t> orphaned_ids_;
   KeyedMutex batch_mutexes_;  // Serialize the creation and deletion of one ID.
   std::mutex listing_mutex_;  // Keeps iterators of entries_ valid without mutex_.
   std::mutex mutex_;          // Taken after those, and before a JobTable's.
   std::map<std::string, Entry> entries_;
-  std::vector<std::string> discarded_ids_;
   size_t running_count_ = 0;
   bool is_retention_full_ = false;      // Whether the batches that are not evictable reach a limit by themselves.
   bool has_too_many_tables_ = false;    // Of those batches.

@@ -87,6 +87,7 @@ void BatchStore::write_generation(uint64_t generation) {
 }
 
 void BatchStore::write_batch(const BatchSubmission& record, const BatchSummary& summary) {
+  if (record.is_query()) return;
   // An exporter's request for a deleted batch with this ID may have written after the deletion.
   store_.commit_writes({.puts = {{get_data_prefix(record.id) + "spec", encode_record(record)},
                                  {get_index_key(record.id), encode_record(summary)}},
@@ -95,10 +96,12 @@ void BatchStore::write_batch(const BatchSubmission& record, const BatchSummary& 
 }
 
 void BatchStore::write_submission(const BatchSubmission& record) {
+  if (record.is_query()) return;
   store_.commit_writes({.puts = {{get_data_prefix(record.id) + "spec", encode_record(record)}}});
 }
 
 void BatchStore::write_jobs(const std::vector<JobRecord>& jobs, const BatchSummary& summary) {
+  if (summary.is_query()) return;
   WriteBatch batch{.puts = {{get_index_key(summary.id), encode_record(summary)}}};
   if (!jobs.empty()) {
     batch.puts.emplace_back(format_text("{}results/{}", get_data_prefix(summary.id), jobs[0].index),

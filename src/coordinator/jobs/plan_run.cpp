@@ -47,7 +47,7 @@ PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table
       scheduler_(services.scheduler),
       ledger_(services.store,
               format_text("{}{}/{}/", get_ledger_prefix(submission_.id), submission_.instance_id, plan_index),
-              is_resumed) {
+              is_resumed, !submission_.is_query()) {
   const Manifest& manifest = table_->get_manifest();
   TimePruner pruner(dataset_);
   for (const JobIndex index : plan_.jobs) time_bounds_[index] = pruner.get_job_bounds(manifest.jobs[index]);

@@ -10,8 +10,8 @@ constexpr size_t kMaxCheckpointsPerWrite = 32;
 
 }  // namespace
 
-RoundLedger::RoundLedger(MetadataStore& store, std::string key_prefix, bool is_resumed)
-    : store_(store), key_prefix_(std::move(key_prefix)) {
+RoundLedger::RoundLedger(MetadataStore& store, std::string key_prefix, bool is_resumed, bool is_durable)
+    : store_(store), key_prefix_(std::move(key_prefix)), is_durable_(is_durable) {
   if (!is_resumed) return;
   store.read_prefix(key_prefix_, [&](const std::string& key, const Bytes& value) {
     if (key.ends_with(kCheckpointSuffix)) {
@@ -38,7 +38,7 @@ void RoundLedger::open_stage(StageId stage, uint64_t parameter_hash) {
   const std::scoped_lock lock(write_mutex_);
   if (is_closed_) throw Error(ErrorCode::kCancelled, "the batch has ended");
   const LedgerEntry entry{stage, parameter_hash, std::exchange(unwritten_results_, {})};
-  store_.commit_writes({.puts = {{format_text("{}{}", key_prefix_, stage), encode_record(entry)}}});
+  if (is_durable_) store_.commit_writes({.puts = {{format_text("{}{}", key_prefix_, stage), encode_record(entry)}}});
 }
 
 std::optional<std::vector<Bytes>> RoundLedger::read_reports(StageId stage) const {
@@ -62,7 +62,7 @@ void RoundLedger::write_checkpoints(std::span<const LedgerCheckpoint> checkpoint
       writes.puts.emplace_back(format_text("{}{}{}", key_prefix_, checkpoint.stage, kCheckpointSuffix),
                                encode_record(checkpoint));
     }
-    store_.commit_writes(writes);
+    if (is_durable_) store_.commit_writes(writes);
   }
 }
 

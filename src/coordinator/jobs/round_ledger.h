@@ -12,8 +12,9 @@ namespace tercet {
 // parameters, and can never mix the outputs of two parameter sets.
 class RoundLedger {
  public:
-  // With `is_resumed`, reads the entries that an earlier leader wrote under `key_prefix`.
-  RoundLedger(MetadataStore& store, std::string key_prefix, bool is_resumed);
+  // With `is_resumed`, reads the entries that an earlier leader wrote under `key_prefix`. Unless `is_durable`, it
+  // writes none.
+  RoundLedger(MetadataStore& store, std::string key_prefix, bool is_resumed, bool is_durable);
 
   // These two are for the plan's own thread.
   // Durable on return. Throws kConflict if the stage was opened before with another `parameter_hash`, and
@@ -38,6 +39,7 @@ class RoundLedger {
  private:
   MetadataStore& store_;
   std::string key_prefix_;
+  bool is_durable_;
   std::map<StageId, uint64_t> parameter_hashes_;
   std::map<StageId, StageResult> stored_results_;
   std::map<StageId, std::string> result_keys_;  // Of the entries that hold `stored_results_`.

@@ -1,0 +1,154 @@
+"""Time an incident's queries over open connections against DuckDB, and check that both give the same rows."""
+
+import argparse
+import importlib
+import random
+import statistics
+import tempfile
+import time
+from collections.abc import Callable
+from datetime import datetime
+from functools import partial
+from ipaddress import IPv4Address
+from pathlib import Path
+from typing import Any
+
+import duckdb
+
+from bench.cluster import LocalCluster
+from bench.oracle.mismatch import check_condition
+from bench.processes import AVAILABLE_CORES, use_cores
+from bench.values import Document
+
+DAY_MS = 86_400_000
+FIRST_MS = 20_454 * DAY_MS
+DAY_COUNT = 30
+FIRST_ADDRESS = 0x0A000000
+ADDRESS_COUNT = 4_000_000
+PREFIX_COUNT = 1_200_000
+WORKER_COUNT = 4
+
+
+def format_address(column: str) -> str:
+    return f"concat_ws('.', {column} >> 24, {column} >> 16 & 255, {column} >> 8 & 255, {column} & 255)"
+
+
+def load_flows(database: duckdb.DuckDBPyConnection, cluster: LocalCluster, record_count: int, seed: int) -> None:
+    """Store the same skewed flows, ascending by time, in both systems, and a routing table in Tercet."""
+
+    def draw_skewed(salt: int, maximum: int) -> str:
+        return f"pow({maximum}, hash(hash(i) // 2 + {seed + salt}) / 2 ** 64)::UBIGINT"
+
+    database.execute(f"""CREATE TABLE flows AS SELECT
+        {FIRST_MS} + i * {DAY_COUNT * DAY_MS} // {record_count} AS start_time,
+        {draw_skewed(1, 300_000)}::UINTEGER AS duration_ms,
+        ({FIRST_ADDRESS} + {draw_skewed(2, ADDRESS_COUNT)})::UHUGEINT AS src_addr,
+        ({FIRST_ADDRESS} + {draw_skewed(3, ADDRESS_COUNT)})::UHUGEINT AS dst_addr,
+        {draw_skewed(4, 65_535)}::USMALLINT AS src_port, {draw_skewed(5, 65_535)}::USMALLINT AS dst_port,
+        6::UTINYINT AS protocol, 16::UTINYINT AS tcp_flags, {draw_skewed(6, 1000)} AS packets,
+        {draw_skewed(7, 10**7)} AS bytes, (i % 50)::UINTEGER AS exporter_id FROM range({record_count}) AS numbers(i)""")
+    database.execute("CHECKPOINT")
+    path = cluster.create_path(".parquet")
+    addresses = ", ".join(f"{format_address(column)} AS {column}" for column in ("src_addr", "dst_addr"))
+    for start in range(FIRST_MS, FIRST_MS + DAY_COUNT * DAY_MS, DAY_MS):
+        day = f"start_time >= {start} AND start_time < {start + DAY_MS}"
+        database.execute(f"COPY (SELECT * REPLACE ({addresses}) FROM flows WHERE {day}) TO '{path}'")
+        cluster.ingest_files("flows", [path], "--schema", "flow")
+    path = cluster.create_path(".csv")
+    lines = (f"{IPv4Address(FIRST_ADDRESS + 8 * index)}/30,AS{index % 75_000}\n" for index in range(PREFIX_COUNT))
+    path.write_text("prefix,label\n" + "".join(lines))
+    start_time = time.perf_counter()
+    cluster.run_command("table", "put", "origin", path)
+    print(f"table put: {time.perf_counter() - start_time:.1f} s")
+
+
+def list_queries(seed: int) -> dict[str, tuple[Document, str, str]]:
+    """Map each name to a job, the field that is compared, and SQL that has that field last."""
+    address = FIRST_ADDRESS + 5000 + seed % 1000
+    start = FIRST_MS + seed % DAY_COUNT * DAY_MS
+    day, minutes = (f"start_time >= {start} and start_time < {start + length}" for length in (DAY_MS, 900_000))
+    totals = {"kind": "totals", "sum": ["bytes"]}
+    top = totals | {"where": minutes, "order_by": "sum_bytes", "limit": 20}
+    top_sql = f"sum(bytes) FROM flows WHERE {minutes} GROUP BY 1 ORDER BY 2 DESC LIMIT 20"
+    offset = f"(src_addr::BIGINT - {FIRST_ADDRESS})"
+    queries: dict[str, tuple[Document, str, str]] = {
+        f"flows of one {column}": (
+            {"kind": "sort", "key": ["start_time"], "where": f"{column} = '{IPv4Address(address)}'"},
+            "start_time",
+            f"SELECT *, start_time FROM flows WHERE {column} = {address}::UHUGEINT ORDER BY 1",
+        )
+        for column in ("src_addr", "dst_addr")
+    }
+    return queries | {
+        "top talkers of 15 minutes": (top | {"group_by": ["src_addr"]}, "sum_bytes", f"SELECT src_addr, {top_sql}"),
+        "the same by routing table": (
+            top | {"group_by": ["origin(src_addr)"]},
+            "sum_bytes",
+            f"SELECT if({offset} % 8 < 4, {offset} // 8 % 75000, -1), {top_sql}",
+        ),
+        "bytes per 5 minutes of a day": (
+            totals | {"where": day, "group_by": ["start_time/5m"]},
+            "sum_bytes",
+            f"SELECT start_time // 300000, sum(bytes) FROM flows WHERE {day} GROUP BY 1 ORDER BY 1",
+        ),
+        **{
+            f"100 flows with the greatest {column}": (
+                {"kind": "sort", "key": [column], "descending": True, "limit": 100},
+                column,
+                f"SELECT *, {column} FROM flows ORDER BY 12 DESC LIMIT 100",
+            )
+            for column in ("bytes", "start_time")
+        },
+    }
+
+
+def time_call(function: Callable[[], Any], times_ms: list[float]) -> Any:
+    start_time = time.perf_counter()
+    result = function()
+    times_ms.append(1000 * (time.perf_counter() - start_time))
+    return result
+
+
+def parse_time(text: str) -> int:
+    return round(datetime.fromisoformat(text).timestamp() * 1000)
+
+
+def format_times(times_ms: list[float]) -> str:
+    return f"{statistics.median(times_ms):.1f} ms ({min(times_ms):.1f}-{max(times_ms):.1f})"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--program", type=Path, default=Path("build/bin/tercet"))
+    parser.add_argument("--records", type=int, default=100_000_000)
+    parser.add_argument("--cores", type=int, default=8)
+    parser.add_argument("--repeats", type=int, default=15)
+    parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory, use_cores(sorted(AVAILABLE_CORES)[: arguments.cores]):
+        database = duckdb.connect(Path(directory, "flows.duckdb"), config={"threads": arguments.cores})
+        cluster = LocalCluster(arguments.program, Path(directory))
+
+        def run_sql(sql: str) -> list[Any]:
+            return database.execute(sql).fetchall()
+
+        try:
+            cluster.start_cluster(WORKER_COUNT, "1GiB", max(arguments.cores // WORKER_COUNT, 1))
+            load_flows(database, cluster, arguments.records, arguments.seed)
+            client = importlib.import_module("tercet").Client(cluster.cluster_directory)
+            for name, (job, field, sql) in list_queries(arguments.seed).items():
+                tercet_ms: list[float] = []
+                duckdb_ms: list[float] = []
+                for _ in range(arguments.repeats):
+                    report = time_call(partial(client.run_query, job | {"dataset": "flows"}), tercet_ms)
+                    values = [row[field] for row in report["result"]["rows"]]
+                    actual = [parse_time(value) if field == "start_time" else int(value) for value in values]
+                    expected = [row[-1] for row in time_call(partial(run_sql, sql), duckdb_ms)]
+                    check_condition(actual == expected != [], f"the rows of '{name}' differ")
+                print(f"{name}: Tercet {format_times(tercet_ms)}, DuckDB {format_times(duckdb_ms)}")
+        finally:
+            cluster.stop_cluster()
+
+
+if __name__ == "__main__":
+    main()
