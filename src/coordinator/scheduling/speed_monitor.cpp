@@ -60,6 +60,9 @@ void SpeedMonitor::record_served_bytes(WorkerId worker, uint64_t served_bytes) {
   const uint64_t size = served_bytes - std::min(served_bytes, rate.served_bytes);  // A restart resets the counter.
   rate.bytes_per_second = static_cast<double>(size) / convert_to_seconds(now - rate.time);
   rate.peak_bytes_per_second = std::max(rate.peak_bytes_per_second, rate.bytes_per_second);
+  rate.recent_bytes *= std::exp(-convert_to_seconds(now - rate.time) / kEvidenceLifetimeSeconds);
+  rate.recent_bytes += static_cast<double>(size);
+  rate.peak_recent_bytes = std::max(rate.peak_recent_bytes, rate.recent_bytes);
   rate.served_bytes = served_bytes;
   rate.time = now;
 }
@@ -142,11 +145,9 @@ void SpeedMonitor::check_scan_rates(const Stage& stage) {
   }
 }
 
-std::map<WorkerId, SpeedMonitor::ReaderQueue> SpeedMonitor::find_bottlenecks(
-    std::span<const Stage* const> active_stages) const {
-  std::map<WorkerId, ReaderQueue> queues;
-  double reader_count = 0;
-  double total_length = 0;
+SpeedMonitor::Readers SpeedMonitor::count_readers(std::span<const Stage* const> active_stages) const {
+  Readers readers;
+  auto& [reader_count, queues] = readers;
   for (const Stage* stage : active_stages) {
     if (stage->is_scan()) continue;
     for (const ScheduledTask* task : graph_.get_tasks().list_stage_tasks(*stage)) {
@@ -162,9 +163,15 @@ std::map<WorkerId, SpeedMonitor::ReaderQueue> SpeedMonitor::find_bottlenecks(
       queue.source = id;
       ++queue.length;
       queue.has_timeout |= has_timed_out || workers_.get_worker(source->worker).suspect_time;
-      ++total_length;
     }
   }
+  return readers;
+}
+
+std::map<WorkerId, SpeedMonitor::ReaderQueue> SpeedMonitor::find_bottlenecks(Readers readers) {
+  auto& [reader_count, queues] = readers;
+  double total_length = 0;
+  for (const ReaderQueue& queue : queues | std::views::values) total_length += queue.length;
   std::erase_if(queues, [&](const auto& entry) {
     const double length = entry.second.length;
     return length < std::max(kMinBottleneckQueueLength, kMinBottleneckShare * reader_count) ||
@@ -175,13 +182,23 @@ std::map<WorkerId, SpeedMonitor::ReaderQueue> SpeedMonitor::find_bottlenecks(
 
 void SpeedMonitor::check_serving_rates(std::span<const Stage* const> active_stages) {
   const double seconds = convert_to_seconds(graph_.get_time().now - check_time_);
-  const auto bottlenecks = find_bottlenecks(active_stages);
+  Readers readers = count_readers(active_stages);
+  std::map<WorkerId, double> waiting_counts;
+  for (const auto& [worker, queue] : readers.queues) {
+    if (!queue.has_timeout) waiting_counts[worker] = queue.length;
+  }
+  wait_monitor_.check_waits(waiting_counts, readers.count, seconds, graph_.get_time().now);
+  const auto bottlenecks = find_bottlenecks(std::move(readers));
   for (auto& [worker, evidence] : evidence_) {
     if (!bottlenecks.contains(worker)) evidence.scale_weight(std::exp(-seconds / kEvidenceLifetimeSeconds));
   }
   if (bottlenecks.empty()) return;
-  const double median_peak = compute_upper_median(std::ranges::to<std::vector>(
-      serving_rates_ | std::views::values | std::views::transform(&ServingRate::peak_bytes_per_second)));
+  const auto compute_median = [&](double ServingRate::* field) {
+    return compute_upper_median(
+        std::ranges::to<std::vector>(serving_rates_ | std::views::values | std::views::transform(field)));
+  };
+  const double median_peak = compute_median(&ServingRate::peak_bytes_per_second);
+  const double median_recent_bytes = compute_median(&ServingRate::peak_recent_bytes);
   for (const auto& [worker, queue] : bottlenecks) {
     if (!serving_rates_.contains(worker) || median_peak == 0) continue;
     BottleneckEvidence& evidence = evidence_[worker];
@@ -193,10 +210,13 @@ void SpeedMonitor::check_serving_rates(std::span<const Stage* const> active_stag
                   workers_.get_worker(worker).description.name, queue.length, evidence.seconds, speed);
     const size_t moved_count = std::ranges::count_if(
         avoidances_, [&](const auto& entry) { return entry.first != worker && entry.second.has_moved_outputs; });
+    // Readers also queue for a healthy worker that has more output than the others.
+    const bool has_served_more = serving_rates_.at(worker).recent_bytes > median_recent_bytes;
+    const double max_speed = kSlowServingSpeed / (has_served_more ? 2 : 1);
     // Readers that are cut off queue for a healthy worker too, so the links are probed first.
     if (moved_count <= workers_.get_workers().size() / kWorkersPerSlowLink &&
         evidence.seconds >= kMinServingEvidenceSeconds && evidence.sample_count >= kMinServingSampleCount &&
-        speed < kSlowServingSpeed && links_.require_recent_survey()) {
+        speed < max_speed && links_.require_recent_survey()) {
       mark_slow(worker, {SlowResource::kLink, speed});
     }
     // An output that an avoided worker computes later has no other replica, so it would only return to that worker.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/scheduling/link_monitor.h"
+#include "coordinator/scheduling/link_wait_monitor.h"
 
 namespace tercet {
 
@@ -31,12 +32,18 @@ class SpeedMonitor {
     TimePoint time;
     double bytes_per_second = 0;
     double peak_bytes_per_second = 0;
+    double recent_bytes = 0;  // A decaying sum.
+    double peak_recent_bytes = 0;
   };
   // The readers that are blocked on one worker.
   struct ReaderQueue {
     double length = 0;
     AttemptId source = 0;  // One of the awaited outputs.
     bool has_timeout = false;
+  };
+  struct Readers {
+    double count = 0;
+    std::map<WorkerId, ReaderQueue> queues;
   };
   struct Avoidance {
     Duration duration{};
@@ -54,8 +61,9 @@ class SpeedMonitor {
   };
   void check_running_shares();
   void check_scan_rates(const Stage& stage);
+  Readers count_readers(std::span<const Stage* const> active_stages) const;
   // Returns the queues that hold a large share of all readers.
-  std::map<WorkerId, ReaderQueue> find_bottlenecks(std::span<const Stage* const> active_stages) const;
+  static std::map<WorkerId, ReaderQueue> find_bottlenecks(Readers readers);
   void check_serving_rates(std::span<const Stage* const> active_stages);
   void abandon_outputs(WorkerId worker, const Stage& awaited_stage);
   // Returns false if the worker is slow already, or too many are avoided.
@@ -64,6 +72,7 @@ class SpeedMonitor {
   TaskGraph& graph_;
   WorkerTable& workers_;
   LinkMonitor& links_;
+  LinkWaitMonitor wait_monitor_{workers_};
   TimePoint check_time_;
   std::map<WorkerId, ServingRate> serving_rates_;
   std::map<WorkerId, double> running_shares_;
