@@ -27,8 +27,9 @@ constexpr uint64_t get_fetch_buffer_bytes(uint64_t cap_bytes) {
 
 constexpr WorkerMemory divide_worker_memory(uint64_t cap_bytes, uint32_t thread_count, bool has_tls = false) {
   WorkerMemory memory{
-      .server_bytes = std::clamp(cap_bytes / 24, 2 * kMiB, 256 * kMiB),
-      .client_bytes = std::clamp(cap_bytes / 64, 512 * kKiB, 64 * kMiB),
+      // A worker of 64 GB keeps TLS connections to and from over 5,000 peers.
+      .server_bytes = std::clamp(cap_bytes / 24, 2 * kMiB, std::clamp(cap_bytes / 96, 256 * kMiB, 1024 * kMiB)),
+      .client_bytes = std::clamp(cap_bytes / 64, 512 * kKiB, std::clamp(cap_bytes / 384, 64 * kMiB, 256 * kMiB)),
       .storage_bytes = std::clamp(cap_bytes / 64, kMiB, 64 * kMiB),
       .parameter_bytes = std::clamp(cap_bytes / 64, kMiB, kMaxParameterBytes),
       .interactive_bytes = cap_bytes / 12,
