@@ -1,4 +1,4 @@
-# Congested links can abort a recomputation (open)
+# Congested links can abort a recomputation
 
 **Found by** lead developer (a model), with the script of H6. It kills one of four workers, and sends all traffic between workers
 through one queue of 200 kbit/s for 75 s. In some runs the job aborts with
@@ -43,8 +43,26 @@ The measured runs had 180 s of congestion and `stall_timeout_seconds=600`.
 | Only the longer stall timeout | 5 of 5 succeed after 89 to 159 s, still at 200 kbit/s. The job resumes once the queue has drained. |
 | Also a fetch timeout of 120 s | 5 of 5 succeed after 117 to 162 s, without a failed fetch. The probes still isolate two workers. Rejected: a fetch over a link that drops packets would take 120 s to fail. |
 | Double the fetch timeout after each failure | Not built. Five failures would take over two minutes, so it mostly lengthens the stall timeout under real partitions too. |
-| Limit the requested bytes by the measured bandwidth | Not built. It addresses the cause, but changes the critical path of every shuffle, so it needs benchmarks. |
+| Limit the requested bytes by the measured bandwidth | Chosen; see below. |
 
-**Fix.** None. Raising `stall_timeout_seconds` avoids the abort.
+## Fix
 
-**Test.** None.
+1. `FetchWindow` limits each response to what the network delivered in 0.5 s, and restarts at 4 KiB after a pause. The measurement
+   excludes the producer's service time and the time in the reader's socket, so slow disks and CPUs do not shrink it.
+2. `FetchWatchdog` keeps a silent connection until a new one to the same producer is accepted or refused. A queue cannot be overtaken,
+   while the kernel of a paused producer accepts at once. Under a partition the fetch is still reported after 4 s.
+3. A survey that would isolate half of the workers is discarded if a delayed link has delivered packets within the last minute.
+
+| Built | H6 with 240 s of congestion and the default stall timeout |
+| --- | --- |
+| 2 and 3 | 1 of 3 succeeds, after 221 s. The others abort with "a running task does not advance". |
+| All, and a survey that sees deliveries also restarts the stall timeout | 4 of 4 succeed, after 173 to 210 s, still at 200 kbit/s. |
+
+**Wrong guess.** "Judging by progress suffices." With 2 and 3 alone, the original script passed 4 of 4 runs, but only because its
+congestion ends after 75 s. A small sort over the same link moved 0.44 MB of finished input in 69 s, of a possible 1.7. The likely cause
+is that TCP retransmits whatever waits in a long queue.
+
+**Cost.** After half a second without fetches, a worker's first requests take up to three more round trips. A reader in the middle of
+a response from a machine that has lost power now waits for its replacement, instead of 4 s.
+
+**Tests.** `test_slow_links.py`, `fetch_window_test.cpp` and `link_monitor_test.cpp`.
