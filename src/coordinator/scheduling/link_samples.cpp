@@ -15,6 +15,10 @@ constexpr double kMinContrast = 4;
 constexpr double kMinOtherSampleCount = 4;
 // Workers that each transfer this much can fill the queue of a healthy link. SpeedMonitor compares their rates instead.
 constexpr double kBusyBytesPerSecond = 20e6;
+// A healthy link loses fewer handshakes, however busy it is.
+constexpr double kMaxBusySilentShare = 0.05;
+// A machine with this share of its rack's delayed probes explains them by itself.
+constexpr double kMinMachineShare = 0.8;
 
 struct DelayCounts {
   double sample_count = 0;
@@ -35,18 +39,23 @@ struct DomainEvidence {
   DelayCounts counts;
   std::map<const LinkDomain*, DelayCounts> machine_counts;
   std::set<uint64_t> slow_round_ids;  // The rounds in which the link was slow but not silent.
+  double silent_count = 0;
   double prober_seconds = 0;
   double prober_bytes = 0;
 
-  // One slow machine does not make its rack slow.
-  bool is_spread_over_machines() const {
+  bool is_due_to_one_machine() const {
     const DelayCounts worst = std::ranges::max(machine_counts | std::views::values, {}, &DelayCounts::delayed_count);
-    return counts.delayed_count - worst.delayed_count >= kMinDelayedShare * (counts.sample_count - worst.sample_count);
+    return machine_counts.size() > 1 && worst.delayed_count >= kMinMachineShare * counts.delayed_count;
   }
+  bool is_busy() const {
+    return prober_bytes > kBusyBytesPerSecond * prober_seconds &&
+           silent_count < kMaxBusySilentShare * counts.sample_count;
+  }
+  // Less evidence keeps a link slow than makes it so.
+  bool is_still_slow() const { return !slow_round_ids.empty() && counts.get_delayed_share() >= kMinDelayedShare; }
   bool is_slow() const {
-    return slow_round_ids.size() >= kMinSlowRoundCount && counts.delayed_count >= kMinDelayedCount &&
-           counts.get_delayed_share() >= kMinDelayedShare && prober_bytes <= kBusyBytesPerSecond * prober_seconds &&
-           is_spread_over_machines();
+    return is_still_slow() && slow_round_ids.size() >= kMinSlowRoundCount && counts.delayed_count >= kMinDelayedCount &&
+           !is_busy();
   }
 };
 
@@ -55,7 +64,7 @@ struct WorkerLocation {
   const LinkDomain* machine = nullptr;
 };
 
-// Returns only the domains whose evidence shows a slow link.
+// Leaves out the racks in which only one machine has delays.
 std::map<LinkDomain, DomainEvidence> find_candidates(std::span<const LinkSample> samples,
                                                      const std::map<WorkerId, WorkerLocation>& locations) {
   std::map<LinkDomain, DomainEvidence> candidates;
@@ -70,13 +79,14 @@ std::map<LinkDomain, DomainEvidence> find_candidates(std::span<const LinkSample>
         evidence.counts.add_sample(sample);
         evidence.machine_counts[locations.at(inner).machine].add_sample(sample);
         if (sample.is_delayed && !sample.is_silent) evidence.slow_round_ids.insert(sample.round_id);
+        if (sample.is_delayed && sample.is_silent) ++evidence.silent_count;
         if (inner != client) continue;
         evidence.prober_seconds += sample.prober_seconds;
         evidence.prober_bytes += sample.prober_bytes;
       }
     }
   }
-  std::erase_if(candidates, [](const auto& entry) { return !entry.second.is_slow(); });
+  std::erase_if(candidates, [](const auto& entry) { return entry.second.is_due_to_one_machine(); });
   return candidates;
 }
 
@@ -96,12 +106,31 @@ LinkDiagnosis diagnose_links(std::vector<LinkSample> samples, const LinkDomains&
   std::map<LinkDomain, DelayCounts> slow_counts;
   auto candidates = find_candidates(samples, locations);
   const auto remove_domain = [&](const LinkDomain& domain) {
-    if (candidates.contains(domain)) slow_counts[domain] = candidates.at(domain).counts;
+    if (candidates.contains(domain) && candidates.at(domain).is_still_slow())
+      slow_counts[domain] = candidates.at(domain).counts;
     if (domains.contains(domain)) slow_ids.insert_range(domains.at(domain));
     std::erase_if(samples, [&](const LinkSample& sample) { return has_endpoint_in(sample.link, slow_ids); });
   };
+  // A slow link's probes also cross healthy links, so only the link with the most delays can be blamed.
+  const auto try_remove_worst_domain = [&] {
+    const auto worst = std::ranges::max_element(candidates, {}, [&](const auto& entry) {
+      return std::tuple(entry.second.counts.delayed_count, -std::ssize(domains.at(entry.first)), entry.first.is_rack);
+    });
+    if (worst == candidates.end() || !worst->second.is_slow()) return false;
+    remove_domain(worst->first);
+    return true;
+  };
   std::ranges::for_each(known_domains, remove_domain);
   LinkDiagnosis diagnosis{.other_samples = samples};
+  // The delays of machines that are known to be slow still count for their rack, if it has all of them.
+  std::erase_if(candidates, [&](const auto& entry) {
+    const std::set<WorkerId>& members = domains.at(entry.first);
+    const auto is_further_delay = [&](const LinkSample& sample) {
+      return sample.is_delayed && has_endpoint_in(sample.link, members);
+    };
+    return !std::ranges::includes(members, slow_ids) || std::ranges::count_if(samples, is_further_delay) < 2;
+  });
+  try_remove_worst_domain();
   while (2 * slow_ids.size() < locations.size()) {
     DelayCounts others;
     for (const LinkSample& sample : samples) others.add_sample(sample);
@@ -116,11 +145,7 @@ LinkDiagnosis diagnose_links(std::vector<LinkSample> samples, const LinkDomains&
       }
     }
     candidates = find_candidates(samples, locations);
-    if (candidates.empty()) break;
-    remove_domain(std::ranges::max_element(candidates, {}, [&](const auto& entry) {
-                    return std::tuple(entry.second.counts.delayed_count, -std::ssize(domains.at(entry.first)),
-                                      entry.first.is_rack);
-                  })->first);
+    if (!try_remove_worst_domain()) break;
   }
   return diagnosis;
 }

@@ -145,9 +145,11 @@ void SpeedMonitor::check_scan_rates(const Stage& stage) {
   }
 }
 
-SpeedMonitor::Readers SpeedMonitor::count_readers(std::span<const Stage* const> active_stages) const {
-  Readers readers;
-  auto& [reader_count, queues] = readers;
+std::map<WorkerId, SpeedMonitor::ReaderQueue> SpeedMonitor::find_bottlenecks(
+    std::span<const Stage* const> active_stages) const {
+  std::map<WorkerId, ReaderQueue> queues;
+  double reader_count = 0;
+  double total_length = 0;
   for (const Stage* stage : active_stages) {
     if (stage->is_scan()) continue;
     for (const ScheduledTask* task : graph_.get_tasks().list_stage_tasks(*stage)) {
@@ -163,15 +165,9 @@ SpeedMonitor::Readers SpeedMonitor::count_readers(std::span<const Stage* const> 
       queue.source = id;
       ++queue.length;
       queue.has_timeout |= has_timed_out || workers_.get_worker(source->worker).suspect_time;
+      ++total_length;
     }
   }
-  return readers;
-}
-
-std::map<WorkerId, SpeedMonitor::ReaderQueue> SpeedMonitor::find_bottlenecks(Readers readers) {
-  auto& [reader_count, queues] = readers;
-  double total_length = 0;
-  for (const ReaderQueue& queue : queues | std::views::values) total_length += queue.length;
   std::erase_if(queues, [&](const auto& entry) {
     const double length = entry.second.length;
     return length < std::max(kMinBottleneckQueueLength, kMinBottleneckShare * reader_count) ||
@@ -182,13 +178,7 @@ std::map<WorkerId, SpeedMonitor::ReaderQueue> SpeedMonitor::find_bottlenecks(Rea
 
 void SpeedMonitor::check_serving_rates(std::span<const Stage* const> active_stages) {
   const double seconds = convert_to_seconds(graph_.get_time().now - check_time_);
-  Readers readers = count_readers(active_stages);
-  std::map<WorkerId, double> waiting_counts;
-  for (const auto& [worker, queue] : readers.queues) {
-    if (!queue.has_timeout) waiting_counts[worker] = queue.length;
-  }
-  wait_monitor_.check_waits(waiting_counts, readers.count, seconds, graph_.get_time().now);
-  const auto bottlenecks = find_bottlenecks(std::move(readers));
+  const auto bottlenecks = find_bottlenecks(active_stages);
   for (auto& [worker, evidence] : evidence_) {
     if (!bottlenecks.contains(worker)) evidence.scale_weight(std::exp(-seconds / kEvidenceLifetimeSeconds));
   }

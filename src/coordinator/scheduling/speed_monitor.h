@@ -1,7 +1,6 @@
 #pragma once
 
 #include "coordinator/scheduling/link_monitor.h"
-#include "coordinator/scheduling/link_wait_monitor.h"
 
 namespace tercet {
 
@@ -41,10 +40,6 @@ class SpeedMonitor {
     AttemptId source = 0;  // One of the awaited outputs.
     bool has_timeout = false;
   };
-  struct Readers {
-    double count = 0;
-    std::map<WorkerId, ReaderQueue> queues;
-  };
   struct Avoidance {
     Duration duration{};
     TimePoint end_time;
@@ -61,9 +56,8 @@ class SpeedMonitor {
   };
   void check_running_shares();
   void check_scan_rates(const Stage& stage);
-  Readers count_readers(std::span<const Stage* const> active_stages) const;
   // Returns the queues that hold a large share of all readers.
-  static std::map<WorkerId, ReaderQueue> find_bottlenecks(Readers readers);
+  std::map<WorkerId, ReaderQueue> find_bottlenecks(std::span<const Stage* const> active_stages) const;
   void check_serving_rates(std::span<const Stage* const> active_stages);
   void abandon_outputs(WorkerId worker, const Stage& awaited_stage);
   // Returns false if the worker is slow already, or too many are avoided.
@@ -72,7 +66,6 @@ class SpeedMonitor {
   TaskGraph& graph_;
   WorkerTable& workers_;
   LinkMonitor& links_;
-  LinkWaitMonitor wait_monitor_{workers_};
   TimePoint check_time_;
   std::map<WorkerId, ServingRate> serving_rates_;
   std::map<WorkerId, double> running_shares_;

@@ -81,6 +81,17 @@ TEST_P(LinkDelayMonitorTest, LossyUplinkIsSlowUntilItRecovers) {
   }
 }
 
+TEST_P(LinkDelayMonitorTest, FewLossesOnABusyUplinkNeverIsolateAnotherRack) {
+  const auto model = [&](WorkerId client, WorkerId server) {
+    return crosses_first_uplink(client, server) ? draw_lossy_probe(0.1) : kFastProbe;
+  };
+  for (int trial_index = 0; trial_index < 20; ++trial_index) {
+    ASSERT_EQ(run_probes(10s, model, 100'000'000), list_first_rack());
+    ASSERT_TRUE(monitor_.check_delays(false).at(0).is_uplink);
+    run_probes(20s, [](WorkerId, WorkerId) { return kFastProbe; });
+  }
+}
+
 TEST_P(LinkDelayMonitorTest, SlowMachineDoesNotMakeItsRackSlow) {
   const auto model = [](WorkerId client, WorkerId server) {
     return client == 3 || server == 3 ? kSlowProbe : kFastProbe;
