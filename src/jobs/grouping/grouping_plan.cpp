@@ -2,10 +2,13 @@
 
 #include <ranges>
 
+#include "base/hash.h"
 #include "base/message.h"
+#include "jobs/grouping/kept_groups.h"
 #include "jobs/grouping/top_rows.h"
 #include "planning/job_kind.h"
 #include "planning/row_formatter.h"
+#include "planning/summary_planner.h"
 
 namespace tercet {
 namespace {
@@ -47,7 +50,8 @@ bool run_sample(PlanContext& context, GroupSample& sample, GroupingPlan& plan) {
   return true;
 }
 
-StageId start_reduce_round(PlanContext& context, GroupRound& round, StageId input, uint32_t window_count) {
+StageId start_reduce_round(PlanContext& context, GroupRound& round, StageId input, uint32_t window_count,
+                           bool is_repetition = false) {
   const JobIndex job = round.parameters.spec.job;
   round.parameters.input = input;
   RoundSpec spec{.name = round.name,
@@ -56,7 +60,8 @@ StageId start_reduce_round(PlanContext& context, GroupRound& round, StageId inpu
                  .stage = encode_stage(round),
                  .task_parameters = std::vector<Bytes>(round.task_count),
                  .window_count = window_count,
-                 .shares_shuffle = round.shares_shuffle};
+                 .shares_shuffle = round.shares_shuffle,
+                 .is_repetition = is_repetition};
   if (const auto stage = round.parameters.pieces_stage) {
     spec.inputs.push_back(*stage);
     spec.task_parameters.assign_range(round.split_groups |
@@ -131,25 +136,68 @@ bool run_pieces_round(PlanContext& context, GroupingPlan& plan, StageId scan) {
   return true;
 }
 
+// Starts `round`, and returns its reports, or nullopt if the job has ended. `stage` changes from its input to itself.
+std::optional<std::vector<Bytes>> run_round(PlanContext& context, GroupingPlan& plan, GroupRound& round, StageId& stage,
+                                            bool is_repetition = false) {
+  const bool is_first = &round == &plan.rounds.front();
+  const bool has_sample = plan.sample && plan.samples_in_first_round && is_first && !is_repetition;
+  const StageId input =
+      std::exchange(stage, start_reduce_round(context, round, stage, has_sample ? 2 : 1, is_repetition));
+  // The outputs of rounds stay, since one lost output or part would otherwise repeat a whole shuffle.
+  if (is_first) context.release_stage(input);
+  if (has_sample && !run_sample(context, plan.sample.value(), plan)) return std::nullopt;
+  return context.wait_for_round(stage);
+}
+
+std::optional<std::vector<Bytes>> run_incremental_round(PlanContext& context, GroupingPlan& plan, StageId& stage) {
+  constexpr std::array<uint32_t, 1> kDemandIndexes = {0};
+  SummaryDemand demand{.job = &plan.incremental_job.value(), .kernel_version = kKeptGroupsVersion};
+  demand.content_hash = hash_job_fields(*demand.job);
+  for (const Limb& limb : plan.scan.parameters.source.limbs)
+    demand.content_hash = mix_bits(demand.content_hash) + limb.shift;
+  GroupRound& round = plan.rounds.front();
+  const bool is_full_shuffle = round.is_full_shuffle;
+  SummaryPlanner summaries(context);
+  for (bool is_repetition = false;; is_repetition = true) {
+    SummaryRound summary_round = summaries.plan_round({demand});
+    summary_round.set_partition_count(0, round.task_count);
+    StageSpec scan = encode_stage(plan.scan);
+    summary_round.restrict_scan(scan, kDemandIndexes);
+    stage = context.define_scan(std::move(scan));
+    round.parameters.kept = {summary_round.get_task_parameters(kDemandIndexes, {stage}), round.task_count};
+    round.is_full_shuffle = is_full_shuffle && !is_repetition && summary_round.get_series(0).kept_summaries.empty();
+    std::optional<std::vector<Bytes>> reports = run_round(context, plan, round, stage, is_repetition);
+    if (!reports) return reports;
+    std::vector<SummaryReport> summary_reports;
+    for (const Bytes& report : *reports) summary_reports.push_back(decode_message<GroupReport>(report).summaries);
+    if (summaries.finish_round(summary_round, summary_reports).empty()) {
+      summaries.report_reuse(plan.job.spec.job);
+      return reports;
+    }
+    context.release_stage(stage);
+  }
+}
+
+std::optional<std::vector<Bytes>> run_first_round(PlanContext& context, GroupingPlan& plan, StageId& stage) {
+  if (plan.incremental_job) return run_incremental_round(context, plan, stage);
+  stage = context.define_scan(encode_stage(plan.scan));
+  if (plan.scan.parameters.output.split && !run_pieces_round(context, plan, stage)) return std::nullopt;
+  return run_round(context, plan, plan.rounds.front(), stage);
+}
+
 }  // namespace
 
 void run_grouping_plan(PlanContext& context, GroupingPlan plan) {
   const JobIndex job = plan.job.spec.job;
   if (plan.sample && !plan.samples_in_first_round && !run_sample(context, *plan.sample, plan)) return;
-  const StageId scan = context.define_scan(encode_stage(plan.scan));
-  if (plan.scan.parameters.output.split && !run_pieces_round(context, plan, scan)) return;
-  StageId stage = scan;
+  StageId stage = 0;
   GroupReport report;
   for (GroupRound& round : plan.rounds) {
-    const bool has_sample = plan.sample && plan.samples_in_first_round && &round == &plan.rounds.front();
-    stage = start_reduce_round(context, round, stage, has_sample ? 2 : 1);
-    // The outputs of rounds stay, since one lost output or part would otherwise repeat a whole shuffle.
-    context.release_stage(scan);
-    if (has_sample && !run_sample(context, plan.sample.value(), plan)) return;
-    const std::optional<std::vector<Bytes>> reports = context.wait_for_round(stage);
+    const bool is_first = &round == &plan.rounds.front();
+    const auto reports = is_first ? run_first_round(context, plan, stage) : run_round(context, plan, round, stage);
     if (!reports) return;
     report = merge_reports(*reports);
-    if (&round == &plan.rounds.front()) context.record_selected_count(job, report.net_record_count);
+    if (is_first) context.record_selected_count(job, report.net_record_count);
   }
   if (!report.negative_group.empty()) {
     context.fail_job(job, format_text("the group {} has a negative net count, so it has no percentiles",

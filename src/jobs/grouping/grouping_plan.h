@@ -36,6 +36,7 @@ struct GroupingPlan {
   // The first of three rounds needs no splitters, so the sample can be a second window of it.
   bool samples_in_first_round = false;
   std::optional<GroupRound> pieces_round;  // Precedes the only one of `rounds` if the sample splits a group.
+  std::optional<JobSpec> incremental_job;  // Set if the first round uses summaries. It names them.
 };
 
 void run_grouping_plan(PlanContext& context, GroupingPlan plan);

@@ -32,11 +32,16 @@ constexpr double kMaxTaskCount = 16'384;
 constexpr double kSampledRowsPerPart = 1024;
 constexpr double kMinSampledRowCount = 262'144;
 constexpr double kScanSecondsPerRecord = 20e-9;
+// An incremental job keeps its rows unless they exceed both this count and half of the records.
+constexpr double kSmallSummaryRowCount = 1e6;
+
+// In the order of preference. Each but the last takes a further round or more memory.
+enum class GroupingMode : uint8_t { kKeepRows, kSplitGroups, kMinimal };
 
 class GroupingPlanner {
  public:
   GroupingPlanner(const JobSpec& job, const DatasetProfile& dataset, const ClusterProfile& cluster, double disk_share,
-                  bool may_split_groups)
+                  GroupingMode mode)
       : job_(job),
         dataset_(dataset),
         cluster_(cluster),
@@ -44,7 +49,9 @@ class GroupingPlanner {
         record_count_(std::max(static_cast<double>(dataset.record_count) * job.scanned_share, 1.0)),
         slot_count_(cluster.worker_count * cluster.thread_count),
         plan_{.job = parse_grouped_job(job, dataset), .schema = dataset.schema} {
-    choose_rounds(may_split_groups);
+    if (mode == GroupingMode::kKeepRows && can_keep_rows()) plan_.incremental_job = describe_kept_job();
+    choose_rounds(mode != GroupingMode::kMinimal && !plan_.incremental_job);
+    if (plan_.incremental_job) plan_.rounds.front().parameters.kept.emplace();
     for (size_t index = 0; index < plan_.rounds.size(); ++index) size_round(index);
     if (plan_.job.has_parts && plan_.rounds.back().task_count > 1) plan_.sample = plan_sample(plan_.rounds.back());
     const GroupRound& first_round = plan_.rounds.front();
@@ -57,6 +64,7 @@ class GroupingPlanner {
       output.partition_count += round.task_count;
     }
     plan_.scan = plan_scan(std::move(plan_.job.source), std::move(output), first_round.input_row_count);
+    if (plan_.incremental_job) plan_.scan.parameters.output.run_buffer = {};  // A sliced scan renumbers the partitions.
   }
 
   JobEstimate estimate_job() const {
@@ -151,9 +159,9 @@ class GroupingPlanner {
 
   // `key_count` is that of the keys that choose the task.
   GroupRound& add_round(std::string name, double row_count, double key_count) {
-    const bool is_first = plan_.rounds.empty();
+    const bool has_scanned_rows = plan_.rounds.empty() || plan_.rounds.back().parameters.forwards_rows;
     GroupRound& round = plan_.rounds.emplace_back();
-    round.parameters = {.spec = spec_, .has_items = is_first && !spec_.item_bounds.empty()};
+    round.parameters = {.spec = spec_, .has_items = has_scanned_rows && !spec_.item_bounds.empty()};
     round.name = std::move(name);
     round.task_count = choose_task_count(row_count, key_count);
     round.input_row_count = row_count;
@@ -178,6 +186,21 @@ class GroupingPlanner {
   bool fits_disks(double row_count) const {
     const double size = plan_.rounds.front().input_row_count * get_row_bytes(true) + row_count * get_row_bytes(false);
     return 2 * size <= disk_share_ * get_free_disk_bytes(cluster_);
+  }
+
+  bool can_keep_rows() const {
+    const double item_count = estimate_key_count(plan_.job.item_terms);
+    const double row_count = std::min(estimate_key_count(plan_.job.group_terms) * item_count, record_count_);
+    return row_count <= std::max(kSmallSummaryRowCount, record_count_ / 2) &&
+           !can_group_exceed_load_bound(item_count) && spec_.list_row_bounds(true).size() < kMaxRecordWordCount;
+  }
+
+  // The bounds of `sum_per` move to the filter, which names a day's summary only as far as it divides that day.
+  JobSpec describe_kept_job() const {
+    JobSpec job = job_;
+    job.where = plan_.job.source.where;
+    if (spec_.bin_count > 0) job.fields["sum_per"] = Json(job.fields["sum_per"]["bin"]);
+    return job;
   }
 
   void choose_rounds(bool may_split_groups) {
@@ -216,6 +239,11 @@ class GroupingPlanner {
         range_key_count = prefix_count;
         row_count = top_row_count;
       }
+    }
+    // A task with a part cannot read summaries, since its part may be exported before a loss is known.
+    if (plan_.incremental_job && plan_.rounds.empty() && job.has_parts) {
+      add_round("summaries", row_count, item_count).parameters.forwards_rows = true;
+      row_count = std::min(row_count, item_count);
     }
     GroupRound& round = add_round("groups", row_count, job.has_parts ? range_key_count : 1);
     if (!job.has_parts) {
@@ -405,13 +433,15 @@ std::pair<PlanningResult, size_t> plan_with_disk_share(std::span<const JobSpec> 
   for (const JobSpec& job : jobs) {
     JobEstimate& estimate = result.estimates[job.index];
     try {
-      std::optional<GroupingPlanner> planner(std::in_place, job, dataset, cluster, disk_share, true);
-      estimate = planner->estimate_job();
-      // Splitting groups takes a further round and more memory.
-      if (!estimate.refusal_reason.empty())
-        estimate = planner.emplace(job, dataset, cluster, disk_share, false).estimate_job();
+      std::optional<GroupingPlanner> planner;
+      using enum GroupingMode;
+      for (const GroupingMode mode : {kKeepRows, kSplitGroups, kMinimal}) {
+        if (mode == kKeepRows && !job.is_incremental) continue;
+        estimate = planner.emplace(job, dataset, cluster, disk_share, mode).estimate_job();
+        if (estimate.refusal_reason.empty()) break;
+      }
       if (!estimate.refusal_reason.empty()) continue;
-      GroupingPlan plan = planner->take_plan();
+      GroupingPlan plan = planner.value().take_plan();
       third_shuffle_count += plan.samples_in_first_round ? 1 : 0;
       result.plans.push_back(
           {{job.index}, [plan = std::move(plan)](PlanContext& context) { run_grouping_plan(context, plan); }});

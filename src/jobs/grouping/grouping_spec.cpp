@@ -25,6 +25,12 @@ std::string format_percentile_name(const Decimal& percentile) {
 
 std::string format_time(Word time) { return format_json_value(kTimeType, {&time, 1}); }
 
+// Summaries can be added only if their limbs are equal, so those must not change whenever the dataset doubles.
+uint32_t choose_limb_bit_count(uint64_t record_count, bool is_incremental) {
+  const int bit_count = std::countl_zero(record_count) - 1;
+  return std::max(is_incremental ? std::min(bit_count / 8 * 8, 32) : bit_count, 1);
+}
+
 class GroupedJobParser {
  public:
   GroupedJobParser(const JobSpec& job, const DatasetProfile& dataset)
@@ -33,8 +39,7 @@ class GroupedJobParser {
         schema_(dataset.schema),
         reader_(job.fields),
         record_count_(std::max<uint64_t>(dataset.record_count, 1)),
-        parsed_{.spec = {.job = job.index,
-                         .limb_bit_count = static_cast<uint32_t>(std::max(std::countl_zero(record_count_) - 1, 1))},
+        parsed_{.spec = {.job = job.index, .limb_bit_count = choose_limb_bit_count(record_count_, job.is_incremental)},
                 .source = {.where = job.where},
                 .tables = job.tables,
                 .has_parts = job.has_parts} {}

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/message.h"
-#include "jobs/grouping/tasks.h"
+#include "jobs/grouping/kept_groups.h"
 #include "jobs/grouping/top_rows.h"
 #include "jobs/quantiles/order_job.h"
 #include "jobs/task_sorter.h"
@@ -13,21 +13,26 @@
 namespace tercet {
 namespace {
 
-// A cursor over `range` in key order, with the rows of each key added up.
+std::unique_ptr<ExternalSorter> sort_partitions(TaskContext& context, StageId input, PartitionRange range,
+                                                const std::vector<WordBounds>& bounds, size_t sorter_bytes) {
+  auto sorter = create_task_sorter(context, range.job, bounds, 0, sorter_bytes);
+  const auto reader = context.open_input(input, {&range, 1});
+  Block block(context.get_memory(), bounds.size());
+  while (const Chunk* chunk = reader->read_next_chunk()) {
+    // The plan repeats a round that reports a loss, but does not see the report of a task that is recomputed later.
+    check_input(chunk->bytes.size() != kLostSummaryChunk.size(),
+                "a task's output and every copy of a summary that it had read were lost; run the job again");
+    decode_slice(chunk->bytes, block);
+    sorter->add_block(block);
+  }
+  return sorter;
+}
+
+// A cursor over a sorter's rows, with the rows of each key added up.
 class SortedInput {
  public:
-  SortedInput(TaskContext& context, StageId input, PartitionRange range, const std::vector<WordBounds>& bounds,
-              size_t key_word_count, size_t sorter_bytes)
-      : sorter_(create_task_sorter(context, range.job, bounds, 0, sorter_bytes)),
-        key_word_count_(key_word_count),
-        columns_(bounds.size()),
-        row_(bounds.size()) {
-    const auto reader = context.open_input(input, {&range, 1});
-    Block block(context.get_memory(), bounds.size());
-    while (const Chunk* chunk = reader->read_next_chunk()) {
-      decode_slice(chunk->bytes, block);
-      sorter_->add_block(block);
-    }
+  SortedInput(std::unique_ptr<ExternalSorter> sorter, size_t word_count, size_t key_word_count)
+      : sorter_(std::move(sorter)), key_word_count_(key_word_count), columns_(word_count), row_(word_count) {
     load_block();
     advance_row();
   }
@@ -131,15 +136,18 @@ class GroupReducer {
                uint32_t partition_count)
       : context_(context),
         parameters_(parameters),
-        input_(context, parameters_.input, {spec_.job, first_partition, first_partition + partition_count},
-               spec_.list_row_bounds(parameters_.has_items), spec_.get_key_word_count(parameters_.has_items),
-               parameters_.sorter_bytes) {
+        input_(sort_input({spec_.job, first_partition, first_partition + partition_count}),
+               spec_.list_row_bounds(parameters_.has_items).size(), spec_.get_key_word_count(parameters_.has_items)) {
     if (parameters_.output) combiner_.emplace(context, *parameters_.output);
     if (parameters_.part_layout) writer_.emplace(context, *parameters_.part_layout);
   }
 
   GroupReport reduce_groups() {
-    if (parameters_.split) {
+    if (!report_.summaries.lost_ids.empty()) {
+      if (combiner_) combiner_->mark_lost_summary();
+    } else if (parameters_.forwards_rows) {
+      forward_rows();
+    } else if (parameters_.split) {
       write_pieces(*parameters_.split);
     } else {
       spec_.percentiles.empty() ? compute_totals() : compute_percentiles();
@@ -150,6 +158,21 @@ class GroupReducer {
   }
 
  private:
+  std::unique_ptr<ExternalSorter> sort_input(PartitionRange range) {
+    const std::vector<WordBounds> bounds = spec_.list_row_bounds(parameters_.has_items);
+    if (!parameters_.kept) return sort_partitions(context_, parameters_.input, range, bounds, parameters_.sorter_bytes);
+    auto sorter = create_task_sorter(context_, spec_.job, bounds, 0, parameters_.sorter_bytes);
+    report_.summaries = merge_kept_groups(context_, parameters_, *sorter);
+    return sorter;
+  }
+
+  void forward_rows() {
+    for (; input_.has_row(); input_.advance_row()) {
+      report_.net_record_count += decode_i64(input_.get_values()[0]);
+      combiner_.value().append_row(input_.get_row());
+    }
+  }
+
   void compute_totals() {
     std::optional<TopRows> top_rows;
     if (spec_.limit && parameters_.has_whole_groups)
@@ -282,15 +305,16 @@ class GroupReducer {
   const GroupReduceParameters& parameters_;
   const GroupingSpec& spec_ = parameters_.spec;
   const size_t key_word_count_ = spec_.group_bounds.size();
+  GroupReport report_;
   SortedInput input_;
   std::optional<RowCombiner> combiner_;
   std::optional<GroupWriter> writer_;
   std::vector<Word> output_words_;  // Of the columns that follow the terms.
-  GroupReport report_;
 };
 
 Bytes reduce_groups(TaskContext& context) {
-  const auto parameters = decode_message<GroupReduceParameters>(context.get_stage_parameters());
+  auto parameters = decode_message<GroupReduceParameters>(context.get_stage_parameters());
+  if (parameters.kept && context.get_task_index() > 0) parameters.kept->summaries.counted_scans.clear();
   const auto reduce_partitions = [&](uint32_t first_partition, uint32_t partition_count) {
     return GroupReducer(context, parameters, first_partition, partition_count).reduce_groups();
   };
@@ -317,8 +341,9 @@ Bytes choose_group_splitters(TaskContext& context) {
   constexpr double kPreferredPartRowCount = 4e6;
   const auto parameters = decode_message<GroupSplitterParameters>(context.get_stage_parameters());
   const size_t word_count = parameters.get_retained_word_count();
-  SortedInput input(context, parameters.input, {parameters.job, 0, 1}, parameters.key_bounds,
-                    parameters.key_bounds.size(), parameters.sorter_bytes);
+  SortedInput input(sort_partitions(context, parameters.input, {parameters.job, 0, 1}, parameters.key_bounds,
+                                    parameters.sorter_bytes),
+                    parameters.key_bounds.size(), parameters.key_bounds.size());
   // Retains every `interval`-th key, and doubles the interval whenever the array is full.
   const size_t capacity = parameters.get_retained_key_count();
   Array<Word> keys(context.get_memory(), capacity * word_count);
@@ -362,6 +387,7 @@ size_t get_group_input_bytes(size_t word_count) { return ChunkReader::kMemoryByt
 size_t get_group_reduce_bytes(const GroupReduceParameters& parameters) {
   const GroupingSpec& spec = parameters.spec;
   size_t size = get_group_input_bytes(spec.list_row_bounds(parameters.has_items).size());
+  if (parameters.kept) size += get_kept_groups_bytes(spec.list_row_bounds(parameters.has_items).size());
   if (spec.limit && parameters.has_whole_groups) size += TopRows::get_memory_bytes(spec);
   if (!spec.percentiles.empty()) size += get_block_bytes(get_ranked_word_count(spec) + 1);
   // Reading slices takes less memory than writing them.

@@ -155,6 +155,15 @@ void RowCombiner::write_partition(uint32_t partition, std::span<const uint32_t> 
   }
 }
 
+uint32_t choose_hashed_partition(Row key, uint32_t partition_count) {
+  return scale_hash(hash_key(key.size(), [key](size_t word) { return key[word]; }), partition_count);
+}
+
+void RowCombiner::mark_lost_summary() {
+  for (uint32_t partition = 0; partition < options_.partition_count; ++partition)
+    writer_.write_chunk({options_.job, partition}, kLostSummaryChunk);
+}
+
 void RowCombiner::flush_rows() {
   const std::span<uint32_t> partitions = slots_.first(row_count_);
   const std::span<uint32_t> row_indexes = slots_.subspan(row_count_, row_count_);

@@ -23,6 +23,11 @@ struct CombinerOptions {
 // The first `leading_row_count` rows, the next one, and the others.
 enum RankPartition : uint8_t { kLeadingPartition, kBoundaryPartition, kTrailingPartition, kRankPartitionCount };
 
+// A chunk that says that its producer lacked a summary. It is shorter than any slice.
+inline constexpr std::array<uint8_t, 1> kLostSummaryChunk{};
+
+uint32_t choose_hashed_partition(Row key, uint32_t partition_count);
+
 // Adds up rows with equal keys in a hash table, and writes them to their partitions whenever the table is full.
 class RowCombiner {
  public:
@@ -40,6 +45,8 @@ class RowCombiner {
   // Adds a row whose key is not in the table. It must not be mixed with find_values.
   void append_row(Row row);
   void flush_rows();
+  // Writes kLostSummaryChunk to every partition.
+  void mark_lost_summary();
 
  private:
   template <size_t kKeyWordCount>

@@ -4,6 +4,7 @@
 #include "jobs/grouping/group_pieces.h"
 #include "jobs/grouping/group_writer.h"
 #include "jobs/grouping/row_combiner.h"
+#include "task/summary_access.h"
 
 namespace tercet {
 
@@ -33,6 +34,11 @@ struct GroupSplitterParameters {
   size_t get_retained_word_count() const { return split_policy ? key_bounds.size() : splitter_word_count; }
 };
 
+struct KeptGroups {
+  SummaryParameters summaries;
+  uint32_t task_count = 1;
+};
+
 // A task passes its groups to the next round, writes them as a part, or with neither reports them.
 struct GroupReduceParameters {
   GroupingSpec spec;
@@ -46,6 +52,8 @@ struct GroupReduceParameters {
   std::optional<GroupSplit> split;      // Set in the `pieces` round, whose tasks write and report pieces.
   uint32_t first_partition = 0;         // That of task 0.
   std::optional<StageId> pieces_stage;  // If set, a task's parameters are its part's std::vector<SplitGroup>.
+  std::optional<KeptGroups> kept;       // Set in the first round of an incremental job. Its input is hashed.
+  bool forwards_rows = false;           // Whether `output` gets the input's rows, items included.
 };
 
 struct GroupReport {
@@ -54,6 +62,7 @@ struct GroupReport {
   std::vector<std::vector<Word>> rows;
   std::vector<Word> negative_group;  // For percentiles: the key of a group with a negative net count.
   std::vector<PieceReport> pieces;
+  SummaryReport summaries;
 };
 
 // A further task pays off from this many rows on.

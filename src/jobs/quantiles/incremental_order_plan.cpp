@@ -141,7 +141,15 @@ class IncrementalOrderExecution : private OrderExecution {
       return format_text("\"{}\" {} '{}'", plan_.schema.columns[series_[index].jobs[0].column].name, comparison,
                          format_json_value(series_[index].type, {&time, 1}).get<std::string>());
     };
-    std::string where;
+    std::string hour_filter;
+    std::string day_filter;  // A slice consists of whole days.
+    const auto add_range = [&](std::string& filter, uint32_t bucket, Word milliseconds) {
+      const Word last_time = hours.at(bucket) - 1;
+      const Word first_time = last_time - (last_time - encode_i64(0) % milliseconds) % milliseconds;
+      filter += filter.empty() ? "" : " or ";
+      if (bucket > 0) filter += format_bound(">=", first_time) + " and ";
+      filter += format_bound("<=", first_time + milliseconds - 1);
+    };
     state.spooled_share = 0;
     for (uint32_t bucket = 0; bucket <= hours.size(); ++bucket) {
       const bool is_selected = std::ranges::binary_search(buckets, bucket);
@@ -154,13 +162,13 @@ class IncrementalOrderExecution : private OrderExecution {
       }
       if (!is_selected) continue;
       state.spooled_share += static_cast<double>(row_count) / plan_.record_count;
-      where += where.empty() ? "" : " or ";
-      if (bucket > 0) where += format_bound(">=", hours[bucket - 1]) + " and ";
-      where += format_bound("<=", hours.at(bucket) - 1);
+      add_range(hour_filter, bucket, kHourMilliseconds);
+      add_range(day_filter, bucket, 24 * kHourMilliseconds);
     }
     PlannedSeries& series = series_[index];
-    series.where = boost::trim_copy(series.where).empty() ? where : format_text("({}) and ({})", where, series.where);
-    passes_[index].restricted_job.emplace(*series.incremental_job).where = series.where;
+    const std::string suffix = boost::trim_copy(series.where).empty() ? "" : format_text(" and ({})", series.where);
+    series.where = format_text("({}){}", hour_filter, suffix);
+    passes_[index].restricted_job.emplace(*series.incremental_job).where = format_text("({}){}", day_filter, suffix);
   }
 
   uint32_t count_runs(double row_count) const {
