@@ -166,8 +166,13 @@ def test_a_decommission_makes_the_copies_that_waited_for_headroom(start_cluster)
     assert cluster.get_status()["under_replicated_segment_count"] > 0
     cluster.run_command("cluster", "decommission", "worker-3")
     cluster.wait_until_healthy()
-    workers = cluster.run_json("storage", "status")["workers"]
-    assert [worker["stored_bytes"] for worker in workers] == [sum(stored_sizes) // 3] * 3
+
+    def has_three_full_copies():
+        size = cluster.run_json("dataset", "describe", "t")["size_bytes"]  # A compaction can have changed it.
+        return [worker["stored_bytes"] for worker in cluster.run_json("storage", "status")["workers"]] == [size] * 3
+
+    wait_until(has_three_full_copies, "each worker stores the whole dataset")
+    assert cluster.run_json("dataset", "describe", "t")["record_count"] == 8 * 150_000
 
 
 def list_quarantine_sizes(cluster):

@@ -67,7 +67,8 @@ SummaryCoverFinder::SummaryCoverFinder(const ReuseContext& context, const Snapsh
       sets_.push_back(set);
   }
   empty_extent_ = normalize_extent(empty_cells);
-  std::ranges::stable_sort(sets_, std::greater(), &SummarySet::sequence);
+  std::ranges::stable_sort(sets_, std::greater(),
+                           [](const auto& set) { return std::pair(set->sequence, set->id.index); });
 }
 
 // A newer summary was computed to complement or to replace older ones, so it takes precedence.
