@@ -316,7 +316,7 @@ class GroupingPlanner {
                      size_run_buffer(output, row_count, get_slot_bytes() / kReduceOutputDivisor);
     }
     memory_bytes += get_group_reduce_bytes(parameters);
-    const size_t sorter_count = spec_.percentiles.empty() ? 1 : 2;
+    const size_t sorter_count = spec_.percentiles.empty() && !parameters.kept ? 1 : 2;
     // The sample can choose as few as one part per slot for many rows.
     const uint32_t task_count = parameters.part_layout ? std::min(round.task_count, slot_count_) : round.task_count;
     parameters.sorter_bytes =

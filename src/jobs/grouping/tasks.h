@@ -45,7 +45,7 @@ struct GroupReduceParameters {
   StageId input = 0;
   bool has_items = false;        // Whether the input is item rows.
   bool has_whole_groups = true;  // False if a group's items are spread over the tasks.
-  uint64_t sorter_bytes = 0;     // Percentiles use two sorters of this size.
+  uint64_t sorter_bytes = 0;     // Percentiles, and a task with `kept`, use two sorters of this size.
   std::optional<CombinerOptions> output;
   std::optional<GroupLayout> part_layout;
   bool has_ranked_input = false;        // Whether the only task's input is divided by RankPartition.
