@@ -15,6 +15,7 @@ constexpr size_t kMaxRejectionTableSize = size_t{1} << 16;
 // of their number in other records bypass it, before it is drained and tried again.
 constexpr uint64_t kMinRecordsPerEntry = 2;
 constexpr uint64_t kBypassedRecordsPerEntry = 32;
+constexpr size_t kMinKeyRepeatCount = 16;  // Fewer adjacent repetitions in a block do not end a bypass.
 
 std::span<uint16_t> list_rows(std::span<const uint64_t> bitmap, RowList& rows) {
   return {rows.data(), list_unordered_rows(bitmap, rows.data())};
@@ -169,6 +170,7 @@ class NettingAggregator final : public Aggregator {
     const std::span<uint16_t> missed_rows = table_.add_frequent_records(keys, hash_half_, weights, rows);
     netted_record_count_ += rows.size() - missed_rows.size();
     for (Rows other_rows = refine_rows(keys, missed_rows); !other_rows.empty();) {
+      if (bypass_count_ > 0 && has_key_runs(keys, other_rows)) send_entries();
       if (bypass_count_ > 0) {
         partitioner_.add_records(keys, hash_half_, weights, other_rows);
         bypass_count_ -= std::min(bypass_count_, other_rows.size());
@@ -214,6 +216,15 @@ class NettingAggregator final : public Aggregator {
       });
     }
     return rows;
+  }
+
+  // In an ordered segment a frequent key arrives all at once, possibly while the table is bypassed.
+  bool has_key_runs(const HashedKeys& keys, Rows rows) const {
+    const uint64_t* const hashes = keys.halves[hash_half_].hashes;
+    size_t repeat_count = 0;
+    for (size_t index = 1; index < rows.size(); ++index)
+      repeat_count += hashes[rows[index]] == hashes[rows[index - 1]] ? 1 : 0;
+    return repeat_count >= std::max(rows.size() / kMinRecordsPerEntry, kMinKeyRepeatCount);
   }
 
   void handle_full_table() {
