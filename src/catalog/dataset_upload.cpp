@@ -16,7 +16,7 @@ constexpr uint64_t kMaxMessageBytes = 256 * kMiB;
 constexpr uint64_t kCommitBytesPerFile = 1536;
 // A longer message must fit the free memory.
 constexpr uint64_t kMaxUncheckedMessageBytes = 64 * kKiB;
-constexpr uint64_t kMaxSegmentRowCount = 1 << 20;
+constexpr uint64_t kMaxSegmentRowCount = 1 << 21;
 // Below this size a segment's fixed costs, two fsyncs per copy among them, exceed the cost of its rows.
 constexpr uint64_t kEfficientSegmentRowCount = 1 << 15;
 constexpr uint64_t kSegmentsPerWorker = 20;

@@ -223,7 +223,7 @@ TEST(DatasetUploadTest, SegmentSizeAdaptsToTheDataset) {
   EXPECT_EQ(choose_segment_row_count(0, 16), kMaxBlockRowCount);
   EXPECT_NEAR(count_segments_per_worker(16 * 8192), 1, 0.01);
   EXPECT_NEAR(count_segments_per_worker(100'000'000), 20, 0.5);
-  EXPECT_EQ(choose_segment_row_count(30'000'000'000'000, 1000), 1 << 20);
+  EXPECT_EQ(choose_segment_row_count(30'000'000'000'000, 1000), 1 << 21);
 }
 
 }  // namespace
