@@ -3,14 +3,16 @@
 import pytest
 from support.cluster import get_comparable_results, wait_until
 from support.daily_log import (
+    SCHEMA,
     DailyLog,
     build_sketch_jobs,
     complete_jobs,
     format_window,
+    get_day_start,
     get_reuse_counts,
     list_summary_files,
 )
-from support.data import set_signs
+from support.data import build_table, set_signs
 
 
 def check_reuse(log, jobs, reused_count, scanned_count):
@@ -73,6 +75,32 @@ def test_sampled_summaries_serve_other_windows_and_clusters(cluster, start_clust
     other_log = DailyLog(start_cluster(worker_count=4, memory="32MiB", thread_count=2), log.dataset)
     other_log.ingest_table(log.get_records().take(log.random.permutation(5 * day_count)))
     assert check_reuse(other_log, jobs, 0, 5 * day_count) == results
+
+
+def test_f2_of_a_large_dataset_needs_old_days_only_if_its_dominant_keys_go(cluster):
+    day_count = 1_410_000  # Three days exceed the size up to which F2 starts with wide rows.
+    log = DailyLog(cluster, "large")
+    for day in range(3):
+        log.ingest_days([day], day_count)
+    log.ingest_table(set_signs(log.get_records()[::20], -1))
+    fields = {"hosts": {"kind": "f2", "key": ["host"]}, "sample": {"kind": "distinct", "key": ["flow"], "epsilon": 0.1}}
+    jobs = complete_jobs(fields, log.dataset)
+    record_count = log.count_records(0, 3)
+    check_reuse(log, jobs, 0, record_count)
+
+    log.ingest_days([3], 500_000, host=5000 * 2_654_435_761 % 2**32)
+    results = check_reuse(log, jobs, record_count, 500_000)
+    cluster.run_command("summary", "clear", log.dataset)
+    assert check_reuse(log, jobs, 0, record_count + 500_000) == results
+
+    # While 100 huge records dominate, no summary nets the usual hosts.
+    jobs = complete_jobs({"bytes": {"kind": "f2", "key": ["host"], "weight": "bytes"}}, log.dataset)
+    columns = {"time": [get_day_start(4)] * 100, "host": range(100), "flow": range(100), "port": range(100)}
+    huge_id = log.ingest_table(build_table(SCHEMA, columns | {"bytes": [2**32 - 1] * 100}))
+    check_reuse(log, jobs, 0, record_count + 500_100)
+    log.undo_ingest(huge_id)
+    results = check_reuse(log, jobs, 0, record_count + 500_000)
+    assert check_reuse(log, jobs, record_count + 500_000, 0) == results
 
 
 def test_a_distinct_count_scans_again_if_retractions_leave_too_few_keys(cluster):

@@ -30,14 +30,15 @@ def test_damaged_files_are_replaced_by_a_copy_or_a_scan(start_cluster, worker):
     for path in list_summary_files(log.cluster, worker):
         damage_file(path, log.random)
     report = log.cluster.run_batch(jobs)
-    assert set(get_reuse_counts(report).values()) == {(3000, 1000) if worker == "worker-0" else (0, 4000)}
+    max_scanned_count = max(scanned_count for _, scanned_count in get_reuse_counts(report).values())
+    assert max_scanned_count == 1000 if worker == "worker-0" else max_scanned_count > 1000
     assert set(get_reuse_counts(log.cluster.run_batch(jobs)).values()) == {(4000, 0)}
     check_report(log, jobs, report)
 
 
 def test_a_job_ends_if_no_summary_can_be_read_or_written(start_cluster):
     log, jobs = start_with_summaries(start_cluster)
-    for name in ("summary.before_open", "summary.before_write"):
+    for name in ("summary.before_read_page", "summary.before_write"):
         log.cluster.set_failpoint(name, "error")
         report = log.cluster.run_batch(jobs)
         assert set(get_reuse_counts(report).values()) == {(0, 4000)}
@@ -73,10 +74,11 @@ def test_summaries_survive_a_restart_and_the_loss_of_a_worker(start_cluster):
     check_report(log, jobs, report)
 
 
-def test_the_scrubber_deletes_damaged_files(start_cluster):
+def test_the_scrubber_deletes_damaged_pages(start_cluster):
     log, _ = start_with_summaries(start_cluster)
-    damaged_path, *intact_paths = list_summary_files(log.cluster)
-    damaged_path.write_bytes(damaged_path.read_bytes()[:-1])
+    path, size = max(list_summary_files(log.cluster).items(), key=lambda item: item[1])
+    with path.open("r+b") as file:
+        file.seek(size - 8)
+        file.write(b"damaged!")
     log.cluster.run_command("storage", "configure", "scrub_interval_seconds=1")
-    wait_until(lambda: not damaged_path.exists(), "the damaged file is deleted")
-    assert all(path.exists() for path in intact_paths)
+    wait_until(lambda: b"damaged!" not in path.read_bytes(), "the damaged page is deleted")

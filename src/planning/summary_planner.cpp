@@ -78,6 +78,7 @@ SummaryParameters SummaryRound::get_task_parameters(std::span<const uint32_t> de
                                                     std::vector<StageId> counted_scans) const {
   SummaryParameters parameters{.numbering = {static_cast<uint32_t>(decision_.slices.size())},
                                .writer_id = writer_id_,
+                               .first_set_index = first_set_index_,
                                .holder_lists = decision_.holder_lists,
                                .counted_scans = std::move(counted_scans)};
   for (const uint32_t index : demand_indexes) parameters.series[index] = get_series(index);
@@ -139,7 +140,8 @@ SummaryDecision SummaryPlanner::decide_round(std::span<const SummaryDemand> dema
     for (const auto& [set, entry] : cover.kept_summaries) {
       const auto [list, is_new] = list_indexes.try_emplace(set->holders, decision.holder_lists.size());
       if (is_new) add_holder_list(set->holders);
-      series.kept_summaries.push_back({{set->id.writer_id, entry->index}, entry->partition_count, list->second});
+      series.kept_summaries.push_back(
+          {{set->id.writer_id, entry->index}, entry->partition_count, list->second, set->id.index, entry->size});
       record_count += entry->record_count;
     }
     for (const RecordExtent& slice : cover.slices)

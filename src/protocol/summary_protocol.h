@@ -8,18 +8,21 @@
 
 namespace tercet {
 
-// The request's payload is the page.
-struct WriteSummaryRequest {
+// The request's payload is the pages.
+struct WriteSummariesRequest {
   static constexpr std::string_view kMethod = "summary.write";
   using Response = EmptyMessage;
-  SummaryPageLocation location;
+  uint64_t writer_id = 0;
 };
 
-// The response's payload is the file.
-struct ReadSummaryRequest {
+// See SummaryTransport::read_partitions. The response's payload is the pages.
+struct ReadSummariesRequest {
   static constexpr std::string_view kMethod = "summary.read";
-  using Response = EmptyMessage;
-  SummaryFileName name;
+  struct Response {
+    std::vector<uint64_t> sizes;
+  };
+  std::vector<SummaryPartitionName> names;
+  uint64_t max_bytes = 0;
 };
 
 // Asks which summaries the worker should keep.

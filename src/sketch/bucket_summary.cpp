@@ -37,6 +37,7 @@ void BucketSummary::merge_summary(const BucketSummary& other) {
     target.bucket_count += source.bucket_count;
     target.mantissa_power_sum += source.mantissa_power_sum;
     target.square_sum.add_sum(source.square_sum);
+    target.gross_square_sum.add_sum(source.gross_square_sum);
   }
   top_buckets.append_range(other.top_buckets);
 }
@@ -45,11 +46,13 @@ BucketSummary summarize_buckets(std::span<const Uint128> counters, uint32_t firs
   std::vector<WeightClass> classes(kClassCount);
   std::vector<uint16_t> bucket_classes(counters.size() / 2);
   for (size_t bucket = 0; bucket < bucket_classes.size(); ++bucket) {
-    const auto [class_index, mantissa] = compute_magnitude(counters[2 * bucket] + counters[2 * bucket + 1]);
+    const Uint128 gross_weight = counters[2 * bucket] + counters[2 * bucket + 1];
+    const auto [class_index, mantissa] = compute_magnitude(gross_weight);
     bucket_classes[bucket] = class_index;
     ++classes[class_index].bucket_count;
     classes[class_index].mantissa_power_sum += mantissa * mantissa * mantissa * mantissa;
     classes[class_index].square_sum.add_square(get_signed_bucket(counters, bucket));
+    classes[class_index].gross_square_sum.add_square(static_cast<Int128>(gross_weight));
   }
   BucketSummary summary;
   size_t first_top_class = kClassCount;

@@ -15,6 +15,7 @@ struct WeightClass {
   uint32_t bucket_count = 0;
   uint64_t mantissa_power_sum = 0;  // Of the fourth powers of the gross weights' top 8 bits, rounded up.
   SquareSum square_sum;             // Of the signed counters.
+  SquareSum gross_square_sum;
 };
 
 struct RankedBucket {

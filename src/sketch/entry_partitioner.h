@@ -18,9 +18,11 @@ class EntryPartitioner {
     return buffer_bytes + layout.get_max_entry_bytes() + partition_count * sizeof(uint32_t);
   }
 
+  // Ignores the lowest bit of `second_hash`, which can tell apart a key's positive and negative weights.
   static size_t find_partition(NetLayout layout, uint64_t hash, uint64_t second_hash, uint64_t salt,
                                size_t partition_count) {
-    return reduce_hash(mix_bits(hash + salt) + (layout.is_wide ? mix_bits(second_hash - salt) : 0), partition_count);
+    return reduce_hash(mix_bits(hash + salt) + (layout.is_wide ? mix_bits((second_hash | 1) - salt) : 0),
+                       partition_count);
   }
 
   // The parameters are those of write_net_entry.

@@ -146,6 +146,10 @@ std::optional<BucketSplit> split_buckets(const BucketSummary& summary, size_t ma
   }
   if (heavy_count > max_heavy_count) return std::nullopt;
   split.light_estimate = convert_square_sum(light_sum);
+  split.row_estimate = convert_square_sum(row_sum);
+  for (const auto& [index, weight_class] : summary.classes) {
+    if (index >= first_heavy_class) split.heavy_gross_sum += convert_square_sum(weight_class.gross_square_sum);
+  }
   for (const RankedBucket bucket : summary.top_buckets) {
     if (bucket.get_class() >= first_heavy_class) split.heavy_buckets.push_back(bucket.get_index());
   }
@@ -159,6 +163,18 @@ std::optional<Estimate> estimate_from_split(const BucketSplit& split, const Squa
   const Uint256 error(std::floor(split.light_error));
   return Estimate{
       .value = value, .lower_bound = value - error, .upper_bound = value + error, .is_exact = split.light_error == 0};
+}
+
+// If a bucket has the gross weight G, of which K is netted, the other records change its F2 by at most G^2 - K^2.
+std::optional<Estimate> certify_row_estimate(const BucketSplit& split, const Uint256& heavy_sum,
+                                             const Uint256& netted_gross_sum, double epsilon) {
+  const Uint256 value = split.light_estimate + heavy_sum;
+  const Uint256 error = Uint256(std::floor(split.light_error)) + (split.heavy_gross_sum - netted_gross_sum);
+  const auto estimate = split.row_estimate.convert_to<double>();
+  if (error > value || estimate > (1 + epsilon) * Uint256(value - error).convert_to<double>() ||
+      estimate < (1 - epsilon) * Uint256(value + error).convert_to<double>())
+    return std::nullopt;
+  return make_relative_estimate(split.row_estimate, epsilon);
 }
 
 }  // namespace tercet

@@ -119,7 +119,7 @@ class NettingAggregator final : public Aggregator {
         max_hash_(spec.max_hash),
         table_(state.arena, spec.layout, spec.table_size),
         partitioner_(state.budget, spec.layout, aggregation.partition_count, spec.buffer_bytes, 0, make_sink()),
-        key_images_(state.budget, spec.key_multiplier != 0 ? kMaxBlockRowCount : 0) {
+        key_images_(state.budget, spec.key_multiplier != 0 || spec.separates_signs ? kMaxBlockRowCount : 0) {
     for (size_t half = 0; half < spec.bucket_filters.size(); ++half) {
       const BucketFilter& filter = spec.bucket_filters[half];
       if (half == 0 && filter.bucket_count == get_rejection_table_size(aggregation)) continue;
@@ -153,6 +153,11 @@ class NettingAggregator final : public Aggregator {
     if (const uint64_t multiplier = spec_.key_multiplier; multiplier != 0) {
       for (const size_t row : listed_rows)
         key_images_[row] = mix_bits((keys.hashed.pack_word(0, row) + 1) * multiplier);
+    }
+    if (spec_.separates_signs) {
+      const uint64_t* const added_rows = get_input().get_added_rows(get_aggregation().weight_index).data();
+      const uint64_t* const hashes = keys.hashed.halves[1 - hash_half_].hashes;
+      for (const size_t row : listed_rows) key_images_[row] = hashes[row] ^ (has_row(added_rows, row) ? 0 : 1);
     }
     table_.prefetch_slots(identify_keys(keys.hashed).halves[hash_half_].hashes, listed_rows);
     return listed_rows;
@@ -193,6 +198,7 @@ class NettingAggregator final : public Aggregator {
  private:
   HashedKeys identify_keys(HashedKeys keys) {
     if (spec_.key_multiplier != 0) keys.halves[hash_half_].hashes = key_images_.data();
+    if (spec_.separates_signs) keys.halves[1 - hash_half_].hashes = key_images_.data();
     return keys;
   }
 
@@ -249,7 +255,7 @@ class NettingAggregator final : public Aggregator {
   uint64_t max_hash_;
   NetTable table_;
   EntryPartitioner partitioner_;
-  Array<uint64_t> key_images_;  // By row, with a key multiplier.
+  Array<uint64_t> key_images_;  // By row: what identify_keys substitutes for a hash.
   std::array<Array<uint64_t>, 2> bucket_bits_;
   bool refines_first_ = false;      // If so, too many rows pass the rejection table to probe for them all.
   size_t netted_record_count_ = 0;  // Since the table was drained.
@@ -282,7 +288,7 @@ size_t get_aggregation_bytes(const Aggregation& aggregation) {
   size_t size = get_arena_bytes(aggregation);
   if (const auto* netting = std::get_if<NettingSpec>(&aggregation.table)) {
     size += EntryPartitioner::get_memory_bytes(netting->layout, aggregation.partition_count, netting->buffer_bytes);
-    if (netting->key_multiplier != 0) size += kMaxBlockRowCount * sizeof(uint64_t);
+    if (netting->key_multiplier != 0 || netting->separates_signs) size += kMaxBlockRowCount * sizeof(uint64_t);
     for (const BucketFilter& filter : netting->bucket_filters) size += filter.bucket_count / 8;
   }
   return size;

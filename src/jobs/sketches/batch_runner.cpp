@@ -94,7 +94,8 @@ class BatchRunner {
 
   void queue_step(JobState& job, Step step) {
     job.nets_all_keys = step.nets_all_keys;
-    next_steps_.push_back(std::move(step));
+    std::vector<Step>& steps = step.is_repetition ? repeated_steps_.back() : next_steps_;
+    steps.push_back(std::move(step));
   }
 
   void process_round(const OpenRound& round, std::span<const Bytes> task_reports) {
@@ -111,13 +112,13 @@ class BatchRunner {
       }
       if (round.summaries) summary_reports.push_back(std::move(summary_report));
     }
+    repeated_steps_.emplace_back();
     if (round.summaries) {
-      std::vector<Step> lost_steps;
       for (const uint32_t index : summaries_->finish_round(*round.summaries, round.steps, job_reports, summary_reports))
-        job_reports.erase(lost_steps.emplace_back(round.steps[index]).query->job.index);
-      if (!lost_steps.empty()) repeated_steps_.push_back(std::move(lost_steps));
+        job_reports.erase(repeated_steps_.back().emplace_back(round.steps[index]).query->job.index);
     }
     for (const auto& [index, reports] : job_reports) process_step(index, reports);
+    if (repeated_steps_.back().empty()) repeated_steps_.pop_back();
   }
 
   void process_step(JobIndex index, std::span<const Report> reports) {
@@ -143,7 +144,7 @@ class BatchRunner {
   std::unique_ptr<StepSummaries> summaries_;  // Only for incremental jobs.
   std::map<JobIndex, JobState> jobs_;
   std::vector<Step> next_steps_;
-  std::deque<std::vector<Step>> repeated_steps_;  // Those of each round that lost a summary.
+  std::deque<std::vector<Step>> repeated_steps_;  // Those of each round whose summaries were lost or insufficient.
   std::deque<OpenRound> open_rounds_;
 };
 

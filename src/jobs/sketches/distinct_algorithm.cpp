@@ -73,7 +73,8 @@ class DistinctAlgorithm final : public Algorithm {
     max_hash_ = max_hash;
     const double rate = get_sampling_rate(max_hash);
     // An exact count needs both halves of the hash. The bound of a sample allows for collisions in one.
-    const NettingSpec netting{.layout = {.is_wide = max_hash == UINT64_MAX}, .max_hash = max_hash};
+    const bool is_growing = get_resources().is_incremental && get_resources().record_count <= kMaxGrowingRecordCount;
+    const NettingSpec netting{.layout = {.is_wide = max_hash == UINT64_MAX || is_growing}, .max_hash = max_hash};
     // Round 2 uses the other half of the pilot's hash function, and round 3 another function.
     Step step =
         build_netting_step("net", get_query(), get_resources(), netting, {rate * selected_count_, rate * key_count},

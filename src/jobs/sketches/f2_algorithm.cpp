@@ -1,6 +1,6 @@
 // F2: one narrow CountSketch row whose heavy buckets are netted exactly, or, if the keys are too even for that to
 // meet epsilon, wide rows: a few that agree, or else the median of more. Every branch depends only on the query and the
-// multiset of records. An incremental job starts with the wide rows, since the heavy buckets change between nights.
+// multiset of records. An incremental job prefers the narrow row's own estimate, which partial netting can certify.
 #include <ranges>
 
 #include "base/units.h"
@@ -25,11 +25,25 @@ constexpr double kMaxNettedKeyCount = 65'000;
 constexpr double kKeyCountMargin = 1.1;
 // An incremental job with a larger sketch takes the usual plan, which can avoid it.
 constexpr uint64_t kMaxLinearCounterCount = uint64_t{1} << 25;
+// An incremental job leaves the rest of epsilon to the heavy buckets that old summaries lack.
+constexpr double kLightErrorShare = 0.5;
+// Its summaries net at least this many buckets, which become heavy when a dominant key expires.
+constexpr size_t kMinKeptBucketCount = 64;
 constexpr double kMaxNettedDomainSize = 1 << 16;
 
 SquareSum add_square_sums(std::span<const Report> reports) {
   SquareSum sum;
   for (const Report& report : reports) sum.add_sum(report.square_sum);
+  return sum;
+}
+
+Uint256 sum_gross_squares(std::span<const Report> reports) {
+  Uint256 sum;
+  for (size_t index = 0; index < reports[0].gross_weights.size(); ++index) {
+    Uint128 weight = 0;
+    for (const Report& report : reports) weight += report.gross_weights[index];
+    sum += Uint256(weight) * Uint256(weight);
+  }
   return sum;
 }
 
@@ -148,9 +162,13 @@ class F2Algorithm final : public Algorithm {
   }
 
   Step build_square_step(std::string name, std::vector<BucketFilter> filters, NettingLoad load) const {
-    return build_netting_step(std::move(name), get_query(), get_resources(),
-                              {.layout = {.is_wide = true}, .bucket_filters = std::move(filters)}, load,
-                              {.kind = ReductionKind::kSumKeySquares});
+    const bool is_incremental = get_resources().is_incremental;
+    Step step = build_netting_step(
+        std::move(name), get_query(), get_resources(),
+        {.layout = {.is_wide = true}, .bucket_filters = std::move(filters), .separates_signs = is_incremental}, load,
+        {.kind = ReductionKind::kSumKeySquares});
+    if (is_incremental) step.select_slice_keys = [](double, const SliceSample*, SliceKeys&) {};
+    return step;
   }
 
   Step build_exact_step() {
@@ -199,20 +217,56 @@ class F2Algorithm final : public Algorithm {
     if (used_count == 0) return format_result(make_exact_estimate(0), {});
     key_count_ = kKeyCountMargin * estimate_row_key_count(used_count, bucket_count_);
     if (used_count <= get_max_heavy_count()) return build_exact_step();
-    split_ = split_buckets(summary, get_max_heavy_count(), get_query().epsilon, estimator_delta_);
+    const bool is_incremental = get_resources().is_incremental;
+    if (is_incremental)
+      split_ = split_buckets(summary, get_max_heavy_count(), kLightErrorShare * get_query().epsilon, estimator_delta_);
+    if (!split_) split_ = split_buckets(summary, get_max_heavy_count(), get_query().epsilon, estimator_delta_);
     if (!split_) return build_even_key_step();
-    if (split_->heavy_buckets.empty()) return finish_split({});
-    const auto heavy_count = static_cast<double>(split_->heavy_buckets.size());
-    const double share = heavy_count / bucket_count_;
-    const NettingLoad load{.record_count = share * selected_count_,
-                           .key_count = share * estimate_key_count(),
-                           .hot_key_count = heavy_count};
-
+    if (split_->heavy_buckets.empty() && !is_incremental) return finish_split({});
     state_ = State::kNettingHeavyBuckets;
-    return build_square_step("net", {{bucket_count_, split_->heavy_buckets}}, load);
+    std::ranges::sort(split_->heavy_buckets);
+    std::ranges::sort(summary.top_buckets, std::greater(), &RankedBucket::bits);
+    const size_t kept_count = std::max(split_->heavy_buckets.size(), kMinKeptBucketCount);
+    kept_buckets_.assign_range(summary.top_buckets | std::views::take(kept_count) |
+                               std::views::transform(&RankedBucket::get_index));
+    std::ranges::sort(kept_buckets_);
+    return build_heavy_bucket_step(/*is_repetition=*/false);
+  }
+
+  NettingLoad estimate_bucket_load(size_t bucket_count) const {
+    const double share = static_cast<double>(bucket_count) / bucket_count_;
+    return {share * selected_count_, share * estimate_key_count(), static_cast<double>(bucket_count)};
+  }
+
+  Step build_heavy_bucket_step(bool is_repetition) const {
+    const std::vector<uint32_t>& buckets = split_->heavy_buckets;
+    Step step = build_square_step("net", {{bucket_count_, buckets}}, estimate_bucket_load(buckets.size()));
+    if (!get_resources().is_incremental) return step;
+    step.max_report_bytes = step.reductions.size() * buckets.size() * sizeof(Uint128);
+    step.is_repetition = is_repetition;
+    step.accepts_missing_keys = !is_repetition;
+    step.kept_filter_bytes = kept_buckets_.size() * sizeof(uint32_t);
+    step.select_slice_keys = [this](double record_count, const SliceSample* /*pilot*/, SliceKeys& keys) {
+      keys = {.bucket_filters = {{bucket_count_, kept_buckets_}}, .load = estimate_bucket_load(kept_buckets_.size())};
+      keys.load.record_count *=
+          std::min(1.0, record_count / (get_query().job.scanned_share * get_resources().record_count));
+    };
+    return step;
   }
 
   Outcome finish_split(std::span<const Report> reports) {
+    if (get_resources().is_incremental) {
+      const Uint256 gross_sum = sum_gross_squares(reports);
+      check_invariant(gross_sum <= split_->heavy_gross_sum,
+                      "the summaries of the heavy buckets exceed their gross weights");
+      if (const auto estimate = certify_row_estimate(*split_, convert_square_sum(add_square_sums(reports)), gross_sum,
+                                                     get_query().epsilon))
+        return format_result(*estimate, reports);
+      if (gross_sum < split_->heavy_gross_sum) {
+        check_invariant(!std::exchange(is_repeated_, true), "the summaries of the heavy buckets lack records");
+        return build_heavy_bucket_step(/*is_repetition=*/true);
+      }
+    }
     const auto estimate = estimate_from_split(*split_, add_square_sums(reports), get_query().epsilon);
     return estimate ? Outcome(format_result(*estimate, reports)) : build_final_step();
   }
@@ -224,6 +278,7 @@ class F2Algorithm final : public Algorithm {
   // If so, the job's fields alone determine each step.
   const bool is_linear_ =
       get_resources().is_incremental &&
+      (get_resources().record_count <= kMaxGrowingRecordCount || get_query().job.round_budget < 3) &&
       choose_median_shape(get_query().epsilon, get_query().delta).get_counter_count() <= kMaxLinearCounterCount;
   // Each estimator that the job can take may miss with this probability.
   const double estimator_delta_ = get_query().delta / (can_split() ? 3 : starts_with_agreement() ? 2 : 1);
@@ -235,6 +290,8 @@ class F2Algorithm final : public Algorithm {
   uint64_t selected_count_ = get_resources().record_count;
   double key_count_ = INFINITY;  // Estimated by round 1.
   std::optional<BucketSplit> split_;
+  std::vector<uint32_t> kept_buckets_;  // Those that new summaries net. Ascending.
+  bool is_repeated_ = false;
 };
 
 }  // namespace

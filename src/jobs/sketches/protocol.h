@@ -73,6 +73,8 @@ struct NettingSpec {
   // If not 0, a narrow entry has an invertible function of its key, which this odd number selects, in place of the
   // hash. The key is one packed word, and never has all bits set.
   uint64_t key_multiplier = 0;
+  // If so, a key's negative weights have their own entry, whose second hash is even. Nothing then cancels.
+  bool separates_signs = false;
 };
 
 struct Aggregation {
@@ -163,6 +165,7 @@ struct Reduction {
   uint32_t partition_count = 0;
   uint64_t max_hash = UINT64_MAX;
   std::vector<BucketFilter> bucket_filters;
+  bool joins_signs = false;  // See NettingSpec::separates_signs.
 };
 
 struct ReduceTask {
@@ -203,6 +206,7 @@ struct Report {
   bool has_negative_keys = false;
   // Only for an incremental job.
   std::vector<uint64_t> kept_bucket_bits;
+  std::vector<Uint128> gross_weights;      // With `joins_signs`: of the netted records in each bucket of the filter.
   std::vector<SliceSample> slice_samples;  // Of a pilot, in the order of SummarySeries::slice_indexes.
 };
 

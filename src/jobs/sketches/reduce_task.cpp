@@ -88,7 +88,8 @@ class PartitionReducer {
     for (size_t index = 0; index < table.get_entry_count(); ++index) {
       const NetTable::Entry entry = table.get_entry(index);
       report_.sample.add_key(entry.weight != 0);
-      report_.has_negative_keys |= entry.weight < 0;
+      // With gross weights, a sum can lack records.
+      report_.has_negative_keys |= entry.weight < 0 && report_.gross_weights.empty();
       if (reduction_.kind == ReductionKind::kSumKeySquares) {
         report_.square_sum.add_square(entry.weight);
       } else if (reduction_.kind == ReductionKind::kListHeavyKeys && entry.weight >= heavy_threshold &&

@@ -11,6 +11,10 @@ namespace tercet::statistics {
 // Up to this many records, netting every key costs less than sketching, and its traffic is bounded by a constant.
 inline constexpr uint64_t kMaxSmallRecordCount = uint64_t{1} << 17;
 
+// Up to this many records, a few more days can multiply a job's keys. An incremental job therefore takes steps that
+// suit any number of keys, which cost more per record.
+inline constexpr uint64_t kMaxGrowingRecordCount = uint64_t{1} << 22;
+
 // A netting step is a full shuffle if it is expected to send this many entries per record of the dataset.
 inline constexpr double kMinFullShuffleShare = 0.25;
 
@@ -82,7 +86,9 @@ struct Step {
   // If set, widens `keys`, which start as the step's, so that a slice's summary also serves other nights.
   // `record_count` estimates the slice's records. `pilot` may be null.
   std::function<void(double record_count, const SliceSample* pilot, SliceKeys& keys)> select_slice_keys;
-  uint64_t kept_filter_bytes = 0;  // Of the encoded filters that it selects.
+  uint64_t kept_filter_bytes = 0;     // Of the encoded filters that it selects.
+  bool accepts_missing_keys = false;  // Whether a summary serves even if it lacks some of the step's keys.
+  bool is_repetition = false;         // It computes the last step again, because its summaries lacked too many.
   std::vector<SliceScan> slices;
   double kept_bytes = 0;  // Of the summaries that the reducers read.
 

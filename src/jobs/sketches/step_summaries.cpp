@@ -12,6 +12,7 @@ namespace {
 constexpr uint16_t kKernelVersion = 1;
 // A few workers hold all summaries of a day, so a step with larger ones keeps none.
 constexpr double kMaxSummaryBytes = kGiB;
+constexpr uint64_t kMaxSampleDivisor = 4;
 
 // Hashes what the merged chunks of a step depend on, beyond the job's fields.
 uint64_t hash_step(const Step& step) {
@@ -20,7 +21,8 @@ uint64_t hash_step(const Step& step) {
   const auto& [key, aggregation] = step.aggregations[0];
   writer(key.function_index, aggregation.hash_half, aggregation.totals_partition_count > 0);
   if (const auto* netting = std::get_if<NettingSpec>(&aggregation.table)) {
-    writer(netting->layout, netting->is_pilot, netting->sums_weights, netting->key_multiplier);
+    writer(netting->layout, netting->is_pilot, netting->sums_weights, netting->key_multiplier,
+           netting->separates_signs);
     if (!step.select_slice_keys) writer(netting->max_hash, netting->bucket_filters);
   } else {
     for (const Reduction& reduction : step.reductions) writer(reduction.input);
@@ -61,7 +63,7 @@ bool does_tag_cover(ByteSpan tag, const NettingSpec& netting) {
 
 SummaryDemand describe_demand(const Step& step) {
   SummaryDemand demand{.job = &step.query->job, .kernel_version = kKernelVersion, .content_hash = hash_step(step)};
-  if (step.select_slice_keys)
+  if (step.select_slice_keys && !step.accepts_missing_keys)
     demand.accepts_tag = std::bind_back(does_tag_cover, std::get<NettingSpec>(step.aggregations[0].second.table));
   if (step.merged_bytes > kMaxSummaryBytes) {
     demand.unkept_reason = format_text("a summary of its round \"{}\" could take {}, above the limit of {}", step.name,
@@ -88,6 +90,15 @@ void StepSummaries::slice_step(SummaryRound& round, uint32_t demand_index, Step&
     if (netting == nullptr || !step.select_slice_keys) continue;
     reduction.max_hash = netting->max_hash;
     reduction.bucket_filters = netting->bucket_filters;
+    reduction.joins_signs = netting->separates_signs;
+  }
+  // A thread samples by its own weight in one slice, which is a small share of the job's.
+  const uint64_t summary_count = series.kept_summaries.size() + series.slice_indexes.size();
+  for (Aggregation& aggregation : step.aggregations | std::views::values) {
+    auto* const row = std::get_if<CountMinSpec>(&aggregation.table);
+    if (row == nullptr || row->sampling.sample_size == SamplingPolicy::kMaxSampleSize) continue;
+    row->sampling.sample_size /=
+        std::clamp<uint64_t>(std::min(summary_count, resources_.producer_count) / 2, 1, kMaxSampleDivisor);
   }
   step.kept_bytes = step.merged_bytes * series.kept_summaries.size();
   step.expected_bytes = 0;

@@ -82,7 +82,8 @@ void SummaryMerger::add_counters(std::span<Uint128> counters) {
 
 // Summaries differ in the keys that they hold beyond the reduction's, so the sums of those would be incomplete.
 ByteSpan SummaryMerger::select_entries(ByteSpan partial, bool is_wider) {
-  if (!is_wider && reduction_.max_hash == UINT64_MAX && reduction_.bucket_filters.empty()) return partial;
+  if (!is_wider && !reduction_.joins_signs && reduction_.max_hash == UINT64_MAX && reduction_.bucket_filters.empty())
+    return partial;
   const auto layout = std::get<NetLayout>(reduction_.input);
   uint8_t* output = buffer_.data();
   while (!partial.empty()) {
@@ -91,13 +92,21 @@ ByteSpan SummaryMerger::select_entries(ByteSpan partial, bool is_wider) {
     if (is_wider && EntryPartitioner::find_partition(layout, entry.get_word(0), layout.is_wide ? entry.get_word(1) : 0,
                                                      0, reduction_.partition_count) != reduction_.partition.index)
       continue;
-    output = std::copy(entry.bytes, partial.data(), output);
+    uint8_t* const copy = std::exchange(output, std::copy(entry.bytes, partial.data(), output));
+    if (!reduction_.joins_signs) continue;
+    copy[sizeof(Word)] |= 1;
+    for (const auto& [bucket_count, buckets] : reduction_.bucket_filters) {
+      const auto bucket = std::ranges::lower_bound(buckets, reduce_hash(entry.get_word(0), bucket_count));
+      report_.gross_weights[bucket - buckets.begin()] += entry.weight < 0 ? -entry.weight : entry.weight;
+    }
   }
   return {buffer_.data(), output};
 }
 
 uint64_t SummaryMerger::net_keys(KeyNetter& netter, const KeyNetter::TableConsumer& consume) {
   const bool is_pilot = reduction_.kind == ReductionKind::kCountPilotKeys;
+  if (reduction_.joins_signs && !reduction_.bucket_filters.empty())
+    report_.gross_weights.resize(reduction_.bucket_filters[0].buckets.size());
   PartialLog::List partials;
   const PartialSink add_partial = [&](uint32_t /*partition*/, ByteSpan partial) {
     write_chunk(ChunkKind::kPartial, partial);
