@@ -86,9 +86,12 @@ class DailyLog:
     def get_records(self):
         return pa.concat_tables(self.tables.values())
 
+    def select_records(self, first_day, end_day):
+        time = pc.field("time").cast(pa.int64())
+        return self.get_records().filter((time >= get_day_start(first_day)) & (time < get_day_start(end_day)))
+
     def count_records(self, first_day, end_day):
-        times = self.get_records()["time"].cast(pa.int64()).to_numpy()
-        return int(np.count_nonzero((times >= get_day_start(first_day)) & (times < get_day_start(end_day))))
+        return len(self.select_records(first_day, end_day))
 
     def ingest_table(self, table):
         self.ingest_count += 1
