@@ -38,7 +38,7 @@ def test_damaged_files_are_replaced_by_a_copy_or_a_scan(start_cluster, worker):
 
 def test_a_job_ends_if_no_summary_can_be_read_or_written(start_cluster):
     log, jobs = start_with_summaries(start_cluster)
-    for name in ("summary.before_read_page", "summary.before_write"):
+    for name in ("summary.before_open", "summary.before_write"):
         log.cluster.set_failpoint(name, "error")
         report = log.cluster.run_batch(jobs)
         assert set(get_reuse_counts(report).values()) == {(0, 4000)}

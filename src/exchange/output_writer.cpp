@@ -29,9 +29,9 @@ class OutputWriter::Writer final : public ChunkWriter {
   Writer(OutputWriter& owner, size_t index) : owner_(owner), index_(index), reservation_(owner.budget_, kMemoryBytes) {}
 
   void use_run_buffer(const RunBufferOptions& options) override {
-    check_invariant(!file_, "use_run_buffer follows the writer's first chunk");
     file_options_.uses_spare_file = true;
     if (options.memory_bytes == 0) return;
+    check_invariant(!file_, "use_run_buffer follows the writer's first chunk");
     run_buffer_ = &owner_.open_run_buffer(options);
     frames_ = Array<uint8_t>(get_unlimited_budget(), kFrameBatchBytes + kMaxFrameBytes);
   }

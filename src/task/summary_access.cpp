@@ -69,7 +69,7 @@ class PageReader {
 
   // Advances `page_index`.
   SummaryPageHeader read_page(SummaryPage& page, uint32_t& page_index) {
-    evaluate_failpoint("summary.before_read_page");
+    if (page_index == 0) evaluate_failpoint("summary.before_open");
     const SummaryPageHeader header = page.read_page(name_.id.writer_id, source_);
     if (header.summary_index != name_.id.index || header.partition_index != name_.partition_index ||
         header.page_index != page_index || header.kernel_version != kernel_version_ ||

@@ -153,7 +153,7 @@ def list_summary_files(cluster, worker="worker-*"):
 def damage_file(path, random):
     """Flip one bit of the file, truncate it or delete it, unless a worker has just deleted it."""
     with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
-        content = file.read()
+        content = file.read() or b"\0"
         offset, damage = random.integers(len(content)), random.choice(["bit", "truncation", "deletion"])
         if damage == "bit":
             file.seek(offset)
