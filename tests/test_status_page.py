@@ -366,3 +366,14 @@ def test_disk_sizes_are_blank_until_a_worker_reports(start_cluster, start_browse
     browser.wait_for_text("#summary", "2 of 3 workers up")
     unknown_text, *texts = browser.list_texts("#workers td:last-child")
     assert unknown_text == "" and [bool(re.fullmatch(r"\S+ .iB of \S+ .iB", text)) for text in texts] == [True, True]
+
+
+def test_a_batch_shows_what_its_incremental_jobs_reused(start_cluster, start_browser):
+    cluster = start_cluster()
+    for seed, row_count in enumerate([3000, 1000]):
+        ingest_rows(cluster, "events", generate_rows(row_count, seed))
+        run_jobs(cluster, [MAXIMUM_JOB | {"incremental": True}], "--run-id", f"night-{seed}")
+    browser = start_browser(cluster)
+    browser.wait_for_text("#resources", "Reuse: 1 of 1 incremental jobs, 75% of their records")
+    browser.click_element(JOB_LINKS)
+    browser.wait_for_text("#job-details", "Reused 3,000 records and scanned 1,000")
