@@ -1,14 +1,18 @@
 """A dataset's sort key: its commands, and that no result depends on it."""
 
+import ipaddress
 import json
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
-from support.cluster import TERCET_PROGRAM, get_comparable_results
+from support.cluster import TERCET_PROGRAM, Cluster, get_comparable_results
 from support.data import build_table, generate_flows, load_nightly_jobs
 from support.http_api import send_request
 from support.storage import DAY_MS, SCHEMA, assert_dataset_equals, generate_rows, ingest_rows
 from tercet import Client
+from upgrade.archives import extract_archive
+from upgrade.create_fixture import get_archive_path
 
 from bench.values import FLOW_SCHEMA
 
@@ -99,3 +103,29 @@ def test_compaction_orders_small_ingests_and_keeps_them_removable(cluster, later
     ingest_rows(cluster, dataset, tables.pop(), "--retract")
     cluster.run_command("dataset", "compact", dataset, "--net")
     assert_dataset_equals(cluster, dataset, [base, *tables[2:]])
+
+
+def test_segments_of_the_previous_release_mix_with_ordered_ones(tmp_path, request):
+    cluster = Cluster(tmp_path)
+    request.addfinalizer(cluster.close_cluster)
+    extract_archive(cluster, get_archive_path("0.3.1", 1), 1)
+    old_flows = cluster.tables["flows"] = pq.read_table(tmp_path / "flows.parquet")
+    cluster.run_command("cluster", "up")
+    assert get_sort_key(cluster, "flows") == FLOW_KEY
+    new_flows = generate_flows(100_000, seed=6)
+    for table in (new_flows[:300], new_flows[300:]):
+        cluster.ingest_table("flows", table, FLOW_SCHEMA)
+    filters = ["protocol >= 0"] + [
+        f"{column} = '{ipaddress.IPv6Address(table[column][row].as_py())}'"
+        for column in ("src_addr", "dst_addr")
+        for table in (old_flows, new_flows)
+        for row in (0, 1, -1, -2)
+    ]
+    jobs = [
+        {"name": f"sort-{index}", "kind": "sort", "dataset": "flows", "key": FLOW_KEY, "where": where}
+        for index, where in enumerate(filters)
+    ]
+    for job in jobs:
+        cluster.run_checked_batch([job])
+    cluster.run_command("dataset", "compact", "flows")
+    cluster.run_checked_batch(jobs)

@@ -164,40 +164,40 @@ struct IngestSession::State {
     encoder.splitter->split_block(block, std::bind_front(&RowPool::add_rows, &encoder.pool));
     SegmentRows rows =
         encoder.pool.take_full_segment(get_segment_row_count(), kPooledSegmentsPerThread * encoder_count);
-    if (!rows.empty()) write_ordered_segment(encoder, std::move(rows));
+    if (rows.empty()) return;
+    write_ordered_segment(encoder, std::move(rows));
+    finish_segment(encoder);
   }
 
   void write_ordered_segment(Encoder& encoder, SegmentRows rows) {
     SegmentWriter& writer = open_segment(encoder);
     for (const BucketRows& bucket : rows) encoder.segment.info.record_count += bucket.row_count;
-    {
-      const size_t size = get_sort_memory_bytes(rows);
-      const auto memory = sort_memory.acquire_bytes(size, std::max(open_segment_bytes, kMinConcurrentSortCount * size));
-      write_sorted_runs(std::move(rows), layout, writer);
-    }
-    finish_segment(encoder);
+    const size_t size = get_sort_memory_bytes(rows);
+    const auto memory =
+        sort_memory.acquire_bytes(size, std::max(2 * open_segment_bytes, kMinConcurrentSortCount * size));
+    write_sorted_runs(std::move(rows), layout, writer);
   }
 
-  // Uses as many threads as the input did.
+  // Uses as many threads as the input did. The last segment of each pool stays open in some encoder.
   void write_pooled_rows() {
-    std::vector<SegmentRows> full_segments;
-    std::vector<SegmentRows> last_segments;
+    std::deque<SegmentRows> segments;
+    size_t full_count = 0;
     for (RowPool* source : {&pool, &late_pool}) {
       while (!source->is_empty()) {
         SegmentRows rows = source->take_first_segment(get_segment_row_count());
-        (source->is_empty() ? last_segments : full_segments).push_back(std::move(rows));
+        segments.insert(source->is_empty() ? segments.end() : segments.begin() + full_count++, std::move(rows));
       }
     }
+    if (segments.empty()) return;
     std::atomic<size_t> next_index = 0;
-    run_in_parallel(std::max<size_t>(std::min(encoders.size(), full_segments.size()), 1), [&](size_t thread_index) {
-      for (size_t index = next_index++; index < full_segments.size(); index = next_index++) {
-        write_ordered_segment(std::next(encoders.begin(), thread_index)->second, std::move(full_segments[index]));
+    run_in_parallel(std::min(encoders.size(), segments.size()), [&](size_t thread_index) {
+      Encoder& encoder = std::next(encoders.begin(), thread_index)->second;
+      for (size_t index = next_index++; index < segments.size(); index = next_index++) {
+        write_ordered_segment(encoder, std::move(segments[index]));
+        if (index >= full_count) return;
+        finish_segment(encoder);
       }
     });
-    for (SegmentRows& rows : last_segments) {
-      encoders.begin()->second.segment.is_partial = true;
-      write_ordered_segment(encoders.begin()->second, std::move(rows));
-    }
   }
 
   void finish_segment(Encoder& encoder) {
