@@ -69,8 +69,7 @@ FrameCursor::FrameCursor(const ScanSegment& segment, size_t word_count, ReadPlan
     : word_count_(word_count), plan_(plan), segment_(std::make_shared<OpenSegment>(segment)) {
   const SegmentInfo& expected = segment.info;
   if (plan.boundary_cache != nullptr && plan.has_key_range) retained_ = plan.boundary_cache->take_ranges(expected.id);
-  parser_.read_file_header(
-      [&](MutableByteSpan output) { std::ranges::copy(read_metadata(0, output.size(), true), output.begin()); });
+  read_file_header();
   segment_->header = parser_.file;
   const size_t missing_word_count = word_count - parser_.file.word_count;
   parser_.check_condition(missing_word_count <= plan.default_words.size(), "the word count differs from the schema's");
@@ -87,6 +86,20 @@ FrameCursor::FrameCursor(const ScanSegment& segment, size_t word_count, ReadPlan
   check_record_count(parser_.frame.record_count);
   next_frame_offset_ = parser_.frame.previous_sample_offset;
   if (plan.block_kind == BlockKind::kRecords) read_index();
+}
+
+// The header seeds the end frame's checksum, so that frame can confirm the expected one, which saves a device request.
+void FrameCursor::read_file_header() {
+  if (segment_->info.sort_key_id != 0) {
+    const uint64_t end_offset = segment_->file.get_size() - sizeof(FrameHeader);
+    FrameHeader end;
+    std::ranges::copy(read_metadata(end_offset, sizeof(end), true), view_mutable_bytes(std::span(&end, 1)).begin());
+    parser_.file = {
+        .version = kIndexedVersion, .word_count = static_cast<uint16_t>(word_count_), .id = segment_->info.id};
+    if (end.checksum == compute_frame_checksum(parser_.file, end_offset, end)) return;
+  }
+  parser_.read_file_header(
+      [&](MutableByteSpan output) { std::ranges::copy(read_metadata(0, output.size(), true), output.begin()); });
 }
 
 Bytes FrameCursor::read_metadata(uint64_t offset, size_t size, bool is_retained) {

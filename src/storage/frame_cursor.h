@@ -71,6 +71,7 @@ class FrameCursor {
     bool is_selected = false;
   };
 
+  void read_file_header();
   Bytes read_metadata(uint64_t offset, size_t size, bool is_retained);
   bool parse_frame_prefix(uint64_t offset, ByteSpan prefix);
   void read_index();
