@@ -9,7 +9,27 @@ pruning, and undo finds an ingest's rows by position.
 Figures are from `python -m bench.lookups`: 32M flows of one day on 4 workers, with evicted files and checked answers. The host was
 overloaded by other work, so only bytes and CPU times are given.
 
-RESULTS
+| Bytes, and share of the dataset | 0.3.1 | Order, index and filters | With the [compact encoding](compact-encoding.md) |
+| --- | --- | --- | --- |
+| Stored per flow | 27.52 | 21.96 | 17.87-17.91 (two seeds) |
+| A filter of one hour | 126 MB | 36 MB | 29 MB |
+| Of an hour that straddles two | 128 MB | 74 MB | 54 MB |
+| Of 15 minutes | 90 MB | 35 MB | 28 MB |
+| The 20 flows of a source: IPv4, IPv6 | 100% | 0.8%, 1.3% | 0.8%, 1.2% |
+| The 20 flows of a destination | 100% | 1.9%, 1.6% | 1.4%, 1.4% |
+| Ingest, CPU ns per flow of client and workers | 290-390 | 590 (one run) | 500-600 |
+
+A lookup reads about 120 KB for each block with a match, so on 4M flows the same lookups read 4-6%. Of the real backbone capture, 30,000 flows
+take 16.9 bytes each, against 22.2 in 0.3.1 and 20.0 with `--sort-key none`.
+
+## The nightly batch on ordered segments
+
+With 12M flows on two workers, all 392 flow jobs gave the results of 0.3.1 on its segments, on ordered ones and on half of each. Ordered segments
+took the workers' CPU time per flow from 694-709 to 545-562 ns for the statistics, and from 936-969 to 756-775 ns for the sorts, without key windows.
+
+But the statistics wrote 25.3 bytes of scratch per flow instead of 9.0. A net table that fills with rare keys is bypassed for a while, and keeps its keys.
+In arrival order the hot key is always among those. In an ordered run it arrives all at once, and was sent row by row. A bypass now ends when
+half of a block's rows repeat their predecessor's key, which gives 9.05 bytes.
 
 ## Runs and time
 
@@ -49,8 +69,10 @@ a run of 400,000 flows (7 MB) and 23 windows; only the last design was built.
 I had expected the boundary block to be the only excess. The device's page at each end of each column is nearly as much, so smaller blocks
 would not have helped. The cache keeps exactly the shared bytes, about 120 KB per run, or 3.6 GB for 30,000 runs.
 
-The price is the number of reads: about 11 million of 45 KB per machine at 3e13 flows. A disk of 2 GB/s must sustain 44,000 reads a second
-for that. One that manages 20,000 needs 540 s for them instead of 255 s. Longer runs are the remedy, and need more memory in the ingest client.
+The price is the number of reads. With runs of 1M rows, 35 windows of 3e13 flows take about 15 million reads per machine, which is 750 s at 20,000
+a second, against 255 s for the bytes. So the largest segment now has 2M rows, which halves the reads and the cache. The ingest client sorts four
+segments at once, at 70 bytes per row, and so peaks at up to 1 GB with those. Reading each narrow column ahead to 32 KB would save another
+quarter of the reads, by calculation, but nearly double the cache, and so shrink the windows. It was not built.
 
 ## Lookups
 

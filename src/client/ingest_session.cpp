@@ -22,6 +22,7 @@ constexpr size_t kTimeSampleCount = 15;
 constexpr size_t kMaxLateRowDivisor = 4;
 // Sorts take half of the time, so this many keep eight cores busy.
 constexpr size_t kMinConcurrentSortCount = 4;
+constexpr size_t kSortBytes = 160 * kMiB;  // For any further sorts.
 constexpr size_t kPooledSegmentsPerThread = 2;
 
 // Makes threads wait until their memory fits a limit.
@@ -173,8 +174,7 @@ struct IngestSession::State {
     SegmentWriter& writer = open_segment(encoder);
     for (const BucketRows& bucket : rows) encoder.segment.info.record_count += bucket.row_count;
     const size_t size = get_sort_memory_bytes(rows);
-    const auto memory =
-        sort_memory.acquire_bytes(size, std::max(2 * open_segment_bytes, kMinConcurrentSortCount * size));
+    const auto memory = sort_memory.acquire_bytes(size, std::max(kSortBytes, kMinConcurrentSortCount * size));
     write_sorted_runs(std::move(rows), layout, writer);
   }
 
@@ -235,7 +235,7 @@ struct IngestSession::State {
   const OpenUploadRequest::Response upload;
   const TimeFilter filter;
   const SegmentLayout layout = choose_segment_layout(ingest.schema, upload.sort_key_words);
-  RowPool pool{word_count, open_segment_bytes, kMaxSegmentBytes};
+  RowPool pool{word_count, open_segment_bytes / 2, kMaxSegmentBytes};
   RowPool late_pool{word_count, open_segment_bytes / kMaxLateRowDivisor, kMaxSegmentBytes};
   MemoryGate sort_memory;
   std::optional<SegmentUploader> uploader;  // Absent for a repeated batch ID.

@@ -14,7 +14,7 @@ struct IngestOptions {
   uint64_t estimated_record_count = 0;  // Sizes the segments; 0 if unknown.
   bool has_explicit_batch_id = true;    // If not, the leader refuses a file that a live ingest has stored.
   // A segment stays in memory until it is durable, so that any replica can be replaced. All threads share this limit.
-  // With a sort key, it limits the rows that wait for their segment, and twice it the sorts beyond four.
+  // With a sort key, half of it limits the rows that wait for their sort.
   size_t open_segment_bytes = 128 * kMiB;
   std::optional<std::vector<std::string>> sort_key;  // Absent for the dataset's, or else the schema's default.
 };
