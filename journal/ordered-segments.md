@@ -70,7 +70,7 @@ I had expected the boundary block to be the only excess. The device's page at ea
 would not have helped. The cache keeps exactly the shared bytes, about 120 KB per run, or 3.6 GB for 30,000 runs.
 
 The price is the number of reads. With runs of 1M rows, 35 windows of 3e13 flows take about 15 million reads per machine, which is 750 s at 20,000
-a second, against 255 s for the bytes. So the largest segment now has 2M rows, which halves the reads and the cache. The ingest client sorts four
+a second, against 255 s for the bytes. So the largest segment now has 2M rows, which halves the reads and the cache. The ingest client sorts five
 segments at once, at 70 bytes per row, and so peaks at up to 1 GB with those. Reading each narrow column ahead to 32 KB would save another
 quarter of the reads, by calculation, but nearly double the cache, and so shrink the windows. It was not built.
 

@@ -20,30 +20,31 @@ constexpr size_t kMaxSegmentBytes = 64 * kMiB;
 constexpr int64_t kDayMilliseconds = 86'400'000;
 constexpr size_t kTimeSampleCount = 15;
 constexpr size_t kMaxLateRowDivisor = 4;
-// Sorts take half of the time, so this many keep eight cores busy.
-constexpr size_t kMinConcurrentSortCount = 4;
-constexpr size_t kSortBytes = 160 * kMiB;  // For any further sorts.
+// Each takes about 70 bytes per flow. Sorts take half of the time, so this many keep eight cores busy.
+constexpr size_t kMaxConcurrentSortCount = 5;
 constexpr size_t kPooledSegmentsPerThread = 2;
 
-// Makes threads wait until their memory fits a limit.
-class MemoryGate {
+// std::counting_semaphore can lose a wakeup in libstdc++.
+class Semaphore {
  public:
-  // The memory is released with the result.
-  auto acquire_bytes(size_t size, size_t limit_bytes) {
+  explicit Semaphore(size_t permit_count) : permit_count_(permit_count) {}
+
+  void acquire_permit() {
     std::unique_lock lock(mutex_);
-    condition_.wait(lock, [&] { return used_bytes_ + size <= limit_bytes; });
-    used_bytes_ += size;
-    return boost::scope::scope_exit([this, size] {
-      const std::scoped_lock release_lock(mutex_);
-      used_bytes_ -= size;
-      condition_.notify_all();
-    });
+    condition_.wait(lock, [&] { return permit_count_ > 0; });
+    --permit_count_;
+  }
+
+  void release_permit() {
+    const std::scoped_lock lock(mutex_);
+    ++permit_count_;
+    condition_.notify_one();
   }
 
  private:
   std::mutex mutex_;
   std::condition_variable condition_;
-  size_t used_bytes_ = 0;
+  size_t permit_count_;
 };
 
 // Returns the start of the day of most rows, if a few rows are from earlier days, as late retractions are.
@@ -163,18 +164,21 @@ struct IngestSession::State {
   void pool_block(Encoder& encoder, BlockView& block) {
     if (!encoder.splitter) encoder.splitter.emplace(get_unlimited_budget(), word_count, layout.time_word);
     encoder.splitter->split_block(block, std::bind_front(&RowPool::add_rows, &encoder.pool));
-    SegmentRows rows =
-        encoder.pool.take_full_segment(get_segment_row_count(), kPooledSegmentsPerThread * encoder_count);
-    if (rows.empty()) return;
-    write_ordered_segment(encoder, std::move(rows));
+    const size_t max_segment_count = kPooledSegmentsPerThread * encoder_count;
+    if (!encoder.pool.has_full_segment(get_segment_row_count(), max_segment_count)) return;
+    write_ordered_segment(encoder,
+                          [&] { return encoder.pool.take_full_segment(get_segment_row_count(), max_segment_count); });
     finish_segment(encoder);
   }
 
-  void write_ordered_segment(Encoder& encoder, SegmentRows rows) {
+  // The rows stay in their pool, and so within its limit, while the thread waits. Another thread may take them.
+  void write_ordered_segment(Encoder& encoder, const std::function<SegmentRows()>& take_rows) {
+    sort_permits.acquire_permit();
+    const boost::scope::scope_exit release_permit([&] { sort_permits.release_permit(); });
+    SegmentRows rows = take_rows();
+    if (rows.empty()) return;
     SegmentWriter& writer = open_segment(encoder);
     for (const BucketRows& bucket : rows) encoder.segment.info.record_count += bucket.row_count;
-    const size_t size = get_sort_memory_bytes(rows);
-    const auto memory = sort_memory.acquire_bytes(size, std::max(kSortBytes, kMinConcurrentSortCount * size));
     write_sorted_runs(std::move(rows), layout, writer);
   }
 
@@ -193,7 +197,7 @@ struct IngestSession::State {
     run_in_parallel(std::min(encoders.size(), segments.size()), [&](size_t thread_index) {
       Encoder& encoder = std::next(encoders.begin(), thread_index)->second;
       for (size_t index = next_index++; index < segments.size(); index = next_index++) {
-        write_ordered_segment(encoder, std::move(segments[index]));
+        write_ordered_segment(encoder, [&] { return std::move(segments[index]); });
         if (index >= full_count) return;
         finish_segment(encoder);
       }
@@ -204,6 +208,7 @@ struct IngestSession::State {
     if (encoder.segment.info.record_count == 0) return;
     encoder.segment.info = encoder.writer->finish_segment();
     encoder.segment.time_bounds = encoder.writer->get_time_bounds();
+    if (!layout.sort_key_words.empty()) encoder.writer.reset();
     uploader->submit_segment(std::exchange(encoder.segment, {}));
   }
 
@@ -237,7 +242,7 @@ struct IngestSession::State {
   const SegmentLayout layout = choose_segment_layout(ingest.schema, upload.sort_key_words);
   RowPool pool{word_count, open_segment_bytes / 2, kMaxSegmentBytes};
   RowPool late_pool{word_count, open_segment_bytes / kMaxLateRowDivisor, kMaxSegmentBytes};
-  MemoryGate sort_memory;
+  Semaphore sort_permits{kMaxConcurrentSortCount};
   std::optional<SegmentUploader> uploader;  // Absent for a repeated batch ID.
   std::atomic<uint64_t> segment_count = 0;
   std::atomic<uint64_t> encoded_record_count = 0;

@@ -28,8 +28,6 @@ SorterOptions choose_sorter_options(const SegmentRows& rows) {
 
 }  // namespace
 
-size_t get_sort_memory_bytes(const SegmentRows& rows) { return choose_sorter_options(rows).memory_bytes; }
-
 void write_sorted_runs(SegmentRows rows, const SegmentLayout& layout, SegmentWriter& writer) {
   const size_t word_count = rows.front().bounds.size();
   RunSorter sorter(get_unlimited_budget(), layout, choose_sorter_options(rows));
@@ -100,10 +98,17 @@ SegmentRows RowPool::take_full_segment(size_t segment_row_count, size_t max_segm
   const auto full =
       std::ranges::find_if(buckets_, [&](const auto& entry) { return entry.second.row_count >= row_count; });
   if (full != buckets_.end()) return take_rows(row_count, [&] { return full; });
-  if (size_ < max_bytes_ && row_count_ < max_segment_count * row_count) return {};
+  if (!is_full(row_count, max_segment_count)) return {};
   return take_rows(row_count, [&] {
     return std::ranges::min_element(buckets_, {}, [](const auto& entry) { return entry.second.last_addition; });
   });
+}
+
+bool RowPool::has_full_segment(size_t segment_row_count, size_t max_segment_count) const {
+  const std::scoped_lock lock(mutex_);
+  const size_t row_count = limit_row_count(segment_row_count);
+  return is_full(row_count, max_segment_count) ||
+         std::ranges::any_of(buckets_, [&](const auto& entry) { return entry.second.row_count >= row_count; });
 }
 
 SegmentRows RowPool::take_first_segment(size_t segment_row_count) {

@@ -27,7 +27,6 @@ struct BucketRows {
 
 using SegmentRows = std::vector<BucketRows>;
 
-size_t get_sort_memory_bytes(const SegmentRows& rows);
 // Writes one sorted run for each bucket.
 void write_sorted_runs(SegmentRows rows, const SegmentLayout& layout, SegmentWriter& writer);
 
@@ -41,6 +40,7 @@ class RowPool {
   // Removes a segment of up to `segment_row_count` rows: from a bucket that has as many, or else, if the pool exceeds
   // its bytes or `max_segment_count` segments, from the buckets that have been idle longest. Otherwise returns none.
   SegmentRows take_full_segment(size_t segment_row_count, size_t max_segment_count);
+  bool has_full_segment(size_t segment_row_count, size_t max_segment_count) const;
   // Removes the earliest rows. Returns none if the pool is empty.
   SegmentRows take_first_segment(size_t segment_row_count);
   bool is_empty() const;
@@ -52,6 +52,9 @@ class RowPool {
   using Buckets = std::map<TimeBucket, Bucket>;
 
   size_t limit_row_count(size_t segment_row_count) const;
+  bool is_full(size_t row_count, size_t max_segment_count) const {
+    return size_ >= max_bytes_ || row_count_ >= max_segment_count * row_count;
+  }
   // Takes from `choose_bucket()` until the segment is full or the pool is empty.
   SegmentRows take_rows(size_t row_count, const std::function<Buckets::iterator()>& choose_bucket);
 

@@ -34,6 +34,7 @@ void RunWriter::append_rows(BlockView& block, size_t begin, size_t end) {
 
 void RunWriter::append_runs(BlockView& block) {
   std::vector<const Word*> columns;
+  columns.reserve(order_words_.size());
   for (const uint32_t word : order_words_) columns.push_back(block.get_words(word));
   const auto is_descent = [&](size_t row) {
     for (const auto [word, column] : std::views::zip(order_words_, columns)) {
