@@ -10,7 +10,6 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kMaxRowGroupRowCount = size_t{1} << 20;
 // After a page that Snappy shrinks by less than a third, this many pages of the column skip it.
 constexpr size_t kUncompressedPageCount = 15;
 
@@ -65,6 +64,15 @@ size_t BlockEncoder::get_max_list_size(size_t word_count) {
 void BlockEncoder::start_file() {
   start_row_group();
   for (ColumnState& column : columns_) column.address_codec.reset();
+}
+
+void BlockEncoder::continue_row_group(std::span<const Bytes> dictionaries, std::span<const PageCodec> codecs) {
+  start_row_group();
+  for (const auto& [column, dictionary, codec] : std::views::zip(columns_, dictionaries, codecs)) {
+    column.address_codec = codec;
+    for (const uint8_t low_byte : std::views::stride(dictionary, sizeof(uint32_t)))
+      column.dictionary.add_value(column.is_sign && low_byte != 1 ? 0 : low_byte);
+  }
 }
 
 void BlockEncoder::start_row_group() {

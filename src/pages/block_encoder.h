@@ -6,6 +6,8 @@
 
 namespace tercet {
 
+inline constexpr size_t kMaxRowGroupRowCount = size_t{1} << 20;
+
 // Encodes the blocks of one Parquet file as page lists, as a rule with one data page per column.
 // journal/parquet-export.md compares this with Arrow's column writer.
 class BlockEncoder {
@@ -16,6 +18,8 @@ class BlockEncoder {
   static constexpr size_t kMinMemoryBytes = 2 * (16 * kMaxBlockRowCount + kArrayPaddingBytes);
 
   void start_file();
+  // Makes the next block's pages fit an existing row group, whose columns have these dictionary pages and codecs.
+  void continue_row_group(std::span<const Bytes> dictionaries, std::span<const PageCodec> codecs);
   // Writes the page list of `block`, which is not empty, and returns its size.
   size_t encode_block(BlockView& block, uint8_t* output);
 

@@ -13,10 +13,12 @@ namespace {
 // The buffer is one huge page, so that a write is one physically contiguous transfer. That nearly doubles the
 // throughput of a virtual disk; see journal/parquet-export.md.
 constexpr size_t kBufferBytes = 2 * kMiB;
-// A multiple of any device's block size.
-constexpr size_t kDirectIoAlignment = 4 * kKiB;
 
 }  // namespace
+
+bool try_set_direct_io(const File& file, bool is_direct) {
+  return fcntl(file.get_descriptor(), F_SETFL, is_direct ? O_DIRECT : 0) == 0 && is_direct;
+}
 
 OutputFile::OutputFile() : buffer_(get_unlimited_budget(), kBufferBytes) {}
 
@@ -24,11 +26,7 @@ void OutputFile::open_file(const Path& path) {
   file_ = File::create_file(path, 0666);
   buffered_size_ = 0;
   written_size_ = 0;
-  set_direct_io(true);
-}
-
-void OutputFile::set_direct_io(bool is_direct) {
-  is_direct_ = fcntl(file_.get_descriptor(), F_SETFL, is_direct ? O_DIRECT : 0) == 0 && is_direct;
+  is_direct_ = try_set_direct_io(file_, true);
 }
 
 void OutputFile::append_bytes(ByteSpan bytes) {
@@ -52,7 +50,7 @@ uint64_t OutputFile::finish_file() {
   const ByteSpan bytes = buffer_.first(std::exchange(buffered_size_, 0));
   const size_t tail_size = bytes.size() % kDirectIoAlignment;
   write_bytes(bytes.first(bytes.size() - tail_size));
-  set_direct_io(false);
+  is_direct_ = try_set_direct_io(file_, false);
   write_bytes(bytes.last(tail_size));
   file_.sync_data();
   file_ = {};

@@ -5,6 +5,12 @@
 
 namespace tercet {
 
+// A multiple of any device's block size.
+inline constexpr size_t kDirectIoAlignment = 4 * kKiB;
+
+// Returns whether `file` now bypasses the page cache.
+bool try_set_direct_io(const File& file, bool is_direct);
+
 // Writes files front to back, one after another, bypassing the page cache where the file system allows it.
 class OutputFile {
  public:
@@ -17,7 +23,6 @@ class OutputFile {
 
  private:
   void write_bytes(ByteSpan bytes);
-  void set_direct_io(bool is_direct);
 
   File file_;
   ScratchArray<uint8_t> buffer_;

@@ -1,6 +1,7 @@
 #include "formats/output/page_decoder.h"
 
 #include <parquet/encoding.h>
+#include <parquet/exception.h>
 #include <snappy.h>
 #include <zstd.h>
 
@@ -39,14 +40,89 @@ void decode_integers(const Page& page, ByteSpan dictionary, Word sign_bit, Word*
   }
 }
 
+template <class Value>
+Value load_value(const char* bytes) {
+  Value value;
+  std::memcpy(&value, bytes, sizeof(value));
+  return value;
+}
+
+void decode_address(const char* bytes, Word* words, size_t stride) {
+  words[0] = std::byteswap(load_value<Word>(bytes));
+  words[stride] = std::byteswap(load_value<Word>(bytes + sizeof(Word)));
+}
+
 }  // namespace
+
+bool try_decode_plain_value(const OutputColumn& column, std::string_view bytes, Word* words, size_t stride) {
+  const TypeKind kind = column.type.kind;
+  if (kind == TypeKind::kBytes || kind == TypeKind::kString) return encode_bytes(column.type, bytes, words, stride);
+  if (kind == TypeKind::kIp && bytes.size() == 16) {
+    decode_address(bytes.data(), words, stride);
+  } else if (kind == TypeKind::kF64 && bytes.size() == sizeof(double)) {
+    *words = encode_f64(load_value<double>(bytes.data()));
+  } else if (column.is_integer() && 8 * bytes.size() == column.get_integer_bit_count()) {
+    *words = (bytes.size() == 4 ? load_value<uint32_t>(bytes.data()) : load_value<Word>(bytes.data())) ^ column.get_sign_bit();
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void ColumnDecoder::decode_page(const OutputColumn& column, const Page& page, ByteSpan dictionary, Block& block,
+                                size_t first_row) {
+  check_page(first_row + page.value_count <= block.get_capacity(), page);
+  const std::span words(block.get_mutable_words(column.first_word) + first_row, page.value_count);
+  if (column.is_integer()) {
+    const auto decode =
+        column.get_integer_bit_count() == 32 ? decode_integers<parquet::Int32Type> : decode_integers<parquet::Int64Type>;
+    try {
+      decode(page, dictionary, column.get_sign_bit(), words.data());
+    } catch (const parquet::ParquetException&) {
+      check_page(false, page);
+    }
+    if (!column.is_sign) return;
+    for (Word& word : words) word = decode_i32(word) > 0 ? 1 : 0;
+    return;
+  }
+  const TypeKind kind = column.type.kind;
+  const size_t stride = block.get_stride();
+  std::string_view plain = decompress_page(page, words.size_bytes() * column.type.get_word_count());
+  if (kind == TypeKind::kIp) {
+    check_page(plain.size() == 16 * words.size(), page);
+    for (size_t row = 0; row < words.size(); ++row) decode_address(&plain[16 * row], &words[row], stride);
+    return;
+  }
+  const auto take_bytes = [&](size_t size) {
+    check_page(size <= plain.size(), page);
+    return std::exchange(plain, plain.substr(size)).substr(0, size);
+  };
+  for (size_t size = kind == TypeKind::kF64 ? sizeof(double) : column.type.length; Word& word : words) {
+    if (kind == TypeKind::kString) size = load_value<uint32_t>(take_bytes(sizeof(uint32_t)).begin());
+    check_page(try_decode_plain_value(column, take_bytes(size), &word, stride), page);
+  }
+}
+
+std::string_view ColumnDecoder::decompress_page(const Page& page, size_t max_size) {
+  check_page(page.uncompressed_size <= max_size, page);
+  plain_.resize(page.uncompressed_size);
+  if (page.codec == PageCodec::kZstd) {
+    check_page(ZSTD_decompress(plain_.data(), plain_.size(), page.bytes.data(), page.size) == plain_.size(), page);
+  } else {
+    const char* const input = view_text(page.bytes).data();
+    size_t size = 0;
+    check_page(snappy::GetUncompressedLength(input, page.size, &size) && size == plain_.size() &&
+                   snappy::RawUncompress(input, page.size, plain_.data()),
+               page);
+  }
+  return plain_;
+}
 
 PageDecoder::PageDecoder(std::vector<OutputColumn> columns, size_t word_count, std::function<void(BlockView&)> consume)
     : columns_(std::move(columns)),
       consume_(std::move(consume)),
       dictionaries_(columns_.size()),
       list_(get_unlimited_budget(), BlockEncoder::get_max_list_size(word_count)),
-      addresses_(get_unlimited_budget(), 2 * kMaxBlockRowCount),
       block_(get_unlimited_budget(), word_count) {}
 
 void PageDecoder::finish_page_list(size_t size) {
@@ -58,44 +134,11 @@ void PageDecoder::finish_page_list(size_t size) {
   std::vector<size_t> row_counts(columns_.size());
   visit_pages(list, columns_.size(), [&](const Page& page) {
     if (page.kind >= PageKind::kDictionary) return;
-    check_page(row_counts[page.column] + page.value_count <= block_.get_capacity(), page);
-    decode_page(page, row_counts[page.column]);
+    decoder_.decode_page(columns_[page.column], page, dictionaries_[page.column], block_, row_counts[page.column]);
     row_counts[page.column] += page.value_count;
   });
   block_.set_row_count(row_counts[0]);
   consume_(block_);
-}
-
-void PageDecoder::decode_page(const Page& page, size_t first_row) {
-  const OutputColumn& column = columns_[page.column];
-  Word* const words = block_.get_mutable_words(column.first_word) + first_row;
-  if (column.type.kind == TypeKind::kIp) {
-    decode_addresses(page, words, block_.get_mutable_words(column.first_word + 1) + first_row);
-    return;
-  }
-  const auto decode =
-      column.get_integer_bit_count() == 32 ? decode_integers<parquet::Int32Type> : decode_integers<parquet::Int64Type>;
-  decode(page, dictionaries_[page.column], column.get_sign_bit(), words);
-  if (column.is_sign) {
-    for (Word& word : std::span(words, page.value_count)) word = decode_i32(word) > 0 ? 1 : 0;
-  }
-}
-
-void PageDecoder::decode_addresses(const Page& page, Word* high_words, Word* low_words) {
-  const MutableByteSpan plain = view_mutable_bytes(std::span(addresses_).first(size_t{2} * page.value_count));
-  if (page.codec == PageCodec::kZstd) {
-    check_page(ZSTD_decompress(plain.data(), plain.size(), page.bytes.data(), page.size) == plain.size(), page);
-  } else {
-    const char* const input = view_text(page.bytes).data();
-    size_t size = 0;
-    check_page(snappy::GetUncompressedLength(input, page.size, &size) && size == plain.size() &&
-                   snappy::RawUncompress(input, page.size, reinterpret_cast<char*>(plain.data())),
-               page);
-  }
-  for (size_t row = 0; row < page.value_count; ++row) {
-    high_words[row] = std::byteswap(addresses_[2 * row]);
-    low_words[row] = std::byteswap(addresses_[2 * row + 1]);
-  }
 }
 
 }  // namespace tercet

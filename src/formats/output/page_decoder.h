@@ -8,6 +8,20 @@
 
 namespace tercet {
 
+// Writes the words, `stride` apart, of a value in PLAIN encoding. A string has no length.
+bool try_decode_plain_value(const OutputColumn& column, std::string_view bytes, Word* words, size_t stride = 1);
+
+class ColumnDecoder {
+ public:
+  // Writes the words of a data page to `block`, from `first_row` on. Throws kCorrupt.
+  void decode_page(const OutputColumn& column, const Page& page, ByteSpan dictionary, Block& block, size_t first_row);
+
+ private:
+  std::string_view decompress_page(const Page& page, size_t max_size);
+
+  std::string plain_;
+};
+
 // Converts the page lists of a page stream back to blocks, for an export to a format other than Parquet.
 class PageDecoder final : public PageConsumer {
  public:
@@ -18,14 +32,11 @@ class PageDecoder final : public PageConsumer {
   void finish_page_list(size_t size) override;
 
  private:
-  void decode_page(const Page& page, size_t first_row);
-  void decode_addresses(const Page& page, Word* high_words, Word* low_words);
-
   std::vector<OutputColumn> columns_;
   std::function<void(BlockView&)> consume_;
   std::vector<Bytes> dictionaries_;  // By column.
   Array<uint8_t> list_;
-  Array<Word> addresses_;  // In PLAIN encoding.
+  ColumnDecoder decoder_;
   Block block_;
 };
 

@@ -9,6 +9,7 @@
 #include <parquet/statistics.h>
 
 #include <mutex>
+#include <ranges>
 
 #include "formats/output/output_file.h"
 #include "pages/block_encoder.h"
@@ -19,10 +20,6 @@ namespace {
 
 struct ColumnState : OutputColumn {
   PageCodec codec = PageCodec::kNone;
-  // Of the current row group:
-  std::vector<Page> data_pages;
-  Page dictionary;
-  ByteSpan bounds;
 };
 
 // What the footer needs of a column chunk. libparquet's own description is about ten times as large.
@@ -126,11 +123,9 @@ uint8_t* write_page_header(const Page& page, uint8_t* output) {
   return std::fill_n(output, 2, 0);  // The ends of both structs.
 }
 
-class ParquetWriter final : public RecordWriter, PageConsumer {
+class ParquetFile final : public RowGroupWriter {
  public:
-  ParquetWriter(const std::vector<OutputColumn>& columns, size_t word_count)
-      : encoder_(get_unlimited_budget(), word_count, columns),
-        lists_(get_unlimited_budget(), kRowGroupBytes + BlockEncoder::get_max_list_size(word_count)) {
+  explicit ParquetFile(const std::vector<OutputColumn>& columns) {
     parquet::schema::NodeVector nodes;
     nodes.reserve(columns.size());
     for (const OutputColumn& column : columns) nodes.push_back(make_schema_node(columns_.emplace_back(column)));
@@ -138,46 +133,33 @@ class ParquetWriter final : public RecordWriter, PageConsumer {
   }
 
   void open_file(const Path& path) override {
-    encoder_.start_file();
-    reset_row_group();
     chunks_.clear();
     file_.open_file(path);
     file_.append_bytes(view_bytes(std::string_view("PAR1")));
   }
 
-  void append_block(BlockView& block) override {
-    if (block.get_row_count() > 0) finish_page_list(encoder_.encode_block(block, start_page_list().data()));
+  void append_row_group(std::span<const ColumnChunk> chunks) override {
+    for (const auto& [column, pages] : std::views::zip(columns_, chunks)) {
+      ChunkSummary& chunk = chunks_.emplace_back(file_.get_size());
+      if (column.has_dictionary()) write_page(pages.dictionary, chunk);
+      chunk.data_offset = file_.get_size();
+      for (const Page& page : pages.data_pages) {
+        write_page(page, chunk);
+        column.codec = page.codec;
+        chunk.row_count += page.value_count;
+        ++(page.kind == PageKind::kPlain ? chunk.plain_page_count : chunk.encoded_page_count);
+      }
+      chunk.bounds.resize(divide_rounding_up(pages.bounds.size(), sizeof(Word)));
+      std::ranges::copy(pages.bounds, view_mutable_bytes(chunk.bounds).begin());
+    }
   }
 
-  PageConsumer& get_page_consumer() override { return *this; }
-
   uint64_t finish_file() override {
-    if (lists_size_ > 0) write_row_group();
     file_.append_bytes(view_bytes(*encode_footer()));
     return file_.finish_file();
   }
 
  private:
-  MutableByteSpan start_page_list() override { return lists_.subspan(lists_size_); }
-
-  void finish_page_list(size_t size) override {
-    const ByteSpan list = start_page_list().first(size);
-    lists_size_ += size;
-    visit_pages(list, columns_.size(), [&](const Page& page) {
-      ColumnState& column = columns_[page.column];
-      if (page.kind == PageKind::kRowGroupEnd) {
-        write_row_group();
-      } else if (page.kind == PageKind::kDictionary) {
-        column.dictionary = page;
-      } else if (page.kind == PageKind::kBounds) {
-        column.bounds = page.bytes;
-      } else {
-        column.codec = page.codec;
-        column.data_pages.push_back(page);
-      }
-    });
-  }
-
   void write_page(const Page& page, ChunkSummary& chunk) {
     std::array<uint8_t, 64> buffer;
     const ByteSpan header(buffer.data(), write_page_header(page, buffer.data()));
@@ -185,22 +167,6 @@ class ParquetWriter final : public RecordWriter, PageConsumer {
     file_.append_bytes(page.bytes);
     chunk.size += header.size() + page.bytes.size();
     chunk.uncompressed_size += header.size() + page.uncompressed_size;
-  }
-
-  void write_row_group() {
-    for (const ColumnState& column : columns_) {
-      ChunkSummary& chunk = chunks_.emplace_back(file_.get_size());
-      if (column.has_dictionary()) write_page(column.dictionary, chunk);
-      chunk.data_offset = file_.get_size();
-      for (const Page& page : column.data_pages) {
-        write_page(page, chunk);
-        chunk.row_count += page.value_count;
-        ++(page.kind == PageKind::kPlain ? chunk.plain_page_count : chunk.encoded_page_count);
-      }
-      chunk.bounds.resize(divide_rounding_up(column.bounds.size(), sizeof(Word)));
-      std::ranges::copy(column.bounds, view_mutable_bytes(chunk.bounds).begin());
-    }
-    reset_row_group();
   }
 
   std::shared_ptr<arrow::Buffer> encode_footer() const {
@@ -237,21 +203,75 @@ class ParquetWriter final : public RecordWriter, PageConsumer {
     return footer;
   }
 
-  void reset_row_group() {
-    for (ColumnState& column : columns_) column.data_pages.clear();
-    lists_size_ = 0;
-  }
-
   std::vector<ColumnState> columns_;
   parquet::SchemaDescriptor descriptor_;
   std::vector<ChunkSummary> chunks_;  // By row group, then by column.
   OutputFile file_;
+};
+
+class ParquetWriter final : public RecordWriter, PageConsumer {
+ public:
+  ParquetWriter(const std::vector<OutputColumn>& columns, size_t word_count)
+      : file_(columns),
+        chunks_(columns.size()),
+        encoder_(get_unlimited_budget(), word_count, columns),
+        lists_(get_unlimited_budget(), kRowGroupBytes + BlockEncoder::get_max_list_size(word_count)) {}
+
+  void open_file(const Path& path) override {
+    encoder_.start_file();
+    reset_row_group();
+    file_.open_file(path);
+  }
+
+  void append_block(BlockView& block) override {
+    if (block.get_row_count() > 0) finish_page_list(encoder_.encode_block(block, start_page_list().data()));
+  }
+
+  PageConsumer& get_page_consumer() override { return *this; }
+
+  uint64_t finish_file() override {
+    if (lists_size_ > 0) file_.append_row_group(chunks_);
+    return file_.finish_file();
+  }
+
+ private:
+  MutableByteSpan start_page_list() override { return lists_.subspan(lists_size_); }
+
+  void finish_page_list(size_t size) override {
+    const ByteSpan list = start_page_list().first(size);
+    lists_size_ += size;
+    visit_pages(list, chunks_.size(), [&](const Page& page) {
+      ColumnChunk& chunk = chunks_[page.column];
+      if (page.kind == PageKind::kRowGroupEnd) {
+        file_.append_row_group(chunks_);
+        reset_row_group();
+      } else if (page.kind == PageKind::kDictionary) {
+        chunk.dictionary = page;
+      } else if (page.kind == PageKind::kBounds) {
+        chunk.bounds = page.bytes;
+      } else {
+        chunk.data_pages.push_back(page);
+      }
+    });
+  }
+
+  void reset_row_group() {
+    for (ColumnChunk& chunk : chunks_) chunk.data_pages.clear();
+    lists_size_ = 0;
+  }
+
+  ParquetFile file_;
+  std::vector<ColumnChunk> chunks_;  // Of the current row group.
   BlockEncoder encoder_;
   ScratchArray<uint8_t> lists_;  // The page lists of the current row group.
   size_t lists_size_ = 0;
 };
 
 }  // namespace
+
+std::unique_ptr<RowGroupWriter> create_row_group_writer(const std::vector<OutputColumn>& columns) {
+  return std::make_unique<ParquetFile>(columns);
+}
 
 std::unique_ptr<RecordWriter> create_parquet_writer(const std::vector<OutputColumn>& columns, size_t word_count) {
   return std::make_unique<ParquetWriter>(columns, word_count);

@@ -5,6 +5,24 @@
 
 namespace tercet {
 
+// One column of a row group. It owns no bytes.
+struct ColumnChunk {
+  std::vector<Page> data_pages;
+  Page dictionary;
+  ByteSpan bounds;  // As in a page of kind kBounds; empty without statistics.
+};
+
+// Writes Parquet files from encoded pages. The methods of RecordWriter have the same meaning here.
+class RowGroupWriter {
+ public:
+  virtual ~RowGroupWriter() = default;
+  virtual void open_file(const Path& path) = 0;
+  // `chunks` has one element for each column, with at least one row.
+  virtual void append_row_group(std::span<const ColumnChunk> chunks) = 0;
+  virtual uint64_t finish_file() = 0;
+};
+
+std::unique_ptr<RowGroupWriter> create_row_group_writer(const std::vector<OutputColumn>& columns);
 std::unique_ptr<RecordWriter> create_parquet_writer(const std::vector<OutputColumn>& columns, size_t word_count);
 
 }  // namespace tercet

@@ -1,0 +1,35 @@
+// Reads the pages of a file that RowGroupWriter wrote, without decoding them. Any other file throws kCorrupt.
+#pragma once
+
+#include "base/page_pool.h"
+#include "formats/output/parquet_writer.h"
+
+namespace tercet {
+
+class RowGroupReader {
+ public:
+  RowGroupReader(const Path& path, std::span<const OutputColumn> columns);
+
+  size_t get_row_group_count() const { return row_groups_.size(); }
+  // Both results are valid until the next call. The second has only the first data page of each column.
+  std::vector<ColumnChunk> read_row_group(size_t index);
+  std::vector<ColumnChunk> read_first_pages();
+
+ private:
+  struct ChunkLocation {
+    uint64_t offset = 0;
+    uint64_t data_offset = 0;  // After the dictionary page, if any.
+    uint64_t end_offset = 0;
+    PageCodec codec = PageCodec::kNone;
+    std::vector<Word> bounds;
+  };
+  void read_footer(std::span<const OutputColumn> columns);
+  static ColumnChunk parse_chunk(ByteSpan bytes, uint16_t column, const ChunkLocation& location);
+
+  File file_;
+  std::vector<std::vector<ChunkLocation>> row_groups_;
+  std::optional<ScratchArray<uint8_t>> buffer_;
+  std::vector<Bytes> first_pages_;  // By column.
+};
+
+}  // namespace tercet
