@@ -1,6 +1,7 @@
 // `tercet batch` and `tercet job`: submitted work.
 #include <boost/algorithm/string/join.hpp>
 
+#include "base/hash.h"
 #include "cli/batch_report.h"
 #include "cli/batch_results.h"
 #include "cli/batch_runner.h"
@@ -115,7 +116,7 @@ void add_repair_command(CLI::App& batch, CommandContext& context) {
     const FileSupport& files = load_file_support();
     const auto read_batch = [&] { return context.get_cluster().call_api("GET", get_batch_target(id) + "?details=0"); };
     check_input(read_batch()["is_finished"] == true, "batch \"{}\" is still running", id);
-    Json request;
+    std::vector<Json> requests;
     bool has_error = false;
     std::vector<std::string> batch_ids = {id};
     for (size_t index = 0; index < batch_ids.size(); ++index) {
@@ -129,8 +130,8 @@ void add_repair_command(CLI::App& batch, CommandContext& context) {
             format_text("cannot verify the exports of repair \"{}\": {}", batch_id, error.what()));
       }
       if (!problems.incomplete_job_names.empty()) {
-        if (request.is_null()) {
-          request = {{"repair_of", batch_id}, {"only", problems.incomplete_job_names}};
+        if (requests.empty()) {
+          requests = list_repair_requests(problems, problems.incomplete_job_names);
         } else {
           problems.publication_errors.push_back(format_text(
               "the exports of repair \"{0}\" lack parts too; `tercet batch repair {0} --output DIR` completes them",
@@ -144,10 +145,17 @@ void add_repair_command(CLI::App& batch, CommandContext& context) {
         if (!std::ranges::contains(batch_ids, repair_id)) batch_ids.push_back(repair_id);
       }
     }
-    if (request.is_null()) {
+    if (requests.size() > 1) {
+      // Only the last one, which has the incremental sorts, prints its report.
+      requests.front()["is_streaming"] = true;
+      Json repair = submit_batch(context, requests.front(), {.batch_id = generate_random_id()});
+      finish_batch(context, repair, options->output, /*prints_job_errors=*/true);
+      has_error = has_error || context.exit_status != 0;
+    }
+    if (requests.empty()) {
       context.print_result(read_batch(), has_error ? "" : "No exported part is missing\n");
     } else {
-      run_batch(context, std::move(request), *options);
+      run_batch(context, std::move(requests.back()), *options);
     }
     if (has_error) context.exit_status = std::max(context.exit_status, 1);
   };

@@ -75,16 +75,44 @@ class BatchProgress {
   std::vector<bool> is_reported_;
 };
 
-// Like wait_for_batch, and also computes the parts that an interrupted publication lacks.
+// Tells the leader what the batch's incremental sorts can keep.
+void add_previous_exports(ClusterClient& cluster, Json& request, const ExportOptions& output) {
+  std::vector<std::string> job_names;
+  if (request.contains("manifest")) {
+    for (const JobSpec& job : parse_manifest(request["manifest"]).jobs) {
+      if (job.is_incremental && job.has_parts) job_names.push_back(job.name);
+    }
+    if (job_names.empty()) return;
+  } else {
+    std::error_code ignored;
+    for (const auto& entry : std::filesystem::directory_iterator(output.output_directory, ignored))
+      job_names.push_back(entry.path().filename());
+  }
+  request["previous_exports"] = load_file_support().describe_previous_exports(cluster, job_names, output);
+}
+
+// Like wait_for_batch, and also computes the parts that machines have lost meanwhile.
 ExportProblems complete_batch(ClusterClient& cluster, Json& batch, const ExportOptions& output) {
+  constexpr int kMaxRepairCount = 3;  // Of one job.
   ExportProblems problems = wait_for_batch(cluster, batch, output);
-  if (problems.interrupted_job_names.empty() || !problems.lock_errors.empty()) return problems;
-  const std::string repair_id = generate_random_id();
-  Json repair = cluster.call_api(
-      "PUT", get_batch_target(repair_id) + "?details=0",
-      {{"repair_of", batch["batch_id"]}, {"only", problems.interrupted_job_names}, {"request_id", repair_id}});
-  problems = wait_for_batch(cluster, repair, output);
-  return problems.lock_errors.empty() ? wait_for_batch(cluster, batch, output) : problems;
+  for (int count = 0; count < kMaxRepairCount && problems.lock_errors.empty(); ++count) {
+    const std::vector job_names(std::from_range, std::exchange(problems.repairable_job_names, {}));
+    for (Json& request : list_repair_requests(problems, job_names)) {
+      const std::string repair_id = request["request_id"] = generate_random_id();
+      add_previous_exports(cluster, request, output);
+      Json repair = cluster.call_api("PUT", get_batch_target(repair_id) + "?details=0", request);
+      const ExportProblems remaining = wait_for_batch(cluster, repair, output);
+      for (const Json& job : repair["jobs"]) {
+        const std::string name = job["name"];
+        if (job["state"] == "succeeded" && !std::ranges::contains(remaining.incomplete_job_names, name))
+          std::erase(problems.incomplete_job_names, name);
+      }
+      problems.repairable_job_names.insert_range(remaining.repairable_job_names);
+      problems.publication_errors.append_range(remaining.publication_errors);
+      problems.lock_errors.append_range(remaining.lock_errors);
+    }
+  }
+  return problems;
 }
 
 // Returns why the output of successful jobs is not where the command was to put it.
@@ -150,6 +178,16 @@ void add_run_options(CLI::App& command, RunOptions& options) {
 
 std::string get_batch_target(const std::string& batch_id) { return "/v1/batches/" + encode_url_component(batch_id); }
 
+std::vector<Json> list_repair_requests(const ExportProblems& problems, std::span<const std::string> job_names) {
+  std::map<bool, Json> requests;
+  for (const std::string& name : job_names) {
+    Json& request = requests[problems.incremental_job_names.contains(name)];
+    request["repair_of"] = problems.batch_id;
+    request["only"].push_back(name);
+  }
+  return std::ranges::to<std::vector>(std::views::values(requests));
+}
+
 ExportProblems wait_for_batch(ClusterClient& cluster, Json& batch, ExportOptions output) {
   const std::string batch_id = batch["batch_id"];
   BatchProgress progress;
@@ -192,6 +230,7 @@ void run_batch(CommandContext& context, Json request, RunOptions options) {
   if (is_streaming && !options.output.is_distributed) create_directories_durably(options.output.output_directory);
   // Fails before a batch exists that nothing could export.
   if (has_export) request["export_file_system_id"] = find_export_file_system(context.get_cluster(), options.output);
+  if (has_export) add_previous_exports(context.get_cluster(), request, options.output);
   request["is_streaming"] = is_streaming;
   Json batch = submit_batch(context, std::move(request), options);
   const std::string batch_id = batch["batch_id"];

@@ -11,6 +11,7 @@ namespace tercet {
 struct FileSupport {
   void (*validate_output_format)(std::string_view name);
   decltype(tercet::export_batch)* export_batch;
+  decltype(tercet::describe_previous_exports)* describe_previous_exports;
   decltype(tercet::print_stored_rows)* print_stored_rows;
   decltype(tercet::print_streamed_rows)* print_streamed_rows;
   decltype(tercet::encode_parquet_table)* encode_parquet_table;

@@ -2,6 +2,7 @@
 
 #include "base/failpoint.h"
 #include "client/export/job_export.h"
+#include "client/export/loss_check.h"
 #include "rpc/http.h"
 
 namespace tercet {
@@ -23,18 +24,6 @@ ExportTarget make_target(const Path& directory, const PartListing& job, const Ex
   return {.directory = std::filesystem::absolute(directory),
           .export_id = job.export_id,
           .format = parse_output_format(options.format)};
-}
-
-PublishRequest make_publish_request(const Json& manifest) {
-  PublishRequest request{.export_id = manifest.at("export_id")};
-  for (const Json& part : manifest.at("parts")) {
-    request.export_bytes += part.at("size_bytes").get<uint64_t>();
-    if (!part.contains("machine")) continue;
-    std::vector<uint32_t>& indexes = request.placement[part["machine"]];
-    if (const uint32_t index = get_part_index(part); indexes.empty() || indexes.back() != index)
-      indexes.push_back(index);
-  }
-  return request;
 }
 
 Clock::duration get_listing_pause(const PartExchangeResponse& response) {
@@ -74,7 +63,9 @@ class BatchExport {
       is_repair_ = response.is_repair;
       for (const PartListing& job : response.jobs) {
         update_export_id(job);
+        if (job.reuse) problems_.incremental_job_names.insert(job.name);
         if (job.state <= ExportState::kPublishing) {
+          has_seen_running_job_ = true;
           advance_job(job);
         } else if (ended_job_ids_.insert(job.job_id).second) {
           conflicts_.erase(job.job_id);
@@ -83,6 +74,7 @@ class BatchExport {
       }
       if (ended_job_ids_.size() + conflicts_.size() == response.jobs.size()) {
         for (const auto& [job_id, conflict] : conflicts_) problems_.lock_errors.push_back(conflict.message);
+        if (has_seen_running_job_ && options_.is_distributed && conflicts_.empty()) find_lost_parts(response);
         return problems_;
       }
       std::this_thread::sleep_for(get_listing_pause(response));
@@ -203,6 +195,7 @@ class BatchExport {
 
   void end_job(const PartListing& job) {
     const auto request = publish_requests_.find(job.job_id);
+    if (job.provenance.contains("batch_id")) problems_.batch_id = job.provenance["batch_id"];
     try {
       if (job.state != ExportState::kSucceeded) {
         roll_back_export(job);
@@ -223,6 +216,17 @@ class BatchExport {
       }
     }
     exports_.erase(job.job_id);
+  }
+
+  void find_lost_parts(const PartExchangeResponse& response) {
+    evaluate_failpoint("export.before_loss_check");
+    LossCheck check(dispatcher_, response.down_seconds, get_seconds_since(start_time_));
+    for (const PartListing& job : response.jobs) {
+      if (job.state != ExportState::kSucceeded || !check.has_lost_parts(make_job_target(job))) continue;
+      problems_.repairable_job_names.insert(job.name);
+      if (!std::ranges::contains(problems_.incomplete_job_names, job.name))
+        problems_.incomplete_job_names.push_back(job.name);
+    }
   }
 
   void roll_back_export(const PartListing& job) {
@@ -262,7 +266,7 @@ class BatchExport {
       } while (job_export.is_publishing());
     }
     problems_.incomplete_job_names.push_back(job.name);
-    if (!is_repair_ && sites[0].inventory.has_assembly) problems_.interrupted_job_names.push_back(job.name);
+    if (!is_repair_ && sites[0].inventory.has_assembly) problems_.repairable_job_names.insert(job.name);
   }
 
   ClusterClient& cluster_;
@@ -270,6 +274,8 @@ class BatchExport {
   ExportDispatcher dispatcher_;
   bool is_repair_ = false;  // A repair that fails leaves the original export as it is.
   bool has_acquired_lock_ = false;
+  bool has_seen_running_job_ = false;
+  Clock::time_point start_time_ = Clock::now();
   // All five by job ID.
   std::map<std::string, LockConflict> conflicts_;
   std::map<std::string, std::string> export_ids_;
@@ -311,6 +317,25 @@ Json export_job(ClusterClient& cluster, const std::string& job_id, const ExportO
     job_export.abandon_export();
     throw;
   }
+}
+
+Json describe_previous_exports(ClusterClient& cluster, std::span<const std::string> job_names,
+                               const ExportOptions& options) {
+  PreviousExports exports;
+  ExportDispatcher dispatcher(cluster, options.is_distributed);
+  for (const std::string& name : job_names) {
+    const ExportTarget target = make_target(options.output_directory / name, {.export_id = "next"}, options);
+    try {
+      const Json manifest = ExportDirectory(target).read_manifest();
+      if (!manifest.contains(kIncrementalMember)) continue;
+      const std::vector<DirectorySite> sites = dispatcher.list_sites(target);
+      if (const std::optional<ExportContent> content = find_reusable_content(manifest, sites))
+        exports[name] = describe_previous_export(manifest, *content, sites.size());
+    } catch (const std::runtime_error&) {
+      continue;  // The job runs in full, and its export reports the error if it persists.
+    }
+  }
+  return format_export_message(exports);
 }
 
 ExportProblems export_batch(ClusterClient& cluster, const std::string& batch_id, const ExportOptions& options) {

@@ -18,11 +18,18 @@ struct ExportOptions {
 // Exports the stored output of a finished job into `output_directory`. Returns the manifest.
 Json export_job(ClusterClient& cluster, const std::string& job_id, const ExportOptions& options);
 
+// Returns `previous_exports` for the submission of a batch: what the directories of the jobs `job_names` hold.
+Json describe_previous_exports(ClusterClient& cluster, std::span<const std::string> job_names,
+                               const ExportOptions& options);
+
 struct ExportProblems {
+  std::string batch_id;  // Of the exports, if a job has succeeded. A repair can have that of the original.
   // The jobs that had succeeded before, and whose export is absent from `output_directory` or incomplete.
   std::vector<std::string> incomplete_job_names;
-  // Those of them whose publication was interrupted, and needs a repair since a machine has lost parts.
-  std::vector<std::string> interrupted_job_names;
+  // Those of them whose parts a machine has lost during their publication, or before the batch's last export ended.
+  std::set<std::string> repairable_job_names;
+  // All jobs with an incremental export. They need a repair of their own.
+  std::set<std::string> incremental_job_names;
   // One for each job that had succeeded before, and whose export another has replaced.
   std::vector<std::string> replacement_messages;
   // The batches that replaced such an export by repairing it after an upgrade.

@@ -1,6 +1,7 @@
 #include "jobs/job_kinds.h"
 
 #include <boost/algorithm/string/join.hpp>
+#include "jobs/reuse/day_counts.h"
 
 #include "jobs/grouping/grouping_spec.h"
 #include "jobs/top/top_plan.h"
@@ -41,7 +42,7 @@ std::vector<JobKind> list_sort_kinds() {
   static const JobFamily family{.schedule_rank = kSortRank,
                                 .plan_jobs = plan_sort_jobs,
                                 .describe_input = describe_sort_input,
-                                .task_functions = list_sort_task_functions(),
+                                .task_functions = add_count_task_functions(list_sort_task_functions()),
                                 .is_cost_proportional = true};
   return {{.name = "sort",
            .description = "Sort a dataset",

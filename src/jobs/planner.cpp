@@ -120,10 +120,12 @@ std::string describe_round_refusal(const JobSpec& job, uint32_t planned_rounds) 
                      planned_rounds, planned_rounds);
 }
 
-PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datasets, const ClusterProfile& cluster) {
+PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datasets, const ClusterProfile& cluster,
+                          const SortReuses& sort_reuses) {
   PlanningResult result;
   // Jobs share a plan only within one priority, so that an urgent job does not wait for the others' work.
-  std::map<std::tuple<int, int, std::string, bool>, std::vector<JobSpec>> groups;
+  std::map<std::tuple<int, int, std::string, bool, std::optional<std::pair<RecordExtent, bool>>>, std::vector<JobSpec>>
+      groups;
   std::map<std::string, TimePruner> pruners;
   for (const JobSpec& job : manifest.jobs) {
     if (manifest.invalid_reasons.contains(job.index)) {
@@ -135,14 +137,20 @@ PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datas
       check_input(datasets.contains(job.dataset), "field \"dataset\": \"{}\" does not exist", job.dataset);
       const DatasetProfile& dataset = datasets.at(job.dataset);
       JobSpec resolved_job = resolve_job(job, dataset, pruners.try_emplace(job.dataset, dataset).first->second);
-      groups[{-job.priority, rank, job.dataset, job.is_incremental}].push_back(std::move(resolved_job));
+      std::optional<std::pair<RecordExtent, bool>> extent;
+      if (const auto reuse = sort_reuses.find(job.index); reuse != sort_reuses.end()) {
+        restrict_sort_job(resolved_job, reuse->second);
+        extent = {reuse->second.extent, reuse->second.is_restricted};
+      }
+      groups[{-job.priority, rank, job.dataset, job.is_incremental, extent}].push_back(std::move(resolved_job));
     } catch (const Error& error) {
       result.estimates[job.index].invalid_reason = error.what();
     }
   }
   ClusterProfile remaining_cluster = cluster;
   for (auto& [key, jobs] : groups) {
-    const DatasetProfile& dataset = datasets.at(jobs[0].dataset);
+    DatasetProfile dataset = datasets.at(jobs[0].dataset);
+    if (sort_reuses.contains(jobs[0].index)) restrict_dataset_profile(dataset, sort_reuses.at(jobs[0].index));
     PlanningResult family_result = plan_family(std::move(jobs), dataset, remaining_cluster);
     result.estimates.merge(family_result.estimates);
     std::ranges::move(family_result.plans, std::back_inserter(result.plans));

@@ -1,12 +1,14 @@
 #pragma once
 
 #include "jobs/job_kinds.h"
+#include "jobs/reuse/sort_reuse.h"
 #include "planning/time_estimate.h"
 
 namespace tercet {
 
 // Plans every job of `manifest`. Error messages name their job. Deterministic.
-PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datasets, const ClusterProfile& cluster);
+PlanningResult plan_batch(const Manifest& manifest, const DatasetProfiles& datasets, const ClusterProfile& cluster,
+                          const SortReuses& sort_reuses = {});
 
 // Returns the time that the job would take alone.
 double estimate_work_seconds(const JobSpec& job, const JobEstimate& estimate, const DatasetProfiles& datasets,

@@ -25,16 +25,36 @@ static void from_json(const Json& document, std::optional<PartLayout>& layout) {
   layout = document.is_null() ? std::nullopt : std::optional(parse_part_layout(document));
 }
 
+NLOHMANN_JSON_SERIALIZE_ENUM(UnmatchedAction, {{UnmatchedAction::kNone, "none"},
+                                               {UnmatchedAction::kFail, "fail"},
+                                               {UnmatchedAction::kDrop, "drop"},
+                                               {UnmatchedAction::kKeep, "keep"}})
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ExportedDay, day, selected_count, is_intact, accepts_late_rows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PreviousExport, export_id, origin, days)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReuseRules, origin, previous_export_id, kept_days, order_words,
+                                                unmatched_action)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LostDays, job_id, export_id, days)
+
+static void to_json(Json& document, const std::optional<ReuseRules>& rules) {
+  document = rules ? Json(*rules) : Json();
+}
+
+static void from_json(const Json& document, std::optional<ReuseRules>& rules) {
+  rules = document.is_null() ? std::nullopt : std::optional(document.get<ReuseRules>());
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartReplica, address, machine, has_slow_link)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReadyPart, index, size, record_count, first_rank, record_offset,
                                                 replicas, segment_id, attempt_id, output_index, report_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartListing, job_id, name, export_id, state, layout, part_count,
                                                 scheduled_part_count, result, provenance, parts,
-                                                is_publication_unconfirmed, report_digest, relay_address)
+                                                is_publication_unconfirmed, report_digest, relay_address, reuse)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartReference, job_id, index, attempt_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeRequest, exported, unreadable, version, wait_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeResponse, version, epoch, is_repair, jobs)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PublishRequest, error, export_bytes, placement, is_pending, export_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeRequest, exported, unreadable, version, wait_ms, lost_days)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeResponse, version, epoch, is_repair, jobs, down_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PublishRequest, error, export_bytes, placement, is_pending, export_id,
+                                                result)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ColumnTerm, column_index, kind, ipv4_prefix_length, ipv6_prefix_length)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartitionLevel, term, labels)
@@ -42,6 +62,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartitionLevel, term, labels)
 uint32_t compute_report_digest(std::span<const uint32_t> report_hashes) {
   if (report_hashes.empty() || std::ranges::contains(report_hashes, 0U)) return 0;
   return std::max<uint32_t>(hash_bytes(view_bytes(report_hashes)), 1);
+}
+
+std::string describe_unmatched_retractions(uint64_t count, const Json& examples) {
+  return format_text(
+      "unmatched_count={} retractions have no equal record, such as {}; set \"on_unmatched\" to \"drop\" or \"keep\" "
+      "to accept them",
+      count, format_json(examples));
 }
 
 Json format_part_layout(const PartLayout& layout) {
@@ -80,6 +107,8 @@ template Json format_export_message(const PartListing&);
 template Json format_export_message(const PartExchangeRequest&);
 template Json format_export_message(const PartExchangeResponse&);
 template Json format_export_message(const PublishRequest&);
+template Json format_export_message(const PreviousExports&);
+template PreviousExports parse_export_message(const Json&);
 template PartListing parse_export_message(const Json&);
 template PartExchangeRequest parse_export_message(const Json&);
 template PartExchangeResponse parse_export_message(const Json&);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "protocol/export_reuse.h"
 #include "protocol/part.h"
 
 namespace tercet {
@@ -54,6 +55,7 @@ struct PartListing {
   bool is_publication_unconfirmed = false;  // As of the job's end.
   uint32_t report_digest = 0;               // In kPublishing: compute_report_digest of the verified parts.
   std::string relay_address;                // Serves RelayPartRequest.
+  std::optional<ReuseRules> reuse;          // Of an incremental sort, together with `layout`.
 };
 
 struct PartReference {
@@ -68,6 +70,7 @@ struct PartExchangeRequest {
   // The leader waits up to `wait_ms` for a state other than that of the response with `version`.
   uint64_t version = 0;
   uint32_t wait_ms = 0;
+  std::vector<LostDays> lost_days;
 };
 
 struct PartExchangeResponse {
@@ -75,6 +78,8 @@ struct PartExchangeResponse {
   uint64_t epoch = 0;      // The leader of a new epoch may not know which parts are exported.
   bool is_repair = false;  // Whether the batch completes the exports of another.
   std::vector<PartListing> jobs;
+  // Once all `jobs` have ended: for how long all workers of each machine have been down, or 0.
+  std::map<std::string, double> down_seconds;
 };
 
 // The indexes of the exported parts on each machine's own disk.
@@ -86,15 +91,19 @@ struct PublishRequest {
   PartPlacement placement;
   bool is_pending = false;  // The export is assembled but not published. The leader commits it, and the job runs on.
   std::string export_id;    // If not empty, it must be the job's, since a job ID can be used again.
+  Json result;              // Of an incremental sort, including its kept files. It replaces that of the job's parts.
 };
 
 // Combines the report hashes of all parts, in order. Returns 0 if there is none, or one is 0.
 uint32_t compute_report_digest(std::span<const uint32_t> report_hashes);
 
+// Returns the error of a sort with `net` and the policy "fail".
+std::string describe_unmatched_retractions(uint64_t count, const Json& examples);
+
 Json format_part_layout(const PartLayout& layout);
 PartLayout parse_part_layout(const Json& document);
 
-// Defined for PartListing, PartExchangeRequest, PartExchangeResponse and PublishRequest.
+// Defined for PartListing, PartExchangeRequest, PartExchangeResponse, PublishRequest and PreviousExports.
 template <class Message>
 Json format_export_message(const Message& message);
 // Absent members have their defaults. Throws kInvalidInput.

@@ -5,8 +5,12 @@
 namespace tercet {
 
 const FileSupport& load_file_support() {
-  static const FileSupport support{[](std::string_view name) { parse_output_format(name); }, export_batch,
-                                   print_stored_rows, print_streamed_rows, encode_parquet_table};
+  static const FileSupport support{[](std::string_view name) { parse_output_format(name); },
+                                   export_batch,
+                                   describe_previous_exports,
+                                   print_stored_rows,
+                                   print_streamed_rows,
+                                   encode_parquet_table};
   return support;
 }
 

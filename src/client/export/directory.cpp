@@ -1,5 +1,6 @@
 #include "client/export/directory.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <ranges>
@@ -22,6 +23,38 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kPartitionListName = "files";
+// The list has this version. In an incremental export it is empty, and one of the newest version follows.
+constexpr FeatureVersion kPartitionListVersion = 5;
+
+PartFiles read_partition_list(const Path& part_directory) {
+  const std::string bytes = read_file(part_directory / kPartitionListName);
+  MessageReader reader(view_bytes(bytes), kPartitionListVersion);
+  PartFiles files;
+  reader(files);
+  if (reader.get_remaining_size() == 0) return files;
+  files = decode_message<PartFiles>(view_bytes(bytes).last(reader.get_remaining_size()));
+  for (const auto& [index, file] : std::views::enumerate(files))
+    file.source = get_partition_file_path(part_directory.parent_path().filename() / part_directory.filename(), index);
+  return files;
+}
+
+bool is_file_unchanged(const Path& path, uint64_t size, const std::string& version) {
+  std::error_code error;
+  return fs::file_size(path, error) == size && read_file_version(path) == version;
+}
+
+std::vector<uint32_t> list_intact_positions(const Json& manifest, const Path& directory) {
+  std::vector<uint32_t> positions;
+  if (!manifest.contains(kIncrementalMember) || !manifest.contains("parts")) return positions;
+  for (uint32_t position = 0; const Json& part : manifest["parts"]) {
+    if (part.contains("size_bytes") && part["size_bytes"].is_number_unsigned() &&
+        is_file_unchanged(directory / get_manifest_string(part, "file"), part["size_bytes"],
+                          get_manifest_string(part, kFileVersionMember)))
+      positions.push_back(position);
+    ++position;
+  }
+  return positions;
+}
 
 struct StagedPart {
   Path path;
@@ -41,11 +74,13 @@ std::map<uint32_t, StagedPart> list_staged_parts(const Path& staging) {
     if (std::smatch match; std::regex_match(name, match, pattern)) {
       const Path path = staging / name;
       if (fs::is_directory(path) && !fs::exists(path / kPartitionListName)) continue;  // Its removal was interrupted.
-      parts[std::stoul(match[1])] = {
-          path,
-          fs::is_directory(path) ? decode_message<PartFiles>(view_bytes(read_file(path / kPartitionListName)))
-                                 : PartFiles{{.record_count = std::stoull(match[2]), .size = fs::file_size(path)}},
-          match[3].matched ? static_cast<uint32_t>(std::stoul(match[3])) : 0};
+      StagedPart& part = parts[std::stoul(match[1])];
+      part = {.path = path, .report_hash = match[3].matched ? static_cast<uint32_t>(std::stoul(match[3])) : 0};
+      if (fs::is_directory(path)) {
+        part.files = read_partition_list(path);
+      } else {
+        part.files.push_back({.record_count = std::stoull(match[2]), .size = fs::file_size(path)});
+      }
     }
   }
   return parts;
@@ -149,18 +184,22 @@ uint32_t get_part_index(const Json& manifest_part) {
   return std::stoul(name.substr(name.find('-') + 1));
 }
 
-uint64_t sum_part_files(const PartFiles& files, uint64_t PartFile::* member) {
-  uint64_t sum = 0;
-  for (const PartFile& file : files) sum += file.*member;
-  return sum;
-}
-
 Path get_partition_file_path(const Path& part_directory, size_t file_index) {
   return part_directory / std::to_string(file_index);
 }
 
 void write_partition_list(const Path& part_directory, const PartFiles& files) {
-  write_file_durably(part_directory / kPartitionListName, encode_message(files), 0666);
+  const bool is_incremental = !files.empty() && !files.front().partition_words.empty();
+  Bytes bytes = encode_for_version(is_incremental ? PartFiles() : files, kPartitionListVersion);
+  if (is_incremental) bytes.append_range(encode_message(files));
+  write_file_durably(part_directory / kPartitionListName, bytes, 0666);
+}
+
+uint64_t hash_manifest(const Json& manifest) { return hash_bytes(view_bytes(format_json(manifest))); }
+
+std::string read_file_version(const Path& path) {
+  struct stat status{};
+  return stat(path.c_str(), &status) == 0 ? format_text("{}.{:09}", status.st_mtim.tv_sec, status.st_mtim.tv_nsec) : "";
 }
 
 ExportDirectory::ExportDirectory(ExportTarget target) : target_(std::move(target)), directory_(target_.directory) {
@@ -201,6 +240,29 @@ std::string ExportDirectory::prepare_staging() const {
 
 Json ExportDirectory::read_manifest() const { return read_manifest_in(directory_); }
 
+Path ExportDirectory::locate_assembly() const {
+  return find_moved_assembly(directory_) == assembly_ ? get_exchange_path(directory_) : assembly_;
+}
+
+Json ExportDirectory::read_own_manifest() const {
+  for (const Path& directory : {locate_assembly(), directory_}) {
+    if (Json manifest = read_manifest_in(directory); is_own_manifest(manifest)) return manifest;
+  }
+  return nullptr;
+}
+
+Path ExportDirectory::resolve_source(const std::string& source) const {
+  const Path path = source;
+  check_input(path.is_relative() && !std::ranges::contains(path, Path("..")), "source={:?} is outside the export",
+              source);
+  return directory_ / path;
+}
+
+void ExportDirectory::verify_source(const PartFile& file) const {
+  if (const Path path = resolve_source(file.source); !is_file_unchanged(path, file.size, file.version))
+    throw_error(ErrorCode::kUnavailable, "{} has changed or is missing", path.string());
+}
+
 bool ExportDirectory::is_own_manifest(const Json& manifest) const {
   return get_manifest_string(manifest, "export_id") == target_.export_id &&
          get_manifest_string(manifest, "format") == get_format_name(target_.format) &&
@@ -224,11 +286,15 @@ DirectoryInventory ExportDirectory::read_inventory() const {
       inventory.parts[index] = part.files;
       if (part.report_hash != 0) inventory.report_hashes[index] = part.report_hash;
     }
-    const Path assembly = find_moved_assembly(directory_) == assembly_ ? get_exchange_path(directory_) : assembly_;
+    const Path assembly = locate_assembly();
     const Json manifest = read_manifest_in(assembly);
     inventory.has_assembly = has_own_part_names(manifest);
     // An interrupted replacement in place has moved some of the files.
-    if (inventory.has_assembly) inventory.parts.merge(list_manifest_parts(manifest, {assembly, directory_}));
+    if (inventory.has_assembly) {
+      std::map<uint32_t, PartFiles> assembled_parts = list_manifest_parts(manifest, {assembly, directory_});
+      inventory.assembled_indexes.assign_range(std::views::keys(assembled_parts));
+      inventory.parts.merge(assembled_parts);
+    }
   }
   for (const Path& assembly : list_assemblies(directory_)) record_generation(read_manifest_in(assembly), inventory);
   const Json manifest = read_manifest();
@@ -236,11 +302,15 @@ DirectoryInventory ExportDirectory::read_inventory() const {
   record_generation(manifest, inventory);
   inventory.published = {.export_id = get_manifest_string(manifest, "export_id"),
                          .job_id = get_manifest_string(manifest, "job_id"),
-                         .manifest_hash = hash_bytes(view_bytes(format_json(manifest))),
+                         .manifest_hash = hash_manifest(manifest),
                          .batch_id = get_manifest_string(manifest, "batch_id")};
   if (manifest.contains("submit_unix_ms") && manifest["submit_unix_ms"].is_number_integer())
     inventory.published.submit_unix_ms = manifest["submit_unix_ms"];
-  if (!is_own_manifest(manifest)) return inventory;
+  if (!is_own_manifest(manifest)) {
+    if (get_manifest_string(manifest, "format") == get_format_name(target_.format))
+      inventory.intact_positions = list_intact_positions(manifest, directory_);
+    return inventory;
+  }
   std::map<uint32_t, PartFiles> published_parts = list_manifest_parts(manifest, {directory_});
   inventory.published_indexes.assign_range(std::views::keys(published_parts));
   if (has_own_part_names(manifest)) inventory.parts.merge(published_parts);
@@ -262,7 +332,45 @@ void ExportDirectory::stage_part(uint64_t task_id, uint32_t index, uint64_t reco
   }
 }
 
-void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint32_t>& indexes) const {
+std::string ExportDirectory::stage_merged_file(uint64_t task_id, const PartFile& kept_file) const {
+  const std::string name =
+      format_text("merged-{:016x}", hash_bytes(view_bytes(kept_file.partition + kept_file.source)));
+  fs::rename(get_temporary_path(task_id), staging_ / name);
+  return staging_.filename() / name;
+}
+
+void ExportDirectory::move_staged_parts(const std::set<uint32_t>& indexes) const {
+  for (const auto& [index, part] : list_staged_parts(staging_)) {
+    if (!indexes.contains(index)) continue;
+    for (size_t file_index = 0; const PartFile& file : part.files) {
+      // An interrupted call may have moved some of the files.
+      if (const Path path = part.get_file_path(file_index++); fs::exists(path))
+        move_part_file(
+            path, get_hidden_path(assembly_ / (shorten_partition(file.partition) + format_part_name(index, target_))));
+    }
+    evaluate_failpoint("export.after_install");
+  }
+}
+
+void ExportDirectory::link_file(const FileLink& link) const {
+  const Path source = resolve_source(link.file.source);
+  const Path destination = get_hidden_path(assembly_ / link.name);
+  verify_source(link.file);
+  fs::remove(destination);
+  std::error_code error;
+  fs::create_hard_link(source, destination, error);
+  if (!error) return;
+  // The file system has no hard links, or the file is another user's.
+  const Path copy = get_temporary_path(generate_random_bits());
+  fs::copy_file(source, copy);
+  fs::last_write_time(copy, fs::last_write_time(source));
+  File::open_for_reading(copy).sync_data();
+  verify_source(link.file);
+  fs::rename(copy, destination);
+}
+
+void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint32_t>& indexes,
+                                      std::span<const FileLink> links) const {
   const std::set<std::string> names = list_part_names(manifest, indexes);
   clear_exchange_path(directory_);
   fs::create_directory(assembly_);
@@ -277,14 +385,10 @@ void ExportDirectory::assemble_export(const Json& manifest, const std::set<uint3
   const std::set<Path> partitions = list_partitions(names);
   create_partitions(assembly_, partitions);
   for (const Path& partition : partitions) inherit_owner(assembly_ / partition);
-  for (const auto& [index, part] : list_staged_parts(staging_)) {
-    if (!indexes.contains(index)) continue;
-    for (size_t file_index = 0; const PartFile& file : part.files) {
-      // An interrupted call may have moved some of the files.
-      if (const Path path = part.get_file_path(file_index++); fs::exists(path))
-        move_part_file(
-            path, get_hidden_path(assembly_ / (shorten_partition(file.partition) + format_part_name(index, target_))));
-    }
+  if (!manifest.contains(kIncrementalMember)) move_staged_parts(indexes);
+  for (const FileLink& link : links) {
+    check_input(names.contains(link.name), "the manifest does not list {:?}", link.name);
+    link_file(link);
     evaluate_failpoint("export.after_install");
   }
   for (const std::string& name : names) {

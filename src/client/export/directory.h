@@ -7,11 +7,15 @@
 
 #include "base/file.h"
 #include "base/json.h"
+#include "client/export/part_file.h"
 #include "formats/output/record_writer.h"
 
 namespace tercet {
 
 inline constexpr int kExportManifestVersion = 1;
+// Members of the manifest of an incremental export, and of each of its parts.
+inline constexpr const char* kIncrementalMember = "incremental";
+inline constexpr const char* kFileVersionMember = "version";
 
 struct ExportTarget {
   std::string directory;  // Absolute.
@@ -21,16 +25,6 @@ struct ExportTarget {
   std::string owner_id;                     // Of the client's ExportLock.
   std::vector<uint32_t> exporter_user_ids;  // Those other than root, if the client is root.
 };
-
-struct PartFile {
-  uint64_t record_count = 0;
-  uint64_t size = 0;
-  std::string partition;  // The file's subdirectory, such as "protocol_value=6/", or empty.
-};
-
-// A part is one file, or in a partitioned export one file for each partition that it has rows of.
-using PartFiles = std::vector<PartFile>;
-uint64_t sum_part_files(const PartFiles& files, uint64_t PartFile::* member);
 
 // A partitioned part is staged as a directory with its numbered files and their list.
 Path get_partition_file_path(const Path& part_directory, size_t file_index);
@@ -56,7 +50,19 @@ struct DirectoryInventory {
   std::map<std::string, int64_t> generations;  // Of each published or assembled export, by export ID.
   uint32_t user_id = 0;                        // Of the process.
   std::map<uint32_t, uint32_t> report_hashes;  // Of the staged parts that have one, by index.
+  std::vector<uint32_t> assembled_indexes;     // Sorted.
+  std::vector<uint32_t> intact_positions;  // In `parts` of another, incremental export's manifest: the unchanged files.
 };
+
+// Makes `file` a file of the next version of the directory, at the relative path `name`.
+struct FileLink {
+  std::string name;
+  PartFile file;
+};
+
+uint64_t hash_manifest(const Json& manifest);
+// Returns PartFile::version, which is the modification time, or an empty string if there is no such file.
+std::string read_file_version(const Path& path);
 
 // Returns the relative path of a PartFile's directory. A name that a file system cannot hold ends with its hash
 // instead.
@@ -79,13 +85,23 @@ class ExportDirectory {
   DirectoryInventory read_inventory() const;
   // Returns the published manifest, of whichever export, or null.
   Json read_manifest() const;
+  // Returns this export's assembled manifest, or else its published one, or null.
+  Json read_own_manifest() const;
+  // Returns the path of a PartFile::source.
+  Path resolve_source(const std::string& source) const;
+  // Throws kUnavailable unless the file still has its size and version.
+  void verify_source(const PartFile& file) const;
 
   Path get_temporary_path(uint64_t task_id) const;
   // Makes the complete, fsynced get_temporary_path(task_id) a staged part.
   void stage_part(uint64_t task_id, uint32_t index, uint64_t record_count, uint32_t report_hash) const;
+  // The same for the result of a merge into `kept_file`. Returns its PartFile::source.
+  std::string stage_merged_file(uint64_t task_id, const PartFile& kept_file) const;
 
   // Builds the directory's next version, of `manifest` and the parts `indexes`, within the staging directory.
-  void assemble_export(const Json& manifest, const std::set<uint32_t>& indexes) const;
+  // An incremental export takes its files from `links`, and leaves the staged parts as they are.
+  void assemble_export(const Json& manifest, const std::set<uint32_t>& indexes,
+                       std::span<const FileLink> links = {}) const;
   // Replaces the directory's export by the assembly. Call it only once the export is committed.
   void publish_export(const std::set<uint32_t>& indexes) const;
 
@@ -94,6 +110,9 @@ class ExportDirectory {
   void remove_abandoned_files() const;
 
  private:
+  void move_staged_parts(const std::set<uint32_t>& indexes) const;
+  void link_file(const FileLink& link) const;
+  Path locate_assembly() const;
   void remove_other_staging(bool removes_assemblies) const;
   bool is_own_manifest(const Json& manifest) const;
   // Like is_own_manifest, but false for the part names of version 0.2.0.

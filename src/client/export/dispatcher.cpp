@@ -110,6 +110,28 @@ ExportDispatcher::Exporter* ExportDispatcher::choose_exporter(const std::string&
       ->second.get();
 }
 
+ExportDispatcher::Exporter* ExportDispatcher::find_site_exporter(const std::string& export_id,
+                                                                 const std::string& directory_id) {
+  const Clock::time_point horizon = Clock::now() - kExporterAvoidanceTime;
+  auto candidates = exporters_ | std::views::values | std::views::filter([&](const auto& exporter) {
+                      return exporter->directory_ids[export_id] == directory_id;
+                    });
+  const auto best = std::ranges::min_element(candidates, {}, [&](const auto& exporter) {
+    return std::pair(std::max(get_failure_time(exporter->address), horizon), exporter->running_task_count);
+  });
+  return best == candidates.end() ? nullptr : (*best).get();
+}
+
+ExportDispatcher::Exporter* ExportDispatcher::route_merge(PartTask& task) {
+  MergeSpec& merge = task.merge.value();
+  for (LateRowFile& file : merge.late_files) {
+    if (file.directory_id == merge.directory_id) continue;
+    if (const Exporter* source = find_site_exporter(task.target.export_id, file.directory_id))
+      file.exporter_address = source->address;
+  }
+  return find_site_exporter(task.target.export_id, merge.directory_id);
+}
+
 bool ExportDispatcher::try_submit_task(PartTask& task, const std::vector<PartReplica>& replicas,
                                        std::stop_token stop_token) {
   // Prefer the worker that failed least recently, then one with a healthy link, then the one that has been given the
@@ -120,8 +142,9 @@ bool ExportDispatcher::try_submit_task(PartTask& task, const std::vector<PartRep
   });
   if (replica == replicas.end()) return false;
   task.worker_address = replica->address;
-  Exporter* const exporter = exporters_.empty() ? nullptr : choose_exporter(replica->machine);
   std::unique_ptr<LocalRead> read;
+  Exporter* exporter = nullptr;
+  if (!exporters_.empty()) exporter = task.merge ? route_merge(task) : choose_exporter(replica->machine);
   if (exporter == nullptr) {
     if (pool_ == nullptr) {
       release_thread_ = {};

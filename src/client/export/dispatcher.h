@@ -55,6 +55,10 @@ class ExportDispatcher {
 
   Clock::time_point get_failure_time(const std::string& address) const;
   Exporter* choose_exporter(const std::string& machine);
+  // Returns the least busy exporter that sees the directory, or nullptr if only the client does.
+  Exporter* find_site_exporter(const std::string& export_id, const std::string& directory_id);
+  // Returns that of a merge's kept file, and tells the task where its late rows are.
+  Exporter* route_merge(PartTask& task);
   void poll_exporter(Exporter& exporter, const std::stop_token& stop_token);
   void record_outcome(PartOutcome outcome);
   void renew_leases(const std::stop_token& stop_token);

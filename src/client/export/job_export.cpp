@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <ranges>
+
 #include "base/failpoint.h"
 #include "client/export/part_reader.h"
 #include "client/export/partition_writer.h"
@@ -42,44 +44,9 @@ void check_report_digest(const PartListing& job, const std::vector<DirectorySite
   check_report_hashes(job, hashes);
 }
 
-Json build_manifest(const PartListing& job, const ExportTarget& target, const std::vector<DirectorySite>& sites,
-                    ExportKind kind) {
-  Json parts = Json::array();
-  uint64_t record_count = 0;
-  std::set<std::string_view> partitions;
-  const std::map<uint32_t, size_t> site_indexes = locate_parts(sites);
-  for (const auto& [index, site_index] : site_indexes) {
-    const DirectorySite& site = sites[site_index];
-    for (const PartFile& file : site.inventory.parts.at(index)) {
-      const std::string directory = shorten_partition(file.partition);
-      parts.push_back({{"file", directory + format_part_name(index, target)},
-                       {"record_count", file.record_count},
-                       {"size_bytes", file.size}});
-      if (!site.machine.empty()) parts.back()["machine"] = site.machine;
-      if (directory != file.partition) parts.back()["partition"] = file.partition;
-      record_count += file.record_count;
-      partitions.insert(file.partition);
-    }
-  }
-  check_input(partitions.size() <= kMaxPartitionCount, "partition_by needs more than {} directories",
-              kMaxPartitionCount);
-  check_invariant(
-      job.result.value("record_count", record_count) == record_count && site_indexes.size() == job.part_count,
-      "the {} exported parts hold {} records, but the job's result is {}", parts.size(), record_count,
-      format_json(job.result));
-  Json manifest = {{"format_version", kExportManifestVersion}, {"export_id", job.export_id}};
-  manifest.update(job.provenance);
-  manifest["generation"] = choose_generation(job, sites, kind == ExportKind::kRepair);
-  if (!job.layout->partition_levels.empty()) manifest["range_count"] = job.part_count;
-  manifest.update({{"format", get_format_name(target.format)},
-                   {"schema", format_schema(get_file_schema(*job.layout))},
-                   {"has_sign", job.layout->has_sign},
-                   {"record_count", record_count},
-                   {"retraction_count", job.layout->has_sign ? job.result.value("retraction_count", Json()) : Json(0)},
-                   {"part_count", parts.size()},
-                   {"checksum", job.result.value("checksum", Json())},
-                   {"parts", std::move(parts)}});
-  return manifest;
+// The assembled and published parts of an incremental export lack their late rows.
+void remove_unstaged_parts(DirectoryInventory& inventory) {
+  std::erase_if(inventory.parts, [&](const auto& part) { return !inventory.report_hashes.contains(part.first); });
 }
 
 }  // namespace
@@ -117,17 +84,23 @@ void JobExport::stop_tasks() {
   if (is_publishing()) publication_.wait();
 }
 
-Json JobExport::publish_on_sites(std::span<const DirectorySite> sites, Json manifest) {
+Json JobExport::publish_on_sites(std::span<const DirectorySite> sites, Json manifest,
+                                 std::span<const ExportFile> linked_files) {
   const std::string manifest_text = format_json(manifest);
   std::map<std::string, std::vector<uint32_t>> indexes;
   for (const DirectorySite& site : sites) indexes.try_emplace(site.machine);
   for (const Json& part : manifest["parts"]) indexes[part.value("machine", "")].push_back(get_part_index(part));
+  std::map<std::string, std::vector<FileLink>> links;
+  for (const DirectorySite& site : sites) links.try_emplace(site.machine);
+  for (const auto& [position, part] : std::views::enumerate(linked_files))
+    links[sites[part.site_index].machine].push_back({manifest["parts"][position]["file"], part.file});
   const auto make_publish_request = [&](const DirectorySite& site) {
     return ExportDirectoryRequest{
         .target = target_, .action = DirectoryAction::kPublish, .indexes = indexes.at(site.machine)};
   };
   dispatcher_.apply_actions(sites, [&](const DirectorySite& site) {
-    return ExportDirectoryRequest{target_, DirectoryAction::kAssemble, manifest_text, indexes.at(site.machine)};
+    return ExportDirectoryRequest{target_, DirectoryAction::kAssemble, manifest_text, indexes.at(site.machine),
+                                  links.at(site.machine)};
   });
   evaluate_failpoint("export.before_commit");
   may_be_committed_ = true;
@@ -167,8 +140,9 @@ void JobExport::open_directory(const PartListing& job) {
   directory_id_ = directory.prepare_staging();
   // The workers no longer have the streamed parts that an earlier client acknowledged.
   if (kind_ == ExportKind::kStored) return;
-  for (const auto& [index, files] : sites[0].inventory.parts)
-    parts_.add_staged_part(index, sum_part_files(files, &PartFile::record_count));
+  for (const auto& [index, files] : sites[0].inventory.parts) {
+    if (index < part_count_) parts_.add_staged_part(index, sum_part_files(files, &PartFile::record_count));
+  }
 }
 
 void JobExport::update_job(const PartListing& job) {
@@ -176,6 +150,9 @@ void JobExport::update_job(const PartListing& job) {
   part_count_ = job.part_count;
   check_input(part_count_ <= kMaxPartCount, "part_count={} exceeds the limit of {}", part_count_, kMaxPartCount);
   if (!is_locked_) open_directory(job);
+  if (job.reuse && !merges_)
+    merges_.emplace(evaluate_failpoint("export.expire_absence") ? 0s : get_export_stall_timeout() / 2);
+  if (merges_) merges_->start_merges(dispatcher_, job, target_, stop_source_.get_token());
   const std::vector<const ReadyPart*> startable_parts = parts_.update_listing(job, Clock::now());
   dispatcher_.cancel_obsolete_reads(target_.export_id, job.parts);
   // While the cluster computes the remaining parts, the leader's stall timeout bounds the wait.
@@ -191,12 +168,14 @@ void JobExport::update_job(const PartListing& job) {
     PartTask task = make_part_task(*job.layout, *part, kind_ == ExportKind::kStored);
     task.target = target_;
     task.relay_address = job.relay_address;
+    task.reuse = job.reuse;
     if (dispatcher_.try_submit_task(task, part->replicas, stop_source_.get_token()))
       parts_.start_task(part->index, task.task_id);
   }
 }
 
 void JobExport::handle_outcome(const PartOutcome& outcome) {
+  if (merges_ && merges_->try_take_outcome(outcome)) return;
   const std::optional<uint32_t> index = parts_.take_task(outcome.task_id);
   if (!index) return;
   if (outcome.status == PartStatus::kStaged) {
@@ -221,6 +200,13 @@ void JobExport::record_stall(std::string reason) {
 
 std::vector<DirectorySite> JobExport::verify_staged_parts() {
   std::vector<DirectorySite> sites = dispatcher_.prepare_sites(target_);
+  composed_manifest_ = sites[0].inventory.generations.contains(target_.export_id)
+                           ? ExportDirectory(target_).read_own_manifest()
+                           : Json();
+  if (!composed_manifest_.contains(kIncrementalMember) || !try_locate_manifest_parts(composed_manifest_, sites)) {
+    composed_manifest_ = nullptr;
+    if (merges_) std::ranges::for_each(sites, remove_unstaged_parts, &DirectorySite::inventory);
+  }
   const std::map<uint32_t, size_t> site_indexes = locate_parts(sites);
   for (uint32_t index = 0; index < part_count_; ++index) {
     if (site_indexes.contains(index)) {
@@ -238,18 +224,38 @@ void JobExport::append_reports(const std::string& job_id, uint64_t epoch, PartEx
   if (has_remote_parts_ && !is_publishing() && are_all_parts_staged() && parts_.has_unacknowledged_parts())
     verify_staged_parts();
   parts_.append_reports(job_id, epoch, request);
+  if (merges_ && !merges_->get_lost_days().empty())
+    request.lost_days.push_back({job_id, target_.export_id, {std::from_range, merges_->get_lost_days()}});
+}
+
+void JobExport::try_start_publication(const PartListing& job) {
+  if (merges_ && !merges_->can_compose_export()) return;
+  evaluate_failpoint("export.before_publish");
+  std::vector<DirectorySite> sites = verify_staged_parts();
+  if (!are_all_parts_staged()) return;
+  Json manifest = std::exchange(composed_manifest_, nullptr);
+  std::vector<ExportFile> linked_files;
+  if (manifest.is_null()) {
+    check_report_digest(job, sites);
+    std::optional<ExportContent> content =
+        merges_ ? merges_->try_compose_export(job, sites, ExportDirectory(target_).read_manifest())
+                : collect_parts(job, sites);
+    if (!content) return;
+    manifest = build_manifest(job, target_, sites, *content, kind_ == ExportKind::kRepair);
+    const size_t part_count = content->result.at("part_count");
+    check_input(part_count <= kMaxPartCount, "part_count={} exceeds the limit of {}", part_count, kMaxPartCount);
+    if (merges_) linked_files = std::move(content->files);
+  }
+  evaluate_failpoint("export.before_assemble");
+  publication_ = std::async(std::launch::async, &JobExport::publish_on_sites, this, std::move(sites),
+                            std::move(manifest), std::move(linked_files));
 }
 
 Json JobExport::publish_manifest(const PartListing& job, Duration timeout) {
+  if (!is_publishing()) try_start_publication(job);
   if (!is_publishing()) {
-    evaluate_failpoint("export.before_publish");
-    std::vector<DirectorySite> sites = verify_staged_parts();
-    if (!are_all_parts_staged()) return nullptr;
-    evaluate_failpoint("export.before_assemble");
-    check_report_digest(job, sites);
-    Json manifest = build_manifest(job, target_, sites, kind_);
-    publication_ =
-        std::async(std::launch::async, &JobExport::publish_on_sites, this, std::move(sites), std::move(manifest));
+    if (merges_) std::this_thread::sleep_for(timeout);
+    return nullptr;
   }
   if (publication_.wait_for(timeout) == std::future_status::timeout) return nullptr;
   try {
@@ -259,6 +265,7 @@ Json JobExport::publish_manifest(const PartListing& job, Duration timeout) {
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::kUnavailable) throw;
     record_stall(error.what());
+    if (merges_) merges_->discard_results();
     return nullptr;
   }
 }

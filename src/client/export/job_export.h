@@ -5,6 +5,7 @@
 
 #include "client/export/dispatcher.h"
 #include "client/export/lock.h"
+#include "client/export/merge_scheduler.h"
 #include "client/export/part_tracker.h"
 
 namespace tercet {
@@ -54,7 +55,9 @@ class JobExport {
  private:
   std::vector<DirectorySite> lock_directories();
   void open_directory(const PartListing& job);
-  Json publish_on_sites(std::span<const DirectorySite> sites, Json manifest);
+  void try_start_publication(const PartListing& job);
+  // `linked_files` is empty, or has an element for each of the manifest's parts.
+  Json publish_on_sites(std::span<const DirectorySite> sites, Json manifest, std::span<const ExportFile> linked_files);
   void stop_tasks();
   // Returns the directories, after setting each part's state by whether one of them has it.
   std::vector<DirectorySite> verify_staged_parts();
@@ -70,6 +73,8 @@ class JobExport {
   std::atomic<bool> may_be_committed_ = true;  // By this client or an earlier one.
   std::string directory_id_;
   PartTracker parts_;
+  std::optional<MergeScheduler> merges_;  // Of an incremental export.
+  Json composed_manifest_;         // Of an incremental export that verify_staged_parts has found complete, or null.
   bool has_remote_parts_ = false;  // Whether a part is staged in a directory that the client does not see.
 
   std::optional<Error> output_error_;

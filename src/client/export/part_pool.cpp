@@ -13,10 +13,15 @@ namespace {
 // Mostly the mapped pages of Arrow and its dependencies.
 constexpr size_t kProcessOverheadBytes = 64 * kMiB;
 
-// Returns the calling thread's writer, which keeps its buffers from one part to the next.
+// The calling thread's writer keeps its buffers from one part to the next.
+std::unique_ptr<RecordWriter>& get_cached_writer() {
+  thread_local std::unique_ptr<RecordWriter> writer;
+  return writer;
+}
+
 RecordWriter& get_thread_writer(const PartTask& task) {
   thread_local std::tuple<OutputFormat, Schema, bool, bool> cached_key;
-  thread_local std::unique_ptr<RecordWriter> writer;
+  std::unique_ptr<RecordWriter>& writer = get_cached_writer();
   const Schema schema = get_file_schema(task.layout);
   const auto key = std::tie(task.target.format, schema, task.layout.has_sign, task.layout.has_rank);
   if (writer == nullptr || key != cached_key) {
@@ -33,8 +38,9 @@ void export_part(RpcClient& client, const PartTask& task, const std::stop_token&
   const ExportDirectory directory(task.target);
   RecordWriter& file_writer = get_thread_writer(task);
   std::optional<PartitionWriter> partition_writer;
-  RecordWriter& writer =
-      task.layout.partition_levels.empty() ? file_writer : partition_writer.emplace(task.layout, file_writer);
+  RecordWriter& writer = task.layout.partition_levels.empty()
+                             ? file_writer
+                             : partition_writer.emplace(task.layout, task.reuse, file_writer);
   writer.open_file(directory.get_temporary_path(task.task_id));
 
   const PartConsumer consumer{std::bind_front(&RecordWriter::append_block, &writer),
@@ -70,7 +76,12 @@ void PartPool::submit_task(PartTask task, std::stop_token stop_token, OutcomeHan
         bool is_fetching = true;
         try {
           if (stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the export was cancelled");
-          export_part(rpc_client_, task, stop_token, is_fetching);
+          if (task.merge) {
+            get_cached_writer().reset();  // The merge takes its memory.
+            outcome.merge = run_merge_task(rpc_client_, task, stop_token);
+          } else {
+            export_part(rpc_client_, task, stop_token, is_fetching);
+          }
         } catch (const std::exception& exception) {
           outcome.error_code = convert_exception(exception).get_code();
           outcome.status = is_fetching || outcome.error_code == ErrorCode::kCorrupt ? PartStatus::kSourceFailed

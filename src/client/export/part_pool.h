@@ -1,7 +1,8 @@
 // Fetches parts from workers and encodes them into a staging directory.
 #pragma once
 
-#include "client/export/directory.h"
+#include "client/export/merge_task.h"
+#include "protocol/export_reuse.h"
 #include "protocol/part.h"
 #include "rpc/client.h"
 #include "rpc/thread_pool.h"
@@ -20,7 +21,9 @@ struct PartTask {
   uint64_t source_id = 0;     // A segment ID if `is_stored`, and otherwise an attempt ID.
   uint32_t output_index = 0;  // Among the parts that the attempt wrote.
   uint32_t report_hash = 0;
-  std::string relay_address;  // May be empty. See PartListing.
+  std::string relay_address;        // May be empty. See PartListing.
+  std::optional<ReuseRules> reuse;  // Of an incremental export.
+  std::optional<MergeSpec> merge;   // If set, the task fetches no part.
 };
 
 enum class PartStatus : uint8_t {
@@ -36,6 +39,7 @@ struct PartOutcome {
   ErrorCode error_code = ErrorCode::kInternal;
   std::string error_message;
   std::string directory_id;  // Set by an exporter process.
+  MergeResult merge;
 };
 
 // Called on any thread.

@@ -1,5 +1,8 @@
 #include "client/export/partition_writer.h"
 
+#include "record/checksum.h"
+#include "record/codec.h"
+
 namespace tercet {
 namespace {
 
@@ -41,8 +44,10 @@ Schema get_file_schema(const PartLayout& layout) {
   return {.columns = {columns.begin() + std::ssize(layout.partition_levels), columns.end()}};
 }
 
-PartitionWriter::PartitionWriter(const PartLayout& layout, RecordWriter& file_writer)
+PartitionWriter::PartitionWriter(const PartLayout& layout, const std::optional<ReuseRules>& reuse,
+                                 RecordWriter& file_writer)
     : layout_(layout),
+      reuse_(reuse),
       file_writer_(file_writer),
       file_block_(get_unlimited_budget(), get_file_schema(layout).get_word_count()),
       partition_words_(layout.schema.get_first_word(layout.partition_levels.size())) {}
@@ -56,12 +61,47 @@ void PartitionWriter::open_file(const Path& path) {
 void PartitionWriter::start_partition() {
   finish_partition();
   check_input(files_.size() < kMaxPartitionCount, "partition_by needs more than {} directories", kMaxPartitionCount);
-  file_writer_.open_file(get_partition_file_path(directory_, files_.size()));
-  files_.push_back({.partition = format_partition(layout_, partition_words_)});
+  PartFile& file = files_.emplace_back(PartFile{.partition = format_partition(layout_, partition_words_)});
+  if (reuse_) {
+    file.partition_words = partition_words_;
+    file.has_late_rows = reuse_->is_kept_day(file.get_day());
+  }
+  get_writer().open_file(get_partition_file_path(directory_, files_.size() - 1));
 }
 
 void PartitionWriter::finish_partition() {
-  if (!files_.empty()) files_.back().size = file_writer_.finish_file();
+  if (files_.empty()) return;
+  files_.back().size = get_writer().finish_file();
+  if (reuse_) files_.back().version = read_file_version(get_partition_file_path(directory_, files_.size() - 1));
+}
+
+void PartitionWriter::summarize_block(UnmatchedAction action) {
+  PartFile& file = files_.back();
+  const size_t word_count = file_block_.get_word_count();
+  const std::span signs(file_block_.get_words(word_count - 1), file_block_.get_row_count());
+  size_t retraction_count = count_zero_words(signs);
+  if (retraction_count > 0 && action != UnmatchedAction::kNone && !file.has_late_rows) {
+    UnmatchedRetractions retraction{.count = 1, .examples = {std::vector<Word>(word_count)}};
+    std::vector<size_t> insertion_rows;
+    for (size_t row = 0; row < signs.size(); ++row) {
+      if (signs[row] != 0) {
+        insertion_rows.push_back(row);
+        continue;
+      }
+      copy_record(file_block_, row, retraction.examples[0]);
+      add_unmatched_retractions(file.unmatched, retraction);
+    }
+    if (action == UnmatchedAction::kDrop) {
+      for (size_t word = 0; word < word_count; ++word) {
+        Word* words = file_block_.get_mutable_words(word);
+        for (Word* output = words; const size_t row : insertion_rows) *output++ = words[row];
+      }
+      file_block_.set_row_count(insertion_rows.size());
+      retraction_count = 0;
+    }
+  }
+  file.retraction_count += retraction_count;
+  file.checksum += compute_multiset_checksum(file_block_, word_count);
 }
 
 void PartitionWriter::append_block(BlockView& block) {
@@ -79,8 +119,9 @@ void PartitionWriter::append_block(BlockView& block) {
                   file_block_.get_mutable_words(word));
     }
     file_block_.set_row_count(end - begin);
-    file_writer_.append_block(file_block_);
-    files_.back().record_count += end - begin;
+    if (reuse_) summarize_block(reuse_->unmatched_action);
+    get_writer().append_block(file_block_);
+    files_.back().record_count += file_block_.get_row_count();
   }
 }
 

@@ -1,7 +1,8 @@
 #pragma once
 
-#include "client/export/directory.h"
+#include "client/export/late_rows.h"
 #include "formats/output/page_decoder.h"
+#include "protocol/export_reuse.h"
 #include "protocol/part.h"
 
 namespace tercet {
@@ -13,7 +14,7 @@ Schema get_file_schema(const PartLayout& layout);
 class PartitionWriter final : public RecordWriter {
  public:
   // `file_writer` has get_file_schema(layout).
-  PartitionWriter(const PartLayout& layout, RecordWriter& file_writer);
+  PartitionWriter(const PartLayout& layout, const std::optional<ReuseRules>& reuse, RecordWriter& file_writer);
 
   void open_file(const Path& path) override;
   void append_block(BlockView& block) override;
@@ -23,10 +24,15 @@ class PartitionWriter final : public RecordWriter {
  private:
   void start_partition();
   void finish_partition();
+  RecordWriter& get_writer() { return files_.back().has_late_rows ? late_row_writer_ : file_writer_; }
+  // Applies ReuseRules::unmatched_action to file_block_, and adds the remaining rows to the file's totals.
+  void summarize_block(UnmatchedAction action);
 
   const PartLayout& layout_;
+  const std::optional<ReuseRules>& reuse_;
   RecordWriter& file_writer_;
   Block file_block_;
+  LateRowWriter late_row_writer_{file_block_.get_word_count()};
   std::vector<Word> partition_words_;  // Of the last of `files_`.
   std::optional<PageDecoder> page_decoder_;
   Path directory_;

@@ -47,6 +47,11 @@ class ExportService {
                                               for (const PartTask& task : request.tasks) start_task(task);
                                               responder.send_response(wait_for_outcomes(request.tasks));
                                             });
+    server_.add_handler<ReadLateRowsRequest>(HandlerKind::kBlocking,
+                                             [this](auto request, ByteSpan, Responder responder) {
+                                               confine_target(request.target);
+                                               responder.send_response(read_late_rows(request));
+                                             });
     server_.add_handler<ExportDirectoryRequest>(
         HandlerKind::kBlocking, [this](auto request, ByteSpan, Responder responder) {
           confine_target(request.target);
@@ -172,7 +177,8 @@ DirectoryInventory apply_directory_action(const ExportDirectoryRequest& request)
       return inventory;
     }
     case DirectoryAction::kAssemble:
-      directory.assemble_export(parse_json(request.manifest, "the manifest"), {std::from_range, request.indexes});
+      directory.assemble_export(parse_json(request.manifest, "the manifest"), {std::from_range, request.indexes},
+                                request.links);
       break;
     case DirectoryAction::kPublish:
       directory.publish_export({std::from_range, request.indexes});

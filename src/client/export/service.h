@@ -51,6 +51,7 @@ struct ExportDirectoryRequest {
   DirectoryAction action = DirectoryAction::kReadInventory;
   std::string manifest;           // For kAssemble.
   std::vector<uint32_t> indexes;  // For kAssemble and kPublish.
+  std::vector<FileLink> links;    // For kAssemble.
 };
 
 DirectoryInventory apply_directory_action(const ExportDirectoryRequest& request);

@@ -63,12 +63,16 @@ void read_repair(BatchRun& original, MetadataStore& store, FieldReader& reader, 
   request.sequence = submission.sequence;
   request.default_seed = submission.default_seed;
   request.now_unix_ms = submission.get_now_unix_ms();
-  if (table.get_planning_inputs()) {
+  const auto is_incremental = [&](JobIndex index) {
+    return table.get_planning_inputs().value().sort_reuses.contains(index);
+  };
+  if (table.get_planning_inputs() && std::ranges::none_of(std::views::keys(submission.repair->jobs), is_incremental)) {
     request.manifest = table.get_manifest_document();
     request.repaired_submission = std::move(submission);
   } else {
     request.repaired_submit_unix_ms = submission.get_export_submit_unix_ms();
     // Only the version that planned the jobs can derive their part boundaries, so all their parts are computed.
+    // An incremental sort then keeps its intact days.
     request.manifest = select_manifest_jobs(table.get_manifest_document(), table.get_manifest(),
                                             std::ranges::to<std::vector>(std::views::keys(submission.repair->jobs)));
   }
@@ -91,6 +95,10 @@ BatchRequest parse_batch_request(BatchService& batches, const std::string& batch
     read_repair(*batches.get_batch(reader.read_string("repair_of")), batches.get_services().store, reader, request);
   } else {
     request.manifest = reader.read_field("manifest", std::identity());
+  }
+  if (reader.has_field("previous_exports")) {
+    check_input(request.is_streaming, "field \"previous_exports\" requires \"is_streaming\": true");
+    request.previous_exports = reader.read_field("previous_exports", parse_export_message<PreviousExports>);
   }
   reader.reject_unread_fields();
   return request;

@@ -20,6 +20,7 @@ struct PlanningInputs {
   DatasetProfiles datasets;
   std::vector<std::string> unreadable_datasets;  // They exist, but not as of the batch's sequence.
   TableReferences tables;
+  SortReuses sort_reuses;
 };
 
 // Only the planners that wrote a ledger can replay it, so these inputs have no migration: decoding returns nullopt if

@@ -110,7 +110,7 @@ void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
   const uint64_t manifest_bytes = estimate_manifest_memory(manifest, table_->get_submission().manifest_text.size(),
                                                            inputs->cluster.worker_count, inputs->datasets);
   memory_ = reserve_batch_memory(manifest_bytes);
-  PlanningResult planning = plan_batch(manifest, inputs->datasets, inputs->cluster);
+  PlanningResult planning = plan_batch(manifest, inputs->datasets, inputs->cluster, inputs->sort_reuses);
   memory_ = {};
   const uint64_t batch_bytes = manifest_bytes + estimate_execution_memory(manifest, planning);
   memory_ = reserve_batch_memory(batch_bytes);
@@ -130,7 +130,8 @@ PlanningResult BatchRun::plan_revision(uint32_t revision) const {
   for (const JobSpec& job : manifest.jobs) {
     if (!jobs.contains(job.index)) manifest.invalid_reasons.try_emplace(job.index);
   }
-  return plan_batch(manifest, table_->get_planning_inputs().value().datasets, table_->get_cluster_profile(revision));
+  return plan_batch(manifest, table_->get_planning_inputs().value().datasets, table_->get_cluster_profile(revision),
+                    table_->get_sort_reuses(revision));
 }
 
 void BatchRun::revise_plans() {
@@ -140,11 +141,19 @@ void BatchRun::revise_plans() {
   const BatchSubmission& submission = table_->get_submission();
   const ClusterProfile latest_cluster = table_->get_cluster_profile(submission.revisions.size());
   const std::optional<ClusterProfile> lower_cluster = try_lower_memory_cap(services_, latest_cluster);
-  PlanRevision revision{.planning_inputs = encode_planning_inputs({.cluster = lower_cluster.value_or(latest_cluster)})};
+  PlanningInputs inputs{.cluster = lower_cluster.value_or(latest_cluster)};
+  PlanRevision revision;
   for (JobEntry& job : table_->list_jobs()) {
-    if (needs_revision(job) || (lower_cluster && job.rounds.empty() && job.can_be_revised()))
-      revision.jobs[job.spec.index] = job.measure_discarded_work(services_.scheduler);
+    if (!needs_revision(job) && !(lower_cluster && job.rounds.empty() && job.can_be_revised())) continue;
+    DiscardedWork& work = revision.jobs[job.spec.index] = job.measure_discarded_work(services_.scheduler);
+    if (!job.reuse) continue;
+    SortReuse& reuse = inputs.sort_reuses[job.spec.index] = *job.reuse;
+    if (job.lost_days.empty()) continue;
+    // The first plan has shuffled less than the job's input, since it omitted the kept days.
+    if (!reuse.has_lost_days && work.shuffle_count > job.discarded_work.shuffle_count) --work.shuffle_count;
+    reuse = revise_sort_reuse(job.spec, *snapshots_.at(job.spec.dataset), reuse, job.lost_days);
   }
+  revision.planning_inputs = encode_planning_inputs(inputs);
   spdlog::info("plans_revised batch={} job_count={}", submission.id, revision.jobs.size());
   table_->add_revision(std::move(revision));
   lock.unlock();

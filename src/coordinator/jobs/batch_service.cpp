@@ -336,11 +336,18 @@ std::shared_ptr<BatchRun> BatchService::create_batch(BatchRequest request) {
       update_output_demand();
       cluster = measure_cluster_profile(services_, output);
     }
-    submission.planning_inputs = encode_planning_inputs(
-        {.cluster = cluster,
-         .datasets = measure_dataset_profiles(snapshots),
-         .unreadable_datasets = list_unreadable_datasets(storage, manifest, snapshots, *latest_sequence),
-         .tables = select_named_tables(manifest, storage.list_tables(submission.sequence))});
+    PlanningInputs inputs{
+        .cluster = cluster,
+        .datasets = measure_dataset_profiles(snapshots),
+        .unreadable_datasets = list_unreadable_datasets(storage, manifest, snapshots, *latest_sequence),
+        .tables = select_named_tables(manifest, storage.list_tables(submission.sequence))};
+    if (request.previous_exports) {
+      const Manifest resolved = resolve_manifest(parse_manifest(request.manifest, submission.default_seed),
+                                                 inputs.datasets, submission.get_now_unix_ms(), inputs.tables);
+      for (const auto& [dataset, snapshot] : snapshots)
+        inputs.sort_reuses.merge(plan_sort_reuse(resolved.jobs, dataset, *snapshot, *request.previous_exports));
+    }
+    submission.planning_inputs = encode_planning_inputs(inputs);
   }
   auto run = std::make_shared<BatchRun>(services_, std::move(submission));
   check_capacity(run->get_summary());

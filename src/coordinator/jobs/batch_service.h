@@ -27,6 +27,7 @@ struct BatchRequest {
   std::optional<int64_t> repaired_submit_unix_ms;      // See BatchSubmission.
   uint64_t export_file_system_id = 0;                  // See read_file_system_id.
   bool may_use_reserve = false;  // Its stored output replaces records, and so frees more space than it takes.
+  std::optional<PreviousExports> previous_exports;  // Set by a client that can compose incremental exports.
 };
 
 using SnapshotHolds = std::vector<std::pair<std::string, std::shared_ptr<const uint64_t>>>;  // With dataset names.

@@ -115,6 +115,8 @@ Json build_job_report(const JobTable& table, JobEntry& job, bool has_outcome, Sc
   report.update(job.report_fields);
   if (!has_outcome || !job.lifecycle.has_succeeded()) return report;
   for (const std::string& name : get_job_kind(spec.kind).reported_fields) report[name] = spec.fields.at(name);
+  if (job.reuse)
+    report["reuse"] = format_reuse(job.reuse->reused_record_count, job.reuse->scanned_record_count, job.reuse->reason);
   if (spec.is_incremental && !report.contains("reuse")) {
     report["reuse"] = format_reuse(0, report["snapshot"]["record_count"],
                                    format_text("this {} job cannot keep work for later batches", spec.kind));

@@ -61,6 +61,9 @@ JobTable::JobTable(BatchSubmission submission, const std::vector<JobRecord>& end
   for (const JobSpec& spec : manifest_.jobs) {
     if (!submission_.repair || submission_.repair->jobs.contains(spec.index)) jobs_.emplace(spec.index, JobEntry{spec});
   }
+  for (const auto& [index, reuse] : get_sort_reuses(0)) {
+    if (JobEntry* job = find_job(index)) job->reuse = reuse;
+  }
   for (uint32_t revision = 1; revision <= submission_.revisions.size(); ++revision) apply_revision(revision);
   for (const JobRecord& record : ended_jobs) {
     JobEntry& job = get_job(record.index);
@@ -73,12 +76,15 @@ JobTable::JobTable(BatchSubmission submission, const std::vector<JobRecord>& end
 }
 
 void JobTable::apply_revision(uint32_t revision) {
+  const SortReuses reuses = get_sort_reuses(revision);
   for (const auto& [index, discarded_work] : submission_.revisions.at(revision - 1).jobs) {
     JobEntry* job = find_job(index);
     if (job == nullptr) continue;
     job->lifecycle = JobLifecycle(job->spec);
     job->revision = revision;
     job->needs_revision = false;
+    if (reuses.contains(index)) job->reuse = reuses.at(index);
+    job->lost_days.clear();
     if (!submission_.repair) job->discarded_work = discarded_work;
     job->rounds.clear();
     job->parts.reset();
@@ -96,6 +102,12 @@ void JobTable::add_revision(PlanRevision revision) {
 ClusterProfile JobTable::get_cluster_profile(uint32_t revision) const {
   if (revision == 0) return planning_inputs_.value().cluster;
   return try_decode_planning_inputs(submission_.revisions.at(revision - 1).planning_inputs).value().cluster;
+}
+
+SortReuses JobTable::get_sort_reuses(uint32_t revision) const {
+  if (!planning_inputs_) return {};
+  if (revision == 0) return planning_inputs_->sort_reuses;
+  return try_decode_planning_inputs(submission_.revisions.at(revision - 1).planning_inputs).value().sort_reuses;
 }
 
 std::string JobTable::get_export_id(const JobEntry& job) const {

@@ -17,6 +17,8 @@ struct JobEntry {
   uint32_t revision = 0;          // Only a plan of this revision may change the entry.
   uint32_t durable_revision = 0;  // Below `revision` until that is stored.
   bool needs_revision = false;
+  std::optional<SortReuse> reuse;   // Of an incremental sort, as of `revision`.
+  std::vector<DayIndex> lost_days;  // Kept days of `reuse` whose files are missing, so that it needs a revision.
   DiscardedWork discarded_work;
   JobEstimate estimate;
   std::vector<std::shared_ptr<BudgetRound>> rounds;
@@ -35,7 +37,9 @@ struct JobEntry {
   void poll_shuffles(Scheduler& scheduler);
   // Charges the retries that the rounds have measured to the round budget.
   void charge_retries();
-  bool can_be_revised() const { return lifecycle.get_state() < JobState::kPublishing && !committed_output; }
+  bool can_be_revised() const {
+    return lifecycle.get_state() < (lost_days.empty() ? JobState::kPublishing : JobState::kEnding) && !committed_output;
+  }
   // Returns what `discarded_work` becomes if the job's plan is replaced now.
   DiscardedWork measure_discarded_work(Scheduler& scheduler);
 };
@@ -67,6 +71,7 @@ class JobTable {
   // Appends `revision` to the submission, and resets its jobs. For the supervisor.
   void add_revision(PlanRevision revision);
   ClusterProfile get_cluster_profile(uint32_t revision) const;
+  SortReuses get_sort_reuses(uint32_t revision) const;
   // A revision divides the rows into other parts, so it has its own ID.
   std::string get_export_id(const JobEntry& job) const;
 

@@ -7,6 +7,7 @@
 #include "coordinator/jobs/profiles.h"
 #include "coordinator/jobs/stored_outputs.h"
 #include "coordinator/summaries/plan_reuse_context.h"
+#include "jobs/reuse/day_counts.h"
 #include "planning/time_pruning.h"
 #include "record/value.h"
 
@@ -56,6 +57,10 @@ PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table
       skipped_stages_.append_range(submission_.repair->jobs.at(index).output.value().skipped_stages);
   }
   const JobSpec& first_job = manifest.jobs[plan_.jobs[0]];
+  if (const auto lock = table_->lock_jobs(); first_job.is_incremental && first_job.has_parts) {
+    if (auto entry = table_->get_sort_reuses(revision).extract(first_job.index))
+      sort_reuse_ = std::move(entry.mapped());
+  }
   if (first_job.is_incremental) {
     reuse_context_ = std::make_unique<PlanReuseContext>(services.summaries, submission_.instance_id + id_, manifest,
                                                         first_job.dataset, snapshot,
@@ -257,6 +262,8 @@ StageId PlanRun::define_scan(StageSpec stage) {
   std::vector<WordBounds> job_bounds;
   for (const JobIndex job : stage.jobs.empty() ? plan_.jobs : stage.jobs) job_bounds.push_back(time_bounds_.at(job));
   stage.memory_bytes += plan_.batch_filter_bytes;
+  if (sort_reuse_ && (sort_reuse_->is_restricted || stage.slicing.count_boundaries))
+    stage.slicing.slices = {sort_reuse_->extent};
   StageDefinition definition = define_stage(std::move(stage));
   definition.is_scan = true;
   for (const WordBounds bounds : merge_time_bounds(std::move(job_bounds)))
@@ -345,7 +352,23 @@ std::optional<uint32_t> PlanRun::count_spare_rounds(const RoundSpec& round, Stag
   return min_count.transform([&](uint32_t count) { return count - std::min(count, reserved_count); });
 }
 
+StageId PlanRun::start_counting_round(RoundSpec round) {
+  const RoundSpec window = plan_count_window(*this, round, dataset_.schema);
+  const StageId id = start_round(std::move(round));
+  const StageId window_id = start_round(window);
+  release_stage(window.inputs.front());
+  if (const std::optional<std::vector<Bytes>> reports = wait_for_round(window_id)) {
+    for (const JobIndex index : plan_.jobs) {
+      const auto counts = decode_day_counts(reports->front(), time_bounds_.at(index));
+      update_job(index, [&](JobEntry& job) { set_scanned_counts(job.reuse.value(), counts); });
+    }
+  }
+  return id;
+}
+
 StageId PlanRun::start_round(RoundSpec round) {
+  if (sort_reuse_ && round.part_outputs.empty() && !std::exchange(has_count_window_, true))
+    return start_counting_round(std::move(round));
   // Stands for job code that opens more rounds than it planned.
   if (!is_opening_extra_round_ && round.window_index == 0 && evaluate_failpoint("plan.extra_round")) {
     is_opening_extra_round_ = true;
@@ -476,6 +499,7 @@ void PlanRun::update_job(JobIndex index, const std::function<void(JobEntry&)>& u
 void PlanRun::record_selected_count(JobIndex job, int64_t net_record_count) {
   update_job(job, [&](JobEntry& entry) {
     entry.has_selected_count = true;
+    if (entry.reuse) net_record_count += entry.reuse->kept_selected_count;
     const uint64_t min_count = entry.spec.min_record_count;
     if (min_count == 0 || std::cmp_greater_equal(net_record_count, min_count)) return;
     entry.lifecycle.end_with_error(

@@ -48,6 +48,8 @@ class PlanRun final : public PlanContext {
   std::optional<std::vector<Bytes>> wait_for_reports(StageId round);
   // See ReuseContext. A decision takes a stage ID, and is stored as that stage's report.
   Bytes record_decision(const std::function<Bytes()>& decide);
+  // Starts the first round of incremental sorts, and completes their `reuse`.
+  StageId start_counting_round(RoundSpec round);
   StageDefinition define_stage(StageSpec stage) const;
   // Takes the stage and the task parameters from `round`.
   StageDefinition define_round_stage(RoundSpec& round) const;
@@ -85,6 +87,8 @@ class PlanRun final : public PlanContext {
   RoundLedger ledger_;
   std::unique_ptr<ReuseContext> reuse_context_;  // Set while a plan of incremental jobs runs.
   std::map<JobIndex, WordBounds> time_bounds_;
+  std::optional<SortReuse> sort_reuse_;  // Of the first job. The others have the same extent.
+  bool has_count_window_ = false;
   std::vector<uint64_t> parameter_hashes_;  // By StageId.
   std::map<StageId, std::vector<StageId>> consumers_;
   std::map<StageId, size_t> appended_checksum_counts_;  // See AttemptStatus::report.

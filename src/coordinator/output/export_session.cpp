@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kMaxExchangeWait = 30s;
 constexpr Duration kPublicationTimeout = 2s;
 // A new leader regards each worker as down until its first heartbeat.
-constexpr Duration kMinLostDuration = 3s;
+constexpr double kMinLostSeconds = 3;
 
 ExportState get_export_state(const JobLifecycle& lifecycle) {
   if (lifecycle.get_state() == JobState::kPublishing) return ExportState::kPublishing;
@@ -75,6 +75,8 @@ PartListing ExportSession::describe_job(const JobEntry& job) const {
   if (!job.parts) return listing;
   listing.relay_address = services_.rpc_address;
   listing.layout = job.parts->get_layout();
+  if (job.reuse) listing.reuse = job.reuse->rules;
+  if (listing.reuse && listing.state == ExportState::kRunning) listing.reuse->origin.clear();
   listing.part_count = job.parts->get_part_count();
   listing.scheduled_part_count = job.parts->count_scheduled_parts();
   listing.result = job.parts->get_result();
@@ -85,6 +87,25 @@ PartListing ExportSession::describe_job(const JobEntry& job) const {
   return listing;
 }
 
+void ExportSession::record_lost_days(const LostDays& lost) {
+  JobEntry& job = table_.get_job(parse_job_id(lost.job_id).second);
+  if (!job.reuse || lost.days.empty() || lost.export_id != table_.get_export_id(job)) return;
+  // Only a repair can complete a committed export.
+  if (job.committed_output) return job.lifecycle.end_job({});
+  job.lost_days = lost.days;
+  job.needs_revision = true;
+}
+
+std::map<std::string, double> ExportSession::measure_down_seconds() const {
+  std::map<std::string, double> machines;
+  for (const WorkerInfo& worker : services_.membership.list_workers()) {
+    const double seconds = worker.state == WorkerState::kDown ? get_seconds_since(worker.state_time) : 0;
+    double& min_seconds = machines.try_emplace(worker.description.machine, seconds).first->second;
+    min_seconds = std::min(min_seconds, seconds);
+  }
+  return machines;
+}
+
 PartExchangeResponse ExportSession::exchange_parts(const PartExchangeRequest& request) {
   const BatchSubmission& submission = table_.get_submission();
   check_input(submission.is_streaming, "batch \"{}\" stores its output; use `tercet export`", submission.id);
@@ -93,7 +114,9 @@ PartExchangeResponse ExportSession::exchange_parts(const PartExchangeRequest& re
     JobEntry& job = table_.get_job(parse_job_id(part.job_id).second);
     return job.parts && !job.lifecycle.has_outcome() ? &job : nullptr;
   };
-  if (const auto lock = table_.lock_jobs(); !request.unreadable.empty() || !request.exported.empty()) {
+  if (const auto lock = table_.lock_jobs();
+      !request.unreadable.empty() || !request.exported.empty() || !request.lost_days.empty()) {
+    for (const LostDays& lost : request.lost_days) record_lost_days(lost);
     // Lost parts come first, since the last acknowledgement of a stage lets the workers delete its input.
     for (const PartReference& part : request.unreadable) {
       if (JobEntry* job = find_job(part)) {
@@ -117,6 +140,8 @@ PartExchangeResponse ExportSession::exchange_parts(const PartExchangeRequest& re
     if (job.parts && !job.lifecycle.has_outcome())
       listing.parts = job.parts->list_ready_parts(services_.scheduler, services_.membership);
   }
+  if (std::ranges::all_of(response.jobs, [](const PartListing& job) { return job.state > ExportState::kPublishing; }))
+    response.down_seconds = measure_down_seconds();
   return response;
 }
 
@@ -137,7 +162,11 @@ void ExportSession::commit_export(JobEntry& job, const PublishRequest& request) 
     has_placement |=
         job.report.contains(kExportMachineCountField) || job.report_fields.contains(kExportMachineCountField);
     if (!job.lifecycle.has_outcome()) {
-      Json report = {{"result", job.parts->get_result()}, {kExportBytesField, request.export_bytes}};
+      check_input(
+          !job.reuse || (request.result.contains("part_count") && request.result["part_count"].is_number_unsigned()),
+          "an incremental sort needs the \"result\" of its whole export");
+      Json report = {{"result", job.reuse ? request.result : job.parts->get_result()},
+                     {kExportBytesField, request.export_bytes}};
       if (!request.placement.empty()) report[kExportMachineCountField] = request.placement.size();
       commit = {.index = job.spec.index, .report_text = format_json(report), .output = job.parts->build_record()};
       apply_commit(job, *commit);
@@ -221,11 +250,8 @@ PartListing ExportSession::list_stored_parts(JobIndex index) const {
 std::map<JobIndex, PartPlacement> ExportSession::list_lost_parts() const {
   const auto has_remote_parts = [](const JobEntry& job) { return job.report.contains(kExportMachineCountField); };
   if (const auto lock = table_.lock_jobs(); std::ranges::none_of(table_.list_jobs(), has_remote_parts)) return {};
-  std::set<std::string> live_machines;
-  for (const WorkerInfo& worker : services_.membership.list_workers()) {
-    if (worker.state != WorkerState::kDown || Clock::now() - worker.state_time < kMinLostDuration)
-      live_machines.insert(worker.description.machine);
-  }
+  std::map<std::string, double> live_machines = measure_down_seconds();
+  std::erase_if(live_machines, [](const auto& entry) { return entry.second >= kMinLostSeconds; });
   std::map<JobIndex, PartPlacement> placements = BatchStore(services_.store).read_placements(get_exported_batch_id());
   for (auto& [job, placement] : placements)
     std::erase_if(placement, [&](const auto& entry) { return live_machines.contains(entry.first); });

@@ -34,6 +34,10 @@ class ExportSession {
  private:
   void commit_export(JobEntry& job, const PublishRequest& request);
   void confirm_publication(JobEntry& job);
+  // The caller holds the table's lock.
+  void record_lost_days(const LostDays& lost);
+  // Returns for how long all workers of each machine have been down, or 0.
+  std::map<std::string, double> measure_down_seconds() const;
   // Returns the listing without its parts. The caller holds the table's lock.
   PartListing describe_job(const JobEntry& job) const;
   Json describe_provenance(const JobSpec& job) const;

@@ -62,7 +62,8 @@ bool try_decode_plain_value(const OutputColumn& column, std::string_view bytes, 
   } else if (kind == TypeKind::kF64 && bytes.size() == sizeof(double)) {
     *words = encode_f64(load_value<double>(bytes.data()));
   } else if (column.is_integer() && 8 * bytes.size() == column.get_integer_bit_count()) {
-    *words = (bytes.size() == 4 ? load_value<uint32_t>(bytes.data()) : load_value<Word>(bytes.data())) ^ column.get_sign_bit();
+    *words = (bytes.size() == 4 ? load_value<uint32_t>(bytes.data()) : load_value<Word>(bytes.data())) ^
+             column.get_sign_bit();
   } else {
     return false;
   }
@@ -74,8 +75,8 @@ void ColumnDecoder::decode_page(const OutputColumn& column, const Page& page, By
   check_page(first_row + page.value_count <= block.get_capacity(), page);
   const std::span words(block.get_mutable_words(column.first_word) + first_row, page.value_count);
   if (column.is_integer()) {
-    const auto decode =
-        column.get_integer_bit_count() == 32 ? decode_integers<parquet::Int32Type> : decode_integers<parquet::Int64Type>;
+    const auto decode = column.get_integer_bit_count() == 32 ? decode_integers<parquet::Int32Type>
+                                                             : decode_integers<parquet::Int64Type>;
     try {
       decode(page, dictionary, column.get_sign_bit(), words.data());
     } catch (const parquet::ParquetException&) {

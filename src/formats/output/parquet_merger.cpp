@@ -105,7 +105,8 @@ class GroupBuilder {
         extreme = {std::vector<Word>(columns_[index].type.get_word_count(), is_greatest ? ~Word{0} : 0),
                    !chunk.bounds.empty()};
         const size_t size = chunk.bounds.size() / 2;
-        std::ranges::copy(chunk.bounds.subspan(is_greatest ? size : 0, size), view_mutable_bytes(extreme.value).begin());
+        std::ranges::copy(chunk.bounds.subspan(is_greatest ? size : 0, size),
+                          view_mutable_bytes(extreme.value).begin());
       }
     }
   }
@@ -179,7 +180,8 @@ class GroupBuilder {
     if (bound.is_exact) return bound.value;
     const OutputColumn& column = columns_[column_index];
     std::vector<const Word*> words(column.type.get_word_count());
-    for (size_t offset = 0; offset < words.size(); ++offset) words[offset] = block_.get_words(column.first_word + offset);
+    for (size_t offset = 0; offset < words.size(); ++offset)
+      words[offset] = block_.get_words(column.first_word + offset);
     std::vector<Word> extreme;
     for (const Page& page : chunks_[column_index].data_pages) {
       decoder_.decode_page(column, page, dictionaries_[column_index], block_, 0);

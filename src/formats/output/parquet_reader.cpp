@@ -124,7 +124,8 @@ std::vector<ColumnChunk> RowGroupReader::read_row_group(size_t index) {
   const std::vector<ChunkLocation>& locations = row_groups_.at(index);
   const uint64_t offset = locations.front().offset / kDirectIoAlignment * kDirectIoAlignment;
   const size_t size = locations.back().end_offset - offset;
-  if (!buffer_ || buffer_->size() < size) buffer_.emplace(get_unlimited_budget(), std::max(size, 3 * kRowGroupBytes / 2));
+  if (!buffer_ || buffer_->size() < size)
+    buffer_.emplace(get_unlimited_budget(), std::max(size, 3 * kRowGroupBytes / 2));
   // The page cache would add an allocation and a copy to each byte of a file that is about to be deleted.
   const size_t direct_size = size / kDirectIoAlignment * kDirectIoAlignment;
   try_set_direct_io(file_, true);

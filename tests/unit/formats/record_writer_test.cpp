@@ -4,8 +4,11 @@
 #include <hwy/targets.h>
 #include <parquet/api/reader.h>
 
+#include <ranges>
+
 #include "base/error.h"
 #include "base/hash.h"
+#include "formats/output/parquet_merger.h"
 #include "pages/page_stream.h"
 #include "record/codec.h"
 #include "record/value.h"
@@ -185,6 +188,77 @@ TEST_F(RecordWriterTest, ParquetHoldsEveryTypeWithTheSameBytesOnEveryTarget) {
     hwy::SetSupportedTargetsForTest(targets[random() % targets.size()]);
     EXPECT_TRUE(write_columns(*writer, schema, columns) == expected) << "trial " << trial;
     hwy::SetSupportedTargetsForTest(0);
+  }
+}
+
+// Every retraction cancels an equal insertion or is dropped.
+class NettedRows final : public AddedRows {
+ public:
+  explicit NettedRows(std::span<const Value> rows) : rows_(rows) {}
+  std::span<const Word> get_row() override { return rows_.empty() ? std::span<const Word>() : rows_.front(); }
+  bool can_cancel_row() override { return rows_.front().back() == 0; }
+  bool can_insert_row() override { return !can_cancel_row(); }
+  void advance_row(bool /*has_cancelled*/) override { rows_ = rows_.subspan(1); }
+
+ private:
+  std::span<const Value> rows_;
+};
+
+Values generate_insertions(const Schema& schema, size_t count, std::mt19937_64& random) {
+  Values rows(count);
+  for (const Column& column : schema.columns) {
+    for (size_t row = 0; const Value& value : generate_values(column.type, count, random))
+      rows[row++].append_range(value);
+  }
+  for (Value& row : rows) row.push_back(1);
+  std::ranges::sort(rows);
+  return rows;
+}
+
+std::vector<Values> split_columns(const Schema& schema, const Values& rows) {
+  std::vector<Values> columns;
+  for (const OutputColumn& column : list_output_columns(schema, /*has_sign=*/true)) {
+    Values& values = columns.emplace_back();
+    for (const Value& row : rows)
+      values.emplace_back(std::from_range, std::span(row).subspan(column.first_word, column.type.get_word_count()));
+  }
+  return columns;
+}
+
+TEST_F(RecordWriterTest, MergedParquetFileHasExactRowsAndStatistics) {
+  const std::vector<Schema> schemas = {
+      make_schema({"ip", "u8", "u16", "u32", "u64", "i32", "i64", "f64", "timestamp", "ipv4"}),
+      make_schema({"string(3)", "bytes(13)", "ip", "u8"}), make_schema({"u8"}),
+      make_schema({"u64", "bytes(1024)", "string(1024)", "u8"})};  // Its row groups grow and split.
+  const Path source = path.string() + ".source";
+  std::mt19937_64 random(3);
+  for (size_t trial = 0; trial < 16; ++trial) {
+    const Schema& schema = schemas[trial % schemas.size()];
+    Values rows = generate_insertions(schema, 1 + random() % 12'000, random);
+    write_columns(*create_record_writer(OutputFormat::kParquet, schema, true), schema, split_columns(schema, rows));
+    const std::vector<uint32_t> order_words(std::from_range,
+                                            std::views::iota(0U, static_cast<uint32_t>(schema.get_word_count())));
+    for (const size_t count : {1, 30, 5000}) {
+      ASSERT_EQ(read_first_parquet_row(path, schema), rows.front());
+      Values added = generate_insertions(schema, count, random);
+      const auto removed =
+          rows | std::views::drop(random() % 2 * (random() % rows.size())) | std::views::take(random() % (count + 1));
+      Values retractions(std::from_range, removed);
+      rows.erase(removed.begin(), removed.end());
+      rows.append_range(added);
+      std::ranges::sort(rows);
+      for (Value& row : retractions) added.emplace_back(row).back() = 0;
+      std::ranges::sort(added);
+
+      std::filesystem::rename(path, source);
+      NettedRows cursor(added);
+      merge_parquet_file(source, path, schema, order_words, cursor);
+      std::filesystem::remove(source);
+      const std::vector<Values> columns = split_columns(schema, rows);
+      for (size_t index = 0; index < schema.columns.size(); ++index)
+        ASSERT_NO_FATAL_FAILURE(verify_parquet_column(index, schema.columns[index].type, columns[index]))
+            << "trial " << trial;
+    }
   }
 }
 

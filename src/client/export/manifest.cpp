@@ -1,0 +1,165 @@
+#include "client/export/manifest.h"
+
+#include <ranges>
+
+#include "base/hash.h"
+#include "base/message.h"
+#include "client/export/partition_writer.h"
+
+namespace tercet {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnmatchedRetractions, count, examples)
+
+namespace {
+
+std::string format_checksum(uint64_t checksum) { return format_text("{:016x}", checksum); }
+
+// Covers all that a later export relies on.
+std::string compute_manifest_checksum(const Json& manifest) {
+  const Json& state = manifest.at(kIncrementalMember);
+  uint64_t hash = hash_bytes(view_bytes(format_json(
+      Json::array({manifest.at("export_id"), manifest.at("format"), state.at("origin"), state.at("unmatched")}))));
+  for (Json part : manifest.at("parts")) {
+    part.erase("machine");
+    hash = hash_bytes(view_bytes(format_json(part)), hash);
+  }
+  return format_checksum(hash);
+}
+
+PartFile parse_part_file(const Json& part) {
+  const std::string source = part.at("file");
+  return {.record_count = part.at("record_count"),
+          .size = part.at("size_bytes"),
+          .partition = part.value("partition", source.substr(0, source.rfind('/') + 1)),
+          .partition_words = part.at("partition_key"),
+          .retraction_count = part.at("retraction_count"),
+          .checksum = std::stoull(part.at("checksum").get<std::string>(), nullptr, 16),
+          .version = part.at(kFileVersionMember),
+          .source = source};
+}
+
+}  // namespace
+
+ExportContent collect_parts(const PartListing& job, const std::vector<DirectorySite>& sites) {
+  ExportContent content{.result = job.result};
+  content.result["part_count"] = job.part_count;
+  const std::map<uint32_t, size_t> site_indexes = locate_parts(sites);
+  check_invariant(site_indexes.size() == job.part_count, "{} parts are exported; expected part_count={}",
+                  site_indexes.size(), job.part_count);
+  for (const auto& [index, site_index] : site_indexes) {
+    for (const PartFile& file : sites[site_index].inventory.parts.at(index))
+      content.files.push_back({index, site_index, file});
+  }
+  return content;
+}
+
+Json build_manifest(const PartListing& job, const ExportTarget& target, const std::vector<DirectorySite>& sites,
+                    const ExportContent& content, bool is_repair) {
+  Json parts = Json::array();
+  uint64_t record_count = 0;
+  std::set<std::string_view> partitions;
+  for (const auto& [index, site_index, file] : content.files) {
+    const std::string directory = shorten_partition(file.partition);
+    Json& part = parts.emplace_back(Json{{"file", directory + format_part_name(index, target)},
+                                         {"record_count", file.record_count},
+                                         {"size_bytes", file.size}});
+    if (!sites[site_index].machine.empty()) part["machine"] = sites[site_index].machine;
+    if (directory != file.partition) part["partition"] = file.partition;
+    if (content.origin) {
+      part.update({{"retraction_count", file.retraction_count},
+                   {"checksum", format_checksum(file.checksum)},
+                   {kFileVersionMember, file.version},
+                   {"partition_key", file.partition_words}});
+    }
+    record_count += file.record_count;
+    partitions.insert(file.partition);
+  }
+  const Json& result = content.result;
+  check_input(partitions.size() <= kMaxPartitionCount, "partition_by needs more than {} directories",
+              kMaxPartitionCount);
+  check_invariant(result.value("record_count", record_count) == record_count,
+                  "the {} exported parts hold {} records, but the job's result is {}", parts.size(), record_count,
+                  format_json(result));
+  const PartLayout& layout = job.layout.value();
+  Json manifest = {{"format_version", kExportManifestVersion}, {"export_id", job.export_id}};
+  manifest.update(job.provenance);
+  manifest["generation"] = choose_generation(job, sites, is_repair);
+  if (!layout.partition_levels.empty()) manifest["range_count"] = result.at("part_count");
+  manifest.update({{"format", get_format_name(target.format)},
+                   {"schema", format_schema(get_file_schema(layout))},
+                   {"has_sign", layout.has_sign},
+                   {"record_count", record_count},
+                   {"retraction_count", layout.has_sign ? result.value("retraction_count", Json()) : Json(0)},
+                   {"part_count", parts.size()},
+                   {"checksum", result.value("checksum", Json())}});
+  manifest["parts"] = std::move(parts);
+  if (!content.origin) return manifest;
+  manifest[kIncrementalMember] = {{"result", result}, {"origin", *content.origin}, {"unmatched", content.unmatched}};
+  manifest[kIncrementalMember]["checksum"] = compute_manifest_checksum(manifest);
+  return manifest;
+}
+
+bool try_locate_manifest_parts(Json& manifest, const std::vector<DirectorySite>& sites) {
+  std::map<uint32_t, size_t> site_indexes;
+  for (const auto& [site_index, site] : std::views::enumerate(sites)) {
+    for (const uint32_t index : site.inventory.published_indexes) site_indexes.try_emplace(index, site_index);
+    for (const uint32_t index : site.inventory.assembled_indexes) site_indexes.try_emplace(index, site_index);
+  }
+  for (Json& part : manifest.at("parts")) {
+    const auto entry = site_indexes.find(get_part_index(part));
+    if (entry == site_indexes.end()) return false;
+    part["machine"] = sites[entry->second].machine;
+    if (sites[entry->second].machine.empty()) part.erase("machine");
+  }
+  return true;
+}
+
+PublishRequest make_publish_request(const Json& manifest) {
+  PublishRequest request{.export_id = manifest.at("export_id")};
+  if (manifest.contains(kIncrementalMember)) request.result = manifest[kIncrementalMember].at("result");
+  std::map<std::string, std::set<uint32_t>> placement;
+  for (const Json& part : manifest.at("parts")) {
+    request.export_bytes += part.at("size_bytes").get<uint64_t>();
+    if (part.contains("machine")) placement[part["machine"]].insert(get_part_index(part));
+  }
+  for (const auto& [machine, indexes] : placement) request.placement[machine].assign_range(indexes);
+  return request;
+}
+
+std::optional<ExportContent> find_reusable_content(const Json& manifest, const std::vector<DirectorySite>& sites) {
+  ExportContent content;
+  try {
+    const Json& state = manifest.at(kIncrementalMember);
+    if (state.at("checksum") != compute_manifest_checksum(manifest)) return std::nullopt;
+    content = {.origin = state.at("origin").get<std::string>(), .unmatched = state.at("unmatched")};
+    for (const Json& part : manifest["parts"])
+      content.files.push_back({.site_index = sites.size(), .file = parse_part_file(part)});
+  } catch (const Json::exception&) {
+    return std::nullopt;
+  }
+  const uint64_t manifest_hash = hash_manifest(manifest);
+  for (const auto& [site_index, site] : std::views::enumerate(sites) | std::views::reverse) {
+    if (site.inventory.published.manifest_hash != manifest_hash) continue;
+    for (const uint32_t position : site.inventory.intact_positions) content.files.at(position).site_index = site_index;
+  }
+  return content;
+}
+
+PreviousExport describe_previous_export(const Json& manifest, const ExportContent& content, size_t site_count) {
+  std::map<DayIndex, ExportedDay> days;
+  for (const auto& [day, unmatched] : content.unmatched)
+    days[day] = {.selected_count = -static_cast<int64_t>(unmatched.count), .accepts_late_rows = false};
+  for (const auto& [index, site_index, file] : content.files) {
+    ExportedDay& day = days[file.get_day()];
+    // A day's unmatched retractions, if it has any, include those in its files.
+    day.selected_count +=
+        file.record_count - file.retraction_count * (content.unmatched.contains(file.get_day()) ? 1 : 2);
+    day.is_intact &= site_index < site_count;
+    day.accepts_late_rows &= manifest["format"] == "parquet";
+  }
+  PreviousExport previous{.export_id = manifest["export_id"], .origin = content.origin.value()};
+  for (const auto& [index, day] : days) previous.days.emplace_back(day).day = index;
+  return previous;
+}
+
+}  // namespace tercet

@@ -1,0 +1,34 @@
+// Describes one file of an export, wherever it is stored.
+#pragma once
+
+#include "base/feature_version.h"
+#include "record/record_extent.h"
+#include "sort/retraction_canceller.h"
+
+namespace tercet {
+
+struct PartFile {
+  uint64_t record_count = 0;
+  uint64_t size = 0;
+  std::string partition;  // The file's subdirectory, such as "protocol_value=6/", or empty.
+  SinceVersion<6> since_version_6;
+  // Only an incremental export sets the remaining members.
+  std::vector<Word> partition_words;  // They order the partitions.
+  uint64_t retraction_count = 0;
+  uint64_t checksum = 0;
+  std::string version;             // Changes if the file is written again.
+  std::string source;              // Its current path, relative to the export's directory.
+  bool has_late_rows = false;      // If so, it is only an input of merges; see late_rows.h.
+  UnmatchedRetractions unmatched;  // Found while it was written.
+
+  DayIndex get_day() const { return get_day_index(partition_words.at(0)); }
+};
+
+// A part is one file, or in a partitioned export one file for each partition that it has rows of.
+using PartFiles = std::vector<PartFile>;
+uint64_t sum_part_files(const PartFiles& files, uint64_t PartFile::* member);
+
+// The rows of `added` must not precede those of `total`.
+void add_unmatched_retractions(UnmatchedRetractions& total, const UnmatchedRetractions& added);
+
+}  // namespace tercet
