@@ -11,16 +11,19 @@ overloaded by other work, so only bytes and CPU times are given.
 
 | Bytes, and share of the dataset | 0.3.1 | Order, index and filters | With the [compact encoding](compact-encoding.md) |
 | --- | --- | --- | --- |
-| Stored per flow | 27.52 | 21.96 | 17.87-17.91 (two seeds) |
+| Stored per flow | 27.52 | 21.96 | 17.86-17.91 (two seeds) |
 | A filter of one hour | 126 MB | 36 MB | 29 MB |
-| Of an hour that straddles two | 128 MB | 74 MB | 54 MB |
+| Of an hour that straddles two | 128 MB | 74 MB | 54-60 MB |
 | Of 15 minutes | 90 MB | 35 MB | 28 MB |
-| The 20 flows of a source: IPv4, IPv6 | 100% | 0.8%, 1.3% | 0.8%, 1.2% |
-| The 20 flows of a destination | 100% | 1.9%, 1.6% | 1.4%, 1.4% |
-| Ingest, CPU ns per flow of client and workers | 290-390 | 590 (one run) | 500-600 |
+| The 20 flows of a source: IPv4, IPv6 | 100% | 0.8%, 1.3% | 0.8-0.9%, 1.2% |
+| The 20 flows of a destination | 100% | 1.9%, 1.6% | 1.4-1.6%, 1.4-1.5% |
+| Ingest, CPU ns per flow of client and workers | 290-390 | 590 (one run) | 520-610; up to 690 beside a test run |
 
 A lookup reads about 120 KB for each block with a match, so on 4M flows the same lookups read 4-6%. Of the real backbone capture, 30,000 flows
 take 16.9 bytes each, against 22.2 in 0.3.1 and 20.0 with `--sort-key none`.
+
+The client's profile is flat. By symbol, the row sort and its copies take about 17%, the compact encoder 12%, the value filters 6% and new pages 4%.
+At 600 ns, eight cores ingest 13M flows a second. That is a calculation, since no idle machine was available.
 
 ## The nightly batch on ordered segments
 
