@@ -42,8 +42,8 @@ def load_flows(database: duckdb.DuckDBPyConnection, cluster: LocalCluster, recor
     database.execute(f"""CREATE TABLE flows AS SELECT
         {FIRST_MS} + i * {DAY_COUNT * DAY_MS} // {record_count} AS start_time,
         {draw_skewed(1, 300_000)}::UINTEGER AS duration_ms,
-        ({FIRST_ADDRESS} + {draw_skewed(2, ADDRESS_COUNT)})::UHUGEINT AS src_addr,
-        ({FIRST_ADDRESS} + {draw_skewed(3, ADDRESS_COUNT)})::UHUGEINT AS dst_addr,
+        ({FIRST_ADDRESS} + {draw_skewed(2, ADDRESS_COUNT)})::UINTEGER AS src_addr,
+        ({FIRST_ADDRESS} + {draw_skewed(3, ADDRESS_COUNT)})::UINTEGER AS dst_addr,
         {draw_skewed(4, 65_535)}::USMALLINT AS src_port, {draw_skewed(5, 65_535)}::USMALLINT AS dst_port,
         6::UTINYINT AS protocol, 16::UTINYINT AS tcp_flags, {draw_skewed(6, 1000)} AS packets,
         {draw_skewed(7, 10**7)} AS bytes, (i % 50)::UINTEGER AS exporter_id FROM range({record_count}) AS numbers(i)""")
@@ -75,7 +75,7 @@ def list_queries(seed: int) -> dict[str, tuple[Document, str, str]]:
         f"flows of one {column}": (
             {"kind": "sort", "key": ["start_time"], "where": f"{column} = '{IPv4Address(address)}'"},
             "start_time",
-            f"SELECT *, start_time FROM flows WHERE {column} = {address}::UHUGEINT ORDER BY 1",
+            f"SELECT *, start_time FROM flows WHERE {column} = {address}::UINTEGER ORDER BY 1",
         )
         for column in ("src_addr", "dst_addr")
     }

@@ -67,6 +67,7 @@ def list_pairs(first_keys, second_keys):
         ("key", ADDRESSES[:50], "addr", lambda record: record[0]),
         ("key", INTERFACES[:-1], "in_if", lambda record: record[2]),
         ("key", INTERFACES, "device", lambda record: record[3]),
+        ("key1,key2", ["0,1", "1,1", "1,0"], "device,in_if", lambda record: f"{record[3]},{record[2]}"),
         ("key", DEVICES, "in_if", lambda record: record[2]),
         (
             "key1,key2",

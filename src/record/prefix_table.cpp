@@ -247,6 +247,11 @@ PrefixTable parse_table(std::string_view text, bool allows_keys, TableReference&
     if (use.label != table.labels.back()) table.labels.push_back(std::move(use.label));
     prefixes[use.prefix_index].label = table.labels.size() - 1;
   }
+  // The index of 32-bit keys then needs no low words. TermEvaluator excludes larger keys.
+  const auto has_low_word = [](const Prefix& prefix) { return prefix.is_ipv6 && static_cast<Word>(prefix.first) != 0; };
+  if (!layout.has_prefixes && std::ranges::none_of(prefixes, has_low_word)) {
+    for (Prefix& prefix : prefixes) prefix.host_bit_count = prefix.is_ipv6 ? kIpv6BitCount / 2 : 0;
+  }
   std::ranges::stable_sort(prefixes, {}, &Prefix::get_sort_key);
   table.prefixes = encode_prefixes(prefixes);
   reference.key_count = layout.has_prefixes ? 0 : layout.key_indexes.size();
@@ -352,7 +357,8 @@ LabelIntervals<Address>::LabelIntervals(ByteSpan& image)
 
 template <class Address>
 void LabelIntervals<Address>::append_image(Bytes& image) const {
-  append_image_array(image, std::same_as<Address, Key> ? ByteSpan() : view_bytes(starts_));
+  const auto has_low_word = [](Address start) { return sizeof(Address) > sizeof(Key) && static_cast<Key>(start) != 0; };
+  append_image_array(image, std::ranges::any_of(starts_, has_low_word) ? view_bytes(starts_) : ByteSpan());
   append_image_array(image, view_bytes(labels_));
   append_image_array(image, view_bytes(tree_.get_keys()));
 }
@@ -367,7 +373,7 @@ void LabelIntervals<Address>::find_labels(const Word* high_words, const Word* lo
   tree_.find_indexes({keys.data(), rows.size()}, intervals.data());
   for (size_t index = 0; index < rows.size(); ++index) {
     size_t interval = intervals[index];
-    if constexpr (kIsIpv6) {
+    if (kIsIpv6 && !starts_.empty()) {
       // Only a prefix longer than /64 can start an interval above an address with the same key.
       const Address address = Uint128{keys[index]} << 64 | low_words[rows[index]];
       if (starts_[interval] > address) --interval;

@@ -236,6 +236,8 @@ size_t TermEvaluator::get_memory_bytes(const TermSet& terms) {
 
 void TermEvaluator::find_key_labels(const ComputedWord& word, BlockView& block, Word* output) const {
   constexpr size_t kBatchRowCount = 256;
+  const PrefixIndex& index = *indexes_.at(word.term.table_name);
+  const bool has_only_small_keys = index.get_ipv6_intervals().get_starts().empty();
   for (size_t first_row = 0; first_row < block.get_row_count(); first_row += kBatchRowCount) {
     const size_t row_count = std::min(kBatchRowCount, block.get_row_count() - first_row);
     std::array<std::array<Word, kBatchRowCount>, 2> keys{};
@@ -258,8 +260,9 @@ void TermEvaluator::find_key_labels(const ComputedWord& word, BlockView& block, 
       const Uint128 address = get_key_address(keys[0][row], keys[1][row]);
       keys[0][row] = static_cast<Word>(address >> 64);
       keys[1][row] = static_cast<Word>(address);
+      is_out_of_range[row] |= has_only_small_keys && !is_ipv4_mapped(address) && keys[1][row] != 0;
     }
-    indexes_.at(word.term.table_name)->find_labels(keys[0].data(), keys[1].data(), {output + first_row, row_count});
+    index.find_labels(keys[0].data(), keys[1].data(), {output + first_row, row_count});
     for (size_t row = 0; row < row_count; ++row) {
       if (is_out_of_range[row]) output[first_row + row] = 0;
     }
