@@ -20,7 +20,7 @@ chown_errors=$(realpath -mz credentials data/* | LC_ALL=C xargs -0 chown -R terc
 # A failed or missing disk sets the exit status, but must not keep the host's other processes from starting.
 exit_status=0
 [[ -z $chown_errors ]] || { echo "$chown_errors" >&2; exit_status=1; }
-install -m 644 "$unit_directory"/tercet{@.service,-exporter@.service,.target} /etc/systemd/system
+install -m 644 "$unit_directory"/tercet{@.service,-exporter@.service,-follow@.service,.target} /etc/systemd/system
 systemctl daemon-reload
 
 # cluster.json lists every host's processes, and a copy leaves the files of former ones in config/.

@@ -38,7 +38,7 @@ prefix, library = os.fsencode(sys.argv[1]), Path(sys.argv[2])
 library.write_bytes(library.read_bytes().replace(prefix, b"/proc".ljust(len(prefix), b"/")))
 PYTHON
 
-cp "$source_directory"/deploy/{tercet@.service,tercet-exporter@.service,tercet.target,install.sh} "$root/systemd"
+cp "$source_directory"/deploy/{tercet{,-exporter,-follow}@.service,tercet.target,install.sh} "$root/systemd"
 for path in README.md CHANGELOG.md LICENSE docs examples; do
   if [[ -e $source_directory/$path ]]; then cp -r "$source_directory/$path" "$root"; fi
 done

@@ -149,6 +149,17 @@ struct AbortUploadRequest {
   UploadId upload = 0;
 };
 
+// The state of an `ingest --follow`, for the leader's metrics.
+struct ReportFollowerRequest {
+  static constexpr std::string_view kRoute = "/v1/uploads/report-follower";
+  using Response = EmptyMessage;
+  std::string dataset;
+  uint64_t follower_id = 0;
+  uint32_t interval_milliseconds = 0;
+  uint64_t backlog_file_count = 0;
+  uint64_t bad_file_count = 0;
+};
+
 inline constexpr size_t kMaxRegistryRequestSize = 4096;  // In keys, digests or entries.
 
 struct RegistryMatch {

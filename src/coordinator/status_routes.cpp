@@ -83,10 +83,7 @@ void collect_leader_metrics(MetricsPage& page, BatchService& batches, Publicatio
   page.add_metric("epoch", "The leader's epoch.", services.store.get_epoch());
   page.add_metric("workers", "Workers by state.", "state", worker_counts);
   add_batch_metrics(page, batches, publications);
-  std::map<std::string, double> ingest_seconds;
-  for (const auto& [name, unix_ms] : services.storage.list_last_ingest_times()) ingest_seconds[name] = unix_ms / 1e3;
-  page.add_metric("dataset_last_ingest_timestamp_seconds", "The Unix time of each dataset's last ingest.", "dataset",
-                  ingest_seconds);
+  services.storage.collect_ingest_metrics(page);
   page.add_metric("under_replicated_segments", "Segments that lack a replica.",
                   services.storage.count_under_replicated_segments());
 }

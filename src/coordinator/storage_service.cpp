@@ -307,14 +307,7 @@ size_t StorageService::count_under_replicated_segments() const {
   return state_->replicas.count_segments(GroupHealth::kUnderReplicated);
 }
 
-std::map<std::string, int64_t> StorageService::list_last_ingest_times() const {
-  std::map<std::string, int64_t> times;
-  const Lock lock = state_->catalog.acquire_lock();
-  for (const auto& [name, dataset] : state_->catalog.get_catalog().datasets) {
-    if (dataset.dropped_sequence == kNeverRemoved) times[name] = dataset.ingests.last_commit_time;
-  }
-  return times;
-}
+void StorageService::collect_ingest_metrics(MetricsPage& page) const { state_->ingest.collect_metrics(page); }
 
 bool StorageService::is_serving() const {
   const Lock lock = state_->catalog.acquire_lock();

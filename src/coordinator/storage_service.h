@@ -3,7 +3,7 @@
 #include "coordinator/membership.h"
 #include "coordinator/storage/job_gateway.h"
 #include "record/prefix_table.h"
-#include "rpc/http.h"
+#include "rpc/monitoring.h"
 #include "rpc/server.h"
 #include "storage/stored_segment.h"
 
@@ -82,8 +82,7 @@ class StorageService {
   // Returns whether this leader is so new that running workers may have yet to report.
   bool is_inventory_pending() const;
   size_t count_under_replicated_segments() const;
-  // Returns the Unix milliseconds of each dataset's last ingest, by dataset name.
-  std::map<std::string, int64_t> list_last_ingest_times() const;
+  void collect_ingest_metrics(MetricsPage& page) const;
   // Returns whether the workers have confirmed that etcd was not lost or rolled back.
   bool is_serving() const;
   // Returns whether the workers have neither confirmed nor contradicted that yet.

@@ -6,7 +6,7 @@
 #include "base/file.h"
 #include "base/parallel.h"
 #include "cli/command.h"
-#include "cli/files/ingest_files.h"
+#include "cli/files/follower.h"
 #include "cli/files/input_arguments.h"
 #include "cli/files/stored_devices.h"
 #include "cli/sort_key_option.h"
@@ -22,6 +22,8 @@ constexpr size_t kPreviewRowCount = 10;
 struct IngestArguments : InputArguments, IngestRequest {
   std::string schema_name;
   bool is_dry_run = false;
+  bool is_following = false;
+  double interval_seconds = 30;
 };
 
 Schema load_schema(const std::string& name) {
@@ -113,7 +115,7 @@ Json format_record(const Schema& schema, Block& block, size_t row) {
   return record;
 }
 
-void print_outcome(const IngestOutcome& outcome, const std::string& dataset, const CommandContext& context) {
+void print_outcome(const IngestOutcome& outcome, const IngestArguments& arguments, const CommandContext& context) {
   const IngestReceipt receipt = outcome.receipt.value_or(IngestReceipt());
   Json document = {{"batch_id", outcome.receipt ? Json(outcome.batch_id) : Json()},
                    {"sequence", outcome.receipt ? Json(receipt.sequence) : Json()},
@@ -122,7 +124,7 @@ void print_outcome(const IngestOutcome& outcome, const std::string& dataset, con
                    {"restored", receipt.is_restored},
                    {"expired_record_count", receipt.expired_record_count}};
   std::string text = format_text("{} {} records in {}", receipt.is_duplicate ? "Already stored:" : "Stored",
-                                 receipt.record_count, dataset);
+                                 receipt.record_count, arguments.dataset);
   if (outcome.receipt)
     text += format_text(" as batch {}, sequence {}", escape_control_characters(outcome.batch_id), receipt.sequence);
   text += ".\n";
@@ -130,6 +132,7 @@ void print_outcome(const IngestOutcome& outcome, const std::string& dataset, con
   text += report_input(outcome.report, outcome.skipped_file_count, document);
   if (receipt.expired_record_count > 0)
     text += format_text("Skipped {} records below the dataset's expiry watermark.\n", receipt.expired_record_count);
+  if (arguments.is_following && context.is_json) return write_to_stdout(format_json(document) + '\n');
   context.print_result(document, text);
 }
 
@@ -137,9 +140,9 @@ void preview_input(const IngestArguments& arguments, CommandContext& context) {
   std::optional<RegistryView> registry;
   if (arguments.skips_stored_files) registry.emplace(context.get_cluster(), arguments.dataset);
   FileSelection selection =
-      select_files(resolve_input_options(arguments, context), registry ? &*registry : nullptr, arguments.thread_count);
+      select_files(resolve_input_options(arguments, context), registry ? &*registry : nullptr, arguments);
   if (selection.files.empty())
-    return print_outcome({.skipped_file_count = selection.skipped_file_count}, arguments.dataset, context);
+    return print_outcome({.skipped_file_count = selection.skipped_file_count}, arguments, context);
   DigestingReader reader(selection.options, selection.files, selection.listing);
   const Schema& schema = reader.get_schema();
   if (arguments.sort_key) parse_sort_key(schema, *arguments.sort_key);
@@ -183,7 +186,15 @@ void preview_input(const IngestArguments& arguments, CommandContext& context) {
 void run_ingest(const IngestArguments& arguments, CommandContext& context) {
   if (arguments.is_dry_run) return preview_input(arguments, context);
   const auto resolve_options = [&] { return resolve_input_options(arguments, context); };
-  print_outcome(ingest_files(context.get_cluster(), arguments, resolve_options), arguments.dataset, context);
+  const auto print_receipt = [&](const IngestOutcome& outcome) { print_outcome(outcome, arguments, context); };
+  if (!arguments.is_following) return print_receipt(ingest_files(context.get_cluster(), arguments, resolve_options));
+  for (const std::string& path : arguments.input.paths)
+    check_input(std::filesystem::is_directory(path), "--follow needs directories, but {} is not one", path);
+  check_input(arguments.interval_seconds >= 0.1 && arguments.interval_seconds <= 86'400,
+              "--interval {} must be from 0.1 to 86400", arguments.interval_seconds);
+  validate_value_options(arguments.input.values);
+  follow_files(context.get_cluster(), arguments, Duration(std::llround(1000 * arguments.interval_seconds)),
+               resolve_options, print_receipt);
 }
 
 void add_ingest_command(CLI::App& app, CommandContext& context) {
@@ -211,10 +222,21 @@ void add_ingest_command(CLI::App& app, CommandContext& context) {
       ->check(CLI::Range(size_t{1}, kMaxIngestThreadCount));
   command.add_flag("--dry-run", arguments->is_dry_run,
                    "Show the mapping and first records, check every row and store nothing");
+  command
+      .add_flag("--follow", arguments->is_following,
+                "Keep storing each finished file of the directories once, until SIGTERM")
+      ->excludes("--batch-id", "--replace", "--dry-run");
+  command
+      .add_option("--interval", arguments->interval_seconds,
+                  "A file is finished once it is unchanged for this long; by default, 30")
+      ->type_name("SECONDS")
+      ->needs("--follow");
   add_input_options(command, *arguments);
   command.footer(R"(Examples:
   tercet ingest flows flows/*.parquet --schema flow --batch-id 2026-01-05
   tercet ingest flows /var/spool/flows --skip-stored
+  tercet ingest flows /var/spool/flows --follow
+  tercet ingest flows corrected.csv --batch-id 2026-01-05b --replace 2026-01-05
   nfdump -r nfcapd.202601050000 -o csv | tercet ingest flows - --timezone Europe/Paris
   tercet ingest links links.csv --map src_device=local --map dst_device=remote --dry-run)");
   command.callback([arguments, &context] { run_ingest(*arguments, context); });

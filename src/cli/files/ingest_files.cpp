@@ -23,8 +23,7 @@ class IngestAttempt {
       : cluster_(cluster),
         request_(request),
         registry_(cluster, request.dataset),
-        selection_(
-            select_files(std::move(options), request.skips_stored_files ? &registry_ : nullptr, request.thread_count)),
+        selection_(select_files(std::move(options), request.skips_stored_files ? &registry_ : nullptr, request)),
         outcome_{.batch_id = has_batch_id() ? request.batch_id : generate_random_id(),
                  .skipped_file_count = selection_.skipped_file_count} {}
 
@@ -39,7 +38,7 @@ class IngestAttempt {
     DigestingReader reader(selection_.options, files, selection_.listing);
     if (reader.is_schema_inferred())
       print_diagnostic("note: inferred the schema " + describe_columns(reader.get_schema()));
-    if (!has_batch_id()) print_diagnostic("batch_id: " + outcome_.batch_id);
+    if (!has_batch_id() && !request_.listed_files) print_diagnostic("batch_id: " + outcome_.batch_id);
     IngestSession session(cluster_, {.dataset = request_.dataset,
                                      .batch_id = outcome_.batch_id,
                                      .schema = reader.get_schema(),
@@ -133,16 +132,17 @@ std::string describe_columns(const Schema& schema) {
   return boost::join(columns, ", ");
 }
 
-FileSelection select_files(InputOptions options, RegistryView* registry, size_t thread_count) {
+FileSelection select_files(InputOptions options, RegistryView* registry, const IngestRequest& request) {
   FileSelection selection{.options = std::move(options)};
-  selection.listing = list_input(selection.options, /*allows_empty_input=*/registry != nullptr);
+  selection.listing = list_input(selection.options, /*allows_empty_input=*/registry != nullptr, request.listed_files);
   for (InputFile& file : std::exchange(selection.listing.files, {}))
     selection.files.emplace_back(std::move(file), selection.options.is_retraction);
   const size_t file_count = selection.files.size();
   if (registry == nullptr) {
     sample_files(selection.files);
   } else {
-    selection.skipped_entries = remove_stored_files(selection.files, *registry, selection.options, thread_count);
+    selection.skipped_entries =
+        remove_stored_files(selection.files, *registry, selection.options, request.thread_count);
   }
   selection.skipped_file_count = file_count - selection.files.size();
   return selection;

@@ -14,6 +14,7 @@ struct IngestRequest {
   size_t thread_count = 1;
   bool skips_stored_files = false;
   std::optional<std::vector<std::string>> sort_key;
+  std::optional<std::vector<InputFile>> listed_files;  // If set, these replace the listing of the options' paths.
 };
 
 // Returns the names and types of the columns.
@@ -29,7 +30,7 @@ struct FileSelection {
 };
 
 // Lists `options.paths`. With a `registry`, omits the files that it shows to have no new records.
-FileSelection select_files(InputOptions options, RegistryView* registry, size_t thread_count);
+FileSelection select_files(InputOptions options, RegistryView* registry, const IngestRequest& request);
 
 struct IngestOutcome {
   std::string batch_id;

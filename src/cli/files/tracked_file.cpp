@@ -63,6 +63,7 @@ std::optional<FileStatus> read_file_status(const std::string& path) {
   const Duration resolution = status.st_ctim.tv_nsec == 0 ? 2000ms : 20ms;
   return FileStatus{.size = static_cast<uint64_t>(status.st_size),
                     .modification_time = convert_to_duration(status.st_mtim).count(),
+                    .change_time = convert_to_duration(status.st_ctim).count(),
                     .hash = hash_bytes(view_bytes(fields)),
                     .is_settled = convert_to_duration(status.st_ctim) + resolution < Duration(get_unix_milliseconds())};
 }

@@ -22,6 +22,7 @@ struct FileRecords {
 struct FileStatus {
   uint64_t size = 0;
   int64_t modification_time = 0;  // Unix milliseconds.
+  int64_t change_time = 0;        // Likewise, of the content or the inode.
   uint64_t hash = 0;              // Of the inode, size and times.
   bool is_settled = false;        // The times are old enough for any later write to change them.
 };

@@ -16,15 +16,18 @@ void check_length(std::string_view field, const std::string& text, size_t limit)
 
 }  // namespace
 
-void validate_ingest(const OpenUploadRequest& request) {
+void validate_dataset_name(const std::string& name) {
   const auto is_name_character = [](unsigned char character) {
     return std::isalnum(character) != 0 || character == '_' || character == '-' || character == '.';
   };
-  const std::string& name = request.dataset;
   check_input(!name.empty() && name.size() <= kMaxNameLength && !name.starts_with('.') &&
                   std::ranges::all_of(name, is_name_character),
               "dataset name \"{}\" must have 1 to {} letters, digits, '_', '-' or '.', and not start with '.'",
               name.substr(0, kMaxNameLength), kMaxNameLength);
+}
+
+void validate_ingest(const OpenUploadRequest& request) {
+  validate_dataset_name(request.dataset);
   check_input(!request.ingest_id.empty() && request.ingest_id.size() <= kMaxIngestIdLength,
               "a batch ID must have 1 to {} bytes, not {}", kMaxIngestIdLength, request.ingest_id.size());
   check_input(request.replica_count == 0 ||

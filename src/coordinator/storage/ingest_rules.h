@@ -6,6 +6,7 @@
 
 namespace tercet {
 
+void validate_dataset_name(const std::string& name);
 void validate_ingest(const OpenUploadRequest& request);
 // `dataset` is null if the ingest creates it. Throws kInvalidInput if `request` names another sort key than it has.
 SortKey resolve_sort_key(const Dataset* dataset, const OpenUploadRequest& request);

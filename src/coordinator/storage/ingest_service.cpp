@@ -59,6 +59,7 @@ IngestService::IngestService(const RewriteServices& services, IngestIndex& index
   add_upload_route(server, this, &IngestService::admit_commit);
   add_upload_route(server, this, &IngestService::commit_upload);
   add_upload_route(server, this, &IngestService::abort_upload);
+  add_upload_route(server, &metrics_, &IngestMetrics::record_follower);
   add_upload_route(server, &registry_, &RegistryService::read_entries);
   add_upload_route(server, &registry_, &RegistryService::list_untracked_ingests);
   add_upload_route(server, &registry_, &RegistryService::write_entries);

@@ -2,6 +2,7 @@
 
 #include "coordinator/storage/cluster_activity.h"
 #include "coordinator/storage/dataset_operations.h"
+#include "coordinator/storage/ingest_metrics.h"
 #include "coordinator/storage/registry_service.h"
 #include "rpc/http.h"
 
@@ -12,6 +13,8 @@ class IngestService {
  public:
   IngestService(const RewriteServices& services, IngestIndex& index, OperationRunner& runner,
                 DatasetOperations& operations, ClusterActivity& activity, HttpServer& server);
+
+  void collect_metrics(MetricsPage& page) { metrics_.collect_metrics(page); }
 
  private:
   // Whether a committed ingest's records can be read.
@@ -75,6 +78,7 @@ class IngestService {
   OperationRunner& runner_;
   DatasetOperations& operations_;
   ClusterActivity& activity_;
+  IngestMetrics metrics_{catalog_};
   RegistryService registry_{catalog_, index_};
   // Each commit opens an upload in the same write to etcd, so that a later ingest starts without a write of its own.
   // The value is the index of that change. An unused upload ends with its lease.

@@ -46,7 +46,8 @@ void add_partition_fields(const Path& directory, std::vector<PartitionField>& fi
 
 class InputLister {
  public:
-  explicit InputLister(bool allows_empty_input) : allows_empty_input_(allows_empty_input) {}
+  InputLister(bool allows_empty_input, std::set<std::string>* entry_errors)
+      : allows_empty_input_(allows_empty_input), entry_errors_(entry_errors) {}
 
   InputFiles list_files(const std::vector<std::string>& arguments) {
     for (const std::string& argument : arguments) {
@@ -102,7 +103,14 @@ class InputLister {
                 "{}: the directory has no files, other than hidden and temporary ones", directory);
     absolute_paths_.merge(manifest_paths);
     std::ranges::sort(paths);
-    for (std::string& path : paths) add_file({.path = std::move(path)}, true);
+    for (const std::string& path : paths) {
+      try {
+        add_file({.path = path}, true);
+      } catch (const Error& error) {
+        if (entry_errors_ == nullptr || is_marker_name(Path(path).filename())) throw;
+        if (filesystem::exists(filesystem::symlink_status(path))) entry_errors_->insert(error.what());
+      }
+    }
   }
 
   void add_file(InputFile file, bool is_directory_entry) {
@@ -126,6 +134,7 @@ class InputLister {
   }
 
   bool allows_empty_input_;
+  std::set<std::string>* entry_errors_;
   InputFiles input_;
   TableResolver tables_;
   std::set<Path> absolute_paths_;
@@ -135,9 +144,10 @@ class InputLister {
 
 }  // namespace
 
-InputFiles list_input_files(const std::vector<std::string>& arguments, bool allows_empty_input) {
+InputFiles list_input_files(const std::vector<std::string>& arguments, bool allows_empty_input,
+                            std::set<std::string>* entry_errors) {
   check_input(!arguments.empty(), "no input file is named");
-  return InputLister(allows_empty_input).list_files(arguments);
+  return InputLister(allows_empty_input, entry_errors).list_files(arguments);
 }
 
 }  // namespace tercet

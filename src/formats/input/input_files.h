@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "base/file.h"
 #include "record/schema.h"
@@ -34,6 +35,8 @@ struct InputFiles {
 
 // Replaces each directory by the files beneath it, in name order and without those that start with '.' or '_'. Throws
 // kInvalidInput for a URL, a missing path, a file that is listed twice, and unless allowed an empty directory.
-InputFiles list_input_files(const std::vector<std::string>& arguments, bool allows_empty_input = false);
+// With `entry_errors`, a directory's entry that cannot be listed adds its error there instead.
+InputFiles list_input_files(const std::vector<std::string>& arguments, bool allows_empty_input = false,
+                            std::set<std::string>* entry_errors = nullptr);
 
 }  // namespace tercet

@@ -367,9 +367,10 @@ struct InputReader::State {
   }
 };
 
-InputFiles list_input(InputOptions& options, bool allows_empty_input) {
+InputFiles list_input(InputOptions& options, bool allows_empty_input,
+                      const std::optional<std::vector<InputFile>>& files) {
   validate_value_options(options.values);
-  InputFiles input = list_input_files(options.paths, allows_empty_input);
+  InputFiles input = files ? InputFiles{.files = *files} : list_input_files(options.paths, allows_empty_input);
   if (input.files.empty()) return input;
   if (const auto& schema = input.files[0].export_schema; schema && !options.schema) options.schema = *schema;
   const auto is_part = [](const InputFile& file) { return has_export_key(Path(file.path).filename()); };

@@ -25,8 +25,9 @@ struct InputReport {
 // Receives records of one file, which `file_index` identifies in InputFiles::files.
 using BlockConsumer = std::function<void(Block& block, size_t file_index)>;
 
-// Lists `options.paths`, and completes the options that depend on the whole list.
-InputFiles list_input(InputOptions& options, bool allows_empty_input = false);
+// Lists `options.paths` unless `files` are given, and completes the options that depend on the whole list.
+InputFiles list_input(InputOptions& options, bool allows_empty_input = false,
+                      const std::optional<std::vector<InputFile>>& files = std::nullopt);
 
 // Reads files of any supported format as records of one schema, in parallel and in bounded memory. Bad input throws
 // kInvalidInput naming the file and, for a bad row, its line, column and value.
