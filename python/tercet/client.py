@@ -172,6 +172,12 @@ class Client:
         body = json.dumps(job, default=_convert_numpy_value).encode()
         return cast(JobReport, self._connection.post_document("/v1/query", body))
 
+    def add_column(self, dataset: str, column: str, *, type: str, default: object) -> dict[str, Any]:
+        """Append a column of `type`, such as "u32". Earlier records and files without the field get `default`."""
+        text = default.hex() if isinstance(default, bytes) else str(default)
+        flags = [f"--default={text}"] if text else ["--default", ""]
+        return self._run_command(["dataset", "add-column", *flags], [dataset, column], {"type": type})
+
     def run_batch(
         self,
         manifest: Document,

@@ -21,6 +21,9 @@ struct DatasetArguments {
   std::string batch_id;
   std::string time;
   std::string where;
+  std::string column;
+  std::string type;
+  std::string default_value;
   bool is_future_allowed = false;
   bool is_emptying_allowed = false;
   bool is_net = false;
@@ -141,6 +144,16 @@ void delete_records(CommandContext& context, const DatasetArguments& arguments) 
   run_operation(context, arguments.name, "delete", body);
 }
 
+void add_column(CommandContext& context, const DatasetArguments& arguments) {
+  const Json body = {{"column", arguments.column}, {"type", arguments.type}, {"default", arguments.default_value}};
+  check_input(!has_invalid_utf8(body), "the column's name or --default is not valid UTF-8");
+  const uint64_t sequence = wait_for_operation(context, arguments.name, "add-column", body).at("sequence");
+  context.print_result({{"sequence", sequence}},
+                       escape_control_characters(format_text("{} has the column {} at sequence {}", arguments.name,
+                                                             arguments.column, sequence)) +
+                           '\n');
+}
+
 void drop_dataset(CommandContext& context, const DatasetArguments& arguments) {
   run_operation(context, arguments.name, "drop", Json::object());
 }
@@ -203,6 +216,13 @@ void add_dataset_commands(CLI::App& app, CommandContext& context) {
   expire->add_flag("--allow-empty", arguments->is_emptying_allowed, "Accept a time that removes every record");
   add_command("delete", "Remove the records and retractions that match a filter", delete_records)
       ->add_option("--where", arguments->where, "The filter, as in a job")
+      ->required();
+  CLI::App* addition = add_command("add-column", "Append a column, without rewriting the records", add_column);
+  addition->add_option("column", arguments->column, "The column's name")->required();
+  addition->add_option("--type", arguments->type, "Its type, such as u32, ip or string(16)")->required();
+  addition
+      ->add_option("--default", arguments->default_value,
+                   "Its value in earlier records, and in files without the field")
       ->required();
   add_command("compact", "Merge small segments now", compact_dataset)
       ->add_flag("--net", arguments->is_net,

@@ -139,6 +139,7 @@ class SharedScan {
               .counters = environment.counters,
               .read_ahead_budget = &environment.read_buffer_budget,
               .cacheable_bytes = static_cast<int64_t>(kCacheableMemoryShare * read_available_memory_bytes()),
+              .default_words = schema.list_default_words(),
               .probes = list_probes(schema, batch_filter_, filters_, filters)},
         deferral_(!plan_.probes.empty()) {
     uint64_t cache_bytes = 0;
@@ -271,7 +272,8 @@ bool is_segment_intact(const ScanSegment& segment) {
 }
 
 size_t get_scan_driver_thread_bytes(const Schema& schema, std::span<const std::string> filters) {
-  return SegmentReader::get_memory_bytes(schema.get_word_count()) + FilterSet::get_memory_bytes(schema, filters);
+  return SegmentReader::get_memory_bytes(schema.get_word_count(), schema.list_default_words().size()) +
+         FilterSet::get_memory_bytes(schema, filters);
 }
 
 ScanOutcome run_scan(std::span<const ScanTask> tasks, const ScanEnvironment& environment) {

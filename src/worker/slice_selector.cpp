@@ -30,7 +30,10 @@ bool do_intervals_contain(std::span<const WordBounds> intervals, WordBounds time
 }  // namespace
 
 SliceSelector::SliceSelector(const Schema& schema, RecordExtent extent)
-    : word_count_(schema.get_word_count()), time_word_(find_time_word(schema)), extent_(std::move(extent)) {}
+    : word_count_(schema.get_word_count()),
+      default_words_(schema.list_default_words()),
+      time_word_(find_time_word(schema)),
+      extent_(std::move(extent)) {}
 
 std::optional<ScanSegment> SliceSelector::add_segment(const LocalSegment& segment) {
   SelectedSegment selected{{segment.info, segment.path}, time_word_ ? segment.time_bounds : kEpochBounds};
@@ -123,7 +126,8 @@ void SliceSelector::count_records(MemoryBudget& budget, std::span<const Word> bo
           [&] { return next_segment == divided_segments.end() ? std::nullopt : std::optional(*next_segment++); },
       .select_words = [&](BlockView& bounds,
                           std::span<uint8_t> is_needed) { is_needed[time_word] = can_select_rows(bounds) ? 1 : 0; },
-      .counters = counters};
+      .counters = counters,
+      .default_words = default_words_};
   SegmentReader reader(budget, word_count_, plan);
   std::vector<uint16_t> all_rows(kMaxBlockRowCount);
   std::ranges::iota(all_rows, 0);

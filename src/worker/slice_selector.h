@@ -35,6 +35,7 @@ class SliceSelector final : public RowRestriction {
   WordBounds get_block_times(const BlockView& block) const;
 
   const size_t word_count_;
+  const std::vector<Word> default_words_;
   const std::optional<uint32_t> time_word_;
   const RecordExtent extent_;
   mutable std::mutex mutex_;  // Guards the map, but not its elements, which never change.

@@ -5,12 +5,14 @@
 #include "catalog/digest_name.h"
 #include "cli/files/ingest_digests.h"
 #include "record/checksum.h"
+#include "record/earlier_schema_view.h"
 
 namespace tercet {
 namespace {
 
 // Compares the first record, and the other sampled ones among the first `record_count`.
-bool have_equal_samples(const FileRecords& records, const FileVersion& version, uint64_t record_count) {
+bool have_equal_samples(const TrackedFile& file, const FileVersion& version, uint64_t record_count) {
+  const FileRecords& records = file.get_records(version.added_column_count);
   if (records.first_checksum != version.first_record_checksum) return false;
   for (uint64_t index = 1; const auto [left, right] : std::views::zip(records.samples, version.record_samples)) {
     if (index < record_count && left != right) return false;
@@ -40,10 +42,14 @@ bool is_same_or_renamed_file(const TrackedFile& file, const Path& stored_path) {
 
 // Reads the records that `file` had, and any that were appended since.
 void read_blocks_in_order(const TrackedFile& file, const InputOptions& options,
-                          const std::function<void(Block&)>& consume_block) {
+                          const std::function<void(BlockView&)>& consume_block) {
   InputReader reader(options, InputFiles{.files = {file.input}});
-  const InputReport report = reader.read_blocks(1, [&](Block& block, size_t /*file_index*/) { consume_block(block); });
-  if (report.record_count < file.records.count || report.end_records[0].first_checksum != file.records.first_checksum)
+  const InputReport report = reader.read_blocks(1, [&](Block& block, size_t /*file_index*/) {
+    EarlierSchemaView view(block, file.records.word_count);
+    consume_block(view);
+  });
+  if (report.record_count < file.records.count ||
+      report.end_records[file.records.added_column_count][0].first_checksum != file.records.first_checksum)
     throw_error(ErrorCode::kConflict, "{} was replaced while it was read, so nothing is stored; repeat the ingest",
                 file.input.path);
 }
@@ -55,8 +61,8 @@ void compute_prefix_checksums(const TrackedFile& file, const InputOptions& optio
   uint64_t record_count = 0;
   uint64_t checksum = 0;
   auto next_prefix = checksums.upper_bound(0);
-  read_blocks_in_order(file, options, [&](Block& block) {
-    for (const uint64_t record_checksum : list_ingest_checksums(block, block.get_word_count())) {
+  read_blocks_in_order(file, options, [&](BlockView& block) {
+    for (const uint64_t record_checksum : list_ingest_checksums(block, file.records.word_count)) {
       checksum += record_checksum;
       ++record_count;
       if (next_prefix != checksums.end() && next_prefix->first == record_count) (next_prefix++)->second = checksum;
@@ -81,16 +87,21 @@ std::string describe_ingests(const FileVersion& version) {
 
 bool may_start_with(const TrackedFile& file, const FileVersion& version) {
   return version.record_count <= file.records.count &&
-         have_equal_samples(file.records, version, version.record_count - (version.is_last_record_complete ? 0 : 1));
+         have_equal_samples(file, version, version.record_count - (version.is_last_record_complete ? 0 : 1));
 }
 
 bool may_be_start_of(const TrackedFile& file, const FileVersion& longer_version) {
   return file.records.count < longer_version.record_count &&
-         have_equal_samples(file.records, longer_version, file.get_complete_record_count());
+         have_equal_samples(file, longer_version, file.get_complete_record_count());
 }
 
 std::optional<RegistryMatch> find_stored_prefix(const TrackedFile& file, std::vector<RegistryMatch> predecessors,
                                                 const InputOptions& options) {
+  const auto earlier = std::ranges::stable_partition(predecessors, [&](const RegistryMatch& match) {
+    return match.version.value().added_column_count == file.records.added_column_count;
+  });
+  std::vector<RegistryMatch> earlier_predecessors(std::from_range, earlier);
+  predecessors.erase(earlier.begin(), earlier.end());
   std::ranges::stable_sort(predecessors, std::greater(),
                            [](const RegistryMatch& match) { return match.version.value().record_count; });
   PrefixChecksums checksums;
@@ -110,7 +121,9 @@ std::optional<RegistryMatch> find_stored_prefix(const TrackedFile& file, std::ve
                       may_start_with(file, version) &&
                           checksums.at(version.record_count - 1) + version.last_record_checksum == version.checksum);
   }
-  return std::nullopt;
+  if (earlier_predecessors.empty()) return std::nullopt;
+  return find_stored_prefix(file.make_view(file.records.added_column_count - 1), std::move(earlier_predecessors),
+                            options);
 }
 
 std::optional<RegistryMatch> find_untracked_prefix(const TrackedFile& file, const UntrackedFiles& untracked_files,
@@ -121,8 +134,8 @@ std::optional<RegistryMatch> find_untracked_prefix(const TrackedFile& file, cons
   FileRecords prefix;
   const UntrackedFile* longest_file = nullptr;
   uint64_t stored_checksum = 0;
-  read_blocks_in_order(file, options, [&](Block& block) {
-    const size_t word_count = block.get_word_count();
+  read_blocks_in_order(file, options, [&](BlockView& block) {
+    const size_t word_count = file.records.word_count;
     for (const auto [multiset_checksum, checksum] :
          std::views::zip(list_multiset_checksums(block, word_count), list_ingest_checksums(block, word_count))) {
       if (++prefix.count >= file.records.count) return;
@@ -140,7 +153,8 @@ std::optional<RegistryMatch> find_untracked_prefix(const TrackedFile& file, cons
     }
   });
   if (longest_file == nullptr) return std::nullopt;
-  const FileVersion version{.record_count = longest_file->digest.record_count,
+  const FileVersion version{.added_column_count = file.records.added_column_count,
+                            .record_count = longest_file->digest.record_count,
                             .checksum = stored_checksum,
                             .ingest_id = longest_file->ingest_id};
   const DigestName name = parse_digest_name(longest_file->digest.name);
@@ -159,9 +173,11 @@ void check_file_not_edited(TrackedFile file, const FileVersion& version, const I
                            size_t thread_count) {
   std::vector<uint64_t> stored_checksums = version.scattered_checksums;
   stored_checksums.append_range(std::array{version.first_record_checksum, version.last_record_checksum});
+  const size_t word_count = file.get_records(version.added_column_count).word_count;
   std::atomic<bool> has_stored_record = false;
   DigestingReader(options, {&file, 1}).read_new_records(thread_count, [&](Block& block) {
-    const std::vector<uint64_t> checksums = list_ingest_checksums(block, block.get_word_count());
+    EarlierSchemaView view(block, word_count);
+    const std::vector<uint64_t> checksums = list_ingest_checksums(view, word_count);
     if (std::ranges::find_first_of(checksums, stored_checksums) != checksums.end()) has_stored_record = true;
     return BlockChecksums();
   });

@@ -11,6 +11,7 @@
 #include "cli/files/stored_devices.h"
 #include "cli/sort_key_option.h"
 #include "cli/terminal.h"
+#include "record/earlier_schema_view.h"
 #include "record/value.h"
 #include "storage/sort_key.h"
 
@@ -58,8 +59,8 @@ void check_dataset_schema(const IngestArguments& arguments, std::optional<Schema
   for (const size_t index : kept_indexes) {
     if (!expected->find_column(names[index])) expected->columns.push_back(schema.columns[index]);
   }
-  check_input(*expected == schema, "--schema {} does not match the schema of dataset \"{}\": {}", arguments.schema_name,
-              arguments.dataset, describe_columns(schema));
+  check_input(is_earlier_schema(*expected, schema), "--schema {} does not match the schema of dataset \"{}\": {}",
+              arguments.schema_name, arguments.dataset, describe_columns(schema));
 }
 
 InputOptions resolve_input_options(const IngestArguments& arguments, CommandContext& context) {

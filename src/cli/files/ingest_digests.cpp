@@ -10,6 +10,7 @@
 #include "catalog/digest_name.h"
 #include "cli/terminal.h"
 #include "record/checksum.h"
+#include "record/earlier_schema_view.h"
 
 namespace tercet {
 namespace {
@@ -28,6 +29,30 @@ void add_records(FileRecords& records, size_t count, BlockChecksums checksums) {
   std::atomic_ref(records.count) += count;
   std::atomic_ref(records.multiset_checksum) += checksums.multiset_checksum;
   std::atomic_ref(records.checksum) += checksums.ingest_checksum;
+}
+
+// `checksums` are those of all columns.
+void add_block(TrackedFile& file, Block& block, BlockChecksums checksums) {
+  add_records(file.records, block.get_row_count(), checksums);
+  for (FileRecords& records : file.earlier_records) {
+    EarlierSchemaView view(block, records.word_count);
+    add_records(records, block.get_row_count(), compute_block_checksums(view, records.word_count));
+  }
+}
+
+void clear_records(TrackedFile& file, std::span<const size_t> word_counts) {
+  file.earlier_records.clear();
+  for (uint32_t count = 0; count < word_counts.size(); ++count) {
+    file.records = {.added_column_count = count, .word_count = word_counts[count]};
+    if (count + 1 < word_counts.size()) file.earlier_records.push_back(file.records);
+  }
+}
+
+void set_end_records(FileRecords& records, const InputReport& report, size_t file_index) {
+  const EndRecords& ends = report.end_records[records.added_column_count][file_index];
+  records.first_checksum = ends.first_checksum;
+  records.last_checksum = ends.last_checksum;
+  records.samples = ends.samples;
 }
 
 std::string read_unterminated_text(const TrackedFile& file) {
@@ -85,8 +110,9 @@ size_t DigestingReader::choose_open_segment_bytes() const {
 std::optional<InputReport> DigestingReader::read_new_records(
     size_t thread_count, const std::function<BlockChecksums(Block&)>& consume_block) {
   if (get_schema().get_word_count() > kMaxNarrowWordCount) thread_count = std::min(thread_count, kMaxWideThreadCount);
+  const std::vector<size_t> word_counts = list_schema_word_counts(get_schema());
   for (TrackedFile& file : files_) {
-    file.records = {};
+    clear_records(file, word_counts);
     if (file.stored_record_count > 0) thread_count = 1;  // One thread keeps the records in input order.
   }
   bool has_changed_prefix = false;
@@ -94,9 +120,9 @@ std::optional<InputReport> DigestingReader::read_new_records(
     const size_t row_count = block.get_row_count();
     const size_t stored_count = std::min<uint64_t>(row_count, file.stored_record_count - file.records.count);
     block.set_row_count(stored_count);
-    add_records(file.records, stored_count, compute_checksums(block));
-    has_changed_prefix |=
-        file.records.count == file.stored_record_count && file.records.checksum != file.stored_checksum;
+    add_block(file, block, compute_checksums(block));
+    has_changed_prefix |= file.records.count == file.stored_record_count &&
+                          file.get_records(file.stored_added_column_count).checksum != file.stored_checksum;
     for (size_t word = 0; word < block.get_word_count(); ++word) {
       Word* words = block.get_mutable_words(word);
       std::copy(words + stored_count, words + row_count, words);
@@ -110,7 +136,7 @@ std::optional<InputReport> DigestingReader::read_new_records(
   InputReport report = read_blocks(thread_count, [&](Block& block, size_t file_index) {
     TrackedFile& file = files_[file_index];
     if (std::atomic_ref(file.records.count) < file.stored_record_count) remove_stored_rows(file, block);
-    add_records(file.records, block.get_row_count(), consume_block(block));
+    add_block(file, block, consume_block(block));
     const uint64_t total_count = record_count += block.get_row_count();
     const auto fraction = get_progress();
     progress_line.show_text(format_text("ingest: {}{} records, {:.1f}M/s",
@@ -121,10 +147,9 @@ std::optional<InputReport> DigestingReader::read_new_records(
     merge_lowest_checksums(file.scattered_checksums, checksums);
   });
   report.record_count = record_count;
-  for (const auto& [file, ends] : std::views::zip(files_, report.end_records)) {
-    file.records.first_checksum = ends.first_checksum;
-    file.records.last_checksum = ends.last_checksum;
-    file.records.samples = ends.samples;
+  for (const auto& [index, file] : std::views::enumerate(files_)) {
+    set_end_records(file.records, report, index);
+    for (FileRecords& records : file.earlier_records) set_end_records(records, report, index);
     file.is_size_exact = file.status && !file.has_changed();
     file.unterminated_text = read_unterminated_text(file);
     has_changed_prefix |= file.records.count < file.stored_record_count;

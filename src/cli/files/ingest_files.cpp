@@ -16,6 +16,20 @@ constexpr size_t kMaxAttemptCount = 100;
 constexpr size_t kMaxReportedExporterCount = 4096;
 constexpr size_t kMaxReportedExporterSize = 64;
 
+std::vector<EarlierChecksums> list_earlier_checksums(std::span<const TrackedFile> files) {
+  std::vector<EarlierChecksums> earlier_checksums(files.front().earlier_records.size());
+  for (const auto& [added_column_count, checksums] : std::views::enumerate(earlier_checksums)) {
+    std::vector<TrackedFile> views;
+    for (const TrackedFile& file : files) {
+      const FileRecords& records = views.emplace_back(file.make_view(added_column_count)).records;
+      checksums.input_checksum += records.checksum;
+      checksums.legacy_input_checksum += records.multiset_checksum;
+    }
+    checksums.files = list_digests(views);
+  }
+  return earlier_checksums;
+}
+
 // Stores one selection of files.
 class IngestAttempt {
  public:
@@ -98,6 +112,7 @@ class IngestAttempt {
         std::ranges::max(selection_.files | std::views::transform([](const TrackedFile& file) {
                            return file.status ? file.status->modification_time : INT64_MAX;
                          }));
+    conditions.earlier_checksums = list_earlier_checksums(selection_.files);
     const auto commit_batch = [&](const RegistryView& registry) {
       conditions.guard = make_guard(registry);
       return session.commit_batch(describe_provenance(registry), conditions);
@@ -113,6 +128,13 @@ class IngestAttempt {
         check_files_not_grown(selection_.files, registry, selection_.options, request_.thread_count);
       }
       if (const auto receipt = commit_batch(registry)) return receipt;
+      const std::optional<DatasetDefaults> defaults = find_dataset_defaults(cluster_, request_.dataset);
+      if (!defaults || defaults->schema.default_values.size() == conditions.earlier_checksums.size()) continue;
+      if (std::ranges::all_of(selection_.files, [](const TrackedFile& file) { return file.status.has_value(); }))
+        return std::nullopt;
+      throw_error(ErrorCode::kConflict,
+                  "dataset \"{}\" gained a column during this ingest, so nothing is stored; repeat it",
+                  request_.dataset);
     }
   }
 

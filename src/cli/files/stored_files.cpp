@@ -10,13 +10,17 @@
 namespace tercet {
 namespace {
 
-void fetch_versions(std::span<const TrackedFile> files, RegistryView& registry) {
+std::vector<TrackedFile> list_earlier_views(std::span<const TrackedFile> files) {
+  return files | std::views::transform(&TrackedFile::list_earlier_views) | std::views::join |
+         std::ranges::to<std::vector>();
+}
+
+void fetch_view_versions(std::span<const TrackedFile> files, RegistryView& registry) {
   std::vector<RegistryKey> keys = {make_text_sizes_key()};
   for (const TrackedFile& file : files) {
     if (file.status) keys.push_back(file.make_path_key());
     if (file.status && file.records.count > 0) keys.push_back(file.make_first_record_key());
   }
-  evaluate_failpoint("ingest.before_version_lookup");
   registry.fetch_entries(keys);
   keys.clear();
   for (const TrackedFile& file : files) {
@@ -25,8 +29,13 @@ void fetch_versions(std::span<const TrackedFile> files, RegistryView& registry) 
   registry.fetch_entries(keys);
 }
 
-// Returns whether a longer file may be a second one, rather than what `version` has grown into.
-bool is_unchanged_at_own_path(const FileVersion& version) {
+void fetch_versions(std::span<const TrackedFile> files, RegistryView& registry) {
+  evaluate_failpoint("ingest.before_version_lookup");
+  fetch_view_versions(files, registry);
+  if (const auto views = list_earlier_views(files); !views.empty()) fetch_view_versions(views, registry);
+}
+
+be a second one, rather than what `version` has grown into.bool is_unchanged_at_own_path(const FileVersion& version) {
   const std::optional<FileStatus> status = read_file_status(version.path);
   return status && status->hash == version.status_hash && !version.is_appended;
 }
@@ -35,14 +44,26 @@ bool is_unchanged_at_own_path(const FileVersion& version) {
 std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const RegistryView& registry) {
   std::vector<RegistryMatch> matches;
   if (!file.input.table_directory.empty()) return matches;  // Such a file is immutable.
-  std::vector<RegistryKey> keys = {file.make_path_key(), file.make_first_record_key()};
-  if (registry.find_entry(keys.back()) != nullptr) keys.append_range(file.list_sample_keys());
-  for (const RegistryKey& key : keys) {
-    if (const RegistryMatch* match = registry.find_entry(key)) matches.push_back(*match);
-  }
-  const RegistryMatch* stored_match = registry.find_stored_entry(keys[1]);
-  if (stored_match != nullptr && stored_match != registry.find_entry(keys[1])) matches.push_back(*stored_match);
+  const auto add_matches = [&](const RegistryKey& key) {
+    const RegistryMatch* match = registry.find_entry(key);
+    // A version has a later schema only if this ingest's is outdated, which the leader notices.
+    if (match == nullptr || match->version.value().added_column_count > file.records.added_column_count) return false;
+    matches.push_back(*match);
+    const RegistryMatch* stored_match = registry.find_stored_entry(key);
+    if (stored_match != nullptr && stored_match != match) matches.push_back(*stored_match);
+    return true;
+  };
+  const auto add_similar_files = [&](const TrackedFile& view) {
+    if (add_matches(view.make_first_record_key())) std::ranges::for_each(view.list_sample_keys(), add_matches);
+  };
+  add_matches(file.make_path_key());
+  add_similar_files(file);
+  std::ranges::for_each(file.list_earlier_views(), add_similar_files);
   return matches;
+}
+
+bool has_same_records(const TrackedFile& file, const FileVersion& version) {
+  return version.checksum == file.get_records(version.added_column_count).checksum;
 }
 
 bool may_have_live_records(const RegistryMatch* match) {
@@ -65,7 +86,7 @@ void check_first_rows_are_new(std::span<const TrackedFile* const> files, Registr
     for (const auto& [key, file] : files_by_key) {
       const RegistryMatch* match = registry.find_entry(key);
       if (may_have_live_records(match) && match->version->sample_hash != file->sample_hash &&
-          match->version->first_record_checksum != file->records.first_checksum)
+          match->version->first_record_checksum != file->get_records(match->version->added_column_count).first_checksum)
         refuse_changed_record(*file, *match->version, 1);
     }
   }
@@ -75,9 +96,14 @@ void check_first_rows_are_new(std::span<const TrackedFile* const> files, Registr
 std::optional<RegistryMatch> check_unmatched_file(const TrackedFile& file, RegistryView& registry, bool includes_undone,
                                                   const InputOptions& options, size_t thread_count) {
   const RegistryMatch* match = registry.find_entry(file.make_path_key());
-  if (may_have_live_records(match) && match->version->checksum != file.records.checksum)
+  if (may_have_live_records(match) && !has_same_records(file, *match->version))
     check_file_not_edited(file, *match->version, options, thread_count);
-  return find_untracked_prefix(file, registry.fetch_untracked_files(), includes_undone, options);
+  const UntrackedFiles& untracked_files = registry.fetch_untracked_files();
+  for (size_t count = 0; !untracked_files.empty() && count <= file.records.added_column_count; ++count) {
+    if (auto prefix = find_untracked_prefix(file.make_view(count), untracked_files, includes_undone, options))
+      return prefix;
+  }
+  return std::nullopt;
 }
 
 [[noreturn]] void refuse_partial_copy(const TrackedFile& file, const std::string& longer_name) {
@@ -114,8 +140,12 @@ void check_not_partial_copy(const TrackedFile& file, const RegistryView& registr
     if (!unchanged_files.contains(version.status_hash))
       refuse_partial_copy(file, "a file of " + describe_ingests(version));
     TrackedFile stored_file = unchanged_files.at(version.status_hash);
-    stored_file.records = {.count = version.record_count, .first_checksum = version.first_record_checksum};
-    check_not_prefixes(std::array{&file}, stored_file, options);
+    const TrackedFile view = file.make_view(version.added_column_count);
+    stored_file.records = {.added_column_count = version.added_column_count,
+                           .word_count = view.records.word_count,
+                           .count = version.record_count,
+                           .first_checksum = version.first_record_checksum};
+    check_not_prefixes(std::array{&view}, stored_file, options);
   }
 }
 
@@ -139,6 +169,7 @@ void find_stored_records(std::span<TrackedFile> files, RegistryView& registry, c
       refuse_longer_file(*file, *prefix->version, prefix->version->path);
     file->stored_record_count = prefix->version->record_count;
     file->stored_checksum = prefix->version->checksum;
+    file->stored_added_column_count = prefix->version->added_column_count;
     const FileVersion version = file->make_version("");
     for (const RegistryKey& key : {file->make_first_record_key(), make_sample_key(version)})
       registry.assume_entry({key, version});
@@ -181,6 +212,23 @@ std::map<RegistryKey, std::string> find_untracked_ingests(std::span<const Tracke
     ingest_ids[file.make_content_key()] = stored_file.ingest_id;
   }
   return ingest_ids;
+}
+
+void fetch_content_entries(std::span<const TrackedFile> files, RegistryView& registry) {
+  registry.fetch_entries(files | std::views::transform(&TrackedFile::make_content_key) |
+                         std::ranges::to<std::vector>());
+}
+
+// Replaces each of `files` that was stored before a column was added by its view of that time.
+void select_stored_views(std::span<TrackedFile> files, RegistryView& registry) {
+  const std::vector<TrackedFile> views = list_earlier_views(files);
+  fetch_content_entries(views, registry);
+  const auto untracked_ingest_ids = find_untracked_ingests(views, registry);
+  for (TrackedFile& file : files) {
+    for (const TrackedFile& view : file.list_earlier_views()) {
+      if (is_content_stored(view, registry) || untracked_ingest_ids.contains(view.make_content_key())) file = view;
+    }
+  }
 }
 
 // Requires that the registry would know it if records of `file` were stored from another file.
@@ -239,9 +287,9 @@ std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, 
   evaluate_failpoint("ingest.before_first_read");
   DigestingReader reader(options, files);
   reader.read_new_records(thread_count, [&](Block& block) { return reader.compute_checksums(block); });
-  registry.fetch_entries(files | std::views::transform(&TrackedFile::make_content_key) |
-                         std::ranges::to<std::vector>());
+  fetch_content_entries(files, registry);
   fetch_versions(files, registry);
+  select_stored_views(files, registry);
   const std::map<RegistryKey, std::string> untracked_ingest_ids = find_untracked_ingests(files, registry);
   // This precedes the entries that the loop assumes.
   std::vector<bool> are_stored;
@@ -295,7 +343,7 @@ void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& reg
       const FileVersion& version = match.version.value();
       if (version.record_count == 1 && is_unchanged_at_own_path(version)) return true;  // Two files can start alike.
       const bool has_same_length = version.record_count == file.records.count && version.size == file.status->size;
-      return !version.is_appended && (match.is_undone || has_same_length || version.checksum == file.records.checksum);
+      return !version.is_appended && (match.is_undone || has_same_length || has_same_records(file, version));
     });
     std::optional<RegistryMatch> prefix = find_stored_prefix(file, std::move(predecessors), options);
     if (!prefix) prefix = check_unmatched_file(file, registry, /*includes_undone=*/false, options, thread_count);
@@ -319,7 +367,8 @@ void mark_grown_files(std::span<TrackedFile> files, RegistryView& registry) {
   for (TrackedFile& file : files) {
     file.may_have_grown = std::ranges::any_of(list_predecessors(file, registry), [&](const RegistryMatch& match) {
       const FileVersion& version = match.version.value();
-      return version.first_record_checksum == file.records.first_checksum && !is_unchanged_at_own_path(version) &&
+      return version.first_record_checksum == file.get_records(version.added_column_count).first_checksum &&
+             !is_unchanged_at_own_path(version) &&
              (version.is_appended || (!match.is_undone && version.record_count < file.records.count));
     });
   }

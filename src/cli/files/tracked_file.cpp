@@ -125,8 +125,23 @@ std::string TrackedFile::read_leading_text() const {
                          ->peek_bytes(kMaxTextBytes));
 }
 
+TrackedFile TrackedFile::make_view(size_t added_column_count) const {
+  TrackedFile view = *this;
+  view.records = get_records(added_column_count);
+  view.earlier_records.resize(view.records.added_column_count);
+  return view;
+}
+
+std::vector<TrackedFile> TrackedFile::list_earlier_views() const {
+  std::vector<TrackedFile> views;
+  views.reserve(earlier_records.size());
+  for (size_t count = 0; count < earlier_records.size(); ++count) views.push_back(make_view(count));
+  return views;
+}
+
 FileVersion TrackedFile::make_version(const std::string& ingest_id) const {
-  return {.record_count = records.count,
+  return {.added_column_count = records.added_column_count,
+          .record_count = records.count,
           .checksum = records.checksum,
           .first_record_checksum = records.first_checksum,
           .last_record_checksum = records.last_checksum,

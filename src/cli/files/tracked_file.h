@@ -10,6 +10,9 @@ inline constexpr uint64_t kFileSampleBytes = 64 * kKiB;
 
 // The count and checksums of a file's records.
 struct FileRecords {
+  // Of the schema that the checksums cover.
+  uint32_t added_column_count = 0;
+  size_t word_count = 0;
   uint64_t count = 0;
   uint64_t multiset_checksum = 0;
   uint64_t checksum = 0;  // This one and the next two are of compute_ingest_checksum.
@@ -53,6 +56,13 @@ struct TrackedFile {
   // Returns the first decompressed bytes.
   std::string read_leading_text() const;
 
+  // An ingest's checksums cover the columns of its time. A *view* is the file with the `records` of such a schema.
+  const FileRecords& get_records(size_t added_column_count) const {
+    return added_column_count < earlier_records.size() ? earlier_records[added_column_count] : records;
+  }
+  TrackedFile make_view(size_t added_column_count) const;
+  std::vector<TrackedFile> list_earlier_views() const;
+
   FileVersion make_version(const std::string& ingest_id) const;
   // Returns the entries that say that `records` are stored. That of the first record is the last.
   std::vector<RegistryEntry> make_entries(const std::string& ingest_id) const;
@@ -72,6 +82,7 @@ struct TrackedFile {
   uint64_t sample_hash = 0;
   bool has_terminator = false;
   FileRecords records;
+  std::vector<FileRecords> earlier_records;   // By `added_column_count`.
   std::string unterminated_text;              // The leading text, if the file has one record, which may be incomplete.
   std::vector<uint64_t> scattered_checksums;  // Ascending; see FileVersion.
   bool is_size_exact = false;                 // `status` still held after `records` were read.
@@ -79,6 +90,7 @@ struct TrackedFile {
   // Of the first records, which earlier ingests have stored.
   uint64_t stored_record_count = 0;
   uint64_t stored_checksum = 0;
+  uint32_t stored_added_column_count = 0;
   bool may_have_grown = false;  // All records are stored now, although an earlier ingest may have the first ones.
 };
 

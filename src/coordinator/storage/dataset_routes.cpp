@@ -77,6 +77,11 @@ Json summarize_dataset(const std::string& name, const Dataset& dataset) {
 Json describe_dataset(const std::string& name, const Dataset& dataset) {
   Json description = summarize_dataset(name, dataset);
   description["schema"] = format_schema(dataset.schema);
+  Json& defaults = description["column_defaults"] = Json::object();
+  for (const auto& [index, column] : std::views::enumerate(dataset.schema.columns)) {
+    if (const auto* value = dataset.schema.find_default_value(index))
+      defaults[column.name] = format_json_value(column.type, *value);
+  }
   description["batch_count"] = dataset.ingests.ingest_count - dataset.ingests.forgotten_count;
   Json& ingests = description["batches"] = Json::array();
   for (const IngestRecord& ingest : dataset.ingests.recent_ingests | std::views::reverse) {
@@ -199,6 +204,14 @@ void add_dataset_operations(HttpServer& server, CatalogService& catalog, Operati
   });
   add_operation("delete", {"where"}, [&](const OperationScope& scope, const Json& body) {
     return operations.delete_records(scope, get_field(body, "where", Json::value_t::string));
+  });
+  add_operation("add-column", {"column", "type", "default"}, [&](const OperationScope& scope, const Json& body) {
+    const ColumnType type = parse_column_type(get_field(body, "type", Json::value_t::string).get<std::string>());
+    std::vector<Word> default_value(type.get_word_count());
+    check_input(body.contains("default"), "the body needs the field \"default\"");
+    parse_json_value(type, body.at("default"), default_value);
+    return operations.add_column(
+        scope, {scope.dataset, {get_field(body, "column", Json::value_t::string), type}, default_value});
   });
   add_operation("compact", {"net"}, [&](const OperationScope& scope, const Json& body) {
     return get_flag(body, "net") ? operations.net_records(scope) : operations.compact_groups(scope);

@@ -96,18 +96,22 @@ void check_exporter_names(const Dataset& dataset, const IngestProvenance& proven
 }
 
 void check_repeat(const CommitUploadRequest& request, const IngestRecord& ingest) {
+  bool has_same_checksum = ingest.input_checksum == request.input_checksum;
+  bool has_same_legacy_checksum = ingest.input_checksum == request.legacy_input_checksum;
+  for (const EarlierChecksums& earlier : request.conditions.earlier_checksums) {
+    has_same_checksum |= ingest.input_checksum == earlier.input_checksum;
+    has_same_legacy_checksum |= ingest.input_checksum == earlier.legacy_input_checksum;
+  }
   check_input(
-      ingest.input_record_count == request.input_record_count &&
-          (ingest.input_checksum == request.input_checksum || ingest.input_checksum == request.legacy_input_checksum),
+      ingest.input_record_count == request.input_record_count && (has_same_checksum || has_same_legacy_checksum),
       "batch ID \"{}\" was already used for other records: {} with checksum {:016x}, not {} with {:016x}{}", ingest.id,
       ingest.input_record_count, ingest.input_checksum, request.input_record_count, request.input_checksum,
       ingest.is_undone ? "; that batch was undone, but its ID stays reserved, so use another" : "");
   // The older checksum can collide, so it confirms only files that have not been modified since the ingest.
-  check_input(
-      ingest.input_checksum == request.input_checksum || request.conditions.modification_time <= ingest.commit_time,
-      "cannot verify that the input repeats batch \"{}\", which is older than the input and kept only a weaker "
-      "checksum, so nothing is stored; if the input has other records, use another batch ID",
-      ingest.id);
+  check_input(has_same_checksum || request.conditions.modification_time <= ingest.commit_time,
+              "cannot verify that the input repeats batch \"{}\", which is older than the input and kept only a weaker "
+              "checksum, so nothing is stored; if the input has other records, use another batch ID",
+              ingest.id);
   check_input(ingest.upload == request.upload || !ingest.is_undone,
               "batch \"{}\" was undone; use another batch ID to ingest its records again", ingest.id);
 }

@@ -5,6 +5,7 @@
 #include "base/failpoint.h"
 #include "base/memory_cap.h"
 #include "coordinator/storage/ingest_rules.h"
+#include "record/earlier_schema_view.h"
 
 namespace tercet {
 namespace {
@@ -27,6 +28,14 @@ bool is_upload_lost(ReplicaMap& replicas, const UploadedGroup& uploaded) {
            const StorageWorker& worker = replicas.get_worker(receipt.worker);
            return worker.is_up || replicas.is_down_for(worker, kHolderTimeout);
          });
+}
+
+// An upload may commit with the schema that it started with, but its checksums match no ingest that has a later one.
+bool may_miss_repeat(const Dataset& dataset, const CommitUploadRequest& request) {
+  if (dataset.schema == request.ingest.schema) return false;
+  const std::vector<IngestRecord>& ingests = dataset.ingests.recent_ingests;
+  return !request.conditions.guard.keys.empty() || (!request.ingest.has_explicit_id && !ingests.empty() &&
+                                                    ingests.back().sequence > dataset.column_sequences.back());
 }
 
 void check_commit_memory(uint64_t memory_bytes, uint64_t file_count) {
@@ -77,7 +86,8 @@ DescribeDatasetRequest::Response IngestService::describe_dataset(const DescribeD
 
 const Dataset* IngestService::find_dataset(const OpenUploadRequest& ingest) const {
   const Dataset* dataset = catalog_.get_catalog().find_dataset(ingest.dataset);
-  if (dataset != nullptr && dataset->schema != ingest.schema) {
+  if (dataset == nullptr || dataset->schema == ingest.schema) return dataset;
+  if (!is_earlier_schema(ingest.schema, dataset->schema)) {
     throw_error(ErrorCode::kInvalidInput, "dataset \"{}\" has the schema {}, not {}", ingest.dataset,
                 format_json(format_schema(dataset->schema)), format_json(format_schema(ingest.schema)));
   }
@@ -137,12 +147,14 @@ OpenUploadRequest::Response IngestService::open_upload(const OpenUploadRequest& 
   if (entry && get_ingest_health(*dataset, get_ingest(*entry)) == IngestHealth::kStored) return {};
   services_.placement.check_capacity();
   const size_t worker_count = services_.replicas.get_worker_count();
+  const bool has_old_schema = dataset != nullptr && dataset->schema != request.schema;
   OpenUploadRequest::Response response{
       .lease_milliseconds = 1000 * catalog_.get_catalog().settings.upload_lease_seconds,
       .worker_count = static_cast<uint32_t>(worker_count),
       .copy_count = static_cast<uint32_t>(get_acknowledged_copy_count()),
       .watermark = get_ingest_watermark(dataset),
-      .sort_key_words = list_sort_key_words(request.schema, resolve_sort_key(dataset, request))};
+      .sort_key_words = has_old_schema ? std::vector<uint32_t>()
+                                       : list_sort_key_words(request.schema, resolve_sort_key(dataset, request))};
   response.upload = acquire_upload(lock);
   catalog_.check_serving();
   open_ingests_[response.upload] = {.dataset = request.dataset,
@@ -221,7 +233,11 @@ IngestService::CommitState IngestService::check_commit(IngestLookup& lookup, con
     if (!replaced_id.empty()) state.replaced_entry = lookup.find_ingest(replaced_id);
     if (state.entry) return;
     state.is_stale = lookup.is_guard_stale(request.conditions.guard);
-    if (refuses_duplicates) duplicate = lookup.find_repeated_file(request.provenance.files);
+    if (!refuses_duplicates) return;
+    duplicate = lookup.find_repeated_file(request.provenance.files);
+    for (const EarlierChecksums& earlier : request.conditions.earlier_checksums) {
+      if (!duplicate) duplicate = lookup.find_repeated_file(earlier.files);
+    }
   });
   const Dataset* dataset = find_dataset(request.ingest);
   if (!replaced_id.empty())
@@ -230,6 +246,7 @@ IngestService::CommitState IngestService::check_commit(IngestLookup& lookup, con
   if (state.entry) return state;
   if (duplicate) refuse_duplicate_file(*duplicate);
   if (dataset != nullptr) {
+    state.is_stale |= may_miss_repeat(*dataset, request);
     check_digests_complete(*dataset, request);
     check_exporter_names(*dataset, request.provenance);
   }

@@ -19,7 +19,7 @@ namespace {
 
 // Returns true if `schema` is `edge`, or the same columns with other types.
 bool is_edge_list(const Schema& schema) {
-  return std::ranges::equal(schema.columns, kDeviceNames[0].names, {}, &Column::name);
+  return std::ranges::equal(list_original_columns(schema), kDeviceNames[0].names, {}, &Column::name);
 }
 
 bool has_formula_guard(std::string_view text) {
@@ -51,6 +51,7 @@ class ColumnMapper final : public RecordMapper {
                     .first_word = schema.get_first_word(index),
                     .is_protocol = column.name == "protocol" && column.type.is_unsigned(),
                     .is_duration = column.name == "duration_ms" && column.type.kind == TypeKind::kU32};
+      if (const std::vector<Word>* default_value = schema.find_default_value(index)) source.constant = *default_value;
       if (const auto constant = options.constants.find(column.name); constant != options.constants.end()) {
         source.constant = parse_constant(column, constant->second, options);
         source.name = "constant " + constant->second;
@@ -62,6 +63,8 @@ class ColumnMapper final : public RecordMapper {
         source.is_counter =
             column.type.kind <= TypeKind::kF64 && (is_counter_name(column.name) || is_counter_name(source.name));
         table.has_label_in_first_field |= field_index == 0 && column.type.kind == TypeKind::kString;
+      } else if (!source.constant.empty()) {
+        source.name = "the default";
       } else {
         missing_names.push_back(column.name);
       }
@@ -80,7 +83,7 @@ class ColumnMapper final : public RecordMapper {
     select_sampling_rate(table, schema);
     select_sign(table, schema);
     table.is_any_row_a_record =
-        std::ranges::all_of(schema.columns,
+        std::ranges::all_of(list_original_columns(schema),
                             [](const Column& column) { return column.type.kind == TypeKind::kString; }) &&
         !sign_;
     note_unstored_fields(table, description);
@@ -123,7 +126,7 @@ class ColumnMapper final : public RecordMapper {
     ColumnType type;
     size_t first_word = 0;
     std::optional<size_t> field_index;
-    std::vector<Word> constant;
+    std::vector<Word> constant;  // With a field, the value of a row without that key, if it may lack it.
     std::string name;
     bool is_protocol = false;
     bool is_duration = false;  // The u32 column of `flow`.
@@ -137,7 +140,8 @@ class ColumnMapper final : public RecordMapper {
   };
 
   bool is_positional(const Table& table, const Schema& schema) const {
-    return !table.has_header && options_.has_header == false && table.stored_field_count - schema.columns.size() <= 1;
+    return !table.has_header && options_.has_header == false &&
+           table.stored_field_count - count_positional_fields(schema, options_) <= 1;
   }
 
   std::optional<size_t> select_column_field(Table& table, const Schema& schema, size_t column_index) const {
@@ -148,6 +152,14 @@ class ColumnMapper final : public RecordMapper {
     if (const auto index = table.find_field(name); index || !table.has_known_fields) {
       return index && belongs_to_other_column(table.field_names[*index], name, schema) ? std::nullopt
                                                                                        : table.select_field(name);
+    }
+    if (schema.find_default_value(column_index) != nullptr) {
+      check_input(table.has_header || options_.has_header != false || options_.field_names.contains("sign") ||
+                      table.stored_field_count <= count_positional_fields(schema, options_),
+                  "without a header, the field {1} may be the added column {0} or the sign; pass --map {0}={1}, --map "
+                  "sign={1} or --set {0}=VALUE",
+                  name, format_text("column{}", table.stored_field_count));
+      return table.select_field(name);
     }
     if (is_positional(table, schema)) return table.select_field(table.field_names[column_index]);
     if (table.has_field(name)) return table.select_field(name);  // A nested key.
@@ -233,6 +245,11 @@ class ColumnMapper final : public RecordMapper {
             words[row - begin] = *number;
             continue;
           }
+        }
+        if (text.data() == nullptr && !source.constant.empty()) {
+          for (size_t offset = 0; offset < source.constant.size(); ++offset)
+            words[offset * stride + row - begin] = source.constant[offset];
+          continue;
         }
         if (removes_guards && has_formula_guard(text)) text.remove_prefix(1);
         if (options_.has_inferred_types) parser.check_inferred_type(source.type, text);

@@ -53,8 +53,11 @@ class FlowBinder {
   FlowBinding bind_schema(const Schema& schema) && {
     binding_.description.format_name = format_text("{}, {}", format_.name, table_.format_name);
     for (const auto& [index, column] : std::views::enumerate(schema.columns)) {
-      binding_.description.column_sources.emplace_back(column.name,
-                                                       bind_column(schema, column, schema.get_first_word(index)));
+      const size_t first_word = schema.get_first_word(index);
+      const std::vector<Word>* default_value = schema.find_default_value(index);
+      std::string source = bind_column(schema, column, first_word, default_value != nullptr);
+      if (default_value != nullptr) bind_default(*default_value, first_word, source);
+      binding_.description.column_sources.emplace_back(column.name, source);
     }
     select_sampling_rate(schema);
     select_supporting_fields();
@@ -107,8 +110,17 @@ class FlowBinder {
     return text.empty() ? std::string(kZeroSource) : text;
   }
 
+  void bind_default(const std::vector<Word>& value, size_t first_word, std::string& source) {
+    auto& columns = binding_.extra_columns;
+    if (!columns.empty() && columns.back().first_word == first_word) columns.back().default_value = value;
+    if (source != kZeroSource) return;
+    std::erase_if(columns, [&](const ExtraColumn& column) { return column.first_word == first_word; });
+    for (const Word word : value) binding_.constant_words.emplace_back(first_word++, word);
+    source = "the default";
+  }
+
   // Each of these returns a description of the column's source.
-  std::string bind_column(const Schema& schema, const Column& column, size_t first_word) {
+  std::string bind_column(const Schema& schema, const Column& column, size_t first_word, bool has_default) {
     if (const auto constant = options_.constants.find(column.name); constant != options_.constants.end()) {
       for (const Word word : parse_constant(column, constant->second, options_))
         binding_.constant_words.emplace_back(first_word++, word);
@@ -121,7 +133,7 @@ class FlowBinder {
         return bind_flow_column(column, first_word, index);
       }
     }
-    return bind_extra_column(column, first_word);
+    return bind_extra_column(column, first_word, has_default);
   }
 
   std::string bind_flow_column(const Column& column, size_t first_word, size_t flow_index) {
@@ -178,12 +190,13 @@ class FlowBinder {
       binding_.checked_keys.push_back({table_.field_names[list[0][0]], column.name, list, kind});
   }
 
-  std::string bind_extra_column(const Column& column, size_t first_word) {
+  std::string bind_extra_column(const Column& column, size_t first_word, bool has_default) {
     const OptionalFlowColumn* optional_column = find_optional_flow_column(column.name);
     const bool has_field = table_.has_field(column.name) || options_.field_names.contains(column.name);
     // If the collector omits keys, any record can introduce one, so AbsentKeyCheck decides at the end of the file.
     const bool may_follow = table_.has_optional_fields && !format_.optional_keys.empty();
-    check_column_has_field(has_field || optional_column != nullptr || may_follow, column.name, column.name);
+    check_column_has_field(has_field || optional_column != nullptr || may_follow || has_default, column.name,
+                           column.name);
     // The key of the column tcp_state is tcp.state.
     const std::vector<std::string> optional_keys = split_names(format_.optional_keys, '|');
     const std::vector<size_t> key_indexes = match_field_name(optional_keys, column.name);
@@ -192,7 +205,7 @@ class FlowBinder {
         has_field || optional_column == nullptr ? key : format_.*optional_column->fields;
     const FieldList list = select_column_fields(column.name, default_list, /*is_required=*/false);
     const bool is_optional = optional_column != nullptr || !key_indexes.empty();
-    add_checked_key(column, list, is_optional ? KeyKind::kOptional : KeyKind::kUnknown);
+    if (!has_default) add_checked_key(column, list, is_optional ? KeyKind::kOptional : KeyKind::kUnknown);
     binding_.extra_columns.push_back(
         {.type = column.type,
          .first_word = first_word,

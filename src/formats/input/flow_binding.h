@@ -48,6 +48,7 @@ struct ExtraColumn {
   Conversion conversion = Conversion::kNone;
   TypeKind flow_kind = TypeKind::kU64;  // The source of a kCast.
   size_t flow_word = 0;
+  std::vector<Word> default_value;  // Of an added column, for a row whose field is unset.
 };
 
 enum class KeyKind : uint8_t {

@@ -323,6 +323,12 @@ class FlowMapper final : public RecordMapper {
       *words = number;
     };
     const std::string_view text = reader.read_text(column.fields);
+    const bool is_empty_string = column.type.kind == kString && !column.fields.empty() &&
+                                 reader.read_untrimmed_field(reader.field_index).data() != nullptr;
+    if (text.empty() && !is_empty_string && !column.fields.empty() && !column.default_value.empty()) {
+      for (const auto [offset, word] : std::views::enumerate(column.default_value)) words[offset * stride] = word;
+      return;
+    }
     switch (column.conversion) {
       case Conversion::kCast:
         return cast_value(column.flow_kind, &record[column.flow_word]);

@@ -17,6 +17,7 @@
 #include "formats/input/readers.h"
 #include "formats/input/row_types.h"
 #include "record/checksum.h"
+#include "record/earlier_schema_view.h"
 
 namespace tercet {
 namespace {
@@ -56,7 +57,10 @@ struct ConsumerFailure {
 // Finds the first, sampled and last records of a chunk, whose rows can span several blocks.
 class ChunkEnds {
  public:
-  explicit ChunkEnds(size_t word_count) : row_(get_unlimited_budget(), word_count) { row_.set_row_count(1); }
+  ChunkEnds(size_t word_count, size_t hashed_word_count)
+      : row_(get_unlimited_budget(), word_count), hashed_word_count_(hashed_word_count) {
+    row_.set_row_count(1);
+  }
 
   // Notes the rows of `block` from `first_row` on.
   void add_rows(Block& block, size_t first_row) {
@@ -86,9 +90,13 @@ class ChunkEnds {
     for (size_t word = 0; word < row_.get_word_count(); ++word)
       *row_.get_mutable_words(word) = block.get_words(word)[row];
   }
-  uint64_t compute_checksum() { return compute_ingest_checksum(row_, row_.get_word_count()); }
+  uint64_t compute_checksum() {
+    EarlierSchemaView view(row_, hashed_word_count_);
+    return compute_ingest_checksum(view, hashed_word_count_);
+  }
 
   Block row_;
+  size_t hashed_word_count_;
   size_t record_count_ = 0;
   EndRecords ends_;
 };
@@ -304,10 +312,10 @@ struct InputReader::State {
     return {};
   }
 
-  void merge_end_records(const Position& position, const EndRecords& chunk_ends) {
+  void merge_end_records(const Position& position, size_t added_column_count, const EndRecords& chunk_ends) {
     const std::scoped_lock lock(mutex);
     auto& [first_position, last_position] = end_positions[position[0]];
-    EndRecords& ends = report.end_records[position[0]];
+    EndRecords& ends = report.end_records[added_column_count][position[0]];
     if (position <= first_position) {
       first_position = position;
       ends.first_checksum = chunk_ends.first_checksum;
@@ -331,7 +339,9 @@ struct InputReader::State {
       block.set_row_count(0);
     };
     ChunkContext context;
-    ChunkEnds chunk_ends(block.get_word_count());
+    std::vector<ChunkEnds> chunk_ends;
+    for (const size_t word_count : list_schema_word_counts(*options.schema))
+      chunk_ends.emplace_back(block.get_word_count(), word_count);
     while (const std::shared_ptr<Stream> stream = acquire_stream()) {
       const OpenFile& file = *stream->file;
       if (file.index != file_index) run_at_position({}, flush_block);
@@ -344,7 +354,7 @@ struct InputReader::State {
           end = std::min(context.batch.row_count, begin + block.get_capacity() - block.get_row_count());
           const size_t first_row = block.get_row_count();
           file.mapper->map_rows(mapping, begin, end, block);
-          chunk_ends.add_rows(block, first_row);
+          for (ChunkEnds& ends : chunk_ends) ends.add_rows(block, first_row);
           if (block.get_row_count() == block.get_capacity()) flush_block();
         }
       };
@@ -353,7 +363,9 @@ struct InputReader::State {
         if (!chunk) break;
         on_chunk_taken();
         run_at_position(position, [&] { chunk(context); });
-        if (const auto ends = chunk_ends.finish_chunk()) merge_end_records(position, *ends);
+        for (size_t index = 0; index < chunk_ends.size(); ++index) {
+          if (const auto ends = chunk_ends[index].finish_chunk()) merge_end_records(position, index, *ends);
+        }
       }
     }
     std::unique_lock lock(mutex);
@@ -385,7 +397,8 @@ InputReader::InputReader(InputOptions options, std::optional<InputFiles> input)
   state.input = input ? std::move(*input) : list_input(state.options);
   for (const InputFile& file : state.input.files)
     state.total_size = state.total_size && file.size ? std::optional(*state.total_size + *file.size) : std::nullopt;
-  state.report.end_records.resize(state.input.files.size());
+  state.report.end_records.assign(1 + (state.options.schema ? state.options.schema->default_values.size() : 0),
+                                  std::vector<EndRecords>(state.input.files.size()));
   state.end_positions.resize(state.input.files.size(), {{SIZE_MAX}, {}});
   state.open_first_files();
 }

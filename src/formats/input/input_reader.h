@@ -19,7 +19,8 @@ struct InputReport {
   SkippedRowCounts skipped_row_counts;
   std::set<std::string> notes;
   ExporterNames exporter_names;
-  std::vector<EndRecords> end_records;  // By file index.
+  std::vector<std::vector<EndRecords>>
+      end_records;  // By the number of added columns that they cover, then by file index.
 };
 
 // Receives records of one file, which `file_index` identifies in InputFiles::files.

@@ -30,7 +30,8 @@ std::unique_ptr<RecordMapper> create_other_log_mapper(Table& table, const Schema
 }  // namespace
 
 std::optional<std::array<size_t, 2>> find_device_columns(const Schema& schema) {
-  const auto column_names = schema.columns | std::views::transform(&Column::name) | std::ranges::to<std::vector>();
+  const auto column_names =
+      list_original_columns(schema) | std::views::transform(&Column::name) | std::ranges::to<std::vector>();
   for (const auto& [names, is_specific] : kDeviceNames) {
     if (!is_specific && column_names.size() > names.size()) continue;
     const std::vector<size_t> sources = match_field_name(column_names, names[0]);
@@ -46,7 +47,7 @@ const Schema& get_flow_schema() {
 }
 
 bool has_all_columns(std::span<const std::string> field_names, const Schema& schema, const InputOptions& options) {
-  return std::ranges::all_of(schema.columns, [&](const Column& column) {
+  return std::ranges::all_of(list_original_columns(schema), [&](const Column& column) {
     const auto mapped = options.field_names.find(column.name);
     return options.constants.contains(column.name) ||
            !match_field_name(field_names, mapped == options.field_names.end() ? column.name : mapped->second).empty();

@@ -52,4 +52,16 @@ struct InputOptions {
   std::optional<bool> removes_formula_guards;
 };
 
+// Only these columns decide how a file is read, so that `dataset add-column` changes no other value.
+inline std::span<const Column> list_original_columns(const Schema& schema) {
+  return std::span(schema.columns).first(schema.get_original_column_count());
+}
+
+// Returns how many fields of a file without a header are columns. An added column has a field only through --map.
+inline size_t count_positional_fields(const Schema& schema, const InputOptions& options) {
+  size_t count = schema.get_original_column_count();
+  for (const Column& column : std::span(schema.columns).subspan(count)) count += options.field_names.count(column.name);
+  return count;
+}
+
 }  // namespace tercet

@@ -38,7 +38,7 @@ bool is_gensort_record(std::string_view head) {
 }
 
 bool is_raw_schema(const std::optional<Schema>& schema) {
-  return schema && std::ranges::all_of(schema->columns,
+  return schema && std::ranges::all_of(list_original_columns(*schema),
                                        [](const Column& column) { return column.type.kind == TypeKind::kBytes; });
 }
 
@@ -123,7 +123,9 @@ std::unique_ptr<Table> open_content(const std::shared_ptr<ByteStream>& stream, c
   if (format == "gensort" || format == "raw") {
     if (file.export_schema && is_raw_schema(*file.export_schema)) return open_raw_table(stream, *file.export_schema);
     const Schema gensort_schema{{{"key", {TypeKind::kBytes, 10}}, {"value", {TypeKind::kBytes, 90}}}};
-    return open_raw_table(stream, is_raw_schema(options.schema) ? *options.schema : gensort_schema);
+    return open_raw_table(stream, is_raw_schema(options.schema)
+                                      ? options.schema->make_earlier_schema(options.schema->get_original_column_count())
+                                      : gensort_schema);
   }
   if (format != "parquet" && format != "arrow") skip_text_prefix(*stream, options);
   if (format == "text") format = detect_text_format(file.path, stream->peek_bytes(kHeadSize));

@@ -133,14 +133,14 @@ bool is_numeric_edge_list(const Candidate& candidate, const SampleRow& first_row
     return true;
   const auto is_string = [](const Column& column) { return column.type.kind == TypeKind::kString; };
   return std::ranges::all_of(candidate.rows, is_numeric) &&
-         (!options.schema || std::ranges::none_of(options.schema->columns, is_string));
+         (!options.schema || std::ranges::none_of(list_original_columns(*options.schema), is_string));
 }
 
 TextLayout build_headerless_layout(const Candidate& candidate, const SampleRow& first_row,
                                    const InputOptions& options) {
   TextLayout layout{.dialect = candidate.dialect};
-  const bool is_positional =
-      options.has_header == false && options.schema && first_row.fields.size() - options.schema->columns.size() <= 1;
+  const bool is_positional = options.has_header == false && options.schema &&
+                             first_row.fields.size() - count_positional_fields(*options.schema, options) <= 1;
   if (!is_positional) layout.field_names = find_default_field_names(first_row.fields);
   // Excel's first line is "sep=" and one character.
   if (const auto line = trim_spaces(candidate.rows[0].line); line.starts_with("sep=") && line.size() <= 5)
