@@ -137,6 +137,15 @@ def test_an_expiry_rewrites_more_than_the_free_space(cluster):
     assert_dataset_equals(cluster, "t", [expected])
 
 
+def test_a_deletion_rewrites_more_than_the_free_space(cluster):
+    table = ingest_mixed_days(cluster)
+    cluster.run_command("dataset", "delete", "t", "--where", f"time < '{SECOND_DAY}'")
+    assert "rows_separated" in read_leader_log(cluster)
+    cluster.wait_until_healthy()
+    remove_fillers(cluster)
+    assert_dataset_equals(cluster, "t", [select_from(table, 1)])
+
+
 @pytest.mark.parametrize("failpoint", ["separation.before_commit", "rewrite.before_commit"])
 def test_an_expiry_on_full_disks_is_atomic_across_a_leader_crash(cluster, failpoint):
     table = ingest_mixed_days(cluster)

@@ -118,7 +118,7 @@ def test_nfcapd_feeds_a_follower_while_processes_are_killed(start_cluster, tmp_p
     follower = spool.start_ingest(*options)
     send_flows_until(lambda: follower.poll() == -9)
     for failpoint, worker_id in [("commit.before_catalog", "worker-0"), ("commit.before_acknowledgement", "worker-1")]:
-        path = cluster.set_failpoint(failpoint, "once crash", cluster.wait_for_leader())
+        path = cluster.set_failpoint(failpoint, "once crash", leader_id := cluster.wait_for_leader())
         follower = spool.start_ingest(*options)
         cluster.kill_process(worker_id)
         stored_count = count_records(spool)
@@ -126,19 +126,18 @@ def test_nfcapd_feeds_a_follower_while_processes_are_killed(start_cluster, tmp_p
         follower.kill()
         cluster.wait_for_failpoint(path)
         cluster.start_process(worker_id)
+        cluster.start_process(leader_id)
 
-    def read_totals(*arguments):
-        text = subprocess.check_output(["nfdump", "-I", *arguments], text=True)
+    def read_totals(path):
+        text = subprocess.check_output(["nfdump", "-I", "-r", path], text=True)
         return [int(re.search(rf"^{name}: (\d+)", text, re.MULTILINE)[1]) for name in ("Flows", "Bytes")]
 
     def has_empty_interval():
-        return any(
-            read_totals("-r", path)[0] == 0 for path in sorted(capture_directory.glob("nfcapd.2*"))[file_count + 1 :]
-        )
+        return any(read_totals(path)[0] == 0 for path in sorted(capture_directory.glob("nfcapd.2*"))[file_count + 1 :])
 
     follower, file_count = spool.start_ingest(*options), len(list(capture_directory.glob("nfcapd.2*")))
     wait_until(has_empty_interval, "nfcapd has written every flow")
-    expected = read_totals("-R", capture_directory / "nfcapd.2")
+    expected = list(map(sum, zip(*map(read_totals, capture_directory.glob("nfcapd.2*")), strict=True)))
     wait_until(lambda: count_records(spool) >= expected[0], "every flow is stored")
     wait_for_metrics(
         spool, follower_backlog_files=0, follower_bad_files=0, dataset_last_record_timestamp_seconds=start_seconds

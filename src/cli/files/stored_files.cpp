@@ -35,7 +35,8 @@ void fetch_versions(std::span<const TrackedFile> files, RegistryView& registry) 
   if (const auto views = list_earlier_views(files); !views.empty()) fetch_view_versions(views, registry);
 }
 
-be a second one, rather than what `version` has grown into.bool is_unchanged_at_own_path(const FileVersion& version) {
+// Returns whether a longer file may be a second one, rather than what `version` has grown into.
+bool is_unchanged_at_own_path(const FileVersion& version) {
   const std::optional<FileStatus> status = read_file_status(version.path);
   return status && status->hash == version.status_hash && !version.is_appended;
 }
