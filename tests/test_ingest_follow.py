@@ -70,6 +70,17 @@ def test_a_file_is_not_stored_within_the_interval(cluster):
     assert (stop_follower(spool, follower).stdout, count_records(spool)) == ("", 0)
 
 
+def test_a_backlog_with_copies_is_divided_for_a_small_leader(start_cluster):
+    spool = Spool(start_cluster(2, options=["--coordinator-memory", "32MiB"]))
+    for index in range(5000):
+        spool.write_file(f"{index}.csv", [index % 4990])
+    follower = spool.start_ingest("--follow", "--interval", 0.1)
+    wait_until(lambda: count_records(spool) >= 4990, "the backlog is stored")
+    wait_for_metrics(spool, follower_bad_files=0, follower_backlog_files=0)
+    stop_follower(spool, follower)
+    assert spool.read_values() == list(range(4990))
+
+
 def test_invalid_options_end_the_follower(cluster):
     spool = Spool(cluster)
     for option in (["--batch-id", "a"], ["--interval", "nan"], ["--schema", "absent"], ["--timezone", "absent"]):

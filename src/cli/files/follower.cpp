@@ -12,8 +12,8 @@
 namespace tercet {
 namespace {
 
-// A commit of this many files fits the smallest leader.
-constexpr size_t kMaxCommitFileCount = 1024;
+// Each commit's lookups read up to the whole ingest index, so a backlog needs large commits.
+constexpr size_t kMaxCommitFileCount = 16'384;
 constexpr uint64_t kMaxCommitBytes = 4 * kGiB;  // Bounds the work that a failure repeats.
 constexpr int kScansPerInterval = 4;
 constexpr unsigned kStopTimeoutSeconds = 5;
@@ -114,7 +114,7 @@ class Follower {
     listing_errors_ = std::move(listing_errors);
   }
 
-  // After an error that a file can have caused, it tries each half of `files`.
+  // After an error that a file or their number can have caused, it tries each half of `files`.
   void store_files(std::vector<FollowedFile*> files) {
     std::erase_if(files, std::mem_fn(&FollowedFile::has_changed));
     if (files.empty() || is_stop_requested) return;
@@ -128,7 +128,8 @@ class Follower {
       const std::string_view message = error.what();
       const bool is_invalid = error.get_code() == ErrorCode::kInvalidInput;
       const auto is_named = [&](const FollowedFile* file) { return message.contains(file->input.path); };
-      if (!is_invalid && std::ranges::none_of(files, is_named)) throw;
+      const bool may_be_too_large = error.get_code() == ErrorCode::kResourceExhausted && files.size() > 1;
+      if (!is_invalid && !may_be_too_large && std::ranges::none_of(files, is_named)) throw;
       if (files.size() > 1) {
         const auto middle = files.begin() + std::ssize(files) / 2;
         store_files({files.begin(), middle});

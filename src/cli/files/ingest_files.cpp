@@ -5,7 +5,6 @@
 
 #include "base/failpoint.h"
 #include "base/hash.h"
-#include "cli/files/stored_files.h"
 #include "cli/terminal.h"
 
 namespace tercet {
@@ -33,45 +32,60 @@ std::vector<EarlierChecksums> list_earlier_checksums(std::span<const TrackedFile
 // Stores one selection of files.
 class IngestAttempt {
  public:
-  IngestAttempt(ClusterClient& cluster, const IngestRequest& request, InputOptions options)
+  IngestAttempt(ClusterClient& cluster, const IngestRequest& request)
       : cluster_(cluster),
         request_(request),
         registry_(cluster, request.dataset),
-        selection_(select_files(std::move(options), request.skips_stored_files ? &registry_ : nullptr, request)),
-        outcome_{.batch_id = has_batch_id() ? request.batch_id : generate_random_id(),
-                 .skipped_file_count = selection_.skipped_file_count} {}
+        outcome_{.batch_id = has_batch_id() ? request.batch_id : generate_random_id()} {}
 
   // Returns nullopt, and stores nothing, if the selection is outdated.
-  std::optional<IngestOutcome> store_files() {
+  std::optional<IngestOutcome> store_files(InputOptions options) {
+    // A follower's files at unknown paths are nearly always new, so their first read also uploads them.
+    const FileReader read_new_files = [this](DigestingReader& reader) { upload_records(reader); };
+    selection_ = select_files(std::move(options), request_.skips_stored_files ? &registry_ : nullptr, request_,
+                              request_.listed_files ? read_new_files : nullptr);
+    outcome_.skipped_file_count = selection_.skipped_file_count;
     std::vector<TrackedFile>& files = selection_.files;
     registry_.write_entries(selection_.skipped_entries);
     if (files.empty()) return outcome_;
     evaluate_failpoint("ingest.after_selection");
-    const std::vector<FileRecords> selected_records(std::from_range,
-                                                    files | std::views::transform(&TrackedFile::records));
-    DigestingReader reader(selection_.options, files, selection_.listing);
-    if (reader.is_schema_inferred())
-      print_diagnostic("note: inferred the schema " + describe_columns(reader.get_schema()));
-    if (!has_batch_id() && !request_.listed_files) print_diagnostic("batch_id: " + outcome_.batch_id);
-    IngestSession session(cluster_, {.dataset = request_.dataset,
-                                     .batch_id = outcome_.batch_id,
-                                     .schema = reader.get_schema(),
-                                     .replica_count = request_.replica_count,
-                                     .estimated_record_count = reader.estimate_record_count(),
-                                     .has_explicit_batch_id = has_batch_id(),
-                                     .open_segment_bytes = reader.choose_open_segment_bytes(),
-                                     .sort_key = request_.sort_key});
-    auto report =
-        reader.read_new_records(request_.thread_count, [&](Block& block) { return session.append_block(block); });
-    if (!report || (request_.skips_stored_files && !is_selection_current(selected_records))) return std::nullopt;
-    outcome_.report = std::move(*report);
-    outcome_.receipt = commit_files(session);
+    uint64_t new_record_count = 0;
+    for (const TrackedFile& file : files) new_record_count += file.records.count - file.stored_record_count;
+    if (!session_ || outcome_.report.record_count != new_record_count) {
+      const std::vector<FileRecords> selected_records(std::from_range,
+                                                      files | std::views::transform(&TrackedFile::records));
+      DigestingReader reader(selection_.options, files, selection_.listing);
+      if (!upload_records(reader) || (request_.skips_stored_files && !is_selection_current(selected_records)))
+        return std::nullopt;
+    }
+    outcome_.receipt = commit_files(*session_);
     return outcome_.receipt ? std::optional(std::move(outcome_)) : std::nullopt;
   }
 
  private:
   bool has_batch_id() const { return !request_.batch_id.empty(); }
   bool stores_whole_files() const { return has_batch_id() && !request_.skips_stored_files; }
+
+  // Discards any earlier upload. Returns false if the stored records of a file have changed.
+  bool upload_records(DigestingReader& reader) {
+    session_.reset();
+    if (reader.is_schema_inferred())
+      print_diagnostic("note: inferred the schema " + describe_columns(reader.get_schema()));
+    if (!has_batch_id() && !request_.listed_files) print_diagnostic("batch_id: " + outcome_.batch_id);
+    session_ = std::make_unique<IngestSession>(cluster_,
+                                               IngestOptions{.dataset = request_.dataset,
+                                                             .batch_id = outcome_.batch_id,
+                                                             .schema = reader.get_schema(),
+                                                             .replica_count = request_.replica_count,
+                                                             .estimated_record_count = reader.estimate_record_count(),
+                                                             .has_explicit_batch_id = has_batch_id(),
+                                                             .open_segment_bytes = reader.choose_open_segment_bytes(),
+                                                             .sort_key = request_.sort_key});
+    auto report =
+        reader.read_new_records(request_.thread_count, [&](Block& block) { return session_->append_block(block); });
+    if (report) outcome_.report = std::move(*report);
+    return report.has_value();
+  }
 
   // A file may have grown since its selection, unless it has become a stored one.
   bool is_selection_current(std::span<const FileRecords> selected_records) {
@@ -143,6 +157,7 @@ class IngestAttempt {
   RegistryView registry_;
   FileSelection selection_;
   IngestOutcome outcome_;
+  std::unique_ptr<IngestSession> session_;
 };
 
 }  // namespace
@@ -154,7 +169,8 @@ std::string describe_columns(const Schema& schema) {
   return boost::join(columns, ", ");
 }
 
-FileSelection select_files(InputOptions options, RegistryView* registry, const IngestRequest& request) {
+FileSelection select_files(InputOptions options, RegistryView* registry, const IngestRequest& request,
+                           const FileReader& read_new_files) {
   FileSelection selection{.options = std::move(options)};
   selection.listing = list_input(selection.options, /*allows_empty_input=*/registry != nullptr, request.listed_files);
   for (InputFile& file : std::exchange(selection.listing.files, {}))
@@ -164,7 +180,7 @@ FileSelection select_files(InputOptions options, RegistryView* registry, const I
     sample_files(selection.files);
   } else {
     selection.skipped_entries =
-        remove_stored_files(selection.files, *registry, selection.options, request.thread_count);
+        remove_stored_files(selection.files, *registry, selection.options, request.thread_count, read_new_files);
   }
   selection.skipped_file_count = file_count - selection.files.size();
   return selection;
@@ -173,7 +189,7 @@ FileSelection select_files(InputOptions options, RegistryView* registry, const I
 IngestOutcome ingest_files(ClusterClient& cluster, const IngestRequest& request,
                            const std::function<InputOptions()>& resolve_options) {
   for (size_t attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
-    if (auto outcome = IngestAttempt(cluster, request, resolve_options()).store_files()) return std::move(*outcome);
+    if (auto outcome = IngestAttempt(cluster, request).store_files(resolve_options())) return std::move(*outcome);
   }
   throw_error(ErrorCode::kConflict,
               "nothing is stored, because the files were rewritten or ingested by others during each of {} attempts; "

@@ -1,8 +1,7 @@
 // One atomic ingest of files, from their listing to the receipt.
 #pragma once
 
-#include "cli/files/ingest_digests.h"
-#include "client/registry_view.h"
+#include "cli/files/stored_files.h"
 
 namespace tercet {
 
@@ -30,7 +29,8 @@ struct FileSelection {
 };
 
 // Lists `options.paths`. With a `registry`, omits the files that it shows to have no new records.
-FileSelection select_files(InputOptions options, RegistryView* registry, const IngestRequest& request);
+FileSelection select_files(InputOptions options, RegistryView* registry, const IngestRequest& request,
+                           const FileReader& read_new_files = {});
 
 struct IngestOutcome {
   std::string batch_id;

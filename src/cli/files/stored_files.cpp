@@ -215,6 +215,12 @@ std::map<RegistryKey, std::string> find_untracked_ingests(std::span<const Tracke
   return ingest_ids;
 }
 
+bool are_paths_unknown(std::span<const TrackedFile> files, RegistryView& registry) {
+  const std::vector<RegistryKey> keys(std::from_range, files | std::views::transform(&TrackedFile::make_path_key));
+  registry.fetch_entries(keys);
+  return std::ranges::none_of(keys, [&](const RegistryKey& key) { return registry.find_entry(key) != nullptr; });
+}
+
 void fetch_content_entries(std::span<const TrackedFile> files, RegistryView& registry) {
   registry.fetch_entries(files | std::views::transform(&TrackedFile::make_content_key) |
                          std::ranges::to<std::vector>());
@@ -269,7 +275,8 @@ void add_missing_entries(const TrackedFile& file, const std::string& ingest_id, 
 }  // namespace
 
 std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, RegistryView& registry,
-                                               const InputOptions& options, size_t thread_count) {
+                                               const InputOptions& options, size_t thread_count,
+                                               const FileReader& read_new_files) {
   for (const TrackedFile& file : files) {
     check_input(file.status.has_value(), "--skip-stored cannot read {} twice; write it to a file, and ingest that",
                 file.input.path == "-" ? "stdin" : file.input.path);
@@ -287,7 +294,11 @@ std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, 
   sample_files(files);
   evaluate_failpoint("ingest.before_first_read");
   DigestingReader reader(options, files);
-  reader.read_new_records(thread_count, [&](Block& block) { return reader.compute_checksums(block); });
+  if (read_new_files && are_paths_unknown(files, registry)) {
+    read_new_files(reader);
+  } else {
+    reader.read_new_records(thread_count, [&](Block& block) { return reader.compute_checksums(block); });
+  }
   fetch_content_entries(files, registry);
   fetch_versions(files, registry);
   select_stored_views(files, registry);
