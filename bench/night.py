@@ -61,6 +61,8 @@ COLD_SITE = Site(
 )
 VARIANTS = {
     "night": Variant(SITE),
+    # Only the new day's flows. It omits the reading of summaries, and the jobs that scan old days for a new heavy key.
+    "repeat": Variant(replace(SITE, step_seconds=1), flows_per_worker=10**9),
     "memory-32gb": Variant(replace(SITE, memory_bytes=32 * 10**9)),
     "free-4tb": Variant(replace(SITE, free_disk_bytes=4 * 10**12)),
     "uplinks-2:1": Variant(replace(SITE, uplink_bytes_per_second=RACK_BYTES_PER_SECOND / 2)),

@@ -82,3 +82,23 @@ def test_the_scrubber_deletes_damaged_pages(start_cluster):
         file.write(b"damaged!")
     log.cluster.run_command("storage", "configure", "scrub_interval_seconds=1")
     wait_until(lambda: b"damaged!" not in path.read_bytes(), "the damaged page is deleted")
+
+
+def test_an_audit_deletes_summaries_that_were_computed_wrongly(start_cluster):
+    log = DailyLog(start_cluster(), "log")
+    cluster = log.cluster
+    log.ingest_days([0, 1], 1000)
+    jobs = build_sketch_jobs(log.dataset, "port < 5")[:1]
+    log.run_jobs(jobs)
+    cluster.run_command("storage", "configure", "scrub_interval_seconds=1")
+    log_path = cluster.cluster_directory / "logs/coordinator-0.log"
+    wait_until(lambda: "is_correct=true" in log_path.read_text(), "an audit passes")
+    assert "is_correct=false" not in log_path.read_text()
+    assert set(get_reuse_counts(log.run_jobs(jobs)).values()) == {(1000, 0)}
+
+    log.ingest_days([2], 1000)
+    failpoint_path = cluster.set_failpoint("summary.omit_chunk", "enable")
+    log.run_jobs(jobs)
+    failpoint_path.unlink()
+    wait_until(lambda: "is_correct=false" in log_path.read_text(), "an audit fails")
+    assert set(get_reuse_counts(log.run_jobs(jobs)).values()) == {(0, 2000)}

@@ -13,6 +13,7 @@
 #include "coordinator/status_routes.h"
 #include "coordinator/storage/catalog_history.h"
 #include "coordinator/storage_service.h"
+#include "coordinator/summaries/summary_auditor.h"
 #include "coordinator/summaries/summary_index.h"
 #include "coordinator/summaries/summary_routes.h"
 #include "metadata/process_probe.h"
@@ -73,6 +74,7 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   storage.start_collection();
   scheduler.start_serving(rpc_server);
   summaries.start_serving(rpc_server);
+  start_summary_audits(batches);
   add_summary_routes(http_server, services);
   add_batch_routes(http_server, batches);
   add_cluster_route(http_server, config, services);

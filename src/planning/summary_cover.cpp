@@ -68,7 +68,7 @@ SummaryCoverFinder::SummaryCoverFinder(const ReuseContext& context, const Snapsh
   }
   empty_extent_ = normalize_extent(empty_cells);
   std::ranges::stable_sort(sets_, std::greater(),
-                           [](const auto& set) { return std::pair(set->sequence, set->id.index); });
+                           [](const auto& set) { return std::pair(set->sequence, set->ordinal); });
 }
 
 // A newer summary was computed to complement or to replace older ones, so it takes precedence.

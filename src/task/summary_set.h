@@ -21,7 +21,7 @@ struct SummaryEntry {
   uint64_t record_count = 0;  // Within the job's time bounds.
   int64_t use_time = 0;       // On the retention clock.
   Bytes tag;                  // See SummaryDemand::accepts_tag.
-  std::string job_name;       // Of the job that wrote it; only for listings.
+  std::string job_name;       // Of the job that wrote it; only for listings and audits.
   std::string kind;
 };
 
@@ -30,11 +30,13 @@ struct SummarySet {
   static constexpr FeatureVersion kSinceVersion = 6;
   SummaryId id;  // Its entries have the same writer_id.
   std::string dataset;
+  std::string batch_id;
   uint64_t dataset_id = 0;
   uint64_t sequence = 0;      // Of the snapshot that was scanned.
   RecordExtent extent;        // The days of the slice that had records.
   RecordExtent empty_extent;  // The rest of the slice, which no job has to scan again.
   std::vector<WorkerId> holders;
+  uint64_t ordinal = 0;               // Above that of every set that was in the index when this one was added.
   int64_t use_time = 0;               // The latest of its entries, or that of its creation.
   std::vector<SummaryEntry> entries;  // Ascending by key.
 

@@ -12,6 +12,8 @@ namespace tercet {
 namespace {
 
 constexpr Duration kSyncInterval = 2s;
+// For a holder that has recently failed to answer this worker.
+constexpr Duration kSuspectWriteTimeout = 250ms;
 
 ByteSource read_extents(std::deque<FileExtent> extents) {
   return [extents = std::move(extents)](MutableByteSpan output) mutable {
@@ -66,8 +68,10 @@ class SummaryStore::Transport final : public SummaryTransport {
 
   void write_pages(const std::string& address, uint64_t writer_id, ByteSpan pages) override {
     if (address == store_.address_) return store_.write_pages(writer_id, pages);
+    CallOptions options = options_;
+    if (store_.peer_failures_.has_recent_failure(address)) options.timeout = kSuspectWriteTimeout;
     contact_holder(address,
-                   [&] { store_.client_.call_method(address, WriteSummariesRequest{writer_id}, options_, pages); });
+                   [&] { store_.client_.call_method(address, WriteSummariesRequest{writer_id}, options, pages); });
   }
 
  private:

@@ -62,9 +62,9 @@ PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table
       sort_reuse_ = std::move(entry.mapped());
   }
   if (first_job.is_incremental) {
-    reuse_context_ = std::make_unique<PlanReuseContext>(services.summaries, submission_.instance_id + id_, manifest,
-                                                        first_job.dataset, snapshot,
-                                                        std::bind_front(&PlanRun::record_decision, this));
+    reuse_context_ = std::make_unique<PlanReuseContext>(services.summaries, submission_.id,
+                                                        submission_.instance_id + id_, manifest, first_job.dataset,
+                                                        snapshot, std::bind_front(&PlanRun::record_decision, this));
   }
   scheduler_.add_plan({.id = id_,
                        .batch_id = get_instance_name(submission_),

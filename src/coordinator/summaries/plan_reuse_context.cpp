@@ -4,10 +4,11 @@
 
 namespace tercet {
 
-PlanReuseContext::PlanReuseContext(SummaryIndex& index, const std::string& plan_id, const Manifest& manifest,
-                                   std::string dataset, std::shared_ptr<const DatasetSnapshot> snapshot,
-                                   DecisionRecorder record_decision)
+PlanReuseContext::PlanReuseContext(SummaryIndex& index, std::string batch_id, const std::string& plan_id,
+                                   const Manifest& manifest, std::string dataset,
+                                   std::shared_ptr<const DatasetSnapshot> snapshot, DecisionRecorder record_decision)
     : index_(index),
+      batch_id_(std::move(batch_id)),
       writer_id_(hash_bytes(view_bytes(plan_id), mix_bits(snapshot->history.dataset_id) + snapshot->sequence)),
       writer_hold_(index.hold_writer(writer_id_)),
       manifest_(manifest),
@@ -39,7 +40,10 @@ std::vector<std::shared_ptr<const SummarySet>> PlanReuseContext::list_summary_se
 }
 
 void PlanReuseContext::update_summaries(SummaryUpdate update) {
-  for (SummarySet& set : update.added_sets) set.dataset = dataset_;
+  for (SummarySet& set : update.added_sets) {
+    set.dataset = dataset_;
+    set.batch_id = batch_id_;
+  }
   index_.apply_update(std::move(update));
 }
 

@@ -11,8 +11,9 @@ class PlanReuseContext final : public ReuseContext {
   using DecisionRecorder = std::function<Bytes(const std::function<Bytes()>&)>;
 
   // `index` and `manifest` outlive this object.
-  PlanReuseContext(SummaryIndex& index, const std::string& plan_id, const Manifest& manifest, std::string dataset,
-                   std::shared_ptr<const DatasetSnapshot> snapshot, DecisionRecorder record_decision);
+  PlanReuseContext(SummaryIndex& index, std::string batch_id, const std::string& plan_id, const Manifest& manifest,
+                   std::string dataset, std::shared_ptr<const DatasetSnapshot> snapshot,
+                   DecisionRecorder record_decision);
 
   const DatasetSnapshot& get_snapshot() const override { return *snapshot_; }
   uint64_t get_writer_id() const override { return writer_id_; }
@@ -24,6 +25,7 @@ class PlanReuseContext final : public ReuseContext {
 
  private:
   SummaryIndex& index_;
+  const std::string batch_id_;
   const uint64_t writer_id_;
   const std::shared_ptr<const void> writer_hold_;
   const Manifest& manifest_;

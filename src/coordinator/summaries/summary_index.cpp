@@ -165,7 +165,10 @@ void SummaryIndex::publish_disk_use(std::span<const SetPointer> sets) const {
 
 void SummaryIndex::apply_update(SummaryUpdate update) {
   const int64_t now = get_use_time(storage_);
+  uint64_t ordinal = 0;
+  for (const SetPointer& set : list_sets()) ordinal = std::max(ordinal, set->ordinal + 1);
   for (SummarySet& set : update.added_sets) {
+    set.ordinal = ordinal;
     set.use_time = now;
     for (SummaryEntry& entry : set.entries) entry.use_time = now;
   }
@@ -191,10 +194,11 @@ void SummaryIndex::apply_update(SummaryUpdate update) {
   change_sets(update_set, std::move(update.added_sets));
 }
 
-std::vector<SummaryIndex::SetPointer> SummaryIndex::clear_sets(const std::optional<std::string>& dataset) {
+std::vector<SummaryIndex::SetPointer> SummaryIndex::clear_sets(
+    const std::function<bool(const SummarySet&)>& is_deleted) {
   std::vector<SetPointer> deleted_sets;
   change_sets([&](const SetPointer& set) -> SetPointer {
-    if (dataset && set->dataset != dataset) return set;
+    if (!is_deleted(*set)) return set;
     deleted_sets.push_back(set);
     return nullptr;
   });

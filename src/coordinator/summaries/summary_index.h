@@ -28,8 +28,8 @@ class SummaryIndex {
 
   // The remaining methods are durable on return.
   void apply_update(SummaryUpdate update);
-  // Deletes the sets of `dataset`, or all. Returns them.
-  std::vector<SetPointer> clear_sets(const std::optional<std::string>& dataset);
+  // Returns the deleted sets.
+  std::vector<SetPointer> clear_sets(const std::function<bool(const SummarySet&)>& is_deleted);
   // Deletes the summaries whose records have changed, that no batch has used for 7 days, or that exceed the space for
   // them.
   void expire_summaries();

@@ -71,7 +71,8 @@ void add_summary_routes(HttpServer& server, const LeaderServices& services) {
     if (request.parameters.contains("name")) dataset = request.parameters.at("name");
     if (dataset && services.storage.get_removal_history(*dataset).dataset_id == 0)
       throw_error(ErrorCode::kNotFound, "dataset \"{}\" does not exist", *dataset);
-    const Json deleted = describe_summaries(services.summaries.clear_sets(dataset), 0);
+    const Json deleted = describe_summaries(
+        services.summaries.clear_sets([&](const SummarySet& set) { return !dataset || set.dataset == dataset; }), 0);
     return Json{{"deleted_summary_count", deleted["summary_count"]}, {"deleted_bytes", deleted["stored_bytes"]}};
   };
   server.add_json_route("DELETE", "/v1/summaries", clear_summaries);

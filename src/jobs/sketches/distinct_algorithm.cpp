@@ -9,6 +9,10 @@ namespace {
 constexpr uint32_t kMaxRoundCount = 3;
 // A summary's rate exceeds the one that is needed now by this factor, which covers the noise of later pilots.
 constexpr double kKeptRateMargin = 1.25;
+// A rate above the first value slows the scan, so it is at most the second times the needed one. A time range that
+// needs more has few keys, and so probably few days to scan.
+constexpr double kMaxFreeRate = 1.0 / 1024;
+constexpr double kMaxKeptRateFactor = 3;
 
 class DistinctAlgorithm final : public Algorithm {
  public:
@@ -99,6 +103,8 @@ class DistinctAlgorithm final : public Algorithm {
       rate = std::max(
           rate, get_sampling_rate(choose_max_hash(sample, get_query().epsilon, sample_delta_, round_ == round_count_)));
     }
+    if (get_resources().record_count > kMaxGrowingRecordCount)
+      rate = std::min(rate, std::max(kMaxFreeRate, kMaxKeptRateFactor * step_rate));
     keys.max_hash = rate >= 1 ? UINT64_MAX : static_cast<uint64_t>(std::ldexp(rate, 64));
     rate = get_sampling_rate(keys.max_hash);
     keys.load = pilot != nullptr
