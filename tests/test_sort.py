@@ -160,7 +160,8 @@ def test_invalid_fields_fail_alone(cluster):
         ({"net": "yes"}, '"net"'),
         ({"on_unmatched": "drop"}, 'requires "net"'),
         ({"net": True, "on_unmatched": "ignore"}, "fail, drop, keep"),
-        ({"descending": True}, '"descending" is unknown'),
+        ({"reversed": True}, '"reversed" is unknown'),
+        ({"descending": True}, '"descending" requires "limit"'),
     ]
     jobs = [build_sort(f"invalid-{index}", "flows", ["bytes"]) | fields for index, (fields, _) in enumerate(cases)]
     jobs.append(build_sort("valid", "flows", ["bytes"]))
