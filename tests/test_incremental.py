@@ -13,6 +13,7 @@ from support.daily_log import (
     list_summary_files,
 )
 from support.data import build_table, set_signs
+from tercet import Client
 
 
 def check_reuse(log, jobs, reused_count, scanned_count):
@@ -41,6 +42,8 @@ def test_a_night_scans_only_what_has_changed(cluster):
     cluster.run_command("dataset", "compact", log.dataset)
     check_reuse(log, jobs, record_count + 50, retraction_count)
 
+    late_id = log.ingest_table(set_signs(log.tables[late_id], -1), replaced_id=late_id)
+    check_reuse(log, jobs, record_count + retraction_count, 50)
     log.undo_ingest(late_id)
     check_reuse(log, jobs, record_count + retraction_count, 0)
     log.expire_records(1.5)
@@ -127,6 +130,18 @@ def test_many_jobs_share_one_summary_of_late_records(cluster):
     check_reuse(log, jobs, 6300, 0)
     log.expire_records(1)
     check_reuse(log, jobs, len(log.tables["ingest-1"]), len(log.tables[late_id]))
+
+
+def test_a_dataset_without_times_keeps_a_summary_per_batch(cluster):
+    client = Client(cluster.cluster_directory, program=cluster.program)
+    command = ["distinct", "timeless", "--key", "key", "--incremental"]
+    for count in range(1, 20):
+        cluster.ingest_table("timeless", build_table({"key": "u32"}, {"key": [count]}), {"key": "u32"})
+        [job] = cluster.run_json(*command)["jobs"]
+        # The 18th batch replaces the 16 smallest summaries.
+        assert (job["result"]["estimate"], job["reuse"]["scanned_record_count"]) == (count, 17 if count == 18 else 1)
+    assert "timeless" in [entry["dataset"] for entry in client.list_summaries()["summaries"]]
+    assert client.clear_summaries("timeless")["deleted_summary_count"] == 19
 
 
 def test_wrong_times_and_long_histories(cluster):

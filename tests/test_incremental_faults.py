@@ -64,6 +64,17 @@ def test_a_new_leader_replays_the_choice_of_summaries_that_are_gone(start_cluste
     check_report(log, jobs, cluster.finish_batch(process))
 
 
+def test_a_holder_that_pauses_during_a_round_is_skipped(start_cluster):
+    log, jobs = start_with_summaries(start_cluster, worker_count=4)
+    gate = FailpointGate(log.cluster, "round.after_open")
+    process = log.cluster.start_batch(jobs)
+    gate.wait_for_thread()
+    worker = max(log.cluster.list_process_ids("worker"), key=lambda name: len(list_summary_files(log.cluster, name)))
+    log.cluster.pause_process(worker)
+    gate.release_thread()
+    check_report(log, jobs, log.cluster.finish_batch(process))
+
+
 def test_summaries_survive_a_restart_and_the_loss_of_a_worker(start_cluster):
     log, jobs = start_with_summaries(start_cluster, worker_count=4)
     log.cluster.run_command("cluster", "restart")

@@ -93,10 +93,13 @@ class DailyLog:
     def count_records(self, first_day, end_day):
         return len(self.select_records(first_day, end_day))
 
-    def ingest_table(self, table):
+    def ingest_table(self, table, replaced_id=None):
         self.ingest_count += 1
         batch_id = f"ingest-{self.ingest_count}"
         options = ["--schema", self.cluster.write_schema(SCHEMA), "--batch-id", batch_id]
+        if replaced_id:
+            options += ["--replace", replaced_id]
+            del self.tables[replaced_id]
         self.cluster.ingest_files(self.dataset, [self.cluster.write_table(table)], *options)
         self.tables[batch_id] = table
         return batch_id

@@ -1,0 +1,64 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "sketch/f2_estimator.h"
+
+namespace tercet {
+namespace {
+
+constexpr uint32_t kBucketCount = 256;  // Narrow, so that heavy keys often collide.
+constexpr double kEpsilon = 0.1;
+
+struct KeyWeights {
+  uint32_t counter_index = 0;
+  Int128 netted_weight = 0;
+  Int128 other_weight = 0;
+};
+
+std::optional<Estimate> certify_keys(const BucketSplit& split, std::span<const KeyWeights> keys,
+                                     bool nets_all_records) {
+  SquareSum heavy_sum;
+  std::map<uint32_t, Int128> gross_weights;
+  for (const KeyWeights& key : keys) {
+    if (!std::ranges::contains(split.heavy_buckets, key.counter_index / 2)) continue;
+    const Int128 other_weight = nets_all_records ? key.other_weight : 0;
+    heavy_sum.add_square(key.netted_weight + other_weight);
+    gross_weights[key.counter_index / 2] += key.netted_weight + std::max(other_weight, -other_weight);
+  }
+  SquareSum gross_sum;
+  for (const auto& [bucket, weight] : gross_weights) gross_sum.add_square(weight);
+  return certify_row_estimate(split, convert_square_sum(heavy_sum), convert_square_sum(gross_sum), kEpsilon);
+}
+
+TEST(PartialNettingTest, CertifiesOnlyWhatCompleteNettingDoes) {
+  std::mt19937_64 generator(1);
+  std::map<std::pair<bool, bool>, int> outcome_counts;
+  for (int iteration = 0; iteration < 2000; ++iteration) {
+    std::vector<KeyWeights> keys;
+    std::vector<Uint128> counters(size_t{2} * kBucketCount);
+    SquareSum exact_sum;
+    const auto other_divisor = static_cast<int64_t>(2 + generator() % 100) * (iteration % 2 == 0 ? 1 : -1);
+    for (int64_t rank = 3; rank < 100; ++rank) {
+      const int64_t weight = 100'000'000 / (rank * rank);
+      const KeyWeights& key = keys.emplace_back(generator() % counters.size(), weight, weight / other_divisor);
+      counters[key.counter_index] += weight;
+      counters[key.counter_index ^ (other_divisor < 0 ? 1 : 0)] += std::abs(weight / other_divisor);
+      exact_sum.add_square(key.netted_weight + key.other_weight);
+    }
+    const BucketSplit split =
+        split_buckets(summarize_buckets(counters, 0, kBucketCount), kBucketCount, kEpsilon / 2, 1e-6).value();
+    const std::optional<Estimate> estimate = certify_keys(split, keys, true);
+    ++outcome_counts[{certify_keys(split, keys, false).has_value(), estimate.has_value()}];
+    if (!estimate) continue;
+    ASSERT_LE(estimate->lower_bound, convert_square_sum(exact_sum));
+    ASSERT_GE(estimate->upper_bound, convert_square_sum(exact_sum));
+  }
+  EXPECT_EQ((outcome_counts[{true, false}]), 0);
+  EXPECT_GT((outcome_counts[{true, true}]), 500);
+  EXPECT_GT((outcome_counts[{false, true}]), 100);
+  EXPECT_GT((outcome_counts[{false, false}]), 10);
+}
+
+}  // namespace
+}  // namespace tercet
