@@ -8,6 +8,7 @@
 #include "record/block.h"
 #include "record/filter_kernels.h"
 #include "sketch/kernels.h"
+#include "sketch/key_runs.h"
 
 namespace tercet {
 namespace {
@@ -109,6 +110,12 @@ void CounterTable::add_records(const uint32_t* codes, WeightHalves weights, size
       add_signed_weight(indexes[update], apply_code_sign(codes[update], weights.get_weight(update)));
     }
     return;
+  }
+  if (should_combine_runs(count, [&](size_t update) { return indexes[update]; })) {
+    auto* const sums = reinterpret_cast<uint32_t*>(signed_amounts.data());
+    const size_t run_count = combine_update_runs(indexes.data(), updates.amounts,
+                                                 range_.kind == CounterKind::kSignedCountSketch, count, sums);
+    updates = {.indexes = {indexes.data(), run_count}, .amounts = sums};
   }
   log_.add_updates(table_index_, updates);
 }

@@ -282,6 +282,20 @@ uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> b
          hn::ReduceSum(kCodeTag, hn::Sub(wrapped_sums, hn::ShiftLeft<16>(high_sums)));
 }
 
+Word sum_selected_words(const Word* words, std::span<const uint64_t> bitmap) {
+  WordVector sums = hn::Zero(kWordTag);
+  for (const uint64_t bits : bitmap) {
+    WordVector group_sums = hn::Zero(kWordTag);
+    TERCET_UNROLL(8) for (size_t offset = 0; offset < 64; offset += kLaneCount) {
+      group_sums = hn::Add(group_sums, hn::IfThenElseZero(convert_bits_to_mask(kWordTag, bits >> offset),
+                                                          hn::LoadU(kWordTag, words + offset)));
+    }
+    sums = hn::Add(sums, group_sums);
+    words += 64;
+  }
+  return hn::ReduceSum(kWordTag, sums);
+}
+
 void stream_values(std::span<const uint32_t> values, size_t value_bytes, void* output) {
   constexpr size_t kLineSize = 64 / sizeof(uint32_t);
   const size_t output_size = divide_rounding_up(values.size() * value_bytes, 64) * kLineSize;
@@ -368,6 +382,34 @@ bool apply_code_signs(const uint32_t* codes, const uint32_t* weights, size_t row
   return hn::ReduceMax(kCodeTag, all_bits) <= INT32_MAX;
 }
 
+size_t combine_update_runs(uint32_t* indexes, const uint32_t* amounts, bool is_signed, size_t count, uint32_t* sums) {
+  constexpr size_t kCodeLaneCount = hn::MaxLanes(kCodeTag);
+  // A run ends with its vector, so amounts in a range of this size cannot overflow its sum.
+  constexpr uint32_t kAmountRangeSize = 1U << 28;
+  const auto bias = hn::Set(kCodeTag, is_signed ? kAmountRangeSize / 2 : 0);
+  size_t run_count = 0;
+  size_t first = 0;
+  for (; first + kCodeLaneCount <= count; first += kCodeLaneCount) {
+    const auto index = hn::LoadU(kCodeTag, indexes + first);
+    auto totals = amounts != nullptr ? hn::LoadU(kCodeTag, amounts + first) : hn::Set(kCodeTag, 1);
+    const bool are_small = hn::AllTrue(kCodeTag, hn::Lt(hn::Add(totals, bias), hn::Set(kCodeTag, kAmountRangeSize)));
+    const auto is_end = hn::Not(hn::And(hn::Eq(index, hn::Slide1Down(kCodeTag, index)),
+                                        hn::FirstN(kCodeTag, are_small ? kCodeLaneCount - 1 : 0)));
+    TERCET_UNROLL(4) for (size_t distance = 1; distance < kCodeLaneCount; distance *= 2) {
+      totals = hn::Add(totals, hn::SlideUpLanes(kCodeTag, totals, distance));
+    }
+    totals = compress_lanes(totals, is_end);
+    hn::StoreU(hn::Sub(totals, hn::Slide1Up(kCodeTag, totals)), kCodeTag, sums + run_count);
+    hn::StoreU(compress_lanes(index, is_end), kCodeTag, indexes + run_count);
+    run_count += hn::CountTrue(kCodeTag, is_end);
+  }
+  for (; first < count; ++first, ++run_count) {
+    indexes[run_count] = indexes[first];
+    sums[run_count] = amounts != nullptr ? amounts[first] : 1;
+  }
+  return run_count;
+}
+
 size_t count_nonzero_counters(const uint32_t* counters, size_t count) {
   size_t nonzero_count = 0;
   for (size_t index = 0; index < count; index += hn::Lanes(kCodeTag)) {
@@ -413,12 +455,14 @@ HWY_EXPORT(compute_macs);
 HWY_EXPORT(apply_signs);
 HWY_EXPORT(narrow_words);
 HWY_EXPORT(sum_selected_values);
+HWY_EXPORT(sum_selected_words);
 HWY_EXPORT(compute_rarities);
 HWY_EXPORT(match_bytes_at_most);
 HWY_EXPORT(stream_values);
 HWY_EXPORT(list_unordered_rows);
 HWY_EXPORT(map_codes);
 HWY_EXPORT(apply_code_signs);
+HWY_EXPORT(combine_update_runs);
 HWY_EXPORT(count_nonzero_counters);
 HWY_EXPORT(widen_counters);
 HWY_EXPORT(look_up_prefixes);
@@ -449,6 +493,10 @@ uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> b
   return HWY_DYNAMIC_DISPATCH(sum_selected_values)(values, bitmap);
 }
 
+Word sum_selected_words(const Word* words, std::span<const uint64_t> bitmap) {
+  return HWY_DYNAMIC_DISPATCH(sum_selected_words)(words, bitmap);
+}
+
 size_t list_unordered_rows(std::span<const uint64_t> bitmap, uint16_t* rows) {
   return HWY_DYNAMIC_DISPATCH(list_unordered_rows)(bitmap, rows);
 }
@@ -468,6 +516,10 @@ void map_codes(CounterMapping mapping, const uint32_t* codes, size_t row_count, 
 
 bool apply_code_signs(const uint32_t* codes, const uint32_t* weights, size_t row_count, int32_t* output) {
   return HWY_DYNAMIC_DISPATCH(apply_code_signs)(codes, weights, row_count, output);
+}
+
+size_t combine_update_runs(uint32_t* indexes, const uint32_t* amounts, bool is_signed, size_t count, uint32_t* sums) {
+  return HWY_DYNAMIC_DISPATCH(combine_update_runs)(indexes, amounts, is_signed, count, sums);
 }
 
 size_t count_nonzero_counters(const uint32_t* counters, size_t count) {

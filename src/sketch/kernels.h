@@ -54,6 +54,8 @@ size_t list_unordered_rows(std::span<const uint64_t> bitmap, uint16_t* rows);
 
 // Returns the sum of the values whose bits are set.
 uint64_t sum_selected_values(const uint32_t* values, std::span<const uint64_t> bitmap);
+// The same for words, modulo 2^64.
+Word sum_selected_words(const Word* words, std::span<const uint64_t> bitmap);
 
 // Copies the low `value_bytes`, 2 or 4, of each value to whole cache lines, without loading those into the cache.
 void stream_values(std::span<const uint32_t> values, size_t value_bytes, void* output);
@@ -82,6 +84,10 @@ void map_codes(CounterMapping mapping, const uint32_t* codes, size_t row_count, 
 // Stores each weight, negated where the XOR of the two lowest bits of its code is 1. Null `weights` are 1. Returns
 // false if any exceeds INT32_MAX.
 bool apply_code_signs(const uint32_t* codes, const uint32_t* weights, size_t row_count, int32_t* output);
+
+// Replaces adjacent updates of one counter by fewer with the same total, and returns the new count. Null `amounts` are
+// 1. `sums` receives the new amounts, and may be `amounts`.
+size_t combine_update_runs(uint32_t* indexes, const uint32_t* amounts, bool is_signed, size_t count, uint32_t* sums);
 
 // These two read no counter past `count`.
 size_t count_nonzero_counters(const uint32_t* counters, size_t count);

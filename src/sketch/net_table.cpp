@@ -139,6 +139,12 @@ template <bool kIsWide>
 Rows NetTable::add_to_any_slots(const HashedKeys& keys, size_t hash_half, SignedWeights records, Rows rows) {
   const uint64_t* const hashes = keys.halves[hash_half].hashes;
   const uint64_t* const second_hashes = keys.halves[1 - hash_half].hashes;
+  // The first slots are in the cache. A search often continues in the next line, and a new key is stored apart.
+  for (const size_t row : rows.first(std::min(rows.size(), used_slots_.size() - entry_count_))) {
+    const size_t index = get_first_index<kIsWide>(hashes[row], slot_count_);
+    prefetch_to_second_level(&slots_[((index + 2) & (slot_count_ - 1)) * kSlotWordCount<kIsWide>]);
+    if (kIsWide) prefetch_to_second_level(get_key(index));
+  }
   for (; !rows.empty(); rows = rows.subspan(1)) {
     const size_t row = rows[0];
     const size_t entry_count = entry_count_;

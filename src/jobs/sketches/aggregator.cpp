@@ -148,6 +148,7 @@ class NettingAggregator final : public Aggregator {
     } else {
       bitmap = rows.bitmap;
     }
+    if (!keys.runs.empty()) bitmap = add_key_runs(keys, bitmap, matches);
     std::span<uint16_t> listed_rows = list_rows(bitmap, buffer);
     if (refines_first_) listed_rows = refine_rows(keys.hashed, listed_rows);
     if (const uint64_t multiplier = spec_.key_multiplier; multiplier != 0) {
@@ -163,10 +164,19 @@ class NettingAggregator final : public Aggregator {
     return listed_rows;
   }
 
+  void add_prefetched_rows(const HashedKeys& keys, std::span<uint16_t> rows) override {
+    add_records(identify_keys(keys), get_input().get_signed_weights(get_aggregation().weight_index), rows);
+  }
+
+  void drain_table() override {
+    if (spec_.is_pilot) table_.keep_smallest_hashes(kPilotKeyCount);
+    send_entries();
+    partitioner_.send_partials();
+  }
+
+ private:
   // Only keys that pass refine_rows enter the table, so those in it need no test.
-  void add_prefetched_rows(const HashedKeys& hashed_keys, std::span<uint16_t> rows) override {
-    const HashedKeys keys = identify_keys(hashed_keys);
-    const SignedWeights weights = get_input().get_signed_weights(get_aggregation().weight_index);
+  void add_records(const HashedKeys& keys, SignedWeights weights, std::span<uint16_t> rows) {
     if (spec_.sums_weights) {
       Int128 net_weight = 0;
       for (const size_t row : rows) net_weight += weights.get_weight(row);
@@ -189,13 +199,26 @@ class NettingAggregator final : public Aggregator {
     }
   }
 
-  void drain_table() override {
-    if (spec_.is_pilot) table_.keep_smallest_hashes(kPilotKeyCount);
-    send_entries();
-    partitioner_.send_partials();
+  // Adds the rows of `bitmap` in each run as one record. Returns the other rows, which `buffer` may hold.
+  std::span<const uint64_t> add_key_runs(const BlockKeys& keys, std::span<const uint64_t> bitmap, RowBitmap& buffer) {
+    const size_t weight_index = get_aggregation().weight_index;
+    // The runs are not those of the key images, and a sum of wider weights could overflow.
+    if (key_images_.size() > 0 || get_input().get_weight_halves(weight_index).high != nullptr) return bitmap;
+    if (bitmap.data() != buffer.data()) std::ranges::copy(bitmap, buffer.begin());
+    std::array<uint16_t, kMaxBlockRowCount / 64> first_rows;
+    std::array<Word, kMaxBlockRowCount> net_weights;  // By row.
+    size_t run_count = 0;
+    for (const KeyRun& run : keys.runs) {
+      const std::span<uint64_t> groups = std::span(buffer).subspan(run.first_group, run.group_count);
+      if (std::ranges::all_of(groups, std::logical_not())) continue;
+      const size_t row = first_rows[run_count++] = 64 * run.first_group;
+      net_weights[row] = sum_selected_words(get_input().get_signed_weights(weight_index).words + row, groups);
+      std::ranges::fill(groups, 0);
+    }
+    if (run_count > 0) add_records(keys.hashed, {.words = net_weights.data()}, {first_rows.data(), run_count});
+    return {buffer.data(), bitmap.size()};
   }
 
- private:
   HashedKeys identify_keys(HashedKeys keys) {
     if (spec_.key_multiplier != 0) keys.halves[hash_half_].hashes = key_images_.data();
     if (spec_.separates_signs) keys.halves[1 - hash_half_].hashes = key_images_.data();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "jobs/sketches/block_input.h"
+#include "sketch/key_runs.h"
 
 namespace tercet::statistics {
 
@@ -28,6 +29,7 @@ struct ThreadState {
 struct BlockKeys {
   HashedKeys hashed;
   const uint16_t* rejections = nullptr;  // The entry of the rejection table for each row.
+  std::span<const KeyRun> runs;
 };
 
 class Aggregator {

@@ -84,7 +84,9 @@ void GroupAggregator::add_block() {
     prefetch_to_second_level(&rejection_table_[index]);
   }
   alignas(64) RowList rejections;
-  const BlockKeys keys{.hashed = hasher_.hash_keys(key_index_, demand, hashed_rows), .rejections = rejections.data()};
+  const HashedKeys hashed_keys = hasher_.hash_keys(key_index_, demand, hashed_rows);
+  find_key_runs(hashed_keys, hashed_rows ? 0 : input_.get_row_count(), runs_);
+  const BlockKeys keys{.hashed = hashed_keys, .rejections = rejections.data(), .runs = runs_};
 
   const uint16_t* const prefixes = keys.hashed.halves[0].prefixes;
   if (const auto rows = list_sparse_rows(kMinLookupRowInterval, listed_rows, std::mem_fn(&Member::uses_rejections))) {

@@ -31,6 +31,7 @@ class GroupAggregator {
   KeyHasher& hasher_;
   size_t key_index_;
   std::vector<Member> members_;
+  std::vector<KeyRun> runs_;  // Of the current block.
   std::span<uint16_t> rejection_table_;
 };
 

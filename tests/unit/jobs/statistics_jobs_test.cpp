@@ -96,6 +96,28 @@ TEST(StatisticsJobsTest, ResultsAreIndependentOfGatheringSelectedRows) {
   }
 }
 
+TEST(StatisticsJobsTest, ResultsAreIndependentOfRunsOfEqualKeys) {
+  std::mt19937_64 random(1);
+  std::vector<std::tuple<Word, Word, int>> records;
+  for (size_t index = 0; index < 100'000; ++index) {
+    const Word key = random() >> (40 + random() % 24);
+    const Word weight = key == 3 ? random() >> 31 : UINT32_MAX >> random() % 32;
+    records.emplace_back(key, weight, 1);
+    if (key % 5 == 0 || random() % 10 == 0) records.emplace_back(key, weight, -1);
+  }
+  std::vector<JobSpec> jobs = list_mixed_jobs();
+  for (JobSpec& job : jobs) job.where = "weight > 5000";
+  jobs.append_range(list_mixed_jobs());
+  const auto compute_results = [&] {
+    WeightedLog log;
+    for (const auto& [key, weight, signed_count] : records) log.add_records(key, weight, signed_count);
+    return list_results(log.run_jobs(jobs, kSmallCluster));
+  };
+  const std::vector<Json> expected = compute_results();
+  std::ranges::stable_sort(records, {}, [](const auto& record) { return std::get<0>(record); });
+  EXPECT_EQ(compute_results(), expected);
+}
+
 TEST(StatisticsJobsTest, ResultsAreIndependentOfTheCpuTarget) {
   WeightedLog log = generate_log(150'000, 5);
   const std::vector<Json> expected = list_results(log.run_jobs(list_mixed_jobs(), kSmallCluster));

@@ -147,6 +147,41 @@ TEST(CounterTableTest, SignedCountersHoldExactSumsOnEveryTarget) {
   hwy::SetSupportedTargetsForTest(0);
 }
 
+TEST(CounterTableTest, AdjacentEqualKeysHaveExactSumsOnEveryTarget) {
+  constexpr size_t kRowCount = 1003;
+  constexpr uint32_t kBucketCount = 50;
+  std::mt19937_64 random(1);
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    for (const CounterKind kind : {CounterKind::kCountSketch, CounterKind::kSignedCountSketch}) {
+      const CounterRange range{kind, kBucketCount, 0, kBucketCount};
+      TableMemory memory;
+      CounterTable table(memory.arena, memory.log, range, 32);
+      std::vector<Uint128> expected(range.get_counter_count());
+      for (const int bit_count : {0, 5, 27, 28, 29, 31}) {
+        std::vector<uint32_t> codes(1024);
+        std::vector<uint32_t> weights(codes.size());
+        for (size_t row = 0; row < kRowCount; ++row) {
+          codes[row] = row == 0 || random() % 20 == 0 ? random() : codes[row - 1];
+          weights[row] = bit_count == 0 ? 1 : (1U << bit_count) - 1 - random() % 4;
+          const size_t bucket = reduce_hash(uint64_t{codes[row]} >> 2 << 34, kBucketCount);
+          const bool is_negative = std::popcount(codes[row] & 3) == 1;
+          if (kind == CounterKind::kCountSketch) {
+            expected[2 * bucket + (is_negative ? 1 : 0)] += weights[row];
+          } else {
+            expected[bucket] += is_negative ? -Uint128{weights[row]} : weights[row];
+          }
+        }
+        table.add_records(codes.data(), {bit_count > 0 ? weights.data() : nullptr}, kRowCount, {.count = kRowCount});
+      }
+      std::vector<Uint128> merged(expected.size());
+      table.drain_table(64, [&](uint32_t, ByteSpan partial) { merge_counter_partial(kind, partial, merged); });
+      EXPECT_TRUE(merged == expected) << hwy::TargetName(target);
+    }
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
 TEST(CounterTableTest, RunsOfAnyDensityRoundTripOnEveryTarget) {
   constexpr uint32_t kBucketCount = 5000;
   std::mt19937_64 random(1);
