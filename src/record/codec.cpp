@@ -333,6 +333,26 @@ HWY_INLINE WordVector expand_over(WordVector others, uint8_t bits, const Word* v
 #endif
 }
 
+// Fills the lanes in order: those of set `bits` from `set_values`, and the others from `clear_values`.
+HWY_INLINE WordVector merge_lanes(const Word* clear_values, uint8_t bits, const Word* set_values) {
+#if HWY_TARGET <= HWY_AVX3
+  // One permutation is faster than two expansions.
+  static constexpr auto kIndexes = [] {
+    std::array<std::array<uint8_t, kLaneCount>, 256> table{};
+    for (size_t mask = 0; mask < table.size(); ++mask) {
+      std::array<uint8_t, 2> next_indexes{0, kLaneCount};
+      for (size_t lane = 0; lane < kLaneCount; ++lane) table[mask][lane] = next_indexes[mask >> lane & 1]++;
+    }
+    return table;
+  }();
+  const WordVector indexes = hn::PromoteTo(kWordTag, hn::LoadU(hn::Rebind<uint8_t, WordTag>(), kIndexes[bits].data()));
+  return hn::TwoTablesLookupLanes(kWordTag, hn::LoadU(kWordTag, clear_values), hn::LoadU(kWordTag, set_values),
+                                  hn::IndicesFromVec(kWordTag, indexes));
+#else
+  return expand_over(expand_over(hn::Zero(kWordTag), bits ^ ((1 << kLaneCount) - 1), clear_values), bits, set_values);
+#endif
+}
+
 // The common values end where the output ends, so the merge never overwrites an unread one. Without `common`, they are
 // all `constant_value`.
 HWY_NOINLINE void merge_by_bitmap(const uint8_t* bitmap, const Word* exceptions, const Word* common,
@@ -345,9 +365,9 @@ HWY_NOINLINE void merge_by_bitmap(const uint8_t* bitmap, const Word* exceptions,
     for (size_t octet = 0; 8 * octet < count; ++octet) {
       visit_octet(8 * octet, [&, octet_bits = bitmap[octet]](size_t index) HWY_ATTR {
         const size_t bits = get_lane_bits(octet_bits, index);
-        const WordVector others =
-            is_common_constant ? constant : expand_over(constant, bits ^ ((1 << kLaneCount) - 1), next_common);
-        hn::StoreU(expand_over(others, bits, next_exception), kWordTag, output + index);
+        hn::StoreU(is_common_constant ? expand_over(constant, bits, next_exception)
+                                      : merge_lanes(next_common, bits, next_exception),
+                   kWordTag, output + index);
         next_exception += std::popcount(bits);
         if (!is_common_constant) next_common += kLaneCount - std::popcount(bits);
       });
