@@ -285,7 +285,13 @@ void TermEvaluator::compute_words(size_t index, BlockView& block, Word* output) 
   if (term.kind == TermKind::kLookup) {
     indexes_.at(term.table_name)->find_labels(high_words, words, {output, row_count});
   } else if (term.kind == TermKind::kTimeBin) {
-    for (size_t row = 0; row < row_count; ++row) output[row] = compute_bin_start(words[row], term.bin_milliseconds);
+    const auto get_bin = [&](Word time) { return compute_bin_start(time, term.bin_milliseconds); };
+    // A block within one bin needs no division per row.
+    if (const auto [minimum, maximum] = block.get_bounds(source_words.back()); get_bin(minimum) == get_bin(maximum)) {
+      std::fill_n(output, row_count, get_bin(minimum));
+    } else {
+      std::transform(words, words + row_count, output, get_bin);
+    }
   } else {
     const bool is_high_word = word_offset + 1 < source_words.size();
     const Word* masked_words = is_high_word ? high_words : words;
