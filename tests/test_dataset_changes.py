@@ -106,7 +106,8 @@ def test_a_repeat_does_not_restore_deleted_records_of_a_lost_ingest(start_cluste
     assert_dataset_equals(cluster, "t", [table])
 
 
-def test_a_replacement_takes_one_sequence_and_can_be_repeated(cluster):
+def test_a_replacement_takes_one_sequence_and_can_be_repeated(start_cluster):
+    cluster = start_cluster(3)
     old, other, new = (generate_rows(5000, seed, day_count=2) for seed in range(3))
     ingest_rows(cluster, "r", old, "--batch-id", "old")
     ingest_rows(cluster, "r", other, "--batch-id", "other")

@@ -32,7 +32,7 @@ def test_every_command_has_an_example_that_uses_its_own_options():
     ("arguments", "expected_text"),
     [
         (["heavy_hitters", "flows"], 'heavy-hitters, .*found "heavy_hitters"\n.*`tercet --help`'),
-        (["dataset", "delete", "flows"], 'drop.*found "delete"\n.*`tercet dataset --help`'),
+        (["dataset", "erase", "flows"], 'drop.*found "erase"\n.*`tercet dataset --help`'),
         (["sort", "flows", "--output", ""], "--output: must not be empty\n.*`tercet sort --help`"),
     ],
 )
