@@ -1,5 +1,7 @@
 """Incremental jobs: what they reuse after each kind of change, and the commands for their summaries."""
 
+import re
+
 import pytest
 from support.cluster import get_comparable_results, wait_until
 from support.daily_log import (
@@ -190,6 +192,19 @@ def test_summaries_are_found_by_the_meaning_of_a_job(cluster, request, job_chang
     assert report["reuse"]["reused_record_count"] == (500 if is_reused else 0)
     cluster.run_command("summary", "clear", log.dataset)
     assert cluster.run_json("run", changed_path)["jobs"][0]["result"] == report["result"]
+
+
+def test_a_small_leader_names_the_cap_that_an_incremental_batch_needs(start_cluster):
+    fields = {f"job-{size}": {"kind": "f2", "key": ["host"], "where": f"bytes != {size}"} for size in range(300)}
+    jobs, cap = complete_jobs(fields, "log"), "32MiB"
+    for _ in range(3):
+        log = DailyLog(start_cluster(2, "256MiB", options=["--coordinator-memory", cap]), "log")
+        log.ingest_days(range(3), 100)
+        result = log.cluster.run_command("run", log.cluster.write_json({"jobs": jobs}), expected_status=None)
+        if result.returncode == 0:
+            break
+        cap = re.findall(r"\d+MiB", result.stderr)[-1]
+    assert result.returncode == 0 and cap != "32MiB"
 
 
 def test_summaries_are_deleted_with_their_files(start_cluster):

@@ -23,7 +23,8 @@ ByteSource read_extents(std::deque<FileExtent> extents) {
       const size_t size = std::min<uint64_t>(output.size(), extent.size);
       extent.file->read_at(std::exchange(extent.offset, extent.offset + size), output.first(size));
       output = output.subspan(size);
-      if ((extent.size -= size) == 0) extents.pop_front();
+      extent.size -= size;
+      if (extent.size == 0) extents.pop_front();
     }
   };
 }

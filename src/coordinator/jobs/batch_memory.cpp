@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint64_t kLoadedJobBytes = 8 * kKiB;
 constexpr uint64_t kRunningJobBytes = 24 * kKiB;
+constexpr uint64_t kIncrementalJobBytes = 48 * kKiB;  // Its further partitions, and its lists of summaries.
 constexpr uint64_t kJobBytesPerWorker = 64;
 constexpr uint64_t kRunningPlanBytes = 512 * kKiB;  // Half of it is the thread's stack.
 constexpr uint64_t kThreadBytes = 320 * kKiB;       // A supervisor's or a handler's stack and connection to etcd.
@@ -87,6 +88,7 @@ uint64_t estimate_manifest_memory(const Manifest& manifest, size_t text_bytes, u
     size += kRunningJobBytes + kJobBytesPerWorker * worker_count + estimate_table_memory(job) +
             estimate_order_memory(job.fields, count_column_words(job, datasets)) +
             kFilterFactor * (job.where.size() + job.batch_where.size());
+    if (job.is_incremental) size += kIncrementalJobBytes;
   }
   return size;
 }

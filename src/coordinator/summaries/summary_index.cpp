@@ -137,8 +137,10 @@ void SummaryIndex::change_sets(const std::function<SetPointer(const SetPointer&)
   for (const SetPointer& set : list_sets()) {
     if (SetPointer changed = change(set); changed != set) changes[set->id] = std::move(changed);
   }
-  for (SummarySet& set : added_sets)
-    changes.emplace(SummaryId(set.id), std::make_shared<const SummarySet>(std::move(set)));
+  for (SummarySet& set : added_sets) {
+    const auto added = std::make_shared<const SummarySet>(std::move(set));
+    changes.emplace(added->id, added);
+  }
   for (const auto chunk : changes | std::views::chunk(kSetsPerWrite)) {
     WriteBatch writes;
     for (const auto& [id, set] : chunk) {
