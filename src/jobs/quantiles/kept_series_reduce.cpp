@@ -177,13 +177,13 @@ class KeptSeriesReducer {
       kept_rows.flush_rows();
       summaries_.get_access().finish_partition();
     }
-    const bool is_complete = buckets.empty() || read_summaries(summaries, partition_index, [&] {
-                               for (size_t index = 0; index < block_.get_row_count(); ++index) {
-                                 for (size_t word = 0; word <= word_count_; ++word)
-                                   row[word] = block_.get_mutable_words(word)[index];
-                                 add_needed_row();
-                               }
-                             });
+    const auto add_kept_rows = [&] {
+      for (size_t index = 0; index < block_.get_row_count(); ++index) {
+        for (size_t word = 0; word <= word_count_; ++word) row[word] = block_.get_mutable_words(word)[index];
+        add_needed_row();
+      }
+    };
+    const bool is_complete = buckets.empty() || read_summaries(summaries, partition_index, add_kept_rows);
     needed_rows.flush_rows();
     return is_complete;
   }
