@@ -1,5 +1,7 @@
 #include "client/exporter.h"
 
+#include <ranges>
+
 #include "base/failpoint.h"
 #include "client/export/job_export.h"
 #include "client/export/loss_check.h"
@@ -55,11 +57,11 @@ class BatchExport {
 
   ExportProblems export_jobs(const std::string& batch_id) {
     const std::string target = format_text("/v1/batches/{}/parts", encode_url_component(batch_id));
+    PartExchangeResponse response;
     for (PartExchangeRequest request;;) {
-      const auto response =
-          parse_export_message<PartExchangeResponse>(cluster_.call_api("POST", target, format_export_message(request)));
-      if (!request.exported.empty()) evaluate_failpoint("export.after_acknowledge");
-      if (!std::ranges::contains(response.jobs, ExportState::kRunning, &PartListing::state)) dispatcher_.release_pool();
+      if (needs_exchange(request, response)) exchange_parts(target, request, response);
+      if (std::ranges::none_of(response.jobs, std::bind_front(&BatchExport::may_start_tasks, this)))
+        dispatcher_.release_pool();
       is_repair_ = response.is_repair;
       for (const PartListing& job : response.jobs) {
         update_export_id(job);
@@ -87,6 +89,30 @@ class BatchExport {
     std::string message;
     Clock::time_point deadline = Clock::now() + kConflictTimeout;
   };
+
+  // Merges end in quick succession, and do not concern the leader.
+  bool needs_exchange(const PartExchangeRequest& request, const PartExchangeResponse& response) const {
+    return !dispatcher_.has_running_tasks() || !request.exported.empty() || !request.unreadable.empty() ||
+           std::ranges::contains(response.jobs, ExportState::kRunning, &PartListing::state) ||
+           Clock::now() >= next_exchange_time_;
+  }
+
+  void exchange_parts(const std::string& target, PartExchangeRequest& request, PartExchangeResponse& response) {
+    for (const PartListing& job : response.jobs) {
+      if (job.layout) request.listing_tags.insert(get_listing_tag(job));
+    }
+    std::vector<PartListing> earlier_jobs = std::move(response.jobs);
+    response =
+        parse_export_message<PartExchangeResponse>(cluster_.call_api("POST", target, format_export_message(request)));
+    for (const auto& [earlier, job] : std::views::zip(earlier_jobs, response.jobs)) move_constant_members(earlier, job);
+    next_exchange_time_ = Clock::now() + kLeaderWait;
+    if (!request.exported.empty()) evaluate_failpoint("export.after_acknowledge");
+  }
+
+  bool may_start_tasks(const PartListing& job) const {
+    if (job.state != ExportState::kPublishing || !job.reuse) return job.state == ExportState::kRunning;
+    return exports_.contains(job.job_id) && !exports_.at(job.job_id).is_publishing();
+  }
 
   ExportTarget make_job_target(const PartListing& job) const {
     return make_target(options_.output_directory / job.name, job, options_);
@@ -143,6 +169,7 @@ class BatchExport {
 
   void send_publish_request(const PartListing& job, const PublishRequest& request) {
     cluster_.call_api("POST", get_job_target(job.job_id, "publish"), format_export_message(request));
+    next_exchange_time_ = {};
   }
 
   // `job` has succeeded, and `request` describes its published export.
@@ -276,6 +303,7 @@ class BatchExport {
   bool has_acquired_lock_ = false;
   bool has_seen_running_job_ = false;
   Clock::time_point start_time_ = Clock::now();
+  Clock::time_point next_exchange_time_;
   // All five by job ID.
   std::map<std::string, LockConflict> conflicts_;
   std::map<std::string, std::string> export_ids_;

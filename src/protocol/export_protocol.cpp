@@ -51,13 +51,27 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartListing, job_id, name, expor
                                                 scheduled_part_count, result, provenance, parts,
                                                 is_publication_unconfirmed, report_digest, relay_address, reuse)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartReference, job_id, index, attempt_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeRequest, exported, unreadable, version, wait_ms, lost_days)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeRequest, exported, unreadable, version, wait_ms, lost_days,
+                                                listing_tags)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartExchangeResponse, version, epoch, is_repair, jobs, down_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PublishRequest, error, export_bytes, placement, is_pending, export_id,
                                                 result)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ColumnTerm, column_index, kind, ipv4_prefix_length, ipv6_prefix_length)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartitionLevel, term, labels)
+
+std::string get_listing_tag(const PartListing& listing) {
+  return format_text("{} {}", listing.export_id, std::to_underlying(listing.state));
+}
+
+void move_constant_members(PartListing& earlier, PartListing& listing) {
+  // A new leader has no parts until its replay has reached them.
+  if (listing.layout || listing.part_count == 0 || get_listing_tag(earlier) != get_listing_tag(listing)) return;
+  listing.layout = std::move(earlier.layout);
+  listing.result = std::move(earlier.result);
+  listing.provenance = std::move(earlier.provenance);
+  listing.reuse = std::move(earlier.reuse);
+}
 
 uint32_t compute_report_digest(std::span<const uint32_t> report_hashes) {
   if (report_hashes.empty() || std::ranges::contains(report_hashes, 0U)) return 0;

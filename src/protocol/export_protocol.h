@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/error.h"
 #include "protocol/export_reuse.h"
@@ -71,6 +72,9 @@ struct PartExchangeRequest {
   uint64_t version = 0;
   uint32_t wait_ms = 0;
   std::vector<LostDays> lost_days;
+  // The get_listing_tag of the client's listings that have a layout. From those, the leader omits the members
+  // that move_constant_members restores.
+  std::set<std::string> listing_tags;
 };
 
 struct PartExchangeResponse {
@@ -93,6 +97,10 @@ struct PublishRequest {
   std::string export_id;    // If not empty, it must be the job's, since a job ID can be used again.
   Json result;              // Of an incremental sort, including its kept files. It replaces that of the job's parts.
 };
+
+std::string get_listing_tag(const PartListing& listing);
+// Completes `listing` if the leader has omitted its layout, result, provenance and reuse.
+void move_constant_members(PartListing& earlier, PartListing& listing);
 
 // Combines the report hashes of all parts, in order. Returns 0 if there is none, or one is 0.
 uint32_t compute_report_digest(std::span<const uint32_t> report_hashes);

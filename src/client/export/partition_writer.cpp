@@ -75,10 +75,22 @@ void PartitionWriter::finish_partition() {
   if (reuse_) files_.back().version = read_file_version(get_partition_file_path(directory_, files_.size() - 1));
 }
 
-void PartitionWriter::summarize_block(UnmatchedAction action) {
+BlockView& PartitionWriter::select_rows(BlockView& block, size_t begin, size_t end) {
+  for (size_t word = 0; word < file_block_.get_word_count(); ++word) {
+    const Word* words = block.get_words(partition_words_.size() + word);
+    // A block's arrays are aligned.
+    if (begin > 0) std::copy(words + begin, words + end, file_block_.get_mutable_words(word));
+    projection_.set_words(word, begin > 0 ? file_block_.get_words(word) : words);
+  }
+  projection_.set_row_count(end - begin);
+  return projection_;
+}
+
+BlockView& PartitionWriter::summarize_rows(BlockView& rows, UnmatchedAction action) {
   PartFile& file = files_.back();
   const size_t word_count = file_block_.get_word_count();
-  const std::span signs(file_block_.get_words(word_count - 1), file_block_.get_row_count());
+  const std::span signs(rows.get_words(word_count - 1), rows.get_row_count());
+  BlockView* remaining = &rows;
   size_t retraction_count = count_zero_words(signs);
   if (retraction_count > 0 && action != UnmatchedAction::kNone && !file.has_late_rows) {
     UnmatchedRetractions retraction{.count = 1, .examples = {std::vector<Word>(word_count)}};
@@ -88,20 +100,23 @@ void PartitionWriter::summarize_block(UnmatchedAction action) {
         insertion_rows.push_back(row);
         continue;
       }
-      copy_record(file_block_, row, retraction.examples[0]);
+      copy_record(rows, row, retraction.examples[0]);
       add_unmatched_retractions(file.unmatched, retraction);
     }
     if (action == UnmatchedAction::kDrop) {
       for (size_t word = 0; word < word_count; ++word) {
-        Word* words = file_block_.get_mutable_words(word);
-        for (Word* output = words; const size_t row : insertion_rows) *output++ = words[row];
+        const Word* words = rows.get_words(word);
+        for (Word* output = file_block_.get_mutable_words(word); const size_t row : insertion_rows)
+          *output++ = words[row];
       }
       file_block_.set_row_count(insertion_rows.size());
+      remaining = &file_block_;
       retraction_count = 0;
     }
   }
   file.retraction_count += retraction_count;
-  file.checksum += compute_multiset_checksum(file_block_, word_count);
+  file.checksum += compute_multiset_checksum(*remaining, word_count);
+  return *remaining;
 }
 
 void PartitionWriter::append_block(BlockView& block) {
@@ -114,14 +129,10 @@ void PartitionWriter::append_block(BlockView& block) {
       end = std::upper_bound(words + begin + 1, words + end, words[begin]) - words;
     }
     if (is_new_partition) start_partition();
-    for (size_t word = 0; word < file_block_.get_word_count(); ++word) {
-      std::copy_n(block.get_words(partition_words_.size() + word) + begin, end - begin,
-                  file_block_.get_mutable_words(word));
-    }
-    file_block_.set_row_count(end - begin);
-    if (reuse_) summarize_block(reuse_->unmatched_action);
-    get_writer().append_block(file_block_);
-    files_.back().record_count += file_block_.get_row_count();
+    BlockView& selected = select_rows(block, begin, end);
+    BlockView& rows = reuse_ ? summarize_rows(selected, reuse_->unmatched_action) : selected;
+    get_writer().append_block(rows);
+    files_.back().record_count += rows.get_row_count();
   }
 }
 

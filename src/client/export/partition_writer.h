@@ -25,13 +25,16 @@ class PartitionWriter final : public RecordWriter {
   void start_partition();
   void finish_partition();
   RecordWriter& get_writer() { return files_.back().has_late_rows ? late_row_writer_ : file_writer_; }
-  // Applies ReuseRules::unmatched_action to file_block_, and adds the remaining rows to the file's totals.
-  void summarize_block(UnmatchedAction action);
+  // Returns the file's words of the rows from `begin` to `end`.
+  BlockView& select_rows(BlockView& block, size_t begin, size_t end);
+  // Applies `action` to `rows`, and returns the remaining rows after adding them to the file's totals.
+  BlockView& summarize_rows(BlockView& rows, UnmatchedAction action);
 
   const PartLayout& layout_;
   const std::optional<ReuseRules>& reuse_;
   RecordWriter& file_writer_;
   Block file_block_;
+  BlockProjection projection_{file_block_.get_word_count()};
   LateRowWriter late_row_writer_{file_block_.get_word_count()};
   std::vector<Word> partition_words_;  // Of the last of `files_`.
   std::optional<PageDecoder> page_decoder_;

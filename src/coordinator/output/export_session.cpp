@@ -65,7 +65,7 @@ Json ExportSession::describe_provenance(const JobSpec& job) const {
           {"batch_where", where.is_object() ? where[job.dataset] : where}};
 }
 
-PartListing ExportSession::describe_job(const JobEntry& job) const {
+PartListing ExportSession::describe_job(const JobEntry& job, const std::set<std::string>& client_tags) const {
   const BatchSubmission& submission = table_.get_submission();
   PartListing listing{.job_id = get_unambiguous_job_id(submission.id, table_.get_manifest(), job.spec.index),
                       .name = job.spec.name,
@@ -74,14 +74,15 @@ PartListing ExportSession::describe_job(const JobEntry& job) const {
                       .is_publication_unconfirmed = job.report.contains(kUnconfirmedPublicationField)};
   if (!job.parts) return listing;
   listing.relay_address = services_.rpc_address;
+  listing.part_count = job.parts->get_part_count();
+  listing.scheduled_part_count = job.parts->count_scheduled_parts();
+  if (listing.state == ExportState::kPublishing)
+    listing.report_digest = compute_report_digest(job.parts->get_report_hashes());
+  if (listing.part_count > 0 && client_tags.contains(get_listing_tag(listing))) return listing;
   listing.layout = job.parts->get_layout();
   if (job.reuse) listing.reuse = job.reuse->rules;
   if (listing.reuse && listing.state == ExportState::kRunning) listing.reuse->origin.clear();
-  listing.part_count = job.parts->get_part_count();
-  listing.scheduled_part_count = job.parts->count_scheduled_parts();
   listing.result = job.parts->get_result();
-  if (listing.state == ExportState::kPublishing)
-    listing.report_digest = compute_report_digest(job.parts->get_report_hashes());
   if (listing.state != ExportState::kRunning || submission.is_repair())
     listing.provenance = describe_provenance(job.spec);
   return listing;
@@ -136,7 +137,7 @@ PartExchangeResponse ExportSession::exchange_parts(const PartExchangeRequest& re
                                 .is_repair = submission.is_repair()};
   for (const auto lock = table_.lock_jobs(); const JobEntry& job : table_.list_jobs()) {
     if (!job.spec.has_parts) continue;
-    PartListing& listing = response.jobs.emplace_back(describe_job(job));
+    PartListing& listing = response.jobs.emplace_back(describe_job(job, request.listing_tags));
     if (job.parts && !job.lifecycle.has_outcome())
       listing.parts = job.parts->list_ready_parts(services_.scheduler, services_.membership);
   }

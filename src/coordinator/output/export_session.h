@@ -39,7 +39,7 @@ class ExportSession {
   // Returns for how long all workers of each machine have been down, or 0.
   std::map<std::string, double> measure_down_seconds() const;
   // Returns the listing without its parts. The caller holds the table's lock.
-  PartListing describe_job(const JobEntry& job) const;
+  PartListing describe_job(const JobEntry& job, const std::set<std::string>& client_tags = {}) const;
   Json describe_provenance(const JobSpec& job) const;
   // Returns the ID of the batch whose export this one writes.
   const std::string& get_exported_batch_id() const;

@@ -41,15 +41,15 @@ void decode_integers(const Page& page, ByteSpan dictionary, Word sign_bit, Word*
 }
 
 template <class Value>
-Value load_value(const char* bytes) {
+Value load_value(std::string_view bytes) {
   Value value;
-  std::memcpy(&value, bytes, sizeof(value));
+  std::memcpy(&value, view_bytes(bytes).data(), sizeof(value));
   return value;
 }
 
-void decode_address(const char* bytes, Word* words, size_t stride) {
+void decode_address(std::string_view bytes, Word* words, size_t stride) {
   words[0] = std::byteswap(load_value<Word>(bytes));
-  words[stride] = std::byteswap(load_value<Word>(bytes + sizeof(Word)));
+  words[stride] = std::byteswap(load_value<Word>(bytes.substr(sizeof(Word))));
 }
 
 }  // namespace
@@ -58,12 +58,11 @@ bool try_decode_plain_value(const OutputColumn& column, std::string_view bytes, 
   const TypeKind kind = column.type.kind;
   if (kind == TypeKind::kBytes || kind == TypeKind::kString) return encode_bytes(column.type, bytes, words, stride);
   if (kind == TypeKind::kIp && bytes.size() == 16) {
-    decode_address(bytes.data(), words, stride);
+    decode_address(bytes, words, stride);
   } else if (kind == TypeKind::kF64 && bytes.size() == sizeof(double)) {
-    *words = encode_f64(load_value<double>(bytes.data()));
+    *words = encode_f64(load_value<double>(bytes));
   } else if (column.is_integer() && 8 * bytes.size() == column.get_integer_bit_count()) {
-    *words = (bytes.size() == 4 ? load_value<uint32_t>(bytes.data()) : load_value<Word>(bytes.data())) ^
-             column.get_sign_bit();
+    *words = (bytes.size() == 4 ? load_value<uint32_t>(bytes) : load_value<Word>(bytes)) ^ column.get_sign_bit();
   } else {
     return false;
   }
@@ -91,7 +90,7 @@ void ColumnDecoder::decode_page(const OutputColumn& column, const Page& page, By
   std::string_view plain = decompress_page(page, words.size_bytes() * column.type.get_word_count());
   if (kind == TypeKind::kIp) {
     check_page(plain.size() == 16 * words.size(), page);
-    for (size_t row = 0; row < words.size(); ++row) decode_address(&plain[16 * row], &words[row], stride);
+    for (size_t row = 0; row < words.size(); ++row) decode_address({&plain[16 * row], 16}, &words[row], stride);
     return;
   }
   const auto take_bytes = [&](size_t size) {
@@ -99,7 +98,7 @@ void ColumnDecoder::decode_page(const OutputColumn& column, const Page& page, By
     return std::exchange(plain, plain.substr(size)).substr(0, size);
   };
   for (size_t size = kind == TypeKind::kF64 ? sizeof(double) : column.type.length; Word& word : words) {
-    if (kind == TypeKind::kString) size = load_value<uint32_t>(take_bytes(sizeof(uint32_t)).begin());
+    if (kind == TypeKind::kString) size = load_value<uint32_t>(take_bytes(sizeof(uint32_t)));
     check_page(try_decode_plain_value(column, take_bytes(size), &word, stride), page);
   }
 }
@@ -108,7 +107,11 @@ std::string_view ColumnDecoder::decompress_page(const Page& page, size_t max_siz
   check_page(page.uncompressed_size <= max_size, page);
   plain_.resize(page.uncompressed_size);
   if (page.codec == PageCodec::kZstd) {
-    check_page(ZSTD_decompress(plain_.data(), plain_.size(), page.bytes.data(), page.size) == plain_.size(), page);
+    thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+    if (context == nullptr) throw std::bad_alloc();
+    check_page(
+        ZSTD_decompressDCtx(context.get(), plain_.data(), plain_.size(), page.bytes.data(), page.size) == plain_.size(),
+        page);
   } else {
     const char* const input = view_text(page.bytes).data();
     size_t size = 0;
