@@ -196,6 +196,7 @@ def test_a_moving_window_with_corrections_sorts_only_new_records(create_nights, 
 
 def test_a_csv_export_sorts_the_days_with_late_records_again(create_nights):
     nights = create_nights({"plain": PLAIN_JOB, "net": NET_JOB}, format_name="csv")
+    nights.fields["where"] = "time >= 'today-9000d' and time < 'today+9000d'"
     nights.prepare_second_night()
     assert count_reused_days(nights.run_night()) == {"plain": 1, "net": 1}
 
