@@ -31,7 +31,17 @@ uint64_t hash_operands(const std::set<uint64_t>& operands) {
 
 class FilterReducer {
  public:
-  FilterReducer(const Schema& schema, const JobSpec& job) : time_word_(find_time_word(schema)) {
+  FilterReducer(const Schema& schema, const JobSpec& job, std::span<const WordBounds> word_bounds)
+      : time_word_(find_time_word(schema)) {
+    if (const std::optional<ColumnTerm> term = find_end_time_term(schema)) {
+      const uint32_t word = term->list_source_words(schema)[1];
+      const WordBounds bounds = word_bounds.empty()
+                                    ? WordBounds{0, ~Word{0} >> (64 - schema.list_word_bit_counts()[word])}
+                                    : word_bounds[word];
+      // The word that encodes the duration 0, which is positive for a signed type.
+      const Int128 zero_word = ~Word{0} - compute_end_time(*term, ~Word{0}, 0);
+      duration_limits_ = {bounds.minimum - zero_word, bounds.maximum - zero_word};
+    }
     root_ = graph_.add_and({parse_filter(schema, job.where, graph_), parse_filter(schema, job.batch_where, graph_)});
     for (size_t index = 0; index < graph_.get_node_count(); ++index) {
       FilterNode node = graph_.get_node(index);
@@ -47,9 +57,12 @@ class FilterReducer {
   std::set<DayIndex> list_change_days() const {
     std::set<DayIndex> days = {get_day_index(0)};
     for (size_t index = 0; index < graph_.get_node_count(); ++index) {
-      if (!is_time_set(graph_.get_node(index))) continue;
-      for (const Word time : graph_.get_node(index).boundaries)
-        days.insert({get_day_index(time), get_day_index(time) + 1});
+      const FilterNode& node = graph_.get_node(index);
+      if (!is_time_set(node)) continue;
+      for (const auto [time, offset] : std::views::cartesian_product(node.boundaries, get_offset_limits(node))) {
+        const DayIndex day = get_day_index(add_offset(time, -offset));
+        days.insert({day, day + 1});
+      }
     }
     days.erase(get_day_index(~Word{0}) + 1);
     return days;
@@ -63,21 +76,35 @@ class FilterReducer {
 
  private:
   bool is_time_set(const FilterNode& node) const {
+    if (node.operation == kTerm)
+      return node.conditions[0].term.kind == TermKind::kEndTime && node.conditions[0].source_words[0] == time_word_;
     return node.operation == kSet && node.word == time_word_ && node.word_count == 1;
   }
 
-  static Conjunction reduce_time_set(std::span<const Word> boundaries, WordBounds times) {
+  // Returns the minimum and the maximum of the time that `node` compares, less the record's time.
+  std::array<Int128, 2> get_offset_limits(const FilterNode& node) const {
+    return node.operation == kTerm ? duration_limits_ : std::array<Int128, 2>();
+  }
+
+  static Word add_offset(Word time, Int128 offset) {
+    return static_cast<Word>(std::clamp<Int128>(time + offset, 0, ~Word{0}));
+  }
+
+  Conjunction reduce_time_set(const FilterNode& node, WordBounds day_times) const {
+    const auto [min_offset, max_offset] = get_offset_limits(node);
+    const WordBounds times{add_offset(day_times.minimum, min_offset), add_offset(day_times.maximum, max_offset)};
+    const std::span boundaries(node.boundaries);
     const auto begin = std::ranges::upper_bound(boundaries, times.minimum);
     const std::span inner_boundaries(begin, std::ranges::upper_bound(boundaries, times.maximum));
     const bool selects_first_time = (begin - boundaries.begin()) % 2 == 1;
-    if (!inner_boundaries.empty())
-      return std::set{hash_bytes(view_bytes(inner_boundaries), selects_first_time ? 2 : 1)};
+    const uint64_t seed = (node.operation == kTerm ? 3 : 1) + (selects_first_time ? 1 : 0);
+    if (!inner_boundaries.empty()) return std::set{hash_bytes(view_bytes(inner_boundaries), seed)};
     return selects_first_time ? Conjunction(std::in_place) : std::nullopt;
   }
 
   Conjunction reduce_node(size_t index, DayIndex day, std::span<const Conjunction> values) const {
     const FilterNode& node = graph_.get_node(index);
-    if (is_time_set(node)) return reduce_time_set(node.boundaries, get_time_bounds({day, day}));
+    if (is_time_set(node)) return reduce_time_set(node, get_time_bounds({day, day}));
     std::set<uint64_t> operands;
     if (node.operation == kNot) {
       const Conjunction& child = values[node.children[0]];
@@ -97,6 +124,7 @@ class FilterReducer {
   }
 
   std::optional<uint32_t> time_word_;
+  std::array<Int128, 2> duration_limits_{};
   FilterGraph graph_;
   FilterNodeIndex root_;
   std::vector<uint64_t> leaf_hashes_;  // By node.
@@ -113,8 +141,8 @@ uint64_t hash_job_fields(const JobSpec& job) {
   return hash;
 }
 
-DayFilter::DayFilter(const Schema& schema, const JobSpec& job) {
-  const FilterReducer reducer(schema, job);
+DayFilter::DayFilter(const Schema& schema, const JobSpec& job, std::span<const WordBounds> word_bounds) {
+  const FilterReducer reducer(schema, job, word_bounds);
   for (const DayIndex day : reducer.list_change_days())
     hashes_[day] = reducer.reduce_filter(day).transform(hash_operands);
 }

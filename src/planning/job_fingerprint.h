@@ -14,7 +14,8 @@ uint64_t hash_job_fields(const JobSpec& job);
 class DayFilter {
  public:
   // Throws kInvalidInput unless the filters are valid for `schema`.
-  DayFilter(const Schema& schema, const JobSpec& job);
+  // `word_bounds`, unless empty, hold for all records. Their durations let more days decide a bound on `end_time`.
+  DayFilter(const Schema& schema, const JobSpec& job, std::span<const WordBounds> word_bounds = {});
 
   // Filters with equal hashes select the same records of `day`. Returns nullopt if the day's times exclude them all.
   std::optional<uint64_t> find_hash(DayIndex day) const { return std::prev(hashes_.upper_bound(day))->second; }

@@ -91,7 +91,8 @@ SummaryPlanner::SummaryPlanner(PlanContext& context)
 const SummaryPlanner::JobFilter& SummaryPlanner::get_filter(const JobSpec& job) {
   if (!filters_.contains(&job)) {
     const DatasetProfile dataset{.schema = reuse_.get_snapshot().schema};
-    filters_.emplace(&job, JobFilter{DayFilter(dataset.schema, job), TimePruner(dataset).get_job_bounds(job)});
+    filters_.emplace(&job, JobFilter{DayFilter(dataset.schema, job, reuse_.get_snapshot().summary.bounds),
+                                     TimePruner(dataset).get_job_bounds(job)});
   }
   return filters_.at(&job);
 }

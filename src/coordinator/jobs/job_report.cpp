@@ -1,6 +1,7 @@
 #include "coordinator/jobs/job_report.h"
 
 #include "planning/reuse_context.h"
+#include "planning/time_pruning.h"
 
 namespace tercet {
 namespace {
@@ -117,8 +118,11 @@ Json build_job_report(const JobTable& table, JobEntry& job, bool has_outcome, Sc
   for (const std::string& name : get_job_kind(spec.kind).reported_fields) report[name] = spec.fields.at(name);
   if (job.reuse)
     report["reuse"] = format_reuse(job.reuse->reused_record_count, job.reuse->scanned_record_count, job.reuse->reason);
-  if (spec.is_incremental && !report.contains("reuse")) {
-    report["reuse"] = format_reuse(0, report["snapshot"]["record_count"],
+  if (spec.is_incremental && has_dataset && !report.contains("reuse")) {
+    const DatasetProfile& dataset = inputs->datasets.at(spec.dataset);
+    TimePruner pruner(dataset);
+    const double share = pruner.estimate_scanned_share(pruner.get_job_bounds(spec));
+    report["reuse"] = format_reuse(0, std::llround(share * static_cast<double>(dataset.record_count)),
                                    format_text("this {} job cannot keep work for later batches", spec.kind));
   }
   report["result"] = outcome.result;

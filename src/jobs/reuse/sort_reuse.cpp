@@ -97,7 +97,7 @@ class ReusePlanner {
  public:
   ReusePlanner(const JobSpec& job, const SortJob& sort, const DatasetSnapshot& snapshot, const SnapshotCells& cells)
       : cells_(cells),
-        filter_(snapshot.schema, job),
+        filter_(snapshot.schema, job, snapshot.summary.bounds),
         origin_{.job_hash = hash_bytes(encode_message(snapshot.schema), hash_job_fields(job) + kExportKernelVersion),
                 .dataset_id = snapshot.history.dataset_id,
                 .sequence = snapshot.sequence} {
