@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <ranges>
 #include <regex>
 
@@ -10,7 +11,7 @@
 #include "base/error.h"
 #include "base/failpoint.h"
 #include "base/hash.h"
-#include "base/message.h"
+#include "base/stored_record.h"
 #include "client/export/attributes.h"
 #include "client/export/entries.h"
 #include "client/export/listing_watch.h"
@@ -23,16 +24,14 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kPartitionListName = "files";
-// The list has this version. In an incremental export it is empty, and one of the newest version follows.
-constexpr FeatureVersion kPartitionListVersion = 5;
+constexpr FeatureVersion kHeaderlessListVersion = 5;
 
 PartFiles read_partition_list(const Path& part_directory) {
   const std::string bytes = read_file(part_directory / kPartitionListName);
-  MessageReader reader(view_bytes(bytes), kPartitionListVersion);
-  PartFiles files;
-  reader(files);
-  if (reader.get_remaining_size() == 0) return files;
-  files = decode_message<PartFiles>(view_bytes(bytes).last(reader.get_remaining_size()));
+  if (!boost::starts_with(view_bytes(bytes), view_bytes(std::span(&kStoredRecordMarker, 1))))
+    return decode_for_version<PartFiles>(view_bytes(bytes), kHeaderlessListVersion);
+  auto files = decode_stored_record<PartFiles>(view_bytes(bytes));
+  if (files.empty() || files.front().partition_words.empty()) return files;
   for (const auto& [index, file] : std::views::enumerate(files))
     file.source = get_partition_file_path(part_directory.parent_path().filename() / part_directory.filename(), index);
   return files;
@@ -189,10 +188,7 @@ Path get_partition_file_path(const Path& part_directory, size_t file_index) {
 }
 
 void write_partition_list(const Path& part_directory, const PartFiles& files) {
-  const bool is_incremental = !files.empty() && !files.front().partition_words.empty();
-  Bytes bytes = encode_for_version(is_incremental ? PartFiles() : files, kPartitionListVersion);
-  if (is_incremental) bytes.append_range(encode_message(files));
-  write_file_durably(part_directory / kPartitionListName, bytes, 0666);
+  write_file_durably(part_directory / kPartitionListName, encode_stored_record(files, kNewestFeatureVersion), 0666);
 }
 
 uint64_t hash_manifest(const Json& manifest) { return hash_bytes(view_bytes(format_json(manifest))); }

@@ -94,12 +94,12 @@ struct LayoutPrinter {
 TEST(StoredFormatTest, ReleasedLayoutsAreUnchanged) {
   LayoutPrinter printer;
   printer.describe_types<DatasetCatalog, GroupMember, IndexEntry, StoredWorker, BatchSubmission, BatchSummary,
-                         JobRecord, LedgerEntry, LedgerCheckpoint, SummarySet>();
+                         JobRecord, LedgerEntry, LedgerCheckpoint, SummarySet, PartFile>();
   printer.lines.insert("CatalogChange " + printer.describe_type<CatalogChange>());
   printer.lines.insert("PartPlacement " + printer.describe_type<PartPlacement>());
   // These are read without a version, so they cannot gain a field.
   printer.max_version = kNewestFeatureVersion;
-  printer.describe_types<ChunkedValue, HistoryPosition, LogPosition, PartFile>();
+  printer.describe_types<ChunkedValue, HistoryPosition, LogPosition>();
   std::string text = "\n";
   for (const std::string& line : printer.lines) text += line + "\n";
   EXPECT_EQ(text, kReleasedLayouts);
