@@ -107,6 +107,19 @@ def test_expiry_takes_a_relative_time_and_guards_end_time(cluster):
     assert [job["error"] and "allow_expired" in job["error"] for job in reports] == [None, None, None, True, True]
 
 
+def test_end_time_does_not_hide_an_expired_start_time(cluster):
+    schema = {"start_time": "timestamp", "duration_ms": "u32"}
+    watermark = 20_000 * DAY
+    for start_time, duration in [(watermark - 1000, DAY), (watermark + DAY, 1)]:
+        table = build_table(schema, {"start_time": [start_time], "duration_ms": [duration]})
+        cluster.ingest_table("long", table, schema)
+    cluster.run_command("dataset", "expire", "long", "--before", format_time(watermark))
+    where = f"end_time >= {watermark + 5000}"
+    jobs = [make_count_job("long", where + suffix) for suffix in ["", f" and start_time < {watermark}"]]
+    reports = cluster.run_batch(jobs, expected_status=None)["jobs"]
+    assert [job["error"] and "allow_expired" in job["error"] for job in reports] == [None, True]
+
+
 def test_now_is_kept_by_a_restart_a_reattach_and_reruns(start_cluster):
     cluster = start_cluster(worker_count=2)
     first_time = int(time.time() * 1000)

@@ -33,9 +33,12 @@ std::string describe_loss(const JobInput& input, const SelectedRanges& times, co
 
 void check_expiry(const JobSpec& job, const JobFamily& family, const DatasetProfile& dataset, TimePruner& pruner) {
   const Word watermark = dataset.watermark.value_or(0);
-  if (job.allows_expired || pruner.get_job_bounds(job).minimum >= watermark) return;
+  const auto get_times = [&](const std::string& where) {
+    return pruner.get_selected_times(where, job.batch_where, /*includes_expired=*/true);
+  };
+  if (job.allows_expired || watermark == 0 || get_times(job.where).get_bounds().minimum >= watermark) return;
   const JobInput input = family.describe_input(job, dataset);
-  const SelectedRanges times = pruner.get_selected_times(input.where, job.batch_where);
+  const SelectedRanges times = get_times(input.where);
   if (times.get_bounds().minimum >= watermark) return;
   const std::string loss = describe_loss(input, times, dataset, watermark);
   check_input(loss.empty(),

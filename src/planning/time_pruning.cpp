@@ -5,22 +5,25 @@
 
 namespace tercet {
 
-const SelectedRanges& TimePruner::get_filter_times(const std::string& where, std::string_view field) {
-  if (const auto entry = filter_times_.find(where); entry != filter_times_.end()) return entry->second;
+const SelectedRanges& TimePruner::get_filter_times(const std::string& where, std::string_view field,
+                                                   bool includes_expired) {
+  const std::pair key(where, includes_expired);
+  if (const auto entry = filter_times_.find(key); entry != filter_times_.end()) return entry->second;
+  const auto word_bounds = includes_expired ? std::span<const WordBounds>() : std::span(dataset_.summary.bounds);
   try {
     if (const std::optional<uint32_t> time_word = find_time_word(dataset_.schema))
-      return filter_times_[where] =
-                 compute_selected_ranges(dataset_.schema, where, *time_word, dataset_.summary.bounds);
+      return filter_times_[key] = compute_selected_ranges(dataset_.schema, where, *time_word, word_bounds);
     validate_filter(dataset_.schema, where);
-    return filter_times_[where] = SelectedRanges();
+    return filter_times_[key] = SelectedRanges();
   } catch (const Error& error) {
     throw_error(error.get_code(), "{}: {}", field, error.what());
   }
 }
 
-SelectedRanges TimePruner::get_selected_times(const std::string& where, const std::string& batch_where) {
-  const SelectedRanges& job_times = get_filter_times(where, "field \"where\"");
-  return intersect_ranges(job_times, get_filter_times(batch_where, "the batch's field \"where\""));
+SelectedRanges TimePruner::get_selected_times(const std::string& where, const std::string& batch_where,
+                                              bool includes_expired) {
+  const SelectedRanges& job_times = get_filter_times(where, "field \"where\"", includes_expired);
+  return intersect_ranges(job_times, get_filter_times(batch_where, "the batch's field \"where\"", includes_expired));
 }
 
 double TimePruner::estimate_scanned_share(WordBounds bounds) const {
