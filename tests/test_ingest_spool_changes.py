@@ -123,6 +123,26 @@ def test_an_edited_file_is_refused_until_its_stored_rows_are_deleted(spool, edit
     assert spool.read_values() == sorted(new_values) + stored_values
 
 
+@pytest.mark.parametrize("values", [[1, 9, 3], [1, 2, 3, 4]], ids=["edited", "grown"])
+@pytest.mark.parametrize("reversal", [None, "undo", "ingest"])
+def test_the_next_version_of_a_retracted_file_is_stored_in_full(spool, values, reversal):
+    spool.write_file("a.csv", [1, 2, 3])
+    spool.run_ingest()
+    copy_path = Spool(spool.cluster).write_file("old.csv", [1, 2, 3])
+    retraction_id = spool.cluster.run_json("ingest", spool.dataset, copy_path, "--retract")["batch_id"]
+    if reversal == "undo":
+        spool.cluster.run_command("dataset", "undo", spool.dataset, retraction_id)
+    elif reversal == "ingest":
+        store_whole_file(spool, "a.csv")
+    spool.write_file("a.csv", values)
+    if reversal:
+        assert "nothing is stored" in spool.get_error()
+    else:
+        spool.run_ingest()
+    spool.cluster.run_command("dataset", "compact", spool.dataset, "--net")
+    assert spool.read_values() == ([1, 2, 3] if reversal else sorted(values))
+
+
 @pytest.mark.parametrize("is_later_version", [False, True])
 def test_a_longer_file_beside_an_unchanged_one_is_refused(spool, is_later_version):
     spool.write_file("monday.csv", [1, 2])

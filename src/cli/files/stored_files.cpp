@@ -63,6 +63,22 @@ std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const Regi
   return matches;
 }
 
+void fetch_retractions(std::span<const TrackedFile> files, RegistryView& registry) {
+  std::vector<RegistryKey> keys;
+  for (const TrackedFile& file : files) {
+    if (file.is_retraction()) continue;
+    for (const RegistryMatch& match : list_predecessors(file, registry))
+      keys.push_back(make_retraction_key(match.version.value()));
+  }
+  registry.fetch_entries(keys);
+}
+
+// Returns whether `--retract` has cancelled all records of `version`. It is false without fetch_retractions.
+bool is_retracted(const FileVersion& version, const RegistryView& registry) {
+  const RegistryMatch* match = registry.find_entry(make_retraction_key(version));
+  return match != nullptr && match->version && !match->is_undone;
+}
+
 bool has_same_records(const TrackedFile& file, const FileVersion& version) {
   return version.checksum == file.get_records(version.added_column_count).checksum;
 }
@@ -97,7 +113,8 @@ void check_first_rows_are_new(std::span<const TrackedFile* const> files, Registr
 std::optional<RegistryMatch> check_unmatched_file(const TrackedFile& file, RegistryView& registry, bool includes_undone,
                                                   const InputOptions& options, size_t thread_count) {
   const RegistryMatch* match = registry.find_entry(file.make_path_key());
-  if (may_have_live_records(match) && !has_same_records(file, *match->version))
+  if (may_have_live_records(match) && !has_same_records(file, *match->version) &&
+      !is_retracted(*match->version, registry))
     check_file_not_edited(file, *match->version, options, thread_count);
   const UntrackedFiles& untracked_files = registry.fetch_untracked_files();
   for (size_t count = 0; !untracked_files.empty() && count <= file.records.added_column_count; ++count) {
@@ -340,6 +357,7 @@ std::vector<RegistryEntry> remove_stored_files(std::vector<TrackedFile>& files, 
 void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& registry, const InputOptions& options,
                            size_t thread_count) {
   fetch_versions(files, registry);
+  fetch_retractions(files, registry);
   std::vector<const TrackedFile*> new_files;
   for (const TrackedFile& file : files) {
     if (!file.status || file.records.count == 0) continue;
@@ -354,6 +372,7 @@ void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& reg
     std::erase_if(predecessors, [&](const RegistryMatch& match) {
       const FileVersion& version = match.version.value();
       if (version.record_count == 1 && is_unchanged_at_own_path(version)) return true;  // Two files can start alike.
+      if (is_retracted(version, registry)) return true;
       const bool has_same_length = version.record_count == file.records.count && version.size == file.status->size;
       return !version.is_appended && (match.is_undone || has_same_length || has_same_records(file, version));
     });
@@ -376,11 +395,12 @@ void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& reg
 
 void mark_grown_files(std::span<TrackedFile> files, RegistryView& registry) {
   fetch_versions(files, registry);
+  fetch_retractions(files, registry);
   for (TrackedFile& file : files) {
     file.may_have_grown = std::ranges::any_of(list_predecessors(file, registry), [&](const RegistryMatch& match) {
       const FileVersion& version = match.version.value();
       return version.first_record_checksum == file.get_records(version.added_column_count).first_checksum &&
-             !is_unchanged_at_own_path(version) &&
+             !is_unchanged_at_own_path(version) && !is_retracted(version, registry) &&
              (version.is_appended || (!match.is_undone && version.record_count < file.records.count));
     });
   }
@@ -395,6 +415,11 @@ std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const 
     entries.append_range(file->make_entries(ingest_id));
     if (!file->status || file->records.count == 0) continue;
     const auto [key, version] = entries.back();
+    if (file->is_retraction()) {
+      entries.push_back({make_retraction_key(version.value()), version});
+    } else if (is_retracted(version.value(), registry)) {
+      entries.push_back({.key = make_retraction_key(*version)});
+    }
     if (const RegistryMatch* match = registry.find_stored_entry(key))
       latest_versions.try_emplace(key, match->version.value());
     FileVersion replaced = std::exchange(latest_versions[key], version.value());

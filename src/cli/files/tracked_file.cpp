@@ -88,6 +88,10 @@ RegistryKey make_sample_key(const FileVersion& version) {
                       samples.first(std::min({sample_count, samples.size(), kMaxKeySampleCount})));
 }
 
+RegistryKey make_retraction_key(const FileVersion& version) {
+  return hash_key_text(format_text("retraction {} {} {}", version.record_count, version.size, version.sample_hash));
+}
+
 TrackedFile::TrackedFile(InputFile file, bool is_retraction)
     : input(std::move(file)),
       identity((is_retraction ? '-' : '+') + input.canonical_path),

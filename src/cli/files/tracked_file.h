@@ -38,6 +38,8 @@ uint64_t hash_file_sample(const std::string& path, uint64_t size);
 RegistryKey make_text_sizes_key();
 // Has `version` once another file with the same first record is stored.
 RegistryKey make_sample_key(const FileVersion& version);
+// Has the version of the retraction of a file with the bytes of `version`, unless that file was stored again since.
+RegistryKey make_retraction_key(const FileVersion& version);
 
 struct TrackedFile {
   // Reads the status, which must precede any reading of the content.
@@ -69,6 +71,7 @@ struct TrackedFile {
   InputFileDigest make_digest() const;
   bool has_changed() const;  // Since `status` was read.
 
+  bool is_retraction() const { return identity.starts_with('-'); }
   bool is_last_record_complete() const { return is_size_exact && has_terminator; }
   // These two omit a last record that may be incomplete.
   uint64_t get_complete_record_count() const { return records.count - (is_last_record_complete() ? 0 : 1); }
