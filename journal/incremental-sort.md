@@ -66,6 +66,8 @@ allocation happened to take 1 s longer in the second.
 - A late row belongs to the last file that does not start above it. But a retraction sorts just before its record, so that of a file's
   first row went to the previous file. Copies of one record can also span files; such a day is sorted again if a retraction is left over.
 - One exporter could pass its directory to another. It had already resolved the path's links, which differ between machines.
+- An undo would invalidate only its ingest's days. It invalidated those of the rewritten segments, and a compaction merges small ones
+  across days. The removal log now has the days of the latest 1,024 ingests.
 
 ## Limits
 

@@ -255,6 +255,7 @@ void Dataset::commit_ingest(const CommitIngest& change, const HistoryPosition& p
   for (const auto& entry : change.provenance.exporter_names) {
     if (exporter_names.size() < kMaxExporterNameCount) exporter_names.insert(entry);
   }
+  removal_log.add_ingest(schema, position.sequence, change.groups);
   std::vector<DatasetGroup> added = change.groups;
   for (DatasetGroup& group : added) group.ingest_sequences = {.first = position.sequence, .last = position.sequence};
   add_groups(*this, std::move(added), position.sequence, observer);

@@ -6,6 +6,7 @@ namespace tercet {
 namespace {
 
 constexpr size_t kMaxRemovalCount = 4096;
+constexpr size_t kMaxLoggedIngestCount = 1024;
 // A change of more day ranges is logged as one cell.
 constexpr size_t kMaxChangeCellCount = 128;
 
@@ -35,7 +36,8 @@ std::vector<RecordCell> cover_groups(const Schema& schema, std::span<const Datas
 }
 
 std::vector<RecordCell> list_changed_cells(const Schema& schema, const ReplaceGroups& change,
-                                           std::span<const DatasetGroup> removed_groups) {
+                                           std::span<const DatasetGroup> removed_groups,
+                                           const std::map<uint64_t, DayRange>& ingest_days) {
   RecordCell limit{.days = get_day_range({})};
   if (change.netted_sequence != 0) return {{limit.days, {0, change.netted_sequence}}};
   const auto removed_counts = count_records(removed_groups);
@@ -43,6 +45,7 @@ std::vector<RecordCell> list_changed_cells(const Schema& schema, const ReplaceGr
   if (change.undone_ingest) {
     const uint64_t sequence = std::get<IngestRecord>(change.undone_ingest->second.content).sequence;
     limit.sequences = {sequence, sequence};
+    if (ingest_days.contains(sequence)) limit.days = ingest_days.at(sequence);
   } else if (added_counts == removed_counts) {
     return {};
   } else if (added_counts.first >= removed_counts.first) {
@@ -55,9 +58,17 @@ std::vector<RecordCell> list_changed_cells(const Schema& schema, const ReplaceGr
 
 }  // namespace
 
+void RemovalLog::add_ingest(const Schema& schema, uint64_t sequence, std::span<const DatasetGroup> groups) {
+  for (const RecordCell& cell : cover_groups(schema, groups)) {
+    DayRange& days = ingest_days.try_emplace(sequence, cell.days).first->second;
+    days = {std::min(days.first, cell.days.first), std::max(days.last, cell.days.last)};
+  }
+  if (ingest_days.size() > kMaxLoggedIngestCount) ingest_days.erase(ingest_days.begin());
+}
+
 void RemovalLog::add_change(const Schema& schema, const ReplaceGroups& change, uint64_t sequence,
                             std::span<const DatasetGroup> removed_groups) {
-  for (const RecordCell& cell : list_changed_cells(schema, change, removed_groups))
+  for (const RecordCell& cell : list_changed_cells(schema, change, removed_groups, ingest_days))
     removals.push_back({sequence, cell});
   if (removals.size() <= kMaxRemovalCount) return;
   const auto first_kept = removals.end() - kMaxRemovalCount;
