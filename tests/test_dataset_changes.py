@@ -62,6 +62,15 @@ def test_deleted_records_and_retractions_stay_deleted(cluster):
     assert_dataset_equals(cluster, "d", [select_from(table, 1) for table in kept])
 
 
+def test_an_invalid_filter_is_refused_without_a_time_column(cluster):
+    spool = Spool(cluster)
+    spool.write_file("a.csv", [1])
+    spool.run_ingest()
+    result = cluster.run_command("dataset", "delete", spool.dataset, "--where", "m = 1", expected_status=2)
+    assert 'unknown column "m"' in result.stderr
+    assert spool.read_values() == [1]
+
+
 def test_a_deletion_rewrites_only_the_matching_members_of_a_group(start_cluster):
     cluster = start_cluster(2)
     configure_storage(cluster, groups_per_worker=1)

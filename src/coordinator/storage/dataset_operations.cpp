@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "coordinator/storage/net_sort.h"
 #include "coordinator/storage/row_separation.h"
+#include "record/filter.h"
 #include "record/filter_bounds.h"
 #include "record/filter_graph.h"
 #include "record/value.h"
@@ -179,6 +180,7 @@ Json DatasetOperations::delete_records(const OperationScope& scope, const std::s
               "field \"where\" is empty; to delete every record, drop the dataset");
   RecordFilter filter{.schema = get_dataset(scope).schema};
   filter.where = resolve_time_literals(filter.schema, where, get_unix_milliseconds());
+  validate_filter(filter.schema, filter.where);
   if (const std::optional<uint32_t> time_word = find_time_word(filter.schema))
     filter.time_bounds = compute_selected_ranges(filter.schema, filter.where, *time_word).get_bounds();
   const auto rewriter =
