@@ -4,6 +4,7 @@ import collections
 import gzip
 import itertools
 import json
+import os
 import random
 import shutil
 
@@ -121,6 +122,16 @@ def test_an_edited_file_is_refused_until_its_stored_rows_are_deleted(spool, edit
     spool.write_file("a.csv", new_values := [value for value in values if value < 0])
     spool.store_new()
     assert spool.read_values() == sorted(new_values) + stored_values
+
+
+def test_an_edit_that_keeps_the_size_and_modification_time_is_refused(spool):
+    values = list(range(100_000, 140_000))
+    os.utime(spool.write_file("a.csv", values), (1, 1))
+    spool.store_new()
+    values[len(values) // 2] += 100_000
+    os.utime(spool.write_file("a.csv", values), (1, 1))
+    for error in (spool.get_error(), spool.get_error("--skip-stored")):
+        assert "a.csv has changed" in error
 
 
 @pytest.mark.parametrize("values", [[1, 9, 3], [1, 2, 3, 4]], ids=["edited", "grown"])
