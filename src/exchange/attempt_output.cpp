@@ -26,6 +26,7 @@ struct OutputManifest {
   Coverage coverage;
   std::vector<SavedRun> runs;
   Bytes status;
+  std::vector<PartitionRange> omitted_partitions;
 };
 
 struct ManifestFile {
@@ -92,6 +93,8 @@ LoadedChunks AttemptOutput::load_chunks(const ReadChunksRequest& request,
                                         const std::function<bool()>& should_continue) const {
   const std::shared_lock lock(mutex_);
   if (!coverage_) throw_error(ErrorCode::kNotFound, "attempt {:016x} has no finished output", request.attempt_id);
+  const auto is_range_omitted = [&](const PartitionRange& range) { return overlaps_any(omitted_partitions_, range); };
+  if (std::ranges::any_of(request.ranges, is_range_omitted)) return {.response = {.is_last = true}};
   LoadedChunks chunks{.response = {.is_last = true, .is_from_file = !buffer_, .coverage = *coverage_}};
   if (buffer_) {
     const auto source =
@@ -173,7 +176,7 @@ void AttemptOutput::drop_resident_run() {
 }
 
 void AttemptOutput::save_manifest(Bytes status) {
-  OutputManifest manifest{.status = std::move(status)};
+  OutputManifest manifest{.status = std::move(status), .omitted_partitions = omitted_partitions_};
   {
     const std::shared_lock lock(mutex_);
     if (buffer_ || !coverage_) return;
@@ -202,6 +205,7 @@ Bytes AttemptOutput::load_manifest() {
     StoredRun& run = runs.emplace_back(file, std::move(pages));
     run.cache_index(resources_.index_budget, run.read_index());
   }
+  omit_partitions(std::move(manifest.omitted_partitions));
   publish_output(manifest.coverage, std::move(runs), nullptr);
   return std::move(manifest.status);
 }

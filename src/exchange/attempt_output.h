@@ -3,6 +3,7 @@
 #include <shared_mutex>
 
 #include "exchange/fetch_protocol.h"
+#include "exchange/partition_set.h"
 #include "exchange/run_buffer.h"
 
 namespace tercet {
@@ -25,6 +26,9 @@ class AttemptOutput : public std::enable_shared_from_this<AttemptOutput> {
   uint64_t get_checksum_seed() const { return checksum_seed_; }
   OutputResources& get_resources() const { return resources_; }
   Path get_file_path(size_t file_index) const;
+  // Precedes the first chunk. A request for any of the ascending `partitions` gets an empty coverage.
+  void omit_partitions(std::vector<PartitionRange> partitions) { omitted_partitions_ = std::move(partitions); }
+  bool is_omitted(Partition partition) const { return contains_partition(omitted_partitions_, partition); }
   // Makes the output readable. It consists of `runs`, or else of `buffer`.
   void publish_output(const Coverage& coverage, std::vector<StoredRun> runs, std::unique_ptr<RunBuffer> buffer);
 
@@ -55,6 +59,7 @@ class AttemptOutput : public std::enable_shared_from_this<AttemptOutput> {
   const uint64_t checksum_seed_;
   OutputResources& resources_;
   std::atomic<size_t> resident_bytes_ = 0;
+  std::vector<PartitionRange> omitted_partitions_;
 
   mutable std::shared_mutex mutex_;
   std::optional<Coverage> coverage_;  // Set while the output is readable.

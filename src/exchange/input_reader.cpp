@@ -11,7 +11,9 @@ namespace tercet {
 AttemptInputs::AttemptInputs(AttemptInputOptions options, std::span<const StageInput> inputs)
     : options_(std::move(options)),
       inputs_(inputs),
-      stop_callback_(options_.call_options.stop_token, [this] { stop_fetches(); }) {}
+      stop_callback_(options_.call_options.stop_token, [this] { stop_fetches(); }) {
+  for (const StageInput& input : inputs) placeholders_.append_range(input.list_placeholders());
+}
 
 std::unique_ptr<ChunkReader> AttemptInputs::open_reader(StageId stage, std::span<const PartitionRange> ranges) {
   const auto input = std::ranges::find(inputs_, stage, &StageInput::stage);
@@ -24,12 +26,14 @@ void AttemptInputs::replace_source(const SourceReplacement& replacement) {
   if (std::ranges::contains(replacements_, replacement.lost_id, &SourceReplacement::lost_id)) return;
   replacements_.push_back(replacement);
   failed_sources_.erase(replacement.lost_id);
+  std::erase(placeholders_, replacement.lost_id);
   watched_sources_[replacement.lost_id].request_stop();
 }
 
 InputProgress AttemptInputs::get_input_progress() const {
   InputProgress progress{.awaited_source = awaited_source_};
   const std::scoped_lock lock(mutex_);
+  progress.placeholders = placeholders_;
   for (const auto& [id, code] : failed_sources_) {
     (is_source_lost(code) ? progress.lost_sources : progress.unreachable_sources).push_back(id);
   }

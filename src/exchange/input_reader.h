@@ -71,6 +71,7 @@ class AttemptInputs {
   mutable std::mutex mutex_;
   std::vector<SourceReplacement> replacements_;  // In the order of their arrival.
   std::map<AttemptId, std::stop_source> watched_sources_;
+  std::vector<AttemptId> placeholders_;            // Not replaced yet.
   std::map<AttemptId, ErrorCode> failed_sources_;  // Those whose last fetch failed.
   std::map<JobIndex, JobTraffic> traffic_;
   std::map<JobIndex, JobTraffic> interim_traffic_;

@@ -50,6 +50,7 @@ class OutputWriter::Writer final : public ChunkWriter {
     check_invariant(index <= UINT32_MAX, "partition index {} is too high for {} slices", partition.index,
                     owner_.slice_count_);
     partition.index = index;
+    if (owner_.output_->is_omitted(partition)) return;
     uint8_t* frame = get_next_frame();
     const size_t framed_size = get_framed_size(size);
     const ByteSpan bytes(frame + sizeof(ChunkHeader), size);

@@ -29,7 +29,7 @@ StageReader::StageReader(AttemptInputs& inputs, const StageInput& input, std::sp
       request_limit_(std::min(kMinRequestCount, options_.max_request_count)) {
   for (const OutputSource& source : input.sources) {
     unfinished_addresses_[source.attempt_id] = source.address;
-    unstarted_ids_.push_back(source.attempt_id);
+    if (!source.is_placeholder()) unstarted_ids_.push_back(source.attempt_id);
   }
   // In one common order, the readers that a slow producer has delayed would reach each later producer all at once.
   std::ranges::shuffle(unstarted_ids_, std::minstd_rand(options_.order_seed));

@@ -108,6 +108,9 @@ struct RoundSpec {
   uint32_t window_count = 1;
   // Two rounds of a job each read a part of one scan's output. Their retries are charged together, as one shuffle's.
   bool shares_shuffle = false;
+  // Declares that among the partitions {job, index + i} of the inputs, task i reads only its own. A repeated scan then
+  // omits the partitions of delivered parts.
+  std::optional<Partition> first_partition;
   // Computes its jobs' latest round again, because a summary that it read was lost. Like a window, it is not charged.
   bool is_repetition = false;
 };

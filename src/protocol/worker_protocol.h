@@ -57,19 +57,30 @@ struct AttemptName {
   std::string plan_id;
   StageId stage = 0;
   uint64_t parameter_hash = 0;
-  std::vector<uint32_t> units;  // A scan's unit indexes, or a round's one task index.
+  std::vector<uint32_t> units;                     // A scan's unit indexes, or a round's one task index.
+  std::vector<PartitionRange> omitted_partitions;  // Ascending. Its output covers no unit for these.
 };
 
 struct OutputSource {
   AttemptId attempt_id = 0;
   std::string address;
+
+  // A placeholder stands for units that are being recomputed. A SourceReplacement follows.
+  bool is_placeholder() const { return address.empty(); }
 };
 
 struct StageInput {
   StageId stage = 0;
   uint64_t parameter_hash = 0;
   Coverage coverage;
-  std::vector<OutputSource> sources;
+  std::vector<OutputSource> sources;  // Placeholders come last.
+
+  std::vector<AttemptId> list_placeholders() const {
+    std::vector<AttemptId> ids;
+    for (auto source = sources.rbegin(); source != sources.rend() && source->is_placeholder(); ++source)
+      ids.push_back(source->attempt_id);
+    return ids;
+  }
 };
 
 struct AttemptAssignment {
@@ -115,9 +126,13 @@ struct TaskAssignment {
   std::shared_ptr<const std::vector<StageInput>> inputs;
   uint32_t fetch_timeout_ms = 0;
   std::vector<PartAssignment> parts;
-  bool must_save_output = false;     // Its output survives a restart from the moment of its report.
-  uint64_t min_free_disk_bytes = 0;  // With less, its attempts fail before they read their input.
-  bool needs_input_permit = false;   // It reads no input before AttemptAction::kPermitInput.
+  bool must_save_output = false;        // Its output survives a restart from the moment of its report.
+  uint64_t min_free_disk_bytes = 0;     // With less, its attempts fail before they read their input.
+  bool needs_input_permit = false;      // It reads no input before AttemptAction::kPermitInput.
+  uint64_t recovery_memory_bytes = 0;   // While it has placeholders, it starts only if the readers leave this much.
+  std::vector<AttemptId> lost_sources;  // A recovery lists those that are being replaced.
+  bool cancels_readers_early = false;   // This recovery does not wait for the lost source's worker to restart.
+  bool reuses_inputs = false;           // `inputs` is left out, and equals the last one that the session has sent.
 
   TaskId get_id() const { return attempts.at(0).name.id; }
   bool is_scan() const { return !scan_units.empty(); }
@@ -157,8 +172,11 @@ struct InputProgress {
   AttemptId awaited_source = 0;  // The source for whose bytes a reader is blocked, or 0.
   std::vector<AttemptId> unreachable_sources;
   std::vector<AttemptId> lost_sources;  // Missing or corrupt on their worker.
+  std::vector<AttemptId> placeholders;  // Not replaced yet.
 
-  bool has_failed_source() const { return !unreachable_sources.empty() || !lost_sources.empty(); }
+  bool has_failed_source() const {
+    return !unreachable_sources.empty() || !lost_sources.empty() || !placeholders.empty();
+  }
 };
 
 enum class AttemptState : uint8_t {

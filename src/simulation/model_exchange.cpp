@@ -1,12 +1,16 @@
 #include "simulation/model_exchange.h"
 
+#include "exchange/partition_set.h"
+
 namespace tercet::simulation {
 
 std::shared_ptr<const ModelExchange::Sources> ModelExchange::resolve_sources(
     const std::shared_ptr<const std::vector<StageInput>>& inputs) {
   if (inputs == resolved_inputs_) return resolved_sources_;
   auto sources = std::make_shared<Sources>();
-  for (const OutputSource& source : inputs->at(0).sources) sources->push_back(&outputs_.at(source.attempt_id));
+  for (const OutputSource& source : inputs->at(0).sources) {
+    if (!source.is_placeholder()) sources->push_back(&outputs_.at(source.attempt_id));
+  }
   resolved_inputs_ = inputs;
   resolved_sources_ = sources;
   return sources;
@@ -16,10 +20,13 @@ ModelReader::ModelReader(ModelExchange& exchange, const TaskAssignment& task, do
                          double disk_seconds_per_byte)
     : exchange_(exchange),
       stage_(task.inputs->at(0).stage),
+      partition_{task.attempts[0].name.stage, task.attempts[0].name.units.at(0)},
       expected_coverage_(task.inputs->at(0).coverage),
       bytes_per_record_(input_bytes / static_cast<double>(expected_coverage_.record_count)),
-      disk_seconds_per_byte_(disk_seconds_per_byte) {
+      disk_seconds_per_byte_(disk_seconds_per_byte),
+      placeholders_(task.inputs->at(0).list_placeholders()) {
   const std::shared_ptr<const ModelExchange::Sources> sources = exchange.resolve_sources(task.inputs);
+  if (sources->empty()) return;
   unread_sources_.resize(sources->size());
   const auto offset = static_cast<ptrdiff_t>(mix_bits(task.get_id()) % sources->size());
   std::ranges::rotate_copy(*sources, sources->begin() + offset, unread_sources_.begin());
@@ -45,7 +52,7 @@ std::optional<double> ModelReader::try_read_source(const ModelOutput& source, Se
       machine.uplink->sent_bytes += size;
       own_machine.uplink_receivable_bytes -= size;
     }
-    coverage_.add_coverage(source.coverage);
+    if (!contains_partition(source.omitted_partitions, partition_)) coverage_.add_coverage(source.coverage);
     return size;
   }
   return std::nullopt;
@@ -66,16 +73,25 @@ double ModelReader::read_sources(ServingState& own_machine, double max_bytes) {
 }
 
 void ModelReader::replace_source(const SourceReplacement& replacement) {
-  if (replacement.stage != stage_ || std::erase(unread_sources_, &exchange_.get_output(replacement.lost_id)) == 0)
+  if (replacement.stage != stage_) return;
+  if (std::erase(placeholders_, replacement.lost_id) == 0 &&
+      std::erase(unread_sources_, &exchange_.get_output(replacement.lost_id)) == 0) {
     return;
+  }
   for (const OutputSource& source : replacement.sources) {
     unread_sources_.push_back(&exchange_.get_output(source.attempt_id));
   }
   progress_ = {};
 }
 
+InputProgress ModelReader::get_progress() const {
+  InputProgress progress = progress_;
+  progress.placeholders = placeholders_;
+  return progress;
+}
+
 bool ModelReader::is_finished() const {
-  if (!unread_sources_.empty()) return false;
+  if (!unread_sources_.empty() || !placeholders_.empty()) return false;
   check_invariant(coverage_ == expected_coverage_, "a reader of stage {} covers {} records; expected {}", stage_,
                   coverage_.record_count, expected_coverage_.record_count);
   return true;

@@ -29,6 +29,7 @@ struct ModelOutput {
   ServingState* machine = nullptr;
   Coverage coverage;
   bool exists = false;
+  std::vector<PartitionRange> omitted_partitions;
 };
 
 class ModelExchange {
@@ -57,7 +58,7 @@ class ModelReader {
   void replace_source(const SourceReplacement& replacement);
   // Throws kInternal if the reader is at its end without having read each input unit exactly once.
   bool is_finished() const;
-  const InputProgress& get_progress() const { return progress_; }
+  InputProgress get_progress() const;
 
  private:
   // Returns nullopt, and records why, if the source cannot be read now.
@@ -65,10 +66,12 @@ class ModelReader {
 
   ModelExchange& exchange_;
   const StageId stage_;
+  const Partition partition_;  // Its job is the ID of the reader's stage.
   const Coverage expected_coverage_;
   const double bytes_per_record_;
   const double disk_seconds_per_byte_;
   ModelExchange::Sources unread_sources_;  // Read from the back.
+  std::vector<AttemptId> placeholders_;
   Coverage coverage_;
   InputProgress progress_;
 };

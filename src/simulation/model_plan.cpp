@@ -6,10 +6,14 @@
 namespace tercet::simulation {
 namespace {
 
-StageDefinition define_stage(StageId id, const StageModel& model, double record_count) {
+StageDefinition define_stage(StageId id, const StageModel& model, double record_count,
+                             std::span<const StageModel> consumers = {}) {
+  ModelTask::StageWork work{model, record_count};
+  for (StageId consumer_id = id; const StageModel& round : consumers)
+    work.partition_bytes[++consumer_id] = round.input_bytes / round.task_count;
   return {.id = id,
           .parameter_hash = mix_bits(id),
-          .parameters = std::make_shared<Bytes>(encode_message(ModelTask::StageWork{model, record_count})),
+          .parameters = std::make_shared<Bytes>(encode_message(work)),
           .memory_bytes = model.memory_bytes,
           .thread_count = model.thread_count,
           .is_scan = model.task_count == 0,
@@ -33,13 +37,15 @@ void ModelPlan::attach_leader(TaskGraph& graph) {
 void ModelPlan::add_step(TaskGraph& graph, size_t step_index) {
   const StepModel& step = model_.steps[step_index];
   const StageId scan_id = scan_ids_[step_index];
-  graph.add_stage(get_id(), define_stage(scan_id, step.scan, record_count_));
+  graph.add_stage(get_id(), define_stage(scan_id, step.scan, record_count_, step.rounds));
   StageId id = scan_id;
   for (const StageModel& round : step.rounds) {
     StageDefinition definition = define_stage(++id, round, record_count_);
     definition.inputs = {scan_id};
     definition.has_stored_reports = step_index < closed_step_count_;
     if (round.output_bytes > 0) {
+      definition.spare_round_count = 1;  // As under the default round budget.
+      definition.first_partition = Partition{.job = id};
       const auto part_bytes = static_cast<uint64_t>(round.output_bytes / round.task_count);
       definition.parts = {{.expected_bytes = round.expected_part_bytes > 0 ? round.expected_part_bytes : part_bytes}};
     }

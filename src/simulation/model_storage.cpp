@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "catalog/catalog_change.h"
+
 namespace tercet::simulation {
 namespace {
 
@@ -9,6 +11,8 @@ constexpr size_t kReplicaCount = 3;
 constexpr size_t kCopysetsPerWorker = 2;
 // Group sizes are uniform within this share around their mean.
 constexpr double kGroupSizeVariation = 0.5;
+// The default of `repair_bytes_per_second` while jobs run, as a share of the link or disk rate.
+constexpr double kRepairRateShare = 1.0 / 3;
 
 }  // namespace
 
@@ -22,7 +26,7 @@ Coverage compute_range_coverage(const GroupRange& range) {
       .id_hash_sum = mix_bits(group.id << 32 | end) - mix_bits(group.id << 32 | begin)};
 }
 
-ModelStorage::ModelStorage(const Scenario& scenario) {
+ModelStorage::ModelStorage(const Scenario& scenario) : scenario_(scenario) {
   check_input(scenario.rack_count >= kReplicaCount && scenario.worker_count % scenario.rack_count == 0,
               "rack_count={} must be at least {} and divide worker_count={}", scenario.rack_count, kReplicaCount,
               scenario.worker_count);
@@ -68,6 +72,28 @@ std::vector<std::vector<WorkerId>> ModelStorage::list_replicas(std::span<const G
   replicas.reserve(groups.size());
   for (const GroupId group : groups) replicas.push_back(copysets_[group % copysets_.size()]);
   return replicas;
+}
+
+void ModelStorage::replace_worker(WorkerId worker, const std::set<WorkerId>& lost_workers) {
+  std::vector<WorkerId> substitutes;
+  for (WorkerId id = worker % scenario_.rack_count; id < scenario_.worker_count; id += scenario_.rack_count) {
+    if (!lost_workers.contains(id)) substitutes.push_back(id);
+  }
+  for (size_t index = 0; !substitutes.empty() && index < copysets_.size(); ++index)
+    std::ranges::replace(copysets_[index], worker, substitutes[mix_bits(index) % substitutes.size()]);
+}
+
+double estimate_replica_repair_seconds(const Scenario& scenario) {
+  std::map<size_t, double> dataset_bytes;
+  for (const PlanModel& plan : scenario.plans) {
+    double& size = dataset_bytes[plan.dataset_index];
+    for (const StepModel& step : plan.steps) size = std::max(size, step.scan.input_bytes);
+  }
+  double copyset_bytes = 0;
+  for (const auto& [index, size] : dataset_bytes) copyset_bytes += size / kCopysetsPerWorker / scenario.worker_count;
+  const MachineModel& machine = scenario.machine;
+  return static_cast<double>(StorageSettings().repair_grace_seconds) +
+         copyset_bytes / (kRepairRateShare * std::min(machine.link_bytes_per_second, machine.disk_bytes_per_second));
 }
 
 void ModelStorage::report_bad_replica(GroupId group, WorkerId worker) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "coordinator/scheduling/replica_directory.h"
 #include "simulation/scenario.h"
 
@@ -8,6 +10,9 @@ namespace tercet::simulation {
 // Returns the coverage of a range of a ModelStorage's group. Those of adjacent ranges add up.
 Coverage compute_range_coverage(const GroupRange& range);
 
+// Returns the time from the loss of a machine until substitutes hold its copies.
+double estimate_replica_repair_seconds(const Scenario& scenario);
+
 // The scenario's datasets, spread over copysets of three racks. Each worker is in about six copysets.
 class ModelStorage final : public ReplicaDirectory {
  public:
@@ -15,11 +20,14 @@ class ModelStorage final : public ReplicaDirectory {
 
   const std::shared_ptr<const DatasetSnapshot>& get_snapshot(size_t index) const { return snapshots_.at(index); }
   std::vector<std::vector<WorkerId>> list_replicas(std::span<const GroupId> groups) const override;
+  // Gives each copyset of `worker` another worker of the same rack, if one is not lost.
+  void replace_worker(WorkerId worker, const std::set<WorkerId>& lost_workers);
   // The model damages no segment and stores no output.
   void report_bad_replica(GroupId group, WorkerId worker) override;
   SegmentPlacement place_output_segment(const std::string& job_id, WorkerId writer) override;
 
  private:
+  const Scenario& scenario_;
   std::vector<std::vector<WorkerId>> copysets_;
   std::vector<std::shared_ptr<const DatasetSnapshot>> snapshots_;
 };

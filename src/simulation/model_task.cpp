@@ -17,7 +17,9 @@ double compute_disk_seconds(const MachineModel& machine, double size, double ext
 ModelTask::ModelTask(TaskAssignment assignment, const MachineModel& machine, ModelExchange& exchange)
     : assignment_(std::move(assignment)), machine_(machine), scan_units_(assignment_.scan_units) {
   for (const AttemptAssignment& attempt : assignment_.attempts) {
-    works_[attempt.name.id] = decode_message<StageWork>(attempt.stage_parameters.value());
+    StageWork& work = works_[attempt.name.id] = decode_message<StageWork>(attempt.stage_parameters.value());
+    for (const PartitionRange& range : attempt.name.omitted_partitions)
+      work.stage.output_bytes -= work.partition_bytes.at(range.job) * (range.end - range.begin);
   }
   if (assignment_.is_scan()) return;
   const StageModel& stage = works_.begin()->second.stage;

@@ -19,7 +19,8 @@ class ModelTask {
  public:
   struct StageWork {
     StageModel stage;
-    double record_count = 0;  // Of the dataset.
+    double record_count = 0;                     // Of the dataset.
+    std::map<JobIndex, double> partition_bytes;  // The size of one partition of a scan's output, by its job.
   };
 
   ModelTask(TaskAssignment assignment, const MachineModel& machine, ModelExchange& exchange);

@@ -29,6 +29,7 @@ void ModelWorker::crash_process() {
   queue_.emplace(divide_worker_memory(machine_.memory_cap_bytes, machine_.thread_count, machine_.has_tls),
                  machine_.thread_count);
   running_tasks_.clear();
+  last_inputs_.reset();
   tasks_.clear();
   ended_attempts_.clear();
   for (const WaitingPart& part : std::exchange(waiting_parts_, {})) succeeded_attempts_.erase(part.attempt_id);
@@ -47,6 +48,8 @@ double ModelWorker::get_speed(FaultKind kind) const { return fault_counts_.conta
 
 void ModelWorker::execute_command(WorkerCommand command) {
   if (auto* assignment = std::get_if<TaskAssignment>(&command)) {
+    if (assignment->reuses_inputs) assignment->inputs = last_inputs_;
+    if (assignment->inputs) last_inputs_ = assignment->inputs;
     queue_->add_task(*assignment, now_);
     const TaskId id = assignment->get_id();
     tasks_.try_emplace(id, std::move(*assignment), machine_, exchange_);
@@ -56,6 +59,7 @@ void ModelWorker::execute_command(WorkerCommand command) {
     if (tasks_.contains(update->task_id)) tasks_.at(update->task_id).get_scan_units().apply_update(*update);
   } else if (const auto* replacement = std::get_if<SourceReplacement>(&command)) {
     for (auto& [id, task] : tasks_) task.replace_source(*replacement);
+    queue_->remove_placeholder(replacement->lost_id, now_);
   } else if (std::holds_alternative<SessionRestart>(command)) {
     end_session();
   }
@@ -105,7 +109,8 @@ void ModelWorker::end_task(TaskId id) {
     if (status.state == AttemptState::kSucceeded) {
       succeeded_attempts_[attempt_id] = status;
       if (task.get_assignment().is_scan()) {
-        exchange_.get_output(attempt_id) = {attempt_id, &serving_, task.get_coverage(), true};
+        exchange_.get_output(attempt_id) = {attempt_id, &serving_, task.get_coverage(), true,
+                                            status.name.omitted_partitions};
       }
       for (const AttemptPart& part : status.parts) {
         // A part that does not fit the memory is written and read once more.
@@ -124,10 +129,10 @@ void ModelWorker::end_task(TaskId id) {
 
 void ModelWorker::admit_tasks() {
   while (const auto id = queue_->admit_task(now_)) running_tasks_.push_back(&tasks_.at(*id));
-  if (running_tasks_.size() == tasks_.size()) return;
+  if (running_tasks_.size() == tasks_.size() && !queue_->has_recovery()) return;
   std::vector<TaskId> blocked_readers;
   for (const ModelTask* task : running_tasks_) {
-    if (task->is_reading() && task->get_progress().input.has_failed_source()) {
+    if (task->is_reading() && queue_->is_blocked(task->get_progress().input)) {
       blocked_readers.push_back(task->get_assignment().get_id());
     }
   }

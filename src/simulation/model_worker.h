@@ -64,6 +64,7 @@ class ModelWorker {
   std::optional<AdmissionQueue> queue_;
   std::map<TaskId, ModelTask> tasks_;
   std::vector<ModelTask*> running_tasks_;
+  std::shared_ptr<const std::vector<StageInput>> last_inputs_;
   std::map<AttemptId, AttemptStatus> succeeded_attempts_;
   std::vector<AttemptStatus> ended_attempts_;
   std::deque<WaitingPart> waiting_parts_;

@@ -60,7 +60,8 @@ class Simulation {
   }
 
   void add_repair_plans() {
-    for (const ModelPlan& plan : plans_) repair_models_.push_back(plan.plan_repair(lost_machines_));
+    if (scenario_.has_shared_exports) return;
+    for (const ModelPlan& plan : plans_) repair_models_.push_back(plan.plan_repair(lost_workers_));
     for (const PlanModel& model : repair_models_) {
       if (!model.steps.empty()) add_plan(model);
     }
@@ -100,6 +101,8 @@ class Simulation {
   }
 
   void apply_faults() {
+    for (; !replica_repairs_.empty() && replica_repairs_.front().first <= result_.seconds; replica_repairs_.pop_front())
+      storage_.replace_worker(replica_repairs_.front().second, lost_workers_);
     while (!fault_changes_.empty() && fault_changes_.begin()->first <= result_.seconds) {
       const auto [fault, is_start] = fault_changes_.begin()->second;
       fault_changes_.erase(fault_changes_.begin());
@@ -109,8 +112,10 @@ class Simulation {
         continue;
       }
       is_start ? workers_[fault.worker].start_fault(fault.kind) : workers_[fault.worker].end_fault(fault.kind);
-      if (!fault.is_machine_loss() || scenario_.has_shared_exports) continue;
-      lost_machines_.insert(fault.worker);
+      if (!fault.is_machine_loss()) continue;
+      lost_workers_.insert(fault.worker);
+      replica_repairs_.emplace_back(result_.seconds + estimate_replica_repair_seconds(scenario_), fault.worker);
+      if (scenario_.has_shared_exports) continue;
       for (ModelPlan& plan : list_running_plans()) plan.record_machine_loss(fault.worker);
     }
   }
@@ -226,7 +231,8 @@ class Simulation {
   std::vector<RackUplink> uplinks_;
   std::deque<ModelWorker> workers_;
   std::vector<Connection> connections_;  // By worker.
-  std::set<WorkerId> lost_machines_;
+  std::set<WorkerId> lost_workers_;
+  std::deque<std::pair<double, WorkerId>> replica_repairs_;  // Each one's end time and lost worker.
   std::vector<PlanModel> repair_models_;
   std::deque<ModelPlan> plans_;
   std::multimap<double, std::pair<InjectedFault, bool>> fault_changes_;  // By time: a fault, and whether it starts.

@@ -33,7 +33,13 @@ void AdmissionQueue::add_task(const TaskAssignment& assignment, Clock::time_poin
               .is_scan = assignment.is_scan(),
               .has_parts = !assignment.parts.empty(),
               .thread_count = assignment.thread_count,
-              .time = now};
+              .time = now,
+              .recovery_memory_bytes = static_cast<int64_t>(assignment.recovery_memory_bytes),
+              .lost_sources = assignment.lost_sources,
+              .cancels_readers_early = assignment.cancels_readers_early};
+  if (assignment.inputs) {
+    for (const StageInput& input : *assignment.inputs) entry.placeholders.append_range(input.list_placeholders());
+  }
   for (const AttemptAssignment& attempt : assignment.attempts) {
     entry.memory_bytes += static_cast<int64_t>(attempt.memory_bytes);
   }
@@ -46,21 +52,55 @@ void AdmissionQueue::add_task(const TaskAssignment& assignment, Clock::time_poin
   entries_.push_back(std::move(entry));
 }
 
-// A recovery precedes every priority, because the tasks that wait for it hold memory.
+void AdmissionQueue::remove_placeholder(AttemptId id, Clock::time_point now) {
+  for (Entry& entry : entries_) {
+    if (std::erase(entry.placeholders, id) > 0 && entry.pool == nullptr) entry.time = now;
+  }
+}
+
+// A reader of a paused worker finds that out only after its fetch timeout.
+bool AdmissionQueue::is_blocked(const InputProgress& input) const {
+  return input.has_failed_source() || std::ranges::any_of(entries_, [&](const Entry& entry) {
+           return std::ranges::contains(entry.lost_sources, input.awaited_source);
+         });
+}
+
+const AdmissionQueue::Entry* AdmissionQueue::find_preceding_recovery(const Entry& scan) const {
+  if (!scan.is_scan || scan.is_recovery) return nullptr;
+  const auto recovery = std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return entry.is_recovery && entry.is_scan && entry.pool == &main_pool_ && entry.batch_id == scan.batch_id &&
+           entry.priority >= scan.priority;
+  });
+  return recovery == entries_.end() ? nullptr : &*recovery;
+}
+
+bool AdmissionQueue::must_yield_to_recovery(const Entry& entry) const {
+  if (entry.placeholders.empty()) return find_preceding_recovery(entry) != nullptr;
+  int64_t reader_bytes = entry.memory_bytes + entry.part_bytes;
+  for (const Entry& other : entries_) {
+    if (other.pool == &main_pool_ && !other.is_scan)
+      reader_bytes += other.memory_bytes + other.part_bytes + other.open_part_bytes;
+  }
+  return reader_bytes + entry.recovery_memory_bytes > task_bytes_;
+}
+
+// A recovery precedes every priority, because the tasks that wait for it hold memory. A task that would wait for one
+// follows all others.
 AdmissionQueue::Entry* AdmissionQueue::find_next_entry() {
   const auto get_rank = [&](const Entry& entry) {
     const BatchUse& batch = batches_.at(entry.batch_id);
-    return std::tuple(!entry.is_recovery, -int64_t{entry.priority},
+    return std::tuple(!entry.is_recovery, !entry.placeholders.empty(), -int64_t{entry.priority},
                       batch.start_time + std::min(batch.run_time, kMaxPenalty), entry.order);
   };
   Entry* next = nullptr;
   for (Entry& entry : entries_) {
-    if (entry.pool == nullptr && (next == nullptr || get_rank(entry) < get_rank(*next))) next = &entry;
+    if (entry.pool != nullptr || (next != nullptr && get_rank(entry) >= get_rank(*next))) continue;
+    if (!must_yield_to_recovery(entry)) next = &entry;
   }
   if (next == nullptr || !next->is_scan || next->is_recovery) return next;
   // A scan precedes the batch's tasks with parts only if they can then run beside it.
   const auto displaced_entry = std::ranges::find_if(entries_, [&](const Entry& entry) {
-    return entry.pool == nullptr && entry.has_parts && entry.batch_id == next->batch_id &&
+    return entry.pool == nullptr && entry.has_parts && entry.placeholders.empty() && entry.batch_id == next->batch_id &&
            entry.priority == next->priority && next->memory_bytes + entry.memory_bytes + entry.part_bytes > task_bytes_;
   });
   return displaced_entry == entries_.end() ? next : &*displaced_entry;
@@ -73,7 +113,7 @@ std::optional<TaskId> AdmissionQueue::admit_task(Clock::time_point now) {
            (entry.is_recovery || entry.thread_count <= pool.free_thread_count);
   };
   for (Entry& entry : entries_) {
-    if (entry.pool == nullptr && entry.is_interactive && fits(entry, interactive_pool_)) {
+    if (entry.pool == nullptr && entry.is_interactive && entry.placeholders.empty() && fits(entry, interactive_pool_)) {
       return admit_entry(entry, interactive_pool_, now);
     }
   }
@@ -108,8 +148,19 @@ void AdmissionQueue::remove_task(TaskId id, Clock::time_point now) {
 }
 
 Preemption AdmissionQueue::select_preemption(std::span<const TaskId> blocked_readers, Clock::time_point now) {
+  Preemption preemption = select_preemption_for_queue(blocked_readers, now);
+  // A stopped scan leaves a further output, which does not pay for a short recovery.
+  for (const Entry& entry : entries_) {
+    const Entry* recovery = entry.pool == &main_pool_ ? find_preceding_recovery(entry) : nullptr;
+    if (recovery != nullptr && now - recovery->time >= kPreemptionDelay) preemption.stopped_scans.push_back(entry.id);
+  }
+  return preemption;
+}
+
+Preemption AdmissionQueue::select_preemption_for_queue(std::span<const TaskId> blocked_readers, Clock::time_point now) {
   const Entry* next = find_next_entry();
-  if (next == nullptr || now - next->time < (next->is_recovery ? kRecoveryDelay : kPreemptionDelay)) return {};
+  if (next == nullptr || !next->placeholders.empty()) return {};
+  if (now - next->time < (next->is_recovery ? kRecoveryDelay : kPreemptionDelay)) return {};
   Preemption preemption;
   int64_t blocked_bytes = 0;
   int64_t open_part_bytes = 0;
@@ -129,7 +180,8 @@ Preemption AdmissionQueue::select_preemption(std::span<const TaskId> blocked_rea
   }
   const int64_t required_bytes = next->memory_bytes + next->part_bytes + blocked_bytes;
   // Cancelling a reader repeats its traffic, so it only breaks a deadlock. Its unfinished parts cannot be spilled.
-  if (next->is_recovery && youngest_reader != nullptr && now - next->time >= kPreemptionDelay &&
+  if (next->is_recovery && youngest_reader != nullptr &&
+      (next->cancels_readers_early || now - next->time >= kPreemptionDelay) &&
       required_bytes + open_part_bytes > task_bytes_) {
     preemption.cancelled_reader = youngest_reader->id;
   }

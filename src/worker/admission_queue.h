@@ -25,6 +25,11 @@ class AdmissionQueue {
   std::optional<TaskId> admit_task(Clock::time_point now);
   // Removes a queued or admitted task.
   void remove_task(TaskId id, Clock::time_point now);
+  // Ignores an `id` that no task has as a placeholder.
+  void remove_placeholder(AttemptId id, Clock::time_point now);
+  bool has_recovery() const { return std::ranges::any_of(entries_, &Entry::is_recovery); }
+  // Returns whether a reader with this `input` needs a recovery to end first.
+  bool is_blocked(const InputProgress& input) const;
   // Call it after admit_task has returned nullopt. `blocked_readers` are the running tasks that wait for a lost source.
   Preemption select_preemption(std::span<const TaskId> blocked_readers, Clock::time_point now);
 
@@ -54,12 +59,22 @@ class AdmissionQueue {
     int64_t thread_count = 0;
     Clock::time_point time;  // Of queueing, then of admission.
     Pool* pool = nullptr;    // Set while admitted.
+    // See TaskAssignment for these.
+    std::vector<AttemptId> placeholders;
+    int64_t recovery_memory_bytes = 0;
+    std::vector<AttemptId> lost_sources;
+    bool cancels_readers_early = false;
   };
   // A batch's next task is due when it last started one, plus a penalty for its recent use of this worker.
   struct BatchUse {
     Clock::time_point start_time;
     Clock::duration run_time{};
   };
+  // Returns whether a queued task would take the memory or the disk from a recovery.
+  bool must_yield_to_recovery(const Entry& entry) const;
+  // Returns a running recovery scan that has precedence over `scan`, or null.
+  const Entry* find_preceding_recovery(const Entry& scan) const;
+  Preemption select_preemption_for_queue(std::span<const TaskId> blocked_readers, Clock::time_point now);
   Entry* find_next_entry();
   TaskId admit_entry(Entry& entry, Pool& pool, Clock::time_point now);
 

@@ -102,8 +102,9 @@ void TaskAttempt::prepare_attempt() {
   if (!assignment_.stage_parameters)
     fetched_parameters_ = environment_.fetch_parameters(name, stop_source_.get_token());
   status_.io.scratch_written_bytes += environment_.outputs.evict_outputs();
-  output_writer_ =
-      std::make_unique<OutputWriter>(environment_.outputs.create_output(name.id, name.parameter_hash), budget_);
+  const std::shared_ptr<AttemptOutput> output = environment_.outputs.create_output(name.id, name.parameter_hash);
+  output->omit_partitions(name.omitted_partitions);
+  output_writer_ = std::make_unique<OutputWriter>(output, budget_);
   for (const PartAssignment& part : task_.parts) {
     // A failure after the input is read would be charged to the round budget.
     if (part.placement && !part.placement->may_use_reserve) environment_.storage.check_free_space();

@@ -13,6 +13,7 @@ namespace tercet {
 namespace {
 
 constexpr Duration kPreemptionCheckInterval = 100ms;
+constexpr Duration kRecoveryCheckInterval = 20ms;
 constexpr Duration kMaintenanceInterval = 500ms;
 // The outputs of a small job are discarded within this time, and so are never saved.
 constexpr Duration kSaveDelay = 50ms;
@@ -140,6 +141,8 @@ void TaskRunner::execute_command(WorkerCommand command) {
     // The merge does not allocate, so an exception leaves the task in neither `queue_` nor `tasks_`.
     const TaskId id = assignment->get_id();
     std::map<TaskId, TaskEntry> new_tasks;
+    if (assignment->reuses_inputs) assignment->inputs = last_inputs_;
+    if (assignment->inputs) last_inputs_ = assignment->inputs;
     evaluate_failpoint("task.before_create");
     new_tasks[id].task = std::make_unique<WorkerTask>(environment_, std::move(*assignment));
     queue_.add_task(new_tasks[id].task->get_assignment(), Clock::now());
@@ -150,6 +153,7 @@ void TaskRunner::execute_command(WorkerCommand command) {
     if (tasks_.contains(update->task_id)) tasks_.at(update->task_id).task->get_scan_units().apply_update(*update);
   } else if (const auto* replacement = std::get_if<SourceReplacement>(&command)) {
     for (auto& [id, entry] : tasks_) entry.task->replace_source(*replacement);
+    queue_.remove_placeholder(replacement->lost_id, Clock::now());
   } else if (auto* probe = std::get_if<LinkProbeCommand>(&command)) {
     link_prober_.start_probes(std::move(*probe));
   } else if (auto* relay = std::get_if<RelayPartRequest>(&command)) {
@@ -209,7 +213,7 @@ void TaskRunner::start_admitted_tasks() {
 bool TaskRunner::preempt_tasks() {
   std::vector<TaskId> blocked_readers;
   for (auto& [id, entry] : tasks_) {
-    if (entry.task->get_progress().input.has_failed_source()) blocked_readers.push_back(id);
+    if (queue_.is_blocked(entry.task->get_progress().input)) blocked_readers.push_back(id);
   }
   const Preemption preemption = queue_.select_preemption(blocked_readers, Clock::now());
   for (const TaskId id : preemption.stopped_scans) tasks_.at(id).task->get_scan_units().close_queue();
@@ -223,7 +227,9 @@ void TaskRunner::admit_tasks() {
   while (true) {
     start_admitted_tasks();
     must_spill_parts_ = preempt_tasks();
-    if (std::ranges::all_of(tasks_ | std::views::values, &TaskEntry::is_admitted)) {
+    if (queue_.has_recovery()) {
+      admission_condition_.wait_for(lock, kRecoveryCheckInterval);
+    } else if (std::ranges::all_of(tasks_ | std::views::values, &TaskEntry::is_admitted)) {
       admission_condition_.wait(lock);
     } else {
       admission_condition_.wait_for(lock, kPreemptionCheckInterval);

@@ -73,6 +73,7 @@ class TaskRunner {
   std::mutex mutex_;  // The stores call back into it, so `parts_` is never called under it.
   AdmissionQueue queue_;
   std::map<TaskId, TaskEntry> tasks_;
+  std::shared_ptr<const std::vector<StageInput>> last_inputs_;  // See TaskAssignment::reuses_inputs.
   std::map<AttemptId, AttemptStatus> succeeded_attempts_;
   std::vector<AttemptStatus> ended_attempts_;  // Not yet reported.
   std::vector<AttemptId> unsaved_ids_;         // Their outputs are to survive a restart.

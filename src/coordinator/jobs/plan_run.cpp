@@ -305,6 +305,7 @@ StageDefinition PlanRun::define_round_stage(RoundSpec& round) const {
     definition.parameter_hash = mix_bits(definition.parameter_hash ^ parameter_hashes_.at(input));
   definition.jobs = round.jobs;
   definition.inputs = round.inputs;
+  definition.first_partition = round.first_partition;
   if (!round.part_outputs.empty()) definition.report_hashes = read_report_hashes(round, definition.id);
   definition.task_parameters = std::move(round.task_parameters);
   definition.is_repair = submission_.repair && !round.part_outputs.empty();

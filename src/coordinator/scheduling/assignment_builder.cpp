@@ -64,16 +64,4 @@ TaskAssignment build_assignment(TaskId id, std::span<const Stage* const> stages,
   return task;
 }
 
-std::shared_ptr<const std::vector<StageInput>> list_stage_inputs(const Stage& stage, const WorkerTable& workers) {
-  auto inputs = std::make_shared<std::vector<StageInput>>();
-  for (const Stage* producer : stage.get_inputs()) {
-    const StageDefinition& definition = producer->get_definition();
-    StageInput& input = inputs->emplace_back(definition.id, definition.parameter_hash, producer->get_coverage());
-    for (const auto& [id, output] : producer->get_units().get_outputs()) {
-      input.sources.push_back({id, workers.get_worker(output.worker).description.address});
-    }
-  }
-  return inputs;
-}
-
 }  // namespace tercet

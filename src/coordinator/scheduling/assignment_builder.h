@@ -14,7 +14,4 @@ inline constexpr size_t kMaxInlineParameterBytes = 16 * kKiB;
 TaskAssignment build_assignment(TaskId id, std::span<const Stage* const> stages, const ScheduledWorker& worker,
                                 const std::vector<uint32_t>& units, ReplicaDirectory& replicas);
 
-// Lists the sources of a round whose inputs are complete.
-std::shared_ptr<const std::vector<StageInput>> list_stage_inputs(const Stage& stage, const WorkerTable& workers);
-
 }  // namespace tercet

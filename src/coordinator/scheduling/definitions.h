@@ -96,6 +96,7 @@ struct StageDefinition {
   std::optional<uint32_t> spare_round_count;
   bool has_earlier_traffic = false;  // An earlier leader recorded some, which a repetition of its tasks is added to.
   std::map<AttemptId, UnmeasuredAttempt> unmeasured_attempts;  // Those of earlier leaders.
+  std::optional<Partition> first_partition;                    // See RoundSpec.
 };
 
 struct StageFailure {

@@ -63,6 +63,11 @@ void LossDetector::check_sources(AttemptId reader, const InputProgress& input) {
       graph_.get_time().now - graph_.get_tasks().get_attempt_task(reader).advance_time >= kSurveyDelay) {
     links_.require_recent_survey();
   }
+  for (const AttemptId placeholder : input.placeholders) {
+    // Only an earlier leader knew which units it stands for.
+    if (!graph_.has_replacement(*graph_.find_attempt(reader)->stage, placeholder))
+      return graph_.discard_attempt(reader);
+  }
   for (const bool is_lost : {true, false}) {
     for (const AttemptId source : is_lost ? input.lost_sources : input.unreachable_sources) {
       const AttemptLocation* location = graph_.find_attempt(reader);

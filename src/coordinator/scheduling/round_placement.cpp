@@ -3,8 +3,8 @@
 #include <cmath>
 #include <ranges>
 
-#include "coordinator/scheduling/assignment_builder.h"
 #include "coordinator/scheduling/median.h"
+#include "coordinator/scheduling/partial_outputs.h"
 
 namespace tercet {
 namespace {
@@ -91,8 +91,8 @@ class RoundTargets {
   void start_task(uint32_t task_index, TaskRole role) {
     RoundTarget target = targets_.front();
     targets_.pop_front();
-    if (!inputs_) inputs_ = list_stage_inputs(stage_, graph_.get_workers());
-    graph_.start_task(std::array{&stage_}, target.worker->description.id, {task_index}, role, inputs_);
+    if (!data_.inputs) data_.inputs = graph_.list_stage_inputs(stage_);
+    graph_.start_task(std::array{&stage_}, target.worker->description.id, {task_index}, role, data_);
     target.similar_thread_count += stage_.get_definition().thread_count;
     if (role == TaskRole::kPrimary && has_capacity(target)) targets_.push_back(target);
   }
@@ -122,7 +122,7 @@ class RoundTargets {
     const WorkerDescription& worker = target.worker->description;
     // The worker may have restarted with fewer threads than the round was planned for.
     const uint32_t thread_count = std::min(stage_.get_definition().thread_count, worker.thread_count);
-    return target.similar_thread_count + thread_count <= kTasksPerThread * worker.thread_count &&
+    return target.similar_thread_count + thread_count <= tasks_per_thread_ * worker.thread_count &&
            stage_.count_attempts(worker.id) < target.max_attempt_count;
   }
 
@@ -160,7 +160,9 @@ class RoundTargets {
   TaskGraph& graph_;
   const Stage& stage_;
   std::deque<RoundTarget> targets_;
-  std::shared_ptr<const std::vector<StageInput>> inputs_;
+  // A round that lacks a source leaves room for the tasks of others.
+  const size_t tasks_per_thread_ = stage_.has_all_inputs() ? kTasksPerThread : 1;
+  TaskData data_;
 };
 
 std::optional<std::string> find_missing_workers(const WorkerTable& table, const Stage& stage) {
@@ -175,6 +177,15 @@ std::optional<std::string> find_missing_workers(const WorkerTable& table, const 
   if (domains.empty()) return "no worker is up";
   return format_text("storing its output needs workers {}, and only 1 is up",
                      has_racks ? "in 2 racks" : "on 2 machines");
+}
+
+// A recovery gets no placeholders, since it would hold the memory that the recovery of its own input needs.
+bool can_read_inputs(const Stage& stage) {
+  return std::ranges::all_of(stage.get_inputs(), [&](const Stage* input) {
+    const UnitTable& units = input->get_units();
+    return units.has_all_outputs() || (!stage.is_recovery() && units.has_sources() && input->has_running_attempts() &&
+                                       !input->has_pending_units());
+  });
 }
 
 AttemptSample compute_median_sample(const Stage& stage) {
@@ -213,10 +224,12 @@ bool is_straggler(const TaskGraph& graph, const ScheduledTask& task, const Attem
 void place_round(TaskGraph& graph, const Stage& stage) {
   if (!stage.has_pending_units() || !stage.get_retry_policy().can_start_attempt(graph.get_time().now)) return;
   if (const auto cause = find_missing_workers(graph.get_workers(), stage)) return graph.record_blockage(stage, *cause);
-  if (!stage.has_all_inputs()) return;
-  for (RoundTargets targets(graph, stage); !targets.is_empty() && stage.has_pending_units();) {
-    // The last entry is a gap if there is one, so lost outputs are repeated first.
-    targets.start_task(*stage.get_units().get_pending_units().rbegin()->second.begin(), TaskRole::kPrimary);
+  repeat_partial_inputs(graph, stage);
+  if (!can_read_inputs(stage)) return;
+  for (RoundTargets targets(graph, stage); !targets.is_empty();) {
+    const std::optional<uint32_t> task_index = find_startable_task(stage);
+    if (!task_index) return;
+    targets.start_task(*task_index, TaskRole::kPrimary);
   }
 }
 

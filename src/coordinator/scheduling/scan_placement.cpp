@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/failpoint.h"
+#include "coordinator/scheduling/partial_outputs.h"
 #include "coordinator/scheduling/scan_balancer.h"
 #include "coordinator/scheduling/scan_estimate.h"
 
@@ -106,13 +107,16 @@ class ScanTargets {
     for (const auto [unit, index] : std::views::zip(placed_units, balance_scan(items, loads_))) {
       target_units[index].push_back(unit);
     }
+    if (target_units.empty()) return unplaced_units;
+    TaskData data;
+    for (const Stage* stage : stages_) data.omitted_partitions[stage] = list_unneeded_partitions(graph, *stage);
     for (auto& [index, task_units] : target_units) {
       stages_[0]->get_scan_input()->sort_task_units(task_units);
       const Target& target = targets_[index];
       if (target.task != nullptr && !straggler) {
         graph.add_scan_units(*target.task, task_units);
       } else {
-        graph.start_task(stages_, target.worker, task_units, straggler ? TaskRole::kBackup : TaskRole::kPrimary);
+        graph.start_task(stages_, target.worker, task_units, straggler ? TaskRole::kBackup : TaskRole::kPrimary, data);
       }
     }
     return unplaced_units;

@@ -98,10 +98,15 @@ std::vector<AddressedCommand> SchedulerCore::run_pass() {
     for (const Stage* stage : stages)
       stage->is_scan() ? rebalance_scan(graph_, *stage) : rebalance_round(graph_, *stage);
   }
-  for (const Stage* stage : stages) {
-    if (!stage->is_scan() && !must_wait_for_members(*stage)) place_round(graph_, *stage);
-  }
+  const auto place_rounds = [&](bool has_all_inputs) {
+    for (const Stage* stage : stages) {
+      if (!stage->is_scan() && stage->has_all_inputs() == has_all_inputs && !must_wait_for_members(*stage))
+        place_round(graph_, *stage);
+    }
+  };
+  place_rounds(/*has_all_inputs=*/true);
   for (const SharedScan& scan : scan_sharing_.select_scans(stages)) place_scan(graph_, scan);
+  place_rounds(/*has_all_inputs=*/false);
   return graph_.take_commands();
 }
 

@@ -63,9 +63,11 @@ UnitTable::Acceptance Stage::accept_attempt(const AttemptStatus& status, int64_t
   for (const auto& [other_id, other_worker] : acceptance.displaced_outputs) {
     --attempt_counts_[other_worker];
     meter_.remove_output(other_id);
+    omissions_.erase(other_id);
   }
   if (!acceptance.is_accepted) {
     --attempt_counts_[worker];
+    omissions_.erase(id);
     if (meter_.record_unused_attempt(status)) meter_.record_retry();
     return acceptance;
   }
@@ -111,6 +113,7 @@ void Stage::remove_attempt(AttemptId id) {
   --attempt_counts_[attempt.worker];
   units_.remove_attempt(id);
   meter_.remove_output(id);
+  omissions_.erase(id);
 }
 
 void Stage::set_part_state(StagePartIndex index, PartDelivery state) {

@@ -26,6 +26,7 @@ class Stage {
         std::shared_ptr<const ScanInput> scan_input);
 
   void start_attempt(AttemptId id, WorkerId worker, std::vector<uint32_t> units, int64_t unix_ms);
+  void record_omission(AttemptId id, std::vector<PartitionRange> partitions) { omissions_[id] = std::move(partitions); }
   void set_attempt_units(AttemptId id, std::vector<uint32_t> units) { units_.set_running_units(id, std::move(units)); }
   // Takes the result of a running attempt.
   UnitTable::Acceptance accept_attempt(const AttemptStatus& status, int64_t unix_ms);
@@ -39,6 +40,7 @@ class Stage {
   void record_backup() { ++backup_count_; }
   void record_repeated_task() { ++repeated_task_count_; }
   void record_recall() { ++recall_count_; }
+  void record_preemption() { ++preemption_count_; }
   void record_damaged_output(WorkerId worker) { ++damaged_output_counts_[worker]; }
   void set_part_state(StagePartIndex index, PartDelivery state);
   // Sets whether a consumer is reading or waiting for this stage's chunks.
@@ -59,6 +61,8 @@ class Stage {
   const Coverage& get_coverage() const { return coverage_; }
   const UnitTable& get_units() const { return units_; }
   const StageParts& get_parts() const { return parts_; }
+  // Returns the omitted partitions of each running attempt or output that has any.
+  const std::map<AttemptId, std::vector<PartitionRange>>& get_omissions() const { return omissions_; }
   const RetryPolicy& get_retry_policy() const { return retry_policy_; }
   RoundUsage get_usage() const { return meter_.measure_usage(); }
   const std::deque<AttemptSample>& get_recent_samples() const { return samples_; }
@@ -92,6 +96,11 @@ class Stage {
   bool is_retry_budget_low() const { return 2 * (repeated_task_count_ + 1) > get_repetition_limit(); }
   bool can_repeat_tasks(size_t task_count) const {
     return repeated_task_count_ + backup_count_ + task_count < get_repetition_limit();
+  }
+  // Returns whether the round budget easily affords the cancellation of further blocked readers.
+  bool can_afford_preemption() const {
+    return !definition_.spare_round_count || (definition_.spare_round_count > 0 &&
+                                              2 * (repeated_task_count_ + preemption_count_) < units_.get_unit_count());
   }
   bool has_pending_units() const { return !is_stopped() && !units_.get_pending_units().empty(); }
   bool has_running_attempts() const { return !units_.get_running_attempts().empty(); }
@@ -133,6 +142,8 @@ class Stage {
   std::deque<AttemptSample> samples_;
   size_t backup_count_ = 0;
   size_t recall_count_ = 0;
+  size_t preemption_count_ = 0;
+  std::map<AttemptId, std::vector<PartitionRange>> omissions_;
   bool has_started_ = false;
   bool has_completed_ = false;
   bool is_recovery_input_ = false;  // Such a stage may have completed only under an earlier leader.

@@ -1,4 +1,4 @@
-// The life cycle of plans and stages. That of attempts is in task_graph_attempts.cpp.
+// The life cycle of plans and stages. See also task_graph_attempts.cpp and task_graph_sources.cpp.
 #include "coordinator/scheduling/task_graph.h"
 
 #include <ranges>
@@ -9,6 +9,8 @@ namespace {
 // After a failed read of a part, its worker is either suspect or known to be alive within this time. A task that
 // started earlier would wait for that worker's chunks while it holds the memory for their replacement.
 constexpr Duration kUnreadablePartRetryDelay = 500ms;
+// The exported parts that were lost together are reported within this time, so that one partial scan serves them all.
+constexpr Duration kLostPartReportDelay = 200ms;
 
 }  // namespace
 
@@ -61,6 +63,7 @@ void TaskGraph::discard_stage_attempts(Stage& stage) {
   const UnitTable& units = stage.get_units();
   while (!units.get_running_attempts().empty()) discard_attempt(units.get_running_attempts().begin()->first);
   while (!units.get_outputs().empty()) discard_attempt(units.get_outputs().begin()->first);
+  for (const AttemptId gap : units.get_gaps() | std::views::keys) placeholders_.erase(gap);
   stage.clear_sources();
   for (const auto& [id, location] : abandoned_outputs_) {
     if (location.stage == &stage) send_command(location.worker, AttemptCommand{id});
@@ -101,6 +104,9 @@ void TaskGraph::invalidate_part(const Stage& stage, StagePartIndex index, Attemp
     workers_.start_quarantine(part.worker, time_.now);
     record_blockage(stage, "the exporter cannot read a part");
     get_mutable(stage).get_retry_policy().delay_retries(time_.now + kUnreadablePartRetryDelay);
+  }
+  for (const Stage* input : stage.get_inputs()) {
+    if (attempt_id == 0) get_mutable(*input).get_retry_policy().delay_retries(time_.now + kLostPartReportDelay);
   }
   get_mutable(stage).set_part_state(index, PartDelivery::kPending);
   discard_attempt(part.attempt_id);
@@ -160,6 +166,14 @@ std::vector<const Stage*> TaskGraph::list_active_stages() const {
     return std::pair(-int64_t{stage->get_plan().priority}, stage->get_plan().order);
   });
   return stages;
+}
+
+std::vector<const Stage*> TaskGraph::list_consumers(const Stage& stage) const {
+  std::vector<const Stage*> consumers;
+  for (const Stage& other : plans_.at(stage.get_plan().id).stages | std::views::values) {
+    if (std::ranges::contains(other.get_inputs(), &stage)) consumers.push_back(&other);
+  }
+  return consumers;
 }
 
 void TaskGraph::send_command(WorkerId worker, WorkerCommand command) {

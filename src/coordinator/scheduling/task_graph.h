@@ -23,6 +23,12 @@ struct AttemptLocation {
   std::optional<TimePoint> unreadable_time;        // When the exporter first failed to read one of its parts.
 };
 
+// What the tasks of one placement share.
+struct TaskData {
+  std::shared_ptr<const std::vector<StageInput>> inputs;                   // Of a round.
+  std::map<const Stage*, std::vector<PartitionRange>> omitted_partitions;  // Of scans.
+};
+
 // The injected clock.
 struct SchedulerTime {
   TimePoint now;
@@ -61,7 +67,9 @@ class TaskGraph {
 
   // Decisions. A task has one attempt of each of `stages`.
   void start_task(std::span<const Stage* const> stages, WorkerId worker, const std::vector<uint32_t>& units,
-                  TaskRole role, std::shared_ptr<const std::vector<StageInput>> inputs = nullptr);
+                  TaskRole role, const TaskData& data = {});
+  // Returns the sources of each input of a round, with a placeholder for each gap.
+  std::shared_ptr<const std::vector<StageInput>> list_stage_inputs(const Stage& stage);
   void add_scan_units(const ScheduledTask& task, std::span<const uint32_t> units);
   // The units become pending when the worker confirms that it has not claimed them.
   void request_unit_removal(const ScheduledTask& task, std::vector<uint32_t> units);
@@ -87,6 +95,7 @@ class TaskGraph {
   const Stage& get_stage(const std::string& plan_id, StageId id) const { return plans_.at(plan_id).stages.at(id); }
   // Returns the stages with pending units or running attempts, by priority, plan order and ID.
   std::vector<const Stage*> list_active_stages() const;
+  std::vector<const Stage*> list_consumers(const Stage& stage) const;
   const TaskTable& get_tasks() const { return tasks_; }
   const WorkerTable& get_workers() const { return workers_; }
   const ReplicaDirectory& get_replicas() const { return replicas_; }
@@ -115,6 +124,8 @@ class TaskGraph {
   void apply_failure(Stage& stage, WorkerId worker, const AttemptStatus& status);
   void record_io(const Stage& stage, const AttemptStatus& status);
   void publish_replacement(const Stage& stage, const UnitTable::Acceptance& acceptance);
+  // Sets how a recovery and the readers that wait for it share a worker's memory.
+  void set_preemption_policy(TaskAssignment& task, const Stage& stage, WorkerId worker) const;
 
   WorkerTable& workers_;
   ReplicaDirectory& replicas_;
@@ -129,6 +140,7 @@ class TaskGraph {
   std::map<AttemptId, AttemptLocation> cancelled_attempts_;
   std::map<AttemptId, AttemptLocation> abandoned_outputs_;
   std::vector<SourceReplacement> replacements_;  // In the order of publication, since they can nest.
+  std::map<AttemptId, AttemptId> placeholders_;  // By the lost source of an open gap.
   std::vector<AddressedCommand> commands_;
 };
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "coordinator/scheduling/assignment_builder.h"
+#include "coordinator/scheduling/partial_outputs.h"
 #include "coordinator/scheduling/task_graph.h"
 
 namespace tercet {
@@ -16,6 +17,7 @@ bool has_done_work(const AttemptStatus& status) { return status.work_count > 0 &
 
 ScheduledTask& TaskGraph::add_attempt(const Stage& stage, WorkerId worker, TaskId task_id, const AttemptName& name) {
   get_mutable(stage).start_attempt(name.id, worker, name.units, time_.unix_ms);
+  if (!name.omitted_partitions.empty()) get_mutable(stage).record_omission(name.id, name.omitted_partitions);
   attempts_[name.id] = {.stage = &stage, .worker = worker, .assign_time = time_.now};
   worker_attempts_[worker].insert(name.id);
   ScheduledTask& task = tasks_.add_attempt(task_id, worker, name.id, stage, time_.now);
@@ -44,17 +46,21 @@ std::vector<AttemptId> TaskGraph::list_worker_attempts(WorkerId worker) const {
 }
 
 void TaskGraph::start_task(std::span<const Stage* const> stages, WorkerId worker, const std::vector<uint32_t>& units,
-                           TaskRole role, std::shared_ptr<const std::vector<StageInput>> inputs) {
+                           TaskRole role, const TaskData& data) {
   const TaskId id = last_id_ + 1;
   TaskAssignment assignment = build_assignment(id, stages, workers_.get_worker(worker), units, replicas_);
-  assignment.inputs = std::move(inputs);
+  assignment.inputs = data.inputs;
+  set_preemption_policy(assignment, *stages[0], worker);
   assignment.fetch_timeout_ms = time_.get_fetch_timeout().count();
   assignment.min_free_disk_bytes =
       std::ranges::min(stages | std::views::transform([&](const Stage* stage) {
                          return stage->get_retry_policy().get_min_free_disk_bytes(time_.now);
                        }));
-  for (const Stage* stage : stages) {
-    add_attempt(*stage, worker, id, {.id = ++last_id_, .units = units}).role = role;
+  for (const auto& [stage, attempt] : std::views::zip(stages, assignment.attempts)) {
+    std::vector<PartitionRange>& omitted_partitions = attempt.name.omitted_partitions;
+    if (data.omitted_partitions.contains(stage)) omitted_partitions = data.omitted_partitions.at(stage);
+    add_attempt(*stage, worker, id, {.id = ++last_id_, .units = units, .omitted_partitions = omitted_partitions}).role =
+        role;
     get_mutable(*stage).track_attempt(last_id_);
   }
   send_command(worker, std::move(assignment));
@@ -177,6 +183,7 @@ void TaskGraph::adopt_attempt(WorkerId worker, AttemptStatus status) {
   const ScheduledWorker& holder = workers_.get_worker(worker);
   const bool is_moving = (holder.slowdown || holder.is_isolated) && stage.get_units().has_gap(id);
   if (is_replaced || is_moving || stage.is_stopped() ||
+      has_running_reader(*this, stage, status.name.omitted_partitions) ||
       stage.get_definition().parameter_hash != status.name.parameter_hash ||
       !stage.get_units().can_adopt(status.name.units, status.state == AttemptState::kSucceeded)) {
     return send_command(worker, AttemptCommand{id});
@@ -276,7 +283,7 @@ void TaskGraph::apply_success(Stage& stage, WorkerId worker, const AttemptStatus
     send_command(remove_attempt(other_id).worker, AttemptCommand{other_id});
   }
   for (const AttemptId other_id : acceptance.redundant_attempts) discard_attempt(other_id);
-  if (acceptance.replaced_source != 0) publish_replacement(stage, acceptance);
+  if (acceptance.filled_gap != 0) publish_replacement(stage, acceptance);
   for (uint32_t index = 0; index < status.parts.size(); ++index) {
     const ScheduledPart& part = stage.get_parts().get_part({index, status.name.units[0]});
     if (part.state == PartDelivery::kDelivered && !status.parts[index].is_delivered()) {
@@ -286,28 +293,6 @@ void TaskGraph::apply_success(Stage& stage, WorkerId worker, const AttemptStatus
   if (stage.has_parts() || (!stage.is_scan() && stage.has_all_reports())) stage.get_plan().signal->notify_change();
 }
 
-void TaskGraph::publish_replacement(const Stage& stage, const UnitTable::Acceptance& acceptance) {
-  std::set<WorkerId> reader_workers;
-  for (Stage& consumer : plans_.at(stage.get_plan().id).stages | std::views::values) {
-    if (!consumer.is_active() || !std::ranges::contains(consumer.get_inputs(), &stage)) continue;
-    consumer.get_meter().record_retry();
-    for (const auto& [id, reader] : consumer.get_units().get_running_attempts()) reader_workers.insert(reader.worker);
-  }
-  if (reader_workers.empty()) return;
-  SourceReplacement& replacement =
-      replacements_.emplace_back(stage.get_plan().id, stage.get_definition().id, acceptance.replaced_source);
-  for (const AttemptId id : acceptance.replacements) {
-    replacement.sources.push_back({id, workers_.get_worker(attempts_.at(id).worker).description.address});
-  }
-  for (const WorkerId worker : reader_workers) send_command(worker, replacement);
-}
-
-bool TaskGraph::has_replacement(const Stage& consumer, AttemptId source) const {
-  const auto has_gap = [&](const Stage* input) { return input->get_units().has_gap(source); };
-  return std::ranges::any_of(consumer.get_inputs(), has_gap) ||
-         std::ranges::contains(replacements_, source, &SourceReplacement::lost_id);
-}
-
 void TaskGraph::apply_failure(Stage& stage, WorkerId worker, const AttemptStatus& status) {
   const TimePoint assign_time = tasks_.get_attempt_task(status.name.id).assign_time;
   remove_attempt(status.name.id);
@@ -315,7 +300,10 @@ void TaskGraph::apply_failure(Stage& stage, WorkerId worker, const AttemptStatus
   stage.get_plan().signal->notify_change();
   stage.get_meter().record_unused_attempt(status);
   if (status.state != AttemptState::kCancelled || has_done_work(status)) stage.get_meter().record_retry();
-  if (status.state == AttemptState::kCancelled) return;
+  if (status.state == AttemptState::kCancelled) {
+    if (has_done_work(status)) stage.record_preemption();
+    return;
+  }
   stage.record_repeated_task();
 
   const std::string cause = format_text("{}: {}", workers_.get_worker(worker).description.name, status.error_message);

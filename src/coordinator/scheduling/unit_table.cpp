@@ -110,6 +110,7 @@ void UnitTable::close_gap_if_filled(AttemptId gap, Acceptance& acceptance) {
     acceptance.replacements.insert(get_output(unit));
   }
   gaps_.erase(gap);
+  acceptance.filled_gap = gap;
   // A source whose worker has returned fills its own gap.
   if (!acceptance.replacements.contains(gap)) acceptance.replaced_source = gap;
 }

@@ -24,7 +24,8 @@ class UnitTable {
     bool is_accepted = false;
     std::map<AttemptId, WorkerId> displaced_outputs;  // Already removed from the table.
     std::vector<AttemptId> redundant_attempts;        // Running, although all their units have an output.
-    AttemptId replaced_source = 0;                    // Set if `replacements` have just filled its gap.
+    AttemptId filled_gap = 0;                         // Set if `replacements` have just filled it.
+    AttemptId replaced_source = 0;                    // The same, unless the source itself has returned.
     std::set<AttemptId> replacements;
   };
 
@@ -55,6 +56,10 @@ class UnitTable {
   AttemptId get_output(uint32_t unit) const { return units_[unit].output; }
   AttemptId get_gap(uint32_t unit) const { return units_[unit].gap; }
   bool has_gap(AttemptId source) const { return gaps_.contains(source); }
+  // Returns the units of each gap, by its lost source.
+  const std::map<AttemptId, std::vector<uint32_t>>& get_gaps() const { return gaps_; }
+  bool is_unit_required(uint32_t unit) const { return units_[unit].is_required; }
+  bool is_unit_running(uint32_t unit) const { return units_[unit].running_count > 0; }
 
  private:
   struct Unit {

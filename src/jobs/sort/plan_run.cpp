@@ -239,7 +239,8 @@ class SortPlanRun {
         .task_parameters = std::vector<Bytes>(parts.get_part_count()),
         .has_part_checksums = true,
         .window_index = window.index,
-        .window_count = shuffle.window_count};
+        .window_count = shuffle.window_count,
+        .first_partition = Partition{shuffle.sort.spec.get_first_job(), parts.first_part}};
     for (const auto& [job, row_count] : std::views::zip(shuffle.jobs, shuffle.row_counts)) {
       SortShape shape = shuffle.sort.shape;
       shape.row_count = row_count;
