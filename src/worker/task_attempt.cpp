@@ -103,6 +103,7 @@ void TaskAttempt::prepare_attempt() {
     fetched_parameters_ = environment_.fetch_parameters(name, stop_source_.get_token());
   status_.io.scratch_written_bytes += environment_.outputs.evict_outputs();
   const std::shared_ptr<AttemptOutput> output = environment_.outputs.create_output(name.id, name.parameter_hash);
+  if (!name.omitted_partitions.empty()) evaluate_failpoint("task.before_partial_scan");
   output->omit_partitions(name.omitted_partitions);
   output_writer_ = std::make_unique<OutputWriter>(output, budget_);
   for (const PartAssignment& part : task_.parts) {

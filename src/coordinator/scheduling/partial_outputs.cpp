@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "base/failpoint.h"
 #include "exchange/partition_set.h"
 
 namespace tercet {
@@ -63,8 +62,7 @@ bool has_running_reader(const TaskGraph& graph, const Stage& scan, std::span<con
 
 std::optional<uint32_t> find_startable_task(const Stage& round) {
   for (const uint32_t task_index : list_pending_tasks(round)) {
-    // The readers' coverage check must reject the planted bug.
-    if (!is_input_omitted(round, task_index) || evaluate_failpoint("bug.read_partial_output")) return task_index;
+    if (!is_input_omitted(round, task_index)) return task_index;
   }
   return std::nullopt;
 }

@@ -26,6 +26,7 @@ void TaskGraph::remove_plan(const std::string& plan_id) {
   for (const auto& [id, offer] : plan.offered_attempts) send_command(offer.first, AttemptCommand{id});
   std::erase_if(cancelled_attempts_, [&](const auto& entry) { return entry.second.stage->get_plan().id == plan_id; });
   plans_.erase(plan_id);
+  sent_inputs_.clear();
 }
 
 // Stages with the same units get the same object, so a comparison of pointers tells whether they can share a scan.
@@ -65,6 +66,7 @@ void TaskGraph::discard_stage_attempts(Stage& stage) {
   while (!units.get_outputs().empty()) discard_attempt(units.get_outputs().begin()->first);
   for (const AttemptId gap : units.get_gaps() | std::views::keys) placeholders_.erase(gap);
   stage.clear_sources();
+  stage_inputs_.erase(&stage);
   for (const auto& [id, location] : abandoned_outputs_) {
     if (location.stage == &stage) send_command(location.worker, AttemptCommand{id});
   }

@@ -141,6 +141,10 @@ class TaskGraph {
   std::map<AttemptId, AttemptLocation> abandoned_outputs_;
   std::vector<SourceReplacement> replacements_;  // In the order of publication, since they can nest.
   std::map<AttemptId, AttemptId> placeholders_;  // By the lost source of an open gap.
+  // By worker: its session, and the last source lists sent in it.
+  std::map<WorkerId, std::pair<uint64_t, std::shared_ptr<const std::vector<StageInput>>>> sent_inputs_;
+  // The last result of list_stage_inputs for each stage, so that equal lists have equal pointers.
+  std::map<const Stage*, std::shared_ptr<const std::vector<StageInput>>> stage_inputs_;
   std::vector<AddressedCommand> commands_;
 };
 

@@ -49,7 +49,11 @@ void TaskGraph::start_task(std::span<const Stage* const> stages, WorkerId worker
                            TaskRole role, const TaskData& data) {
   const TaskId id = last_id_ + 1;
   TaskAssignment assignment = build_assignment(id, stages, workers_.get_worker(worker), units, replicas_);
-  assignment.inputs = data.inputs;
+  if (data.inputs) {
+    const std::pair inputs(workers_.get_worker(worker).session_id, data.inputs);
+    assignment.reuses_inputs = std::exchange(sent_inputs_[worker], inputs) == inputs;
+    if (!assignment.reuses_inputs) assignment.inputs = data.inputs;
+  }
   set_preemption_policy(assignment, *stages[0], worker);
   assignment.fetch_timeout_ms = time_.get_fetch_timeout().count();
   assignment.min_free_disk_bytes =

@@ -30,7 +30,13 @@ std::shared_ptr<const std::vector<StageInput>> TaskGraph::list_stage_inputs(cons
       input.sources.push_back({.attempt_id = placeholder});
     }
   }
-  return inputs;
+  const auto has_same_sources = [](const StageInput& first, const StageInput& second) {
+    const auto get_key = [](const OutputSource& source) { return std::tie(source.attempt_id, source.address); };
+    return std::ranges::equal(first.sources, second.sources, {}, get_key, get_key);
+  };
+  auto& last_inputs = stage_inputs_[&stage];
+  if (!last_inputs || !std::ranges::equal(*last_inputs, *inputs, has_same_sources)) last_inputs = std::move(inputs);
+  return last_inputs;
 }
 
 void TaskGraph::set_preemption_policy(TaskAssignment& task, const Stage& stage, WorkerId worker) const {

@@ -188,6 +188,35 @@ TEST_F(RecoveryPlacementTest, ReplacedSourceIsNotAdoptedAfterItsReplacementIsLos
   })) << "the output is computed again";
 }
 
+TEST_F(RecoveryPlacementTest, LostExportIsNotRecomputedFromAnOutputThatOmitsIt) {
+  TaskGraph& graph = core_.get_graph();
+  add_stage(0, 0);
+  graph.add_stage("plan", {.id = 1,
+                           .parameters = std::make_shared<Bytes>(),
+                           .thread_count = 1,
+                           .inputs = {0},
+                           .task_parameters = std::vector<Bytes>(2),
+                           .parts = std::vector<PartDefinition>(1),
+                           .has_stored_reports = true,
+                           .first_partition = Partition{7, 10}});
+  const Stage& scan = graph.get_stage("plan", 0);
+  const Stage& round = graph.get_stage("plan", 1);
+  graph.acknowledge_part(round, {0, 1});
+  finish_tasks(run_pass());
+  ASSERT_THAT(scan.get_omissions(), SizeIs(kWorkerCount));
+  EXPECT_EQ(scan.get_omissions().begin()->second, (std::vector<PartitionRange>{{7, 11, 12}}));
+
+  graph.invalidate_part(round, {0, 1}, 0);
+  ASSERT_THAT(run_pass(), SizeIs(1));
+  EXPECT_TRUE(round.get_units().is_unit_running(0));
+  for (int pass_index = 0; !round.get_units().is_unit_running(1); ++pass_index) {
+    ASSERT_LT(pass_index, 5);
+    run_pass();
+  }
+  EXPECT_THAT(scan.get_omissions(), IsEmpty());
+  EXPECT_TRUE(scan.has_running_attempts());
+}
+
 TEST_F(RecoveryPlacementTest, ReaderThatCannotReadAnyReplacementAborts) {
   start_readers();
   const Stage& scan = core_.get_graph().get_stage("plan", 0);

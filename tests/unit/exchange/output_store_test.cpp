@@ -60,6 +60,7 @@ class OutputStoreTest : public testing::Test {
     const AttemptId id = ++last_id_;
     MemoryBudget budget(units.size() * ChunkWriter::kMemoryBytes);
     OutputWriter output(worker.store->create_output(id, kParameterHash), budget);
+    worker.store->find_output(id)->omit_partitions(omitted_partitions_);
     run_in_parallel(units.size(), [&](size_t index) {
       ChunkWriter& writer = output.open_writer();
       if (buffer) writer.use_run_buffer(*buffer);
@@ -128,7 +129,8 @@ class OutputStoreTest : public testing::Test {
   TestWorker remote_{directory_ / "remote"};
   RpcClient client_{{"token"}, kMiB};
   AttemptId last_id_ = 0;
-  WrittenOutput written_;  // Of the last output.
+  std::vector<PartitionRange> omitted_partitions_;  // Of the next output.
+  WrittenOutput written_;                           // Of the last output.
   StageInput input_{.parameter_hash = kParameterHash};
   ChunkList expected_chunks_;
   MemoryBudget budget_{ChunkReader::kMemoryBytes};
@@ -140,6 +142,36 @@ class OutputStoreTest : public testing::Test {
 
 RunBufferOptions build_buffer(uint64_t memory_bytes, bool may_stay_in_memory = true) {
   return {.memory_bytes = memory_bytes, .partitions = kAllRanges, .may_stay_in_memory = may_stay_in_memory};
+}
+
+TEST_F(OutputStoreTest, PartialOutputCoversNoUnitForAnOmittedPartition) {
+  omitted_partitions_ = {{1, 10, 20}};
+  const AttemptId id = add_source(remote_, {0}, 5000);
+  remote_.store->save_output(id, {});
+  const TestWorker restarted(directory_ / "remote");
+  std::erase_if(expected_chunks_, [](const auto& chunk) {
+    return chunk.first.job != 1 || (chunk.first.index >= 10 && chunk.first.index < 20);
+  });
+  for (const std::string& address : {remote_.server->get_address(), restarted.server->get_address()}) {
+    input_.sources[0].address = address;
+    open_reader({{1, 0, 10}, {1, 20, kPartitionCount}});
+    EXPECT_TRUE(read_sorted_chunks() == expected_chunks_);
+    for (const uint32_t index : {9, 19}) {
+      open_reader({{1, index, index + 2}});
+      EXPECT_THAT([&] { read_sorted_chunks(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("cover 0 units")));
+    }
+  }
+}
+
+TEST_F(OutputStoreTest, ReaderWaitsForTheReplacementOfAPlaceholder) {
+  add_source(local_, {0}, 100);
+  add_source(remote_, {1}, 100);
+  const OutputSource source = std::exchange(input_.sources[1], {.attempt_id = 99});
+  open_reader();
+  ASSERT_TRUE(read_chunk());
+  EXPECT_THAT(inputs_->get_input_progress().placeholders, ElementsAre(99));
+  inputs_->replace_source({.lost_id = 99, .sources = {source}});
+  EXPECT_TRUE(read_sorted_chunks() == expected_chunks_);
 }
 
 TEST_F(OutputStoreTest, ReturnsRequestedPartitionsInWriteOrder) {

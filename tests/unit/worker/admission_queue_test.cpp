@@ -39,6 +39,28 @@ TEST_F(AdmissionQueueTest, SmallTaskDoesNotOvertakeLargeOne) {
   EXPECT_THAT(admit_tasks(), ElementsAre(2));
 }
 
+TEST_F(AdmissionQueueTest, TaskWithAPlaceholderFollowsOthersAndLeavesMemoryForARecovery) {
+  const TaskAssignment reader{
+      .inputs = std::make_shared<std::vector<StageInput>>(1, StageInput{.sources = {{.attempt_id = 9}}}),
+      .recovery_memory_bytes = 50};
+  add_task(1, "a", 30, reader);
+  add_task(2, "a", 30, reader);
+  add_task(3, "a", 10);
+  EXPECT_THAT(admit_tasks(), ElementsAre(3, 1));
+  queue_.remove_placeholder(9, now_);
+  EXPECT_THAT(admit_tasks(), ElementsAre(2));
+}
+
+TEST_F(AdmissionQueueTest, RecoveryScanRunsWithoutTheOtherScansOfItsBatch) {
+  add_task(1, "a", 10, {.scan_units = {{}}});
+  add_task(2, "a", 10, {.is_recovery = true, .scan_units = {{}}, .lost_sources = {9}});
+  EXPECT_THAT(admit_tasks(), ElementsAre(2));
+  EXPECT_TRUE(queue_.is_blocked({.awaited_source = 9}));
+  EXPECT_FALSE(queue_.is_blocked({.awaited_source = 8}));
+  finish_task(2, 1ms);
+  EXPECT_THAT(admit_tasks(), ElementsAre(1));
+}
+
 TEST_F(AdmissionQueueTest, InteractiveTaskRunsBesideFullMainPool) {
   add_task(1, "a", 100);
   EXPECT_THAT(admit_tasks(), ElementsAre(1));
