@@ -17,6 +17,7 @@ ModelWorker::ModelWorker(WorkerId id, const MachineModel& machine, ModelExchange
       description_{.id = id,
                    .name = format_text("worker-{}", id),
                    .machine = format_text("machine-{}", id),
+                   .address = format_text("machine-{}:0", id),
                    .thread_count = machine.thread_count,
                    .memory_cap_bytes = machine.memory_cap_bytes},
       serving_{.uplink = &uplink} {

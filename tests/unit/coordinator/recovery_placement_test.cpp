@@ -80,7 +80,12 @@ class RecoveryPlacementTest : public testing::Test {
 
   void lose_worker_and_expect_recovery(StageId stage) {
     core_.set_responsive_workers(std::vector<WorkerId>{2, 3}, kWorkerCount);
-    const std::vector<AddressedCommand> commands = run_pass();
+    std::vector<AddressedCommand> commands = run_pass();
+    // The lost worker's readers can be assigned again at once.
+    std::erase_if(commands, [](const AddressedCommand& command) {
+      const auto& task = std::get<TaskAssignment>(command.command);
+      return !task.is_recovery && task.inputs && !task.inputs->at(0).list_placeholders().empty();
+    });
     ASSERT_FALSE(commands.empty());
     for (const AddressedCommand& command : commands) {
       const auto& task = std::get<TaskAssignment>(command.command);
