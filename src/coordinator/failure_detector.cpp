@@ -1,7 +1,10 @@
 #include "coordinator/failure_detector.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cmath>
+#include <fstream>
 
 #include "base/failpoint.h"
 
@@ -23,12 +26,25 @@ constexpr double kMinAveragedSampleCount = 8;
 // The latest of many workers is several times as late as their mean.
 constexpr double kExtensionFactor = 8;
 constexpr double kPeakHalfLifeSeconds = 2;
+// A heartbeat can wait for a lock of a preempted task thread. With its low priority, that thread waits for about this
+// long per thread in its CPU's run queue, while all other heartbeats are on time.
+constexpr double kSecondsPerQueuedThread = 0.5;
+constexpr double kMaxRunQueueLength = 16;
+constexpr double kRunQueueHalfLifeSeconds = 0.25;
 
 double get_delay_seconds(Clock::duration excess, double max_seconds) {
   return std::clamp(FractionalSeconds(excess - kDelayTolerance).count(), 0.0, max_seconds);
 }
 
 }  // namespace
+
+double read_run_queue_length() {
+  static const auto cpu_count = static_cast<double>(sysconf(_SC_NPROCESSORS_ONLN));
+  double load_average = 0;
+  uint32_t runnable_count = 0;
+  std::ifstream("/proc/loadavg") >> load_average >> load_average >> load_average >> runnable_count;
+  return std::max(runnable_count / cpu_count - 1, 0.0);
+}
 
 uint64_t FailureDetector::record_heartbeat(WorkerId id, Clock::time_point now) {
   Contact& contact = contacts_.try_emplace(id, now).first->second;
@@ -49,10 +65,12 @@ void FailureDetector::record_disconnect(WorkerId id, uint64_t heartbeat_number, 
   }
 }
 
-void FailureDetector::record_check(Clock::time_point now) {
+void FailureDetector::record_check(Clock::time_point now, double run_queue_length) {
   const Clock::duration gap = now - std::exchange(check_time_, now);
   const double decay_factor = std::exp2(-FractionalSeconds(gap).count() / kPeakHalfLifeSeconds);
   peak_delay_seconds_ = std::max(peak_delay_seconds_ * decay_factor, get_delay_seconds(gap, kMaxCheckDelaySeconds));
+  peak_run_queue_length_ *= std::exp2(-FractionalSeconds(gap).count() / kRunQueueHalfLifeSeconds);
+  peak_run_queue_length_ = std::clamp(run_queue_length, peak_run_queue_length_, kMaxRunQueueLength);
   if (evaluate_failpoint("membership.extend_timeout")) peak_delay_seconds_ = kMaxHeartbeatDelaySeconds;
   if (gap <= kHeartbeatInterval) return;
   // This process was stalled, and the workers' heartbeats are still queued.
@@ -71,7 +89,8 @@ bool FailureDetector::has_failed(WorkerId id) const {
 }
 
 Duration FailureDetector::get_extension() const {
-  const FractionalSeconds extension(kExtensionFactor * peak_delay_seconds_);
+  const FractionalSeconds extension(
+      std::max(kExtensionFactor * peak_delay_seconds_, kSecondsPerQueuedThread * peak_run_queue_length_));
   return std::chrono::duration_cast<Duration>(extension);
 }
 

@@ -227,8 +227,9 @@ void Membership::record_disconnect(WorkerId id, uint64_t heartbeat_number) {
 }
 
 Duration Membership::expire_workers() {
+  const double run_queue_length = read_run_queue_length();
   const std::scoped_lock lock(mutex_);
-  detector_.record_check(Clock::now());
+  detector_.record_check(Clock::now(), run_queue_length);
   for (auto& [id, entry] : entries_) {
     if (detector_.has_failed(id)) set_state(entry, WorkerState::kDown);
   }
