@@ -49,6 +49,7 @@ std::vector<PartitionRange> list_unneeded_partitions(const TaskGraph& graph, con
       ranges.push_back({partition.job, partition.index, partition.index});
     ++ranges.back().end;
   }
+  if (!ranges.empty()) spdlog::info("partitions_omitted plan={} range_count={}", scan.get_plan().id, ranges.size());
   return ranges;
 }
 

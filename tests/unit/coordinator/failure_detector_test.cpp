@@ -19,7 +19,7 @@ class FailureDetectorTest : public testing::Test {
   size_t run_for(Duration duration) {
     size_t max_failed_count = 0;
     for (const auto end_time = now_ + duration; now_ < end_time; now_ += kCheckInterval) {
-      detector_.record_check(now_);
+      detector_.record_check(now_, run_queue_length_);
       size_t failed_count = 0;
       for (WorkerId id = 0; id < kWorkerCount; ++id) {
         failed_count += detector_.has_failed(id) ? 1 : 0;
@@ -39,12 +39,21 @@ class FailureDetectorTest : public testing::Test {
   std::mt19937 random_;
   Duration max_delay_ = 50ms;
   WorkerId silent_count_ = 0;
+  double run_queue_length_ = 0;
 };
 
 TEST_F(FailureDetectorTest, DetectsSilentWorkersAtTheBaseTimeout) {
   silent_count_ = 600;
   EXPECT_EQ(run_for(get_heartbeat_timeout(kWorkerCount) - 1s), 0);
   EXPECT_EQ(run_for(1100ms), 600);
+}
+
+TEST_F(FailureDetectorTest, WaitsForOneSilentWorkerOnlyWhileTheHostIsOverloaded) {
+  silent_count_ = 1;
+  run_queue_length_ = 8;
+  EXPECT_EQ(run_for(get_heartbeat_timeout(kWorkerCount) + 2s), 0);
+  run_queue_length_ = 0;
+  EXPECT_EQ(run_for(500ms), 1);
 }
 
 TEST_F(FailureDetectorTest, DetectsADisconnectSooner) {
