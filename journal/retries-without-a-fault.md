@@ -28,3 +28,7 @@ kernel gives threads of low priority very different shares.
 **Still open.** With 400 workers on a busy 32-core host, the script still counted 4 and 16 retries in two runs. The one log that was
 kept had no backup, only lost attempts after missed heartbeats. The leader cannot tell such a worker from a paused one, which it must
 notice within about two seconds.
+
+**Run queue.** The heartbeat timeout now also grows by 0.5 s per waiting thread per CPU of the leader's host. The hypothesis is that a heartbeat
+waits for a lock of a preempted task thread, which the mean delay does not show. In one run each on a heavily loaded host, the script counted
+one retry in its third batch before this change, and one in its fifth after it. Their causes were not logged, so no gain is proven.
