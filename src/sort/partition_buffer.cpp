@@ -84,7 +84,7 @@ double PartitionBuffer::estimate_sink_row_count(size_t row_capacity, size_t rang
 
 void PartitionBuffer::add_block(BlockView& block) {
   const size_t stride = layout_.get_stride();
-  std::array<uint16_t, kMaxBatchRowCount> ranges;
+  std::array<uint32_t, kMaxBatchRowCount> ranges;
   std::array<uint32_t, kMaxBatchRowCount> targets;
   for (size_t first_row = 0; first_row < block.get_row_count();) {
     const size_t count = std::min(free_pages(), block.get_row_count() - first_row);
@@ -108,7 +108,7 @@ size_t PartitionBuffer::free_pages() {
   return std::min(batch_row_count, free_page_count_);
 }
 
-void PartitionBuffer::assign_rows(std::span<const uint16_t> ranges, uint32_t* targets) {
+void PartitionBuffer::assign_rows(std::span<const uint32_t> ranges, uint32_t* targets) {
   const size_t first_range = options_.first_range;
   const std::span<uint32_t> next_rows = next_rows_;
   const uint32_t page_mask = page_row_count_ - 1;

@@ -79,7 +79,7 @@ HWY_INLINE size_t remove_classified_rows(OpenRows& open, size_t count) {
 }
 
 // All rows take one step before any takes the next, so their loads overlap and no branch depends on a row.
-void find_ranges(const uint32_t* links, const Word* rows, size_t stride, size_t row_count, uint16_t* ranges) {
+void find_ranges(const uint32_t* links, const Word* rows, size_t stride, size_t row_count, uint32_t* ranges) {
   OpenRows open;
   const Node root = get_node(links + links[0]);
   const uint32_t* root_links = links + links[0] + kHeaderLinkCount;
@@ -235,7 +235,7 @@ size_t SplitterTree::get_memory_bytes(size_t stride, size_t range_count) {
          get_max_link_count(stride, range_count) * sizeof(uint32_t);
 }
 
-void SplitterTree::classify_rows(const Word* rows, size_t row_count, uint16_t* ranges) const {
+void SplitterTree::classify_rows(const Word* rows, size_t row_count, uint32_t* ranges) const {
   check_invariant(row_count <= kMaxBlockRowCount, "cannot classify row_count={} rows at once", row_count);
   if (links_[0] < kRangeFlag) return HWY_DYNAMIC_DISPATCH(find_ranges)(links_.data(), rows, stride_, row_count, ranges);
   std::fill_n(ranges, row_count, links_[0] & ~kRangeFlag);

@@ -17,7 +17,7 @@ class SplitterTree {
   size_t get_range_count() const { return range_count_; }
   const Word* get_splitter(size_t index) const { return splitters_.data() + index * stride_; }
   // `row_count` must be at most kMaxBlockRowCount.
-  void classify_rows(const Word* rows, size_t row_count, uint16_t* ranges) const;
+  void classify_rows(const Word* rows, size_t row_count, uint32_t* ranges) const;
 
  private:
   size_t stride_;

@@ -7,7 +7,7 @@
 
 namespace tercet {
 
-inline constexpr size_t kMaxRangeCount = size_t{1} << 16;
+inline constexpr size_t kMaxRangeCount = size_t{1} << 19;
 
 // Reads all `sample_count` records of `sample`, and returns the splitters that divide them evenly into `range_count`
 // ranges, at most one per record. Each splitter keeps only the leading bits that separate it from the record before.

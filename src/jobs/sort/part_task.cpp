@@ -28,6 +28,44 @@ struct ReceivedCounts {
   std::map<size_t, CountedRange> counted_ranges;
 };
 
+// Reads the same partitions of several stages in turn. Their producers get distinct indexes.
+class ConcatenatedReader final : public ChunkReader {
+ public:
+  ConcatenatedReader(TaskContext& context, std::span<const StageId> stages, std::vector<PartitionRange> partitions)
+      : context_(context),
+        stages_(stages),
+        partitions_(std::move(partitions)),
+        reader_(context.open_input(stages[0], partitions_)) {}
+
+  void set_discard_handler(const DiscardHandler& handler) override {
+    discard_handler_ = [this, handler](uint32_t producer_index) { handler(convert_index(producer_index)); };
+    reader_->set_discard_handler(discard_handler_);
+  }
+
+  const Chunk* read_next_chunk() override {
+    const Chunk* chunk = reader_->read_next_chunk();
+    while (chunk == nullptr && stage_index_ + 1 < stages_.size()) {
+      reader_ = context_.open_input(stages_[++stage_index_], partitions_);
+      if (discard_handler_) reader_->set_discard_handler(discard_handler_);
+      chunk = reader_->read_next_chunk();
+    }
+    if (chunk == nullptr) return nullptr;
+    chunk_ = {chunk->partition, convert_index(chunk->producer_index), chunk->bytes};
+    return &chunk_;
+  }
+
+ private:
+  uint32_t convert_index(uint32_t producer_index) const { return producer_index * stages_.size() + stage_index_; }
+
+  TaskContext& context_;
+  std::span<const StageId> stages_;
+  std::vector<PartitionRange> partitions_;
+  size_t stage_index_ = 0;
+  DiscardHandler discard_handler_;
+  std::unique_ptr<ChunkReader> reader_;
+  Chunk chunk_;
+};
+
 // Receives a part's slices into the store, still encoded. Its threads then sort one range each, and output them in
 // turn.
 class PartSorter {
@@ -205,9 +243,10 @@ Bytes sort_part(TaskContext& context) {
     parameters.store_bytes = has_store ? std::min(parameters.store_bytes, SliceStore::kMinMemoryBytes) : 0;
   }
   const uint32_t part = parameters.first_part + context.get_task_index();
-  const auto reader =
-      context.open_input(parameters.route_stage, list_window_partitions(parameters.spec, {part, part + 1}));
-  return encode_message(PartSorter(context, parameters).sort_part(*reader));
+  std::vector<PartitionRange> partitions = list_window_partitions(parameters.spec, {part, part + 1});
+  if (part != parameters.first_part) partitions.pop_back();
+  ConcatenatedReader reader(context, parameters.route_stages, std::move(partitions));
+  return encode_message(PartSorter(context, parameters).sort_part(reader));
 }
 
 size_t get_part_task_bytes(const Schema& schema, const SortSpec& spec, size_t thread_count,

@@ -1,5 +1,6 @@
 // The sorts of one dataset run in *waves* that share a sample round. Within a wave, *groups* share a routing scan: one
-// large sort, or one key window of it, with some small ones.
+// large sort, or one key window of it, with some small ones. Sorts whose order starts like the segments' share a series
+// of *ordered windows* instead, each of which is a group.
 #include "jobs/sort/plan_run.h"
 
 #include <deque>
@@ -12,7 +13,7 @@
 namespace tercet {
 namespace {
 
-constexpr size_t kSplitterReportOverheadBytes = 64;
+constexpr size_t kSplitterReportOverheadBytes = 80 + kMaxRegionCount * sizeof(RegionRowBytes);
 // One group's scan fills the idle time of another's reducers. More groups would only keep more shuffle files.
 constexpr size_t kMaxOpenGroupCount = 2;
 // Of a key window's size. A sample can be on disk beside the previous wave's shuffles.
@@ -24,7 +25,8 @@ struct SampledShuffle {
   std::vector<const SortJob*> jobs;
   std::vector<uint64_t> row_counts;  // One per job.
   RoutedSort sort;                   // Its window has all the parts.
-  uint32_t window_count = 1;
+  uint32_t stage_count = 0;
+  uint32_t started_stage_count = 0;
   std::vector<std::vector<PartReport>> reports;  // By job, then by part.
   bool has_ended = false;                        // Its jobs were cancelled or aborted.
 
@@ -39,12 +41,11 @@ struct SampledShuffle {
 
 struct ShuffleWindow {
   std::shared_ptr<SampledShuffle> shuffle;
-  uint32_t index = 0;
-  StageId stage = 0;
+  KeyWindow parts;
+  std::vector<StageId> stages;
 
-  KeyWindow get_parts() const {
-    const uint32_t part_count = shuffle->sort.shape.counts.part_count;
-    return {part_count * index / shuffle->window_count, part_count * (index + 1) / shuffle->window_count};
+  std::vector<KeyWindow> list_stage_parts() const {
+    return shuffle->sizing->divide_by_row_size(shuffle->sort.shape, parts);
   }
 };
 
@@ -52,14 +53,20 @@ struct ScanGroup {
   std::vector<ShuffleWindow> windows;
   double shuffle_bytes = 0;
   uint64_t row_count = 0;
-  StageId scan = 0;
+  StageId scan = 0;  // One of those that all its stages read.
 
   void add_window(const ShuffleWindow& window) {
+    const SortShape& shape = window.shuffle->sort.shape;
     windows.push_back(window);
-    shuffle_bytes += window.shuffle->bound_bytes(window.get_parts());
-    row_count += window.shuffle->sort.shape.row_count / window.shuffle->window_count;
+    shuffle_bytes += window.shuffle->bound_bytes(window.parts);
+    row_count += Uint128{shape.row_count} * window.parts.get_part_count() / shape.counts.part_count;
   }
 };
+
+void count_stages(std::span<const ScanGroup> groups) {
+  for (const ShuffleWindow& window : groups | std::views::transform(&ScanGroup::windows) | std::views::join)
+    window.shuffle->stage_count += window.list_stage_parts().size();
+}
 
 SampleParameters plan_shared_sample(std::span<const SortFamily> families) {
   const auto sizings = families | std::views::transform(&SortFamily::sizings) | std::views::join;
@@ -79,7 +86,7 @@ class SortPlanRun {
     while (!families.empty()) {
       size_t count = 1;
       while (count < families.size() && can_share_sample(families.first(count + 1), dataset_, cluster_)) ++count;
-      for (ScanGroup& group : form_groups(sample_wave(families.first(count)))) start_group(std::move(group));
+      run_shuffles(sample_wave(families.first(count)));
       families = families.subspan(count);
     }
     while (!open_groups_.empty()) finish_oldest_group();
@@ -87,6 +94,123 @@ class SortPlanRun {
 
  private:
   using Shuffles = std::vector<std::shared_ptr<SampledShuffle>>;
+
+  // The whole scans come first, since the batch's statistics can share them.
+  void run_shuffles(Shuffles shuffles) {
+    std::ranges::stable_sort(shuffles, std::greater(),
+                             [](const auto& shuffle) { return shuffle->sort.shape.row_count; });
+    std::vector<Shuffles> series = {take_ordered_shuffles(shuffles, false)};
+    do {
+      series.push_back(take_ordered_shuffles(shuffles, true));
+    } while (!series.back().empty());
+    std::vector<ScanGroup> groups = form_groups(shuffles);
+    count_stages(groups);
+    for (ScanGroup& group : groups) {
+      std::vector scans = {plan_group_scan(group).value()};
+      start_group(std::move(group), std::move(scans), {});
+    }
+    for (const Shuffles& members : series) {
+      if (!members.empty()) run_ordered_windows(members);
+    }
+  }
+
+  static ScanGroup build_whole_group(const Shuffles& shuffles) {
+    ScanGroup group;
+    for (const auto& shuffle : shuffles) group.add_window({shuffle, shuffle->sort.window});
+    return group;
+  }
+
+  std::optional<StageSpec> plan_unordered_scan(const Shuffles& shuffles) const {
+    return plan_route_stage({std::from_range, shuffles | std::views::transform(&SampledShuffle::sort)}, false, dataset_,
+                            cluster_,
+                            {.segments = SegmentSelection::kUnordered,
+                             .sort_key_words = dataset_.sort_key_words,
+                             .row_share = 1 - shuffles[0]->sizing->get_window_sizing().get_ordered_share()});
+  }
+
+  // Removes sorts that gain from a shared series of ordered windows from `shuffles`, and returns them. A sort with
+  // `partition_by` shares none.
+  Shuffles take_ordered_shuffles(Shuffles& shuffles, bool is_partitioned) const {
+    Shuffles members;
+    std::vector<RoutedSort> sorts;
+    for (const auto& shuffle : shuffles) {
+      if (shuffle->sort.spec.partition_words.empty() == is_partitioned || (is_partitioned && !members.empty()) ||
+          !shuffle->sizing->can_use_ordered_windows(shuffle->sort.shape))
+        continue;
+      const WindowSizing& sizing = (members.empty() ? shuffle : members[0])->sizing->get_window_sizing();
+      // A part that spans several windows would make their scans overlap.
+      if (!members.empty() &&
+          shuffle->sort.shape.counts.part_count < 2 * sizing.count_windows(build_whole_group(members).shuffle_bytes))
+        continue;
+      sorts.push_back(shuffle->sort);
+      if (plan_route_stage(sorts, true, dataset_, cluster_, sizing.describe_input({}, 1, 1))) {
+        members.push_back(shuffle);
+      } else {
+        sorts.pop_back();
+      }
+    }
+    if (members.empty() || !are_ordered_windows_better(members, members.size() == shuffles.size())) return {};
+    std::erase_if(shuffles, [&](const auto& shuffle) { return std::ranges::contains(members, shuffle); });
+    return members;
+  }
+
+  bool are_ordered_windows_better(const Shuffles& members, bool needs_own_scan) const {
+    const ScanGroup group = build_whole_group(members);
+    const WindowSizing& sizing = members[0]->sizing->get_window_sizing();
+    const double scan_share = std::max(
+        static_cast<double>(group.row_count) / static_cast<double>(dataset_.record_count), needs_own_scan ? 1.0 : 0.0);
+    const size_t bin_count = StorageOrder(members[0]->sort, dataset_).count_time_bins();
+    return bin_count > 0 && (1 - sizing.get_ordered_share()) * group.shuffle_bytes <= disk_.get_window_bytes() &&
+           sizing.is_faster_than_scratch(group.shuffle_bytes, scan_share, 1.0 / static_cast<double>(bin_count));
+  }
+
+  void run_ordered_windows(const Shuffles& members) {
+    const WindowSizing& sizing = members[0]->sizing->get_window_sizing();
+    std::vector<StorageOrder> orders;
+    for (const auto& shuffle : members) orders.emplace_back(shuffle->sort, dataset_);
+    // A window goes to the disk if other tasks need its memory.
+    const double window_bytes = std::min(sizing.get_window_bytes(), disk_.get_window_bytes() / kMaxOpenGroupCount);
+    const auto windows = divide_into_windows(orders, window_bytes / sizing.get_ordered_share());
+    std::vector<ScanGroup> groups(windows.size());
+    for (const auto& [group, window] : std::views::zip(groups, windows)) {
+      for (const auto& [shuffle, parts] : std::views::zip(members, window)) {
+        if (parts.get_part_count() > 0) group.add_window({shuffle, parts});
+      }
+    }
+    count_stages(groups);
+    std::vector<StageId> unordered_scans;
+    if (dataset_.ordered_record_count != dataset_.record_count)
+      unordered_scans.push_back(context_.define_scan(plan_unordered_scan(members).value()));
+    for (const auto& [group, window] : std::views::zip(groups, windows))
+      start_group(std::move(group), plan_window_scans(sizing, orders, window), unordered_scans);
+    for (const StageId scan : unordered_scans) context_.release_stage(scan);
+  }
+
+  std::vector<StageSpec> plan_window_scans(const WindowSizing& sizing, std::span<const StorageOrder> orders,
+                                           std::span<const KeyWindow> window) const {
+    std::vector<std::pair<std::vector<RoutedSort>, SortKeyRange>> sections;
+    double row_share = 0;
+    for (const auto& [order, parts] : std::views::zip(orders, window)) {
+      if (parts.get_part_count() == 0) continue;
+      row_share = std::max(row_share, 1.0 * parts.get_part_count() / order.get_sort().shape.counts.part_count);
+      for (size_t index = 0; auto& [sort, range] : order.list_sections(parts)) {
+        if (index == sections.size()) sections.emplace_back().second = range;
+        auto& [sorts, merged_range] = sections[index++];
+        sorts.push_back(std::move(sort));
+        merged_range = merge_key_ranges(merged_range, range);
+      }
+    }
+    row_share /= static_cast<double>(sections.size());
+    const double run_share = std::max(row_share, 1.0 / static_cast<double>(orders[0].count_time_bins()));
+    std::vector<StageSpec> scans;
+    scans.reserve(sections.size());
+    for (auto& [sorts, range] : sections) {
+      scans.push_back(plan_route_stage(std::move(sorts), true, dataset_, cluster_,
+                                       sizing.describe_input(range, row_share, run_share))
+                          .value());
+    }
+    return scans;
+  }
 
   Shuffles sample_wave(std::span<const SortFamily> families) {
     SampleParameters sample = plan_shared_sample(families);
@@ -166,7 +290,7 @@ class SortPlanRun {
     std::vector<RoutedSort> sorts;
     bool has_spare_round = true;
     for (const ShuffleWindow& window : group.windows) {
-      sorts.emplace_back(window.shuffle->sort).window = window.get_parts();
+      sorts.emplace_back(window.shuffle->sort).window = window.parts;
       has_spare_round &= std::ranges::all_of(window.shuffle->jobs, &SortJob::has_spare_round);
     }
     return plan_route_stage(std::move(sorts), has_spare_round, dataset_, cluster_);
@@ -179,25 +303,24 @@ class SortPlanRun {
   }
 
   // From the largest sort to the smallest, adds each to the smallest group that has room for it.
-  std::vector<ScanGroup> form_groups(Shuffles shuffles) const {
-    std::ranges::stable_sort(shuffles, std::greater(),
-                             [](const auto& shuffle) { return shuffle->sort.shape.row_count; });
+  std::vector<ScanGroup> form_groups(const Shuffles& shuffles) const {
     std::vector<ScanGroup> groups;
     for (const auto& shuffle : shuffles) {
       const SortShape& shape = shuffle->sort.shape;
       if (shuffle->bound_bytes(shuffle->sort.window) > disk_.get_window_bytes()) {
-        shuffle->window_count = std::min(
+        const uint32_t window_count = std::min(
             disk_.count_windows(static_cast<double>(shape.row_count) * shape.max_row_bytes), shape.counts.part_count);
-        for (uint32_t index = 0; index < shuffle->window_count; ++index)
-          groups.emplace_back().add_window({shuffle, index});
+        for (uint32_t index = 0; index < window_count; ++index)
+          groups.emplace_back().add_window({shuffle, shuffle->sort.window.select_share(index, window_count)});
         continue;
       }
       ScanGroup* smallest = nullptr;
       for (ScanGroup& group : groups) {
-        if ((smallest == nullptr || group.row_count < smallest->row_count) && can_extend_group(group, {shuffle}))
+        if ((smallest == nullptr || group.row_count < smallest->row_count) &&
+            can_extend_group(group, {shuffle, shuffle->sort.window}))
           smallest = &group;
       }
-      (smallest != nullptr ? *smallest : groups.emplace_back()).add_window({shuffle});
+      (smallest != nullptr ? *smallest : groups.emplace_back()).add_window({shuffle, shuffle->sort.window});
     }
     std::ranges::stable_sort(
         groups, {}, [](const ScanGroup& group) { return group.windows[0].shuffle->sort.spec.get_first_job(); });
@@ -217,33 +340,41 @@ class SortPlanRun {
     }
   }
 
-  void start_group(ScanGroup group) {
-    if (open_groups_.size() == kMaxOpenGroupCount) finish_oldest_group();
+  // The group's stages read `inputs`, and `scans`, which no other stage reads.
+  void start_group(ScanGroup group, std::vector<StageSpec> scans, std::vector<StageId> inputs) {
+    if (open_groups_.size() == kMaxOpenGroupCount) {
+      finish_oldest_group();
+      // This window takes the memory of that one.
+      if (scans[0].function == kWindowScanFunction) context_.wait_for_release(finished_groups_.back().scan);
+    }
     wait_for_scratch_space(group.shuffle_bytes);
-    group.scan = context_.define_scan(plan_group_scan(group).value());
-    for (ShuffleWindow& window : group.windows) window.stage = context_.start_round(plan_window(window, group.scan));
-    context_.release_stage(group.scan);
+    for (StageSpec& scan : scans) inputs.push_back(group.scan = context_.define_scan(std::move(scan)));
+    for (ShuffleWindow& window : group.windows) {
+      for (const KeyWindow parts : window.list_stage_parts())
+        window.stages.push_back(context_.start_round(plan_next_stage(*window.shuffle, parts, inputs)));
+    }
+    for (const StageId scan : std::span(inputs).last(scans.size())) context_.release_stage(scan);
     open_groups_.push_back(std::move(group));
   }
 
-  static RoundSpec plan_window(const ShuffleWindow& window, StageId scan) {
-    const SampledShuffle& shuffle = *window.shuffle;
-    const KeyWindow parts = window.get_parts();
+  static RoundSpec plan_next_stage(SampledShuffle& shuffle, KeyWindow parts, const std::vector<StageId>& inputs) {
+    const SortShape stage_shape = shuffle.sort.shape.select_row_bytes(parts);
     RoundSpec round{
         .name = "route",
         .jobs = shuffle.sort.spec.list_jobs(),
         .full_shuffle_jobs = shuffle.sort.spec.list_jobs(),
-        .inputs = {scan},
+        .inputs = inputs,
         .stage = shuffle.sizing->plan_part_stage(
-            {.route_stage = scan, .spec = shuffle.sort.spec, .first_part = parts.first_part}, shuffle.sort.shape),
+            {.route_stages = inputs, .spec = shuffle.sort.spec, .first_part = parts.first_part}, stage_shape),
         .task_parameters = std::vector<Bytes>(parts.get_part_count()),
         .has_part_checksums = true,
-        .window_index = window.index,
-        .window_count = shuffle.window_count,
+        .window_index = shuffle.started_stage_count++,
+        .window_count = shuffle.stage_count,
         .first_partition = Partition{shuffle.sort.spec.get_first_job(), parts.first_part}};
     for (const auto& [job, row_count] : std::views::zip(shuffle.jobs, shuffle.row_counts)) {
-      SortShape shape = shuffle.sort.shape;
-      shape.row_count = row_count;
+      SortShape shape = stage_shape;
+      // Memory for the output of a part that spills would leave none for the tasks of the other threads.
+      shape.row_count = shuffle.sizing->is_spill_expected(stage_shape) ? 0 : row_count;
       round.part_outputs.push_back({.job = job->spec.get_first_job(),
                                     .layout = job->layout,
                                     .first_part_index = parts.first_part,
@@ -253,9 +384,8 @@ class SortPlanRun {
     return round;
   }
 
-  void finish_window(const ShuffleWindow& window) {
-    SampledShuffle& shuffle = *window.shuffle;
-    const std::optional<std::vector<Bytes>> task_reports = context_.wait_for_round(window.stage);
+  void finish_stage(SampledShuffle& shuffle, StageId stage) {
+    const std::optional<std::vector<Bytes>> task_reports = context_.wait_for_round(stage);
     shuffle.has_ended |= !task_reports;
     if (!task_reports || shuffle.has_ended) return;
     for (const Bytes& task_report : *task_reports) {
@@ -263,16 +393,18 @@ class SortPlanRun {
       for (size_t index = 0; index < shuffle.jobs.size(); ++index)
         shuffle.reports[index].push_back(std::move(reports.at(index)));
     }
-    if (window.index + 1 < shuffle.window_count) return;
+    if (shuffle.reports[0].size() < shuffle.sort.shape.counts.part_count) return;
     const SortSpec& spec = shuffle.sort.spec;
     for (const auto& [output, reports] : std::views::zip(spec.outputs, shuffle.reports)) {
-      finish_sort_job(context_, spec, output, dataset_.schema, window.stage, reports);
+      finish_sort_job(context_, spec, output, dataset_.schema, stage, reports);
     }
     shuffle.reports.clear();
   }
 
   void finish_oldest_group() {
-    for (const ShuffleWindow& window : open_groups_.front().windows) finish_window(window);
+    for (const ShuffleWindow& window : open_groups_.front().windows) {
+      for (const StageId stage : window.stages) finish_stage(*window.shuffle, stage);
+    }
     finished_groups_.emplace_back(std::move(open_groups_.front())).windows.clear();
     open_groups_.pop_front();
   }

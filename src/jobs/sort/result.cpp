@@ -6,6 +6,12 @@
 namespace tercet {
 namespace {
 
+RecordTotals sum_input_totals(std::span<const PartReport> parts) {
+  RecordTotals input;
+  for (const PartReport& part : parts) input.add_totals(part.input);
+  return input;
+}
+
 // Returns the violated invariant, or an empty string.
 std::string find_violation(std::span<const PartReport> parts) {
   RecordTotals accounted;
@@ -20,7 +26,7 @@ std::string find_violation(std::span<const PartReport> parts) {
     }
     previous_record = &part.last_record;
   }
-  const RecordTotals& input = parts.front().input;
+  const RecordTotals input = sum_input_totals(parts);
   if (accounted == input) return {};
   return format_text("the input has record_count={} and checksum={:016x}, but the parts account for {} and {:016x}",
                      input.record_count, input.checksum, accounted.record_count, accounted.checksum);
@@ -79,7 +85,7 @@ void finish_sort_job(PlanContext& context, const SortSpec& spec, const SortOutpu
   if (!violation.empty()) {
     return context.fail_job(sort_output.job, "the sorted output failed verification: " + violation);
   }
-  const RecordTotals& input = parts.front().input;
+  const RecordTotals input = sum_input_totals(parts);
   context.record_selected_count(sort_output.job, static_cast<int64_t>(input.record_count - 2 * input.retraction_count));
   if (const uint64_t count = count_partitions(spec, parts); count > kMaxPartitionCount) {
     return context.fail_job(sort_output.job, format_text("\"partition_by\" gives {} directories, above the limit of {}",

@@ -15,13 +15,13 @@ namespace {
 // Consecutive multiples of this constant are spread evenly modulo 2^32.
 constexpr uint32_t kPositionIncrement = 0x9E3779B9;
 
-// What the threads share about one sort.
+// What the threads share about one sort. Its ranges are numbered as in `tree`.
 struct RoutingTable {
   RoutingTable(MemoryBudget& budget, const Schema& schema, const RoutedSort& sort)
       : sort(sort),
         terms(budget, schema, sort.spec.terms),
         layout(sort.spec.list_routing_bounds()),
-        tree(budget, sort.splitters, layout.get_stride(), sort.shape.counts.get_range_count()) {}
+        tree(budget, sort.splitters, layout.get_stride(), sort.get_tree_range_count()) {}
 
   // Such a range has no rows of its own. Under `net`, it outputs a share of the copies of its splitter.
   bool is_counted_range(size_t range) const {
@@ -30,7 +30,8 @@ struct RoutingTable {
   }
 
   PartitionBufferOptions get_buffer_options() const {
-    const size_t first_range = size_t{sort.window.first_part} * sort.shape.counts.ranges_per_part;
+    const size_t first_range =
+        size_t{sort.window.first_part} * sort.shape.counts.ranges_per_part - sort.leading_omitted_count;
     size_t end_range = first_range + sort.get_window_range_count();
     // The copies for counted ranges fall into the range after them, which can belong to a later window.
     while (is_counted_range(end_range - 1)) ++end_range;
@@ -77,6 +78,7 @@ class Router {
 
  private:
   void write_slice(size_t range, uint32_t flags, BlockView& block, size_t word_count) {
+    range += table_.sort.leading_omitted_count;
     if (table_.has_wrong_splitters && range > 0) --range;
     const uint32_t ranges_per_part = table_.sort.shape.counts.ranges_per_part;
     const auto part = static_cast<uint32_t>(range / ranges_per_part);
@@ -146,10 +148,31 @@ size_t count_max_words(const auto& specs) {
   return std::ranges::max(specs | std::views::transform(&SortSpec::get_word_count));
 }
 
+// Returns the first row in the range of `scanned` whose key is at least `key`.
+size_t find_key_row(const SortSpec& spec, const ScannedBlock& scanned, std::span<const Word> key) {
+  const auto words = std::span(spec.source_words).subspan(spec.get_partition_word_count(), key.size());
+  const auto rows = std::views::iota(scanned.begin_row, scanned.end_row);
+  return scanned.begin_row +
+         static_cast<size_t>(std::ranges::partition_point(rows,
+                                                          [&](size_t row) {
+                                                            return std::ranges::lexicographical_compare(
+                                                                words, key, {}, [&](uint32_t word) {
+                                                                  return scanned.block->get_words(word)[row];
+                                                                });
+                                                          }) -
+                             rows.begin());
+}
+
+// Returns those of the ascending `rows` that are in [begin_row, end_row).
+std::span<const uint16_t> trim_rows(std::span<const uint16_t> rows, size_t begin_row, size_t end_row) {
+  return {std::ranges::lower_bound(rows, begin_row), std::ranges::lower_bound(rows, end_row)};
+}
+
 class RouteThread final : public ScanThread {
  public:
   RouteThread(TaskContext& context, const RouteParameters& parameters, const std::deque<RoutingTable>& tables)
       : sorts_(parameters.sorts),
+        reads_key_range_(parameters.input.segments == SegmentSelection::kOrdered),
         output_(context.open_output()),
         writer_(output_),
         selector_(context.get_memory()),
@@ -162,7 +185,7 @@ class RouteThread final : public ScanThread {
     for (const RoutingTable& table : tables) {
       term_blocks_.emplace_back(context.get_memory(), table.terms);
       routers_.emplace_back(context.get_memory(), table, writer_);
-      totals_.emplace_back(table.sort.window.first_part == 0 ? table.sort.spec.outputs.size() : 0);
+      totals_.emplace_back(reads_key_range_ || table.sort.window.first_part == 0 ? table.sort.spec.outputs.size() : 0);
     }
   }
 
@@ -170,14 +193,15 @@ class RouteThread final : public ScanThread {
     size_t first_filter = 0;
     for (size_t index = 0; index < sorts_.size(); first_filter += sorts_[index++].spec.outputs.size()) {
       const SortSpec& spec = sorts_[index].spec;
-      const std::span<const uint16_t> rows = selector_.select_rows(spec, filters, first_filter);
+      const std::span<const uint16_t> rows =
+          trim_rows(selector_.select_rows(spec, filters, first_filter), scanned.begin_row, scanned.end_row);
       if (rows.empty()) continue;
       TermBlock& block = term_blocks_[index];
       block.start_block(*scanned.block);
       load_records(spec, block, rows);
       if (!spec.is_net) records_.set_words(spec.get_word_count(), compute_positions(scanned, rows));
       routers_[index].route_block(records_);
-      add_totals(spec, block, filters, first_filter, totals_[index]);
+      add_totals(index, scanned, filters, first_filter);
     }
   }
 
@@ -193,7 +217,8 @@ class RouteThread final : public ScanThread {
  private:
   // Makes records_ the sort records of `rows`.
   void load_records(const SortSpec& spec, BlockView& block, std::span<const uint16_t> rows) {
-    if (rows.size() == block.get_row_count()) return records_.project_block(block, spec.source_words);
+    if (rows.front() + rows.size() == rows.back() + size_t{1})
+      return records_.project_block(block, spec.source_words, rows.front(), rows.size());
     for (size_t word = 0; word < spec.get_word_count(); ++word) {
       Word* words = selected_.data() + word * selected_stride_;
       gather_words(block.get_words(spec.source_words[word]), rows, words);
@@ -217,24 +242,36 @@ class RouteThread final : public ScanThread {
   }
 
   // On entry, records_ has the rows that any output selects.
-  void add_totals(const SortSpec& spec, BlockView& block, ScanFilters& filters, size_t first_filter,
-                  std::span<RecordTotals> totals) {
+  void add_totals(size_t sort_index, const ScannedBlock& scanned, ScanFilters& filters, size_t first_filter) {
+    const RoutedSort& sort = sorts_[sort_index];
+    const std::span<RecordTotals> totals = totals_[sort_index];
+    const size_t begin_row = find_key_row(sort.spec, scanned, sort.first_counted_key);
+    const size_t end_row =
+        sort.end_counted_key.empty() ? scanned.end_row : find_key_row(sort.spec, scanned, sort.end_counted_key);
+    const auto select_rows = [&](size_t index) {
+      return trim_rows(filters.select_rows(first_filter + index), begin_row, end_row);
+    };
+    const auto count_rows = [&](size_t index) {
+      const bool is_whole_block = end_row - begin_row == scanned.block->get_row_count();
+      return is_whole_block ? filters.count_rows(first_filter + index) : select_rows(index).size();
+    };
     const size_t routed_count = records_.get_row_count();
     RecordTotals routed_totals;
     for (size_t index = 0; index < totals.size(); ++index) {
-      if (filters.count_rows(first_filter + index) < routed_count) continue;
-      if (routed_totals.record_count == 0) routed_totals.add_block(spec, records_);
+      if (count_rows(index) < routed_count) continue;
+      if (routed_totals.record_count == 0) routed_totals.add_block(sort.spec, records_);
       totals[index].add_totals(routed_totals);
     }
     for (size_t index = 0; index < totals.size(); ++index) {
-      const size_t count = filters.count_rows(first_filter + index);
+      const size_t count = count_rows(index);
       if (count == 0 || count == routed_count) continue;
-      load_records(spec, block, filters.select_rows(first_filter + index));
-      totals[index].add_block(spec, records_);
+      load_records(sort.spec, term_blocks_[sort_index], select_rows(index));
+      totals[index].add_block(sort.spec, records_);
     }
   }
 
   std::span<const RoutedSort> sorts_;
+  bool reads_key_range_;
   ChunkWriter& output_;
   SliceWriter writer_;
   SortSelector selector_;
@@ -244,7 +281,8 @@ class RouteThread final : public ScanThread {
   Array<Word> positions_;
   std::deque<TermBlock> term_blocks_;
   std::deque<Router> routers_;
-  std::vector<std::vector<RecordTotals>> totals_;  // By sort, then by output. Only a sort's first window has them.
+  std::vector<std::vector<RecordTotals>>
+      totals_;  // By sort, then by output. Empty if another window's scan counts the rows.
 };
 
 class RouteConsumer final : public ScanConsumer {
@@ -256,7 +294,11 @@ class RouteConsumer final : public ScanConsumer {
   }
 
   ScanDeclaration declare_scan() const override {
-    ScanDeclaration declaration;
+    const RouteInput& input = parameters_.input;
+    ScanDeclaration declaration{.segments = input.segments,
+                                .sort_key_words = input.sort_key_words,
+                                .range = input.range,
+                                .boundary_cache_bytes = input.boundary_cache_bytes};
     for (const RoutedSort& sort : parameters_.sorts) declare_sort(context_.get_schema(), sort.spec, declaration);
     return declaration;
   }

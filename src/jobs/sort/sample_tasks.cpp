@@ -131,7 +131,10 @@ class SampleConsumer final : public ScanConsumer {
 // Estimates the encoded size of rows from the sorted sample. It varies with the key: IPv6 flows are the larger ones.
 class RowSizeEstimator {
  public:
-  explicit RowSizeEstimator(const SortSpec& spec) : spec_(spec) {}
+  RowSizeEstimator(const SortSpec& spec, uint64_t sample_count)
+      : spec_(spec),
+        sample_count_(sample_count),
+        regions_(std::clamp<uint64_t>(sample_count / kSampleSliceRowCount, 1, kMaxRegionCount)) {}
 
   void add_block(BlockView& block) {
     std::array<uint8_t, get_max_encoded_size(kSampleSliceRowCount) + kArrayPaddingBytes> encoded;
@@ -141,26 +144,55 @@ class RowSizeEstimator {
       for (size_t word = 0; word < spec_.get_word_count(); ++word) {
         size += encode_words({block.get_words(word) + first_row, row_count}, encoded.data());
       }
-      total_bytes_ += size;
-      if (2 * row_count >= kSampleSliceRowCount) max_row_bytes_ = std::max(max_row_bytes_, 1.0 * size / row_count);
+      regions_.at((total_.row_count + row_count / 2) * regions_.size() / sample_count_).add_slice(size, row_count);
+      total_.add_slice(size, row_count);
     }
   }
 
   void estimate_row_bytes(SortShape& shape) const {
-    const double packed_bytes = RowLayout(spec_.bounds).get_stride() * sizeof(Word);
-    shape.mean_row_bytes =
-        std::min((kUnsortedSizeRatio * total_bytes_ + packed_bytes) / (shape.sample_count + 1), packed_bytes);
-    shape.max_row_bytes = std::clamp(kUnsortedSizeRatio * max_row_bytes_, shape.mean_row_bytes, packed_bytes);
+    const RegionRowBytes total = compute_row_bytes(total_);
+    shape.mean_row_bytes = total.mean;
+    shape.max_row_bytes = total.maximum;
+    for (const SliceSizes& region : regions_)
+      shape.regions.push_back(region.row_count > 0 ? compute_row_bytes(region) : total);
   }
 
  private:
   // The rows of a shuffled slice are in scan order.
   static constexpr double kUnsortedSizeRatio = 1.1;
 
+  struct SliceSizes {
+    uint64_t row_count = 0;
+    uint64_t total_bytes = 0;
+    double max_row_bytes = 0;
+
+    void add_slice(size_t size, size_t slice_row_count) {
+      row_count += slice_row_count;
+      total_bytes += size;
+      if (2 * slice_row_count >= kSampleSliceRowCount)
+        max_row_bytes = std::max(max_row_bytes, 1.0 * size / slice_row_count);
+    }
+  };
+
+  RegionRowBytes compute_row_bytes(const SliceSizes& sizes) const {
+    const double packed_bytes = RowLayout(spec_.bounds).get_stride() * sizeof(Word);
+    const double mean =
+        std::min((kUnsortedSizeRatio * sizes.total_bytes + packed_bytes) / (sizes.row_count + 1), packed_bytes);
+    return {mean, std::clamp(kUnsortedSizeRatio * sizes.max_row_bytes, mean, packed_bytes)};
+  }
+
   const SortSpec& spec_;
-  uint64_t total_bytes_ = 0;
-  double max_row_bytes_ = 0;
+  uint64_t sample_count_;
+  SliceSizes total_;
+  std::vector<SliceSizes> regions_;
 };
+
+std::string format_regions(std::span<const RegionRowBytes> regions) {
+  std::string text;
+  for (const auto [mean, maximum] : regions)
+    text += format_text("{}{:.2f}/{:.2f}", text.empty() ? "" : ",", mean, maximum);
+  return text;
+}
 
 uint64_t read_sample_tier(TaskContext& context, const SplitterParameters& parameters, uint32_t tier, Block& block,
                           ExternalSorter& sorter) {
@@ -219,12 +251,13 @@ Bytes choose_splitters(TaskContext& context) {
   };
   while (counts.get_range_count() > std::max<uint64_t>(sample_count, 1)) halve_range_count();
   const RowLayout layout(bounds);
-  RowSizeEstimator sizes(spec);
+  RowSizeEstimator sizes(spec, sample_count);
   const Array<Word> splitters = select_splitters(budget, layout, *sorter, sample_count, counts.get_range_count(),
                                                  std::bind_front(&RowSizeEstimator::add_block, &sizes));
   sizes.estimate_row_bytes(report.shape);
-  spdlog::info("sort_sampled first_job={} job_count={} mean_row_bytes={:.2f} max_row_bytes={:.2f}",
-               spec.get_first_job(), spec.outputs.size(), report.shape.mean_row_bytes, report.shape.max_row_bytes);
+  spdlog::info("sort_sampled first_job={} job_count={} mean_row_bytes={:.2f} max_row_bytes={:.2f} regions={}",
+               spec.get_first_job(), spec.outputs.size(), report.shape.mean_row_bytes, report.shape.max_row_bytes,
+               format_regions(report.shape.regions));
   while (true) {
     report.splitters = encode_splitters(budget, splitters, layout.get_stride(), counts.get_range_count());
     if (report.splitters.size() <= parameters.max_splitter_bytes || counts.get_range_count() == 1) break;

@@ -126,15 +126,17 @@ std::optional<StageSpec> plan_sample_stage(SampleParameters parameters, const Da
 }
 
 std::optional<StageSpec> plan_route_stage(std::vector<RoutedSort> sorts, bool may_stay_in_memory,
-                                          const DatasetProfile& dataset, const ClusterProfile& cluster) {
-  StageSpec stage{.function = "sort.route"};
+                                          const DatasetProfile& dataset, const ClusterProfile& cluster,
+                                          RouteInput input) {
+  const bool is_ordered = input.segments == SegmentSelection::kOrdered;
+  StageSpec stage{.function = is_ordered ? kWindowScanFunction : "sort.route"};
   std::vector<SortSpec> specs;
   size_t partition_count = 0;
-  size_t shared_bytes = 0;
+  size_t shared_bytes = input.boundary_cache_bytes;
   size_t thread_bytes = 0;
   for (const RoutedSort& sort : sorts) {
     const size_t stride = get_routing_stride(specs.emplace_back(sort.spec));
-    const size_t range_count = sort.shape.counts.get_range_count();
+    const size_t range_count = sort.get_tree_range_count();
     stage.jobs.append_range(sort.spec.list_jobs());
     partition_count += sort.window.get_part_count() + 1;
     shared_bytes += SplitterTree::get_memory_bytes(stride, range_count) + sort.splitters.size() +
@@ -155,18 +157,23 @@ std::optional<StageSpec> plan_route_stage(std::vector<RoutedSort> sorts, bool ma
 
   RouteBuffers buffers = choose_route_buffers(stage.memory_bytes, cluster);
   RunBufferOptions output = describe_output(sorts, cluster);
+  output.expected_bytes = scale_bytes(input.row_share, output.expected_bytes);
   output.may_stay_in_memory = may_stay_in_memory;
   const size_t free_bytes = cluster.task_memory_bytes - stage.memory_bytes;
   const size_t resident_bytes = scale_bytes(kMaxResidentShare, free_bytes);
   if (may_stay_in_memory && scale_bytes(kMinOutputMargin, output.expected_bytes) <= resident_bytes)
     buffers.run_bytes = resident_bytes;
+  if (is_ordered) {
+    buffers = {.partition_bytes = scale_bytes(kWindowPartitionShare, cluster.task_memory_bytes),
+               .run_bytes = std::min(resident_bytes, 1 + scale_bytes(kWindowBufferMargin, output.expected_bytes))};
+  }
   const size_t run_bytes = std::min(scale_bytes(kOutputMargin, output.expected_bytes), buffers.run_bytes);
   if (buffers.run_bytes > 0) output.memory_bytes = min_run_bytes + run_bytes;
   const size_t partition_bytes = std::min(buffers.partition_bytes, (free_bytes - run_bytes) / 2);
   stage.memory_bytes +=
       run_bytes + stage.thread_count * divide_partition_memory(sorts, partition_bytes / stage.thread_count,
                                                                size_t{cluster.worker_count} * stage.thread_count);
-  stage.parameters = encode_message(RouteParameters{std::move(sorts), std::move(output)});
+  stage.parameters = encode_message(RouteParameters{std::move(sorts), std::move(output), std::move(input)});
   return stage;
 }
 

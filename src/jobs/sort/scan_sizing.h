@@ -9,6 +9,11 @@ namespace tercet {
 inline constexpr uint64_t kPreferredSliceRowCount = 768;
 inline constexpr uint64_t kMinRowsPerThread = 65536;
 
+// The run buffer of a window of ordered segments, relative to the mean worker's output.
+inline constexpr double kWindowBufferMargin = 1.35;
+// The partition buffers of such a window take at most this share of the task memory.
+inline constexpr double kWindowPartitionShare = 0.05;
+
 // The buffers of one worker's routing scan, if its input is large.
 struct RouteBuffers {
   size_t partition_bytes = 0;  // Of all threads.
@@ -27,7 +32,8 @@ std::optional<StageSpec> plan_sample_stage(SampleParameters parameters, const Da
                                            const ClusterProfile& cluster);
 // Chooses each sort's buffer_row_count.
 std::optional<StageSpec> plan_route_stage(std::vector<RoutedSort> sorts, bool may_stay_in_memory,
-                                          const DatasetProfile& dataset, const ClusterProfile& cluster);
+                                          const DatasetProfile& dataset, const ClusterProfile& cluster,
+                                          RouteInput input = {});
 
 // Removes the last tiers of filtered sorts until all workers' samples fit `max_bytes`. The first tier always stays.
 void limit_sample_size(SampleParameters& parameters, double max_bytes, const DatasetProfile& dataset,

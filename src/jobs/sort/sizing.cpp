@@ -24,8 +24,8 @@ constexpr uint64_t kMinSliceRowCount = 64;
 constexpr size_t kSliceOverheadBytesPerWord = 8;
 // In packed rows. Short tasks balance the threads, are cheap to retry, and let the export start early.
 constexpr size_t kPartBytes = 32 * kMiB;
-// Parts grow beyond that until a disk read has 256 KiB, with a margin for the sorts that share the scan.
-constexpr double kExtentBytes = 320 * kKiB;
+// Parts grow beyond that until a disk read has 128 KiB, with a margin for the sorts that share the scan.
+constexpr double kExtentBytes = 160 * kKiB;
 constexpr uint64_t kMinPartsPerWindow = 4;
 // One part must fit beside a routing scan and the statistics that share it.
 constexpr uint32_t kMinPartShareCount = 3;
@@ -41,7 +41,7 @@ constexpr uint64_t kMinRowsPerHandshake = 8192;
 constexpr size_t kSplitterMemoryDivisor = 12;
 constexpr size_t kTreeMemoryDivisor = 8;
 // The parts' reports may exceed the parameter limit on machines so large that they take this fraction of a cap.
-constexpr size_t kReportMemoryDivisor = 1024;
+constexpr size_t kReportMemoryDivisor = 256;
 // Below this size a filtered sort samples the records themselves, which takes a few milliseconds.
 constexpr uint64_t kMaxScannedSampleRecordCount = 4'000'000;
 constexpr double kTierRateFactor = 8;
@@ -49,6 +49,12 @@ constexpr double kTierRateFactor = 8;
 constexpr double kSizeMargin = 1.35;
 // An estimate from a small sample can be far too low.
 constexpr uint64_t kMinPlannedRowCount = 4096;
+// Ordered segments have a more compact encoding, so their rows grow by this share in slices.
+constexpr double kOrderedSizeSaving = 0.55;
+// A stage's largest rows are at most this multiple of those of each of its regions.
+constexpr double kMaxRowSizeRatio = 1.3;
+constexpr uint32_t kMinStagePartsPerWorker = 2;
+constexpr uint32_t kMaxRowSizeStageCount = 16;
 // What an IPv6 address takes beyond an IPv4 address.
 constexpr double kIpv6ExtraBytes = 12;
 
@@ -94,12 +100,15 @@ SortSizing::SortSizing(SortSpec spec, bool has_filter, double scanned_share, con
           .record_count = static_cast<uint64_t>(std::ceil(scanned_share * static_cast<double>(dataset.record_count))),
           .stored_bytes = static_cast<uint64_t>(scanned_share * static_cast<double>(dataset.stored_bytes))},
       cluster_(cluster),
+      windows_(dataset, cluster, scanned_share),
+      has_storage_order_(count_ordered_words(spec_, dataset) > 0),
       packed_row_bytes_(RowLayout(spec_.list_routing_bounds()).get_stride() * sizeof(Word)),
       sorter_row_bytes_(ExternalSorter::get_memory_bytes(spec_.bounds, 1) -
                         ExternalSorter::get_memory_bytes(spec_.bounds, 0)),
-      encoded_row_bytes_(std::clamp(
-          static_cast<double>(dataset.stored_bytes) / static_cast<double>(std::max<uint64_t>(dataset.record_count, 1)),
-          1.0, static_cast<double>(packed_row_bytes_))) {
+      encoded_row_bytes_(std::clamp((1 + kOrderedSizeSaving * windows_.get_ordered_share()) *
+                                        static_cast<double>(dataset.stored_bytes) /
+                                        static_cast<double>(std::max<uint64_t>(dataset.record_count, 1)),
+                                    1.0, static_cast<double>(packed_row_bytes_))) {
   const size_t tree_range_bytes = SplitterTree::get_memory_bytes(packed_row_bytes_ / sizeof(Word), 1);
   const uint64_t max_report_bytes =
       std::max(cluster.max_parameter_bytes, cluster.memory_cap_bytes / kReportMemoryDivisor);
@@ -197,10 +206,48 @@ uint64_t SortSizing::choose_rows_per_part() const {
   const double preferred_row_count = static_cast<double>(kPartBytes) / static_cast<double>(packed_row_bytes_);
   const double extent_row_count = kExtentBytes / encoded_row_bytes_ *
                                   estimate_run_count(encoded_row_bytes_ * static_cast<double>(dataset_.record_count));
-  const double row_count =
+  double row_count =
       std::max({std::min(preferred_row_count, count_fitting_rows(1)),
                 std::min(extent_row_count, count_fitting_rows(std::max(cluster_.thread_count / 2, 1U))), 1.0});
+  if (are_ordered_windows_faster()) {
+    const double window_row_count = windows_.get_window_bytes() / cluster_.worker_count / encoded_row_bytes_;
+    row_count = std::min(row_count, std::max(window_row_count / kMinStagePartsPerWorker, 1.0));
+  }
   return std::max(policy_.rows_per_range, static_cast<uint64_t>(row_count));
+}
+
+bool SortSizing::are_ordered_windows_faster() const {
+  return has_storage_order_ &&
+         windows_.is_faster_than_scratch(
+             kSortedSizeRatio * encoded_row_bytes_ * static_cast<double>(dataset_.record_count), 1);
+}
+
+bool SortSizing::can_use_ordered_windows(const SortShape& shape) const {
+  // Parts with ranks are exported after the last window, and their shuffle is kept until then.
+  if (!cluster_.stores_output && std::ranges::any_of(spec_.outputs, &SortOutput::has_rank)) return false;
+  return has_storage_order_ && (plan_part_stage({}, shape).memory_bytes <= windows_.get_part_memory_bytes() ||
+                                evaluate_failpoint("sort.force_windows"));
+}
+
+std::vector<KeyWindow> SortSizing::divide_by_row_size(const SortShape& shape, KeyWindow window) const {
+  const uint32_t step_count =
+      std::min(window.get_part_count() / (kMinStagePartsPerWorker * cluster_.worker_count), kMaxRowSizeStageCount);
+  if (step_count == 0 || estimate_store_bytes(shape) <= get_part_share_bytes(1)) return {window};
+  std::vector<KeyWindow> stages;
+  double min_row_bytes = 0;
+  double max_row_bytes = 0;
+  for (uint32_t index = 0; index < step_count; ++index) {
+    const KeyWindow parts = window.select_share(index, step_count);
+    const double row_bytes = shape.select_row_bytes(parts).max_row_bytes;
+    min_row_bytes = std::min(min_row_bytes, row_bytes);
+    max_row_bytes = std::max(max_row_bytes, row_bytes);
+    if (stages.empty() || max_row_bytes > kMaxRowSizeRatio * min_row_bytes) {
+      stages.push_back(parts);
+      min_row_bytes = max_row_bytes = row_bytes;
+    }
+    stages.back().end_part = parts.end_part;
+  }
+  return stages;
 }
 
 bool SortSizing::needs_record_sample() const {
@@ -353,8 +400,6 @@ JobEstimate SortSizing::estimate_job(uint32_t window_count) const {
       format_byte_size(part_bytes),
       is_spilled ? "with a second pass on disk"
                  : format_text("in memory as {} ranges each", std::max(part.range_count, part.refined_range_count)));
-  if (window_count > 1)
-    estimate.explanation += format_text(". Scratch space is short, so it runs in {} key windows", window_count);
   if (2 * counts.part_count < cluster_.worker_count && part_bytes > static_cast<double>(cluster_.memory_cap_bytes)) {
     estimate.explanation +=
         ". Records this wide limit the number of parts, so a worker can receive more than its cap and twice the mean";
@@ -385,8 +430,23 @@ JobEstimate SortSizing::estimate_job(uint32_t window_count) const {
   estimate.output_bytes = shuffle_bytes;
   estimate.cpu_seconds = seconds_per_row * row_count;
 
+  if (!has_filter_ && are_ordered_windows_faster() && can_use_ordered_windows(shape)) {
+    const uint32_t count = estimate.window_count = windows_.count_windows(shuffle_bytes);
+    const RouteInput input = windows_.describe_input({}, 1.0 / count, 1);
+    const double unordered_share = 1 - windows_.get_ordered_share();
+    estimate.explanation +=
+        format_text(". It reads the ordered segments in {} key windows, which stay in memory", count);
+    estimate.scan_count = 1;
+    estimate.scanned_bytes = count * input.read_bytes + unordered_share * static_cast<double>(dataset_.stored_bytes);
+    estimate.temporary_bytes *= unordered_share;
+    estimate.disk_bytes *= unordered_share;
+    estimate.disk_operation_count = count * input.read_count + unordered_share * estimate.disk_operation_count;
+  } else if (window_count > 1) {
+    estimate.explanation += format_text(". Scratch space is short, so it runs in {} key windows", window_count);
+  }
+
   // As in AdmissionQueue, a task also reserves its output unless that can never fit.
-  const uint64_t reserved_bytes = part_stage.memory_bytes + shape.estimate_part_bytes();
+  const uint64_t reserved_bytes = part_stage.memory_bytes + (is_spilled ? 0 : shape.estimate_part_bytes());
   const uint64_t admitted_count =
       std::clamp<uint64_t>(cluster_.task_memory_bytes /
                                (reserved_bytes > cluster_.task_memory_bytes ? part_stage.memory_bytes : reserved_bytes),

@@ -1,6 +1,7 @@
 // The planner's model of a sort: ranges, sample, the memory of its parts, and cost.
 #pragma once
 
+#include "jobs/sort/ordered_windows.h"
 #include "jobs/sort/scan_sizing.h"
 
 namespace tercet {
@@ -16,6 +17,12 @@ class SortSizing {
 
   const SortSpec& get_spec() const { return spec_; }
   const RangePolicy& get_policy() const { return policy_; }
+  const WindowSizing& get_window_sizing() const { return windows_; }
+  // Returns whether the sort's order allows ordered windows, and its parts' tasks fit beside them.
+  bool can_use_ordered_windows(const SortShape& shape) const;
+  // Divides `window` into stages whose parts have rows of similar size, if the largest rows would make every task take
+  // the memory of several threads.
+  std::vector<KeyWindow> divide_by_row_size(const SortShape& shape, KeyWindow window) const;
   // Makes parts small enough for the sort to be divided evenly into key windows of `window_bytes`.
   void limit_part_size(double window_bytes);
 
@@ -23,19 +30,19 @@ class SortSizing {
   bool needs_record_sample() const;
   SampledSort plan_sample(BlockKind source) const;
   size_t get_splitter_stage_bytes() const;
-  // Returns the stage of the tasks that sort the parts. `parameters` has the route stage, the spec and the first part.
+  // Returns the stage of the tasks that sort the parts. `parameters` has the route stages, the spec and the first part.
   StageSpec plan_part_stage(PartParameters parameters, const SortShape& shape) const;
+  // Returns whether the parts' tasks write their rows to disk again.
+  bool is_spill_expected(const SortShape& shape) const;
 
   // The remaining methods assume that the filter selects every record.
   SortShape estimate_shape() const;
-  // Returns whether the parts' tasks write their rows to disk again.
   bool is_spill_expected() const { return is_spill_expected(estimate_shape()); }
   JobEstimate estimate_job(uint32_t window_count) const;
 
  private:
   // Returns the row size in the region of the keys with the largest rows, which sizes every part's task.
   double estimate_max_row_bytes() const;
-  bool is_spill_expected(const SortShape& shape) const;
   // Returns the memory with which a part's task, and its output, leave room for the worker's other threads.
   size_t get_part_share_bytes(size_t thread_count) const;
   uint64_t count_max_sorter_rows() const;
@@ -46,11 +53,14 @@ class SortSizing {
   size_t estimate_store_bytes(const SortShape& shape) const;
   uint64_t choose_rows_per_range() const;
   uint64_t choose_rows_per_part() const;
+  bool are_ordered_windows_faster() const;
 
   SortSpec spec_;
   bool has_filter_;
   DatasetProfile dataset_;  // Has only the schema, and the counts after pruning.
   ClusterProfile cluster_;
+  WindowSizing windows_;
+  bool has_storage_order_;
   size_t packed_row_bytes_;
   size_t sorter_row_bytes_;
   double encoded_row_bytes_;

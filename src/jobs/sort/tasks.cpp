@@ -11,9 +11,23 @@ Partition SampledSort::get_partition(uint32_t tier) const {
 }
 
 std::vector<PartitionRange> list_window_partitions(const SortSpec& spec, KeyWindow window) {
-  std::vector<PartitionRange> ranges = {{spec.get_first_job(), window.first_part, window.end_part}};
-  if (window.first_part == 0) ranges.push_back({spec.get_first_job(), kTotalsPartition, kTotalsPartition + 1});
-  return ranges;
+  const uint32_t totals_index = kTotalsPartition + window.first_part;
+  return {{spec.get_first_job(), window.first_part, window.end_part},
+          {spec.get_first_job(), totals_index, totals_index + 1}};
+}
+
+SortShape SortShape::select_row_bytes(KeyWindow window) const {
+  SortShape shape{row_count, sample_count, mean_row_bytes, max_row_bytes, counts};
+  if (regions.empty() || window.get_part_count() == counts.part_count) return shape;
+  const double begin = static_cast<double>(window.first_part * regions.size()) / counts.part_count;
+  const double end = static_cast<double>(window.end_part * regions.size()) / counts.part_count;
+  shape.mean_row_bytes = shape.max_row_bytes = 0;
+  for (auto index = static_cast<uint32_t>(begin); index < end && begin < end; ++index) {
+    const double share = (std::min(index + 1.0, end) - std::max<double>(index, begin)) / (end - begin);
+    shape.mean_row_bytes += share * regions[index].mean;
+    shape.max_row_bytes = std::max(shape.max_row_bytes, regions[index].maximum);
+  }
+  return shape;
 }
 
 void RecordTotals::add_block(const SortSpec& spec, BlockView& block) {
@@ -34,6 +48,7 @@ TaskFunctionTable list_sort_task_functions() {
   return {{"sort.sample", create_sample_consumer},
           {"sort.splitters", choose_splitters},
           {"sort.route", create_route_consumer},
+          {kWindowScanFunction, create_route_consumer},
           {"sort.part", sort_part}};
 }
 

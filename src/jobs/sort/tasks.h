@@ -7,6 +7,7 @@
 #include "jobs/sort/range_policy.h"
 #include "jobs/sort/sort_spec.h"
 #include "sort/retraction_canceller.h"
+#include "task/scan_consumer.h"
 
 namespace tercet {
 
@@ -40,6 +41,25 @@ struct SplitterParameters {
   uint64_t max_splitter_bytes = 0;
 };
 
+// The parts [first_part, end_part) of a sort, which one stage sorts.
+struct KeyWindow {
+  uint32_t first_part = 0;
+  uint32_t end_part = 0;
+
+  uint32_t get_part_count() const { return end_part - first_part; }
+  KeyWindow select_share(uint32_t index, uint32_t count) const {
+    return {first_part + get_part_count() * index / count, first_part + get_part_count() * (index + 1) / count};
+  }
+};
+
+inline constexpr size_t kMaxRegionCount = 64;
+
+// The encoded bytes per row in a *region*: one of up to kMaxRegionCount equal shares of the sorted sample.
+struct RegionRowBytes {
+  double mean = 0;
+  double maximum = 0;
+};
+
 // What the sample shows of a sort's records.
 struct SortShape {
   uint64_t row_count = 0;
@@ -48,7 +68,13 @@ struct SortShape {
   double mean_row_bytes = 0;
   double max_row_bytes = 0;
   RangeCounts counts;
+  std::vector<RegionRowBytes> regions;  // Empty if the rows' sizes are taken to be equal.
 
+  // Returns the shape with the row sizes of the parts of `window`.
+  SortShape select_row_bytes(KeyWindow window) const;
+  double estimate_window_bytes(KeyWindow window) const {
+    return static_cast<double>(select_row_bytes(window).estimate_part_bytes()) * window.get_part_count();
+  }
   uint64_t estimate_part_bytes() const {
     return static_cast<uint64_t>(static_cast<double>(row_count) * mean_row_bytes / counts.part_count);
   }
@@ -65,37 +91,55 @@ size_t get_splitter_task_bytes(const SortSpec& spec, const RangePolicy& policy);
 
 inline constexpr uint32_t kMaxWindowCount = 16;
 
-// The parts [first_part, end_part) of a sort, which one scan routes and one stage sorts.
-struct KeyWindow {
-  uint32_t first_part = 0;
-  uint32_t end_part = 0;
-
-  uint32_t get_part_count() const { return end_part - first_part; }
-};
-
 struct RoutedSort {
   SortSpec spec;
   SortShape shape;
   Bytes splitters;
   KeyWindow window;
   uint64_t buffer_row_count = 0;  // Per thread.
+  // `splitters` omits those of this many of the first and of the last ranges.
+  uint32_t leading_omitted_count = 0;
+  uint32_t trailing_omitted_count = 0;
+  // A scan of ordered segments adds to the totals only the rows whose keys are at least the first prefix and below the
+  // second, since the scans of adjacent windows overlap. An empty prefix is no bound.
+  std::vector<Word> first_counted_key;
+  std::vector<Word> end_counted_key;
 
+  size_t get_tree_range_count() const {
+    return shape.counts.get_range_count() - leading_omitted_count - trailing_omitted_count;
+  }
   size_t get_window_range_count() const { return size_t{window.get_part_count()} * shape.counts.ranges_per_part; }
   double estimate_window_row_count() const {
     return static_cast<double>(shape.row_count) * window.get_part_count() / shape.counts.part_count;
   }
 };
 
+inline constexpr const char* kWindowScanFunction = "sort.route_window";
+
+// The rows that a routing scan reads; see ScanDeclaration.
+struct RouteInput {
+  SegmentSelection segments = SegmentSelection::kAll;
+  std::vector<uint32_t> sort_key_words;
+  SortKeyRange range;
+  uint64_t boundary_cache_bytes = 0;
+  // The planner's estimates.
+  double row_share = 1;   // Of the rows of the sorts' windows.
+  double read_bytes = 0;  // These two only with SegmentSelection::kOrdered.
+  double read_count = 0;
+};
+
 struct RouteParameters {
   std::vector<RoutedSort> sorts;
   RunBufferOptions run_buffer;
+  RouteInput input;
 };
 
 // Partition p of the route stage holds the slices of part p, each tagged with its range within the part. A tag with
 // kCountedTag marks one record followed by its insertion and retraction counts, to be summed over the range's slices.
 inline constexpr uint32_t kCountedTag = uint32_t{1} << 31;
 inline constexpr size_t kCountWordCount = 4;  // The two counts, the range's share, and the number of shares.
-// Holds, for each output, the RecordTotals of its records in all windows. The first part's task reads it.
+// Partition kTotalsPartition + p, where p is a window's first part, holds RecordTotals for each output. Those of all
+// windows add up to the sort's input.
 inline constexpr uint32_t kTotalsPartition = uint32_t{1} << 30;
 
 // Returns the partitions of the route stage that belong to the parts of `window`.
@@ -121,7 +165,7 @@ size_t get_router_bytes(const SortSpec& spec, size_t range_count);
 
 // A stage's parameters.
 struct PartParameters {
-  StageId route_stage = 0;
+  std::vector<StageId> route_stages;  // Each has some of the rows.
   SortSpec spec;
   uint32_t first_part = 0;
   uint32_t range_count = 0;   // Per part.
@@ -134,7 +178,7 @@ struct PartParameters {
 
 // A task reports one for each output.
 struct PartReport {
-  RecordTotals input;  // Of the whole job, in the first part's report.
+  RecordTotals input;  // See kTotalsPartition.
   RecordTotals output;
   RecordTotals removed;  // Cancelled pairs and dropped retractions.
   UnmatchedRetractions unmatched;

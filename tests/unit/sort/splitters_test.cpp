@@ -105,7 +105,7 @@ TEST(SplitterTreeTest, MatchesBinarySearchNearSplittersWithinItsStatedMemory) {
       MemoryBudget budget(SplitterTree::get_memory_bytes(stride, range_count));
       const SplitterTree tree(budget, encode_splitters(get_unlimited_budget(), flatten(splitters), stride, range_count),
                               stride, range_count);
-      std::vector<uint16_t> ranges(rows.size());
+      std::vector<uint32_t> ranges(rows.size());
       tree.classify_rows(flatten(rows).data(), rows.size(), ranges.data());
       for (size_t row = 0; row < rows.size(); ++row) {
         ASSERT_EQ(ranges[row], std::ranges::upper_bound(splitters, rows[row]) - splitters.begin()) << "seed=" << seed;
