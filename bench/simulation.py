@@ -12,7 +12,7 @@ from bench.fault_schedule import ScheduledFault
 from bench.runners import TercetRunner
 from bench.values import Document
 
-SAMPLE_PATTERN = re.compile(r"sort_sampled first_job=(\d+) job_count=1 mean_row_bytes=(\S+) max_row_bytes=(\S+)")
+SAMPLE_PATTERN = re.compile(r"sort_sampled first_job=(\d+) job_count=1 mean_row_bytes=(\S+) max_row_bytes=(\S+)(?: regions=(\S+))?")
 SCHEMA_NAMES = {"flows": "flow", "links": "edge"}
 SEGMENT_RECORD_COUNT = 2**20
 
@@ -48,6 +48,7 @@ class WorkloadProfile:
         datasets = {
             name: {
                 "schema": dataset["schema"],
+                "sort_key": dataset.get("sort_key", []),
                 "record_count": record_counts[name],
                 "size_bytes": dataset["size_bytes"] * record_counts[name] // dataset["record_count"],
                 "segment_count": max(record_counts[name] // SEGMENT_RECORD_COUNT, 1),
@@ -60,9 +61,9 @@ class WorkloadProfile:
 def read_workload_profile(runner: TercetRunner, report: Document) -> WorkloadProfile:
     """`report` is that of the whole workload. The sampled row sizes are only in the workers' logs."""
     row_sizes = {
-        int(job_index): {"mean_row_bytes": float(mean_bytes), "max_row_bytes": float(max_bytes)}
+        int(job_index): {"mean_row_bytes": float(mean_bytes), "max_row_bytes": float(max_bytes), "regions": [list(map(float, region.split("/"))) for region in regions.split(",") if region]}
         for path in runner.cluster.cluster_directory.glob("logs/worker-*.log")
-        for job_index, mean_bytes, max_bytes in SAMPLE_PATTERN.findall(path.read_text())
+        for job_index, mean_bytes, max_bytes, regions in SAMPLE_PATTERN.findall(path.read_text())
     }
     sort_samples: list[Document] = []
     for index, (job, job_report) in enumerate(zip(runner.workload.jobs, report["jobs"], strict=True)):

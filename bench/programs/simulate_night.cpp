@@ -25,6 +25,12 @@ DatasetProfile parse_dataset(const Json& dataset) {
                          .retraction_count = static_cast<uint64_t>(kRetractionShare * record_count),
                          .stored_bytes = dataset.at("size_bytes"),
                          .segment_count = dataset.at("segment_count")};
+  const auto sort_key = dataset.value("sort_key", std::vector<std::string>());
+  if (!sort_key.empty()) {
+    profile.sort_key_words = list_sort_key_words(profile.schema, parse_sort_key(profile.schema, sort_key));
+    profile.ordered_record_count = profile.record_count;
+    profile.sorted_run_count = profile.segment_count;
+  }
   if (schema == "edge") {
     const double device_count = record_count / kEventsPerDevice;
     profile.summary = RecordSummary::assume_graph(static_cast<uint64_t>(device_count),
@@ -90,6 +96,8 @@ Scenario parse_scenario(const Json& request) {
                                        .mean_row_bytes = sample.at("mean_row_bytes"),
                                        .max_row_bytes = sample.at("max_row_bytes"),
                                        .exported_row_bytes = sample.at("exported_row_bytes")};
+    for (const Json& region : sample.value("regions", Json::array()))
+      samples[sample.at("job_index")].regions.push_back({region.at(0), region.at(1)});
   }
   scenario.plans = model_plans(parse_manifest({{"jobs", request.at("jobs")}}), datasets,
                                build_profile(scenario, site.at("free_disk_bytes")), samples);

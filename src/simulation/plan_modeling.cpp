@@ -81,7 +81,7 @@ class PlanRecorder final : public PlanContext {
                                                        .sample_count = parameters.policy.choose_sample_count(row_count),
                                                        .mean_row_bytes = sample.mean_row_bytes,
                                                        .max_row_bytes = sample.max_row_bytes,
-                                                       .counts = parameters.policy.choose_range_counts(row_count)}}));
+                                                       .counts = parameters.policy.choose_range_counts(row_count), .regions = sample.regions}}));
     }
     return reports;
   }
@@ -107,6 +107,13 @@ class PlanModeler {
                    .required_delivered_step_count = recorded.required_delivered_step_count};
     for (const RoundSpec& round : recorded.rounds) {
       round.part_outputs.empty() ? add_sample_round(step, round) : add_part_round(step, round);
+    }
+    if (recorded.scan.function == kWindowScanFunction) {
+      const auto parameters = decode_message<RouteParameters>(recorded.scan.parameters);
+      step.scan.function = recorded.scan.function;
+      step.scan.input_bytes = parameters.input.read_bytes;
+      step.scan.extent_bytes = parameters.input.read_bytes / parameters.input.read_count;
+      step.scan.buffer_bytes = static_cast<double>(parameters.run_buffer.memory_bytes);
     }
     return finish_step(std::move(step));
   }
@@ -187,7 +194,12 @@ class PlanModeler {
   void add_part_round(StepModel& step, const RoundSpec& round) const {
     const double window_share = static_cast<double>(round.task_parameters.size()) / round.part_outputs[0].part_count;
     const double record_count = window_share * static_cast<double>(dataset_.record_count);
-    const SortSample shuffle = merge_samples(samples_, round.jobs);
+    SortSample shuffle = merge_samples(samples_, round.jobs);
+    const PartOutput& first_output = round.part_outputs[0];
+    const SortShape shape{.mean_row_bytes = shuffle.mean_row_bytes, .counts = {first_output.part_count}, .regions = shuffle.regions};
+    const auto end_part = static_cast<uint32_t>(first_output.first_part_index + round.task_parameters.size());
+    const double size_ratio = shape.select_row_bytes({first_output.first_part_index, end_part}).mean_row_bytes / shape.mean_row_bytes;
+    shuffle.mean_row_bytes *= size_ratio;
     const double cpu_seconds = window_share * shuffle.selectivity * planning_.estimates.at(round.jobs[0]).cpu_seconds;
     step.scan.cpu_seconds += cpu_cost::kSortRoutingShare * cpu_seconds;
     RoundWork work{.cpu_seconds = (1 - cpu_cost::kSortRoutingShare) * cpu_seconds,
@@ -195,7 +207,7 @@ class PlanModeler {
     uint64_t expected_part_bytes = 0;
     for (const PartOutput& output : round.part_outputs) {
       const SortSample& sample = samples_.at(output.job);
-      work.export_bytes += record_count * sample.selectivity * sample.exported_row_bytes;
+      work.export_bytes += record_count * sample.selectivity * sample.exported_row_bytes * size_ratio;
       expected_part_bytes += output.part_bytes;
     }
     add_round(step, round, work);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "jobs/planner.h"
+#include "jobs/sort/tasks.h"
 #include "simulation/scenario.h"
 
 namespace tercet::simulation {
@@ -13,6 +14,7 @@ struct SortSample {
   double mean_row_bytes = 0;
   double max_row_bytes = 0;
   double exported_row_bytes = 0;
+  std::vector<RegionRowBytes> regions;
 };
 
 using SortSamples = std::map<JobIndex, SortSample>;

@@ -242,6 +242,7 @@ Bytes sort_part(TaskContext& context) {
     const bool has_store = parameters.range_count > 1 || context.get_task_index() % 2 == 0;
     parameters.store_bytes = has_store ? std::min(parameters.store_bytes, SliceStore::kMinMemoryBytes) : 0;
   }
+  if (parameters.first_part > 0) evaluate_failpoint("sort.before_later_window");
   const uint32_t part = parameters.first_part + context.get_task_index();
   std::vector<PartitionRange> partitions = list_window_partitions(parameters.spec, {part, part + 1});
   if (part != parameters.first_part) partitions.pop_back();

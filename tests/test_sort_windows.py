@@ -1,0 +1,85 @@
+"""Sorts that read ordered segments in key windows. run_checked_batch compares every exported row with the oracle."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from support.cluster import get_comparable_results
+from support.data import generate_flows
+
+from bench.oracle import FLOW_SCHEMA, read_sorted_output
+
+FLOW_KEY = ["src_addr", "dst_addr", "src_port", "dst_port", "protocol"]
+
+
+def build_sort(name, key, dataset="flows", **fields):
+    return {"name": name, "kind": "sort", "dataset": dataset, "key": key, **fields}
+
+
+@pytest.fixture(scope="module")
+def flows():
+    """A third of the records are copies of one, which therefore span several windows."""
+    table = generate_flows(200_000)
+    return pa.concat_tables([table, table.take(np.full(100_000, table["sign"].to_pylist().index(1)))])
+
+
+def ingest_mixed_segments(cluster, flows):
+    cluster.ingest_table("mixed", flows[:40_000], FLOW_SCHEMA, "--sort-key", "none")
+    for key, rows in ((["dst_addr"], flows[40_000:80_000]), (FLOW_KEY, flows[80_000:])):
+        cluster.run_json("dataset", "set", "mixed", "--sort-key", ",".join(key))
+        cluster.ingest_table("mixed", rows, FLOW_SCHEMA)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster, flows):
+    cluster = start_module_cluster(6, "64MiB", thread_count=2)
+    cluster.ingest_table("flows", flows, FLOW_SCHEMA)
+    ingest_mixed_segments(cluster, flows)
+    cluster.set_failpoint("sort.force_windows", "enable")
+    return cluster
+
+
+@pytest.mark.parametrize("dataset", ["flows", "mixed"])
+@pytest.mark.parametrize(
+    "jobs",
+    [
+        [build_sort("plain", FLOW_KEY), build_sort("tcp", FLOW_KEY, where="protocol = 6")],
+        [build_sort("net", FLOW_KEY, net=True)],
+        [build_sort("columns", ["src_addr", "dst_addr"], columns=["bytes", "src_addr"])],
+        [
+            build_sort("shared", FLOW_KEY),
+            build_sort("source-time", ["src_addr", "start_time"], net=True),
+            build_sort("source-bytes", ["src_addr", "bytes"], where="packets != 2"),
+        ],
+        [build_sort("day", FLOW_KEY, partition_by=["start_time/1d"])],
+        [build_sort("hours", FLOW_KEY, partition_by=["start_time/5h"], net=True, where="packets > 2 or bytes < 900")],
+    ],
+    ids=lambda jobs: jobs[0]["name"],
+)
+def test_windows_give_the_oracles_rows_in_two_rounds(cluster, dataset, jobs):
+    for report in cluster.run_checked_batch([job | {"dataset": dataset} for job in jobs])["jobs"]:
+        assert report["window_count"] > 2
+        assert [details["name"] for details in report["round_details"]] == ["sample", "route"]
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "leader"])
+def test_fault_within_a_window_changes_no_row(start_cluster, flows, fault):
+    cluster = start_cluster(4, "64MiB", coordinator_count=3 if fault == "leader" else 1)
+    ingest_mixed_segments(cluster, flows)
+    jobs = [
+        build_sort("plain", FLOW_KEY, "mixed", rounds=6),
+        build_sort("net", ["src_addr", "start_time"], "mixed", net=True, rounds=6),
+    ]
+    expected_directory, output_directory = cluster.create_path(), cluster.create_path()
+    expected_report = cluster.run_checked_batch(jobs, output_directory=expected_directory)
+    cluster.set_failpoint("sort.force_windows", "enable")
+    process_id = cluster.wait_for_leader() if fault == "leader" else cluster.list_process_ids("worker")[0]
+    path = cluster.set_failpoint("sort.before_later_window", "pause")
+    process = cluster.start_batch(jobs, output_directory)
+    cluster.wait_for_failpoint(path)
+    (cluster.pause_process if fault == "pause" else cluster.kill_process)(process_id)
+    path.unlink()
+    report = cluster.finish_batch(process)
+    assert all(job["window_count"] > 2 for job in report["jobs"])
+    assert get_comparable_results(report) == get_comparable_results(expected_report)
+    for name in ("plain", "net"):
+        assert read_sorted_output(output_directory / name).equals(read_sorted_output(expected_directory / name))
