@@ -12,7 +12,9 @@ from bench.fault_schedule import ScheduledFault
 from bench.runners import TercetRunner
 from bench.values import Document
 
-SAMPLE_PATTERN = re.compile(r"sort_sampled first_job=(\d+) job_count=1 mean_row_bytes=(\S+) max_row_bytes=(\S+)(?: regions=(\S+))?")
+SAMPLE_PATTERN = re.compile(
+    r"sort_sampled first_job=(\d+) job_count=1 mean_row_bytes=(\S+) max_row_bytes=(\S+)(?: regions=(\S+))?"
+)
 SCHEMA_NAMES = {"flows": "flow", "links": "edge"}
 SEGMENT_RECORD_COUNT = 2**20
 
@@ -61,7 +63,11 @@ class WorkloadProfile:
 def read_workload_profile(runner: TercetRunner, report: Document) -> WorkloadProfile:
     """`report` is that of the whole workload. The sampled row sizes are only in the workers' logs."""
     row_sizes = {
-        int(job_index): {"mean_row_bytes": float(mean_bytes), "max_row_bytes": float(max_bytes), "regions": [list(map(float, region.split("/"))) for region in regions.split(",") if region]}
+        int(job_index): {
+            "mean_row_bytes": float(mean_bytes),
+            "max_row_bytes": float(max_bytes),
+            "regions": [list(map(float, region.split("/"))) for region in regions.split(",") if region],
+        }
         for path in runner.cluster.cluster_directory.glob("logs/worker-*.log")
         for job_index, mean_bytes, max_bytes, regions in SAMPLE_PATTERN.findall(path.read_text())
     }

@@ -25,7 +25,7 @@ def flows():
 def ingest_mixed_segments(cluster, flows):
     cluster.ingest_table("mixed", flows[:40_000], FLOW_SCHEMA, "--sort-key", "none")
     for key, rows in ((["dst_addr"], flows[40_000:80_000]), (FLOW_KEY, flows[80_000:])):
-        cluster.run_json("dataset", "set", "mixed", "--sort-key", ",".join(key))
+        cluster.run_json("dataset", "set-sort-key", "mixed", ",".join(key))
         cluster.ingest_table("mixed", rows, FLOW_SCHEMA)
 
 
@@ -72,12 +72,11 @@ def test_fault_within_a_window_changes_no_row(start_cluster, flows, fault):
     expected_directory, output_directory = cluster.create_path(), cluster.create_path()
     expected_report = cluster.run_checked_batch(jobs, output_directory=expected_directory)
     cluster.set_failpoint("sort.force_windows", "enable")
-    process_id = cluster.wait_for_leader() if fault == "leader" else cluster.list_process_ids("worker")[0]
-    path = cluster.set_failpoint("sort.before_later_window", "pause")
+    path = cluster.set_failpoint("sort.before_later_window", "once crash" if fault == "kill" else "once pause")
     process = cluster.start_batch(jobs, output_directory)
     cluster.wait_for_failpoint(path)
-    (cluster.pause_process if fault == "pause" else cluster.kill_process)(process_id)
-    path.unlink()
+    if fault == "leader":
+        cluster.kill_process(cluster.wait_for_leader())
     report = cluster.finish_batch(process)
     assert all(job["window_count"] > 2 for job in report["jobs"])
     assert get_comparable_results(report) == get_comparable_results(expected_report)

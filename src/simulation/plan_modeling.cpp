@@ -81,7 +81,8 @@ class PlanRecorder final : public PlanContext {
                                                        .sample_count = parameters.policy.choose_sample_count(row_count),
                                                        .mean_row_bytes = sample.mean_row_bytes,
                                                        .max_row_bytes = sample.max_row_bytes,
-                                                       .counts = parameters.policy.choose_range_counts(row_count), .regions = sample.regions}}));
+                                                       .counts = parameters.policy.choose_range_counts(row_count),
+                                                       .regions = sample.regions}}));
     }
     return reports;
   }
@@ -196,9 +197,11 @@ class PlanModeler {
     const double record_count = window_share * static_cast<double>(dataset_.record_count);
     SortSample shuffle = merge_samples(samples_, round.jobs);
     const PartOutput& first_output = round.part_outputs[0];
-    const SortShape shape{.mean_row_bytes = shuffle.mean_row_bytes, .counts = {first_output.part_count}, .regions = shuffle.regions};
+    const SortShape shape{
+        .mean_row_bytes = shuffle.mean_row_bytes, .counts = {first_output.part_count}, .regions = shuffle.regions};
     const auto end_part = static_cast<uint32_t>(first_output.first_part_index + round.task_parameters.size());
-    const double size_ratio = shape.select_row_bytes({first_output.first_part_index, end_part}).mean_row_bytes / shape.mean_row_bytes;
+    const double size_ratio =
+        shape.select_row_bytes({first_output.first_part_index, end_part}).mean_row_bytes / shape.mean_row_bytes;
     shuffle.mean_row_bytes *= size_ratio;
     const double cpu_seconds = window_share * shuffle.selectivity * planning_.estimates.at(round.jobs[0]).cpu_seconds;
     step.scan.cpu_seconds += cpu_cost::kSortRoutingShare * cpu_seconds;

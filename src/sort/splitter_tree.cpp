@@ -86,14 +86,16 @@ void find_ranges(const uint32_t* links, const Word* rows, size_t stride, size_t 
 #pragma GCC unroll 4
   for (size_t row = 0; row < row_count; ++row) {
     open.rows[row] = row;
-    ranges[row] = open.links[row] = select_link(root, root_links, rows + row * stride);
+    open.links[row] = select_link(root, root_links, rows + row * stride);
+    ranges[row] = open.links[row] & ~kRangeFlag;
   }
   for (size_t count = row_count; (count = remove_classified_rows(open, count)) > 0;) {
 #pragma GCC unroll 2
     for (size_t index = 0; index < count; ++index) {
       const size_t row = open.rows[index];
       const uint32_t* node = links + open.links[index];
-      ranges[row] = open.links[index] = select_link(get_node(node), node + kHeaderLinkCount, rows + row * stride);
+      open.links[index] = select_link(get_node(node), node + kHeaderLinkCount, rows + row * stride);
+      ranges[row] = open.links[index] & ~kRangeFlag;
     }
   }
 }

@@ -106,7 +106,7 @@ class PartSorter {
     while (const Chunk* chunk = reader.read_next_chunk()) {
       if (chunk->producer_index != producer_index_) committed_counts_ = counts_;
       producer_index_ = chunk->producer_index;
-      if (chunk->partition.index == kTotalsPartition) {
+      if (chunk->partition.index >= kTotalsPartition) {
         const auto totals = decode_message<std::vector<RecordTotals>>(chunk->bytes);
         for (size_t index = 0; index < totals.size(); ++index) counts_.input_totals.at(index).add_totals(totals[index]);
         continue;

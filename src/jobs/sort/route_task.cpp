@@ -210,7 +210,8 @@ class RouteThread final : public ScanThread {
     writer_.finish_chunk();
     for (size_t index = 0; index < sorts_.size(); ++index) {
       if (totals_[index].empty()) continue;
-      output_.write_chunk({sorts_[index].spec.get_first_job(), kTotalsPartition}, encode_message(totals_[index]));
+      output_.write_chunk({sorts_[index].spec.get_first_job(), kTotalsPartition + sorts_[index].window.first_part},
+                          encode_message(totals_[index]));
     }
   }
 
