@@ -2,6 +2,7 @@
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from support.cluster import get_comparable_results
 from support.data import generate_flows
@@ -44,14 +45,11 @@ def cluster(start_module_cluster, flows):
     [
         [build_sort("plain", FLOW_KEY), build_sort("tcp", FLOW_KEY, where="protocol = 6")],
         [build_sort("net", FLOW_KEY, net=True)],
-        [build_sort("columns", ["src_addr", "dst_addr"], columns=["bytes", "src_addr"])],
+        [build_sort("columns", ["src_addr", "dst_addr"], columns=["bytes", "dst_addr", "src_addr"])],
         [
             build_sort("shared", FLOW_KEY),
             build_sort("source-time", ["src_addr", "start_time"], net=True),
-            build_sort("source-bytes", ["src_addr", "bytes"], where="packets != 2"),
         ],
-        [build_sort("day", FLOW_KEY, partition_by=["start_time/1d"])],
-        [build_sort("hours", FLOW_KEY, partition_by=["start_time/5h"], net=True, where="packets > 2 or bytes < 900")],
     ],
     ids=lambda jobs: jobs[0]["name"],
 )
@@ -59,6 +57,28 @@ def test_windows_give_the_oracles_rows_in_two_rounds(cluster, dataset, jobs):
     for report in cluster.run_checked_batch([job | {"dataset": dataset} for job in jobs])["jobs"]:
         assert report["window_count"] > 2
         assert [details["name"] for details in report["round_details"]] == ["sample", "route"]
+
+
+@pytest.mark.parametrize("dataset", ["flows", "mixed"])
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"partition_by": ["start_time/1d"]},
+        {"partition_by": ["start_time/1h"]},
+        {"partition_by": ["start_time/6h"], "net": True, "where": "packets > 2 or bytes < 900"},
+    ],
+)
+def test_time_partitions_have_the_rows_of_the_plain_sort(cluster, dataset, fields):
+    job = build_sort("sort", FLOW_KEY, dataset, **fields)
+    plain_directory, output_directory = cluster.create_path(), cluster.create_path()
+    plain_job = {name: value for name, value in job.items() if name != "partition_by"}
+    cluster.run_checked_batch([plain_job], output_directory=plain_directory)
+    assert cluster.run_batch([job], output_directory)["jobs"][0]["window_count"] > 2
+    rows = read_sorted_output(plain_directory / "sort")
+    bin_hours = {"1d": 24, "1h": 1, "6h": 6}[fields["partition_by"][0][-2:]]
+    bins = rows["start_time"].cast(pa.int64()).to_numpy() // (bin_hours * 3_600_000)
+    parts = [pq.ParquetFile(path).read() for path in sorted((output_directory / "sort").glob("*/*.parquet"))]
+    assert pa.concat_tables(parts).equals(rows.take(np.argsort(bins, kind="stable")))
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "leader"])

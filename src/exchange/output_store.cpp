@@ -73,6 +73,13 @@ std::shared_ptr<AttemptOutput> OutputStore::find_output(uint64_t attempt_id) con
   return entry == outputs_.end() ? nullptr : entry->second;
 }
 
+int64_t OutputStore::get_resident_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  int64_t size = 0;
+  for (const auto& [id, output] : outputs_) size += static_cast<int64_t>(output->get_resident_bytes());
+  return size;
+}
+
 void OutputStore::discard_output(uint64_t attempt_id) {
   {
     const std::scoped_lock lock(mutex_);

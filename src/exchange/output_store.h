@@ -22,10 +22,11 @@ class OutputStore {
   // Returns the statuses that were saved with the loaded outputs. These outputs exist until they are discarded.
   std::vector<Bytes> take_loaded_statuses() { return std::move(loaded_statuses_); }
 
-  // These three do not block.
+  // These four do not block.
   std::shared_ptr<AttemptOutput> create_output(uint64_t attempt_id, uint64_t parameter_hash);
   std::shared_ptr<AttemptOutput> find_output(uint64_t attempt_id) const;  // Or null.
   void discard_output(uint64_t attempt_id);
+  int64_t get_resident_bytes() const;
 
   // Lets a finished output that is on disk survive a restart. At most once per output; a failure is only logged.
   void save_output(uint64_t attempt_id, Bytes status) const;

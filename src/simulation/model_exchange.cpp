@@ -39,13 +39,13 @@ std::optional<double> ModelReader::try_read_source(const ModelOutput& source, Se
     progress_.unreachable_sources.push_back(source.id);
   } else if (!source.exists) {
     progress_.lost_sources.push_back(source.id);
-  } else if (machine.link_bytes <= 0 || machine.disk_seconds <= 0 ||
+  } else if (machine.link_bytes <= 0 || (machine.disk_seconds <= 0 && !source.is_resident) ||
              (crosses_racks && machine.uplink->sendable_bytes <= 0)) {
     progress_.awaited_source = source.id;
   } else if (!crosses_racks || own_machine.uplink_receivable_bytes > 0) {
     const double size = bytes_per_record_ * static_cast<double>(source.coverage.record_count);
     machine.link_bytes -= size;
-    machine.disk_seconds -= size * disk_seconds_per_byte_;
+    if (!source.is_resident) machine.disk_seconds -= size * disk_seconds_per_byte_;
     machine.served_bytes += size;
     if (crosses_racks) {
       machine.uplink->sendable_bytes -= size;

@@ -30,6 +30,7 @@ struct ModelOutput {
   Coverage coverage;
   bool exists = false;
   std::vector<PartitionRange> omitted_partitions;
+  bool is_resident = false;
 };
 
 class ModelExchange {

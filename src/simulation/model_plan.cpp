@@ -13,6 +13,7 @@ StageDefinition define_stage(StageId id, const StageModel& model, double record_
     work.partition_bytes[++consumer_id] = round.input_bytes / round.task_count;
   return {.id = id,
           .parameter_hash = mix_bits(id),
+          .function = model.function,
           .parameters = std::make_shared<Bytes>(encode_message(work)),
           .memory_bytes = model.memory_bytes,
           .thread_count = model.thread_count,

@@ -69,10 +69,17 @@ void ModelTask::compute_output(ResourceAmounts& resources) {
 // The stages of a shared scan add up their computation and output, but the widest one decides what is read.
 void ModelTask::scan_records(ResourceAmounts& resources) {
   StageModel per_record;
+  double buffered_record_count = kForever;
   for (const auto& [id, work] : works_) {
     per_record.cpu_seconds += work.stage.cpu_seconds / work.record_count;
     per_record.input_bytes = std::max(per_record.input_bytes, work.stage.input_bytes / work.record_count);
-    per_record.output_bytes += work.stage.output_bytes / work.record_count;
+    if (get_buffered_output(id).second) {
+      buffered_record_count =
+          std::min(buffered_record_count,
+                   work.stage.buffer_bytes / std::max(work.stage.output_bytes, 1.0) * work.record_count + 1);
+    } else {
+      per_record.output_bytes += work.stage.output_bytes / work.record_count;
+    }
     per_record.extent_bytes = std::min(per_record.extent_bytes, work.stage.extent_bytes);
   }
   const double disk_seconds = compute_disk_seconds(machine_, per_record.input_bytes, per_record.extent_bytes) +
@@ -80,7 +87,7 @@ void ModelTask::scan_records(ResourceAmounts& resources) {
   const double cpu_limit = resources.cpu_seconds / per_record.cpu_seconds;
   const double disk_limit = resources.disk_seconds / disk_seconds;
   if (cpu_limit > 0) disk_wait_share_ = std::min(disk_wait_share_, std::max(0.0, 1 - disk_limit / cpu_limit));
-  const double end_count = scanned_record_count_ + std::min(cpu_limit, disk_limit);
+  const double end_count = std::min(scanned_record_count_ + std::min(cpu_limit, disk_limit), buffered_record_count);
   while (!is_finished_ && static_cast<double>(coverage_.record_count) <= end_count) {
     const std::optional<ScanUnit> unit = scan_units_.claim_unit();
     if (unit) coverage_.add_coverage(compute_range_coverage(unit->range));
@@ -92,6 +99,12 @@ void ModelTask::scan_records(ResourceAmounts& resources) {
   resources.cpu_seconds -= record_count * per_record.cpu_seconds;
   resources.disk_seconds -= record_count * disk_seconds;
   if (coverage_.unit_count == 0) works_.clear();
+}
+
+std::pair<double, bool> ModelTask::get_buffered_output(AttemptId id) const {
+  const StageWork& work = works_.at(id);
+  const double size = scanned_record_count_ * work.stage.output_bytes / work.record_count;
+  return {std::min(size, work.stage.buffer_bytes), size < work.stage.buffer_bytes};
 }
 
 void ModelTask::add_run_time(double seconds) {

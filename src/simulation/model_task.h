@@ -38,6 +38,8 @@ class ModelTask {
   bool is_cancelled() const { return works_.empty(); }
   bool has_ended() const { return is_finished_ || is_cancelled(); }
   const Coverage& get_coverage() const { return coverage_; }
+  // Returns the part of a scan attempt's output that is in its buffer, and whether that is all of it.
+  std::pair<double, bool> get_buffered_output(AttemptId id) const;
   TaskProgress get_progress() const;
   std::vector<AttemptStatus> list_statuses() const;
 

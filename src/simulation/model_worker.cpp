@@ -33,6 +33,10 @@ void ModelWorker::crash_process() {
   last_inputs_.reset();
   tasks_.clear();
   ended_attempts_.clear();
+  for (const auto& [id, size] : std::exchange(resident_bytes_, {})) {
+    succeeded_attempts_.erase(id);
+    exchange_.get_output(id).exists = false;
+  }
   for (const WaitingPart& part : std::exchange(waiting_parts_, {})) succeeded_attempts_.erase(part.attempt_id);
 }
 
@@ -84,6 +88,7 @@ void ModelWorker::apply_action(const AttemptCommand& command) {
       return;
     }
     if (entry->second.parts.empty()) exchange_.get_output(command.id).exists = false;
+    resident_bytes_.erase(command.id);
     succeeded_attempts_.erase(entry);
     return;
   }
@@ -112,6 +117,13 @@ void ModelWorker::end_task(TaskId id) {
       if (task.get_assignment().is_scan()) {
         exchange_.get_output(attempt_id) = {attempt_id, &serving_, task.get_coverage(), true,
                                             status.name.omitted_partitions};
+        const auto [size, is_resident] = task.get_buffered_output(attempt_id);
+        exchange_.get_output(attempt_id).is_resident = is_resident;
+        if (is_resident) {
+          resident_bytes_[attempt_id] = static_cast<int64_t>(size);
+        } else {
+          eviction_disk_seconds_ += compute_disk_seconds(machine_, size);
+        }
       }
       for (const AttemptPart& part : status.parts) {
         // A part that does not fit the memory is written and read once more.
@@ -128,8 +140,21 @@ void ModelWorker::end_task(TaskId id) {
   tasks_.erase(id);
 }
 
+int64_t ModelWorker::sum_resident_bytes() const {
+  return std::ranges::fold_left(resident_bytes_ | std::views::values, int64_t{0}, std::plus());
+}
+
+void ModelWorker::evict_outputs() {
+  while (!resident_bytes_.empty() && sum_resident_bytes() > queue_->get_idle_bytes()) {
+    const auto output = resident_bytes_.extract(std::prev(resident_bytes_.end()));
+    exchange_.get_output(output.key()).is_resident = false;
+    eviction_disk_seconds_ += compute_disk_seconds(machine_, static_cast<double>(output.mapped()));
+  }
+}
+
 void ModelWorker::admit_tasks() {
-  while (const auto id = queue_->admit_task(now_)) running_tasks_.push_back(&tasks_.at(*id));
+  while (const auto id = queue_->admit_task(now_, sum_resident_bytes())) running_tasks_.push_back(&tasks_.at(*id));
+  evict_outputs();
   if (running_tasks_.size() == tasks_.size() && !queue_->has_recovery()) return;
   std::vector<TaskId> blocked_readers;
   for (const ModelTask* task : running_tasks_) {
@@ -214,7 +239,10 @@ std::vector<AttemptName> ModelWorker::run_step(Clock::time_point now, double sec
       .link_bytes = seconds * get_speed(FaultKind::kSlowLink) * machine_.link_bytes_per_second - link_debt_bytes_};
   ResourceAmounts resources = capacity;
   std::vector<AttemptName> exported_attempts;
-  double export_seconds = kExportDiskShare * capacity.disk_seconds;
+  const double eviction_seconds = std::min(eviction_disk_seconds_, resources.disk_seconds);
+  eviction_disk_seconds_ -= eviction_seconds;
+  resources.disk_seconds -= eviction_seconds;
+  double export_seconds = kExportDiskShare * resources.disk_seconds;
   resources.disk_seconds -= export_seconds;
   export_parts(export_seconds, exported_attempts);
   resources.disk_seconds += export_seconds;

@@ -47,6 +47,9 @@ class ModelWorker {
   void delete_part(AttemptId id);
   void end_task(TaskId id);
   void crash_process();
+  int64_t sum_resident_bytes() const;
+  // Writes the newest outputs to the disk until the others fit the idle memory.
+  void evict_outputs();
 
   const MachineModel& machine_;
   ModelExchange& exchange_;
@@ -58,6 +61,8 @@ class ModelWorker {
   double granted_disk_seconds_ = 0;  // To readers, at the start of the step.
   double served_disk_seconds_ = 0;   // Used by readers in the previous step, and so not available to tasks in this one.
   double link_debt_bytes_ = 0;
+  double eviction_disk_seconds_ = 0;  // Of writes that precede all tasks' use of the disk.
+  std::map<AttemptId, int64_t> resident_bytes_;
 
   bool has_session_ = false;
   uint64_t session_id_ = 0;

@@ -32,6 +32,8 @@ struct StageModel {
   double extent_bytes = kMiB;  // The mean size of a disk read of the input.
   double spilled_share = 0;    // Of a round's input. Its tasks write that much to their own disks, and read it again.
   uint64_t expected_part_bytes = 0;  // What the planner reserves for a task's output; 0 for its actual size.
+  std::string function;
+  double buffer_bytes = 0;  // A scan task's output of at most this size stays in memory until another task needs that.
 };
 
 // A scan, and the rounds that read it.

@@ -106,7 +106,21 @@ AdmissionQueue::Entry* AdmissionQueue::find_next_entry() {
   return displaced_entry == entries_.end() ? next : &*displaced_entry;
 }
 
-std::optional<TaskId> AdmissionQueue::admit_task(Clock::time_point now) {
+bool AdmissionQueue::can_avoid_eviction(const Entry& entry, int64_t resident_bytes, Clock::time_point now) const {
+  const int64_t required_bytes = entry.memory_bytes + entry.part_bytes + resident_bytes;
+  if (required_bytes <= main_pool_.free_bytes || required_bytes > task_bytes_) return false;
+  // The exporter may be waiting for the part of `entry`.
+  bool has_parts = reserved_part_bytes_ > 0 && now - last_removal_time_ < kMaxPartWait;
+  for (const Entry& other : entries_) {
+    const bool is_other_work =
+        other.is_recovery || other.batch_id != entry.batch_id || other.priority != entry.priority;
+    if (is_other_work && other.pool != &interactive_pool_) return false;
+    has_parts |= other.has_parts && other.pool == &main_pool_;
+  }
+  return has_parts && (reserved_part_bytes_ == 0 || part_batch_id_ == entry.batch_id);
+}
+
+std::optional<TaskId> AdmissionQueue::admit_task(Clock::time_point now, int64_t resident_bytes) {
   // The tasks that wait for a recovery leave their threads idle.
   const auto fits = [](const Entry& entry, const Pool& pool) {
     return entry.memory_bytes + entry.part_bytes <= pool.free_bytes &&
@@ -121,6 +135,7 @@ std::optional<TaskId> AdmissionQueue::admit_task(Clock::time_point now) {
   Entry* next = find_next_entry();
   const bool is_pool_empty = main_pool_.task_count == 0 && reserved_part_bytes_ == 0;
   if (next == nullptr || !(fits(*next, main_pool_) || is_pool_empty)) return std::nullopt;
+  if (can_avoid_eviction(*next, resident_bytes, now)) return std::nullopt;
   return admit_entry(*next, main_pool_, now);
 }
 
@@ -141,6 +156,7 @@ void AdmissionQueue::remove_task(TaskId id, Clock::time_point now) {
     pool->free_bytes += entry->memory_bytes + entry->part_bytes;
     pool->free_thread_count += entry->thread_count;
     --pool->task_count;
+    if (entry->has_parts && pool == &main_pool_) last_removal_time_ = now;
     batches_.at(batch_id).run_time += now - entry->time;
   }
   entries_.erase(entry);

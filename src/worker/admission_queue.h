@@ -22,7 +22,8 @@ class AdmissionQueue {
 
   void add_task(const TaskAssignment& assignment, Clock::time_point now);
   // Returns a task that may start now, and charges its threads, its memory and the expected size of its parts.
-  std::optional<TaskId> admit_task(Clock::time_point now);
+  // Finished outputs occupy `resident_bytes` of the idle memory, and go to the disk if a task takes it.
+  std::optional<TaskId> admit_task(Clock::time_point now, int64_t resident_bytes = 0);
   // Removes a queued or admitted task.
   void remove_task(TaskId id, Clock::time_point now);
   // Ignores an `id` that no task has as a placeholder.
@@ -76,11 +77,14 @@ class AdmissionQueue {
   const Entry* find_preceding_recovery(const Entry& scan) const;
   Preemption select_preemption_for_queue(std::span<const TaskId> blocked_readers, Clock::time_point now);
   Entry* find_next_entry();
+  // Returns whether `entry` would evict resident outputs now, but not once its batch's current parts are exported.
+  bool can_avoid_eviction(const Entry& entry, int64_t resident_bytes, Clock::time_point now) const;
   TaskId admit_entry(Entry& entry, Pool& pool, Clock::time_point now);
 
   int64_t task_bytes_;
   int64_t reserved_part_bytes_ = 0;  // Of the main pool.
   std::string part_batch_id_;        // The batch that has held part memory the longest.
+  Clock::time_point last_removal_time_;
   Pool main_pool_;
   Pool interactive_pool_;
   std::list<Entry> entries_;

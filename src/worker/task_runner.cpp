@@ -197,7 +197,7 @@ void TaskRunner::schedule_save(const AttemptStatus& status) {
 }
 
 void TaskRunner::start_admitted_tasks() {
-  while (const auto id = queue_.admit_task(Clock::now())) {
+  while (const auto id = queue_.admit_task(Clock::now(), outputs_.get_resident_bytes())) {
     TaskEntry& entry = tasks_.at(*id);
     entry.is_admitted = true;
     try {

@@ -6,6 +6,7 @@
 
 #include "coordinator/scheduling/scan_estimate.h"
 #include "coordinator/scheduling/scan_limiter.h"
+#include "task/window_scan.h"
 
 namespace tercet {
 namespace {
@@ -20,6 +21,8 @@ bool is_shareable(const Stage& stage) {
   return stage.is_scan() && stage.get_definition().block_kind == BlockKind::kRecords &&
          !stage.get_plan().is_interactive;
 }
+
+bool reads_key_range(const Stage& stage) { return stage.get_definition().function == kWindowScanFunction; }
 
 // A worker sets memory aside for the parameters of only one stage.
 uint64_t get_memory_bytes(const Stage& stage) {
@@ -62,6 +65,7 @@ bool is_plan_blocked(const ScheduledPlan& plan) {
 // A plan that wants two of its consumers in one scan puts them in one stage. Separate stages form a pipeline.
 bool ScanSharing::can_join(const SharedScan& scan, const Stage& stage) const {
   const Stage& first = *scan.stages[0];
+  if (reads_key_range(first) || reads_key_range(stage)) return false;
   return is_shareable(first) && is_shareable(stage) && get_key(first.get_plan()) == get_key(stage.get_plan()) &&
          first.get_scan_input() == stage.get_scan_input() && first.has_started() == stage.has_started() &&
          first.get_plan().batch_where == stage.get_plan().batch_where &&
@@ -73,12 +77,13 @@ bool ScanSharing::can_join(const SharedScan& scan, const Stage& stage) const {
 std::vector<const ScheduledPlan*> ScanSharing::list_expected_plans(const SharedScan& scan) const {
   const SharingKey key = get_key(scan.stages[0]->get_plan());
   std::vector<const ScheduledPlan*> plans;
+  if (reads_key_range(*scan.stages[0])) return plans;
   for (const ScheduledPlan& plan : graph_.get_plans() | std::views::values) {
     if (plan.is_closed || get_key(plan.definition) != key || has_plan(scan, plan.definition)) continue;
     if (std::ranges::any_of(plan.stages | std::views::values, is_waiting_scan)) continue;
     if (const Stage* last_scan = find_last_scan(plan)) {
       const uint64_t memory_bytes = sum_memory_bytes(scan) + get_memory_bytes(*last_scan);
-      if (memory_bytes > graph_.get_workers().get_task_memory_bytes()) continue;
+      if (reads_key_range(*last_scan) || memory_bytes > graph_.get_workers().get_task_memory_bytes()) continue;
     }
     if (!is_plan_blocked(plan)) plans.push_back(&plan);
   }

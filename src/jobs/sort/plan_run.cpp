@@ -6,6 +6,7 @@
 #include <deque>
 #include <ranges>
 
+#include "base/failpoint.h"
 #include "base/message.h"
 #include "jobs/sort/result.h"
 #include "planning/time_estimate.h"
@@ -70,9 +71,13 @@ void count_stages(std::span<const ScanGroup> groups) {
 
 SampleParameters plan_shared_sample(std::span<const SortFamily> families) {
   const auto sizings = families | std::views::transform(&SortFamily::sizings) | std::views::join;
-  SampleParameters parameters{.source = std::ranges::any_of(sizings, &SortSizing::needs_record_sample)
-                                            ? BlockKind::kRecords
-                                            : BlockKind::kSample};
+  const uint64_t record_count = std::ranges::max(sizings | std::views::transform(&SortSizing::get_record_count));
+  // A sort of a short time range must not make the others scan a large dataset once more.
+  const bool needs_records = std::ranges::any_of(sizings, [&](const SortSizing& sizing) {
+    return sizing.needs_record_sample() &&
+           record_count <= std::max(kMaxScannedSampleRecordCount, 2 * sizing.get_record_count());
+  });
+  SampleParameters parameters{.source = needs_records ? BlockKind::kRecords : BlockKind::kSample};
   for (const SortSizing& sizing : sizings) parameters.sorts.push_back(sizing.plan_sample(parameters.source));
   return parameters;
 }
@@ -139,9 +144,10 @@ class SortPlanRun {
         continue;
       const WindowSizing& sizing = (members.empty() ? shuffle : members[0])->sizing->get_window_sizing();
       // A part that spans several windows would make their scans overlap.
-      if (!members.empty() &&
-          shuffle->sort.shape.counts.part_count < 2 * sizing.count_windows(build_whole_group(members).shuffle_bytes))
-        continue;
+      const uint32_t min_part_count = evaluate_failpoint("sort.force_windows")
+                                          ? 0
+                                          : 2 * sizing.count_windows(build_whole_group(members).shuffle_bytes);
+      if (!members.empty() && shuffle->sort.shape.counts.part_count < min_part_count) continue;
       sorts.push_back(shuffle->sort);
       if (plan_route_stage(sorts, true, dataset_, cluster_, sizing.describe_input({}, 1, 1))) {
         members.push_back(shuffle);

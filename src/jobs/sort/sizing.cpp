@@ -42,8 +42,6 @@ constexpr size_t kSplitterMemoryDivisor = 12;
 constexpr size_t kTreeMemoryDivisor = 8;
 // The parts' reports may exceed the parameter limit on machines so large that they take this fraction of a cap.
 constexpr size_t kReportMemoryDivisor = 256;
-// Below this size a filtered sort samples the records themselves, which takes a few milliseconds.
-constexpr uint64_t kMaxScannedSampleRecordCount = 4'000'000;
 constexpr double kTierRateFactor = 8;
 // Before the sample exists, this allows for its error and for regions of the keys with larger rows.
 constexpr double kSizeMargin = 1.35;

@@ -6,6 +6,9 @@
 
 namespace tercet {
 
+// Below this size a filtered sort samples the records themselves, which takes a few milliseconds.
+inline constexpr uint64_t kMaxScannedSampleRecordCount = 4'000'000;
+
 class SortSizing {
  public:
   // `scanned_share` of the dataset remains after pruning.
@@ -16,6 +19,7 @@ class SortSizing {
   static size_t get_min_task_bytes(const SortSpec& spec, const Schema& schema);
 
   const SortSpec& get_spec() const { return spec_; }
+  uint64_t get_record_count() const { return dataset_.record_count; }
   const RangePolicy& get_policy() const { return policy_; }
   const WindowSizing& get_window_sizing() const { return windows_; }
   // Returns whether the sort's order allows ordered windows, and its parts' tasks fit beside them.

@@ -8,6 +8,7 @@
 #include "jobs/sort/sort_spec.h"
 #include "sort/retraction_canceller.h"
 #include "task/scan_consumer.h"
+#include "task/window_scan.h"
 
 namespace tercet {
 
@@ -113,8 +114,6 @@ struct RoutedSort {
     return static_cast<double>(shape.row_count) * window.get_part_count() / shape.counts.part_count;
   }
 };
-
-inline constexpr const char* kWindowScanFunction = "sort.route_window";
 
 // The rows that a routing scan reads; see ScanDeclaration.
 struct RouteInput {
