@@ -16,7 +16,7 @@ SAMPLE_PATTERN = re.compile(
     r"sort_sampled first_job=(\d+) job_count=1 mean_row_bytes=(\S+) max_row_bytes=(\S+)(?: regions=(\S+))?"
 )
 SCHEMA_NAMES = {"flows": "flow", "links": "edge"}
-SEGMENT_RECORD_COUNT = 2**20
+SEGMENT_RECORD_COUNT = 2**21  # kMaxSegmentRowCount in src/catalog/dataset_upload.cpp.
 
 
 @dataclass(frozen=True)

@@ -7,6 +7,7 @@
 #include "planning/hardware_cost.h"
 #include "sort/external_sorter.h"
 #include "sort/slice_store.h"
+#include "sort/splitters.h"
 
 namespace tercet::simulation {
 namespace {
@@ -31,6 +32,21 @@ double compute_spilled_share(const RoundSpec& round, double row_bytes) {
   const size_t buffer_bytes = has_store ? part.store_bytes : part.sorter_bytes;
   const size_t spilled_bytes = (required_bytes - 1) / buffer_bytes * buffer_bytes;
   return static_cast<double>(spilled_bytes) / static_cast<double>(required_bytes);
+}
+
+// Returns splitters with distinct leading addresses, except for one address that has the workload's frequent key.
+Bytes build_splitters(const SortSpec& spec, size_t range_count) {
+  constexpr size_t kFrequentKeyPercent = 8;
+  constexpr Word kKeyCount = Word{1} << 40;
+  const size_t stride = RowLayout(spec.list_routing_bounds()).get_stride();
+  const size_t first_frequent_index = range_count / 3 + 1;
+  std::vector<Word> splitters((range_count - 1) * stride);
+  for (size_t index = 0; index + 1 < range_count; ++index) {
+    const bool is_frequent = index - first_frequent_index < range_count * kFrequentKeyPercent / 100;
+    splitters[(index + 1) * stride - 1] = splitters[index * stride + std::min<size_t>(2, stride - 1)] = index;
+    splitters[index * stride] = is_frequent ? kKeyCount / 3 : kKeyCount * index / range_count;
+  }
+  return encode_splitters(get_unlimited_budget(), splitters, stride, range_count);
 }
 
 // Records the stages that a plan starts.
@@ -77,12 +93,14 @@ class PlanRecorder final : public PlanContext {
       const auto parameters = decode_message<SplitterParameters>(message);
       const SortSample sample = merge_samples(samples_, parameters.sort.spec.list_jobs());
       const auto row_count = static_cast<uint64_t>(sample.selectivity * static_cast<double>(dataset_.record_count));
-      reports.push_back(encode_message(SplitterReport{{.row_count = row_count,
-                                                       .sample_count = parameters.policy.choose_sample_count(row_count),
-                                                       .mean_row_bytes = sample.mean_row_bytes,
-                                                       .max_row_bytes = sample.max_row_bytes,
-                                                       .counts = parameters.policy.choose_range_counts(row_count),
-                                                       .regions = sample.regions}}));
+      const SortShape shape{.row_count = row_count,
+                            .sample_count = parameters.policy.choose_sample_count(row_count),
+                            .mean_row_bytes = sample.mean_row_bytes,
+                            .max_row_bytes = sample.max_row_bytes,
+                            .counts = parameters.policy.choose_range_counts(row_count),
+                            .regions = sample.regions};
+      reports.push_back(
+          encode_message(SplitterReport{shape, build_splitters(parameters.sort.spec, shape.counts.get_range_count())}));
     }
     return reports;
   }

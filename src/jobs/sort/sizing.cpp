@@ -42,6 +42,9 @@ constexpr size_t kSplitterMemoryDivisor = 12;
 constexpr size_t kTreeMemoryDivisor = 8;
 // The parts' reports may exceed the parameter limit on machines so large that they take this fraction of a cap.
 constexpr size_t kReportMemoryDivisor = 256;
+// Large workers take a larger sample, since every task reserves memory for its error.
+constexpr size_t kSampleMemoryDivisor = 16;
+constexpr size_t kMaxLargeSampleBytes = 896 * kMiB;
 constexpr double kTierRateFactor = 8;
 // Before the sample exists, this allows for its error and for regions of the keys with larger rows.
 constexpr double kSizeMargin = 1.35;
@@ -130,7 +133,9 @@ SortSizing::SortSizing(SortSpec spec, bool has_filter, double scanned_share, con
   policy_.rows_per_memory_cap =
       static_cast<uint64_t>(static_cast<double>(cluster.memory_cap_bytes) / encoded_row_bytes_);
   if (needs_handshakes(cluster)) policy_.min_rows_per_request = kMinRowsPerHandshake;
-  policy_.max_sample_count = kMaxSampleBytes / packed_row_bytes_;
+  policy_.max_sample_count =
+      std::clamp(cluster.task_memory_bytes / kSampleMemoryDivisor, kMaxSampleBytes, kMaxLargeSampleBytes) /
+      packed_row_bytes_;
   if (evaluate_failpoint("sort.force_refinement")) policy_.max_ranges_per_part = policy_.min_ranges_per_worker = 1;
   policy_.max_range_count =
       std::min<uint64_t>(policy_.max_range_count, 2 * estimate_shape().counts.get_range_count() + cluster.worker_count +
