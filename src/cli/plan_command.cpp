@@ -9,13 +9,15 @@
 #include "cli/terminal.h"
 #include "jobs/planner.h"
 #include "planning/manifest_resolution.h"
+#include "storage/sort_key.h"
 #include "task/worker_memory.h"
 
 namespace tercet {
 namespace {
 
-// Typical of packed flow records.
+// Typical of packed flow records, without and with a sort key.
 constexpr double kStoredFraction = 0.42;
+constexpr double kOrderedStoredFraction = 0.271;
 constexpr double kRetractionFraction = 0.05;
 // A hypothetical machine has 10 Gbit/s and an NVMe disk.
 constexpr double kHypotheticalNetworkBytesPerSecond = 1.25e9;
@@ -69,7 +71,10 @@ DatasetProfile build_dataset_profile(const PlanArguments& arguments, const JobSp
   const auto record_count = find_dataset_value(arguments.record_counts, job.dataset);
   const auto size = find_dataset_value(arguments.sizes, job.dataset);
   check_input(record_count || size, "dataset \"{}\" needs --records or --bytes", job.dataset);
-  const double record_size = kStoredFraction * profile.schema.get_raw_record_size();
+  profile.sort_key_words = list_sort_key_words(profile.schema, get_default_sort_key(profile.schema));
+  const bool is_ordered = !profile.sort_key_words.empty();
+  const double record_size =
+      (is_ordered ? kOrderedStoredFraction : kStoredFraction) * profile.schema.get_raw_record_size();
   profile.record_count = record_count ? parse_count("--records", *record_count)
                                       : static_cast<uint64_t>(parse_byte_size(*size) / record_size);
   profile.stored_bytes = size ? parse_byte_size(*size) : static_cast<uint64_t>(profile.record_count * record_size);
@@ -77,6 +82,10 @@ DatasetProfile build_dataset_profile(const PlanArguments& arguments, const JobSp
   profile.segment_count =
       std::max<uint64_t>(profile.stored_bytes / (32 * kMiB),
                          std::min<uint64_t>(20 * arguments.worker_count, profile.record_count / 4096 + 1));
+  if (is_ordered) {
+    profile.ordered_record_count = profile.record_count;
+    profile.sorted_run_count = profile.segment_count;
+  }
   const auto device_count = find_dataset_value(arguments.device_counts, job.dataset);
   const auto link_count = find_dataset_value(arguments.link_counts, job.dataset);
   if (is_graph && (device_count || link_count)) {

@@ -20,7 +20,9 @@ constexpr double kScanThreadBytes = 3 * kMiB;
 // A finished window's size on the worker that has the most of it, relative to the mean.
 constexpr double kResidentMargin = 1.15;
 // Of the ledger commits and the barrier of a window, the time that the next window does not hide.
-constexpr double kWindowSeconds = 0.01;
+constexpr double kWindowSeconds = 0.03;
+// Per worker. Smaller windows cost more CPU time than shuffle files that stay in the page cache.
+constexpr double kMinCachedWindowBytes = 12 * kMiB;
 // A boundary within a key of a larger share of a window would make two scans read all rows of that key.
 constexpr double kMaxDividedKeyShare = 0.05;
 constexpr double kForcedWindowCount = 8;
@@ -95,6 +97,8 @@ bool WindowSizing::is_faster_than_scratch(double shuffle_bytes, double scan_shar
   const double worker_count = cluster_.worker_count;
   if (shuffle_bytes <= kWholeShuffleShare * worker_count * static_cast<double>(cluster_.task_memory_bytes))
     return false;
+  const double machine_bytes = static_cast<double>(cluster_.machine_memory_bytes) * cluster_.machine_count;
+  if (2 * shuffle_bytes < machine_bytes && window_bytes_ < kMinCachedWindowBytes * worker_count) return false;
   const double window_count = count_windows(shuffle_bytes);
   const RouteInput input = describe_input({}, 1 / window_count, std::max(run_share, 1 / window_count));
   const double window_seconds = estimate_disk_seconds(

@@ -1,6 +1,7 @@
 #include "jobs/sort/result.h"
 
 #include "base/failpoint.h"
+#include "protocol/export_protocol.h"
 #include "record/value.h"
 
 namespace tercet {
@@ -105,11 +106,7 @@ void finish_sort_job(PlanContext& context, const SortSpec& spec, const SortOutpu
     }
   }
   if (unmatched_count > 0 && sort_output.unmatched_policy == UnmatchedPolicy::kFail) {
-    return context.fail_job(
-        sort_output.job,
-        format_text("unmatched_count={} retractions have no equal record, such as {}; set \"on_unmatched\" to "
-                    "\"drop\" or \"keep\" to accept them",
-                    unmatched_count, format_json(examples)));
+    return context.fail_job(sort_output.job, describe_unmatched_retractions(unmatched_count, examples));
   }
   Json result = {{"record_count", output.record_count},
                  {"retraction_count", output.retraction_count},

@@ -25,7 +25,7 @@ constexpr size_t kSliceOverheadBytesPerWord = 8;
 // In packed rows. Short tasks balance the threads, are cheap to retry, and let the export start early.
 constexpr size_t kPartBytes = 32 * kMiB;
 // Parts grow beyond that until a disk read has 128 KiB, with a margin for the sorts that share the scan.
-constexpr double kExtentBytes = 160 * kKiB;
+constexpr double kExtentBytes = 192 * kKiB;
 constexpr uint64_t kMinPartsPerWindow = 4;
 // One part must fit beside a routing scan and the statistics that share it.
 constexpr uint32_t kMinPartShareCount = 3;
@@ -433,7 +433,7 @@ JobEstimate SortSizing::estimate_job(uint32_t window_count) const {
   estimate.output_bytes = shuffle_bytes;
   estimate.cpu_seconds = seconds_per_row * row_count;
 
-  if (!has_filter_ && are_ordered_windows_faster() && can_use_ordered_windows(shape)) {
+  if (!has_filter_ && are_ordered_windows_faster() && can_use_ordered_windows(widest_shape)) {
     const uint32_t count = estimate.window_count = windows_.count_windows(shuffle_bytes);
     const RouteInput input = windows_.describe_input({}, 1.0 / count, 1);
     const double unordered_share = 1 - windows_.get_ordered_share();

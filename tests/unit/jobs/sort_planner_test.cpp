@@ -114,6 +114,35 @@ TEST(SortPlannerTest, UsesKeyWindowsUntilSixteenAreTooFew) {
   EXPECT_THAT(estimate_job(build_job(dataset), dataset, cluster).refusal_reason, HasSubstr("1.0 GiB free"));
 }
 
+TEST(SortPlannerTest, UsesOrderedWindowsOnlyWhereTheyGain) {
+  DatasetProfile dataset = build_flows(640'000'000, 18);
+  dataset.sort_key_words = list_sort_key_words(dataset.schema, get_default_sort_key(dataset.schema));
+  dataset.ordered_record_count = dataset.record_count;
+  dataset.sorted_run_count = 640;
+  const auto estimate_sort = [&](const char* column) {
+    return estimate_job({.kind = "sort", .round_budget = 3, .fields = {{"key", {column}}}}, dataset,
+                        build_cluster_profile(16, 2, 512 * kMiB));
+  };
+  const JobEstimate ordered = estimate_sort("src_addr");
+  EXPECT_GT(ordered.window_count, 1U);
+  EXPECT_EQ(ordered.temporary_bytes, 0);
+  EXPECT_LT(ordered.scanned_bytes, 1.05 * static_cast<double>(dataset.stored_bytes));
+  EXPECT_EQ(estimate_sort("dst_addr").temporary_bytes, ordered.output_bytes);
+  dataset.ordered_record_count /= 2;
+  EXPECT_DOUBLE_EQ(estimate_sort("src_addr").temporary_bytes, estimate_sort("src_addr").output_bytes / 2);
+  dataset.sorted_run_count = 100'000;
+  EXPECT_EQ(estimate_sort("src_addr").window_count, 1U) << "short runs would be read whole by every window";
+}
+
+TEST(SortPlannerTest, PartsOfLargeClustersFitTheMemory) {
+  for (const auto& [worker_count, memory_bytes] : {std::pair(1000U, 32'000'000'000ULL), {4000U, 64'000'000'000ULL}}) {
+    const DatasetProfile dataset = build_flows(30'000'000'000ULL * worker_count);
+    const JobEstimate estimate =
+        estimate_job(build_job(dataset), dataset, build_cluster_profile(worker_count, 16, memory_bytes));
+    EXPECT_EQ(estimate.temporary_bytes, estimate.output_bytes) << estimate.explanation;
+  }
+}
+
 TEST(SortPlannerTest, CountsTheStoredOutputOfEarlierSorts) {
   const DatasetProfile dataset = build_flows(1'000'000'000);
   ClusterProfile cluster = build_cluster_profile(4, 1, 256 * kMiB);
