@@ -56,6 +56,8 @@ constexpr double kOrderedSizeSaving = 0.55;
 constexpr double kMaxRowSizeRatio = 1.3;
 constexpr uint32_t kMinStagePartsPerWorker = 2;
 constexpr uint32_t kMaxRowSizeStageCount = 16;
+// The splitters of more parts would exceed a sort's share of the parameter limit.
+constexpr double kMaxOrderedPartCount = 1 << 17;
 // What an IPv6 address takes beyond an IPv4 address.
 constexpr double kIpv6ExtraBytes = 12;
 
@@ -214,7 +216,10 @@ uint64_t SortSizing::choose_rows_per_part() const {
                 std::min(extent_row_count, count_fitting_rows(std::max(cluster_.thread_count / 2, 1U))), 1.0});
   if (are_ordered_windows_faster()) {
     const double window_row_count = windows_.get_window_bytes() / cluster_.worker_count / encoded_row_bytes_;
-    row_count = std::min(row_count, std::max(window_row_count / kMinStagePartsPerWorker, 1.0));
+    const double max_row_count =
+        std::max(std::min(window_row_count / kMinStagePartsPerWorker, count_fitting_rows(1)), 1.0);
+    if (static_cast<double>(dataset_.record_count) / max_row_count <= kMaxOrderedPartCount)
+      row_count = std::min(row_count, max_row_count);
   }
   return std::max(policy_.rows_per_range, static_cast<uint64_t>(row_count));
 }
@@ -228,8 +233,11 @@ bool SortSizing::are_ordered_windows_faster() const {
 bool SortSizing::can_use_ordered_windows(const SortShape& shape) const {
   // Parts with ranks are exported after the last window, and their shuffle is kept until then.
   if (!cluster_.stores_output && std::ranges::any_of(spec_.outputs, &SortOutput::has_rank)) return false;
-  return has_storage_order_ && (plan_part_stage({}, shape).memory_bytes <= windows_.get_part_memory_bytes() ||
-                                evaluate_failpoint("sort.force_windows"));
+  if (!has_storage_order_) return false;
+  // A window has too few parts of several threads to overlap their fetching, sorting and export.
+  const StageSpec stage = plan_part_stage({}, shape);
+  return (stage.thread_count == 1 && stage.memory_bytes <= windows_.get_part_memory_bytes()) ||
+         evaluate_failpoint("sort.force_windows");
 }
 
 std::vector<KeyWindow> SortSizing::divide_by_row_size(const SortShape& shape, KeyWindow window) const {

@@ -1,0 +1,14 @@
+# Parts that spilled on one thread per machine
+
+The largest rows of a sort (IPv6, 39 bytes against a mean of 23) sized every part's task, and there were at most 65,536 parts. On large
+clusters the parts therefore spilled. A spilling task got one thread but reserved its whole output, so a worker ran only one.
+
+- A spilling task now reserves no output, so each thread can run one.
+- Ranges have 32-bit indexes, and a sort up to 524,288. The old 16-bit store had silently removed the tree's flag bit.
+- The sample reports row sizes for 64 regions. Large parts run as up to 16 stages of one scan, each sized by its own regions.
+  On 1,000 machines, an IPv4 part's task takes about 10 GiB and an IPv6 part's 20, against 29-34 for both before.
+- Large workers take a sample of up to 896 MiB, which made those tasks about 10% smaller.
+
+A memory size per task would have changed the scheduler and the protocol, and splitters by bytes need a second pass over the sample. Neither was built.
+[Key windows](ordered-key-windows.md) has the simulated times. The model lets a part's threads share all its work, although
+they encode their output in turn, so it is optimistic for parts of many threads.
