@@ -9,6 +9,9 @@ clusters the parts therefore spilled. A spilling task got one thread but reserve
   On 1,000 machines, an IPv4 part's task takes about 10 GiB and an IPv6 part's 20, against 29-34 for both before.
 - Large workers take a sample of up to 896 MiB, which made those tasks about 10% smaller.
 
+Slices of at least 64 rows still limit a sort to about 110,000 parts with 64 GB, so its parts spill on 4,000 machines, or with 32 GB.
+Extents of 160 KiB gave a 3% shorter night than 240, but both gave reads below the planner's tested minimum on other clusters, so 320 stays.
+
 A memory size per task would have changed the scheduler and the protocol, and splitters by bytes need a second pass over the sample. Neither was built.
 [Key windows](ordered-key-windows.md) has the simulated times. The model lets a part's threads share all its work, although
 they encode their output in turn, so it is optimistic for parts of many threads.

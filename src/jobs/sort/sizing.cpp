@@ -24,8 +24,8 @@ constexpr uint64_t kMinSliceRowCount = 64;
 constexpr size_t kSliceOverheadBytesPerWord = 8;
 // In packed rows. Short tasks balance the threads, are cheap to retry, and let the export start early.
 constexpr size_t kPartBytes = 32 * kMiB;
-// Parts grow beyond that until a disk read has 128 KiB, with a margin for the sorts that share the scan.
-constexpr double kExtentBytes = 192 * kKiB;
+// Parts grow beyond that until a disk read has 256 KiB, with a margin for the sorts that share the scan.
+constexpr double kExtentBytes = 320 * kKiB;
 constexpr uint64_t kMinPartsPerWindow = 4;
 // One part must fit beside a routing scan and the statistics that share it.
 constexpr uint32_t kMinPartShareCount = 3;
@@ -50,8 +50,10 @@ constexpr double kTierRateFactor = 8;
 constexpr double kSizeMargin = 1.35;
 // An estimate from a small sample can be far too low.
 constexpr uint64_t kMinPlannedRowCount = 4096;
-// Ordered segments have a more compact encoding, so their rows grow by this share in slices.
+// Ordered segments have a more compact encoding, so their rows grow by this share in slices, up to the second share of
+// their raw size.
 constexpr double kOrderedSizeSaving = 0.55;
+constexpr double kUnorderedRawShare = 0.42;
 // A stage's largest rows are at most this multiple of those of each of its regions.
 constexpr double kMaxRowSizeRatio = 1.3;
 constexpr uint32_t kMinStagePartsPerWorker = 2;
@@ -72,6 +74,13 @@ uint64_t bound_row_count(const SortShape& shape, size_t divisor) {
 size_t get_min_part_bytes(const Schema& schema, const SortSpec& spec) {
   return get_part_task_bytes(schema, spec, 1, 0) + 2 * ExternalSorter::get_min_memory_bytes(spec.get_word_count()) +
          SliceStore::kMinMemoryBytes;
+}
+
+double estimate_encoded_row_bytes(const DatasetProfile& dataset, double ordered_share) {
+  const double stored_bytes =
+      static_cast<double>(dataset.stored_bytes) / static_cast<double>(std::max<uint64_t>(dataset.record_count, 1));
+  const double typical_bytes = kUnorderedRawShare * static_cast<double>(dataset.schema.get_raw_record_size());
+  return std::clamp(typical_bytes, stored_bytes, (1 + kOrderedSizeSaving * ordered_share) * stored_bytes);
 }
 
 // Returns the expected number of outputs that take a record.
@@ -108,10 +117,8 @@ SortSizing::SortSizing(SortSpec spec, bool has_filter, double scanned_share, con
       packed_row_bytes_(RowLayout(spec_.list_routing_bounds()).get_stride() * sizeof(Word)),
       sorter_row_bytes_(ExternalSorter::get_memory_bytes(spec_.bounds, 1) -
                         ExternalSorter::get_memory_bytes(spec_.bounds, 0)),
-      encoded_row_bytes_(std::clamp((1 + kOrderedSizeSaving * windows_.get_ordered_share()) *
-                                        static_cast<double>(dataset.stored_bytes) /
-                                        static_cast<double>(std::max<uint64_t>(dataset.record_count, 1)),
-                                    1.0, static_cast<double>(packed_row_bytes_))) {
+      encoded_row_bytes_(std::clamp(estimate_encoded_row_bytes(dataset, windows_.get_ordered_share()), 1.0,
+                                    static_cast<double>(packed_row_bytes_))) {
   const size_t tree_range_bytes = SplitterTree::get_memory_bytes(packed_row_bytes_ / sizeof(Word), 1);
   const uint64_t max_report_bytes =
       std::max(cluster.max_parameter_bytes, cluster.memory_cap_bytes / kReportMemoryDivisor);

@@ -134,12 +134,13 @@ TEST(SortPlannerTest, UsesOrderedWindowsOnlyWhereTheyGain) {
   EXPECT_EQ(estimate_sort("src_addr").window_count, 1U) << "short runs would be read whole by every window";
 }
 
-TEST(SortPlannerTest, PartsOfLargeClustersFitTheMemory) {
+TEST(SortPlannerTest, SpillingPartsUseEveryThread) {
   for (const auto& [worker_count, memory_bytes] : {std::pair(1000U, 32'000'000'000ULL), {4000U, 64'000'000'000ULL}}) {
     const DatasetProfile dataset = build_flows(30'000'000'000ULL * worker_count);
     const JobEstimate estimate =
         estimate_job(build_job(dataset), dataset, build_cluster_profile(worker_count, 16, memory_bytes));
-    EXPECT_EQ(estimate.temporary_bytes, estimate.output_bytes) << estimate.explanation;
+    EXPECT_THAT(estimate.explanation, HasSubstr("second pass on disk"));
+    EXPECT_EQ(estimate.idle_thread_seconds, 0);
   }
 }
 
