@@ -27,6 +27,9 @@ Leaving memory for the parts in the plan was not enough: admission filled it wit
 The last row's changes were not measured separately. The batch misses its target of 300: it reads 75 from segments, moves 136 through
 scratch files and exports 109. The compact encoding for slices would save about 25, at 34 ns per row; it was not tried.
 
+Two checked runs gave 38.0 for the sort, and 70-72 for the five sorts that start with `src_addr`. Those read 25 bytes from segments instead
+of 18, presumably because of the hulls' overlap. The holdout batch on 64 MiB reads the stored bytes 5.8 times (one unchecked run).
+
 The sort alone on cached data, one run each on a loaded host. All checksums were equal.
 
 | Cap, MiB | 32 | 48 | 64 | 128 | 256 | 512 | 2,048 |

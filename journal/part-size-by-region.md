@@ -10,7 +10,9 @@ clusters the parts therefore spilled. A spilling task got one thread but reserve
 - Large workers take a sample of up to 896 MiB, which made those tasks about 10% smaller.
 
 Slices of at least 64 rows still limit a sort to about 110,000 parts with 64 GB, so its parts spill on 4,000 machines, or with 32 GB.
-Extents of 160 KiB gave a 3% shorter night than 240, but both gave reads below the planner's tested minimum on other clusters, so 320 stays.
+The night takes 2.42 h with planned extents of 320 or 240 KiB, 2.30 with 192 and 2.35 with 160. The largest parts therefore get 192;
+for smaller parts that fell below the planner's tested minimum. With 32 GB the night takes 6.15 h instead of 13.6, still 2.4 times its disks' work.
+With 4 TB free it takes 3.69 h instead of 4.9, in 17 scans.
 
 A memory size per task would have changed the scheduler and the protocol, and splitters by bytes need a second pass over the sample. Neither was built.
 [Key windows](ordered-key-windows.md) has the simulated times. The model lets a part's threads share all its work, although

@@ -26,6 +26,8 @@ constexpr size_t kSliceOverheadBytesPerWord = 8;
 constexpr size_t kPartBytes = 32 * kMiB;
 // Parts grow beyond that until a disk read has 256 KiB, with a margin for the sorts that share the scan.
 constexpr double kExtentBytes = 320 * kKiB;
+// Parts of over a quarter of the threads accept smaller extents, so that more of them overlap.
+constexpr double kLargePartExtentShare = 0.6;
 constexpr uint64_t kMinPartsPerWindow = 4;
 // One part must fit beside a routing scan and the statistics that share it.
 constexpr uint32_t kMinPartShareCount = 3;
@@ -218,9 +220,11 @@ uint64_t SortSizing::choose_rows_per_part() const {
   const double preferred_row_count = static_cast<double>(kPartBytes) / static_cast<double>(packed_row_bytes_);
   const double extent_row_count = kExtentBytes / encoded_row_bytes_ *
                                   estimate_run_count(encoded_row_bytes_ * static_cast<double>(dataset_.record_count));
-  double row_count =
-      std::max({std::min(preferred_row_count, count_fitting_rows(1)),
-                std::min(extent_row_count, count_fitting_rows(std::max(cluster_.thread_count / 2, 1U))), 1.0});
+  double row_count = std::max(
+      {std::min(preferred_row_count, count_fitting_rows(1)),
+       std::min(extent_row_count, count_fitting_rows(std::max(cluster_.thread_count / 4, 1U))),
+       std::min(kLargePartExtentShare * extent_row_count, count_fitting_rows(std::max(cluster_.thread_count / 2, 1U))),
+       1.0});
   if (are_ordered_windows_faster()) {
     const double window_row_count = windows_.get_window_bytes() / cluster_.worker_count / encoded_row_bytes_;
     const double max_row_count =
