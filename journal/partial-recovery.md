@@ -25,7 +25,7 @@ One sample of row sizes, before the sorts had in-memory key windows. Without fau
 | All changes | 3.88 | 4.63 | 4.45 |
 | Without partial outputs | | 5.00 | 4.89 |
 | Without placeholders | | 4.40 | 4.51 |
-| All changes, and 8 copysets per worker | | 3.67 |  |
+| All changes, and 8 copysets per worker | | 3.67 | 3.66 |
 
 Placeholders were expected to gain most, and gain nothing in this night, where faults rarely overlap. They bring the whole gain of the
 simulated paced benchmark, where some source is always missing: 464 and 502 s, against 543 and 546 without them. Partial outputs gain 0-3% there.

@@ -34,7 +34,10 @@ WorkerSessions::WorkerSessions(uint64_t epoch, Membership& membership, RpcServer
 void WorkerSessions::serve_poll(PollRequest request, const Responder& responder) {
   const WorkerId worker = request.description.id;
   const uint64_t number = membership_.record_heartbeat(request.description, request.load);
-  responder.watch_disconnect([this, worker, number] { membership_.record_disconnect(worker, number); });
+  responder.watch_disconnect([this, worker, number] {
+    membership_.record_disconnect(worker, number);
+    has_new_disconnect_ = true;
+  });
   const auto now = Clock::now();
   std::unique_lock lock(mutex_);
   if (request.session_id == 0) {
@@ -59,7 +62,7 @@ void WorkerSessions::serve_poll(PollRequest request, const Responder& responder)
       session.commands.pop_front();
       ++session.acknowledged_count;
     }
-    session.response_time = now + kHeartbeatInterval;
+    session.response_time = now + poll_policy_.get_poll_interval();
     progress_[worker] = {worker,
                          request.load.served_bytes,
                          std::move(request.progress),
@@ -134,9 +137,9 @@ std::optional<WorkerId> WorkerSessions::try_send_command(const std::string& addr
 }
 
 std::vector<WorkerId> WorkerSessions::list_responsive_workers(std::span<const WorkerInfo> members) {
-  const auto min_response_time = Clock::now() - get_suspicion_timeout(get_timeout());
   std::vector<WorkerId> workers;
   const std::scoped_lock lock(mutex_);
+  const auto min_response_time = Clock::now() - poll_policy_.get_silence_timeout();
   for (const WorkerInfo& member : members) {
     const auto entry = sessions_.find(member.description.id);
     if (member.state != WorkerState::kUp || entry == sessions_.end()) continue;
@@ -151,10 +154,13 @@ void WorkerSessions::answer_due_polls() {
   while (true) {
     std::this_thread::sleep_for(kTickInterval);
     heartbeat_timeout_ = membership_.expire_workers();
+    const double run_queue_length = read_run_queue_length();
     std::vector<PendingResponse> responses;
     {
       const std::scoped_lock lock(mutex_);
       const auto now = Clock::now();
+      if (has_new_disconnect_.exchange(false)) poll_policy_.record_disconnect(now);
+      poll_policy_.update_times(now, sessions_.size(), get_timeout(), run_queue_length);
       for (auto& [worker, session] : sessions_) collect_response(session, now, responses);
     }
     send_responses(responses);

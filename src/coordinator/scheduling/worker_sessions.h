@@ -4,6 +4,7 @@
 
 #include "base/change_signal.h"
 #include "coordinator/membership.h"
+#include "coordinator/scheduling/poll_policy.h"
 #include "coordinator/scheduling/worker_event.h"
 #include "rpc/server.h"
 
@@ -50,7 +51,9 @@ class WorkerSessions {
   Membership& membership_;
   ChangeSignal signal_;
   std::atomic<Duration> heartbeat_timeout_;
+  std::atomic<bool> has_new_disconnect_ = false;
   std::mutex mutex_;
+  PollPolicy poll_policy_;
   std::map<WorkerId, Session> sessions_;
   std::vector<WorkerEvent> events_;
   std::map<WorkerId, ProgressReported> progress_;  // Only the latest of each session.
