@@ -31,7 +31,7 @@ Placeholders were expected to gain most, and gain nothing in this night, where f
 simulated paced benchmark, where some source is always missing: 464 and 502 s, against 543 and 546 without them. Partial outputs gain 0-3% there.
 
 **The target of 1.14 times the fault-free time is missed.** The simulation of the paced benchmark, with an earlier planner for the old
-figures, went from 1.52-1.68 to 1.34-1.46 times. Neither paced nor churn was measured on real processes.
+figures, went from 1.52-1.68 to 1.34-1.46 times. It was not measured on real processes; `detection-under-churn.md` has churn.
 
 ## What still limits it
 
@@ -44,7 +44,6 @@ figures, went from 1.52-1.68 to 1.34-1.46 times. Neither paced nor churn was mea
 
 - More copysets: the yearly risk of data loss was not computed, so the placement is unchanged.
 - Swapping out a blocked reader, to avoid its cancellation. Its small heap blocks would stay, and a worker of 32 MiB has no room for them.
-- Shorter timeouts while faults are frequent. Under churn, each wave of tasks probably waits about a second for an undetected pause.
 
 ## The aborts on 4,000 machines
 
