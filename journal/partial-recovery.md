@@ -49,3 +49,4 @@ figures, went from 1.52-1.68 to 1.34-1.46 times. It was not measured on real pro
 
 The simulation never copied a lost machine's segments, so in a long run some group lost all three replicas. Each copyset now gets a
 substitute after `repair_grace_seconds` and the time of the copy. The copy's disk load is not charged; an audit put it at 1.5% of the night.
+Without faults, 4,000 machines still take 9.56 hours. One run with faults was stopped after an hour of real time, so the fix is unconfirmed.
