@@ -1,6 +1,7 @@
 """Thirty untidy nights: kept summaries never change a result or exceed a round budget."""
 
 import os
+from collections import defaultdict
 
 import numpy as np
 import pyarrow.compute as pc
@@ -25,6 +26,7 @@ OTHER_JOBS = {
     "ranks": {"kind": "ranks", "column": "bytes", "values": [41, 100]},
     "ports": {"kind": "percentiles", "column": "port", "percentiles": [50, 99], "where": "bytes > 50"},
     "sizes": {"kind": "percentiles", "column": "bytes", "percentiles": [0, 50, 99, 100]},
+    "by-host": {"kind": "sort", "key": ["host", "flow"], "net": True, "partition_by": ["time/1d"]},
 }
 TOTALS_JOB = {"kind": "totals", "group_by": ["port"], "sum": ["bytes"], "order_by": "sum_bytes", "limit": 5}
 
@@ -34,6 +36,7 @@ class Nights:
         self.cluster, self.log = cluster, DailyLog(cluster, "log", seed)
         self.random = self.log.random
         self.days = range(WINDOW_DAY_COUNT)
+        self.output_directory = cluster.create_path()
         self.log.ingest_days(self.days, WINDOW_DAY_COUNT * DAY_RECORD_COUNT)
 
     def advance_window(self):
@@ -103,14 +106,14 @@ class Nights:
         record_count = self.log.count_records(self.days.start, self.days.stop)
         self.log.update_oracle()
         gate = FailpointGate(self.cluster, "task.round.before_start") if event else None
-        process = self.cluster.start_batch(jobs)
+        process = self.cluster.start_batch(jobs, self.output_directory)
         if event:
             gate.wait_for_thread()
             event()
             gate.release_thread()
         report = self.cluster.finish_batch(process)
         *other_reports, totals_report = report["jobs"]
-        self.cluster.oracle.check_batch(jobs[:-1], report | {"jobs": other_reports}, None)
+        self.cluster.oracle.check_batch(jobs[:-1], report | {"jobs": other_reports}, self.output_directory)
         assert [(row["port"], int(row["sum_bytes"])) for row in totals_report["result"]["rows"]] == expected_totals
         assert all(
             len(job["round_details"]) <= job["rounds"]["used"] <= job["rounds"]["budget"] for job in report["jobs"]
@@ -133,13 +136,13 @@ def test_each_night_equals_one_without_summaries(start_cluster, seed):
     ] * 2
     batch_events += [nights.compact_segments] + [None] * (NIGHT_COUNT - len(batch_events) - 1)
     nights.run_batch()
-    reused_count = scanned_count = 0
+    reuse_counts = defaultdict(lambda: np.zeros(2))  # The reused and the scanned records, by job name.
     for change, event in zip(nights.random.permutation(changes), nights.random.permutation(batch_events), strict=True):
         nights.advance_window()
         change()
         report = nights.run_batch(event)
-        reused_count += sum(counts[0] for counts in get_reuse_counts(report).values())
-        scanned_count += sum(counts[1] for counts in get_reuse_counts(report).values())
+        for name, counts in get_reuse_counts(report).items():
+            reuse_counts[name] += counts
 
         # On most nights, a filter that selects everything hides the summaries, so that they grow old.
         jobs = nights.build_jobs()
@@ -147,10 +150,10 @@ def test_each_night_equals_one_without_summaries(start_cluster, seed):
             nights.cluster.run_command("summary", "clear")
         else:
             jobs = [job | {"where": f"{job['where']} and flow != {2**41 + nights.days.start}"} for job in jobs]
+        fresh_report = nights.cluster.run_batch(jobs, nights.cluster.create_path())
         if event in (nights.ingest_late_records, nights.delete_records):
-            fresh_report, report = nights.cluster.run_batch(jobs), nights.run_batch()
-        else:
-            fresh_report = nights.cluster.run_batch(jobs)
+            report = nights.run_batch()
         assert not any(counts[0] for counts in get_reuse_counts(fresh_report).values())
         assert get_comparable_results(report) == get_comparable_results(fresh_report)
-    assert reused_count > scanned_count / 2
+    for reused_count, scanned_count in (reuse_counts.pop("by-host"), sum(reuse_counts.values())):
+        assert reused_count > scanned_count / 2
