@@ -14,6 +14,10 @@
 namespace tercet {
 namespace {
 
+// Every summary repeats the least values of a one-word column, so that many are added in an array, and sorted once.
+constexpr size_t kDenseValueCount = 1 << 16;
+
+size_t get_dense_value_count(size_t word_count) { return word_count == 1 ? kDenseValueCount : 0; }
 size_t get_word_count(const KeptRoundParameters& parameters) { return parameters.series[0].series.bounds.size(); }
 
 class KeptSeriesReducer {
@@ -24,7 +28,8 @@ class KeptSeriesReducer {
         task_(decode_message<KeptTaskParameters>(context.get_task_parameters())),
         word_count_(get_word_count(parameters_)),
         summaries_(context, task_.summaries),
-        block_(context.get_memory(), word_count_ + 2) {
+        block_(context.get_memory(), word_count_ + 2),
+        dense_counts_(context.get_memory(), get_dense_value_count(word_count_)) {
     const size_t sorter_bytes =
         (context.get_memory().get_limit_bytes() - get_kept_reducer_memory_bytes(parameters_)) / 2;
     slice_sorter_ =
@@ -50,7 +55,7 @@ class KeptSeriesReducer {
         std::erase_if(buckets, [&](uint32_t bucket) {
           return !is_complete || bucket < run.begin || bucket >= run.end || kept.layout.is_spooled[bucket] == 0;
         });
-        is_complete &= add_values(kept.layout, summaries, run.partition_index, buckets, slices, source_index++);
+        is_complete &= add_values(kept, summaries, run.partition_index, buckets, slices, source_index++);
         select_percentiles(buckets, is_complete, selector);
       }
       std::vector<BucketCount> counts = std::move(kept.series.counts);
@@ -153,17 +158,25 @@ class KeptSeriesReducer {
   }
 
   // Keeps each slice's values of one partition, and sorts all values in `buckets`. Returns false if a summary is lost.
-  bool add_values(const BucketLayout& layout, const SummarySeries& summaries, uint32_t partition_index,
+  bool add_values(const KeptSeries& kept, const SummarySeries& summaries, uint32_t partition_index,
                   std::span<const uint32_t> buckets, SortedRowCursor& slices, Word source_index) {
     BlockBuilder needed_rows =
         create_builder(word_count_ + 2, std::bind_front(&ExternalSorter::add_block, &*value_sorter_));
     BlockBuilder kept_rows = create_summary_builder(word_count_ + 1);
     std::vector<Word> record(word_count_ + 2);  // The bucket, the value and its count.
     const std::span<Word> row = std::span(record).subspan(1);
-    const auto add_needed_row = [&] {
-      record[0] = layout.find_bucket(row.first(word_count_));
-      row.back() = static_cast<Word>(decode_i64(row.back()));
+    const auto sort_needed_row = [&] {
+      record[0] = kept.layout.find_bucket(row.first(word_count_));
       if (std::ranges::binary_search(buckets, record[0])) needed_rows.append_copies(record, 1);
+    };
+    const Word first_dense_value = kept.series.bounds[0].minimum;
+    size_t dense_size = 0;
+    const auto add_needed_row = [&] {
+      row.back() = static_cast<Word>(decode_i64(row.back()));
+      const Word offset = row[0] - first_dense_value;
+      if (offset >= dense_counts_.size()) return sort_needed_row();
+      dense_counts_[offset] += row.back();
+      dense_size = std::max<size_t>(dense_size, offset + 1);
     };
     for (const uint32_t slice_index : summaries.slice_indexes) {
       summaries_.get_access().start_partition(summaries, slice_index, partition_index);
@@ -172,18 +185,31 @@ class KeptSeriesReducer {
         std::ranges::copy(netted_row, row.begin());
         row.back() = encode_i64(static_cast<int64_t>(row.back()));
         kept_rows.append_copies(row, 1);
-        add_needed_row();
+        if (!buckets.empty()) add_needed_row();
       });
       kept_rows.flush_rows();
       summaries_.get_access().finish_partition();
     }
+    const auto load_row = [&](size_t index) {
+      for (size_t word = 0; word <= word_count_; ++word) row[word] = block_.get_mutable_words(word)[index];
+      return row.first(word_count_);
+    };
     const auto add_kept_rows = [&] {
-      for (size_t index = 0; index < block_.get_row_count(); ++index) {
-        for (size_t word = 0; word <= word_count_; ++word) row[word] = block_.get_mutable_words(word)[index];
-        add_needed_row();
+      const auto find_bucket = [&](size_t index) { return kept.layout.find_bucket(load_row(index)); };
+      const auto indexes = std::views::iota(0U, static_cast<uint32_t>(block_.get_row_count()));
+      for (const size_t bucket : buckets) {
+        for (const size_t index : std::ranges::equal_range(indexes, bucket, {}, find_bucket)) {
+          load_row(index);
+          add_needed_row();
+        }
       }
     };
     const bool is_complete = buckets.empty() || read_summaries(summaries, partition_index, add_kept_rows);
+    for (size_t offset = 0; offset < dense_size; ++offset) {
+      row[0] = first_dense_value + offset;
+      row[1] = std::exchange(dense_counts_[offset], 0);
+      if (row[1] != 0) sort_needed_row();
+    }
     needed_rows.flush_rows();
     return is_complete;
   }
@@ -212,7 +238,8 @@ class KeptSeriesReducer {
   const KeptTaskParameters task_;
   const size_t word_count_;
   SummaryRows summaries_;
-  Block block_;  // A decoded chunk.
+  Block block_;               // A decoded chunk.
+  Array<Word> dense_counts_;  // All 0 between calls of add_values.
   std::unique_ptr<ExternalSorter> slice_sorter_;
   std::unique_ptr<ExternalSorter> value_sorter_;
 };
@@ -228,6 +255,7 @@ size_t get_kept_reducer_memory_bytes(const KeptRoundParameters& parameters) {
     percentile_count += kept.series.percentiles.size();
   }
   return get_reducer_memory_bytes(word_count) + SummaryRows::kMemoryBytes + 2 * get_block_bytes(word_count + 3) +
+         get_dense_value_count(word_count) * sizeof(Word) +
          bucket_count * (sizeof(BucketCount) + word_count * sizeof(Word)) +
          get_report_memory_bytes(get_match_bytes(percentile_count, word_count));
 }
