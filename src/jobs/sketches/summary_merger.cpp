@@ -8,16 +8,25 @@ namespace {
 // Within the eighth of a reducer's table memory that KeyNetter leaves.
 constexpr size_t kEntryBufferBytes = 16 * kKiB;
 
-bool do_buckets_pass(std::span<const BucketFilter> filters, const EncodedNetEntry& entry) {
-  for (size_t half = 0; half < filters.size(); ++half) {
-    if (!std::ranges::binary_search(filters[half].buckets,
-                                    reduce_hash(entry.get_word(half), filters[half].bucket_count)))
-      return false;
+}  // namespace
+
+BucketIndex::BucketIndex(const BucketFilter& filter) : filter_(filter) {
+  const size_t range_count = std::min<size_t>(filter.bucket_count, kMaxRangeCount);
+  shift_ = std::countr_zero(filter.bucket_count / range_count);
+  for (uint32_t range = 0, index = 0; range < range_count; ++range) {
+    while (index < filter.buckets.size() && filter.buckets[index] >> shift_ < range) ++index;
+    first_indexes_[range] = index;
   }
-  return true;
 }
 
-}  // namespace
+std::optional<size_t> BucketIndex::find_index(uint64_t hash) const {
+  const uint32_t bucket = reduce_hash(hash, filter_.bucket_count);
+  for (size_t index = first_indexes_[bucket >> shift_]; index < filter_.buckets.size(); ++index) {
+    if (filter_.buckets[index] == bucket) return index;
+    if (filter_.buckets[index] > bucket) break;
+  }
+  return std::nullopt;
+}
 
 void dispatch_chunk(ByteSpan chunk, Totals& totals, const PartialConsumer& consume) {
   check_invariant(chunk.size() > 1, "a statistics chunk has {} bytes", chunk.size());
@@ -88,17 +97,19 @@ ByteSpan SummaryMerger::select_entries(ByteSpan partial, bool is_wider) {
   uint8_t* output = buffer_.data();
   while (!partial.empty()) {
     const EncodedNetEntry entry = read_net_entry(layout, partial);
-    if (entry.get_word(0) > reduction_.max_hash || !do_buckets_pass(reduction_.bucket_filters, entry)) continue;
+    if (entry.get_word(0) > reduction_.max_hash) continue;
+    std::optional<size_t> bucket_index = 0;
+    for (size_t half = bucket_indexes_.size(); bucket_index && half-- > 0;)
+      bucket_index = bucket_indexes_[half].find_index(entry.get_word(half));
+    if (!bucket_index) continue;
     if (is_wider && EntryPartitioner::find_partition(layout, entry.get_word(0), layout.is_wide ? entry.get_word(1) : 0,
                                                      0, reduction_.partition_count) != reduction_.partition.index)
       continue;
     uint8_t* const copy = std::exchange(output, std::copy(entry.bytes, partial.data(), output));
     if (!reduction_.joins_signs) continue;
     copy[sizeof(Word)] |= 1;
-    for (const auto& [bucket_count, buckets] : reduction_.bucket_filters) {
-      const auto bucket = std::ranges::lower_bound(buckets, reduce_hash(entry.get_word(0), bucket_count));
-      report_.gross_weights[bucket - buckets.begin()] += entry.weight < 0 ? -entry.weight : entry.weight;
-    }
+    if (!bucket_indexes_.empty())
+      report_.gross_weights[*bucket_index] += entry.weight < 0 ? -entry.weight : entry.weight;
   }
   return {buffer_.data(), output};
 }

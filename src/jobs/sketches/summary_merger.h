@@ -16,6 +16,20 @@ void dispatch_chunk(ByteSpan chunk, Totals& totals, const PartialConsumer& consu
 // Adds a scan's partial to `counters`.
 void merge_scan_partial(CounterKind kind, ByteSpan partial, std::span<Uint128> counters);
 
+// Finds a hash's bucket in the list of a filter, which must outlive it.
+class BucketIndex {
+ public:
+  explicit BucketIndex(const BucketFilter& filter);
+  std::optional<size_t> find_index(uint64_t hash) const;
+
+ private:
+  static constexpr size_t kMaxRangeCount = 4096;
+
+  const BucketFilter& filter_;
+  int shift_ = 0;                                         // From a bucket to its range.
+  std::array<uint32_t, kMaxRangeCount> first_indexes_{};  // By range.
+};
+
 // For one reduction of an incremental job: writes a summary of each scanned slice, and adds those to the kept ones.
 class SummaryMerger {
  public:
@@ -28,7 +42,8 @@ class SummaryMerger {
         log_(log),
         reduction_(reduction),
         slices_(slices),
-        report_(report) {}
+        report_(report),
+        bucket_indexes_(reduction.bucket_filters.begin(), reduction.bucket_filters.end()) {}
 
   // Charges the size of `counters` again.
   void add_counters(std::span<Uint128> counters);
@@ -51,6 +66,7 @@ class SummaryMerger {
   const Reduction& reduction_;
   std::map<uint32_t, PartitionChunks>& slices_;
   Report& report_;
+  const std::vector<BucketIndex> bucket_indexes_;
   std::array<uint8_t, 1 + kMaxPartialBytes + kArrayPaddingBytes> buffer_;
 };
 
