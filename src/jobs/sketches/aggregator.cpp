@@ -86,9 +86,11 @@ class CountMinAggregator final : public Aggregator {
       return sum_weights(input.get_weight_halves(weight_index),
                          intersect_rows(rows.bitmap, input.get_added_rows(weight_index), is_retraction, bitmap_));
     };
-    const Int128 inserted_weight = sum_sign(false);
-    get_totals().net_weight += inserted_weight - sum_sign(true);
-    return table_.sample_rows(rows, inserted_weight, input.get_rarities(weight_index), bitmap_);
+    std::optional<BlockInput::WeightSums>& sums = input.get_cached_sums(weight_index);
+    if (!sums || sums->filter_index != get_aggregation().filter_index)
+      sums = {get_aggregation().filter_index, sum_sign(false), sum_sign(true)};
+    get_totals().net_weight += sums->inserted_weight - sums->retracted_weight;
+    return table_.sample_rows(rows, sums->inserted_weight, input.get_rarities(weight_index), bitmap_);
   }
 
   std::span<uint16_t> add_rows(const BlockKeys& keys, RowSet rows, RowList& buffer) override {

@@ -29,12 +29,21 @@ class BlockInput {
   // See compute_rarities. The random values depend on no seed, so chosen data cannot evade a sample.
   const uint8_t* get_rarities(size_t weight_index);
 
+  struct WeightSums {
+    size_t filter_index;
+    Int128 inserted_weight;
+    Int128 retracted_weight;
+  };
+  // The rows of a sketch are adjacent aggregations, so they share the last sums that a caller stored for this block.
+  std::optional<WeightSums>& get_cached_sums(size_t weight_index) { return forms_[weight_index].sums; }
+
  private:
   struct WeightForms {
     WeightHalves halves;
     std::optional<RowBitmap> added_rows;  // Only if a weight is negative.
     SignedWeights signed_weights;
     const uint8_t* rarities = nullptr;
+    std::optional<WeightSums> sums;
   };
 
   std::span<const WeightSpec> weights_;

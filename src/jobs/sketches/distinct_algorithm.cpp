@@ -12,7 +12,7 @@ constexpr double kKeptRateMargin = 1.25;
 // A rate above the first value slows the scan, so it is at most the second times the needed one. A time range that
 // needs more has few keys, and so probably few days to scan.
 constexpr double kMaxFreeRate = 1.0 / 1024;
-constexpr double kMaxKeptRateFactor = 3;
+constexpr double kMaxKeptRateFactor = 1.5;
 
 class DistinctAlgorithm final : public Algorithm {
  public:
