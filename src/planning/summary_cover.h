@@ -17,6 +17,8 @@ struct SummaryDemand {
   // enough.
   std::function<bool(ByteSpan tag)> accepts_tag;
   std::string unkept_reason;  // If not empty, all records are scanned as one slice, and nothing is kept.
+  // If set, the round stores its result for the tags of the kept summaries that it uses.
+  std::function<Bytes(std::span<const ByteSpan> tags)> merge_tags;
 };
 
 // Returns the SummaryEntry::key of `demand` in a set with `extent`.

@@ -138,13 +138,16 @@ SummaryDecision SummaryPlanner::decide_round(std::span<const SummaryDemand> dema
   for (const auto& [demand, cover] : std::views::zip(demands, covers)) {
     SummarySeries& series = decision.series.emplace_back(demand.kernel_version);
     uint64_t& record_count = decision.kept_record_counts.emplace_back();
+    std::vector<ByteSpan> tags;
     for (const auto& [set, entry] : cover.kept_summaries) {
       const auto [list, is_new] = list_indexes.try_emplace(set->holders, decision.holder_lists.size());
       if (is_new) add_holder_list(set->holders);
       series.kept_summaries.push_back(
           {{set->id.writer_id, entry->index}, entry->partition_count, list->second, set->id.index, entry->size});
       record_count += entry->record_count;
+      tags.emplace_back(entry->tag);
     }
+    decision.merged_tags.push_back(demand.merge_tags ? demand.merge_tags(tags) : Bytes());
     for (const RecordExtent& slice : cover.slices)
       series.slice_indexes.push_back(std::ranges::lower_bound(decision.slices, slice) - decision.slices.begin());
     std::ranges::sort(series.slice_indexes);

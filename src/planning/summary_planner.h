@@ -21,12 +21,15 @@ struct SummaryDecision {
   std::vector<std::vector<std::string>> holder_lists;  // See SummaryParameters.
   std::vector<SummarySeries> series;                   // By demand.
   std::vector<uint64_t> kept_record_counts;            // By demand.
+  std::vector<Bytes> merged_tags;                      // By demand.
 };
 
 class SummaryRound {
  public:
   const SummarySeries& get_series(uint32_t demand_index) const { return decision_.series[demand_index]; }
   const RecordExtent& get_slice(uint32_t slice_index) const { return decision_.slices[slice_index]; }
+  // See SummaryDemand::merge_tags.
+  const Bytes& get_merged_tag(uint32_t demand_index) const { return decision_.merged_tags[demand_index]; }
   // Judges by the layout, so it may size tables and tasks, but must not choose an estimator.
   double estimate_record_count(uint32_t slice_index) const { return record_counts_[slice_index]; }
 

@@ -4,6 +4,8 @@
 #include <bit>
 #include <ranges>
 
+#include "base/error.h"
+
 namespace tercet {
 namespace {
 
@@ -147,9 +149,6 @@ std::optional<BucketSplit> split_buckets(const BucketSummary& summary, size_t ma
   if (heavy_count > max_heavy_count) return std::nullopt;
   split.light_estimate = convert_square_sum(light_sum);
   split.row_estimate = convert_square_sum(row_sum);
-  for (const auto& [index, weight_class] : summary.classes) {
-    if (index >= first_heavy_class) split.heavy_gross_sum += convert_square_sum(weight_class.gross_square_sum);
-  }
   for (const RankedBucket bucket : summary.top_buckets) {
     if (bucket.get_class() >= first_heavy_class) split.heavy_buckets.push_back(bucket.get_index());
   }
@@ -166,10 +165,32 @@ std::optional<Estimate> estimate_from_split(const BucketSplit& split, const Squa
 }
 
 // If a bucket has the gross weight G, of which K is netted, the other records change its F2 by at most G^2 - K^2.
+// The summary has only the sum of G^2 over each class, and the range of G in it.
+Uint256 bound_missing_error(const BucketSummary& summary, const std::map<uint32_t, Uint128>& netted_weights) {
+  std::map<uint16_t, uint32_t> bucket_counts;  // By class.
+  for (const RankedBucket bucket : summary.top_buckets) {
+    if (netted_weights.contains(bucket.get_index())) ++bucket_counts[bucket.get_class()];
+  }
+  Uint256 error;
+  for (const auto [index, count] : bucket_counts) {
+    const WeightClass& weight_class = summary.classes.at(index);
+    const Uint256 min_weight(std::floor(bound_gross_weight(index - 1)));
+    const Uint256 max_weight(std::floor(bound_gross_weight(index)));
+    const Uint256 other_sum = min_weight * min_weight * (weight_class.bucket_count - count);
+    error += std::min<Uint256>(max_weight * max_weight * count,
+                               convert_square_sum(weight_class.gross_square_sum) - other_sum);
+  }
+  for (const Uint256 weight : netted_weights | std::views::values) {
+    check_invariant(weight * weight <= error, "the summaries of the heavy buckets exceed their gross weights");
+    error -= weight * weight;
+  }
+  return error;
+}
+
 std::optional<Estimate> certify_row_estimate(const BucketSplit& split, const Uint256& heavy_sum,
-                                             const Uint256& netted_gross_sum, double epsilon) {
+                                             const Uint256& missing_error, double epsilon) {
   const Uint256 value = split.light_estimate + heavy_sum;
-  const Uint256 error = Uint256(std::floor(split.light_error)) + (split.heavy_gross_sum - netted_gross_sum);
+  const Uint256 error = Uint256(std::floor(split.light_error)) + missing_error;
   const auto estimate = split.row_estimate.convert_to<double>();
   if (error > value || estimate > (1 + epsilon) * Uint256(value - error).convert_to<double>() ||
       estimate < (1 - epsilon) * Uint256(value + error).convert_to<double>())

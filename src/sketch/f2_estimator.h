@@ -44,9 +44,8 @@ double estimate_row_key_count(size_t used_count, size_t bucket_count);
 struct BucketSplit {
   std::vector<uint32_t> heavy_buckets;
   Uint256 light_estimate;
-  double light_error = 0;   // The light estimate is within this distance with probability 1 - delta.
-  Uint256 row_estimate;     // The sum of the squares of all counters.
-  Uint256 heavy_gross_sum;  // Of the squares of the heavy buckets' gross weights.
+  double light_error = 0;  // The light estimate is within this distance with probability 1 - delta.
+  Uint256 row_estimate;    // The sum of the squares of all counters.
 };
 
 // Returns the split with the fewest heavy buckets that is expected to meet `epsilon`, or nullopt if it has more than
@@ -55,9 +54,12 @@ std::optional<BucketSplit> split_buckets(const BucketSummary& summary, size_t ma
                                          double delta);
 // `heavy_sum` is the exact F2 of the keys in the heavy buckets. Returns nullopt if `epsilon` is not certified.
 std::optional<Estimate> estimate_from_split(const BucketSplit& split, const SquareSum& heavy_sum, double epsilon);
+// Bounds the change of F2 by the records that were not netted. `netted_weights` maps each top bucket with such records
+// to at most the gross weight of its other records.
+Uint256 bound_missing_error(const BucketSummary& summary, const std::map<uint32_t, Uint128>& netted_weights);
 // Returns the row's own estimate if the split certifies `epsilon` for it. `heavy_sum` is the F2 of some records of the
-// heavy buckets, and `netted_gross_sum` is their BucketSplit::heavy_gross_sum. If some records suffice, so do all.
+// heavy buckets, and the others change it by at most `missing_error`. If some records suffice, so do all.
 std::optional<Estimate> certify_row_estimate(const BucketSplit& split, const Uint256& heavy_sum,
-                                             const Uint256& netted_gross_sum, double epsilon);
+                                             const Uint256& missing_error, double epsilon);
 
 }  // namespace tercet

@@ -37,14 +37,15 @@ SquareSum add_square_sums(std::span<const Report> reports) {
   return sum;
 }
 
-Uint256 sum_gross_squares(std::span<const Report> reports) {
-  Uint256 sum;
-  for (size_t index = 0; index < reports[0].gross_weights.size(); ++index) {
-    Uint128 weight = 0;
-    for (const Report& report : reports) weight += report.gross_weights[index];
-    sum += Uint256(weight) * Uint256(weight);
+// Returns the netted gross weight of each of `buckets` that a summary lacks.
+std::map<uint32_t, Uint128> list_incomplete_buckets(std::span<const uint32_t> buckets,
+                                                    std::span<const Report> reports) {
+  std::map<uint32_t, Uint128> weights;
+  for (const auto [index, bucket] : std::views::enumerate(buckets)) {
+    if (reports[0].is_bucket_incomplete.at(index) == 0) continue;
+    for (const Report& report : reports) weights[bucket] += report.gross_weights[index];
   }
-  return sum;
+  return weights;
 }
 
 std::vector<SquareSum> list_row_sums(std::span<const Report> reports, SketchShape shape) {
@@ -162,12 +163,10 @@ class F2Algorithm final : public Algorithm {
   }
 
   Step build_square_step(std::string name, std::vector<BucketFilter> filters, NettingLoad load) const {
-    const bool is_incremental = get_resources().is_incremental;
-    Step step = build_netting_step(
-        std::move(name), get_query(), get_resources(),
-        {.layout = {.is_wide = true}, .bucket_filters = std::move(filters), .separates_signs = is_incremental}, load,
-        {.kind = ReductionKind::kSumKeySquares});
-    if (is_incremental) step.select_slice_keys = [](double, const SliceSample*, SliceKeys&) {};
+    Step step = build_netting_step(std::move(name), get_query(), get_resources(),
+                                   {.layout = {.is_wide = true}, .bucket_filters = std::move(filters)}, load,
+                                   {.kind = ReductionKind::kSumKeySquares});
+    if (get_resources().is_incremental) step.select_slice_keys = [](double, const SliceSample*, SliceKeys&) {};
     return step;
   }
 
@@ -230,6 +229,7 @@ class F2Algorithm final : public Algorithm {
     kept_buckets_.assign_range(summary.top_buckets | std::views::take(kept_count) |
                                std::views::transform(&RankedBucket::get_index));
     std::ranges::sort(kept_buckets_);
+    if (is_incremental) row_summary_ = std::move(summary);
     return build_heavy_bucket_step(/*is_repetition=*/false);
   }
 
@@ -256,14 +256,14 @@ class F2Algorithm final : public Algorithm {
 
   Outcome finish_split(std::span<const Report> reports) {
     if (get_resources().is_incremental) {
-      const Uint256 gross_sum = sum_gross_squares(reports);
-      check_invariant(gross_sum <= split_->heavy_gross_sum,
-                      "the summaries of the heavy buckets exceed their gross weights");
-      if (const auto estimate = certify_row_estimate(*split_, convert_square_sum(add_square_sums(reports)), gross_sum,
-                                                     get_query().epsilon))
+      std::map<uint32_t, Uint128> incomplete_buckets;
+      if (!is_repeated_) incomplete_buckets = list_incomplete_buckets(split_->heavy_buckets, reports);
+      const Uint256 missing_error = bound_missing_error(row_summary_, incomplete_buckets);
+      if (const auto estimate = certify_row_estimate(*split_, convert_square_sum(add_square_sums(reports)),
+                                                     missing_error, get_query().epsilon))
         return format_result(*estimate, reports);
-      if (gross_sum < split_->heavy_gross_sum) {
-        check_invariant(!std::exchange(is_repeated_, true), "the summaries of the heavy buckets lack records");
+      if (!incomplete_buckets.empty()) {
+        is_repeated_ = true;
         return build_heavy_bucket_step(/*is_repetition=*/true);
       }
     }
@@ -291,6 +291,7 @@ class F2Algorithm final : public Algorithm {
   double key_count_ = INFINITY;  // Estimated by round 1.
   std::optional<BucketSplit> split_;
   std::vector<uint32_t> kept_buckets_;  // Those that new summaries net. Ascending.
+  BucketSummary row_summary_;
   bool is_repeated_ = false;
 };
 

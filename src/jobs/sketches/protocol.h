@@ -206,8 +206,10 @@ struct Report {
   bool has_negative_keys = false;
   // Only for an incremental job.
   std::vector<uint64_t> kept_bucket_bits;
-  std::vector<Uint128> gross_weights;      // With `joins_signs`: of the netted records in each bucket of the filter.
+  std::vector<Uint128> gross_weights;      // With `joins_signs`: at most the netted records', by bucket of the filter.
   std::vector<SliceSample> slice_samples;  // Of a pilot, in the order of SummarySeries::slice_indexes.
+  // The plan sets it in a job's first report: for each bucket of the filter, 1 if a summary lacks its keys.
+  Bytes is_bucket_incomplete;
 };
 
 struct TaskReport {

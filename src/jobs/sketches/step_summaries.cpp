@@ -9,7 +9,7 @@ namespace tercet::statistics {
 namespace {
 
 // Raise it if a key's hash, a sketch's mapping or a chunk's encoding changes.
-constexpr uint16_t kKernelVersion = 1;
+constexpr uint16_t kKernelVersion = 2;
 // A few workers hold all summaries of a day, so a step with larger ones keeps none.
 constexpr double kMaxSummaryBytes = kGiB;
 // A Count-Min keeps its usual margin while no thread has more than the inverse of this of the weight in one slice.
@@ -22,8 +22,7 @@ uint64_t hash_step(const Step& step) {
   const auto& [key, aggregation] = step.aggregations[0];
   writer(key.function_index, aggregation.hash_half, aggregation.totals_partition_count > 0);
   if (const auto* netting = std::get_if<NettingSpec>(&aggregation.table)) {
-    writer(netting->layout, netting->is_pilot, netting->sums_weights, netting->key_multiplier,
-           netting->separates_signs);
+    writer(netting->layout, netting->is_pilot, netting->sums_weights, netting->key_multiplier);
     if (!step.select_slice_keys) writer(netting->max_hash, netting->bucket_filters);
   } else {
     for (const Reduction& reduction : step.reductions) writer(reduction.input);
@@ -49,23 +48,49 @@ Bytes encode_tag(const SliceKeys& keys) {
   return tag;
 }
 
+SliceKeys decode_tag(ByteSpan tag) {
+  SliceKeys keys{.max_hash = static_cast<uint64_t>(read_varint(tag))};
+  while (!tag.empty()) {
+    BucketFilter& filter = keys.bucket_filters.emplace_back(read_varint(tag));
+    filter.buckets.resize(read_varint(tag));
+    for (uint32_t sum = 0; uint32_t& bucket : filter.buckets) bucket = sum += read_varint(tag);
+  }
+  return keys;
+}
+
 // Returns whether a summary with `tag` has every key that `netting` selects.
 bool does_tag_cover(ByteSpan tag, const NettingSpec& netting) {
-  if (read_varint(tag) < netting.max_hash) return false;
-  for (size_t half = 0; !tag.empty(); ++half) {
-    if (half >= netting.bucket_filters.size() || read_varint(tag) != netting.bucket_filters[half].bucket_count)
-      return false;
-    std::vector<uint32_t> buckets(read_varint(tag));
-    for (uint32_t sum = 0; uint32_t& bucket : buckets) bucket = sum += read_varint(tag);
-    if (!std::ranges::includes(buckets, netting.bucket_filters[half].buckets)) return false;
+  const SliceKeys keys = decode_tag(tag);
+  if (keys.max_hash < netting.max_hash || keys.bucket_filters.size() > netting.bucket_filters.size()) return false;
+  return std::ranges::all_of(std::views::zip(keys.bucket_filters, netting.bucket_filters), [](const auto& filters) {
+    const auto& [kept, needed] = filters;
+    return kept.bucket_count == needed.bucket_count && std::ranges::includes(kept.buckets, needed.buckets);
+  });
+}
+
+// Returns Report::is_bucket_incomplete for the summaries with `tags`.
+Bytes find_incomplete_buckets(std::span<const ByteSpan> tags, const BucketFilter& filter) {
+  Bytes is_incomplete(filter.buckets.size());
+  for (const ByteSpan tag : tags) {
+    const SliceKeys keys = decode_tag(tag);
+    for (const BucketFilter& kept : keys.bucket_filters) {
+      for (const auto [index, bucket] : std::views::enumerate(filter.buckets)) {
+        if (kept.bucket_count != filter.bucket_count || !std::ranges::binary_search(kept.buckets, bucket))
+          is_incomplete[index] = 1;
+      }
+    }
   }
-  return true;
+  return is_incomplete;
 }
 
 SummaryDemand describe_demand(const Step& step) {
   SummaryDemand demand{.job = &step.query->job, .kernel_version = kKernelVersion, .content_hash = hash_step(step)};
-  if (step.select_slice_keys && !step.accepts_missing_keys)
-    demand.accepts_tag = std::bind_back(does_tag_cover, std::get<NettingSpec>(step.aggregations[0].second.table));
+  const auto* netting = std::get_if<NettingSpec>(&step.aggregations[0].second.table);
+  if (step.accepts_missing_keys) {
+    demand.merge_tags = std::bind_back(find_incomplete_buckets, netting->bucket_filters.at(0));
+  } else if (step.select_slice_keys) {
+    demand.accepts_tag = std::bind_back(does_tag_cover, *netting);
+  }
   if (step.merged_bytes > kMaxSummaryBytes) {
     demand.unkept_reason = format_text("a summary of its round \"{}\" could take {}, above the limit of {}", step.name,
                                        format_byte_size(step.merged_bytes), format_byte_size(kMaxSummaryBytes));
@@ -91,8 +116,11 @@ void StepSummaries::slice_step(SummaryRound& round, uint32_t demand_index, Step&
     if (netting == nullptr || !step.select_slice_keys) continue;
     reduction.max_hash = netting->max_hash;
     reduction.bucket_filters = netting->bucket_filters;
-    reduction.joins_signs = netting->separates_signs;
+    reduction.joins_signs = reduction.kind == ReductionKind::kSumKeySquares;
   }
+  // Separate signs slow the scan, and only tighten the bound on an incomplete bucket.
+  if (step.accepts_missing_keys)
+    netting->separates_signs = std::ranges::contains(round.get_merged_tag(demand_index), 1);
   // A thread samples by its own weight in one slice, which is a small share of the job's.
   const uint64_t summary_count = series.kept_summaries.size() + series.slice_indexes.size();
   for (Aggregation& aggregation : step.aggregations | std::views::values) {
@@ -132,10 +160,11 @@ void StepSummaries::slice_step(SummaryRound& round, uint32_t demand_index, Step&
 }
 
 std::set<uint32_t> StepSummaries::finish_round(const SummaryRound& round, std::span<const Step> steps,
-                                               const std::map<JobIndex, std::vector<Report>>& job_reports,
+                                               std::map<JobIndex, std::vector<Report>>& job_reports,
                                                std::span<const SummaryReport> summary_reports) {
   for (uint32_t index = 0; index < steps.size(); ++index) {
     const JobIndex job = steps[index].query->job.index;
+    job_reports.at(job)[0].is_bucket_incomplete = round.get_merged_tag(index);
     for (const auto& [slice_index, sample] :
          std::views::zip(round.get_series(index).slice_indexes, job_reports.at(job)[0].slice_samples))
       pilots_[job][round.get_slice(slice_index)] = sample;

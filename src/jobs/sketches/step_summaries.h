@@ -17,7 +17,7 @@ class StepSummaries {
   SummaryRound plan_round(std::span<Step> steps);
   // `job_reports` are by partition. Returns the indexes of the steps that must be repeated.
   std::set<uint32_t> finish_round(const SummaryRound& round, std::span<const Step> steps,
-                                  const std::map<JobIndex, std::vector<Report>>& job_reports,
+                                  std::map<JobIndex, std::vector<Report>>& job_reports,
                                   std::span<const SummaryReport> summary_reports);
   void finish_job(JobIndex job);
 

@@ -16,19 +16,22 @@ struct KeyWeights {
   Int128 other_weight = 0;
 };
 
-std::optional<Estimate> certify_keys(const BucketSplit& split, std::span<const KeyWeights> keys,
-                                     bool nets_all_records) {
+std::optional<Estimate> certify_keys(const BucketSummary& summary, const BucketSplit& split,
+                                     std::span<const KeyWeights> keys, bool nets_all_records) {
   SquareSum heavy_sum;
-  std::map<uint32_t, Int128> gross_weights;
+  SquareSum exact_sum;
+  std::map<uint32_t, Uint128> gross_weights;
   for (const KeyWeights& key : keys) {
     if (!std::ranges::contains(split.heavy_buckets, key.counter_index / 2)) continue;
-    const Int128 other_weight = nets_all_records ? key.other_weight : 0;
-    heavy_sum.add_square(key.netted_weight + other_weight);
-    gross_weights[key.counter_index / 2] += key.netted_weight + std::max(other_weight, -other_weight);
+    const bool is_complete = nets_all_records || key.counter_index / 2 % 3 == 0;
+    heavy_sum.add_square(key.netted_weight + (is_complete ? key.other_weight : 0));
+    exact_sum.add_square(key.netted_weight + key.other_weight);
+    if (!is_complete) gross_weights[key.counter_index / 2] += key.netted_weight;
   }
-  SquareSum gross_sum;
-  for (const auto& [bucket, weight] : gross_weights) gross_sum.add_square(weight);
-  return certify_row_estimate(split, convert_square_sum(heavy_sum), convert_square_sum(gross_sum), kEpsilon);
+  const Uint256 error = bound_missing_error(summary, gross_weights);
+  EXPECT_LE(convert_square_sum(heavy_sum), convert_square_sum(exact_sum) + error);
+  EXPECT_LE(convert_square_sum(exact_sum), convert_square_sum(heavy_sum) + error);
+  return certify_row_estimate(split, convert_square_sum(heavy_sum), error, kEpsilon);
 }
 
 TEST(PartialNettingTest, CertifiesOnlyWhatCompleteNettingDoes) {
@@ -46,10 +49,10 @@ TEST(PartialNettingTest, CertifiesOnlyWhatCompleteNettingDoes) {
       counters[key.counter_index ^ (other_divisor < 0 ? 1 : 0)] += std::abs(weight / other_divisor);
       exact_sum.add_square(key.netted_weight + key.other_weight);
     }
-    const BucketSplit split =
-        split_buckets(summarize_buckets(counters, 0, kBucketCount), kBucketCount, kEpsilon / 2, 1e-6).value();
-    const std::optional<Estimate> estimate = certify_keys(split, keys, true);
-    ++outcome_counts[{certify_keys(split, keys, false).has_value(), estimate.has_value()}];
+    const BucketSummary summary = summarize_buckets(counters, 0, kBucketCount);
+    const BucketSplit split = split_buckets(summary, kBucketCount, kEpsilon / 2, 1e-6).value();
+    const std::optional<Estimate> estimate = certify_keys(summary, split, keys, true);
+    ++outcome_counts[{certify_keys(summary, split, keys, false).has_value(), estimate.has_value()}];
     if (!estimate) continue;
     ASSERT_LE(estimate->lower_bound, convert_square_sum(exact_sum));
     ASSERT_GE(estimate->upper_bound, convert_square_sum(exact_sum));
