@@ -15,6 +15,7 @@ class ScanInput {
   size_t get_unit_count() const { return units_.size(); }
   const Coverage& get_coverage() const { return coverage_; }
   const GroupInfo& get_group(uint32_t unit) const { return snapshot_->groups[units_[unit].group_index]; }
+  uint32_t get_slice_index(uint32_t unit) const { return units_[unit].slice_index; }
   // Assumes that a group's members have equal sizes. Returns at least 1.
   double estimate_record_count(uint32_t unit) const { return units_[unit].record_count; }
   double estimate_record_count(std::span<const uint32_t> units) const;
