@@ -6,6 +6,7 @@
 #include "coordinator/scheduling/partial_outputs.h"
 #include "coordinator/scheduling/scan_balancer.h"
 #include "coordinator/scheduling/scan_estimate.h"
+#include "coordinator/scheduling/slice_placement.h"
 
 namespace tercet {
 namespace {
@@ -103,6 +104,9 @@ class ScanTargets {
       (item.candidates.empty() ? unplaced_units : placed_units).push_back(unit);
     }
     std::erase_if(items, [](const ScanItem& item) { return item.candidates.empty(); });
+    const auto get_slice_index = [&](uint32_t unit) { return stages_[0]->get_scan_input()->get_slice_index(unit); };
+    const std::vector slice_indexes(std::from_range, placed_units | std::views::transform(get_slice_index));
+    concentrate_slices(items, slice_indexes, loads_);
     std::map<uint32_t, std::vector<uint32_t>> target_units;
     for (const auto [unit, index] : std::views::zip(placed_units, balance_scan(items, loads_))) {
       target_units[index].push_back(unit);
