@@ -12,8 +12,7 @@ namespace {
 constexpr uint16_t kKernelVersion = 2;
 // A few workers hold all summaries of a day, so a step with larger ones keeps none.
 constexpr double kMaxSummaryBytes = kGiB;
-// A Count-Min keeps its usual margin while no thread has more than the inverse of this of the weight in one slice.
-constexpr uint64_t kMaxSampleDivisor = 12;
+constexpr uint64_t kMaxSampleDivisor = 4;
 
 // Hashes what the merged chunks of a step depend on, beyond the job's fields.
 uint64_t hash_step(const Step& step) {
@@ -127,7 +126,7 @@ void StepSummaries::slice_step(SummaryRound& round, uint32_t demand_index, Step&
     auto* const row = std::get_if<CountMinSpec>(&aggregation.table);
     if (row == nullptr || row->sampling.sample_size == SamplingPolicy::kMaxSampleSize) continue;
     row->sampling.sample_size /=
-        std::clamp<uint64_t>(std::min(summary_count, 6 * resources_.producer_count) / 2, 1, kMaxSampleDivisor);
+        std::clamp<uint64_t>(std::min(summary_count, resources_.producer_count) / 2, 1, kMaxSampleDivisor);
   }
   step.kept_bytes = step.merged_bytes * series.kept_summaries.size();
   step.expected_bytes = 0;
