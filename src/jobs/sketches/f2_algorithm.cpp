@@ -37,6 +37,18 @@ SquareSum add_square_sums(std::span<const Report> reports) {
   return sum;
 }
 
+// Returns the buckets that a new summary nets, ascending. They include the heaviest light class, since some of its
+// buckets become heavy each night.
+std::vector<uint32_t> list_kept_buckets(std::vector<RankedBucket> buckets, size_t heavy_count) {
+  std::ranges::sort(buckets, std::greater(), &RankedBucket::bits);
+  size_t count = heavy_count;
+  while (count < buckets.size() && buckets[count].get_class() == buckets[heavy_count].get_class()) ++count;
+  std::vector<uint32_t> indexes(std::from_range, buckets | std::views::take(std::max(count, kMinKeptBucketCount)) |
+                                                     std::views::transform(&RankedBucket::get_index));
+  std::ranges::sort(indexes);
+  return indexes;
+}
+
 // Returns the netted gross weight of each of `buckets` that a summary lacks.
 std::map<uint32_t, Uint128> list_incomplete_buckets(std::span<const uint32_t> buckets,
                                                     std::span<const Report> reports) {
@@ -224,12 +236,10 @@ class F2Algorithm final : public Algorithm {
     if (split_->heavy_buckets.empty() && !is_incremental) return finish_split({});
     state_ = State::kNettingHeavyBuckets;
     std::ranges::sort(split_->heavy_buckets);
-    std::ranges::sort(summary.top_buckets, std::greater(), &RankedBucket::bits);
-    const size_t kept_count = std::max(split_->heavy_buckets.size(), kMinKeptBucketCount);
-    kept_buckets_.assign_range(summary.top_buckets | std::views::take(kept_count) |
-                               std::views::transform(&RankedBucket::get_index));
-    std::ranges::sort(kept_buckets_);
-    if (is_incremental) row_summary_ = std::move(summary);
+    if (is_incremental) {
+      kept_buckets_ = list_kept_buckets(summary.top_buckets, split_->heavy_buckets.size());
+      row_summary_ = std::move(summary);
+    }
     return build_heavy_bucket_step(/*is_repetition=*/false);
   }
 
