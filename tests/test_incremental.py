@@ -107,6 +107,13 @@ def test_f2_of_a_large_dataset_needs_old_days_only_if_its_dominant_keys_go(clust
     results = check_reuse(log, jobs, 0, record_count + 500_000)
     assert check_reuse(log, jobs, record_count + 500_000, 0) == results
 
+    # The old summaries lack this host's bucket, and its net weight is well below its gross weight.
+    attack_id = log.ingest_days([5], 1_000_000, host=6000 * 2_654_435_761 % 2**32)
+    log.ingest_table(set_signs(log.tables[attack_id][::10], -1))
+    results = check_reuse(log, jobs, record_count + 500_000, 1_100_000)
+    cluster.run_command("summary", "clear", log.dataset)
+    assert check_reuse(log, jobs, 0, record_count + 1_600_000) == results
+
 
 def test_a_distinct_count_scans_again_if_retractions_leave_too_few_keys(cluster):
     log = DailyLog(cluster, "retracted")

@@ -208,7 +208,12 @@ uint64_t NetTable::keep_smallest_hashes(size_t count) {
   }
   hwy::VQSelect(hashes.data(), hashes.size(), count - 1, hwy::SortAscending());
   const uint64_t max_hash = hashes[count - 1];
-  std::erase_if(entries, [&](const Slot& entry) { return entry[kHash] > max_hash; });
+  size_t kept_count = 0;
+  for (const Slot entry : entries) {  // Without the unpredictable branch of std::erase_if.
+    entries[kept_count] = entry;
+    kept_count += static_cast<size_t>(entry[kHash] <= max_hash);
+  }
+  entries.resize(kept_count);
   if (entries.size() > count)
     std::ranges::sort(entries, {}, [](const Slot& entry) { return std::pair(entry[kHash], entry[kSecondHash]); });
   clear_table();

@@ -24,6 +24,15 @@ uint64_t shift_rounding_up(uint64_t value, int shift) {
   return value == 0 ? 0 : (shift < 64 ? (value - 1) >> shift : 0) + 1;
 }
 
+// Applies shift_rounding_up, in a form that the compiler vectorizes.
+void shift_counters(std::span<uint32_t> counters, int shift) {
+  for (; shift > 0; shift -= 31) {
+    const int step = std::min(shift, 31);
+    const uint32_t mask = (1U << step) - 1;
+    for (uint32_t& counter : counters) counter = (counter >> step) + static_cast<uint32_t>((counter & mask) != 0);
+  }
+}
+
 }  // namespace
 
 Int128 bound_sampled_weight(Int128 weight, uint8_t exponent) {
@@ -47,7 +56,7 @@ RowSet SampledCountMin::sample_rows(RowSet rows, Uint128 inserted_weight, const 
   while (exponent_ < policy_.max_exponent && inserted_weight_ >> (exponent_ + 1) >= policy_.sample_size) ++exponent_;
   if (const int shift = get_unit_exponent(exponent_) - old_unit_exponent; shift > 0) {
     log_.apply_updates(table_index_);
-    for (uint32_t& counter : counters_) counter = shift_rounding_up(counter, shift);
+    shift_counters(counters_, shift);
   }
   return {.bitmap = {sample.data(), rows.bitmap.size()},
           .count = match_bytes_at_most(rarities, kUnitRarity - exponent_, rows.bitmap, sample.data())};
