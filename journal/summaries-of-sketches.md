@@ -20,7 +20,7 @@ The usual split needs the exact F2 of each heavy bucket, so every attack or huge
 incremental job reports the row's own linear estimate instead, and uses the netting only to certify it. A certificate
 from some records implies the one from all, so the result is the same. It needs each bucket's netted gross weight. The
 sum of the entries' magnitudes would miss the retractions that cancelled, 5% of a hot key, so retractions get
-entries of their own.
+entries of their own. `summary-costs.md` limits that to the nights that need it.
 
 Four of 70 jobs still scanned old days on the next night with 8 days, and none with 20.
 
@@ -30,7 +30,7 @@ The smallest hashes in one round would make every thread send a whole sample. So
 reducer cuts all summaries at the rate that tonight's pilot chooses. The estimator is then the usual one.
 
 A sample that suffices for its day alone took 17 MB per day. Limiting its rate to three times the needed one left 9 MB,
-with 20 days.
+with 20 days. The factor is now 1.5.
 
 ## Heavy hitters
 

@@ -52,7 +52,7 @@ third), the kernel's work for five times the shuffle bytes (a fifth), the pilots
 pass, and denser Count-Min samples. Most of it is per day and thread, so I expect it to vanish at 1e12 flows per day,
 but have not measured that. In the next night, 16 heavy hitters scanned old days, because single huge flows had become heavy.
 
-Not tried: placing a day's units on fewer workers, and starting a pass's pilot at the previous pass's threshold.
+`summary-costs.md` has the later reductions of both nights.
 
 `bench.night --variants repeat` estimates 0.23 h on 1,000 machines, with each of three fault seeds. It models one day's
 flows and all links, without the summaries' reads or any scan of old days.
