@@ -26,7 +26,7 @@ OTHER_JOBS = {
     "ranks": {"kind": "ranks", "column": "bytes", "values": [41, 100]},
     "ports": {"kind": "percentiles", "column": "port", "percentiles": [50, 99], "where": "bytes > 50"},
     "sizes": {"kind": "percentiles", "column": "bytes", "percentiles": [0, 50, 99, 100]},
-    "by-host": {"kind": "sort", "key": ["host", "flow"], "net": True, "partition_by": ["time/1d"]},
+    "by-host": {"kind": "sort", "key": ["host"], "net": True, "on_unmatched": "keep", "partition_by": ["time/1d"]},
 }
 TOTALS_JOB = {"kind": "totals", "group_by": ["port"], "sum": ["bytes"], "order_by": "sum_bytes", "limit": 5}
 
