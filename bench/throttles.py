@@ -67,6 +67,9 @@ class Throttles:
         lines = []
         for process in processes:
             host, machine = process["address"].rpartition(":")[0], process["machine"]
+            for path in Path(process["data_directory"]).resolve().glob("disk-*"):
+                prefix = json.dumps(f"{path}/", ensure_ascii=False)
+                lines.append(f"{host} disk {get_index(str(path), 'listed disk')} {prefix}\n")
             lines.append(f"{host} disk {get_index(machine, 'disk')} {path_prefix}\n")
             for owner in (machine, racks[machine]):
                 lines.append(f"{host} link {get_index(owner, 'send')} {get_index(owner, 'receive')}\n")
@@ -82,6 +85,10 @@ class Throttles:
             return Link(devices[indexes[owner, "send"]], devices[indexes[owner, "receive"]])
 
         self.disks: dict[str, Device] = {machine: devices[indexes[machine, "disk"]] for machine in racks}
+        # Those of `cluster up --disks`. The machine's device above has only the files outside them.
+        self.listed_disks: list[Device] = [
+            devices[index] for (_, kind), index in indexes.items() if kind == "listed disk"
+        ]
         self.links = {machine: get_link(machine) for machine in racks}
         self.uplinks = {rack: get_link(rack) for rack in racks.values()}
 

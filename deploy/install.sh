@@ -50,7 +50,17 @@ for process_id in $process_ids; do
   # RequiresMountsFor does not follow a symbolic link, so the unit would start before the link's disk is mounted.
   data_directory=$(realpath -m "$data_directory")
   mkdir -p "/etc/systemd/system/$unit.d"
-  printf '[Unit]\nRequiresMountsFor="%s"\n' "${data_directory//%/%%}" >"/etc/systemd/system/$unit.d/mounts.conf"
+  disks=$(sed -n '/"disks": \[$/,/]/s|^ *"\(/.*\)",\?$|\1|p' "config/$process_id.json")
+  if [[ -z $disks ]]; then
+    printf '[Unit]\nRequiresMountsFor="%s"\n' "${data_directory//%/%%}"
+  else
+    # The worker starts without any one disk, so it requires no mount, and no step may fail or wait for long.
+    printf '[Unit]\nAfter=local-fs.target remote-fs.target\n[Service]\nExecStartPre=\n'
+    for disk in $cluster_directory/data/$process_id $disks; do
+      echo "ExecStartPre=-+/usr/bin/timeout -s KILL 5 /usr/bin/install -d -m 700 -o tercet -g tercet $disk"
+      echo "ReadWritePaths=-$disk"
+    done
+  fi >"/etc/systemd/system/$unit.d/mounts.conf"
   systemctl daemon-reload
   systemctl enable --now "$unit" || exit_status=1
 done

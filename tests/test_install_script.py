@@ -143,3 +143,12 @@ def test_a_unit_that_cannot_start_does_not_block_the_others(deployment, monkeypa
     with pytest.raises(subprocess.CalledProcessError):
         host.install_units()
     assert [path.name for path in host.unit_directory.glob("*.wants/*")] == ["tercet-exporter@exporter-1.service"]
+
+
+def test_a_worker_can_write_to_its_disks_and_requires_none(deployment):
+    deployment.run_init(["1", "2 disks=/mnt/a,/mnt/b"], "--memory", "64MiB")
+    host = Host(deployment, 2)
+    assert host.install_units() == {"worker-1", "exporter-1"}
+    drop_in = (host.unit_directory / "tercet@worker-1.service.d/mounts.conf").read_text()
+    assert {"ReadWritePaths=-/mnt/a", "ReadWritePaths=-/mnt/b"} <= set(drop_in.splitlines())
+    assert "RequiresMountsFor" not in drop_in

@@ -271,3 +271,10 @@ def test_a_result_that_was_damaged_before_the_upgrade_is_not_served(cluster):
     report = cluster.run_json("batch", "rerun", "finished", "--all")
     assert report["jobs"][3]["result"]["device_count"] == 67
     check_stored_output(cluster, report)
+
+
+@pytest.mark.parametrize("cluster", [("0.3.1", 1)], indirect=True)
+def test_the_workers_of_a_release_get_further_disks(cluster):
+    cluster.run_command("cluster", "up", "--disks", 4)
+    check_datasets(cluster)
+    check_changes(cluster)

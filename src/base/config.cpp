@@ -45,6 +45,8 @@ ProcessConfig parse_process_config(const Json& document, const Path& directory) 
     config.coordinator_addresses.push_back(entry.at("address"));
     config.coordinator_http_addresses.push_back(entry.at("http_address"));
   }
+  for (const std::string& path : document.value("disks", std::vector<std::string>()))
+    config.disk_directories.push_back((directory / path).lexically_normal());
   config.control_move_count = document.value("control_move_count", 0U);
   for (const Json& entry : document.value("metadata_members", Json::array())) {
     config.metadata_members.push_back(

@@ -68,8 +68,9 @@ struct ProcessConfig {
   std::vector<WorkerEndpoint> exporters;                // Set for the role "coordinator" only.
   std::vector<uint32_t> removed_workers;                // Their indexes. Set for the role "coordinator" only.
   Credentials credentials;
-  Credentials metadata_credentials;  // For etcd, which always requires mutual TLS and takes no token.
-  Path path;                         // The file that this configuration was read from.
+  Credentials metadata_credentials;    // For etcd, which always requires mutual TLS and takes no token.
+  std::vector<Path> disk_directories;  // Of a worker. If it is empty, `data_directory` is the only disk.
+  Path path;                           // The file that this configuration was read from.
 };
 
 // Relative paths in the file start at its directory. Throws kInvalidInput.

@@ -7,6 +7,7 @@
 #include "catalog/dataset_upload.h"
 #include "metadata/log_position.h"
 #include "storage/block_packer.h"
+#include "storage/disk_status.h"
 #include "storage/segment_store.h"
 
 namespace tercet {
@@ -63,11 +64,13 @@ struct SyncStorageRequest {
   std::vector<ReplicaReport> replicas;  // Changes and inventory, in order.
   uint64_t inventory_id = 0;            // Set with every page of an inventory.
   bool is_inventory_complete = false;
-  uint64_t reported_change_count = 0;  // Of the worker's SegmentStore, in this request and all earlier ones.
+  uint64_t reported_change_count = 0;  // Of the worker's ReplicaStore, in this request and all earlier ones.
   uint64_t task_progress_count = 0;    // Increases while a storage task advances.
   bool can_record = true;              // False if the disk is full, or a commit record could not be written.
   bool is_directory_copied = false;    // `known_position` is in a copy of its file, as after a restore from a backup.
   uint64_t quarantine_bytes = 0;
+  uint64_t disk_set_version = 0;  // Changes when a disk leaves or joins.
+  std::vector<DiskStatus> disks;
 };
 
 // Replaces the heartbeats of a worker whose disk has failed, so that the worker is down and its copies do not count.

@@ -53,7 +53,7 @@ std::shared_ptr<TableCache::Entry> TableCache::use_entry(const TableReference& r
 }
 
 File TableCache::fetch_image(const TableReference& reference) const {
-  File file = File::create_temporary(directory_);
+  File file = File::create_temporary(choose_directory_());
   read_file_(reference, [&](uint64_t, const ByteSource& source) {
     uint64_t offset = 0;
     read_segment_stream(get_unlimited_budget(), 2, source, [&](BlockView& block) {
@@ -64,7 +64,7 @@ File TableCache::fetch_image(const TableReference& reference) const {
   });
   if (!is_image_intact(file, reference))
     throw_error(ErrorCode::kCorrupt, "the copy of table {:016x} in {} is damaged", reference.content_hash,
-                directory_.string());
+                file.get_path().string());
   return file;
 }
 

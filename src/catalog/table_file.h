@@ -27,8 +27,10 @@ class TableCache {
   using FileReader = std::function<void(const TableReference&, const ReplicaReader::Consumer&)>;
 
   // Unless `keeps_mappings`, a table is mapped only while it is used, and so counts only then as resident memory.
-  TableCache(Path directory, FileReader read_file, bool keeps_mappings)
-      : directory_(std::move(directory)), read_file_(std::move(read_file)), keeps_mappings_(keeps_mappings) {}
+  TableCache(std::function<Path()> choose_directory, FileReader read_file, bool keeps_mappings)
+      : choose_directory_(std::move(choose_directory)),
+        read_file_(std::move(read_file)),
+        keeps_mappings_(keeps_mappings) {}
 
   std::shared_ptr<const StoredTable> open_table(const TableReference& reference);
 
@@ -45,7 +47,7 @@ class TableCache {
   std::shared_ptr<Entry> use_entry(const TableReference& reference);
   File fetch_image(const TableReference& reference) const;
 
-  Path directory_;
+  std::function<Path()> choose_directory_;
   FileReader read_file_;
   bool keeps_mappings_;
   std::mutex mutex_;

@@ -107,6 +107,8 @@ void add_cluster_commands(CLI::App& app, CommandContext& context) {
   CLI::App* up = cluster->add_subcommand("up", "Create or reopen a local cluster, or start a host's processes");
   add_provisioning_options(*up, *options, "Number of workers; a larger number adds workers", "default 256MiB");
   up->add_option("--racks", options->rack_count, "Divide the workers into this many racks, at least 3");
+  up->add_option("--disks", options->disk_count,
+                 "Disks per worker, in data/worker-I/disk-J; a larger number adds disks");
   up->add_flag_callback("--tls", [options] { options->is_tls = true; }, "Use mutual TLS on loopback too");
   up->add_flag("--moved", options->is_moved, "Confirm that a directory with links to its data was moved, not copied");
   up->callback([&context, options] { run_up(context, *options); });

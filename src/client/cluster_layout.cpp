@@ -13,7 +13,7 @@
 namespace tercet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessEntry, id, role, index, machine, rack, address, http_address, peer_address,
-                                   memory_bytes, thread_count, data_directory)
+                                   memory_bytes, thread_count, data_directory, disks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeclaredRates, link_bytes_per_second, disk_bytes_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, cluster_id, home_directory, home_directory_id,
                                    previous_home_directories, source_cluster_id, requested_thread_count, is_local, host,
@@ -22,7 +22,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, cluster_id, home_directory, ho
 namespace {
 
 // Raise it with every new field: a program that rewrites the layout drops the fields that it does not know.
-constexpr int kLayoutVersion = 2;
+constexpr int kLayoutVersion = 3;
 constexpr int kConfigVersion = 1;
 constexpr const char* kLayoutName = "cluster.json";
 
@@ -40,6 +40,7 @@ Json make_process_config(const ClusterLayout& layout, const ProcessEntry& proces
   Json config = {{"version", kConfigVersion}};
   config.update(process);
   config["data_directory"] = (Path("..") / process.data_directory).string();
+  for (Json& disk : config["disks"]) disk = (Path("..") / disk.get<std::string>()).string();
   config["credentials_directory"] =
       (".." / layout.get_credentials_directory(process).lexically_relative(layout.directory)).string();
   config["cluster_id"] = layout.cluster_id;

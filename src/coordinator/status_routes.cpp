@@ -34,9 +34,18 @@ Json describe_exporters(const ProcessConfig& config, const Membership& membershi
   return exporters;
 }
 
+Json describe_disk_problems(std::span<const DiskStatus> disks) {
+  Json problems = Json::array();
+  for (const DiskStatus& disk : disks)
+    problems.push_back(
+        {{"path", disk.path}, {"state", disk.state == DiskState::kUp ? "emptied" : disk.get_state_name()}});
+  return problems;
+}
+
 Json describe_cluster(const ProcessConfig& config, const LeaderServices& services) {
   const auto start_time = Clock::now();
   const bool is_inventory_pending = services.storage.is_inventory_pending();  // Before the figures that it qualifies.
+  auto disk_problems = services.storage.list_disk_problems();
   Json workers = Json::array();
   for (const WorkerInfo& worker : services.membership.list_workers()) {
     const WorkerDescription& description = worker.description;
@@ -56,6 +65,7 @@ Json describe_cluster(const ProcessConfig& config, const LeaderServices& service
          {"free_disk_bytes", worker.load.free_disk_bytes},
          {"total_disk_bytes", worker.load.total_disk_bytes},
          {"foreign_directory", worker.load.foreign_directory.empty() ? Json() : Json(worker.load.foreign_directory)},
+         {"disk_problems", describe_disk_problems(disk_problems[description.id])},
          {"disk_error", worker.disk_error.empty() ? Json() : Json(worker.disk_error)}});
   }
   const bool is_confirmation_pending = services.storage.is_confirmation_pending();  // It can end in a refusal.
@@ -82,6 +92,10 @@ void collect_leader_metrics(MetricsPage& page, BatchService& batches, Publicatio
     ++worker_counts[std::string(get_worker_state_name(worker.state))];
   page.add_metric("epoch", "The leader's epoch.", services.store.get_epoch());
   page.add_metric("workers", "Workers by state.", "state", worker_counts);
+  const auto disk_problems = services.storage.list_disk_problems();
+  page.add_metric("failed_disks", "Disks of workers that have failed.",
+                  std::ranges::count(disk_problems | std::views::values | std::views::join, DiskState::kFailed,
+                                     &DiskStatus::state));
   add_batch_metrics(page, batches, publications);
   services.storage.collect_ingest_metrics(page);
   page.add_metric("under_replicated_segments", "Segments that lack a replica.",

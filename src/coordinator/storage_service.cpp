@@ -307,6 +307,17 @@ size_t StorageService::count_under_replicated_segments() const {
   return state_->replicas.count_segments(GroupHealth::kUnderReplicated);
 }
 
+std::map<WorkerId, std::vector<DiskStatus>> StorageService::list_disk_problems() const {
+  const Lock lock = state_->catalog.acquire_lock();
+  std::map<WorkerId, std::vector<DiskStatus>> problems;
+  for (const auto& [id, worker] : state_->replicas.get_workers()) {
+    for (const DiskStatus& disk : worker.disks) {
+      if (worker.is_member && (disk.state != DiskState::kUp || disk.was_emptied)) problems[id].push_back(disk);
+    }
+  }
+  return problems;
+}
+
 void StorageService::collect_ingest_metrics(MetricsPage& page) const { state_->ingest.collect_metrics(page); }
 
 bool StorageService::is_serving() const {

@@ -5,6 +5,7 @@
 #include "record/prefix_table.h"
 #include "rpc/monitoring.h"
 #include "rpc/server.h"
+#include "storage/disk_status.h"
 #include "storage/stored_segment.h"
 
 namespace tercet {
@@ -82,6 +83,8 @@ class StorageService {
   // Returns whether this leader is so new that running workers may have yet to report.
   bool is_inventory_pending() const;
   size_t count_under_replicated_segments() const;
+  // Returns the disks that are not up, or were emptied, as their workers last reported them.
+  std::map<WorkerId, std::vector<DiskStatus>> list_disk_problems() const;
   void collect_ingest_metrics(MetricsPage& page) const;
   // Returns whether the workers have confirmed that etcd was not lost or rolled back.
   bool is_serving() const;

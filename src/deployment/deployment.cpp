@@ -127,6 +127,75 @@ void add_host_workers(ClusterLayout& layout, const HostEntry& host, bool is_new_
   }
 }
 
+// A disk stays with its worker, and a new one goes to the worker that has the fewest. Returns whether one was removed.
+bool assign_host_disks(ClusterLayout& layout, const HostEntry& host) {
+  std::vector<ProcessEntry*> workers;
+  std::vector<std::string> new_disks = host.disks;
+  size_t removed_count = 0;
+  for (ProcessEntry& process : layout.processes) {
+    if (process.role != kWorkerRole || process.machine != host.name) continue;
+    workers.push_back(&process);
+    removed_count +=
+        std::erase_if(process.disks, [&](const std::string& disk) { return std::erase(new_disks, disk) == 0; });
+  }
+  check_input(!host.disks.empty() || removed_count == 0, "the host list lacks disks= for {}, whose disks hold data",
+              host.name);
+  if (host.disks.empty()) return false;
+  const auto count_disks = [](const ProcessEntry* worker) { return worker->disks.size(); };
+  if (workers.empty()) return false;
+  for (const std::string& disk : new_disks) std::ranges::min(workers, {}, count_disks)->disks.push_back(disk);
+  for (const ProcessEntry* worker : workers)
+    check_input(!worker->disks.empty(), "disks= of {} leaves no disk for {}", host.name, worker->id);
+  return removed_count > 0;
+}
+
+void assign_disks(ClusterLayout& layout, std::span<const HostEntry> hosts) {
+  std::string reduced_host;
+  for (const HostEntry& host : hosts) {
+    if (!assign_host_disks(layout, host)) continue;
+    check_input(
+        reduced_host.empty(),
+        "the host list removes disks of both {} and {}: remove those of one host, and run `tercet cluster wait` "
+        "before the next",
+        reduced_host, host.name);
+    reduced_host = host.name;
+  }
+}
+
+// Removes the field "disks=PATH,..." from `line`, and returns its paths.
+std::vector<std::string> take_disk_field(std::string& line, size_t line_number) {
+  constexpr std::string_view kPrefix = "disks=";
+  constexpr std::string_view kWhitespace = " \t\r";
+  const size_t begin = line.find(kPrefix);
+  if (begin == std::string::npos || begin == line.find_first_not_of(kWhitespace) ||
+      !kWhitespace.contains(line[begin - 1]))
+    return {};
+  const std::string field = line.substr(begin, line.find_first_of(kWhitespace, begin) - begin);
+  line.erase(begin, field.size());
+  std::vector<std::string> disks;
+  for (const auto part : std::views::split(std::string_view(field).substr(kPrefix.size()), ',')) {
+    const std::string_view text(part);
+    // The systemd units name these paths without escapes.
+    const auto is_allowed = [](unsigned char character) {
+      return std::isalnum(character) != 0 || std::string_view("/._-+:@").contains(static_cast<char>(character));
+    };
+    const std::string disk = (Path(text) / "").lexically_normal().parent_path();
+    check_input(
+        text.starts_with('/') && disk != "/" && std::ranges::all_of(text, is_allowed),
+        "line {} of the host list: the disk {:?} is not an absolute path below /, of letters, digits and ._-+:@",
+        line_number, text.substr(0, 80));
+    for (const std::string& other : disks) {
+      check_input(!(disk + '/').starts_with(other + '/') && !other.starts_with(disk + '/'),
+                  "line {} of the host list: the disks {} and {} overlap", line_number, other, disk);
+    }
+    disks.push_back(disk);
+    check_input(disks.size() <= kMaxDiskCount, "line {} of the host list has more than {} disks", line_number,
+                kMaxDiskCount);
+  }
+  check_input(!disks.empty(), "line {} of the host list: disks= lists no path", line_number);
+  return disks;
+}
+
 }  // namespace
 
 std::vector<HostEntry> parse_host_list(std::string_view text) {
@@ -137,16 +206,18 @@ std::vector<HostEntry> parse_host_list(std::string_view text) {
   std::vector<HostEntry> hosts;
   std::set<std::string> names;
   for (const auto [index, part] : std::views::split(text, '\n') | std::views::enumerate) {
-    const std::string line(part.begin(), std::ranges::find(part, '#'));
+    std::string line(part.begin(), std::ranges::find(part, '#'));
+    std::vector<std::string> disks = take_disk_field(line, index + 1);
     std::smatch match;
     // One colon would be a port, not an IPv6 address.
     check_input(line.size() <= kMaxHostLineSize && std::regex_match(line, match, line_pattern) &&
                     std::ranges::count(line, ':') != 1 && !(match[kEarlyRack].matched && match[kLateRack].matched),
-                "line {} of the host list is not \"HOST [workers=N] [rack=NAME]\": {:?}", index + 1,
+                "line {} of the host list is not \"HOST [workers=N] [rack=NAME] [disks=PATH,...]\": {:?}", index + 1,
                 line.substr(0, 80));
     if (!match[kName].matched) continue;
     HostEntry& host =
         hosts.emplace_back(HostEntry{.name = match[kName], .rack = match.str(kEarlyRack) + match.str(kLateRack)});
+    host.disks = std::move(disks);
     if (match[kWorkerCount].matched) host.worker_count = std::stoul(match[kWorkerCount]);
     check_input(names.insert(host.name).second, "line {} of the host list repeats {}", index + 1, host.name);
     check_input(host.rack.empty() == hosts.front().rack.empty(),
@@ -183,6 +254,7 @@ ClusterLayout provision_deployment(const Path& directory, std::span<const HostEn
                         [&](ProcessEntry& exporter) { assign_addresses(exporter, base_port + kExporterPortOffset); });
   check_input(layout.count_role(kWorkerRole) > 0, "the host list gives no host a worker");
   assign_racks(layout, hosts, options);
+  assign_disks(layout, hosts);
   apply_process_options(layout, options.provisioning, 0);
   create_missing_credentials(layout.get_credentials_directory(), {});
   write_all_layouts(layout);

@@ -12,6 +12,7 @@ struct HostEntry {
   std::string name;  // A host name or an IP address.
   std::optional<uint32_t> worker_count;
   std::string rack;
+  std::vector<std::string> disks;  // Absolute paths.
 };
 
 struct DeploymentOptions {
@@ -21,7 +22,8 @@ struct DeploymentOptions {
   std::optional<std::pair<std::string, std::string>> control_move;
 };
 
-// Parses lines of the form "HOST [workers=N] [rack=NAME]"; "#" starts a comment. Throws kInvalidInput naming the line.
+// Parses lines of the form "HOST [workers=N] [rack=NAME] [disks=PATH,...]"; "#" starts a comment. Throws kInvalidInput
+// naming the line.
 std::vector<HostEntry> parse_host_list(std::string_view text);
 
 // Creates the deployment in `directory`, or adds hosts and workers to the one there. The first hosts of a new

@@ -65,6 +65,20 @@ void assign_local_racks(ClusterLayout& layout, std::optional<uint32_t> rack_coun
   }
 }
 
+// A new worker gets as many disks as the others.
+void assign_local_disks(ClusterLayout& layout, std::optional<uint32_t> requested_count) {
+  size_t previous_count = 0;
+  for (const ProcessEntry& worker : layout.list_role(kWorkerRole))
+    previous_count = std::max(previous_count, worker.disks.size());
+  const size_t count = requested_count.value_or(previous_count);
+  check_input(count >= previous_count, "--disks={} is below the {} disks of each worker, which hold data", count,
+              previous_count);
+  for (ProcessEntry& process : layout.processes) {
+    while (process.role == kWorkerRole && process.disks.size() < count)
+      process.disks.push_back(format_text("{}/disk-{}", process.data_directory, process.disks.size()));
+  }
+}
+
 void set_worker_threads(ClusterLayout& layout, size_t thread_count) {
   for (ProcessEntry& process : layout.processes) {
     if (process.role == kWorkerRole) process.thread_count = limit_task_thread_count(process.memory_bytes, thread_count);
@@ -90,6 +104,9 @@ void check_provisioning_options(const ProvisioningOptions& options) {
   check_input(rack_count >= kMinRackCount, "--racks={} is below the minimum of {}", rack_count, kMinRackCount);
   check_input(!options.rack_count || rack_count <= options.worker_count.value_or(rack_count),
               "--racks={} exceeds --workers={}", rack_count, worker_count);
+  const uint32_t disk_count = options.disk_count.value_or(1);
+  check_input(disk_count >= 1 && disk_count <= kMaxDiskCount, "--disks={} is not between 1 and {}", disk_count,
+              kMaxDiskCount);
   const uint32_t thread_count = options.thread_count.value_or(1);
   check_input(thread_count >= 1 && thread_count <= kMaxThreadCount, "--threads={} is not between 1 and {}",
               thread_count, kMaxThreadCount);
@@ -182,6 +199,7 @@ ClusterLayout provision_local_cluster(const Path& directory, const ProvisioningO
     add_missing_exporters(layout, assign_loopback_addresses);
   }
   assign_local_racks(layout, options.rack_count);
+  assign_local_disks(layout, options.disk_count);
   apply_process_options(layout, options, kDefaultLocalWorkerBytes);
   if (layout.requested_thread_count == 0 && (options.memory_bytes || worker_count != previous_count)) {
     set_worker_threads(layout, get_cpu_count() / worker_count);

@@ -11,6 +11,7 @@ namespace tercet {
 
 // With fewer, the loss of one rack would leave too few for an acknowledgement.
 inline constexpr size_t kMinRackCount = 3;
+inline constexpr size_t kMaxDiskCount = 64;  // Per worker of a local cluster, and per host.
 
 // An option that is not set keeps its value in an existing cluster, and has a default in a new one.
 struct ProvisioningOptions {
@@ -20,6 +21,7 @@ struct ProvisioningOptions {
   std::optional<uint64_t> coordinator_memory_bytes;
   std::optional<uint32_t> thread_count;
   std::optional<uint32_t> rack_count;  // For a local cluster.
+  std::optional<uint32_t> disk_count;  // Of each worker of a local cluster.
   std::optional<uint64_t> link_bytes_per_second;
   std::optional<uint64_t> disk_bytes_per_second;
   std::optional<bool> is_tls;

@@ -19,11 +19,21 @@ namespace {
 constexpr uint32_t kMinLocalPort = 10000;  // Below the ephemeral range.
 constexpr uint32_t kLocalPortCount = 6000;
 
+// Leaves out a disk without an identity, which may be unmounted.
+std::vector<Path> list_process_directories(const ClusterLayout& layout, const ProcessEntry& process) {
+  if (process.role == kExporterRole) return {};
+  std::vector<Path> directories = {layout.get_data_directory(process)};
+  if (process.disks.empty()) return directories;
+  for (const std::string& disk : process.disks) directories.push_back(layout.directory / disk);
+  std::error_code error;
+  std::erase_if(directories, [&](const Path& path) { return !std::filesystem::exists(path / "identity", error); });
+  return directories;
+}
+
 std::vector<Path> list_data_directories(const ClusterLayout& layout) {
   std::vector<Path> directories;
-  for (const ProcessEntry& process : layout.processes) {
-    if (process.role != kExporterRole) directories.push_back(layout.get_data_directory(process));
-  }
+  for (const ProcessEntry& process : layout.processes)
+    directories.append_range(list_process_directories(layout, process));
   return directories;
 }
 
@@ -51,11 +61,12 @@ bool restore_cluster_id(ClusterLayout& layout) {
 
 // A copy of a symbolic link leads to the original's data.
 void check_separate_data(const ClusterLayout& layout, const ClusterLayout& original) {
-  for (const ProcessEntry& process : layout.processes) {
+  for (const Path& directory : list_data_directories(layout)) {
     std::error_code missing_directory;
-    const Path directory = layout.get_data_directory(process);
-    check_input(process.role == kExporterRole ||
-                    !std::filesystem::equivalent(directory, original.get_data_directory(process), missing_directory),
+    const Path original_directory = is_inside(directory, layout.directory)
+                                        ? original.directory / directory.lexically_relative(layout.directory)
+                                        : directory;
+    check_input(!std::filesystem::equivalent(directory, original_directory, missing_directory),
                 "{} is also a data directory of the cluster {}: copy its files, not the link", directory.string(),
                 original.directory.string());
   }

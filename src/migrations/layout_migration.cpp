@@ -32,7 +32,10 @@ Json migrate_layout(Json document) {
   const DeclaredRates rates;
   document.emplace("rates", Json{{"link_bytes_per_second", rates.link_bytes_per_second},
                                  {"disk_bytes_per_second", rates.disk_bytes_per_second}});
-  for (Json& process : document.at("processes")) process.emplace("rack", "");
+  for (Json& process : document.at("processes")) {
+    process.emplace("rack", "");
+    process.emplace("disks", Json::array());
+  }
   const std::vector<Json> coordinators = list_processes(document, "coordinator");
   document.emplace("cluster_id",
                    derive_cluster_id(coordinators.empty() ? "" : coordinators[0].at("address").get<std::string>()));

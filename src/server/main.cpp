@@ -87,17 +87,21 @@ void disable_stack_cache(char** arguments) {
   if (config.role == "coordinator" && config.memory_bytes > 0) disable_stack_cache(arguments);
   load_memory_failure();
   umask(S_IRWXG | S_IRWXO);
-  const File lock = lock_data_directory(config.data_directory);
-  claim_data_directory(config.data_directory, config.cluster_id);
+  File lock;
+  if (config.disk_directories.empty()) {  // Otherwise the worker locks and claims each disk, and needs none of them.
+    lock = lock_data_directory(config.data_directory);
+    claim_data_directory(config.data_directory, config.cluster_id);
+  }
   if (config.memory_bytes > 0) limit_process_memory(config.memory_bytes);
   if (const std::string host = get_address_host(config.address); host.starts_with("127.")) set_source_host(host);
   spdlog::info("started version={} pid={} address={} vector_target={}", TERCET_VERSION, getpid(), config.address,
                limit_vector_target());
   monitor_own_address(config);
   monitor_control_move(config);
-  if (config.role == "worker") run_worker(config);
+  const Path program = std::filesystem::read_symlink("/proc/self/exe");
+  if (config.role == "worker") run_worker(config, [&] { restart_process(program, arguments); });
   if (config.role == "coordinator") {
-    restart_coordinator = [program = std::filesystem::read_symlink("/proc/self/exe"), arguments] {
+    restart_coordinator = [program, arguments] {
       try_record_memory_failure();  // An allocation that fails during a write to etcd ends the leadership.
       restart_process(program, arguments);
     };

@@ -128,7 +128,7 @@ void SegmentStore::move_into_store(const Path& path, SegmentId id, uint64_t size
   sync_directory(segment_directory_);
   open_segment_directory_.check_path();  // A file in a replacement of the directory is not a copy.
   const std::scoped_lock lock(mutex_);
-  if (fs::exists(segment_path)) record_change({id, size});
+  if (fs::exists(segment_path)) changes_.push_back({id, size});
 }
 
 void SegmentStore::verify_segment(SegmentId id) {
@@ -137,9 +137,9 @@ void SegmentStore::verify_segment(SegmentId id) {
   if (health == FileHealth::kDamaged) return quarantine_segment(id);
   const std::scoped_lock lock(mutex_);
   if (health == FileHealth::kUnreadable) {
-    record_change({.id = id, .is_partial = true});
+    changes_.push_back({.id = id, .is_partial = true});
   } else if (fs::exists(path)) {
-    record_change({id, fs::file_size(path)});
+    changes_.push_back({id, fs::file_size(path)});
   }
 }
 
@@ -149,20 +149,20 @@ void SegmentStore::delete_segment(SegmentId id) {
   const std::scoped_lock lock(mutex_);
   fs::remove(get_segment_path(id));
   forget_failure(get_segment_path(id));
-  record_change({id, 0});
+  changes_.push_back({id, 0});
 }
 
 void SegmentStore::quarantine_segment(SegmentId id) {
   const std::scoped_lock lock(mutex_);
   const Path path = get_segment_path(id);
   // A file that cannot be moved, as on a read-only file system, must not count either.
-  const boost::scope::scope_fail report_failure([&] { record_change({.id = id, .is_partial = true}); });
+  const boost::scope::scope_fail report_failure([&] { changes_.push_back({.id = id, .is_partial = true}); });
   if (fs::exists(path)) {
     fs::last_write_time(path, fs::file_time_type::clock::now());
     fs::rename(path, quarantine_directory_ / path.filename());
   }
   forget_failure(path);
-  record_change({id, 0});
+  changes_.push_back({id, 0});
 }
 
 void SegmentStore::restore_quarantined_segments() {
@@ -205,7 +205,7 @@ void SegmentStore::rescan_segments() {
   fs::directory_iterator listing = open_listing();
   for (const ReplicaReport& file : read_listing(listing, SIZE_MAX)) {
     const std::scoped_lock lock(mutex_);
-    if (fs::exists(get_segment_path(file.id))) record_change(file);
+    if (fs::exists(get_segment_path(file.id))) changes_.push_back(file);
   }
 }
 
@@ -215,21 +215,6 @@ std::vector<ReplicaReport> SegmentStore::take_changes(size_t limit) {
   std::vector<ReplicaReport> changes(changes_.begin(), end);
   changes_.erase(changes_.begin(), end);
   return changes;
-}
-
-void SegmentStore::record_change(const ReplicaReport& report) {
-  changes_.push_back(report);
-  ++change_count_;
-}
-
-uint64_t SegmentStore::get_taken_change_count() const {
-  const std::scoped_lock lock(mutex_);
-  return change_count_ - changes_.size();
-}
-
-bool SegmentStore::has_changes() const {
-  const std::scoped_lock lock(mutex_);
-  return !changes_.empty();
 }
 
 }  // namespace tercet

@@ -72,15 +72,9 @@ class SegmentStore {
   void rescan_segments();
   // Returns, oldest first, up to `limit` of the changes not yet taken.
   std::vector<ReplicaReport> take_changes(size_t limit);
-  bool has_changes() const;
-  // These two count the changes since the store was opened.
-  uint64_t get_change_count() const { return change_count_; }
-  uint64_t get_taken_change_count() const;
 
  private:
   void move_into_store(const Path& path, SegmentId id, uint64_t size);
-  // Needs `mutex_`.
-  void record_change(const ReplicaReport& report);
 
   Verifier verifier_;
   Path segment_directory_;
@@ -89,7 +83,6 @@ class SegmentStore {
   Path quarantine_directory_;
   mutable std::mutex mutex_;  // Keeps `changes_` in the order of the renames.
   std::vector<ReplicaReport> changes_;
-  std::atomic<uint64_t> change_count_ = 0;
   mutable std::mutex failure_mutex_;
   std::set<Path> failed_files_;
 };

@@ -4,7 +4,7 @@
 
 namespace tercet {
 
-void install_table_loader(const Path& directory, RpcClient& client, LeaderConnection& leader) {
+void install_table_loader(DiskSet& disks, RpcClient& client, LeaderConnection& leader) {
   const auto read_table_file = [&, failures = std::make_shared<PeerFailures>()](
                                    const TableReference& reference, const ReplicaReader::Consumer& consume) {
     const auto [epoch, id, sources] = leader.call_leader(LocateTableRequest{reference.content_hash}, {kPeerTimeout});
@@ -12,7 +12,8 @@ void install_table_loader(const Path& directory, RpcClient& client, LeaderConnec
     ReplicaReader(client, *failures, {}, damaged_sources).read_file({.group = id, .member = id}, sources, consume);
   };
   set_table_loader(std::bind_front(&TableCache::open_table,
-                                   std::make_shared<TableCache>(directory, read_table_file, /*keeps_mappings=*/false)));
+                                   std::make_shared<TableCache>([&] { return disks.choose_scratch_directory(); },
+                                                                read_table_file, /*keeps_mappings=*/false)));
 }
 
 }  // namespace tercet

@@ -6,6 +6,7 @@
 #include "base/failpoint.h"
 #include "base/units.h"
 #include "worker/part_checksum.h"
+#include "worker/storage/disk_set.h"
 #include "worker/summary_store.h"
 
 namespace tercet {
@@ -17,9 +18,8 @@ constexpr uint64_t kSavedPartSpaceDivisor = 32;
 constexpr Duration kPermitRequestInterval = 250ms;
 
 // Moves a finished part of `size` bytes to the disk, or returns false if the space is too scarce.
-bool try_save_part(PartBuffer& part, uint64_t size, const Path& scratch_directory) try {
-  if (size > std::filesystem::space(scratch_directory).available / kSavedPartSpaceDivisor)
-    return part.get_disk_bytes() > 0;
+bool try_save_part(PartBuffer& part, uint64_t size, const DiskSet& disks) try {
+  if (size > disks.measure_total_space().first.free_bytes / kSavedPartSpaceDivisor) return part.get_disk_bytes() > 0;
   part.move_to_disk();
   return true;
 } catch (const DiskFullError&) {
@@ -29,9 +29,7 @@ bool try_save_part(PartBuffer& part, uint64_t size, const Path& scratch_director
 // Returns 0 if the disk cannot be read.
 uint64_t measure_free_disk_bytes(const TaskEnvironment& environment) {
   environment.parts.close_released_files();
-  std::error_code error;
-  const uint64_t free_bytes = std::filesystem::space(environment.scratch_directory, error).available;
-  return error ? 0 : free_bytes;
+  return environment.disks.measure_total_space().first.free_bytes;
 }
 
 void check_free_disk_bytes(const TaskEnvironment& environment, uint64_t min_free_bytes) {
@@ -40,7 +38,7 @@ void check_free_disk_bytes(const TaskEnvironment& environment, uint64_t min_free
   if (free_bytes >= min_free_bytes) return;
   throw_error(ErrorCode::kResourceExhausted,
               "No space left on device: a task needs more than the {} of disk that are free in {}",
-              format_byte_size(static_cast<double>(free_bytes)), environment.scratch_directory.string());
+              format_byte_size(static_cast<double>(free_bytes)), environment.disks.choose_scratch_directory().string());
 }
 
 void describe_failure(const std::exception_ptr& failure, const TaskEnvironment& environment, AttemptStatus& status) {
@@ -53,7 +51,9 @@ void describe_failure(const std::exception_ptr& failure, const TaskEnvironment& 
   } catch (const DiskFullError& error) {
     status.state = AttemptState::kFailedTransiently;
     status.error_message = error.what();
-    status.insufficient_disk_bytes = measure_free_disk_bytes(environment);
+    // If one disk was full, the space of the others was not insufficient.
+    const uint64_t free_bytes = measure_free_disk_bytes(environment);
+    status.insufficient_disk_bytes = std::min(free_bytes, environment.disks.measure_even_free_bytes());
   } catch (const MemoryLimitError& error) {
     status.state = AttemptState::kFailed;
     status.error_message = error.what();
@@ -152,9 +152,8 @@ AttemptPart TaskAttempt::finish_part(uint32_t output_index) {
     return {environment_.storage.store_segment(
         part.file->get_file()->get_path(), info, *placement, [this] { ++work_count_; }, stop_source_.get_token())};
   }
-  const bool is_on_disk =
-      !task_.parts[output_index].is_in_memory ||
-      (task_.must_save_output && try_save_part(*part.file, info.size, environment_.scratch_directory));
+  const bool is_on_disk = !task_.parts[output_index].is_in_memory ||
+                          (task_.must_save_output && try_save_part(*part.file, info.size, environment_.disks));
   status_.io.scratch_written_bytes += part.file->get_disk_bytes();
   status_.io.scratch_read_bytes += part.file->get_disk_bytes();
   environment_.parts.add_part(assignment_.name.id, output_index, part.file);
@@ -223,6 +222,8 @@ SegmentEncoder& TaskAttempt::open_part(size_t output_index) {
   }
   return *part.writer;
 }
+
+File TaskAttempt::create_spill_file() { return File::create_temporary(environment_.disks.choose_scratch_directory()); }
 
 // A spill file is written once and read once.
 void TaskAttempt::record_spilled_bytes(JobIndex job, uint64_t size) {

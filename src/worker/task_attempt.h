@@ -15,7 +15,7 @@ class SummaryStore;
 
 // What tasks need from their worker.
 struct TaskEnvironment {
-  Path scratch_directory;
+  DiskSet& disks;
   size_t max_request_count = 0;  // Per input reader.
   RpcClient& client;
   StorageNode& storage;
@@ -63,7 +63,7 @@ class TaskAttempt final : public TaskContext {
   std::unique_ptr<ChunkReader> open_input(StageId stage, std::span<const PartitionRange> ranges) override;
   ChunkWriter& open_output() override { return output_writer_->open_writer(); }
   SegmentEncoder& open_part(size_t output_index) override;
-  File create_spill_file() override { return File::create_temporary(environment_.scratch_directory); }
+  File create_spill_file() override;
   void record_spilled_bytes(JobIndex job, uint64_t size) override;
   std::unique_ptr<SummaryTransport> open_summary_transport() override;
 

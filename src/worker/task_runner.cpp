@@ -8,6 +8,7 @@
 #include "base/failpoint.h"
 #include "base/parallel.h"
 #include "worker/resident_memory.h"
+#include "worker/storage/disk_set.h"
 
 namespace tercet {
 namespace {
@@ -39,20 +40,21 @@ bool has_large_report(const AttemptStatus& status) { return status.report.size()
 }  // namespace
 
 TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, RpcServer& server, RpcClient& client,
-                       LeaderConnection& leader, StorageNode& storage)
+                       LeaderConnection& leader, StorageNode& storage, DiskSet& disks)
     : leader_(leader),
       memory_cap_bytes_(config.memory_bytes),
       link_prober_(config, server, client, leader),
       queue_(memory, config.thread_count),
-      outputs_(server, {.directory = config.data_directory / "scratch",
+      outputs_(server, {.directory = disks.list_disks().at(0)->scratch_directory,
                         .memory_cap_bytes = memory_cap_bytes_,
                         .get_idle_bytes = [this] { return get_idle_bytes(); },
                         .get_missing_code = [this] { return missing_code_.load(); }}),
-      parts_(server, config.data_directory / "scratch", build_part_memory(), [this] { return missing_code_.load(); }),
+      parts_(server, disks.list_disks().at(0)->scratch_directory, build_part_memory(),
+             [this] { return missing_code_.load(); }),
       summaries_(config, server, client, leader, storage),
       read_buffer_budget_(memory.scan_bytes),
       environment_{
-          .scratch_directory = config.data_directory / "scratch",
+          .disks = disks,
           .max_request_count = std::clamp(memory.client_bytes / kRequestBytes, kMinRequestCount, kMaxRequestCount),
           .client = client,
           .storage = storage,
@@ -301,6 +303,8 @@ std::vector<AttemptStatus> TaskRunner::list_attempts() {
   }
   return statuses;
 }
+
+bool TaskRunner::discard_lost_outputs() { return false; }
 
 void TaskRunner::confirm_session() {
   missing_code_ = ErrorCode::kNotFound;

@@ -17,14 +17,17 @@ namespace tercet {
 class TaskRunner {
  public:
   TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, RpcServer& server, RpcClient& client,
-             LeaderConnection& leader, StorageNode& storage);
+             LeaderConnection& leader, StorageNode& storage, DiskSet& disks);
 
   // Does not block. Tasks are admitted after the last command, so their order does not depend on that of `commands`.
   void execute_commands(std::vector<WorkerCommand> commands);
   // Returns the status of every attempt that is running or has an output, for the start of a session.
   // Attempts whose reports do not fit the request are listed as running.
   std::vector<AttemptStatus> list_attempts();
-  // Reports those attempts again. Call it once the session has started.
+  // Discards the succeeded attempts that had files on a disk that has failed. If it returns true, a new session must
+  // start.
+  bool discard_lost_outputs();
+  // Reports the attempts that list_attempts deferred. Call it once the session has started.
   void confirm_session();
   // Call it once the leader has `statuses`.
   void release_report_memory(std::span<const AttemptStatus> statuses);

@@ -1,5 +1,7 @@
 #include "worker/unit_segment_source.h"
 
+#include <ranges>
+
 #include "base/failpoint.h"
 
 namespace tercet {
@@ -21,22 +23,45 @@ bool UnitSegmentSource::start_pass() {
 
 void UnitSegmentSource::resolve_unit(const ScanUnit& unit) try {
   evaluate_failpoint("task.scan.after_claim");
-  next_segments_.assign_range(storage_.resolve_range(unit.range));
-  if (!unit.runs.empty()) next_segments_.front().runs = unit.runs;
+  auto [disk_directory, segments] = storage_.resolve_range(unit.range);
+  if (segments.empty()) return;
+  if (!unit.runs.empty()) segments.front().runs = unit.runs;
+  queues_[disk_directory].units.emplace_back(std::from_range, segments | std::views::as_rvalue);
+  ++queued_unit_count_;
 } catch (const std::exception&) {
   error_ = std::current_exception();
   unresolved_group_ = unit.range.group.id;
 }
 
-std::optional<ScanSegment> UnitSegmentSource::claim_segment() {
+std::optional<LocalSegment> UnitSegmentSource::take_segment() {
+  const size_t disk_count = storage_.get_disk_count();
+  const size_t claim_number = segment_groups_.size() + disk_count;
   while (!error_) {
-    if (next_segments_.empty()) {
-      if (!claim_unit() || next_unit_.value().slice_index != slice_index_) break;
+    DiskQueue* next = nullptr;
+    for (DiskQueue& queue : queues_ | std::views::values) {
+      if (!queue.units.empty() && (next == nullptr || queue.last_claim_number < next->last_claim_number)) next = &queue;
+    }
+    const bool is_due = next != nullptr && next->last_claim_number + disk_count <= claim_number;
+    if (!is_due && queued_unit_count_ < disk_count && claim_unit() && next_unit_.value().slice_index == slice_index_) {
       resolve_unit(std::exchange(next_unit_, std::nullopt).value());
       continue;
     }
-    LocalSegment segment = std::move(next_segments_.front());
-    next_segments_.pop_front();
+    if (next == nullptr) break;
+    next->last_claim_number = claim_number;
+    LocalSegment segment = std::move(next->units.front().front());
+    next->units.front().pop_front();
+    if (next->units.front().empty()) {
+      next->units.pop_front();
+      --queued_unit_count_;
+    }
+    return segment;
+  }
+  return std::nullopt;
+}
+
+std::optional<ScanSegment> UnitSegmentSource::claim_segment() {
+  while (std::optional<LocalSegment> next = take_segment()) {
+    LocalSegment& segment = *next;
     coverage_.add_slice({1, segment.info.record_count, hash_member_id(segment.info.id)}, slice_index_);
     segment_groups_.emplace_back(segment.info.id, segment.group);
     if (!selector_) return ScanSegment{segment.info, std::move(segment.path)};

@@ -31,6 +31,14 @@ class UnitSegmentSource final : public SegmentSource {
   std::vector<GroupId> list_bad_groups(std::span<const SegmentId> damaged_segments) const;
 
  private:
+  struct DiskQueue {
+    std::deque<std::deque<LocalSegment>> units;  // Their unclaimed segments.
+    size_t last_claim_number = 0;
+  };
+
+  // Returns a segment of the disk that has waited longest, so that concurrent readers use different disks. Claims up to
+  // one unit per disk ahead to find one.
+  std::optional<LocalSegment> take_segment();
   // Returns whether `next_unit_` is set.
   bool claim_unit();
   void resolve_unit(const ScanUnit& unit);
@@ -42,7 +50,8 @@ class UnitSegmentSource final : public SegmentSource {
   uint32_t slice_index_ = 0;
   std::optional<SliceSelector> selector_;
   std::optional<ScanUnit> next_unit_;
-  std::deque<LocalSegment> next_segments_;
+  std::map<Path, DiskQueue> queues_;  // By the directory of the disk.
+  size_t queued_unit_count_ = 0;
   std::vector<std::pair<SegmentId, GroupId>> segment_groups_;
   Coverage coverage_;
   std::exception_ptr error_;

@@ -1,14 +1,12 @@
 #include "worker/worker.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <thread>
 
 #include "base/cpu_wait.h"
 #include "base/failpoint.h"
-#include "base/file_system_id.h"
 #include "base/page_pool.h"
 #include "base/parallel.h"
 #include "base/resource_meter.h"
@@ -18,7 +16,7 @@
 #include "metadata/data_directory.h"
 #include "metadata/process_probe.h"
 #include "worker/resident_memory.h"
-#include "worker/storage/disk_monitor.h"
+#include "worker/storage/disk_set.h"
 #include "worker/table_loader.h"
 #include "worker/task_runner.h"
 #include "worker/throttle_meter.h"
@@ -47,8 +45,8 @@ void fail_large_report(AttemptStatus& status) {
 class LeaderSession {
  public:
   LeaderSession(const ProcessConfig& config, uint64_t incarnation, LeaderConnection& leader, TaskRunner& runner,
-                const DiskMonitor& disk_monitor)
-      : config_path_(config.path), leader_(leader), runner_(runner), disk_monitor_(disk_monitor) {
+                const DiskSet& disks)
+      : config_path_(config.path), leader_(leader), runner_(runner), disks_(disks) {
     request_.description = {config.index,          incarnation, config.id,           config.machine,     config.address,
                             config.data_directory, getpid(),    config.thread_count, config.memory_bytes};
     request_.description.rack = config.rack;
@@ -115,9 +113,14 @@ class LeaderSession {
   }
 
   void poll_once() {
-    if (const std::string error = disk_monitor_.get_error(); !error.empty()) {
+    if (const std::string error = disks_.get_error(); !error.empty()) {
       leader_.call_leader(ReportDiskFailureRequest{request_.description.id, error}, get_call_options());
       throw_error(ErrorCode::kIo, "the disk has failed: {}", error);
+    }
+    if (const uint64_t version = disks_.get_version(); std::exchange(disk_set_version_, version) != version) {
+      has_foreign_directory_ = true;
+      // A new session tells the leader which attempts remain.
+      if (runner_.discard_lost_outputs()) session_id_ = 0;
     }
     if (Clock::now() - load_time_ >= kHeartbeatInterval / 2) {
       release_program_pages(request_.description.memory_cap_bytes);
@@ -155,14 +158,17 @@ class LeaderSession {
   }
 
   void measure_load() {
-    struct statvfs status{};
-    statvfs(request_.description.data_directory.c_str(), &status);
-    request_.description.file_system_id = read_file_system_id(request_.description.data_directory);
-    request_.load = {read_peak_memory_bytes(getpid()), status.f_bavail * status.f_frsize,
-                     status.f_blocks * status.f_frsize};
+    const auto [space, file_system_id] = disks_.measure_total_space();
+    // The leader takes the description only at the start of a session.
+    if (std::exchange(request_.description.file_system_id, file_system_id) != file_system_id &&
+        disks_.get_configured_count() > 1)
+      session_id_ = 0;
+    request_.load = {read_peak_memory_bytes(getpid()), space.free_bytes, space.total_bytes};
     request_.load.cpu_pool_id = read_cpu_pool_id();
     if (has_foreign_directory_) {
-      request_.load.foreign_directory = find_foreign_directory(request_.description.data_directory);
+      for (const std::shared_ptr<Disk>& disk : disks_.list_disks())
+        request_.load.foreign_directory =
+            std::max(request_.load.foreign_directory, find_foreign_directory(disk->directory));
       has_foreign_directory_ = !request_.load.foreign_directory.empty();
     }
     load_time_ = Clock::now();
@@ -187,9 +193,10 @@ class LeaderSession {
   LeaderConnection& leader_;
   TaskRunner& runner_;
   ThrottleMeter throttle_meter_;
-  const DiskMonitor& disk_monitor_;
+  const DiskSet& disks_;
   PollRequest request_;
-  bool has_foreign_directory_ = true;  // None appears after the process has started.
+  bool has_foreign_directory_ = true;  // One appears only when a disk is opened.
+  uint64_t disk_set_version_ = 0;
   std::atomic<uint64_t> session_id_ = 0;
   std::atomic<uint32_t> worker_count_ = 0;
   std::atomic<bool> is_connected_ = false;
@@ -200,7 +207,7 @@ class LeaderSession {
 
 }  // namespace
 
-void run_worker(const ProcessConfig& config) {
+void run_worker(const ProcessConfig& config, const std::function<void()>& restart_process) {
   check_input(config.memory_bytes >= kMinWorkerMemoryBytes, "memory_bytes={} is below the minimum of {}",
               config.memory_bytes, kMinWorkerMemoryBytes);
   const WorkerMemory memory =
@@ -217,25 +224,26 @@ void run_worker(const ProcessConfig& config) {
   // Its own connections keep the leader's from being evicted during a shuffle.
   RpcClient leader_client(config.credentials, 256 * kKiB);
   LeaderConnection leader(config, leader_client);
-  StorageNode storage(config, incarnation, memory.storage_bytes, server, client, leader);
-  install_table_loader(config.data_directory / "scratch", client, leader);
-  TaskRunner runner(config, memory, server, client, leader, storage);
-  const DiskMonitor disk_monitor(config.data_directory, [&] { storage.rescan_files(); });
-  LeaderSession session(config, incarnation, leader, runner, disk_monitor);
+  DiskSet disks(config, restart_process);
+  StorageNode storage(config, disks, incarnation, memory.storage_bytes, server, client, leader);
+  install_table_loader(disks, client, leader);
+  TaskRunner runner(config, memory, server, client, leader, storage, disks);
+  LeaderSession session(config, incarnation, leader, runner, disks);
   HttpServer http_server(config.http_address, config.credentials,
                          {.max_thread_count = 2,
                           .connection_memory_bytes = config.memory_bytes / kHttpMemoryDivisor,
                           .max_body_bytes = kKiB});
   const auto collect_metrics = [&](MetricsPage& page) {
     page.add_metric("memory_cap_bytes", "The worker's memory cap.", config.memory_bytes);
-    page.add_metric("free_disk_bytes", "Free space for the data directory.",
-                    std::filesystem::space(config.data_directory).available);
+    page.add_metric("free_disk_bytes", "Free space of the worker's disks.",
+                    disks.measure_total_space().first.free_bytes);
+    page.add_metric("disks", "The worker's disks by state.", "state", count_disk_states(disks.describe_disks()));
     page.add_metric("paced_bytes_total", "Bytes that tasks wrote slowly to keep ingest fast.", total_paced_bytes);
     runner.collect_metrics(page);
   };
   add_monitoring_routes(http_server, collect_metrics, [&] {
     if (session.is_removed()) return std::string("this worker was decommissioned");
-    const std::string disk_error = disk_monitor.get_error();
+    const std::string disk_error = disks.get_error();
     return session.is_connected() || !disk_error.empty() ? disk_error : "no leader answers";
   });
   std::thread(&LeaderSession::report_attempts, &session).detach();

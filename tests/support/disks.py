@@ -79,18 +79,21 @@ def stall_fsync(cluster, process_id):
     return inject_system_call_fault(cluster, process_id, SYNC_CALLS, "delay_enter=1000s")
 
 
-def mount_small_disks(cluster, process_ids, size):
+def mount_small_disks(cluster, process_ids, size, subdirectories=("",)):
     """Restart the processes, each with its data on a tmpfs of `size`, such as "12m", in a private namespace.
 
-    A file system ends with these processes, and leaves an empty directory. See get_mounted_directory.
+    Each of `subdirectories` gets its own. It ends with these processes, and leaves an empty directory.
+    See get_mounted_directory.
     """
     if not has_mount_namespaces():
         pytest.skip("cannot mount tmpfs in a user namespace")
     directories = []
     for process_id in process_ids:
         cluster.run_command("cluster", "stop", process_id)
-        directories += [cluster.get_data_directory(process_id), cluster.copy_data_directory(process_id)]
-        cluster.replace_data_directory(process_id)
+        for subdirectory in subdirectories:
+            directory = cluster.get_data_directory(process_id) / subdirectory
+            directories += [directory, directory.rename(cluster.create_path())]
+            directory.mkdir(mode=0o700)
     command = [*UNSHARE, "sh", "-c", MOUNT_AND_RUN, "sh", size, *directories, "--"]
     subprocess.run([*command, *cluster.build_command("cluster", "up")], env=cluster.environment, check=True)
     cluster.get_status()
@@ -101,9 +104,9 @@ def get_mounted_directory(cluster, process_id):
     return Path(f"/proc/{cluster.get_pid(process_id)}/root{cluster.get_data_directory(process_id)}")
 
 
-def fill_disk(cluster, process_id, free_bytes=0):
+def fill_disk(cluster, process_id, free_bytes=0, subdirectory=""):
     """Leave `free_bytes` on a disk from mount_small_disks. Return the file that occupies the rest."""
-    path = get_mounted_directory(cluster, process_id) / "filler"
+    path = get_mounted_directory(cluster, process_id) / subdirectory / "filler"
     assert path.parent.stat().st_dev != cluster.directory.stat().st_dev, f"{process_id} has no disk of its own"
     path.unlink(missing_ok=True)
     try:
@@ -126,10 +129,15 @@ def limit_free_space(cluster, free_bytes):
     wait_until(is_reported, f"the workers report free_disk_bytes={free_bytes}")
 
 
+def run_in_mount_namespace(cluster, process_id, *arguments):
+    """Run a command in the namespace of a process from mount_small_disks."""
+    command = ["nsenter", f"--target={cluster.get_pid(process_id)}", "--user", "--mount", "--preserve-credentials"]
+    subprocess.run([*command, *arguments], check=True)
+
+
 def unmount_disk(cluster, process_id):
     """Remove a disk from mount_small_disks under its running process."""
-    command = ["nsenter", f"--target={cluster.get_pid(process_id)}", "--user", "--mount", "--preserve-credentials"]
-    subprocess.run([*command, "umount", "--lazy", cluster.get_data_directory(process_id)], check=True)
+    run_in_mount_namespace(cluster, process_id, "umount", "--lazy", cluster.get_data_directory(process_id))
 
 
 @contextlib.contextmanager

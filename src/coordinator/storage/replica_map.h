@@ -68,6 +68,7 @@ struct StorageWorker {
   uint64_t segment_count = 0;
   uint64_t stored_bytes = 0;
   uint64_t quarantine_bytes = 0;  // As last reported.
+  std::vector<DiskStatus> disks;  // Likewise.
 
   boost::unordered_flat_map<GroupId, bool> deletions;  // To `is_orphan`; kept until the worker confirms.
   GroupSet suspect_groups;                             // To be verified.

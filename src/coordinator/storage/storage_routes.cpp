@@ -24,6 +24,19 @@ Json format_settings(const StorageSettings& settings) {
   return document;
 }
 
+Json describe_disks(const StorageWorker& worker) {
+  Json disks = Json::array();
+  for (const DiskStatus& disk : worker.disks) {
+    disks.push_back({{"path", disk.path},
+                     {"state", disk.get_state_name()},
+                     {"error", disk.error.empty() ? Json() : Json(disk.error)},
+                     {"was_emptied", disk.was_emptied},
+                     {"free_disk_bytes", disk.free_bytes},
+                     {"total_disk_bytes", disk.total_bytes}});
+  }
+  return disks;
+}
+
 WorkerId parse_worker_index(const HttpRequest& request) {
   const std::string& text = request.parameters.at("index");
   const auto id = try_parse_number<WorkerId>(text);
@@ -84,7 +97,8 @@ Json StorageRoutes::describe_storage() {
                        {"quarantine_bytes", worker.quarantine_bytes},
                        {"free_disk_bytes", worker.info.load.free_disk_bytes},
                        {"total_disk_bytes", worker.info.load.total_disk_bytes},
-                       {"commit_record_bytes", worker.commit_log.size}});
+                       {"commit_record_bytes", worker.commit_log.size},
+                       {"disks", describe_disks(worker)}});
   }
   const DatasetCatalog& catalog = catalog_.get_catalog();
   uint64_t output_bytes = 0;

@@ -22,7 +22,8 @@ TableStore::TableStore(const ProcessConfig& config, CatalogService& catalog, Rep
       uploads_(uploads),
       files_(files),
       client_(config.credentials, kMiB),
-      cache_(config.data_directory, std::bind_front(&TableStore::read_table_file, this), /*keeps_mappings=*/true) {
+      cache_([directory = config.data_directory] { return directory; },
+             std::bind_front(&TableStore::read_table_file, this), /*keeps_mappings=*/true) {
   set_table_loader(std::bind_front(&TableCache::open_table, &cache_));
   server.add_handler<LocateTableRequest>(
       HandlerKind::kBlocking, [this, epoch](auto request, ByteSpan, Responder responder) {

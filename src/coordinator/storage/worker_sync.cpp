@@ -52,11 +52,17 @@ void WorkerSync::handle_request(const SyncStorageRequest& request, const Respond
   Session& session = sessions_[request.worker];
   if (worker.incarnation != request.incarnation) {
     replicas_.set_incarnation(request.worker, request.incarnation);
-    session = {};
+    session = {.disk_set_version = request.disk_set_version};
   }
   if (request.request_number < session.request_number) {
     throw_error(ErrorCode::kUnavailable, "request_number={} is outdated", request.request_number);
   }
+  // As after a restart, no copy counts until the worker has listed it again.
+  if (request.disk_set_version != session.disk_set_version) {
+    replicas_.set_incarnation(request.worker, request.incarnation);
+    session = {.disk_set_version = request.disk_set_version};
+  }
+  worker.disks = request.disks;
   session.request_number = request.request_number;
   session.partial_commit_log = request.partial_commit_log;
   session.waiting_call = responder;

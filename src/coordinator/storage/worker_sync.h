@@ -21,6 +21,7 @@ class WorkerSync {
   // The exchange with one incarnation of a worker.
   struct Session {
     uint64_t request_number = 0;
+    uint64_t disk_set_version = 0;
     CommitLogStatus partial_commit_log;
     std::optional<Responder> waiting_call;
     Clock::time_point call_time;

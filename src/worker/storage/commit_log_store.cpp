@@ -173,6 +173,11 @@ FileExtent CommitLogStore::get_records() {
   return {log_.file, kStreamOffset, log_.complete_size};
 }
 
+FileExtent CommitLogStore::get_appended_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return {log_.file, kStreamOffset, log_.status.size};
+}
+
 void CommitLogStore::append_chunk(const CommitLogChunk& chunk) {
   const std::scoped_lock lock(mutex_);
   append_failure_time_.reset();

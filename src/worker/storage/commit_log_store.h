@@ -21,6 +21,8 @@ class CommitLogStore {
   HistoryPosition get_known_position() const;
   // Returns the records before the first damaged one. Throws kNotFound if there is none.
   FileExtent get_records();
+  // Returns the whole copy without verifying it. Its last record can be incomplete.
+  FileExtent get_appended_bytes() const;
 
   // The records are durable on return if `chunk.is_last`. After a failure the status is as if nothing was appended.
   void append_chunk(const CommitLogChunk& chunk);

@@ -64,9 +64,10 @@ Path GroupStore::get_member_path(GroupId group, SegmentId member) const {
 
 Path GroupStore::get_member_list_path(GroupId id) const { return get_directory(id) / kMemberListName; }
 
-bool GroupStore::has_group(GroupId id) const {
+std::optional<ReplicaReport> GroupStore::find_group(GroupId id) const {
   const std::scoped_lock lock(mutex_);
-  return groups_.contains(id);
+  const auto entry = groups_.find(id);
+  return entry == groups_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 std::vector<GroupMember> GroupStore::read_members(GroupId id) const {
@@ -167,6 +168,12 @@ void GroupStore::verify_member(GroupId id, SegmentId member) {
   if (was_intact != (health == FileHealth::kIntact)) inspect_group(id);
 }
 
+void GroupStore::verify_file(const Path& path) {
+  const SegmentId id = parse_stored_name(path.filename()).value();
+  const std::optional<GroupId> group = parse_stored_name(path.parent_path().filename(), kGroupSuffix);
+  group ? verify_member(*group, id) : segments_.verify_segment(id);
+}
+
 void GroupStore::verify_group(GroupId id, const std::function<void()>& report_progress) {
   std::vector<GroupMember> members;
   try {
@@ -233,11 +240,6 @@ std::vector<ReplicaReport> GroupStore::list_groups() const {
 std::vector<ReplicaReport> GroupStore::take_changes() {
   const std::scoped_lock lock(mutex_);
   return std::exchange(changes_, {});
-}
-
-bool GroupStore::has_changes() const {
-  const std::scoped_lock lock(mutex_);
-  return !changes_.empty();
 }
 
 }  // namespace tercet

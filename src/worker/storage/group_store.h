@@ -20,7 +20,8 @@ class GroupStore {
  public:
   GroupStore(const Path& data_directory, SegmentStore& segments);
 
-  bool has_group(GroupId id) const;
+  std::optional<ReplicaReport> find_group(GroupId id) const;
+  bool has_group(GroupId id) const { return find_group(id).has_value(); }
   // Also covers a single segment, whose `group` is its own ID.
   Path get_member_path(GroupId group, SegmentId member) const;
   Path get_member_list_path(GroupId id) const;
@@ -39,6 +40,8 @@ class GroupStore {
   bool inspect_group(GroupId id);
   // Reads a member in full. Quarantines a damaged one, and records the group's state if that may have changed.
   void verify_member(GroupId id, SegmentId member);
+  // The same for the stored file at `path`, which may be a single segment.
+  void verify_file(const Path& path);
   // The same for every member; the outcome is recorded as a change.
   void verify_group(GroupId id, const std::function<void()>& report_progress);
   // Records the partial groups that are complete again, as after a transient failure.
@@ -57,7 +60,6 @@ class GroupStore {
   std::vector<ReplicaReport> list_groups() const;
   // Returns the changes not yet taken, oldest first.
   std::vector<ReplicaReport> take_changes();
-  bool has_changes() const;
 
  private:
   Path get_directory(GroupId id) const;

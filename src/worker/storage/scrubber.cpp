@@ -38,9 +38,7 @@ void Scrubber::retry_failed_files() {
   std::vector<Path> paths = segments_.list_failed_files();
   std::ranges::shuffle(paths, std::mt19937_64(generate_random_bits()));
   for (const Path& path : paths) {
-    const SegmentId id = parse_stored_name(path.filename()).value();
-    const std::optional<GroupId> group = parse_stored_name(path.parent_path().filename(), kGroupSuffix);
-    group ? groups_.verify_member(*group, id) : segments_.verify_segment(id);
+    groups_.verify_file(path);
     if (Clock::now() > deadline) return;
   }
 }

@@ -62,7 +62,8 @@ StoredSegment store_two_copies(const LocalStorage& local, const Path& path, cons
                                const SegmentPlacement& placement, const PeerPolicy& policy,
                                const std::stop_token& stop_token) {
   check_invariant(info.id == placement.id, "segment {} was placed as {}", info.id, placement.id);
-  if (!policy.may_use_reserve) local.store.check_free_space(0);
+  const std::shared_ptr<Disk> disk = local.replicas.locate_path(path);
+  if (!policy.may_use_reserve) disk->store.check_free_space(0);
   const File file = File::open_for_reading(path);
   std::vector<ReplicaReceipt> receipts(2);
   const bool is_lowered = is_thread_priority_lowered();
@@ -70,9 +71,9 @@ StoredSegment store_two_copies(const LocalStorage& local, const Path& path, cons
   run_in_parallel(2, [&](size_t thread_index) {
     if (is_lowered) set_writer_priority();
     // The peer verifies the bytes that it receives from this file.
-    if (thread_index == 0) local.store.publish_unverified_file(path, info.id, info.size);
+    if (thread_index == 0) disk->store.publish_unverified_file(path, info.id, info.size);
     receipts[thread_index] = thread_index == 0
-                                 ? local.make_receipt()
+                                 ? local.replicas.make_receipt(*disk)
                                  : copy_to_peer(local, file, info, placement.peer_addresses, policy, stop_token);
   });
   return {info, std::move(receipts)};
@@ -126,22 +127,27 @@ class TaskRunner {
         reader_(local.client, local.peer_failures, stop_token, result.damaged_sources) {}
 
   void operator()(const VerifyTask& task) const {
-    local_.groups.has_group(task.id) ? local_.groups.verify_group(task.id, [this] { report_progress(); })
-                                     : local_.store.verify_segment(task.id);
+    const std::shared_ptr<Disk> disk = local_.replicas.locate_group(task.id);
+    disk->groups.has_group(task.id) ? disk->groups.verify_group(task.id, [this] { report_progress(); })
+                                    : disk->store.verify_segment(task.id);
   }
 
   void operator()(const CopyTask& task) {
     evaluate_failpoint("repair.before_copy");
+    disk_ = local_.replicas.choose_disk(task.id, task.size);
     if (!task.is_single_segment) return copy_members(task);
-    local_.store.check_free_space(task.size, task.may_use_reserve);
+    disk_->store.check_free_space(task.size, task.may_use_reserve);
     fetch_segment(task, task.id, task.size,
-                  [&](const Path& path) { local_.store.publish_file(path, task.id, task.size); });
+                  [&](const Path& path) { disk_->store.publish_file(path, task.id, task.size); });
   }
 
   void operator()(const RewriteTask& task) {
     evaluate_failpoint("rewrite.before_task");
     if (task.rule.filter) parse_filter(*task.rule.filter);
-    const Path path = local_.store.get_incoming_path(task.placement.id, generate_random_bits());
+    uint64_t input_size = 0;
+    for (const RewriteInput& input : task.inputs) input_size += input.member.info.size;
+    disk_ = local_.replicas.choose_disk(task.placement.id, input_size);
+    const Path path = disk_->store.get_incoming_path(task.placement.id, generate_random_bits());
     const auto cleanup = remove_on_exit(path);
     const GroupMember output = write_kept_rows(task, path);
     if (output.info.record_count == 0) return;
@@ -153,7 +159,7 @@ class TaskRunner {
     result_.group = summarize_members(output.info.id, {&output, 1});
   }
 
-  void operator()(const AssembleTask& task) const {
+  void operator()(const AssembleTask& task) {
     evaluate_failpoint("group.before_assembly");
     std::vector<GroupMember> kept;
     std::vector<Path> paths;
@@ -165,7 +171,7 @@ class TaskRunner {
         const bool is_intact = !task.rule.may_delete_rows(member);
         const bool is_deleted = !is_intact && task.rule.deletes_all_rows(member);
         if (task.is_inverted ? is_deleted : is_intact) {
-          paths.push_back(local_.groups.get_member_path(source.info.id, member.info.id));
+          paths.push_back(disk_->groups.get_member_path(source.info.id, member.info.id));
           kept.push_back(std::move(member));
         } else if (!is_intact && !is_deleted) {
           result_.split_members.push_back(std::move(member));
@@ -178,11 +184,9 @@ class TaskRunner {
     result_.is_source_unchanged =
         task.sources.size() == 1 && !first.is_single_segment() && kept.size() == first.member_count;
     if (kept.empty() || result_.is_source_unchanged) return;
-    if (!local_.groups.create_group(task.id, kept, paths)) {
-      throw_error(ErrorCode::kCorrupt, "the new group {:016x} is incomplete", task.id);
-    }
+    disk_ = local_.replicas.create_group(task.id, kept, std::move(paths), [this] { report_progress(); });
     result_.group = summarize_members(task.id, kept);
-    result_.receipts = {local_.make_receipt()};
+    result_.receipts = {local_.replicas.make_receipt(*disk_)};
   }
 
   void operator()(const MatchTask& task) {
@@ -194,7 +198,7 @@ class TaskRunner {
       if (members.empty()) return std::nullopt;
       const SegmentInfo info = members.back().info;
       members.pop_back();
-      return ScanSegment{info, local_.groups.get_member_path(group, info.id)};
+      return ScanSegment{info, disk_->groups.get_member_path(group, info.id)};
     };
     const auto select_words = [&](BlockView& bounds, std::span<uint8_t> is_needed) {
       report_progress();
@@ -232,12 +236,14 @@ class TaskRunner {
     result_.last_deleted_sequence = std::max(result_.last_deleted_sequence, sequence);
   }
 
-  std::vector<GroupMember> read_own_members(const DatasetGroup& group) const try {
+  // Sets `disk_` to the disk of `group`.
+  std::vector<GroupMember> read_own_members(const DatasetGroup& group) try {
+    disk_ = local_.replicas.locate_group(group.info.id);
     std::vector<GroupMember> members = group.info.is_single_segment() ? std::vector{group.get_single_member()}
-                                                                      : local_.groups.read_verified_members(group.info);
+                                                                      : disk_->groups.read_verified_members(group.info);
     for (const GroupMember& member : members) {
       report_progress();
-      if (local_.groups.has_member(group.info.id, member.info)) continue;
+      if (disk_->groups.has_member(group.info.id, member.info)) continue;
       throw_error(ErrorCode::kNotFound, "group {:016x} lacks its member {:016x}", group.info.id, member.info.id);
     }
     return members;
@@ -248,7 +254,7 @@ class TaskRunner {
 
   std::vector<GroupMember> load_member_list(const CopyTask& task) const {
     try {
-      return local_.groups.read_members(task.id);
+      return disk_->groups.read_members(task.id);
     } catch (const Error&) {
       std::vector<GroupMember> members;
       reader_.read_file({.group = task.id, .size = kMaxMemberListBytes}, task.sources,
@@ -257,7 +263,7 @@ class TaskRunner {
                           source(file);
                           members = decode_member_list(task.id, file);
                         });
-      local_.groups.write_member_list(task.id, members);
+      disk_->groups.write_member_list(task.id, members);
       return members;
     }
   }
@@ -266,14 +272,14 @@ class TaskRunner {
     for (const GroupMember& member : load_member_list(task)) {
       const SegmentInfo& info = member.info;
       std::ranges::rotate(task.sources, task.sources.begin() + 1);
-      if (local_.groups.has_member(task.id, info)) continue;
+      if (disk_->groups.has_member(task.id, info)) continue;
       result_.is_unfinished = copied_bytes_ > 0 && Clock::now() - start_time_ >= kCopySliceDuration;
       if (result_.is_unfinished) return;
-      local_.store.check_free_space(info.size, task.may_use_reserve);
+      disk_->store.check_free_space(info.size, task.may_use_reserve);
       fetch_segment(task, info.id, info.size,
-                    [&](const Path& path) { local_.groups.add_member(task.id, info.id, path); });
+                    [&](const Path& path) { disk_->groups.add_member(task.id, info.id, path); });
     }
-    if (!local_.groups.inspect_group(task.id)) {
+    if (!disk_->groups.inspect_group(task.id)) {
       throw_error(ErrorCode::kIo, "the copy of group {:016x} is incomplete", task.id);
     }
   }
@@ -297,7 +303,7 @@ class TaskRunner {
       if (size != expected_size) {
         throw_error(ErrorCode::kCorrupt, "a copy of segment {} has {} bytes, expected {}", id, size, expected_size);
       }
-      const Path path = local_.store.get_incoming_path(id, generate_random_bits());
+      const Path path = disk_->store.get_incoming_path(id, generate_random_bits());
       const auto cleanup = remove_on_exit(path);
       File file = File::create_file(path);
       Bytes buffer(kBufferBytes);
@@ -318,7 +324,7 @@ class TaskRunner {
     const SegmentInfo& info = input.member.info;
     if (std::ranges::contains(input.holders, local_.worker)) {
       try {
-        return read(local_.groups.get_member_path(input.group, info.id));
+        return read(local_.replicas.get_member_path(input.group, info.id));
       } catch (const SegmentError&) {
         result_.damaged_sources.emplace_back(input.group, local_.worker);
         throw;
@@ -326,10 +332,10 @@ class TaskRunner {
     }
     CopyTask copy{.id = input.group};
     for (const WorkerId holder : input.holders) copy.sources.push_back({holder, task.addresses.at(holder)});
-    const Path path = local_.store.get_incoming_path(info.id, generate_random_bits());
+    const Path path = disk_->store.get_incoming_path(info.id, generate_random_bits());
     const auto cleanup = remove_on_exit(path);
     fetch_segment(copy, info.id, info.size, [&](const Path& fetched_path) {
-      local_.store.verify_identity(fetched_path, info.id);
+      disk_->store.verify_identity(fetched_path, info.id);
       std::filesystem::rename(fetched_path, path);
     });
     read(path);
@@ -424,6 +430,7 @@ class TaskRunner {
   const std::stop_token& stop_token_;
   StorageTaskResult& result_;
   ReplicaReader reader_;
+  std::shared_ptr<Disk> disk_;        // The one that the task writes to, or whose group it reads.
   std::optional<FilterSet> filters_;  // Of the task's rule.
   Clock::time_point start_time_ = Clock::now();
   uint64_t copied_bytes_ = 0;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "catalog/replica_reader.h"
-#include "worker/storage/group_store.h"
+#include "worker/storage/replica_store.h"
 
 namespace tercet {
 
@@ -13,16 +13,12 @@ struct StorageTaskControl {
 };
 
 struct LocalStorage {
-  SegmentStore& store;
-  GroupStore& groups;
+  ReplicaStore& replicas;
   RpcClient& client;
   PeerFailures& peer_failures;
   WorkerId worker = 0;
   uint64_t incarnation = 0;
   size_t memory_bytes = 0;
-
-  // For a file that has just been published.
-  ReplicaReceipt make_receipt() const { return {worker, incarnation, store.get_change_count()}; }
 };
 
 // Publishes the finished file at `path`, and copies it to the first peer of `placement` that accepts it.

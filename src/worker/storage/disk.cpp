@@ -1,0 +1,84 @@
+#include "worker/storage/disk.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cmath>
+
+#include "catalog/ingest_index_file.h"
+
+namespace tercet {
+
+DiskSpace combine_disk_spaces(std::span<const DiskSpace> spaces) {
+  DiskSpace total;
+  double reserve_fraction = 0;
+  for (const auto [free_bytes, total_bytes] : spaces) {
+    const uint64_t reserve_bytes = std::max<uint64_t>(get_disk_reserve_bytes(total_bytes), 1);
+    const uint64_t free_reserve_bytes = std::min(free_bytes, reserve_bytes);
+    total.total_bytes += total_bytes;
+    total.free_bytes += free_bytes - free_reserve_bytes;
+    reserve_fraction =
+        std::max(reserve_fraction, static_cast<double>(free_reserve_bytes) / static_cast<double>(reserve_bytes));
+  }
+  total.free_bytes += std::llround(reserve_fraction * static_cast<double>(get_disk_reserve_bytes(total.total_bytes)));
+  return total;
+}
+
+Disk::Disk(const Path& directory)
+    : directory(directory),
+      store(directory, verify_stored_file),
+      identity_file_(File::open_for_reading(directory / "identity")) {
+  std::filesystem::create_directories(scratch_directory);
+  sync_directory(directory);
+  for (const char* name : {"segments", "groups"}) directories_.push_back(File::open_for_reading(directory / name));
+}
+
+void Disk::check_readable() const {
+  for (const File& file : directories_) file.check_path();
+  const int descriptor = identity_file_.get_descriptor();
+  fsync(descriptor);                                     // Only its duration matters.
+  posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);  // Makes the read reach the device.
+  if (char byte = 0; pread(descriptor, &byte, 1, 0) >= 0) return;
+  const std::string reason = std::generic_category().message(errno);
+  throw_error(ErrorCode::kIo, "cannot read {}: {}", identity_file_.get_path().string(), reason);
+}
+
+std::string Disk::find_write_error() const {
+  if (access(scratch_directory.c_str(), W_OK) == 0) return "";
+  const std::string reason = std::generic_category().message(errno);
+  return format_text("cannot write to {}: {}", scratch_directory.string(), reason);
+}
+
+DiskSpace Disk::measure_space() const {
+  std::error_code error;
+  // Unlike `directory`, this path does not exist while the disk is unmounted.
+  const std::filesystem::space_info space = std::filesystem::space(directories_.front().get_path(), error);
+  return error ? DiskSpace() : DiskSpace{space.available, space.capacity};
+}
+
+uint64_t Disk::get_device() const {
+  struct stat status{};
+  fstat(identity_file_.get_descriptor(), &status);
+  return status.st_dev;
+}
+
+ReplicaReport Disk::describe_copy(GroupId id) const {
+  if (const std::optional<ReplicaReport> group = groups.find_group(id)) return *group;
+  const Path path = store.get_segment_path(id);
+  std::error_code error;
+  const uint64_t size = std::filesystem::file_size(path, error);
+  if (error) return {.id = id};
+  return store.is_failed_file(path) ? ReplicaReport{.id = id, .is_partial = true}
+                                    : ReplicaReport{id, std::max<uint64_t>(size, 1)};
+}
+
+void Disk::remove_copy(GroupId id, bool is_quarantined) {
+  if (groups.has_group(id)) {
+    is_quarantined ? groups.quarantine_group(id) : groups.delete_group(id);
+  } else {
+    is_quarantined ? store.quarantine_segment(id) : store.delete_segment(id);
+  }
+}
+
+}  // namespace tercet

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "worker/storage/commit_log_store.h"
+#include "worker/storage/quarantine_limiter.h"
+#include "worker/storage/scrubber.h"
+
+namespace tercet {
+
+struct DiskSpace {
+  uint64_t free_bytes = 0;
+  uint64_t total_bytes = 0;
+};
+
+// Returns the space of one file system that is above its reserve by as much as `spaces` are above theirs. Of its own
+// reserve, it has the largest fraction that one of them has.
+DiskSpace combine_disk_spaces(std::span<const DiskSpace> spaces);
+
+// The stores in the directory of one disk. Thread-safe, except for `scrubber`.
+class Disk {
+ public:
+  // `directory` must have been claimed for the cluster.
+  explicit Disk(const Path& directory);
+
+  // Throws if the directory has vanished or cannot be read. Opens and allocates nothing, so a lack of descriptors or of
+  // space cannot make it fail.
+  void check_readable() const;
+  // Returns why no file can be created, or "". A lack of descriptors or of space is no such reason.
+  std::string find_write_error() const;
+  // Returns zeros if the directory has vanished.
+  DiskSpace measure_space() const;
+  uint64_t get_device() const;
+  // Returns the state of the copy of a group, which may be a single segment.
+  ReplicaReport describe_copy(GroupId id) const;
+  void remove_copy(GroupId id, bool is_quarantined);
+
+  const Path directory;
+  const Path scratch_directory = directory / "scratch";
+  SegmentStore store;
+  GroupStore groups{directory, store};
+  CommitLogStore commit_log{directory};
+  QuarantineLimiter quarantine{store.get_quarantine_directory()};
+  Scrubber scrubber{store, groups};
+  std::atomic<bool> has_failed = false;  // Final: a disk that returns gets a new object.
+
+ private:
+  File identity_file_;
+  std::vector<File> directories_;  // Kept open, so that no other directory gets their inode numbers.
+};
+
+using DiskList = std::vector<std::shared_ptr<Disk>>;
+
+}  // namespace tercet

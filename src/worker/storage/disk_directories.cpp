@@ -1,0 +1,111 @@
+#include "worker/storage/disk_directories.h"
+
+#include <mntent.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/directory.h"
+#include "base/error.h"
+#include "base/failpoint.h"
+#include "base/json.h"
+#include "metadata/data_directory.h"
+
+namespace tercet {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kMountTableName = "mount_table";
+
+// Resolves the links that can be read, so that it works for a failed disk.
+Path resolve_links(const Path& path) {
+  std::error_code error;
+  const Path resolved_path = fs::weakly_canonical(path, error);
+  return error ? path : resolved_path;
+}
+
+// A bind mount within one file system, which systemd makes for each writable path, does not count.
+bool is_mount_point(const Path& path) {
+  struct stat status{};
+  struct stat parent_status{};
+  return path == path.root_path() ||
+         (stat(path.c_str(), &status) == 0 && stat(path.parent_path().c_str(), &parent_status) == 0 &&
+          status.st_dev != parent_status.st_dev);
+}
+
+std::vector<Path> list_configured_mount_points() {
+  std::vector<Path> paths;
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(setmntent("/etc/fstab", "re"), endmntent);
+  mntent entry{};
+  std::array<char, 4 * kKiB> buffer{};
+  while (file && getmntent_r(file.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
+    if (entry.mnt_dir[0] == '/') paths.push_back((Path(entry.mnt_dir) / "").parent_path());
+  }
+  return paths;
+}
+
+// `disk_directory` gets its name last, so a process that is killed meanwhile moves the rest at its next start. A rename
+// keeps the inodes, so the position files do not count as copies.
+void move_into_first_disk(const Path& data_directory, const Path& disk_directory) {
+  const Path partial_directory = Path(disk_directory).concat(".partial");
+  if (!fs::exists(data_directory / "segments") && !fs::exists(partial_directory)) return;
+  const File lock = lock_data_directory(data_directory);
+  create_directories_durably(partial_directory);
+  for (const Path& path : std::vector<Path>(fs::directory_iterator(data_directory), {})) {
+    if (path.filename().native().starts_with("disk-") || path.filename() == "lost+found") continue;
+    fs::rename(path, partial_directory / path.filename());
+    evaluate_failpoint("disk.after_moved_file");
+  }
+  sync_directory(partial_directory);
+  fs::rename(partial_directory, disk_directory);
+  sync_directory(data_directory);
+}
+
+}  // namespace
+
+std::vector<Path> prepare_disk_directories(const ProcessConfig& config) {
+  const Path& data_directory = config.data_directory;
+  std::vector<Path> directories = config.disk_directories;
+  if (directories.empty()) return {data_directory};
+  std::error_code error;
+  if (directories[0].parent_path() == data_directory && !fs::exists(fs::symlink_status(directories[0], error)))
+    move_into_first_disk(data_directory, directories[0]);
+  if (fs::exists(data_directory / "segments", error) &&
+      !std::ranges::contains(directories, resolve_links(data_directory), resolve_links)) {
+    directories.push_back(data_directory);
+  }
+  return directories;
+}
+
+MountTable read_mount_table(const Path& directory) try {
+  return Json::parse(read_file(directory / kMountTableName)).get<MountTable>();
+} catch (const std::exception&) {
+  return {};
+}
+
+void write_mount_table(const Path& directory, const MountTable& table) {
+  write_file_durably(directory / kMountTableName, view_bytes(format_json(table, 1) + '\n'));
+}
+
+Path find_mount_point(const Path& directory) {
+  Path path = fs::canonical(directory);
+  while (!is_mount_point(path)) path = path.parent_path();
+  return path;
+}
+
+void prepare_empty_disk(const Path& directory, const MountTable& table) {
+  std::vector<Path> mount_points = list_configured_mount_points();
+  const bool is_known = table.contains(directory);
+  if (is_known) mount_points.emplace_back(table.at(directory));
+  const Path resolved_directory = resolve_links(directory);
+  for (const Path& mount_point : mount_points) {
+    if (std::ranges::mismatch(mount_point, resolved_directory).in1 == mount_point.end() && !is_mount_point(mount_point))
+      throw_error(ErrorCode::kIo, "no file system is mounted at {}", mount_point.string());
+  }
+  if (is_known && !fs::exists(directory))
+    throw_error(ErrorCode::kIo, "{} is missing: create the directory to use it as an empty disk", directory.string());
+  create_directories_durably(directory);
+}
+
+}  // namespace tercet

@@ -1,0 +1,300 @@
+#include "worker/storage/disk_set.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/scope/scope_exit.hpp>
+#include <ranges>
+
+#include "base/file_system_id.h"
+#include "base/parallel.h"
+#include "metadata/data_directory.h"
+
+namespace tercet {
+namespace {
+
+constexpr Duration kProbeInterval = 2s;
+constexpr std::chrono::seconds kProbeTimeout = 30s;
+// At its start, a worker waits for a disk for this time, plus a multiple of the time in which half of them opened.
+constexpr Duration kOpeningTimeout = 8s;
+constexpr int kOpeningTimeFactor = 3;
+
+bool is_full(const DiskSpace& space) { return space.free_bytes <= get_disk_reserve_bytes(space.total_bytes); }
+
+}  // namespace
+
+DiskSet::DiskSet(const ProcessConfig& config, std::function<void()> on_stall)
+    : cluster_id_(config.cluster_id), on_stall_(std::move(on_stall)) {
+  for (const Path& directory : prepare_disk_directories(config)) slots_.emplace_back(directory);
+  if (config.disk_directories.empty()) {
+    Slot& slot = slots_.front();
+    slot.disk = std::make_shared<Disk>(slot.directory);
+    slot.thread = std::jthread([&](const std::stop_token& stop_token) { probe_only_disk(slot, stop_token); });
+  } else {
+    // This copy of the table remains if no disk is mounted. A link can lead to one of the disks.
+    const bool has_own_table = !std::filesystem::is_symlink(config.data_directory) &&
+                               !std::ranges::contains(slots_, config.data_directory, &Slot::directory);
+    MountTable stored_table = has_own_table ? read_mount_table(config.data_directory) : MountTable();
+    mount_table_ = stored_table;
+    for (Slot& slot : slots_) {
+      slot.error = "the disk has not responded since the worker started";
+      slot.thread = std::jthread([&](const std::stop_token& stop_token) { run_disk_loop(slot, stop_token); });
+    }
+    wait_for_first_opening();
+    if (has_own_table) store_mount_table(config.data_directory, stored_table);
+  }
+  watchdog_thread_ = std::jthread(std::bind_front(&DiskSet::detect_stalls, this));
+}
+
+void DiskSet::wait_for_first_opening() {
+  std::unique_lock lock(mutex_);
+  const auto count_tried = [&] { return std::ranges::count(slots_, true, &Slot::has_tried_to_open); };
+  const auto has_open_disk = [&] { return std::ranges::contains(slots_, "", &Slot::error); };
+  const auto are_all_tried = [&] { return count_tried() == std::ssize(slots_); };
+  opening_condition_.wait(
+      lock, [&] { return are_all_tried() || (2 * count_tried() >= std::ssize(slots_) && has_open_disk()); });
+  opening_condition_.wait_for(lock, kOpeningTimeout + kOpeningTimeFactor * (Clock::now() - start_time_), are_all_tried);
+  has_started_ = true;
+}
+
+void DiskSet::run_disk_loop(Slot& slot, const std::stop_token& stop_token) {
+  MountTable table = read_mount_table(slot.directory);
+  std::unique_lock lock(mutex_);
+  mount_table_.merge(table);
+  slot.has_read_mount_table = true;
+  opening_condition_.notify_all();
+  lock.unlock();
+  do {
+    lock.lock();
+    const std::shared_ptr<Disk> disk = slot.disk;
+    lock.unlock();
+    std::string error;
+    try {
+      disk ? probe_disk(slot, *disk) : open_disk(slot);
+    } catch (const std::exception& exception) {
+      error = exception.what();
+      slot.lock = {};  // An open descriptor would keep the disk from being unmounted.
+    }
+    lock.lock();
+    if (!error.empty()) record_failure(slot, error);
+    slot.has_tried_to_open = true;
+    opening_condition_.notify_all();
+    lock.unlock();
+  } while (sleep_unless_stopped(kProbeInterval, stop_token));
+}
+
+void DiskSet::probe_only_disk(Slot& slot, const std::stop_token& stop_token) {
+  while (sleep_unless_stopped(kProbeInterval, stop_token)) {
+    std::string error;
+    try {
+      probe_disk(slot, *slot.disk);
+      // The copies that were looked for while the disk was missing count as absent.
+      if (!get_error().empty()) {
+        slot.disk->store.rescan_segments();
+        slot.disk->groups.rescan_groups();
+      }
+    } catch (const std::exception& exception) {
+      error = exception.what();
+    }
+    const std::scoped_lock lock(mutex_);
+    slot.error = std::move(error);
+  }
+}
+
+void DiskSet::open_disk(Slot& slot) {
+  slot.lock = {};
+  const bool is_empty = !std::filesystem::exists(slot.directory / "identity");
+  std::unique_lock lock(mutex_);
+  if (is_empty) {
+    opening_condition_.wait_until(lock, start_time_ + kOpeningTimeout / 2,
+                                  [&] { return std::ranges::all_of(slots_, &Slot::has_read_mount_table); });
+  }
+  const MountTable table = mount_table_;
+  const bool is_late = has_started_;
+  lock.unlock();
+  if (is_empty) prepare_empty_disk(slot.directory, table);
+  slot.lock = lock_data_directory(slot.directory);
+  claim_data_directory(slot.directory, cluster_id_);
+  if (std::error_code error; is_late) std::filesystem::remove_all(slot.directory / "scratch", error);
+  const auto disk = std::make_shared<Disk>(slot.directory);
+  disk->check_readable();
+  if (is_late) quarantine_duplicates(*disk);
+  const Path mount_point = find_mount_point(slot.directory);
+  const std::string write_error = disk->find_write_error();
+  slot.stored_mount_table = read_mount_table(slot.directory);
+  spdlog::info("disk_opened path={:?} is_empty={}", slot.directory.string(), is_empty);
+  lock.lock();
+  mount_table_[slot.directory] = mount_point;
+  slot.was_emptied |= is_empty && table.contains(slot.directory);
+  slot.write_error = write_error;
+  slot.error.clear();
+  slot.disk = disk;
+  ++version_;
+}
+
+void DiskSet::probe_disk(Slot& slot, const Disk& disk) {
+  const auto set_start_time = [&](std::optional<Clock::time_point> time) {
+    const std::scoped_lock lock(mutex_);
+    slot.probe_start_time = time;
+  };
+  set_start_time(Clock::now());
+  const boost::scope::scope_exit end_probe([&] { set_start_time(std::nullopt); });
+  disk.check_readable();
+  store_mount_table(slot.directory, slot.stored_mount_table);
+  std::string write_error = disk.find_write_error();
+  const std::scoped_lock lock(mutex_);
+  slot.write_error = std::move(write_error);
+}
+
+void DiskSet::store_mount_table(const Path& directory, MountTable& stored_table) const try {
+  std::unique_lock lock(mutex_);
+  if (stored_table == mount_table_) return;
+  MountTable table = mount_table_;
+  lock.unlock();
+  write_mount_table(directory, table);
+  stored_table = std::move(table);
+} catch (const std::exception& exception) {
+  spdlog::debug("mount_table_not_stored error={:?}", std::string_view(exception.what()));
+}
+
+// While a disk was away, repairs may have put its copies on the other disks.
+void DiskSet::quarantine_duplicates(Disk& disk) const {
+  if (!disk.find_write_error().empty()) return;
+  std::filesystem::directory_iterator listing = disk.store.open_listing();
+  std::vector<ReplicaReport> copies = disk.store.read_listing(listing, SIZE_MAX);
+  copies.append_range(disk.groups.list_groups());
+  const DiskList other_disks = list_disks();
+  for (const ReplicaReport& copy : copies) {
+    const auto has_copy = [&](const auto& other) { return other->describe_copy(copy.id).size == copy.size; };
+    if (copy.size > 0 && std::ranges::any_of(other_disks, has_copy)) disk.remove_copy(copy.id, /*is_quarantined=*/true);
+  }
+}
+
+void DiskSet::record_failure(Slot& slot, const std::string& error) {
+  if (std::exchange(slot.error, error) != error)
+    spdlog::error("disk_failed path={:?} error={:?}", slot.directory.string(), error);
+  if (!slot.disk) return;
+  std::exchange(slot.disk, nullptr)->has_failed = true;
+  ++version_;
+}
+
+// Counts its own intervals, so that a pause of the whole process is no stall.
+void DiskSet::detect_stalls(const std::stop_token& stop_token) {
+  std::vector<std::pair<std::optional<Clock::time_point>, Duration>> probes(slots_.size());
+  while (sleep_unless_stopped(kProbeInterval, stop_token)) {
+    const std::scoped_lock lock(mutex_);
+    for (auto [slot, probe] : std::views::zip(slots_, probes)) {
+      auto& [start_time, duration] = probe;
+      const bool is_same_probe = std::exchange(start_time, slot.probe_start_time) == slot.probe_start_time;
+      duration = start_time && is_same_probe ? duration + kProbeInterval : 0s;
+      if (duration < kProbeTimeout) continue;
+      slot.error = format_text("the disk has not responded for {}", kProbeTimeout);
+      if (slots_.size() == 1) continue;
+      spdlog::error("disk_stalled path={:?}", slot.directory.string());
+      on_stall_();
+    }
+  }
+}
+
+DiskList DiskSet::list_disks() const {
+  DiskList disks;
+  const std::scoped_lock lock(mutex_);
+  for (const Slot& slot : slots_) {
+    if (slot.disk) disks.push_back(slot.disk);
+  }
+  return disks;
+}
+
+std::string DiskSet::get_error() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::contains(slots_, "", &Slot::error) ? "" : slots_.front().error;
+}
+
+std::vector<DiskStatus> DiskSet::describe_disks() const {
+  std::vector<DiskStatus> statuses;
+  for (const Slot& slot : slots_) {
+    std::unique_lock lock(mutex_);
+    DiskStatus& status = statuses.emplace_back(slot.directory, DiskState::kFailed, slot.error, slot.was_emptied);
+    if (!slot.error.empty()) continue;
+    status.error = slot.write_error;
+    const std::shared_ptr<Disk> disk = slot.disk;
+    lock.unlock();
+    const DiskSpace space = disk->measure_space();
+    status.state = !status.error.empty() ? DiskState::kReadOnly : is_full(space) ? DiskState::kFull : DiskState::kUp;
+    status.free_bytes = space.free_bytes;
+    status.total_bytes = space.total_bytes;
+  }
+  return statuses;
+}
+
+std::vector<std::pair<std::shared_ptr<Disk>, DiskSpace>> DiskSet::measure_disks() const {
+  std::vector<std::pair<std::shared_ptr<Disk>, DiskSpace>> disks;
+  std::unique_lock lock(mutex_);
+  for (const bool must_be_writable : {true, false}) {
+    for (const Slot& slot : slots_) {
+      if (slot.disk && slot.write_error.empty() == must_be_writable) disks.emplace_back(slot.disk, DiskSpace());
+    }
+    if (!disks.empty()) break;
+  }
+  lock.unlock();
+  for (auto& [disk, space] : disks) space = disk->measure_space();
+  return disks;
+}
+
+std::vector<std::pair<std::shared_ptr<Disk>, DiskSpace>> DiskSet::list_writable_disks() const {
+  auto disks = measure_disks();
+  if (disks.empty()) throw_error(ErrorCode::kIo, "every disk has failed: {}", get_error());
+  const auto emptiest = std::ranges::max(disks, {}, [](const auto& entry) { return entry.second.free_bytes; });
+  std::erase_if(disks, [](const auto& entry) { return is_full(entry.second); });
+  if (disks.empty()) disks.push_back(emptiest);
+  return disks;
+}
+
+// Smooth weighted round-robin, so that consecutive files are on different disks.
+std::shared_ptr<Disk> DiskSet::choose_disk(DiskUse use, uint64_t size) {
+  auto disks = list_writable_disks();
+  const auto get_usable_bytes = [](const auto& entry) {
+    return static_cast<double>(entry.second.free_bytes) -
+           static_cast<double>(get_disk_reserve_bytes(entry.second.total_bytes));
+  };
+  std::shared_ptr<Disk> chosen = std::ranges::max(disks, {}, get_usable_bytes).first;
+  std::erase_if(disks, [&](const auto& entry) { return get_usable_bytes(entry) < static_cast<double>(size); });
+  if (disks.size() <= 1) return chosen;
+  const double total_bytes = std::ranges::fold_left(disks | std::views::transform(get_usable_bytes), 0.0, std::plus());
+  const std::scoped_lock lock(mutex_);
+  const auto get_credit = [&](const Disk& disk) -> double& { return credits_[{use, disk.directory}]; };
+  for (const auto& entry : disks)
+    get_credit(*entry.first) += static_cast<double>(size) * get_usable_bytes(entry) / total_bytes;
+  chosen = std::ranges::max(disks, {}, [&](const auto& entry) { return get_credit(*entry.first); }).first;
+  get_credit(*chosen) -= static_cast<double>(size);
+  return chosen;
+}
+
+std::vector<Path> DiskSet::choose_stripe_directories(size_t max_count) {
+  if (max_count == 1) return {choose_scratch_directory()};
+  auto disks = list_writable_disks();
+  std::ranges::sort(disks, std::greater(), [](const auto& entry) { return entry.second.free_bytes; });
+  const auto get_capacity = [&](size_t count) { return count * disks[count - 1].second.free_bytes; };
+  disks.resize(std::ranges::max(std::views::iota(size_t{1}, disks.size() + 1), {}, get_capacity));
+  std::vector<Path> directories(std::from_range,
+                                disks | std::views::keys | std::views::transform(&Disk::scratch_directory));
+  std::ranges::rotate(directories, directories.begin() + generate_random_bits() % directories.size());
+  directories.resize(std::min(directories.size(), max_count));
+  return directories;
+}
+
+uint64_t DiskSet::measure_even_free_bytes() const {
+  const auto disks = measure_disks();
+  if (disks.empty()) return 0;
+  return disks.size() * std::ranges::min(disks | std::views::values, {}, &DiskSpace::free_bytes).free_bytes;
+}
+
+std::pair<DiskSpace, uint64_t> DiskSet::measure_total_space() const {
+  std::map<uint64_t, DiskSpace> file_systems;  // By device.
+  uint64_t file_system_id = 0;
+  for (const auto& [disk, space] : measure_disks()) {
+    if (file_systems.emplace(disk->get_device(), space).second) file_system_id ^= read_file_system_id(disk->directory);
+  }
+  return {combine_disk_spaces(std::ranges::to<std::vector>(file_systems | std::views::values)), file_system_id};
+}
+
+}  // namespace tercet

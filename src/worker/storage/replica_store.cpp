@@ -1,0 +1,157 @@
+#include "worker/storage/replica_store.h"
+
+#include <boost/scope/scope_exit.hpp>
+#include <ranges>
+
+namespace tercet {
+namespace {
+
+constexpr uint64_t kCopyBufferBytes = 256 * kKiB;
+
+void copy_segment(const Path& source_path, const Disk& disk, const Path& path, const SegmentInfo& info,
+                  const std::function<void()>& report_progress) {
+  disk.store.check_free_space(info.size);
+  const File source = File::open_for_reading(source_path);
+  File file = File::create_file(path);
+  Bytes buffer;
+  for (uint64_t offset = 0; offset < info.size; offset += buffer.size()) {
+    buffer.resize(std::min(kCopyBufferBytes, info.size - offset));
+    source.read_at(offset, buffer);
+    file.write_with_writeback(offset, buffer);
+    report_progress();
+  }
+  disk.store.verify_identity(path, info.id);
+  file.sync_data();
+}
+
+}  // namespace
+
+std::shared_ptr<Disk> ReplicaStore::find_best_copy(const DiskList& disks, GroupId id) {
+  std::shared_ptr<Disk> partial_holder;
+  for (const std::shared_ptr<Disk>& disk : disks) {
+    const ReplicaReport copy = disk->describe_copy(id);
+    if (copy.size > 0) return disk;
+    if (copy.is_partial && !partial_holder) partial_holder = disk;
+  }
+  return partial_holder;
+}
+
+std::shared_ptr<Disk> ReplicaStore::locate_group(GroupId id) const {
+  const DiskList disks = disks_.list_disks();
+  if (disks.size() == 1) return disks.front();
+  const std::shared_ptr<Disk> disk = find_best_copy(disks, id);
+  return disk ? disk : disks_.list_writable_disks().front().first;
+}
+
+std::shared_ptr<Disk> ReplicaStore::choose_disk(GroupId id, uint64_t size) const {
+  const DiskList disks(std::from_range, disks_.list_writable_disks() | std::views::keys);
+  if (disks.size() == 1) return disks.front();
+  const std::shared_ptr<Disk> disk = find_best_copy(disks, id);
+  return disk ? disk : disks_.choose_disk(DiskUse::kSegments, size);
+}
+
+std::shared_ptr<Disk> ReplicaStore::locate_path(const Path& path) const {
+  // A data directory that remains a disk comes after the disks within it.
+  for (const std::shared_ptr<Disk>& disk : disks_.list_disks()) {
+    if (std::ranges::mismatch(disk->directory, path).in1 == disk->directory.end()) return disk;
+  }
+  throw_error(ErrorCode::kIo, "the disk of {} has failed", path.string());
+}
+
+Path ReplicaStore::get_member_path(GroupId group, SegmentId member) const {
+  return locate_group(group)->groups.get_member_path(group, member);
+}
+
+std::shared_ptr<Disk> ReplicaStore::create_group(GroupId id, const std::vector<GroupMember>& members,
+                                                 std::vector<Path> paths,
+                                                 const std::function<void()>& report_progress) const {
+  std::map<std::shared_ptr<Disk>, uint64_t> held_sizes;
+  uint64_t total_size = 0;
+  for (const auto& [member, path] : std::views::zip(members, paths)) {
+    held_sizes[locate_path(path)] += member.info.size;
+    total_size += member.info.size;
+  }
+  std::shared_ptr<Disk> disk = held_sizes.begin()->first;
+  if (held_sizes.size() > 1) {
+    // The weight of the free space keeps a fuller disk from attracting ever more.
+    disk = std::ranges::max(disks_.list_writable_disks(), {}, [&](const auto& entry) {
+             const auto& [candidate, space] = entry;
+             const uint64_t held_size = held_sizes[candidate];
+             return std::pair(space.free_bytes + held_size >= total_size + get_disk_reserve_bytes(space.total_bytes),
+                              static_cast<double>(held_size + 1) * static_cast<double>(space.free_bytes));
+           }).first;
+  }
+  const Path copy_directory = disk->store.get_incoming_path(id, generate_random_bits());
+  const boost::scope::scope_exit cleanup([&] {
+    std::error_code error;
+    std::filesystem::remove_all(copy_directory, error);
+  });
+  for (auto [member, path] : std::views::zip(members, paths)) {
+    const std::shared_ptr<Disk> source = locate_path(path);
+    if (source == disk) continue;
+    std::filesystem::create_directory(copy_directory);
+    try {
+      copy_segment(path, *disk, copy_directory / path.filename(), member.info, report_progress);
+    } catch (const Error&) {
+      source->groups.verify_file(path);  // A damaged source must be repaired before the next attempt.
+      throw;
+    }
+    path = copy_directory / path.filename();
+  }
+  if (!disk->groups.create_group(id, members, paths))
+    throw_error(ErrorCode::kCorrupt, "the new group {:016x} is incomplete", id);
+  return disk;
+}
+
+void ReplicaStore::remove_group(GroupId id, bool is_quarantined) const {
+  locate_group(id)->remove_copy(id, is_quarantined);
+  while (const std::shared_ptr<Disk> disk = find_best_copy(disks_.list_disks(), id))
+    disk->remove_copy(id, is_quarantined);
+}
+
+std::vector<ReplicaReport> ReplicaStore::resolve_duplicates(std::vector<ReplicaReport> reports) const {
+  if (disks_.get_configured_count() == 1) return reports;
+  for (ReplicaReport& report : reports) {
+    if (report.size > 0) continue;
+    if (const auto holder = find_best_copy(disks_.list_disks(), report.id)) report = holder->describe_copy(report.id);
+  }
+  return reports;
+}
+
+void ReplicaStore::collect_changes() {
+  for (const std::shared_ptr<Disk>& disk : disks_.list_disks()) {
+    std::vector<ReplicaReport> changes = disk->store.take_changes(SIZE_MAX);
+    changes.append_range(disk->groups.take_changes());
+    change_count_ += changes.size();
+    changes_.append_range(resolve_duplicates(std::move(changes)));
+  }
+}
+
+ReplicaReceipt ReplicaStore::make_receipt(const Disk& disk) {
+  const std::scoped_lock lock(mutex_);
+  collect_changes();
+  if (disk.has_failed) throw_error(ErrorCode::kIo, "the disk {} has failed", disk.directory.string());
+  return {worker_, incarnation_, change_count_};
+}
+
+void ReplicaStore::take_changes(SyncStorageRequest& request, size_t limit) {
+  const std::scoped_lock lock(mutex_);
+  request.disk_set_version = disks_.get_version();
+  if (std::exchange(taken_version_, request.disk_set_version) != request.disk_set_version) {
+    changes_.clear();
+    ++change_count_;
+  }
+  collect_changes();
+  const auto end = changes_.begin() + std::min(limit, changes_.size());
+  request.replicas.assign(changes_.begin(), end);
+  changes_.erase(changes_.begin(), end);
+  request.reported_change_count = change_count_ - changes_.size();
+}
+
+bool ReplicaStore::has_changes() {
+  const std::scoped_lock lock(mutex_);
+  collect_changes();
+  return !changes_.empty() || taken_version_ != disks_.get_version();
+}
+
+}  // namespace tercet
