@@ -30,7 +30,7 @@ def measure_batch(runner: TercetRunner, disks: list[Device], bytes_per_second: i
         yield
         times.append(time.monotonic())
 
-    run_checked_batch(runner, throttle_disks(), reuse=False)
+    run_checked_batch(runner, throttle_disks())
     busy_seconds = [disk.total_bytes / bytes_per_second for disk in disks]
     check_condition(max(busy_seconds) > 0, f"{runner.cluster.program} has no throttles: use a test build")
     print(

@@ -7,12 +7,10 @@
 
 #include <csignal>
 #include <fstream>
-#include <sstream>
 #include <system_error>
 #include <thread>
 
 #include "base/error.h"
-#include "base/file_system_id.h"
 
 namespace tercet {
 namespace {
@@ -21,27 +19,6 @@ constexpr Duration kExitTimeout = 60s;
 
 Path get_pid_path(const ClusterLayout& layout, const ProcessEntry& process) {
   return layout.get_run_directory() / (process.id + ".pid");
-}
-
-// Returns "" if the file is missing, or vanishes with its process.
-std::string read_first_line(const Path& path) {
-  std::string line;
-  std::ifstream file(path);
-  std::getline(file, line);
-  return line;
-}
-
-std::optional<LiveProcess> read_live_process(int pid) {
-  const std::string line = read_first_line(format_text("/proc/{}/stat", pid));
-  std::istringstream stream(line.substr(line.rfind(')') + 1));
-  const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
-  constexpr size_t kState = 0, kParentPid = 1, kFlags = 6, kThreadCount = 17, kStartTicks = 19, kPendingSignals = 28;
-  constexpr uint64_t kExitingFlag = 4;
-  if (fields.size() <= kPendingSignals) return {};
-  if ((fields[kState] == "Z" || fields[kState] == "X") && std::stoi(fields[kThreadCount]) <= 1) return {};
-  return LiveProcess{pid, std::stoi(fields[kParentPid]), std::stoull(fields[kStartTicks]), fields[kState] == "T",
-                     (std::stoull(fields[kFlags]) & kExitingFlag) != 0 ||
-                         (std::stoull(fields[kPendingSignals]) >> (SIGKILL - 1) & 1) != 0};
 }
 
 bool is_alive(const LiveProcess& process) {
@@ -99,7 +76,7 @@ void spawn_process(const ClusterLayout& layout, const ProcessEntry& process, int
   const auto live_process = read_live_process(pid);
   if (!live_process) return;
   try {
-    pid_file.write_at(0, view_bytes(format_text("{} {} {}\n", pid, live_process->start_ticks, get_boot_id())));
+    pid_file.write_at(0, view_bytes(format_pid_file(*live_process)));
   } catch (const Error&) {
     kill_and_wait({*live_process});  // Without its record, nothing could stop the process later.
     throw;
@@ -127,15 +104,10 @@ bool has_pid_file(const ClusterLayout& layout, const ProcessEntry& process) {
 }
 
 std::optional<LiveProcess> find_live_process(const ClusterLayout& layout, const ProcessEntry& process) {
-  std::istringstream record(read_first_line(get_pid_path(layout, process)));
-  int pid = 0;
-  uint64_t start_ticks = 0;
-  std::string boot_id;
-  record >> pid >> start_ticks >> boot_id;
-  const auto live_process = pid > 0 && boot_id == get_boot_id() ? read_live_process(pid) : std::nullopt;
-  if (!live_process || live_process->start_ticks != start_ticks) return {};
+  const auto live_process = read_pid_file(get_pid_path(layout, process));
+  if (!live_process) return {};
   std::error_code error;  // Set for a process that is exiting or belongs to another user.
-  const Path working_directory = std::filesystem::read_symlink(format_text("/proc/{}/cwd", pid), error);
+  const Path working_directory = std::filesystem::read_symlink(format_text("/proc/{}/cwd", live_process->pid), error);
   const bool is_from_other_directory = !error && working_directory != layout.directory &&
                                        !std::filesystem::equivalent(working_directory, layout.directory, error);
   return is_from_other_directory ? std::nullopt : live_process;

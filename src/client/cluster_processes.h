@@ -5,17 +5,10 @@
 
 #include <optional>
 
+#include "base/live_process.h"
 #include "client/cluster_layout.h"
 
 namespace tercet {
-
-struct LiveProcess {
-  int pid = 0;
-  int parent_pid = 0;
-  uint64_t start_ticks = 0;
-  bool is_paused = false;
-  bool is_exiting = false;  // Killed, but it may still hold its sockets and locks.
-};
 
 // Whether this directory has started `process` since it was last stopped by stop_processes.
 bool has_pid_file(const ClusterLayout& layout, const ProcessEntry& process);

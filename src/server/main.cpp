@@ -20,6 +20,7 @@
 #include "metadata/supervisor/supervisor.h"
 #include "record/vector_target.h"
 #include "rpc/socket.h"
+#include "server/successor.h"
 #include "worker/worker.h"
 
 namespace tercet {
@@ -85,6 +86,7 @@ void disable_stack_cache(char** arguments) {
   const ProcessConfig config = read_process_config(arguments[1]);
   configure_logging(config.id);
   if (config.role == "coordinator" && config.memory_bytes > 0) disable_stack_cache(arguments);
+  wait_for_predecessor();
   load_memory_failure();
   umask(S_IRWXG | S_IRWXO);
   File lock;
@@ -99,7 +101,7 @@ void disable_stack_cache(char** arguments) {
   monitor_own_address(config);
   monitor_control_move(config);
   const Path program = std::filesystem::read_symlink("/proc/self/exe");
-  if (config.role == "worker") run_worker(config, [&] { restart_process(program, arguments); });
+  if (config.role == "worker") run_worker(config, [&] { hand_over_to_successor(config, program, arguments); });
   if (config.role == "coordinator") {
     restart_coordinator = [program, arguments] {
       try_record_memory_failure();  // An allocation that fails during a write to etcd ends the leadership.

@@ -62,6 +62,13 @@ void write_tagged_file(const Path& path, Bytes content, bool is_durable) {
   if (is_durable) sync_directory(path.parent_path());
 }
 
+bool is_at_path(const File& file) try {
+  file.check_path();
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
 }  // namespace
 
 CommitLogStore::FileOrigin CommitLogStore::read_file_origin(const Path& path) {
@@ -152,7 +159,7 @@ void CommitLogStore::describe_history(SyncStorageRequest& request) {
   request.is_directory_copied = position_origin_ == FileOrigin::kCopied;
   request.commit_log = log_.status;
   request.partial_commit_log = partial_log_.status;
-  request.can_record = reserved_space_.try_reserve_bytes(log_.status.size) &&
+  request.can_record = is_at_path(directory_) && reserved_space_.try_reserve_bytes(log_.status.size) &&
                        (!append_failure_time_ || Clock::now() - *append_failure_time_ > kAppendFailureBackoff);
 }
 

@@ -103,8 +103,8 @@ void prepare_empty_disk(const Path& directory, const MountTable& table) {
     if (std::ranges::mismatch(mount_point, resolved_directory).in1 == mount_point.end() && !is_mount_point(mount_point))
       throw_error(ErrorCode::kIo, "no file system is mounted at {}", mount_point.string());
   }
-  if (is_known && !fs::exists(directory))
-    throw_error(ErrorCode::kIo, "{} is missing: create the directory to use it as an empty disk", directory.string());
+  if (is_known && !fs::is_directory(directory))
+    throw_error(ErrorCode::kIo, "{} is no directory: create one to use it as an empty disk", directory.string());
   create_directories_durably(directory);
 }
 

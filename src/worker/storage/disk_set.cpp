@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kProbeInterval = 2s;
 constexpr std::chrono::seconds kProbeTimeout = 30s;
 // At its start, a worker waits for a disk for this time, plus a multiple of the time in which half of them opened.
-constexpr Duration kOpeningTimeout = 8s;
+constexpr Duration kOpeningTimeout = 5s;
 constexpr int kOpeningTimeFactor = 3;
 
 bool is_full(const DiskSpace& space) { return space.free_bytes <= get_disk_reserve_bytes(space.total_bytes); }
