@@ -147,7 +147,11 @@ def test_a_stalled_disk_is_left_out(start_cluster):
     cluster = start_cluster(2, options=FOUR_DISKS)
     tables = ingest_tables(cluster)
     identity_path = cluster.get_data_directory("worker-0") / "disk-0/identity"
-    with inject_system_call_fault(cluster, "worker-0", "fsync,read", "delay_enter=1000s", [identity_path]):
+    with (
+        inject_system_call_fault(cluster, "worker-0", "fsync,read", "delay_enter=1000s", [identity_path]) as tracer,
+        contextlib.ExitStack() as stack,
+    ):
+        stack.callback(tracer.kill)  # It cannot detach from the replaced process, whose exit waits for it.
         wait_for_disk(cluster, "disk-0", state="failed")
         tables += ingest_tables(cluster, 1, first_seed=100)
         cluster.wait_until_healthy()

@@ -65,7 +65,7 @@ def inject_system_call_fault(cluster, process_id, calls, fault, paths=()):
     options = ["-e", f"trace={calls}", "-e", f"inject={calls}:{fault}", *(f"--trace-path={path}" for path in paths)]
     with attach_strace(cluster.get_pid(process_id), options) as tracer:
         assert tracer.poll() is None, f"strace cannot attach to {process_id}"
-        yield
+        yield tracer
 
 
 def inject_read_errors(cluster, process_id, paths):
