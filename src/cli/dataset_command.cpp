@@ -170,16 +170,35 @@ void set_sort_key(CommandContext& context, const DatasetArguments& arguments) {
                                    format_field("sort_key", document["sort_key"])));
 }
 
+// Leaves out the only disk of a worker while it is up, since the worker's row describes it.
+std::string format_disks(const Json& workers) {
+  Json disks = Json::array();
+  for (const Json& worker : workers) {
+    for (const Json& disk : worker.at("disks")) {
+      if (worker.at("disks").size() > 1 || disk.at("state") != "up") disks.emplace_back(disk)["id"] = worker.at("id");
+    }
+  }
+  if (disks.empty()) return "";
+  return '\n' + format_objects(disks, {{"WORKER", "id"},
+                                       {"PATH", "path"},
+                                       {"STATE", "state"},
+                                       {"FREE", "free_disk_bytes"},
+                                       {"DISK", "total_disk_bytes"},
+                                       {"EMPTIED", "was_emptied"},
+                                       {"ERROR", "error"}});
+}
+
 void show_storage_status(CommandContext& context) {
   const Json document = context.get_cluster().call_api("GET", "/v1/storage");
-  context.print_result(document, format_text("{}\n{}", format_scalar_fields(document),
+  context.print_result(document, format_text("{}\n{}{}", format_scalar_fields(document),
                                              format_objects(document.at("workers"), {{"WORKER", "id"},
                                                                                      {"UP", "is_up"},
                                                                                      {"SEGMENTS", "segment_count"},
                                                                                      {"STORED", "stored_bytes"},
                                                                                      {"QUARANTINE", "quarantine_bytes"},
                                                                                      {"FREE", "free_disk_bytes"},
-                                                                                     {"DISK", "total_disk_bytes"}})));
+                                                                                     {"DISK", "total_disk_bytes"}}),
+                                             format_disks(document.at("workers"))));
 }
 
 void configure_storage(CommandContext& context, const std::vector<std::string>& assignments) {
