@@ -111,6 +111,9 @@ void apply_leader_view(const Json& worker, ProcessStatus& status) {
   if (const Json path = worker.value("foreign_directory", Json()); path.is_string()) {
     report_foreign_directory(path, status);
   }
+  for (const Json& disk : worker.value("disk_problems", Json::array())) {
+    if (disk.at("state") == "failed") status.detail = format_text("its disk {} has failed", disk.value("path", ""));
+  }
   if (const Json error = worker.value("disk_error", Json()); error.is_string()) {
     status.has_failed_disk = true;
     status.detail = "its disk has failed: " + error.get<std::string>();

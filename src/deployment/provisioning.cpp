@@ -19,6 +19,7 @@ namespace tercet {
 namespace {
 
 constexpr uint64_t kMinWorkerBytes = 32 * kMiB;
+constexpr uint64_t kMinWorkerBytesPerDisk = 4 * kMiB;  // The stacks of its threads take an eighth of that.
 constexpr uint64_t kMinCoordinatorBytes = 32 * kMiB;
 constexpr uint64_t kMinBytesPerSecond = 512 * kKiB;
 constexpr uint64_t kDefaultLocalWorkerBytes = 256 * kMiB;
@@ -162,6 +163,9 @@ void apply_process_options(ClusterLayout& layout, const ProvisioningOptions& opt
       // A new worker takes the cap of the one before it.
       if (process.memory_bytes != 0) default_worker_bytes = process.memory_bytes;
       process.memory_bytes = options.memory_bytes.value_or(default_worker_bytes);
+      const uint64_t min_bytes = process.disks.size() * kMinWorkerBytesPerDisk;
+      check_input(process.memory_bytes >= min_bytes, "the {} disks of {} need a --memory of at least {}",
+                  process.disks.size(), process.id, format_byte_size(min_bytes));
     }
   }
   layout.requested_thread_count = options.thread_count.value_or(layout.requested_thread_count);

@@ -24,6 +24,8 @@ class Disk {
   // Throws if the directory has vanished or cannot be read. Opens and allocates nothing, so a lack of descriptors or of
   // space cannot make it fail.
   void check_readable() const;
+  // Throws if the disk's files were deleted, although its directories remain.
+  void check_identity_path() const { identity_file_.check_path(); }
   // Returns why no file can be created, or "". A lack of descriptors or of space is no such reason.
   std::string find_write_error() const;
   // Returns zeros if the directory has vanished.

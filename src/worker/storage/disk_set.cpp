@@ -1,5 +1,6 @@
 #include "worker/storage/disk_set.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/scope/scope_exit.hpp>
@@ -23,7 +24,9 @@ bool is_full(const DiskSpace& space) { return space.free_bytes <= get_disk_reser
 }  // namespace
 
 DiskSet::DiskSet(const ProcessConfig& config, std::function<void()> on_stall)
-    : cluster_id_(config.cluster_id), on_stall_(std::move(on_stall)) {
+    : cluster_id_(config.cluster_id),
+      config_directory_(config.path.parent_path(), O_PATH),
+      on_stall_(std::move(on_stall)) {
   for (const Path& directory : prepare_disk_directories(config)) slots_.emplace_back(directory);
   if (config.disk_directories.empty()) {
     Slot& slot = slots_.front();
@@ -102,6 +105,8 @@ void DiskSet::probe_only_disk(Slot& slot, const std::stop_token& stop_token) {
 
 void DiskSet::open_disk(Slot& slot) {
   slot.lock = {};
+  // If another cluster directory has replaced that of this running worker, the disks belong to its processes.
+  config_directory_.check_path();
   const bool is_empty = !std::filesystem::exists(slot.directory / "identity");
   std::unique_lock lock(mutex_);
   if (is_empty) {
@@ -139,6 +144,7 @@ void DiskSet::probe_disk(Slot& slot, const Disk& disk) {
   set_start_time(Clock::now());
   const boost::scope::scope_exit end_probe([&] { set_start_time(std::nullopt); });
   disk.check_readable();
+  if (slots_.size() > 1) disk.check_identity_path();
   store_mount_table(slot.directory, slot.stored_mount_table);
   std::string write_error = disk.find_write_error();
   const std::scoped_lock lock(mutex_);

@@ -76,6 +76,7 @@ class DiskSet {
   void detect_stalls(const std::stop_token& stop_token);
 
   const std::string cluster_id_;
+  const File config_directory_;
   const std::function<void()> on_stall_;
   const Clock::time_point start_time_ = Clock::now();
   mutable std::mutex mutex_;
