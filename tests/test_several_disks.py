@@ -96,7 +96,7 @@ def test_a_worker_restarts_with_any_disk_failed_or_empty(start_cluster):
         cluster.start_process("worker-0")
         wait_for_disk(cluster, name, state="failed")
         assert str(directory) in cluster.run_command("storage", "status").stdout
-        assert b"tercet_failed_disks 1\n" in send_request(cluster, "get", "/metrics")[1]
+        assert "tercet_failed_disks 1\n" in send_request(cluster, "get", "/metrics")[1]
         tables += ingest_tables(cluster, 1, first_seed=100 + index)
         wait_for_all_copies(cluster)
         cluster.kill_process("worker-0")

@@ -44,7 +44,7 @@ struct ProbeWorker {
   ProbeWorker(const Path& directory, uint64_t memory_cap_bytes)
       : server(std::make_unique<RpcServer>("127.0.0.1:0", credentials,
                                            RpcServerOptions{.io_thread_count = kIoThreadCount})),
-        store(*server, {.directory = directory, .memory_cap_bytes = memory_cap_bytes}) {}
+        store(*server, {.directories = {directory}, .memory_cap_bytes = memory_cap_bytes}) {}
   ~ProbeWorker() { server.reset(); }
 
   const Credentials credentials{generate_random_id()};

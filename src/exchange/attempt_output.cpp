@@ -18,7 +18,8 @@ constexpr uint64_t kMaxDiskReadBytes = 2 * kMiB;
 constexpr uint64_t kMaxAnnouncedBytes = kMiB;
 
 struct SavedRun {
-  std::string file_name;
+  std::vector<std::string> paths;  // Relative to the directory of the manifest.
+  uint64_t stripe_bytes = 0;
   std::vector<RunIndexPage> pages;
 };
 
@@ -76,8 +77,13 @@ class AttemptOutput::ResidentChunks final : public PayloadSource {
   std::vector<uint64_t> offsets_ = {0};  // Of each page, and of the end.
 };
 
-Path AttemptOutput::get_file_path(size_t file_index) const {
-  return Path(path_prefix_).concat(format_text("-{}.chunks", file_index));
+std::string AttemptOutput::get_file_name(size_t file_index) const {
+  return format_text("{}-{}.chunks", path_prefix_.filename().string(), file_index);
+}
+
+std::set<Path> AttemptOutput::list_files() const {
+  const std::shared_lock lock(mutex_);
+  return list_run_files(runs_);
 }
 
 void AttemptOutput::publish_output(const Coverage& coverage, std::vector<StoredRun> runs,
@@ -109,16 +115,18 @@ LoadedChunks AttemptOutput::load_chunks(const ReadChunksRequest& request,
   const auto reads = std::make_shared<DirectReads>(resources_.read_pool);
   uint64_t payload_size = 0;
   // A response consists either of direct reads or of cached extents.
-  const std::optional<FetchPosition> end = visit_extents(request, [&](const StoredRun& run, const FileExtent& extent) {
-    if (payload_size >= kMaxResponseBytes || (payload_size > 0 && !should_continue())) return false;
-    payload_size += extent.size;
-    const auto direct_file = chunks.payload.extents.empty() ? run.open_direct_file() : nullptr;
-    if (direct_file != nullptr && reads->try_add_read(direct_file, extent.offset, extent.size)) return true;
-    if (reads->has_reads()) return false;
-    load_into_page_cache(*extent.file, extent.offset, extent.size);
-    chunks.payload.extents.push_back(extent);
-    return true;
-  });
+  const std::optional<FetchPosition> end =
+      visit_extents(request, [&](const StoredRun& run, const StripeReader::Extent& extent) {
+        if (payload_size >= kMaxResponseBytes || (payload_size > 0 && !should_continue())) return false;
+        payload_size += extent.size;
+        const auto direct_file =
+            chunks.payload.extents.empty() && run.is_direct() ? extent.scratch_file->open_direct_file() : nullptr;
+        if (direct_file != nullptr && reads->try_add_read(direct_file, extent.offset, extent.size)) return true;
+        if (reads->has_reads()) return false;
+        load_into_page_cache(*extent.file, extent.offset, extent.size);
+        chunks.payload.extents.push_back(extent);
+        return true;
+      });
   chunks.response.is_last = !end;
   chunks.response.next_position = end.value_or(FetchPosition{});
   if (end && payload_size == request.max_bytes) {
@@ -138,15 +146,16 @@ LoadedChunks AttemptOutput::load_chunks(const ReadChunksRequest& request,
 
 std::optional<FetchPosition> AttemptOutput::visit_extents(
     const ReadChunksRequest& request,
-    const std::function<bool(const StoredRun&, const FileExtent&)>& try_add_extent) const {
+    const std::function<bool(const StoredRun&, const StripeReader::Extent&)>& try_add_extent) const {
   uint64_t skipped_size = request.position.offset;
   uint64_t allowed_size = request.max_bytes;
   for (uint32_t run_index = request.position.run_index; run_index < runs_.size(); ++run_index) {
     uint64_t run_offset = 0;
-    for (const FileExtent& extent : runs_[run_index].find_extents(request.ranges)) {
+    for (const StripeReader::Extent& extent : runs_[run_index].find_extents(request.ranges)) {
       for (uint64_t offset = skipped_size; offset < extent.size;) {
         const uint64_t size = std::min({extent.size - offset, kMaxDiskReadBytes, allowed_size});
-        if (size == 0 || !try_add_extent(runs_[run_index], {extent.file, extent.offset + offset, size})) {
+        if (size == 0 ||
+            !try_add_extent(runs_[run_index], {{extent.file, extent.offset + offset, size}, extent.scratch_file})) {
           return FetchPosition{.run_index = run_index, .offset = run_offset + offset};
         }
         offset += size;
@@ -162,7 +171,7 @@ std::optional<FetchPosition> AttemptOutput::visit_extents(
 uint64_t AttemptOutput::evict_resident_run() {
   if (resident_bytes_ == 0) return 0;
   std::vector<StoredRun> runs = buffer_->write_remaining_runs();
-  const uint64_t size = runs.empty() ? 0 : std::filesystem::file_size(runs.front().get_path());
+  const uint64_t size = sum_file_sizes(runs);
   publish_output(coverage_.value(), std::move(runs), nullptr);
   return size;
 }
@@ -181,7 +190,12 @@ void AttemptOutput::save_manifest(Bytes status) {
     const std::shared_lock lock(mutex_);
     if (buffer_ || !coverage_) return;
     manifest.coverage = *coverage_;
-    for (const StoredRun& run : runs_) manifest.runs.push_back({run.get_path().filename(), run.get_pages()});
+    for (const StoredRun& run : runs_) {
+      SavedRun& saved =
+          manifest.runs.emplace_back(SavedRun{.stripe_bytes = run.get_file().stripe_bytes, .pages = run.get_pages()});
+      for (const std::shared_ptr<ScratchFile>& file : run.get_file().files)
+        saved.paths.push_back(file->get_path().lexically_relative(path_prefix_.parent_path()));
+    }
   }
   Bytes bytes = encode_message(manifest);
   const uint64_t checksum = compute_manifest_checksum(bytes);
@@ -190,18 +204,24 @@ void AttemptOutput::save_manifest(Bytes status) {
   manifest_file_->create_file()->write_at(0, bytes);
 }
 
-Bytes AttemptOutput::load_manifest() {
+Bytes AttemptOutput::load_manifest(std::span<const Path> directories) {
   manifest_file_ = std::make_shared<ScratchFile>(get_manifest_path());
   const auto [checksum, bytes] = decode_message<ManifestFile>(view_bytes(read_file(get_manifest_path())));
   if (checksum != compute_manifest_checksum(bytes)) {
     throw_error(ErrorCode::kCorrupt, "{} has a wrong checksum", get_manifest_path().string());
   }
   auto manifest = decode_message<OutputManifest>(bytes);
-  std::map<std::string, std::shared_ptr<ScratchFile>> files;
+  std::map<std::string, std::shared_ptr<StripedFile>> files;
   std::vector<StoredRun> runs;
-  for (auto& [file_name, pages] : manifest.runs) {
-    std::shared_ptr<ScratchFile>& file = files[file_name];
-    if (!file) file = std::make_shared<ScratchFile>(path_prefix_.parent_path() / file_name);
+  for (auto& [paths, stripe_bytes, pages] : manifest.runs) {
+    std::shared_ptr<StripedFile>& file = files[paths.at(0)];
+    if (!file) file = std::make_shared<StripedFile>(StripedFile{.stripe_bytes = stripe_bytes});
+    while (file->files.size() < paths.size()) {
+      const Path path = (path_prefix_.parent_path() / paths[file->files.size()]).lexically_normal();
+      if (!std::ranges::contains(directories, path.parent_path()))
+        throw_error(ErrorCode::kNotFound, "the disk of {} is not in use", path.string());
+      file->files.push_back(std::make_shared<ScratchFile>(path));
+    }
     StoredRun& run = runs.emplace_back(file, std::move(pages));
     run.cache_index(resources_.index_budget, run.read_index());
   }

@@ -19,16 +19,17 @@ class AttemptOutput : public std::enable_shared_from_this<AttemptOutput> {
  public:
   static constexpr std::string_view kManifestExtension = ".output";
 
-  // The names of the output's files begin with `path_prefix`.
+  // The manifest's path begins with `path_prefix`, and the names of the other files with its last component.
   AttemptOutput(Path path_prefix, uint64_t checksum_seed, OutputResources& resources)
       : path_prefix_(std::move(path_prefix)), checksum_seed_(checksum_seed), resources_(resources) {}
 
   uint64_t get_checksum_seed() const { return checksum_seed_; }
   OutputResources& get_resources() const { return resources_; }
-  Path get_file_path(size_t file_index) const;
   // Precedes the first chunk. A request for any of the ascending `partitions` gets an empty coverage.
   void omit_partitions(std::vector<PartitionRange> partitions) { omitted_partitions_ = std::move(partitions); }
   bool is_omitted(Partition partition) const { return contains_partition(omitted_partitions_, partition); }
+  std::string get_file_name(size_t file_index) const;
+  std::set<Path> list_files() const;  // Of its runs.
   // Makes the output readable. It consists of `runs`, or else of `buffer`.
   void publish_output(const Coverage& coverage, std::vector<StoredRun> runs, std::unique_ptr<RunBuffer> buffer);
 
@@ -45,14 +46,15 @@ class AttemptOutput : public std::enable_shared_from_this<AttemptOutput> {
   // Writes what load_manifest needs, with `status`, unless the output is in memory. Nothing is synced.
   void save_manifest(Bytes status);
   // Publishes the saved output, and returns its status. Throws unless the manifest and the runs' indexes verify.
-  Bytes load_manifest();
+  // Each of its files must be in one of `directories`.
+  Bytes load_manifest(std::span<const Path> directories);
 
  private:
   class ResidentChunks;
   // Passes the extents of the request's stream to `try_add_extent`. Returns the position of the first that it refuses.
   std::optional<FetchPosition> visit_extents(
       const ReadChunksRequest& request,
-      const std::function<bool(const StoredRun&, const FileExtent&)>& try_add_extent) const;
+      const std::function<bool(const StoredRun&, const StripeReader::Extent&)>& try_add_extent) const;
   Path get_manifest_path() const { return Path(path_prefix_).concat(kManifestExtension); }
 
   const Path path_prefix_;

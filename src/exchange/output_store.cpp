@@ -13,6 +13,7 @@ namespace {
 // The cached indexes and the stacks of the disk threads fit the worker's allowance for overhead.
 constexpr uint64_t kIndexMemoryDivisor = 128;
 constexpr uint64_t kCapBytesPerDiskThread = 64 * kMiB;
+constexpr uint64_t kMinCapBytesPerDiskThread = 16 * kMiB;  // With several disks.
 constexpr size_t kMinDiskThreadCount = 2;
 constexpr size_t kMaxDiskThreadCount = 16;
 
@@ -24,15 +25,22 @@ uint64_t parse_attempt_id(const Path& path) {
   return attempt_id;
 }
 
+size_t choose_disk_thread_count(const OutputStoreOptions& options) {
+  const size_t disk_count = std::max<size_t>(options.directories.size(), 1);
+  const size_t count =
+      std::clamp<size_t>(options.memory_cap_bytes / kCapBytesPerDiskThread, kMinDiskThreadCount, kMaxDiskThreadCount);
+  return std::max(count, std::min(count * disk_count, options.memory_cap_bytes / kMinCapBytesPerDiskThread));
+}
+
 }  // namespace
 
 OutputStore::OutputStore(RpcServer& server, OutputStoreOptions options)
     : options_(std::move(options)),
       resources_{.index_budget = MemoryBudget(options_.memory_cap_bytes / kIndexMemoryDivisor),
                  .read_pool = std::make_shared<DirectReadPool>(get_fetch_buffer_bytes(options_.memory_cap_bytes)),
-                 .spare_file = SpareFile(options_.directory / "spare")},
-      fetch_queue_(std::clamp<size_t>(options_.memory_cap_bytes / kCapBytesPerDiskThread, kMinDiskThreadCount,
-                                      kMaxDiskThreadCount)) {
+                 .spare_file = SpareFile(options_.directories.size() == 1 ? options_.directories[0] / "spare" : Path()),
+                 .choose_directories = options_.choose_directories},
+      fetch_queue_(choose_disk_thread_count(options_)) {
   load_outputs();
   server.add_handler<ReadChunksRequest>(
       HandlerKind::kInline, [this](ReadChunksRequest request, ByteSpan, Responder responder) {
@@ -43,27 +51,38 @@ OutputStore::OutputStore(RpcServer& server, OutputStoreOptions options)
 }
 
 void OutputStore::load_outputs() {
-  std::filesystem::create_directories(options_.directory);
-  const std::vector<Path> paths(std::filesystem::directory_iterator(options_.directory), {});
+  std::vector<Path> paths;
+  for (const Path& directory : options_.directories) {
+    std::error_code error;  // The worker starts although one disk fails or refuses writes.
+    std::filesystem::create_directories(directory, error);
+    paths.insert(paths.end(), std::filesystem::directory_iterator(directory, error),
+                 std::filesystem::directory_iterator());
+  }
   for (const Path& path : paths) {
     if (path.extension() != AttemptOutput::kManifestExtension) continue;
     try {
       // Only a writer needs the parameter hash.
-      loaded_statuses_.push_back(create_output(parse_attempt_id(path), 0)->load_manifest());
+      loaded_statuses_.push_back(
+          add_output(path.parent_path(), parse_attempt_id(path), 0)->load_manifest(options_.directories));
     } catch (const std::exception& error) {
       spdlog::warn("saved_output_rejected path={} error={:?}", path.string(), std::string_view(error.what()));
       outputs_.erase(parse_attempt_id(path));
     }
   }
   for (const Path& path : paths) {
-    if (!outputs_.contains(parse_attempt_id(path))) std::filesystem::remove_all(path);
+    if (std::error_code error; !outputs_.contains(parse_attempt_id(path))) std::filesystem::remove_all(path, error);
   }
 }
 
 std::shared_ptr<AttemptOutput> OutputStore::create_output(uint64_t attempt_id, uint64_t parameter_hash) {
+  return add_output(options_.choose_directories(1).front(), attempt_id, parameter_hash);
+}
+
+std::shared_ptr<AttemptOutput> OutputStore::add_output(const Path& directory, uint64_t attempt_id,
+                                                       uint64_t parameter_hash) {
   const std::scoped_lock lock(mutex_);
   return outputs_[attempt_id] =
-             std::make_shared<AttemptOutput>(options_.directory / format_text("{:016x}", attempt_id),
+             std::make_shared<AttemptOutput>(directory / format_text("{:016x}", attempt_id),
                                              compute_checksum_seed(parameter_hash, attempt_id), resources_);
 }
 

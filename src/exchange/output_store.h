@@ -5,13 +5,18 @@
 namespace tercet {
 
 struct OutputStoreOptions {
-  Path directory;  // The store deletes every file in it that belongs to no saved output, once, when it starts.
+  // One per disk. The store deletes every file in them that belongs to no saved output, once, when it starts.
+  std::vector<Path> directories;
   uint64_t memory_cap_bytes = 0;
   // Returns the task memory that no admitted attempt may use. Called only by evict_outputs, without a lock of the store
   // that another method takes.
   std::function<int64_t()> get_idle_bytes;
   // Returns the code of the error for a request whose output the store lacks.
   std::function<ErrorCode()> get_missing_code = [] { return ErrorCode::kNotFound; };
+  // Returns the directories over which to stripe a new file: at least one, and at most as many as its argument.
+  std::function<std::vector<Path>(size_t)> choose_directories = [first = directories](size_t) {
+    return std::vector{first.at(0)};
+  };
 };
 
 // The outputs of a worker's attempts, which it serves to their readers. Thread-safe.
@@ -22,8 +27,8 @@ class OutputStore {
   // Returns the statuses that were saved with the loaded outputs. These outputs exist until they are discarded.
   std::vector<Bytes> take_loaded_statuses() { return std::move(loaded_statuses_); }
 
-  // These four do not block.
   std::shared_ptr<AttemptOutput> create_output(uint64_t attempt_id, uint64_t parameter_hash);
+  // These three do not block.
   std::shared_ptr<AttemptOutput> find_output(uint64_t attempt_id) const;  // Or null.
   void discard_output(uint64_t attempt_id);
   int64_t get_resident_bytes() const;
@@ -38,6 +43,7 @@ class OutputStore {
 
  private:
   void load_outputs();
+  std::shared_ptr<AttemptOutput> add_output(const Path& directory, uint64_t attempt_id, uint64_t parameter_hash);
 
   const OutputStoreOptions options_;
   OutputResources resources_;

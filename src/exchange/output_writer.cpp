@@ -1,7 +1,5 @@
 #include "exchange/output_writer.h"
 
-#include <set>
-
 namespace tercet {
 namespace {
 
@@ -11,15 +9,6 @@ constexpr RunFileOptions kFileOptions{
 static_assert(kFileOptions.get_memory_bytes() <= ChunkWriter::kMemoryBytes);
 // Frames pass to the run buffer in batches that amortize its lock and are still in the L2 cache.
 constexpr size_t kFrameBatchBytes = 64 * kKiB;
-
-uint64_t sum_file_sizes(std::span<const StoredRun> runs) {
-  std::set<Path> paths;
-  uint64_t size = 0;
-  for (const StoredRun& run : runs) {
-    if (paths.insert(run.get_path()).second) size += std::filesystem::file_size(run.get_path());
-  }
-  return size;
-}
 
 }  // namespace
 
@@ -40,7 +29,7 @@ class OutputWriter::Writer final : public ChunkWriter {
     check_invariant(max_size <= kMaxChunkBytes, "max_size={} exceeds kMaxChunkBytes={}", max_size, kMaxChunkBytes);
     if (run_buffer_ == nullptr && !file_) {
       const AttemptOutput& output = *owner_.output_;
-      file_.emplace(get_unlimited_budget(), output.get_resources(), output.get_file_path(index_), file_options_);
+      file_.emplace(get_unlimited_budget(), output.get_resources(), output.get_file_name(index_), file_options_);
     }
     return get_next_frame() + sizeof(ChunkHeader);
   }
@@ -113,7 +102,7 @@ void OutputWriter::start_slice(uint32_t slice_index, uint32_t slice_count) {
 RunBuffer& OutputWriter::open_run_buffer(const RunBufferOptions& options) {
   const std::scoped_lock lock(mutex_);
   if (!run_buffer_) {
-    run_buffer_ = std::make_unique<RunBuffer>(options, output_->get_resources(), output_->get_file_path(0));
+    run_buffer_ = std::make_unique<RunBuffer>(options, output_->get_resources(), output_->get_file_name(0));
     may_stay_in_memory_ = options.may_stay_in_memory;
   }
   return *run_buffer_;

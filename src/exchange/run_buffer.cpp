@@ -30,10 +30,10 @@ std::vector<size_t> list_first_chains(std::span<const PartitionRange> partitions
 
 }  // namespace
 
-RunBuffer::RunBuffer(const RunBufferOptions& options, OutputResources& resources, Path path)
+RunBuffer::RunBuffer(const RunBufferOptions& options, OutputResources& resources, std::string file_name)
     : options_(options),
       resources_(resources),
-      path_(std::move(path)),
+      file_name_(std::move(file_name)),
       first_chains_(list_first_chains(options.partitions)),
       budget_(options.memory_bytes),
       chains_(budget_, first_chains_.back()),
@@ -102,7 +102,7 @@ void RunBuffer::create_file_writer() {
   // A file that cannot stay in the page cache until it is read would only evict other data, and cost a copy.
   options.is_direct = options_.expected_bytes > read_available_memory_bytes() / 2;
   options.uses_spare_file = !options.is_direct;
-  file_writer_.emplace(budget_, resources_, path_, options);
+  file_writer_.emplace(budget_, resources_, file_name_, options);
 }
 
 void RunBuffer::write_chain(size_t index, PageChain chain) {

@@ -17,7 +17,7 @@ namespace tercet {
 
 class RunBuffer {
  public:
-  RunBuffer(const RunBufferOptions& options, OutputResources& resources, Path path);
+  RunBuffer(const RunBufferOptions& options, OutputResources& resources, std::string file_name);
   // Returns the size of one write to the disk.
   static size_t get_write_bytes(size_t memory_bytes);
   // Returns the part of RunBufferOptions::memory_bytes that holds no chunks.
@@ -46,7 +46,7 @@ class RunBuffer {
 
   const RunBufferOptions options_;
   OutputResources& resources_;
-  const Path path_;
+  const std::string file_name_;
   std::vector<size_t> first_chains_;  // For each of options_.partitions, and for the end.
   MemoryBudget budget_;
   std::optional<RunFileWriter> file_writer_;

@@ -8,6 +8,8 @@
 namespace tercet {
 namespace {
 
+constexpr size_t kMinStripeBytes = 128 * kKiB;
+
 uint32_t compute_page_checksum(std::span<const RunIndexEntry> entries) { return hash_bytes(view_bytes(entries)); }
 
 std::span<const RunIndexEntry> select_entries(std::span<const RunIndexEntry> entries, Partition begin, Partition end) {
@@ -15,10 +17,11 @@ std::span<const RunIndexEntry> select_entries(std::span<const RunIndexEntry> ent
           std::ranges::lower_bound(entries, std::max(begin, end), {}, &RunIndexEntry::partition)};
 }
 
-void read_page(const File& file, const RunIndexPage& page, std::span<RunIndexEntry> entries) {
+void read_page(StripeReader& file, const RunIndexPage& page, std::span<RunIndexEntry> entries) {
   file.read_at(page.offset, view_mutable_bytes(entries));
   if (compute_page_checksum(entries) != page.checksum) {
-    throw_error(ErrorCode::kCorrupt, "{} has a corrupt index page at offset={}", file.get_path().string(), page.offset);
+    throw_error(ErrorCode::kCorrupt, "{} has a corrupt index page at offset={}",
+                file.map_range(page.offset, 1).front().file->get_path().string(), page.offset);
   }
 }
 
@@ -33,28 +36,23 @@ void StoredRun::cache_index(MemoryBudget& budget, std::span<const RunIndexEntry>
   cached_entries_.assign_range(entries);
 }
 
-std::shared_ptr<const File> StoredRun::open_file() const {
-  std::shared_ptr<const File> file = file_->open_file();
-  disable_read_ahead(*file);
-  return file;
-}
-
 std::vector<RunIndexEntry> StoredRun::read_index() const {
   size_t entry_count = 0;
   for (const RunIndexPage& page : pages_) entry_count += page.entry_count;
   std::vector<RunIndexEntry> entries(entry_count);
-  const std::shared_ptr<const File> file = open_file();
-  load_into_page_cache(*file, pages_.at(0).offset, view_bytes(entries).size());
+  StripeReader file(*file_);
+  for (const FileExtent& extent : file.map_range(pages_.at(0).offset, view_bytes(entries).size()))
+    load_into_page_cache(*extent.file, extent.offset, extent.size);
   std::span<RunIndexEntry> unread = entries;
   for (const RunIndexPage& page : pages_) {
-    read_page(*file, page, unread.first(page.entry_count));
+    read_page(file, page, unread.first(page.entry_count));
     unread = unread.subspan(page.entry_count);
   }
   return entries;
 }
 
-std::vector<FileExtent> StoredRun::find_extents(std::span<const PartitionRange> ranges) const {
-  const std::shared_ptr<const File> file = open_file();
+std::vector<StripeReader::Extent> StoredRun::find_extents(std::span<const PartitionRange> ranges) const {
+  StripeReader file(*file_);
   std::vector<RunIndexEntry> matches;
   std::array<RunIndexEntry, RunIndexPage::kMaxEntryCount> page_buffer;
   const RunIndexPage* buffered_page = nullptr;
@@ -68,47 +66,75 @@ std::vector<FileExtent> StoredRun::find_extents(std::span<const PartitionRange> 
     for (auto page = std::ranges::lower_bound(pages_, begin, {}, &RunIndexPage::last_partition);
          page != pages_.end() && page->first_partition < end; ++page) {
       const std::span entries(page_buffer.data(), page->entry_count);
-      if (buffered_page != &*page) read_page(*file, *page, entries);
+      if (buffered_page != &*page) read_page(file, *page, entries);
       buffered_page = &*page;
       matches.append_range(select_entries(entries, begin, end));
     }
   }
   std::ranges::sort(matches, {}, &RunIndexEntry::offset);
-  std::vector<FileExtent> extents;
-  for (const RunIndexEntry& entry : matches) {
-    if (extents.empty() || extents.back().offset + extents.back().size != entry.offset) {
-      extents.push_back({.file = file, .offset = entry.offset});
-    }
-    extents.back().size += entry.size;
+  const auto are_adjacent = [](const RunIndexEntry& left, const RunIndexEntry& right) {
+    return left.offset + left.size == right.offset;
+  };
+  std::vector<StripeReader::Extent> extents;
+  for (const auto entries : std::views::chunk_by(matches, are_adjacent)) {
+    const uint64_t offset = entries.front().offset;
+    extents.append_range(file.map_range(offset, entries.back().offset + entries.back().size - offset));
   }
   return extents;
 }
 
-RunFileWriter::RunFileWriter(MemoryBudget& budget, OutputResources& resources, Path path, const RunFileOptions& options)
+std::set<Path> list_run_files(std::span<const StoredRun> runs) {
+  std::set<Path> paths;
+  for (const StoredRun& run : runs) {
+    for (const std::shared_ptr<ScratchFile>& file : run.get_file().files) paths.insert(file->get_path());
+  }
+  return paths;
+}
+
+uint64_t sum_file_sizes(std::span<const StoredRun> runs) {
+  uint64_t size = 0;
+  for (const Path& path : list_run_files(runs)) size += std::filesystem::file_size(path);
+  return size;
+}
+
+RunFileWriter::RunFileWriter(MemoryBudget& budget, OutputResources& resources, std::string file_name,
+                             const RunFileOptions& options)
     : resources_(resources),
-      path_(std::move(path)),
+      file_name_(std::move(file_name)),
       options_(options),
       buffer_(budget, options.write_bytes, options.max_append_bytes,
               std::bind_front(&RunFileWriter::write_bytes, this)),
       entries_(budget, options.max_entry_count) {}
 
-File& RunFileWriter::open_file() {
-  if (!file_) {
-    scratch_file_ =
-        options_.uses_spare_file ? resources_.spare_file.create_file(path_) : std::make_shared<ScratchFile>(path_);
-    file_ = scratch_file_->create_file();
-    disable_read_ahead(*file_);
-    if (options_.is_direct) set_direct_io(*file_, true);
+// Each write has about one stripe for each disk.
+void RunFileWriter::create_files() {
+  if (striped_file_) return;
+  const std::vector<Path> directories =
+      resources_.choose_directories(std::max<size_t>(options_.write_bytes / kMinStripeBytes, 1));
+  StripedFile striped_file;
+  if (directories.size() > 1) {
+    striped_file.stripe_bytes =
+        divide_rounding_up(options_.write_bytes, directories.size() * kDirectIoAlignment) * kDirectIoAlignment;
+    options_.uses_spare_file = false;
   }
-  return *file_;
+  files_.clear();
+  for (const Path& directory : directories) {
+    const Path path = directory / file_name_;
+    striped_file.files.push_back(options_.uses_spare_file ? resources_.spare_file.create_file(path)
+                                                          : std::make_shared<ScratchFile>(path));
+    const File& file = *files_.emplace_back(striped_file.files.back()->create_file());
+    disable_read_ahead(file);
+    if (options_.is_direct) set_direct_io(file, true);
+  }
+  striped_file_ = std::make_shared<const StripedFile>(std::move(striped_file));
 }
 
 void RunFileWriter::write_bytes(uint64_t offset, ByteSpan bytes) {
-  File& file = open_file();
+  create_files();
   if (options_.is_direct && (reinterpret_cast<uintptr_t>(bytes.data()) | bytes.size()) % kDirectIoAlignment != 0) {
-    set_direct_io(file, false);
+    for (const std::shared_ptr<File>& file : files_) set_direct_io(*file, false);
   }
-  file.write_at(offset, bytes);
+  write_stripes(files_, striped_file_->stripe_bytes, offset, bytes);
 }
 
 void RunFileWriter::finish_append(Partition partition, size_t size) {
@@ -135,17 +161,18 @@ void RunFileWriter::finish_run() {
     std::ranges::copy(view_bytes(page), buffer_.start_append());
     buffer_.finish_append(page.size_bytes());
   }
-  open_file();
-  runs_.emplace_back(scratch_file_, std::move(pages), options_.is_direct).cache_index(resources_.index_budget, entries);
+  create_files();
+  runs_.emplace_back(striped_file_, std::move(pages), options_.is_direct).cache_index(resources_.index_budget, entries);
 }
 
 std::vector<StoredRun> RunFileWriter::finish_file() {
   finish_run();
   buffer_.flush_bytes();
-  if (options_.is_direct && file_) set_direct_io(*file_, false);
-  if (options_.uses_spare_file && file_) file_->set_size(buffer_.get_file_size());
-  file_.reset();
-  scratch_file_.reset();
+  for (const std::shared_ptr<File>& file : std::exchange(files_, {})) {
+    if (options_.is_direct) set_direct_io(*file, false);
+    if (options_.uses_spare_file) file->set_size(buffer_.get_file_size());
+  }
+  striped_file_.reset();
   return std::move(runs_);
 }
 

@@ -1,11 +1,13 @@
 // A file of runs. A run is a sequence of framed chunks, followed by an index of them that is sorted by partition.
 #pragma once
 
+#include <set>
+
 #include "base/write_buffer.h"
 #include "exchange/chunk_format.h"
 #include "exchange/direct_read.h"
 #include "exchange/spare_file.h"
-#include "rpc/server.h"
+#include "exchange/striped_file.h"
 
 namespace tercet {
 
@@ -13,7 +15,8 @@ namespace tercet {
 struct OutputResources {
   MemoryBudget index_budget;
   std::shared_ptr<DirectReadPool> read_pool;
-  SpareFile spare_file;
+  SpareFile spare_file;                                         // Only for files that are not striped.
+  std::function<std::vector<Path>(size_t)> choose_directories;  // See OutputStoreOptions.
 };
 
 // Consecutive chunks of one partition.
@@ -34,29 +37,31 @@ struct RunIndexPage {
 
 class StoredRun {
  public:
-  StoredRun(std::shared_ptr<ScratchFile> file, std::vector<RunIndexPage> pages, bool is_direct = false)
+  StoredRun(std::shared_ptr<const StripedFile> file, std::vector<RunIndexPage> pages, bool is_direct = false)
       : file_(std::move(file)), is_direct_(is_direct), pages_(std::move(pages)) {}
 
-  const Path& get_path() const { return file_->get_path(); }
-  // Returns the file opened for direct I/O if it was written so, and otherwise null.
-  std::shared_ptr<const File> open_direct_file() const { return is_direct_ ? file_->open_direct_file() : nullptr; }
+  const StripedFile& get_file() const { return *file_; }
+  // Returns whether it was written with direct I/O.
+  bool is_direct() const { return is_direct_; }
   const std::vector<RunIndexPage>& get_pages() const { return pages_; }
   // Keeps `entries`, the whole index, in memory if `budget` has room. Otherwise every lookup reads an index page.
   void cache_index(MemoryBudget& budget, std::span<const RunIndexEntry> entries);
   // These two throw kCorrupt.
   std::vector<RunIndexEntry> read_index() const;
   // Returns the extents that hold `ranges`, in file order.
-  std::vector<FileExtent> find_extents(std::span<const PartitionRange> ranges) const;
+  std::vector<StripeReader::Extent> find_extents(std::span<const PartitionRange> ranges) const;
 
  private:
-  std::shared_ptr<const File> open_file() const;
-
-  std::shared_ptr<ScratchFile> file_;
+  std::shared_ptr<const StripedFile> file_;
   bool is_direct_;
   std::vector<RunIndexPage> pages_;
   Reservation reservation_;
   std::vector<RunIndexEntry> cached_entries_;
 };
+
+// Returns the files that hold `runs`.
+std::set<Path> list_run_files(std::span<const StoredRun> runs);
+uint64_t sum_file_sizes(std::span<const StoredRun> runs);
 
 struct RunFileOptions {
   size_t write_bytes = 0;  // The size and alignment of writes.
@@ -73,7 +78,7 @@ struct RunFileOptions {
 // Not thread-safe. The file is created with the first write, and deleted with the last of its runs.
 class RunFileWriter {
  public:
-  RunFileWriter(MemoryBudget& budget, OutputResources& resources, Path path, const RunFileOptions& options);
+  RunFileWriter(MemoryBudget& budget, OutputResources& resources, std::string file_name, const RunFileOptions& options);
   RunFileWriter(const RunFileWriter&) = delete;
 
   // Returns a padded buffer of max_append_bytes.
@@ -85,14 +90,14 @@ class RunFileWriter {
   std::vector<StoredRun> finish_file();
 
  private:
-  File& open_file();
+  void create_files();
   void write_bytes(uint64_t offset, ByteSpan bytes);
 
   OutputResources& resources_;
-  Path path_;
+  std::string file_name_;
   RunFileOptions options_;
-  std::shared_ptr<ScratchFile> scratch_file_;
-  std::shared_ptr<File> file_;
+  std::shared_ptr<const StripedFile> striped_file_;
+  std::vector<std::shared_ptr<File>> files_;
   WriteBuffer buffer_;
   Array<RunIndexEntry> entries_;  // Of the open run.
   size_t entry_count_ = 0;

@@ -25,6 +25,7 @@ std::shared_ptr<ScratchFile> SpareFile::create_file(const Path& path) {
 }
 
 void SpareFile::try_keep_file(const File& file) noexcept try {
+  if (path_.empty()) return;
   const uint64_t size = file.get_size();
   if (size < kMinSpareBytes || size > std::filesystem::space(file.get_path()).available / kFreeSpaceDivisor) return;
   const std::scoped_lock lock(mutex_);

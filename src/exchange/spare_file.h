@@ -16,6 +16,7 @@ namespace tercet {
 // that.
 class SpareFile {
  public:
+  // With an empty `path`, it keeps no file.
   explicit SpareFile(Path path) : path_(std::move(path)) {}
 
   // Returns a file that leaves `path` with its last reference. It can hold the bytes of an earlier file, so its writer

@@ -38,25 +38,29 @@ FileLocation locate_part_file(const File& file) {
   return location;
 }
 
+std::string format_part_name(AttemptId id, uint32_t output_index) {
+  return format_text("{:016x}-{}.part", id, output_index);
+}
+
 }  // namespace
 
 PartBuffer::PartBuffer(PartStore& store, AttemptId attempt_id, uint32_t output_index, const PartAssignment& assignment)
     : store_(store),
       attempt_id_(attempt_id),
-      disk_path_(store.get_disk_path(attempt_id, output_index)),
+      output_index_(output_index),
       is_stored_(assignment.placement.has_value()),
       is_in_memory_(assignment.is_in_memory && store.can_create_memory_file()) {
-  if (!is_in_memory_) disk_file_ = store.share_disk_file(disk_path_);
+  if (!is_in_memory_)
+    disk_file_ = store.share_disk_file(store.choose_directory_() / format_part_name(attempt_id, output_index));
   file_ = is_in_memory_ ? store.create_memory_file() : disk_file_->create_file();
 }
 
-PartBuffer::PartBuffer(PartStore& store, AttemptId attempt_id, uint32_t output_index)
+PartBuffer::PartBuffer(PartStore& store, AttemptId attempt_id, Path path)
     : store_(store),
       attempt_id_(attempt_id),
-      disk_path_(store.get_disk_path(attempt_id, output_index)),
       is_stored_(false),
       is_in_memory_(false),
-      disk_file_(store.share_disk_file(disk_path_)),
+      disk_file_(store.share_disk_file(std::move(path))),
       size_(disk_file_->open_file()->get_size()) {}
 
 PartBuffer::~PartBuffer() {
@@ -82,6 +86,11 @@ std::shared_ptr<File> PartBuffer::get_file() const {
   return file_ ? file_ : disk_file_->open_file();
 }
 
+Path PartBuffer::get_disk_path() const {
+  const std::scoped_lock lock(file_mutex_);
+  return disk_file_ ? disk_file_->get_path() : Path();
+}
+
 void PartBuffer::finish_file() {
   file_->set_size(size_);
   if (!is_in_memory_) file_.reset();
@@ -90,7 +99,8 @@ void PartBuffer::finish_file() {
 void PartBuffer::move_to_disk() {
   if (!is_in_memory_) return;
   const std::shared_ptr<File> source = get_file();
-  std::shared_ptr<ScratchFile> disk_file = store_.share_disk_file(disk_path_);
+  std::shared_ptr<ScratchFile> disk_file =
+      store_.share_disk_file(store_.choose_directory_() / format_part_name(attempt_id_, output_index_));
   const std::shared_ptr<File> target = disk_file->create_file();
   Bytes buffer(kCopyBufferBytes);
   for (uint64_t offset = 0; offset < size_; offset += buffer.size()) {
@@ -107,9 +117,9 @@ void PartBuffer::move_to_disk() {
   store_.release_memory(size_);
 }
 
-PartStore::PartStore(RpcServer& server, Path directory, PartMemory memory,
+PartStore::PartStore(RpcServer& server, std::function<Path()> choose_directory, PartMemory memory,
                      const std::function<ErrorCode()>& get_missing_code)
-    : directory_(std::move(directory)), memory_(std::move(memory)), get_missing_code_(get_missing_code) {
+    : choose_directory_(std::move(choose_directory)), memory_(std::move(memory)), get_missing_code_(get_missing_code) {
   server.add_handler<ReadPartRequest>(
       HandlerKind::kInline, [this](const ReadPartRequest& request, ByteSpan, const Responder& responder) {
         const std::shared_ptr<File> file = open_part(request);
@@ -153,14 +163,10 @@ std::shared_ptr<File> PartStore::create_memory_file() {
           }};
 }
 
-Path PartStore::get_disk_path(AttemptId id, uint32_t output_index) const {
-  return directory_ / format_text("{:016x}-{}.part", id, output_index);
-}
-
 bool PartStore::can_create_memory_file() const { return memory_file_count_ < get_max_open_file_count(); }
 
-std::shared_ptr<ScratchFile> PartStore::share_disk_file(const Path& path) {
-  return std::make_shared<ScratchFile>(path, [this](File& file) {
+std::shared_ptr<ScratchFile> PartStore::share_disk_file(Path path) {
+  return std::make_shared<ScratchFile>(std::move(path), [this](File& file) {
     unlink(file.get_path().c_str());
     const std::scoped_lock lock(mutex_);
     if (std::ssize(released_disk_files_) < get_max_open_file_count()) released_disk_files_.push_back(std::move(file));
@@ -181,12 +187,20 @@ void PartStore::add_part(AttemptId id, uint32_t output_index, std::shared_ptr<Pa
   parts_[{id, output_index}] = std::move(part);
 }
 
-bool PartStore::try_load_parts(const AttemptStatus& status) {
+bool PartStore::try_load_parts(const AttemptStatus& status, std::span<const Path> directories) {
   const AttemptId id = status.name.id;
+  const auto find_path = [&](uint32_t index) {
+    Path path;
+    for (const Path& directory : directories) {
+      path = directory / format_part_name(id, index);
+      if (std::error_code error; std::filesystem::exists(path, error)) break;
+    }
+    return path;
+  };
   try {
     for (uint32_t index = 0; index < status.parts.size(); ++index) {
       if (status.parts[index].is_delivered()) continue;
-      const auto part = std::make_shared<PartBuffer>(*this, id, index);
+      const auto part = std::make_shared<PartBuffer>(*this, id, find_path(index));
       if (const uint64_t size = status.parts[index].segment.info.size; part->get_disk_bytes() != size)
         throw_error(ErrorCode::kCorrupt, "part {} has size={}; expected {}", index, part->get_disk_bytes(), size);
       add_part(id, index, part);
@@ -198,10 +212,19 @@ bool PartStore::try_load_parts(const AttemptStatus& status) {
   bool is_complete = true;
   for (uint32_t index = 0; index < status.parts.size(); ++index) {
     if (find_file(id, index)) continue;
-    unlink(get_disk_path(id, index).c_str());
+    unlink(find_path(index).c_str());
     is_complete &= status.parts[index].is_delivered();
   }
   return is_complete;
+}
+
+std::vector<Path> PartStore::list_disk_files(AttemptId id) {
+  std::vector<Path> paths;
+  const std::scoped_lock lock(mutex_);
+  for (auto entry = parts_.lower_bound({id, 0}); entry != parts_.end() && entry->first.first == id; ++entry)
+    paths.push_back(entry->second->get_disk_path());
+  std::erase(paths, Path());
+  return paths;
 }
 
 void PartStore::delete_parts(AttemptId id, std::optional<uint32_t> output_index) {

@@ -20,7 +20,7 @@ class PartBuffer {
  public:
   PartBuffer(PartStore& store, AttemptId attempt_id, uint32_t output_index, const PartAssignment& assignment);
   // Opens a finished part that an earlier process left on the disk.
-  PartBuffer(PartStore& store, AttemptId attempt_id, uint32_t output_index);
+  PartBuffer(PartStore& store, AttemptId attempt_id, Path path);
   PartBuffer(const PartBuffer&) = delete;
   PartBuffer& operator=(const PartBuffer&) = delete;
   ~PartBuffer();
@@ -32,12 +32,13 @@ class PartBuffer {
   void move_to_disk();
   // Thread-safe.
   std::shared_ptr<File> get_file() const;
+  Path get_disk_path() const;  // Empty while it is in memory.
   uint64_t get_disk_bytes() const { return is_in_memory_ ? 0 : size_; }
 
  private:
   PartStore& store_;
   const AttemptId attempt_id_;
-  const Path disk_path_;
+  const uint32_t output_index_ = 0;
   const bool is_stored_;
   bool is_in_memory_;
   mutable std::mutex file_mutex_;
@@ -57,12 +58,14 @@ struct PartMemory {
 class PartStore {
  public:
   // See OutputStoreOptions for `get_missing_code`.
-  PartStore(RpcServer& server, Path directory, PartMemory memory, const std::function<ErrorCode()>& get_missing_code);
+  PartStore(RpcServer& server, std::function<Path()> choose_directory, PartMemory memory,
+            const std::function<ErrorCode()>& get_missing_code);
 
   // Serves a finished part until it is deleted.
   void add_part(AttemptId id, uint32_t output_index, std::shared_ptr<PartBuffer> part);
   // Serves the undelivered parts of an earlier process's attempt. Returns false if one is missing or truncated.
-  bool try_load_parts(const AttemptStatus& status);
+  bool try_load_parts(const AttemptStatus& status, std::span<const Path> directories);
+  std::vector<Path> list_disk_files(AttemptId id);
   // Without `output_index`, deletes all parts of the attempt.
   void delete_parts(AttemptId id, std::optional<uint32_t> output_index = std::nullopt);
   void move_parts_to_disk();
@@ -83,13 +86,12 @@ class PartStore {
   // Reuses a released file, since overwriting pages takes a fifth of the CPU time of allocating and freeing them. A
   // socket can still refer to its old pages; the reader of a segment detects another part's bytes.
   std::shared_ptr<File> create_memory_file();
-  Path get_disk_path(AttemptId id, uint32_t output_index) const;
   // Each memory file takes a descriptor for as long as its part waits.
   bool can_create_memory_file() const;
-  std::shared_ptr<ScratchFile> share_disk_file(const Path& path);
+  std::shared_ptr<ScratchFile> share_disk_file(Path path);
   std::shared_ptr<File> find_file(AttemptId id, uint32_t output_index);
 
-  const Path directory_;
+  const std::function<Path()> choose_directory_;
   const PartMemory memory_;
   const std::function<ErrorCode()> get_missing_code_;
   std::atomic<int> memory_file_count_ = 0;

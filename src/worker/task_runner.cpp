@@ -37,19 +37,25 @@ bool can_survive_restart(const AttemptStatus& status) {
 
 bool has_large_report(const AttemptStatus& status) { return status.report.size() > kMaxBatchedReportBytes; }
 
+std::vector<Path> list_scratch_directories(const DiskSet& disks) {
+  return {std::from_range, disks.list_disks() | std::views::transform(&Disk::scratch_directory)};
+}
+
 }  // namespace
 
 TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, RpcServer& server, RpcClient& client,
                        LeaderConnection& leader, StorageNode& storage, DiskSet& disks)
     : leader_(leader),
+      disks_(disks),
       memory_cap_bytes_(config.memory_bytes),
       link_prober_(config, server, client, leader),
       queue_(memory, config.thread_count),
-      outputs_(server, {.directory = disks.list_disks().at(0)->scratch_directory,
+      outputs_(server, {.directories = list_scratch_directories(disks),
                         .memory_cap_bytes = memory_cap_bytes_,
                         .get_idle_bytes = [this] { return get_idle_bytes(); },
-                        .get_missing_code = [this] { return missing_code_.load(); }}),
-      parts_(server, disks.list_disks().at(0)->scratch_directory, build_part_memory(),
+                        .get_missing_code = [this] { return missing_code_.load(); },
+                        .choose_directories = std::bind_front(&DiskSet::choose_stripe_directories, &disks)}),
+      parts_(server, std::bind_front(&DiskSet::choose_scratch_directory, &disks), build_part_memory(),
              [this] { return missing_code_.load(); }),
       summaries_(config, server, client, leader, storage),
       read_buffer_budget_(memory.scan_bytes),
@@ -67,7 +73,7 @@ TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, 
   for (const Bytes& message : outputs_.take_loaded_statuses()) {
     auto status = decode_message<AttemptStatus>(message);
     const AttemptId id = status.name.id;
-    if (parts_.try_load_parts(status)) {
+    if (parts_.try_load_parts(status, list_scratch_directories(disks))) {
       succeeded_attempts_[id] = std::move(status);
     } else {
       outputs_.discard_output(id);
@@ -304,7 +310,23 @@ std::vector<AttemptStatus> TaskRunner::list_attempts() {
   return statuses;
 }
 
-bool TaskRunner::discard_lost_outputs() { return false; }
+bool TaskRunner::discard_lost_outputs() {
+  std::unique_lock lock(mutex_);
+  std::vector<AttemptId> ids(std::from_range, succeeded_attempts_ | std::views::keys);
+  lock.unlock();
+  const std::vector<Path> directories = list_scratch_directories(disks_);
+  const auto is_present = [&](const Path& path) { return std::ranges::contains(directories, path.parent_path()); };
+  std::erase_if(ids, [&](AttemptId id) {
+    const std::shared_ptr<AttemptOutput> output = outputs_.find_output(id);
+    return (!output || std::ranges::all_of(output->list_files(), is_present)) &&
+           std::ranges::all_of(parts_.list_disk_files(id), is_present);
+  });
+  if (ids.empty()) return false;
+  missing_code_ = ErrorCode::kUnavailable;
+  lock.lock();
+  for (const AttemptId id : ids) apply_action({.id = id, .action = AttemptAction::kDiscard});
+  return true;
+}
 
 void TaskRunner::confirm_session() {
   missing_code_ = ErrorCode::kNotFound;

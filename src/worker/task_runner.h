@@ -67,6 +67,7 @@ class TaskRunner {
   [[noreturn]] void maintain_files();
 
   LeaderConnection& leader_;
+  DiskSet& disks_;
   const uint64_t memory_cap_bytes_;
   LinkProber link_prober_;
   // For a request of an absent output or part. kNotFound means damage, so it applies only once a session has told the

@@ -42,7 +42,17 @@ ChunkList generate_chunks(uint32_t unit, size_t chunk_count) {
 struct TestWorker {
   explicit TestWorker(const Path& directory, uint64_t memory_cap_bytes = 160 * kMiB) {
     server.emplace("127.0.0.1:0", Credentials{"token"}, RpcServerOptions{});
-    store.emplace(*server, OutputStoreOptions{directory, memory_cap_bytes, [this] { return idle_bytes.load(); }});
+    store.emplace(*server, OutputStoreOptions{{directory}, memory_cap_bytes, [this] { return idle_bytes.load(); }});
+  }
+  // Stripes each file over as many of `directories` as it allows.
+  explicit TestWorker(const std::vector<Path>& directories) {
+    server.emplace("127.0.0.1:0", Credentials{"token"}, RpcServerOptions{});
+    const auto choose_directories = [=](size_t count) {
+      return std::ranges::to<std::vector>(directories | std::views::take(count));
+    };
+    store.emplace(*server, OutputStoreOptions{.directories = directories,
+                                              .memory_cap_bytes = 160 * kMiB,
+                                              .choose_directories = choose_directories});
   }
   ~TestWorker() { server.reset(); }
 
@@ -342,7 +352,7 @@ TEST_F(OutputStoreTest, RestartKeepsExactlyTheSavedOutputsThatVerify) {
   remote_.store->save_output(write_output(remote_, {4}, 10, build_buffer(kMiB)).attempt_id, {4});
   const AttemptId damaged_id = write_output(remote_, {5}, 10).attempt_id;
   remote_.store->save_output(damaged_id, {5});
-  File damaged_file(remote_.store->find_output(damaged_id)->get_file_path(1), O_RDWR);
+  File damaged_file(*remote_.store->find_output(damaged_id)->list_files().begin(), O_RDWR);
   damaged_file.write_at(damaged_file.get_size() - 1, Bytes{1});
 
   const Path directory = directory_ / "restarted";
@@ -354,6 +364,27 @@ TEST_F(OutputStoreTest, RestartKeepsExactlyTheSavedOutputsThatVerify) {
   EXPECT_EQ(find_lost_source(), 0);
   restarted.store->discard_output(input_.sources[0].attempt_id);
   while (!std::filesystem::is_empty(directory)) std::this_thread::sleep_for(1ms);
+}
+
+TEST_F(OutputStoreTest, StripedOutputsSurviveARestartWithAllTheirDisks) {
+  std::vector<Path> directories = {directory_ / "a", directory_ / "b", directory_ / "c"};
+  TestWorker worker(directories);
+  RunBufferOptions buffer = build_buffer(16 * kMiB, /*may_stay_in_memory=*/false);
+  for (const uint32_t unit : {1, 2}) {
+    const AttemptId id = add_source(worker, {unit}, 40'000, buffer);
+    worker.store->save_output(id, {1});
+    const std::set<Path> paths = worker.store->find_output(id)->list_files();
+    ASSERT_EQ(paths.size(), 3);
+    for (const Path& path : paths) EXPECT_GT(std::filesystem::file_size(path), written_.scratch_written_bytes / 4);
+    buffer.expected_bytes = UINT64_MAX;  // Selects direct I/O.
+  }
+  EXPECT_EQ(find_lost_source(), 0);
+
+  TestWorker restarted(directories);
+  for (OutputSource& source : input_.sources) source.address = restarted.server->get_address();
+  EXPECT_EQ(find_lost_source(), 0);
+  directories.pop_back();
+  EXPECT_TRUE(TestWorker(directories).store->take_loaded_statuses().empty());
 }
 
 TEST_F(OutputStoreTest, NextOutputOverwritesTheSpareFile) {
