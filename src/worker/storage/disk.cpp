@@ -73,6 +73,12 @@ ReplicaReport Disk::describe_copy(GroupId id) const {
                                     : ReplicaReport{id, std::max<uint64_t>(size, 1)};
 }
 
+void Disk::delete_scratch_files() const {
+  std::error_code error;  // The disk may refuse writes.
+  for (const auto& entry : std::filesystem::directory_iterator(scratch_directory))
+    std::filesystem::remove_all(entry, error);
+}
+
 void Disk::remove_copy(GroupId id, bool is_quarantined) {
   if (groups.has_group(id)) {
     is_quarantined ? groups.quarantine_group(id) : groups.delete_group(id);

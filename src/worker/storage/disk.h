@@ -33,6 +33,7 @@ class Disk {
   uint64_t get_device() const;
   // Returns the state of the copy of a group, which may be a single segment.
   ReplicaReport describe_copy(GroupId id) const;
+  void delete_scratch_files() const;
   void remove_copy(GroupId id, bool is_quarantined);
 
   const Path directory;

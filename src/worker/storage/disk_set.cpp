@@ -21,6 +21,18 @@ constexpr int kOpeningTimeFactor = 3;
 
 bool is_full(const DiskSpace& space) { return space.free_bytes <= get_disk_reserve_bytes(space.total_bytes); }
 
+// While a disk was away, repairs may have put its copies on the other disks.
+void quarantine_duplicates(Disk& disk, const DiskList& other_disks) {
+  if (other_disks.empty() || !disk.find_write_error().empty()) return;
+  std::filesystem::directory_iterator listing = disk.store.open_listing();
+  std::vector<ReplicaReport> copies = disk.store.read_listing(listing, SIZE_MAX);
+  copies.append_range(disk.groups.list_groups());
+  for (const ReplicaReport& copy : copies) {
+    const auto has_copy = [&](const auto& other) { return other->describe_copy(copy.id).size == copy.size; };
+    if (copy.size > 0 && std::ranges::any_of(other_disks, has_copy)) disk.remove_copy(copy.id, /*is_quarantined=*/true);
+  }
+}
+
 }  // namespace
 
 DiskSet::DiskSet(const ProcessConfig& config, std::function<void()> on_stall)
@@ -114,15 +126,15 @@ void DiskSet::open_disk(Slot& slot) {
                                   [&] { return std::ranges::all_of(slots_, &Slot::has_read_mount_table); });
   }
   const MountTable table = mount_table_;
-  const bool is_late = has_started_;
   lock.unlock();
   if (is_empty) prepare_empty_disk(slot.directory, table);
   slot.lock = lock_data_directory(slot.directory);
   claim_data_directory(slot.directory, cluster_id_);
-  if (std::error_code error; is_late) std::filesystem::remove_all(slot.directory / "scratch", error);
   const auto disk = std::make_shared<Disk>(slot.directory);
   disk->check_readable();
-  if (is_late) quarantine_duplicates(*disk);
+  if (has_started_) disk->delete_scratch_files();
+  const DiskList earlier_disks = list_disks();
+  quarantine_duplicates(*disk, earlier_disks);
   const Path mount_point = find_mount_point(slot.directory);
   const std::string write_error = disk->find_write_error();
   slot.stored_mount_table = read_mount_table(slot.directory);
@@ -132,8 +144,14 @@ void DiskSet::open_disk(Slot& slot) {
   slot.was_emptied |= is_empty && table.contains(slot.directory);
   slot.write_error = write_error;
   slot.error.clear();
+  DiskList concurrent_disks;
+  for (const Slot& other : slots_) {
+    if (other.disk && !std::ranges::contains(earlier_disks, other.disk)) concurrent_disks.push_back(other.disk);
+  }
   slot.disk = disk;
   ++version_;
+  lock.unlock();
+  quarantine_duplicates(*disk, concurrent_disks);
 }
 
 void DiskSet::probe_disk(Slot& slot, const Disk& disk) {
@@ -160,19 +178,6 @@ void DiskSet::store_mount_table(const Path& directory, MountTable& stored_table)
   stored_table = std::move(table);
 } catch (const std::exception& exception) {
   spdlog::debug("mount_table_not_stored error={:?}", std::string_view(exception.what()));
-}
-
-// While a disk was away, repairs may have put its copies on the other disks.
-void DiskSet::quarantine_duplicates(Disk& disk) const {
-  if (!disk.find_write_error().empty()) return;
-  std::filesystem::directory_iterator listing = disk.store.open_listing();
-  std::vector<ReplicaReport> copies = disk.store.read_listing(listing, SIZE_MAX);
-  copies.append_range(disk.groups.list_groups());
-  const DiskList other_disks = list_disks();
-  for (const ReplicaReport& copy : copies) {
-    const auto has_copy = [&](const auto& other) { return other->describe_copy(copy.id).size == copy.size; };
-    if (copy.size > 0 && std::ranges::any_of(other_disks, has_copy)) disk.remove_copy(copy.id, /*is_quarantined=*/true);
-  }
 }
 
 void DiskSet::record_failure(Slot& slot, const std::string& error) {

@@ -70,7 +70,6 @@ class DiskSet {
   void open_disk(Slot& slot);
   void probe_disk(Slot& slot, const Disk& disk);
   void store_mount_table(const Path& directory, MountTable& stored_table) const;
-  void quarantine_duplicates(Disk& disk) const;
   // Needs `mutex_`.
   void record_failure(Slot& slot, const std::string& error);
   void detect_stalls(const std::stop_token& stop_token);
@@ -82,7 +81,7 @@ class DiskSet {
   mutable std::mutex mutex_;
   std::condition_variable opening_condition_;
   MountTable mount_table_;
-  bool has_started_ = false;
+  std::atomic<bool> has_started_ = false;
   std::map<std::pair<DiskUse, Path>, double> credits_;  // The bytes that choose_disk owes each disk.
   std::atomic<uint64_t> version_ = 0;
   std::deque<Slot> slots_;

@@ -330,7 +330,7 @@ TEST_F(OutputStoreTest, RejectsRepeatedMissingAndForeignProducers) {
 TEST_F(OutputStoreTest, NoCorruptedByteChangesTheData) {
   add_source(local_, {1}, 3);
   const AttemptId id = add_source(remote_, {2}, 3);
-  File file(remote_.store->find_output(id)->get_file_path(1), O_RDWR);
+  File file(*remote_.store->find_output(id)->list_files().begin(), O_RDWR);
   const uint64_t chunk_bytes = file.get_size() - 3 * sizeof(RunIndexEntry);
   size_t detected_count = 0;
   for (uint64_t offset = 0; offset < file.get_size(); ++offset) {
