@@ -18,6 +18,7 @@ from support.disks import (
     mount_small_disks,
     run_in_mount_namespace,
 )
+from support.failpoint_gate import FailpointGate
 from support.http_api import send_request
 from support.storage import (
     assert_dataset_equals,
@@ -25,9 +26,11 @@ from support.storage import (
     finish_ingest,
     generate_rows,
     ingest_rows,
+    read_if_present,
     restart_worker,
     start_paused_ingest,
 )
+from test_retry_charges import SORT, run_until_round
 
 from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA
 
@@ -249,6 +252,25 @@ def test_a_disk_fault_during_ingest_and_the_nightly_aborts_nothing(start_cluster
             assert {job["state"] for job in batch.result()["jobs"]} == {"succeeded"}
             wait_for_all_copies(cluster)
             assert_dataset_equals(cluster, "t", tables)
+
+
+def test_the_shuffle_output_of_a_failed_disk_is_recomputed(start_cluster):
+    cluster = start_cluster(2, "32MiB", options=FOUR_DISKS)
+    cluster.ingest_table("flows", generate_flows(1_000_000), FLOW_SCHEMA)
+    process, round_gate = run_until_round(cluster, SORT, 1)
+    gate = FailpointGate(cluster, "task.round.before_start")
+    round_gate.release_thread()
+    gate.wait_for_thread()
+    directory = cluster.get_data_directory("worker-0")
+    path = max(directory.glob("disk-*/scratch/*.chunks"), key=lambda path: len(read_if_present(path) or b""))
+    with hide_data_directory(cluster, "worker-0", path.parent.parent.name):
+        wait_for_disk(cluster, path.parent.parent.name, state="failed")
+        gate.release_thread()
+        report = cluster.finish_batch(process)
+        output_directory = cluster.create_path()
+        cluster.run_command("export", report["jobs"][0]["job_id"], "--output", output_directory / SORT["name"])
+    cluster.oracle.check_batch([SORT], report, output_directory)
+    assert "missing or corrupt" not in (cluster.cluster_directory / "logs/coordinator-0.log").read_text()
 
 
 def test_a_single_disk_worker_gets_further_disks(start_cluster):

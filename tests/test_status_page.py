@@ -377,3 +377,10 @@ def test_a_batch_shows_what_its_incremental_jobs_reused(start_cluster, start_bro
     browser.wait_for_text("#resources", "Reuse: 1 of 1 incremental jobs, 75% of their records")
     browser.click_element(JOB_LINKS)
     browser.wait_for_text("#job-details", "Reused 3,000 records and scanned 1,000")
+
+
+def test_a_failed_disk_is_named_beside_its_worker(start_cluster, start_browser):
+    cluster = start_cluster(2, options=["--disks", 2])
+    directory = cluster.get_data_directory("worker-1") / "disk-0"
+    directory.rename(cluster.create_path())
+    start_browser(cluster).wait_for_text("#workers", f"up, disk {directory} failed")
