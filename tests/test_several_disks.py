@@ -8,6 +8,7 @@ import signal
 
 import pytest
 from support.cluster import wait_until
+from support.daily_log import get_reuse_counts
 from support.data import generate_flows, generate_links, load_nightly_jobs
 from support.disks import (
     fill_disk,
@@ -30,6 +31,7 @@ from support.storage import (
     restart_worker,
     start_paused_ingest,
 )
+from test_incremental_faults import check_report, start_with_summaries
 from test_retry_charges import SORT, run_until_round
 
 from bench.oracle import EDGE_SCHEMA, FLOW_SCHEMA
@@ -271,6 +273,19 @@ def test_the_shuffle_output_of_a_failed_disk_is_recomputed(start_cluster):
         cluster.run_command("export", report["jobs"][0]["job_id"], "--output", output_directory / SORT["name"])
     cluster.oracle.check_batch([SORT], report, output_directory)
     assert "missing or corrupt" not in (cluster.cluster_directory / "logs/coordinator-0.log").read_text()
+
+
+def test_summaries_are_spread_and_survive_an_emptied_disk(start_cluster):
+    log, jobs = start_with_summaries(start_cluster, worker_count=2, options=FOUR_DISKS)
+    log.cluster.run_batch(jobs)
+    directory = log.cluster.get_data_directory("worker-0")
+    names = {path.relative_to(directory).parts[0] for path in directory.glob("disk-*/summaries/*/*")}
+    assert len(names) > 1
+    empty_disk(log.cluster, min(names))
+    wait_for_disk(log.cluster, min(names), state="up", was_emptied=True)
+    report = log.cluster.run_batch(jobs)
+    assert set(get_reuse_counts(report).values()) == {(4000, 0)}
+    check_report(log, jobs, report)
 
 
 def test_a_single_disk_worker_gets_further_disks(start_cluster):

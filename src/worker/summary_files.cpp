@@ -66,17 +66,26 @@ SummaryFiles::PageIndex& SummaryFiles::get_index(const File& file) {
   return index = std::move(read_index);
 }
 
-void SummaryFiles::append_pages(uint64_t writer_id, ByteSpan pages) {
-  std::map<uint32_t, std::vector<SummaryPageView>> set_pages;
-  for (const SummaryPageView& page : split_summary_pages(pages)) set_pages[page.header.set_index].push_back(page);
+bool SummaryFiles::has_set(uint64_t writer_id, uint32_t set_index) const {
+  std::error_code error;
+  return fs::exists(get_writer_directory(writer_id) / std::to_string(set_index), error);
+}
+
+File SummaryFiles::open_set(uint64_t writer_id, uint32_t set_index) const {
   const Path writer_directory = get_writer_directory(writer_id);
-  const std::scoped_lock lock(mutex_);
   if (!fs::exists(writer_directory)) {
     fs::create_directory(directory_);
     fs::create_directory(writer_directory);
   }
+  return {writer_directory / std::to_string(set_index), O_RDWR | O_CREAT};
+}
+
+void SummaryFiles::append_pages(uint64_t writer_id, ByteSpan pages) {
+  std::map<uint32_t, std::vector<SummaryPageView>> set_pages;
+  for (const SummaryPageView& page : split_summary_pages(pages)) set_pages[page.header.set_index].push_back(page);
+  const std::scoped_lock lock(mutex_);
   for (const auto& [set_index, views] : set_pages) {
-    File file(writer_directory / std::to_string(set_index), O_RDWR | O_CREAT);
+    File file = open_set(writer_id, set_index);
     PageIndex& index = get_index(file);
     const auto are_adjacent = [](const SummaryPageView& left, const SummaryPageView& right) {
       return left.bytes.data() + left.bytes.size() == right.bytes.data();

@@ -16,6 +16,9 @@ class SummaryFiles {
   SummaryFiles(Path directory, size_t max_page_count)
       : directory_(std::move(directory)), max_page_count_(max_page_count) {}
 
+  bool has_set(uint64_t writer_id, uint32_t set_index) const;
+  // Creates the file if it is missing.
+  File open_set(uint64_t writer_id, uint32_t set_index) const;
   // `pages` may be of several sets.
   void append_pages(uint64_t writer_id, ByteSpan pages);
   // Returns the pages of one attempt that finished the partition, or none.

@@ -97,14 +97,14 @@ class SummaryStore::Transport final : public SummaryTransport {
 };
 
 SummaryStore::SummaryStore(const ProcessConfig& config, RpcServer& server, RpcClient& client, LeaderConnection& leader,
-                           const StorageNode& storage)
+                           const StorageNode& storage, DiskSet& disks)
     : worker_(config.index),
       address_(config.address),
       client_(client),
       leader_(leader),
       storage_(storage),
       // The locations take at most 1% of the cap.
-      files_(config.data_directory / "summaries", config.memory_bytes / (8 * kKiB)) {
+      files_(disks, config.memory_bytes / (8 * kKiB)) {
   server.add_handler<WriteSummariesRequest>(
       HandlerKind::kBlocking, [this](const WriteSummariesRequest& request, ByteSpan pages, const Responder& responder) {
         write_pages(request.writer_id, pages);

@@ -4,8 +4,8 @@
 
 #include "catalog/replica_reader.h"
 #include "protocol/summary_protocol.h"
+#include "worker/disk_summaries.h"
 #include "worker/storage_node.h"
-#include "worker/summary_files.h"
 
 namespace tercet {
 
@@ -15,7 +15,7 @@ class SummaryStore {
  public:
   // All arguments outlive this object.
   SummaryStore(const ProcessConfig& config, RpcServer& server, RpcClient& client, LeaderConnection& leader,
-               const StorageNode& storage);
+               const StorageNode& storage, DiskSet& disks);
 
   // Returns a task's access to the stores of all workers.
   std::unique_ptr<SummaryTransport> open_transport(std::stop_token stop_token);
@@ -33,7 +33,7 @@ class SummaryStore {
   RpcClient& client_;
   LeaderConnection& leader_;
   const StorageNode& storage_;
-  SummaryFiles files_;
+  DiskSummaries files_;
   PeerFailures peer_failures_;
   std::map<uint64_t, uint64_t> writer_digests_;  // See SyncSummariesRequest. Only the background thread uses it.
   std::jthread thread_;

@@ -57,7 +57,7 @@ TaskRunner::TaskRunner(const ProcessConfig& config, const WorkerMemory& memory, 
                         .choose_directories = std::bind_front(&DiskSet::choose_stripe_directories, &disks)}),
       parts_(server, std::bind_front(&DiskSet::choose_scratch_directory, &disks), build_part_memory(),
              [this] { return missing_code_.load(); }),
-      summaries_(config, server, client, leader, storage),
+      summaries_(config, server, client, leader, storage, disks),
       read_buffer_budget_(memory.scan_bytes),
       environment_{
           .disks = disks,
