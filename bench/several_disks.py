@@ -44,11 +44,11 @@ def measure_batch(runner: TercetRunner, disks: list[Device], bytes_per_second: i
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m bench.several_disks", description=__doc__)
     parser.add_argument("--disks", type=int, default=4, help="per worker; default: %(default)s")
-    parser.add_argument("--disk-rate", type=int, default=5_000_000, help="in bytes per second; default: %(default)s")
-    parser.add_argument("--threads", type=int, default=4, help="per worker; default: %(default)s")
+    parser.add_argument("--disk-rate", type=int, default=7_000_000, help="in bytes per second; default: %(default)s")
+    parser.add_argument("--threads", type=int, default=8, help="per worker; default: %(default)s")
     options = parse_options(
         parser,
-        records=6_000_000,
+        records=3_000_000,
         flows_per_link_event=300,
         workers=2,
         worker_memory_mib=128,

@@ -90,7 +90,7 @@ void DiskSet::run_disk_loop(Slot& slot, const std::stop_token& stop_token) {
       slot.lock = {};  // An open descriptor would keep the disk from being unmounted.
     }
     lock.lock();
-    if (!error.empty()) record_failure(slot, error);
+    error.empty() ? slot.error.clear() : record_failure(slot, error);
     slot.has_tried_to_open = true;
     opening_condition_.notify_all();
     lock.unlock();
