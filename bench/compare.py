@@ -152,7 +152,7 @@ def start_runners(
     for index, program in enumerate(options.tercet):
         name = f"tercet-{index + 1}" if index else "tercet"
         cluster = LocalCluster(program.resolve(), directory / name)
-        thread_count = max(options.cores // options.workers, 1)
+        thread_count = vars(options).get("worker_threads") or max(options.cores // options.workers, 1)
         runners[name] = runner = TercetRunner(cluster, workload, None if index else oracle, memory_mib * MIB)
         if configure_runner:
             configure_runner(runner)

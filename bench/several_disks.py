@@ -45,7 +45,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m bench.several_disks", description=__doc__)
     parser.add_argument("--disks", type=int, default=4, help="per worker; default: %(default)s")
     parser.add_argument("--disk-rate", type=int, default=7_000_000, help="in bytes per second; default: %(default)s")
-    parser.add_argument("--threads", type=int, default=8, help="per worker; default: %(default)s")
+    parser.add_argument("--worker-threads", type=int, default=8, help="per worker; default: %(default)s")
     options = parse_options(
         parser,
         records=3_000_000,
@@ -60,7 +60,6 @@ def main() -> None:
         clusters = []
         for disk_count in (1, options.disks):
             cluster_options = copy.deepcopy(options)
-            cluster_options.cores = options.threads * options.workers  # Sets the thread count, not the affinity.
             cluster_options.work_directory = directory / f"disks-{disk_count}"
             cluster_options.cluster_options += ["--disks", disk_count]
             runner = start_builds(cluster_options, stack, lambda runner: enable_throttles(runner.cluster))["tercet"]
