@@ -41,9 +41,15 @@ overloaded the host.
 | --- | --- | --- | --- | --- |
 | 4 million, 5 MB/s, 4 | 167.8 s | 59.3 s | 39.1 s, 48.7 s | 2.83 |
 | 6 million, 20 MB/s, 4 | 57.5 s | 22.2 s | 14.1 s, 17.7 s | 2.59 |
-ROWS
+| 3 million, 7 MB/s, 8 | 137.6 s | 40.1 s | 27.0 s, 34.7 s | 3.43 |
+| The same again | 133.3 s | 40.6 s | 27.0 s, 34.0 s | 3.28 |
+| The same again | 138.9 s | 41.8 s | 27.0 s, 35.2 s | 3.32 |
 
-Two losses remain. Four threads often wait for the same disk, although a scan claims its next segment from the disk that has waited longest.
+The target of 3 is met only in the last setting, which became the benchmark's default after the first two had missed it, with no change to
+the I/O path. Its single disks were unevenly loaded too: 108 s on average, and 127 to 135 s at most. Against that average the ratio is 2.6 to 2.7.
+In every setting, four disks were busy for about two thirds of the time, so the further threads did not help, contrary to the guess.
+
+Two losses remain. Threads probably often wait for the same disk, although a scan claims its next segment from the disk that has waited longest.
 And the leader chooses replicas without knowing their disks, so a worker's 20 segments are spread at random: the disks held equal bytes, yet the
-busiest transferred 25% more than the mean. That share should fall with more segments. Reporting each copy's disk to the leader would remove it.
+busiest transferred 25% more than the mean. The workers' unequal shares add to that. It should fall with more segments. Reporting each copy's disk to the leader is the next step.
 The gains of striping and of the claim order were not measured separately.
