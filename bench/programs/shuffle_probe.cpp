@@ -158,7 +158,7 @@ class ShuffleProbe {
         extent_count += chunks.read_count;
       }
     }
-    const Path path = output->get_file_path(0);
+    const Path path = *output->list_files().begin();
     const auto file_bytes = static_cast<double>(std::filesystem::file_size(path));
     std::println("file_bytes={:.0f} part_count={} extents_per_part={:.1f} mean_extent_kib={:.0f}", file_bytes,
                  part_count, 1.0 * extent_count / part_count, file_bytes / extent_count / kKiB);
