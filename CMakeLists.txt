@@ -104,7 +104,12 @@ add_executable(tercet-core src/cli/launcher/file_support.cpp)
 add_executable(tercet-files ${file_command_sources})
 target_link_libraries(tercet-core tercet_cli)
 target_link_libraries(tercet-files tercet_cli)
-add_dependencies(tercet tercet-core tercet-files)
+add_dependencies(tercet tercet-core tercet-files tercet-s3)
+
+# Only a process that accesses a bucket loads this module, and with it AWS's libraries.
+add_library(tercet-s3 MODULE src/cli/s3/s3_client.cpp)
+target_link_libraries(tercet-s3 aws-cpp-sdk-s3 aws-cpp-sdk-core aws-crt-cpp)
+set_target_properties(tercet-s3 PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 
 # tercet-files loads a copy of libarrow that has fewer dependencies.
 set(arrow_copy ${CMAKE_BINARY_DIR}/lib/libarrow.so.${ARROW_SO_VERSION})

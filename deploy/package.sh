@@ -16,8 +16,10 @@ root=$staging_directory/$name
 mkdir -p "$root"/{bin,lib,systemd}
 
 cp --dereference "$build_directory"/bin/{tercet,tercet-core,tercet-files,tercet-server,etcd} "$root/bin"
+cp "$build_directory/lib/libtercet-s3.so" "$root/lib"
 # tercet-server loads libssl at run time, so ldd does not list it.
-libraries=$(ldd "$build_directory"/bin/tercet-{core,files,server} "$env_directory/lib/libssl.so.3" | awk '$2 == "=>" { print $3 }')
+libraries=$(ldd "$build_directory"/bin/tercet-{core,files,server} "$build_directory/lib/libtercet-s3.so" \
+  "$env_directory/lib/libssl.so.3" | awk '$2 == "=>" { print $3 }')
 while read -r library; do
   case $(realpath "$library") in
     "$env_directory"/* | "$build_directory"/*) cp --dereference --update "$library" "$root/lib" ;;
