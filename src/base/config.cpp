@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/json.h"
+#include "base/object_url.h"
 #include "base/parallel.h"
 
 namespace tercet {
@@ -14,7 +15,8 @@ constexpr int kConfigVersion = 1;
 
 ProcessConfig parse_process_config(const Json& document, const Path& directory) {
   const auto resolve_path = [&](const char* field) {
-    return (directory / document.at(field).get<std::string>()).lexically_normal();
+    const Path path = document.at(field).get<std::string>();
+    return is_object_url(path) ? path : (directory / path).lexically_normal();
   };
   const Json rates = document.value("rates", Json::object());
   ProcessConfig config{

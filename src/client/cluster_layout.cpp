@@ -39,7 +39,7 @@ Json list_endpoints(const ClusterLayout& layout, std::string_view role, std::ini
 Json make_process_config(const ClusterLayout& layout, const ProcessEntry& process, const Json& coordinators) {
   Json config = {{"version", kConfigVersion}};
   config.update(process);
-  config["data_directory"] = (Path("..") / process.data_directory).string();
+  config["data_directory"] = resolve_location("..", process.data_directory).string();
   for (Json& disk : config["disks"]) disk = (Path("..") / disk.get<std::string>()).string();
   config["credentials_directory"] =
       (".." / layout.get_credentials_directory(process).lexically_relative(layout.directory)).string();

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/config.h"
+#include "base/object_url.h"
 
 namespace tercet {
 
@@ -67,7 +68,9 @@ struct ClusterLayout {
   Path get_run_directory() const { return directory / "run"; }
   Path get_config_path(const ProcessEntry& process) const { return directory / "config" / (process.id + ".json"); }
   Path get_log_path(const ProcessEntry& process) const { return directory / "logs" / (process.id + ".log"); }
-  Path get_data_directory(const ProcessEntry& process) const { return directory / process.data_directory; }
+  Path get_data_directory(const ProcessEntry& process) const {
+    return resolve_location(directory, process.data_directory);
+  }
 
   Path directory;  // Absolute.
   std::string cluster_id;
