@@ -11,9 +11,12 @@
 #include "base/hash.h"
 #include "cli/batch_report.h"
 #include "cli/file_support.h"
+#include "cli/output_path.h"
 #include "cli/row_printer.h"
 #include "cli/terminal.h"
 #include "client/export/service.h"
+#include "formats/export_layout.h"
+#include "formats/objects/object_client.h"
 #include "jobs/job_kinds.h"
 #include "rpc/http.h"
 
@@ -83,6 +86,13 @@ void add_previous_exports(ClusterClient& cluster, Json& request, const ExportOpt
       if (job.is_incremental && job.has_parts) job_names.push_back(job.name);
     }
     if (job_names.empty()) return;
+  } else if (is_object_url(output.output_directory)) {
+    const std::string prefix = output.output_directory / "";
+    for (const ObjectInfo& object : get_object_client().list_objects(prefix, SIZE_MAX)) {
+      const Path name = object.url.substr(prefix.size());
+      if (name.has_parent_path() && name == *name.begin() / kExportManifestName)
+        job_names.push_back(name.parent_path());
+    }
   } else {
     std::error_code ignored;
     for (const auto& entry : std::filesystem::directory_iterator(output.output_directory, ignored))
@@ -142,7 +152,8 @@ std::vector<std::string> list_output_errors(const Json& batch, const ExportProbl
 
 // Returns 0 if it is unknown. One exporter stands for all machines.
 uint64_t find_export_file_system(ClusterClient& cluster, const ExportOptions& output) {
-  if (!output.is_distributed) return read_file_system_id(output.output_directory);
+  if (!output.is_distributed)
+    return is_object_url(output.output_directory) ? 0 : read_file_system_id(output.output_directory);
   constexpr size_t kMaxPingCount = 3;
   constexpr Duration kPingTimeout = 500ms;
   const Json exporters = list_exporters(cluster);
@@ -164,8 +175,9 @@ void add_output_options(CLI::App& command, ExportOptions& options) {
   CLI::Option* output =
       command
           .add_option("--output", options.output_directory, "Write each sort to DIR/JOB_NAME/ instead of storing it")
-          ->type_name("DIR");
+          ->type_name("DIR|s3://BUCKET/PREFIX");
   command.add_option("--format", options.format, "parquet, csv or raw")->capture_default_str()->needs(output);
+  add_addresses_option(command, options.addresses);
   command.add_flag("--distributed", options.is_distributed, "Encode each part on the machine that holds it")
       ->needs(output);
 }
@@ -227,7 +239,12 @@ void run_batch(CommandContext& context, Json request, RunOptions options) {
   if (is_streaming && !has_export)
     options.warnings.emplace_back(
         "--output writes nothing, since no job has rows to export; `tercet batch results` writes the results");
-  if (is_streaming && !options.output.is_distributed) create_directories_durably(options.output.output_directory);
+  if (const Path& directory = options.output.output_directory; is_object_url(directory)) {
+    load_file_support();
+    get_object_client().list_objects(directory / "", 1);  // Checks the credentials and the bucket.
+  } else if (is_streaming && !options.output.is_distributed) {
+    create_directories_durably(directory);
+  }
   // Fails before a batch exists that nothing could export.
   if (has_export) request["export_file_system_id"] = find_export_file_system(context.get_cluster(), options.output);
   if (has_export) add_previous_exports(context.get_cluster(), request, options.output);

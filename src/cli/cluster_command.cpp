@@ -1,6 +1,7 @@
 // tercet cluster up|status|start|stop|down|restart|wait
 #include <unistd.h>
 
+#include "base/object_url.h"
 #include "base/units.h"
 #include "cli/cluster_options.h"
 #include "cli/output_path.h"
@@ -181,10 +182,9 @@ void add_provisioning_options(CLI::App& command, ProvisioningOptions& options, c
   command.add_option("--threads", options.thread_count, "Each worker's task threads, within what its cap supports");
   command
       .add_option_function<std::string>(
-          "--export-root",
-          [&options](const std::string& path) { options.export_root = std::filesystem::absolute(path); },
+          "--export-root", [&options](const std::string& path) { options.export_root = get_absolute_location(path); },
           "Directory under which each machine's exporter writes, for `export --distributed`")
-      ->type_name("DIR");
+      ->type_name("DIR|s3://BUCKET/PREFIX");
   command.add_option("--coordinators", options.coordinator_count, "1 or 3 coordinators, with as many etcd members");
   add_size_option("--coordinator-memory", options.coordinator_memory_bytes,
                   "Each coordinator's memory cap (default none)");

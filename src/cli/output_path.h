@@ -15,4 +15,6 @@ std::string describe_output_path_error(const std::string& path);
 // name ends with "|-", as in "FILE|-", accepts kStdoutPath.
 void add_output_path_checks(CLI::App& command);
 
+void add_addresses_option(CLI::App& command, std::string& addresses);
+
 }  // namespace tercet

@@ -61,7 +61,8 @@ void add_field_flag(CLI::App& command, const JobField& flag, const std::shared_p
 void add_manifest_options(CLI::App& command, RunOptions& options) {
   add_run_options(command, options);
   CLI::Option* output = command.get_option("--output");
-  output->type_name("DIR|-")->description(output->get_description() + "; - prints one job's rows as CSV");
+  output->type_name(output->get_type_name() + "|-")
+      ->description(output->get_description() + "; - prints one job's rows as CSV");
 }
 
 void run_manifest(CommandContext& context, const CLI::App& command, const Json& manifest, const RunOptions& options) {

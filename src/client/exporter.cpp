@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/failpoint.h"
+#include "base/object_url.h"
 #include "client/export/job_export.h"
 #include "client/export/loss_check.h"
 #include "rpc/http.h"
@@ -23,9 +24,11 @@ constexpr Duration kConflictTimeout = 2 * kLeaseWaitTimeout + 8s;
 
 ExportTarget make_target(const Path& directory, const PartListing& job, const ExportOptions& options) {
   check_input(!options.output_directory.empty(), "the output directory is empty");
-  return {.directory = std::filesystem::absolute(directory),
+  const bool has_final_slash = is_object_url(directory) && !directory.has_filename();
+  return {.directory = has_final_slash ? directory.parent_path() : get_absolute_location(directory),
           .export_id = job.export_id,
-          .format = parse_output_format(options.format)};
+          .format = parse_output_format(options.format),
+          .has_text_addresses = options.format == "parquet" && options.addresses == "text"};
 }
 
 Clock::duration get_listing_pause(const PartExchangeResponse& response) {
@@ -259,17 +262,16 @@ class BatchExport {
   void roll_back_export(const PartListing& job) {
     if (is_repair_) return get_export(job).abandon_export();
     get_export(job).discard_parts();
-    const Json manifest = ExportDirectory(make_job_target(job)).read_manifest();
+    const Json manifest = open_export_store(make_job_target(job))->read_manifest();
     if (manifest.contains("job_id")) problems_.stale_job_ids[job.name] = format_json(manifest["job_id"]);
   }
 
   // Publishes a committed export from the parts that the directories have, unless that is done or too late.
   void roll_forward_export(const PartListing& job) {
     const ExportTarget target = make_job_target(job);
-    const ExportDirectory directory(target);
     const std::vector<DirectorySite> sites = dispatcher_.list_sites(target);
     const bool has_all_parts = locate_parts(sites).size() == job.part_count;
-    if (const Json manifest = directory.read_manifest();
+    if (const Json manifest = open_export_store(target)->read_manifest();
         is_export_published(job, manifest, sites) && !(has_all_parts && has_obsolete_files(job, sites)))
       return confirm_publication(job, make_publish_request(manifest));
     if (const std::optional<std::string> job_id = find_replacing_job(job, sites)) {
@@ -354,7 +356,7 @@ Json describe_previous_exports(ClusterClient& cluster, std::span<const std::stri
   for (const std::string& name : job_names) {
     const ExportTarget target = make_target(options.output_directory / name, {.export_id = "next"}, options);
     try {
-      const Json manifest = ExportDirectory(target).read_manifest();
+      const Json manifest = open_export_store(target)->read_manifest();
       if (!manifest.contains(kIncrementalMember)) continue;
       const std::vector<DirectorySite> sites = dispatcher.list_sites(target);
       if (const std::optional<ExportContent> content = find_reusable_content(manifest, sites))

@@ -11,7 +11,8 @@ namespace tercet {
 struct ExportOptions {
   Path output_directory;
   std::string format = "parquet";
-  bool is_distributed = false;  // Each machine's exporter process encodes the parts held there.
+  std::string addresses = "binary";  // Or "text". It applies to Parquet.
+  bool is_distributed = false;       // Each machine's exporter process encodes the parts held there.
   std::function<void(uint64_t record_count)> report_progress;  // Optional; receives the total so far.
 };
 

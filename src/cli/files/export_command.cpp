@@ -34,9 +34,10 @@ void add_export_commands(CLI::App& app, CommandContext& context) {
   command
       ->add_option("--output", options->output_directory,
                    "Directory for the parts and _manifest.json, or - for CSV on stdout")
-      ->type_name("DIR|-")
+      ->type_name("DIR|s3://BUCKET/PREFIX|-")
       ->required();
   command->add_option("--format", options->format, "parquet, csv or raw")->capture_default_str();
+  add_addresses_option(*command, options->addresses);
   command->add_flag("--distributed", options->is_distributed, "Encode each part on the machine that holds it");
   command->callback([&context, command, job_id, options] {
     if (options->output_directory != kStdoutPath) return run_export(context, *job_id, *options);

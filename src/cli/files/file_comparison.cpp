@@ -4,6 +4,7 @@
 
 #include "catalog/digest_name.h"
 #include "cli/files/ingest_digests.h"
+#include "formats/input/input_paths.h"
 #include "record/checksum.h"
 #include "record/earlier_schema_view.h"
 
@@ -37,6 +38,7 @@ bool is_same_or_renamed_file(const TrackedFile& file, const Path& stored_path) {
   std::error_code error;
   return stored_path == parse_digest_name(file.make_digest().name).path ||
          std::filesystem::equivalent(stored_path, file.input.path, error) ||
+         (is_object_url(stored_path) && !is_input_present(stored_path)) ||
          (stored_path.is_absolute() && !std::filesystem::exists(stored_path, error) && !error);
 }
 

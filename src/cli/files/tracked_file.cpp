@@ -2,11 +2,10 @@
 
 #include <sys/stat.h>
 
-#include <fstream>
-
 #include "base/hash.h"
 #include "catalog/digest_name.h"
 #include "formats/input/byte_stream.h"
+#include "formats/input/input_paths.h"
 
 namespace tercet {
 namespace {
@@ -32,10 +31,12 @@ Duration convert_to_duration(const timespec& time) {
 
 // Returns whether the first `size` bytes end as a line, a JSON value or a Parquet file does.
 bool has_terminator_before(const std::string& path, uint64_t size) {
-  std::ifstream stream(path);
-  std::string head(4, '\0');
-  stream.read(head.data(), std::ssize(head)).clear();
-  const int last = stream.seekg(static_cast<std::streamoff>(size) - 1).get();
+  const RandomAccessInput file = open_input(path);
+  if (size == 0 || file.get_size() < size) return false;
+  std::string head(std::min<uint64_t>(size, 4), '\0');
+  uint8_t last = 0;
+  file.read_at(0, view_mutable_bytes(head));
+  file.read_at(size - 1, {&last, 1});
   return last == '\n' || head == "PAR1" || (head[0] == '{' && last == '}') || (head[0] == '[' && last == ']');
 }
 
@@ -48,9 +49,18 @@ RegistryKey hash_samples(uint64_t first_checksum, std::span<const uint32_t> samp
   return hash_key_text(text);
 }
 
+FileStatus make_object_status(const ObjectInfo& object) {
+  return {.size = object.size,
+          .modification_time = object.modification_unix_ms,
+          .change_time = object.modification_unix_ms,
+          .hash = hash_bytes(view_bytes(object.etag), object.size),
+          .is_settled = true};
+}
+
 }  // namespace
 
 std::optional<FileStatus> read_file_status(const std::string& path) {
+  if (is_object_url(path)) return find_input_object(path).transform(make_object_status);
   struct stat status{};
   if (::stat(path.c_str(), &status) != 0) return std::nullopt;
   const std::array<int64_t, 6> fields = {static_cast<int64_t>(status.st_ino),
@@ -69,7 +79,7 @@ std::optional<FileStatus> read_file_status(const std::string& path) {
 }
 
 uint64_t hash_file_sample(const std::string& path, uint64_t size) {
-  const File file = File::open_for_reading(path);
+  const RandomAccessInput file = open_input(path);
   if (file.get_size() < size) return 0;
   Bytes sample(std::min(size, kFileSampleBytes));
   file.read_at(0, sample);

@@ -15,6 +15,7 @@
 #include "client/export/attributes.h"
 #include "client/export/entries.h"
 #include "client/export/listing_watch.h"
+#include "client/export/lock.h"
 #include "client/export/publication.h"
 #include "formats/export_layout.h"
 
@@ -25,6 +26,17 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kPartitionListName = "files";
 constexpr FeatureVersion kHeaderlessListVersion = 5;
+
+// A partitioned part is staged as a directory with its numbered files and their list.
+Path get_partition_file_path(const Path& part_directory, size_t file_index) {
+  return part_directory / std::to_string(file_index);
+}
+
+// Returns PartFile::version, which is the modification time, or an empty string if there is no such file.
+std::string read_file_version(const Path& path) {
+  struct stat status{};
+  return stat(path.c_str(), &status) == 0 ? format_text("{}.{:09}", status.st_mtim.tv_sec, status.st_mtim.tv_nsec) : "";
+}
 
 PartFiles read_partition_list(const Path& part_directory) {
   const std::string bytes = read_file(part_directory / kPartitionListName);
@@ -37,23 +49,65 @@ PartFiles read_partition_list(const Path& part_directory) {
   return files;
 }
 
-bool is_file_unchanged(const Path& path, uint64_t size, const std::string& version) {
+std::optional<uint64_t> find_file_size(const Path& path) {
   std::error_code error;
-  return fs::file_size(path, error) == size && read_file_version(path) == version;
+  const uint64_t size = fs::file_size(path, error);
+  return error ? std::nullopt : std::optional(size);
 }
 
-std::vector<uint32_t> list_intact_positions(const Json& manifest, const Path& directory) {
-  std::vector<uint32_t> positions;
-  if (!manifest.contains(kIncrementalMember) || !manifest.contains("parts")) return positions;
-  for (uint32_t position = 0; const Json& part : manifest["parts"]) {
-    if (part.contains("size_bytes") && part["size_bytes"].is_number_unsigned() &&
-        is_file_unchanged(directory / get_manifest_string(part, "file"), part["size_bytes"],
-                          get_manifest_string(part, kFileVersionMember)))
-      positions.push_back(position);
-    ++position;
-  }
-  return positions;
+std::optional<uint64_t> find_part_size(const Path& directory, const std::string& name) {
+  return find_file_size(directory / name).or_else([&] { return find_file_size(get_hidden_path(directory / name)); });
 }
+
+class DirectoryStager final : public PartStager {
+ public:
+  DirectoryStager(Path temporary_path, uint32_t index, bool is_partitioned)
+      : path_(std::move(temporary_path)), index_(index), is_partitioned_(is_partitioned) {}
+
+  OutputDestination add_part_file(const PartFile&) override {
+    if (!is_partitioned_) return path_;
+    if (file_count_ == 0) fs::create_directory(path_);
+    return get_partition_file_path(path_, file_count_++);
+  }
+
+  void stage_part(PartFiles files, uint64_t record_count, uint32_t report_hash) override {
+    if (is_partitioned_) {
+      if (files.empty()) fs::create_directory(path_);
+      for (const auto& [index, file] : std::views::enumerate(files)) {
+        if (!file.partition_words.empty()) file.version = read_file_version(get_partition_file_path(path_, index));
+      }
+      write_file_durably(path_ / kPartitionListName, encode_stored_record(files, kNewestFeatureVersion), 0666);
+    }
+    try {
+      fs::rename(path_, path_.parent_path() / format_text("{}-{}-{}", index_, record_count, report_hash));
+    } catch (const fs::filesystem_error& error) {
+      // Another task has staged the same partitioned part.
+      if (error.code() != std::errc::directory_not_empty && error.code() != std::errc::file_exists) throw;
+      fs::remove_all(path_);
+    }
+  }
+
+  OutputDestination add_temporary_file() override { return path_; }
+
+  void stage_merged_file(const PartFile& kept_file, PartFile& merged_file) override {
+    const std::string name =
+        format_text("merged-{:016x}", hash_bytes(view_bytes(kept_file.partition + kept_file.source)));
+    merged_file.version = read_file_version(path_);
+    fs::rename(path_, path_.parent_path() / name);
+    merged_file.source = path_.parent_path().filename() / name;
+  }
+
+  void discard_files() noexcept override {
+    std::error_code ignored;
+    fs::remove_all(path_, ignored);
+  }
+
+ private:
+  Path path_;
+  uint32_t index_;
+  bool is_partitioned_;
+  size_t file_count_ = 0;
+};
 
 struct StagedPart {
   Path path;
@@ -94,28 +148,6 @@ std::set<std::string> list_part_names(const Json& manifest, const std::set<uint3
   return names;
 }
 
-// Returns the parts of `manifest` whose files are complete, each in the first of `directories` that has it.
-std::map<uint32_t, PartFiles> list_manifest_parts(const Json& manifest, const std::vector<Path>& directories) {
-  std::map<uint32_t, PartFiles> parts;
-  for (uint32_t index = 0; index < manifest.value("range_count", 0U); ++index) parts.try_emplace(index);
-  std::set<uint32_t> incomplete_indexes;
-  for (const Json& part : manifest.at("parts")) {
-    const uint32_t index = get_part_index(part);
-    Path path = part["file"].get<std::string>();
-    std::error_code error;
-    uint64_t size = 0;
-    for (const Path& directory : directories) {
-      size = fs::file_size(directory / path, error);
-      if (error) size = fs::file_size(get_hidden_path(directory / path), error);
-      if (!error) break;
-    }
-    if (error || part.at("size_bytes") != size) incomplete_indexes.insert(index);
-    parts[index].push_back({part.at("record_count"), size, part.value("partition", path.remove_filename().string())});
-  }
-  for (const uint32_t index : incomplete_indexes) parts.erase(index);
-  return parts;
-}
-
 // Throws if the file system makes one directory of two partitions, such as "Acme" and "ACME".
 void create_partitions(const Path& directory, std::set<Path> partitions) {
   for (const Path& partition : partitions) fs::create_directory(directory / partition);
@@ -141,76 +173,22 @@ std::vector<Path> list_assemblies(const Path& directory) {
   return assemblies;
 }
 
-void record_generation(const Json& manifest, DirectoryInventory& inventory) {
-  int64_t& generation = inventory.generations[get_manifest_string(manifest, "export_id")];
-  // Version 0.2.0 wrote only the second, which is a lower bound of the first.
-  for (const char* name : {"generation", "submit_unix_ms"}) {
-    if (manifest.contains(name) && manifest[name].is_number_integer())
-      generation = std::max(generation, manifest[name].get<int64_t>());
-  }
-}
-
 }  // namespace
 
-std::string shorten_partition(std::string_view partition) {
-  std::string path;
-  for (const auto level : std::views::split(partition, '/')) {
-    std::string_view name(level);
-    if (name.empty()) continue;
-    const std::string suffix = name.size() > NAME_MAX ? format_text("~{:016x}", hash_bytes(view_bytes(name))) : "";
-    if (!suffix.empty()) {
-      size_t size = NAME_MAX - suffix.size();
-      // Neither a UTF-8 sequence nor an escape is cut.
-      while ((name[size] & 0xC0) == 0x80 || name.substr(size - 2, 2).contains('%')) --size;
-      name = name.substr(0, size);
-    }
-    path.append(name).append(suffix) += '/';
-  }
-  return path;
-}
-
-std::string format_part_name(uint32_t index, const ExportTarget& target) {
-  const auto format_name = get_format_name(target.format);
-  return format_text("part-{:06}-{}.{}", index, format_export_key(target.export_id, format_name), format_name);
-}
-
-uint32_t get_part_index(const Json& manifest_part) {
-  const Path path = manifest_part.at("file").get<std::string>();
-  const std::string name = path.filename();
-  const auto is_level = [](const Path& level) { return level.native().contains('='); };
-  check_input(is_part_name(name) && std::ranges::all_of(path.parent_path(), is_level),
-              "the manifest's file {:?} is not a part", path.string());
-  return std::stoul(name.substr(name.find('-') + 1));
-}
-
-Path get_partition_file_path(const Path& part_directory, size_t file_index) {
-  return part_directory / std::to_string(file_index);
-}
-
-void write_partition_list(const Path& part_directory, const PartFiles& files) {
-  write_file_durably(part_directory / kPartitionListName, encode_stored_record(files, kNewestFeatureVersion), 0666);
-}
-
-uint64_t hash_manifest(const Json& manifest) { return hash_bytes(view_bytes(format_json(manifest))); }
-
-std::string read_file_version(const Path& path) {
-  struct stat status{};
-  return stat(path.c_str(), &status) == 0 ? format_text("{}.{:09}", status.st_mtim.tv_sec, status.st_mtim.tv_nsec) : "";
-}
-
-ExportDirectory::ExportDirectory(ExportTarget target) : target_(std::move(target)), directory_(target_.directory) {
+ExportDirectory::ExportDirectory(ExportTarget target)
+    : ExportStore(std::move(target)), assembly_(staging_ / kAssemblyName) {
   check_input(directory_.is_absolute(), "output directory \"{}\" is not absolute", target_.directory);
-  check_input(target_.format <= OutputFormat::kRaw, "unknown output format {}", std::to_underlying(target_.format));
-  staging_ = get_staging_path(directory_, target_.export_id, get_format_name(target_.format));
-  assembly_ = staging_ / kAssemblyName;
 }
 
-void ExportDirectory::create_directory() const {
+std::unique_ptr<StoreLock> ExportDirectory::acquire_lock() const {
   std::vector<Path> new_paths;
   for (Path path = fs::weakly_canonical(directory_); !fs::exists(path); path = path.parent_path())
     new_paths.push_back(path);
   create_directories_durably(directory_);
   for (const Path& path : std::views::reverse(new_paths)) inherit_owner(path);
+  auto lock = std::make_unique<ExportLock>(directory_);
+  inherit_owner(lock->get_path());
+  return lock;
 }
 
 void ExportDirectory::inherit_owner(const Path& path) const { try_inherit_owner(path, target_.exporter_user_ids); }
@@ -247,28 +225,10 @@ Json ExportDirectory::read_own_manifest() const {
   return nullptr;
 }
 
-Path ExportDirectory::resolve_source(const std::string& source) const {
-  const Path path = source;
-  check_input(path.is_relative() && !std::ranges::contains(path, Path("..")), "source={:?} is outside the export",
-              source);
-  return directory_ / path;
-}
-
 void ExportDirectory::verify_source(const PartFile& file) const {
-  if (const Path path = resolve_source(file.source); !is_file_unchanged(path, file.size, file.version))
+  if (const Path path = resolve_source(file.source);
+      find_file_size(path) != file.size || read_file_version(path) != file.version)
     throw_error(ErrorCode::kUnavailable, "{} has changed or is missing", path.string());
-}
-
-bool ExportDirectory::is_own_manifest(const Json& manifest) const {
-  return get_manifest_string(manifest, "export_id") == target_.export_id &&
-         get_manifest_string(manifest, "format") == get_format_name(target_.format) &&
-         manifest.value("format_version", Json()) == kExportManifestVersion;
-}
-
-bool ExportDirectory::has_own_part_names(const Json& manifest) const {
-  const std::string file = get_first_file(manifest);
-  return is_own_manifest(manifest) &&
-         (file.empty() || file.ends_with(format_part_name(get_part_index(manifest["parts"][0]), target_)));
 }
 
 DirectoryInventory ExportDirectory::read_inventory() const {
@@ -283,33 +243,17 @@ DirectoryInventory ExportDirectory::read_inventory() const {
       if (part.report_hash != 0) inventory.report_hashes[index] = part.report_hash;
     }
     const Path assembly = locate_assembly();
-    const Json manifest = read_manifest_in(assembly);
-    inventory.has_assembly = has_own_part_names(manifest);
     // An interrupted replacement in place has moved some of the files.
-    if (inventory.has_assembly) {
-      std::map<uint32_t, PartFiles> assembled_parts = list_manifest_parts(manifest, {assembly, directory_});
-      inventory.assembled_indexes.assign_range(std::views::keys(assembled_parts));
-      inventory.parts.merge(assembled_parts);
-    }
+    const auto find_size = [&](const Json& part) {
+      const std::string name = part["file"];
+      return find_part_size(assembly, name).or_else([&] { return find_part_size(directory_, name); });
+    };
+    add_assembly(read_manifest_in(assembly), find_size, inventory);
   }
   for (const Path& assembly : list_assemblies(directory_)) record_generation(read_manifest_in(assembly), inventory);
-  const Json manifest = read_manifest();
-  if (manifest.is_null()) return inventory;
-  record_generation(manifest, inventory);
-  inventory.published = {.export_id = get_manifest_string(manifest, "export_id"),
-                         .job_id = get_manifest_string(manifest, "job_id"),
-                         .manifest_hash = hash_manifest(manifest),
-                         .batch_id = get_manifest_string(manifest, "batch_id")};
-  if (manifest.contains("submit_unix_ms") && manifest["submit_unix_ms"].is_number_integer())
-    inventory.published.submit_unix_ms = manifest["submit_unix_ms"];
-  if (!is_own_manifest(manifest)) {
-    if (get_manifest_string(manifest, "format") == get_format_name(target_.format))
-      inventory.intact_positions = list_intact_positions(manifest, directory_);
-    return inventory;
-  }
-  std::map<uint32_t, PartFiles> published_parts = list_manifest_parts(manifest, {directory_});
-  inventory.published_indexes.assign_range(std::views::keys(published_parts));
-  if (has_own_part_names(manifest)) inventory.parts.merge(published_parts);
+  add_published_export(
+      read_manifest(), std::bind_front(find_part_size, directory_),
+      [&](const std::string& name) { return read_file_version(directory_ / name); }, inventory);
   return inventory;
 }
 
@@ -317,22 +261,9 @@ Path ExportDirectory::get_temporary_path(uint64_t task_id) const {
   return staging_ / format_text("{:016x}.tmp", task_id);
 }
 
-void ExportDirectory::stage_part(uint64_t task_id, uint32_t index, uint64_t record_count, uint32_t report_hash) const {
-  const Path temporary_path = get_temporary_path(task_id);
-  try {
-    fs::rename(temporary_path, staging_ / format_text("{}-{}-{}", index, record_count, report_hash));
-  } catch (const fs::filesystem_error& error) {
-    // Another task has staged the same partitioned part.
-    if (error.code() != std::errc::directory_not_empty && error.code() != std::errc::file_exists) throw;
-    fs::remove_all(temporary_path);
-  }
-}
-
-std::string ExportDirectory::stage_merged_file(uint64_t task_id, const PartFile& kept_file) const {
-  const std::string name =
-      format_text("merged-{:016x}", hash_bytes(view_bytes(kept_file.partition + kept_file.source)));
-  fs::rename(get_temporary_path(task_id), staging_ / name);
-  return staging_.filename() / name;
+std::unique_ptr<PartStager> ExportDirectory::create_stager(uint64_t task_id, uint32_t index,
+                                                           bool is_partitioned) const {
+  return std::make_unique<DirectoryStager>(get_temporary_path(task_id), index, is_partitioned);
 }
 
 void ExportDirectory::move_staged_parts(const std::set<uint32_t>& indexes) const {

@@ -3,6 +3,7 @@
 #include <future>
 #include <ranges>
 
+#include "base/object_url.h"
 #include "base/page_pool.h"
 #include "base/parallel.h"
 #include "client/export/lock.h"
@@ -285,7 +286,7 @@ std::vector<DirectorySite> ExportDispatcher::prepare_sites(const ExportTarget& t
     if (exporter->directory_ids[target.export_id] == sites[0].inventory.directory_id)
       sharing_machines.push_back(machine);
   }
-  if (sharing_machines.size() == 1) sites[0].machine = sharing_machines[0];
+  if (sharing_machines.size() == 1 && !is_object_url(target.directory)) sites[0].machine = sharing_machines[0];
   std::set<std::string> seen_ids;
   std::erase_if(sites, [&](const DirectorySite& site) { return !seen_ids.insert(site.inventory.directory_id).second; });
   return sites;

@@ -23,9 +23,6 @@ bool is_part_or_hidden_name(const std::string& name) {
   return is_part_name(name.starts_with('_') && name.ends_with(".tmp") ? Path(name.substr(1)).stem().string() : name);
 }
 
-// Returns the "NAME=" of a partition's name, or else an empty string.
-std::string get_level_name(const std::string& name) { return name.substr(0, name.find('=') + 1); }
-
 }  // namespace
 
 std::string format_export_key(std::string_view export_id, std::string_view format_name) {
@@ -71,11 +68,18 @@ std::string get_first_file(const Json& manifest) {
   return manifest.contains(part) ? get_manifest_string(manifest[part], "file") : "";
 }
 
-std::set<std::string> read_level_names(const Path& directory) {
-  std::set<std::string> names = {get_level_name(get_first_file(read_manifest_in(directory)))};
-  if (!fs::is_regular_file(directory / kIncompleteMarkerName)) return names;
-  const std::string marker_text = read_file(directory / kIncompleteMarkerName);
+std::string get_level_name(const std::string& name) { return name.substr(0, name.find('=') + 1); }
+
+std::set<std::string> parse_level_names(std::string_view marker_text) {
+  std::set<std::string> names;
   for (const auto line : std::views::split(marker_text, '\n')) names.insert(get_level_name({line.begin(), line.end()}));
+  return names;
+}
+
+std::set<std::string> read_level_names(const Path& directory) {
+  const Path marker_path = directory / kIncompleteMarkerName;
+  std::set<std::string> names = parse_level_names(fs::is_regular_file(marker_path) ? read_file(marker_path) : "");
+  names.insert(get_level_name(get_first_file(read_manifest_in(directory))));
   return names;
 }
 

@@ -26,6 +26,9 @@ Json read_manifest_in(const Path& directory);
 std::string get_manifest_string(const Json& manifest, const std::string& name);
 // Returns the path of the first part, or an empty string.
 std::string get_first_file(const Json& manifest);
+// Returns "NAME=" for a path that starts with a partition, and otherwise an empty string.
+std::string get_level_name(const std::string& name);
+std::set<std::string> parse_level_names(std::string_view marker_text);
 // Returns the names of the first partition levels of the exports that have files in `directory`. The marker of an
 // unfinished replacement lists them, one per line.
 std::set<std::string> read_level_names(const Path& directory);

@@ -117,10 +117,8 @@ std::vector<DirectorySite> JobExport::lock_directories() {
   if (!lock_) {
     // Only root can change a file's owner.
     if (geteuid() == 0) target_.exporter_user_ids = list_exporter_user_ids(dispatcher_, target_);
-    const ExportDirectory directory(target_);
-    directory.create_directory();
-    target_.owner_id = lock_.emplace(target_.directory).get_owner_id();
-    directory.inherit_owner(lock_->get_path());
+    lock_ = open_export_store(target_)->acquire_lock();
+    target_.owner_id = lock_->get_owner_id();
   }
   evaluate_failpoint("export.before_lease");
   std::vector<DirectorySite> sites = dispatcher_.lock_sites(target_);
@@ -135,9 +133,9 @@ void JobExport::open_directory(const PartListing& job) {
           kind_ == ExportKind::kRepair ? find_replacing_job(job, sites, /*is_repair=*/true) : std::nullopt)
     throw_error(ErrorCode::kInvalidInput, "{} now holds the export of job {:?}", target_.directory, *job_id);
   may_be_committed_ = std::ranges::any_of(sites, &DirectoryInventory::has_assembly, &DirectorySite::inventory);
-  const ExportDirectory directory(target_);
-  directory.remove_abandoned_files();
-  directory_id_ = directory.prepare_staging();
+  const std::unique_ptr<ExportStore> store = open_export_store(target_);
+  store->remove_abandoned_files();
+  directory_id_ = store->prepare_staging();
   // The workers no longer have the streamed parts that an earlier client acknowledged.
   if (kind_ == ExportKind::kStored) return;
   for (const auto& [index, files] : sites[0].inventory.parts) {
@@ -201,7 +199,7 @@ void JobExport::record_stall(std::string reason) {
 std::vector<DirectorySite> JobExport::verify_staged_parts() {
   std::vector<DirectorySite> sites = dispatcher_.prepare_sites(target_);
   composed_manifest_ = sites[0].inventory.generations.contains(target_.export_id)
-                           ? ExportDirectory(target_).read_own_manifest()
+                           ? open_export_store(target_)->read_own_manifest()
                            : Json();
   if (!composed_manifest_.contains(kIncrementalMember) || !try_locate_manifest_parts(composed_manifest_, sites)) {
     composed_manifest_ = nullptr;
@@ -238,7 +236,7 @@ void JobExport::try_start_publication(const PartListing& job) {
   if (manifest.is_null()) {
     check_report_digest(job, sites);
     std::optional<ExportContent> content =
-        merges_ ? merges_->try_compose_export(job, sites, ExportDirectory(target_).read_manifest())
+        merges_ ? merges_->try_compose_export(job, sites, open_export_store(target_)->read_manifest())
                 : collect_parts(job, sites);
     if (!content) return;
     manifest = build_manifest(job, target_, sites, *content, kind_ == ExportKind::kRepair);

@@ -68,7 +68,7 @@ class JobExport {
   ExportKind kind_;
   CommitHandler commit_export_;
   size_t part_count_ = 0;
-  std::optional<ExportLock> lock_;
+  std::unique_ptr<StoreLock> lock_;
   bool is_locked_ = false;                     // Whether it also has the exporters' leases.
   std::atomic<bool> may_be_committed_ = true;  // By this client or an earlier one.
   std::string directory_id_;

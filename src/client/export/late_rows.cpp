@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "formats/objects/random_access_input.h"
+
 namespace tercet {
 namespace {
 
@@ -9,10 +11,7 @@ constexpr size_t kLateRowChunkBytes = 256 * kKiB;
 
 }  // namespace
 
-void LateRowWriter::open_file(const Path& path) {
-  file_ = File::create_file(path, 0666);
-  size_ = 0;
-}
+void LateRowWriter::open_file(const OutputDestination& destination) { file_.open_file(destination); }
 
 void LateRowWriter::append_block(BlockView& block) {
   const size_t row_count = block.get_row_count();
@@ -21,22 +20,18 @@ void LateRowWriter::append_block(BlockView& block) {
     const Word* words = block.get_words(word);
     for (size_t row = 0; row < row_count; ++row) rows[row * word_count_ + word] = words[row];
   }
-  file_.write_with_writeback(size_, view_bytes(rows));
-  size_ += view_bytes(rows).size();
+  file_.append_bytes(view_bytes(rows));
 }
 
 PageConsumer& LateRowWriter::get_page_consumer() { throw Error(ErrorCode::kInternal, "late rows cannot be pages"); }
 
-uint64_t LateRowWriter::finish_file() {
-  std::exchange(file_, {}).sync_data();
-  return size_;
-}
+uint64_t LateRowWriter::finish_file() { return file_.finish_file(); }
 
 LateRowChunk read_late_rows(const ReadLateRowsRequest& request) {
   const size_t word_count = request.order_words.size();
   check_input(word_count > 0 && word_count <= kMaxRecordWordCount, "late rows have word_count={}", word_count);
   const size_t row_bytes = word_count * sizeof(Word);
-  const File file = File::open_for_reading(ExportDirectory(request.target).resolve_source(request.source));
+  const RandomAccessInput file(open_export_store(request.target)->resolve_source(request.source));
   const auto indexes = std::views::iota(uint64_t{0}, file.get_size() / row_bytes);
   const auto count_rows_below = [&](const std::vector<Word>& bound) {
     std::vector<Word> row(word_count);

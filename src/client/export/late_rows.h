@@ -2,7 +2,8 @@
 // own by binary search, also from another machine.
 #pragma once
 
-#include "client/export/directory.h"
+#include "client/export/store.h"
+#include "formats/output/output_file.h"
 
 namespace tercet {
 
@@ -10,15 +11,14 @@ class LateRowWriter final : public RecordWriter {
  public:
   explicit LateRowWriter(size_t word_count) : word_count_(word_count) {}
 
-  void open_file(const Path& path) override;
+  void open_file(const OutputDestination& destination) override;
   void append_block(BlockView& block) override;
   PageConsumer& get_page_consumer() override;
   uint64_t finish_file() override;
 
  private:
   size_t word_count_;
-  File file_;
-  uint64_t size_ = 0;
+  OutputFile file_{/*is_cached=*/true};
 };
 
 // The rows from `begin_row` up to, but excluding, `end_row`. An empty bound is no limit.

@@ -13,8 +13,6 @@
 namespace tercet {
 namespace {
 
-constexpr std::string_view kLockName = "_export.lock";
-
 bool is_linked(const File& file) {
   struct stat file_status{};
   struct stat path_status{};
@@ -27,10 +25,6 @@ bool try_lock_file(const File& file, int operation) {
   return flock(file.get_descriptor(), operation | LOCK_NB) == 0 || errno != EWOULDBLOCK;
 }
 
-[[noreturn]] void throw_export_conflict(const Path& directory) {
-  throw_error(ErrorCode::kConflict, "another export is writing to {}", directory.string());
-}
-
 }  // namespace
 
 ExportLock::ExportLock(const Path& directory) {
@@ -38,7 +32,7 @@ ExportLock::ExportLock(const Path& directory) {
   // The previous holder removes the file before it releases the lock.
   for (bool is_leased = false; !is_linked(file_);) {
     const bool is_last_attempt = Clock::now() >= deadline;
-    file_ = File(directory / kLockName, O_RDWR | O_CREAT | O_NOFOLLOW, 0666);
+    file_ = File(directory / kExportLockName, O_RDWR | O_CREAT | O_NOFOLLOW, 0666);
     if (try_lock_file(file_, LOCK_EX)) continue;
     is_leased = is_leased || try_lock_file(file_, LOCK_SH);
     if (is_last_attempt || !is_leased) throw_export_conflict(directory);
@@ -49,7 +43,7 @@ ExportLock::ExportLock(const Path& directory) {
 
 ExportLock::ExportLock(const Path& directory, const std::string& owner_id) {
   while (!is_linked(file_)) {
-    file_ = File(directory / kLockName, O_RDONLY | O_CREAT | O_NOFOLLOW, 0666);
+    file_ = File(directory / kExportLockName, O_RDONLY | O_CREAT | O_NOFOLLOW, 0666);
     if (get_owner_id() == owner_id) {
       file_ = File();
       return;

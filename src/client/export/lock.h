@@ -6,12 +6,12 @@
 #include <mutex>
 #include <set>
 
-#include "base/file.h"
+#include "client/export/store.h"
 
 namespace tercet {
 
 // It locks a regular file, since NFS locks a directory only on one client.
-class ExportLock {
+class ExportLock final : public StoreLock {
  public:
   // The client's lock. Throws kConflict if another client holds the lock, or if an exporter does for kLeaseWaitTimeout.
   explicit ExportLock(const Path& directory);
@@ -20,10 +20,10 @@ class ExportLock {
   ExportLock(const Path& directory, const std::string& owner_id);
   ExportLock(const ExportLock&) = delete;
   ExportLock& operator=(const ExportLock&) = delete;
-  ~ExportLock();
+  ~ExportLock() override;
 
   // Identifies the lock file. A killed client leaves that file, so its successor inherits its leases without a wait.
-  std::string get_owner_id() const;
+  std::string get_owner_id() const override;
   const Path& get_path() const { return file_.get_path(); }
 
  private:

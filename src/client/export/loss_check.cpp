@@ -23,7 +23,7 @@ LossCheck::LossCheck(ExportDispatcher& dispatcher, std::map<std::string, double>
                            : std::max(kMinAbsenceSeconds, kAbsenceShare * export_seconds)) {}
 
 bool LossCheck::has_lost_parts(const ExportTarget& target) {
-  const Json manifest = ExportDirectory(target).read_own_manifest();
+  const Json manifest = open_export_store(target)->read_own_manifest();
   PartPlacement unverified = manifest.is_null() ? PartPlacement() : make_publish_request(manifest).placement;
   while (!unverified.empty()) {
     const std::vector<DirectorySite> sites = dispatcher_.list_sites(target);

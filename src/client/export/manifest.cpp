@@ -92,6 +92,7 @@ Json build_manifest(const PartListing& job, const ExportTarget& target, const st
                    {"retraction_count", layout.has_sign ? result.value("retraction_count", Json()) : Json(0)},
                    {"part_count", parts.size()},
                    {"checksum", result.value("checksum", Json())}});
+  if (target.has_text_addresses) manifest["addresses"] = "text";
   manifest["parts"] = std::move(parts);
   if (!content.origin) return manifest;
   manifest[kIncrementalMember] = {{"result", result}, {"origin", *content.origin}, {"unmatched", content.unmatched}};
@@ -112,6 +113,12 @@ bool try_locate_manifest_parts(Json& manifest, const std::vector<DirectorySite>&
     if (sites[entry->second].machine.empty()) part.erase("machine");
   }
   return true;
+}
+
+void set_file_versions(Json& manifest, const std::function<std::string(const std::string&)>& get_version) {
+  if (!manifest.contains(kIncrementalMember)) return;
+  for (Json& part : manifest["parts"]) part[kFileVersionMember] = get_version(part["file"]);
+  manifest[kIncrementalMember]["checksum"] = compute_manifest_checksum(manifest);
 }
 
 PublishRequest make_publish_request(const Json& manifest) {
@@ -155,7 +162,7 @@ PreviousExport describe_previous_export(const Json& manifest, const ExportConten
     day.selected_count +=
         file.record_count - file.retraction_count * (content.unmatched.contains(file.get_day()) ? 1 : 2);
     day.is_intact &= site_index < site_count;
-    day.accepts_late_rows &= manifest["format"] == "parquet";
+    day.accepts_late_rows &= manifest["format"] == "parquet" && !manifest.contains("addresses");
   }
   PreviousExport previous{.export_id = manifest["export_id"], .origin = content.origin.value()};
   for (const auto& [index, day] : days) previous.days.emplace_back(day).day = index;

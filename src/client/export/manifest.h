@@ -25,6 +25,8 @@ Json build_manifest(const PartListing& job, const ExportTarget& target, const st
                     const ExportContent& content, bool is_repair);
 // Sets each part's `machine` to that of a site that has assembled or published it. Returns false if one has no site.
 bool try_locate_manifest_parts(Json& manifest, const std::vector<DirectorySite>& sites);
+// Sets each part's `version` to `get_version(file)`, if `manifest` is that of an incremental export.
+void set_file_versions(Json& manifest, const std::function<std::string(const std::string&)>& get_version);
 PublishRequest make_publish_request(const Json& manifest);
 
 // Returns nothing unless `manifest` is that of an incremental export, and unaltered. The content has no `result`. A

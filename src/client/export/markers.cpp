@@ -14,9 +14,18 @@ constexpr std::string_view kInvalidContent = "The export in this directory is in
 
 }  // namespace
 
+std::string format_marker_content(const std::set<std::string>& level_names) {
+  std::string content(kInvalidContent);
+  for (const std::string& name : level_names) content += name + '\n';
+  return content;
+}
+
+std::string get_marker_name(const Path& name) { return (name.parent_path() / kMarkerStem) += name.extension(); }
+
 MarkerWriter::MarkerWriter(Path directory, const Path& staging, const std::set<std::string>& level_names)
-    : directory_(std::move(directory)), content_(kInvalidContent), link_source_(directory_ / kIncompleteMarkerName) {
-  for (const std::string& name : level_names) content_ += name + '\n';
+    : directory_(std::move(directory)),
+      content_(format_marker_content(level_names)),
+      link_source_(directory_ / kIncompleteMarkerName) {
   const Path temporary_path = get_hidden_path(staging / kIncompleteMarkerName);
   write_file_durably(temporary_path, view_bytes(content_), 0666);
   fs::rename(temporary_path, link_source_);
@@ -31,14 +40,14 @@ void MarkerWriter::mark_directories(const std::set<std::string>& names) {
   for (const Path path : names) {
     const std::string stem = path.parent_path() / kMarkerStem;
     const std::string extension = path.extension();
-    if (!marker_names_.insert(stem + extension).second) continue;
+    if (!marker_names_.insert(get_marker_name(path)).second) continue;
     fs::create_directories(directory_ / path.parent_path());
     // No content fails a program such as cat, but a dangling link does. Libraries skip it, and some file systems lack
     // it.
     std::error_code ignored;
     if (extension != ".parquet")
       fs::create_symlink(kMarkerStem, directory_ / format_text("{}-link{}", stem, extension), ignored);
-    create_invalid_file(stem + extension);  // Without the link, such a program would read it as rows.
+    create_invalid_file(get_marker_name(path));  // Without the link, such a program would read it as rows.
   }
 }
 

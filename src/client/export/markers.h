@@ -14,6 +14,10 @@ namespace tercet {
 
 inline constexpr Duration kListingGracePeriod = 1s;
 
+std::string format_marker_content(const std::set<std::string>& level_names);
+// Returns the marker that has the directory and the format of the part `name`.
+std::string get_marker_name(const Path& name);
+
 class MarkerWriter {
  public:
   // Creates kIncompleteMarkerName, which lists `level_names`, and markers beside every existing part.

@@ -86,9 +86,9 @@ class LateRowCursor final : public AddedRows {
   Block row_block_;
 };
 
-uint64_t write_new_partition(const Path& path, const Schema& schema, AddedRows& rows) {
+uint64_t write_new_partition(const OutputDestination& destination, const Schema& schema, AddedRows& rows) {
   const std::unique_ptr<RecordWriter> writer = create_record_writer(OutputFormat::kParquet, schema, /*has_sign=*/true);
-  writer->open_file(path);
+  writer->open_file(destination);
   BlockBuilder builder(get_unlimited_budget(), schema.get_word_count(), get_block_capacity(schema.get_word_count()),
                        std::bind_front(&RecordWriter::append_block, writer.get()));
   for (; !rows.get_row().empty(); rows.advance_row(/*has_cancelled=*/false))
@@ -99,26 +99,26 @@ uint64_t write_new_partition(const Path& path, const Schema& schema, AddedRows& 
 
 }  // namespace
 
-MergeResult run_merge_task(RpcClient& client, const PartTask& task, const std::stop_token& stop_token) {
+MergeResult run_merge_task(RpcClient& client, const PartTask& task, PartStager& stager,
+                           const std::stop_token& stop_token) {
   const MergeSpec& merge = task.merge.value();
-  const ExportDirectory directory(task.target);
+  const std::unique_ptr<ExportStore> store = open_export_store(task.target);
   const Schema schema = get_file_schema(task.layout);
-  const Path source = directory.resolve_source(merge.file.source);
+  const Path source = store->resolve_source(merge.file.source);
   if (merge.late_files.empty()) return {.first_row = read_first_parquet_row(source, schema)};
 
   MergeResult result{.file = merge.file};
   LateRowCursor rows(client, task, stop_token, result);
   if (rows.get_row().empty()) return result;
   evaluate_failpoint("export.before_merge");
-  const Path path = directory.get_temporary_path(task.task_id);
+  const OutputDestination destination = stager.add_temporary_file();
   if (merge.file.source.empty()) {
-    result.file.size = write_new_partition(path, schema, rows);
+    result.file.size = write_new_partition(destination, schema, rows);
   } else {
-    result.file.size = merge_parquet_file(source, path, schema, task.reuse.value().order_words, rows);
-    directory.verify_source(merge.file);
+    result.file.size = merge_parquet_file(source, destination, schema, task.reuse.value().order_words, rows);
+    store->verify_source(merge.file);
   }
-  result.file.version = read_file_version(path);
-  result.file.source = directory.stage_merged_file(task.task_id, merge.file);
+  stager.stage_merged_file(merge.file, result.file);
   evaluate_failpoint("export.after_merge");
   return result;
 }

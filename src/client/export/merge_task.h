@@ -34,6 +34,7 @@ struct MergeResult {
 };
 
 // `task` has `reuse` and `merge`.
-MergeResult run_merge_task(RpcClient& client, const PartTask& task, const std::stop_token& stop_token);
+MergeResult run_merge_task(RpcClient& client, const PartTask& task, PartStager& stager,
+                           const std::stop_token& stop_token);
 
 }  // namespace tercet

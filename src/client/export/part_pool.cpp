@@ -6,6 +6,8 @@
 #include "base/write_pacing.h"
 #include "client/export/part_reader.h"
 #include "client/export/partition_writer.h"
+#include "formats/objects/object_client.h"
+#include "formats/output/text_address_writer.h"
 
 namespace tercet {
 namespace {
@@ -20,36 +22,44 @@ std::unique_ptr<RecordWriter>& get_cached_writer() {
 }
 
 RecordWriter& get_thread_writer(const PartTask& task) {
-  thread_local std::tuple<OutputFormat, Schema, bool, bool> cached_key;
+  thread_local std::tuple<OutputFormat, bool, Schema, bool, bool> cached_key;
   std::unique_ptr<RecordWriter>& writer = get_cached_writer();
   const Schema schema = get_file_schema(task.layout);
-  const auto key = std::tie(task.target.format, schema, task.layout.has_sign, task.layout.has_rank);
+  const auto key =
+      std::tie(task.target.format, task.target.has_text_addresses, schema, task.layout.has_sign, task.layout.has_rank);
   if (writer == nullptr || key != cached_key) {
     writer.reset();
-    writer = create_record_writer(task.target.format, schema, task.layout.has_sign, task.layout.has_rank ? 1 : 0);
+    const size_t trailing_column_count = task.layout.has_rank ? 1 : 0;
+    writer = task.target.has_text_addresses
+                 ? create_text_address_writer(schema, task.layout.has_sign, trailing_column_count)
+                 : create_record_writer(task.target.format, schema, task.layout.has_sign, trailing_column_count);
     cached_key = key;
   }
   return *writer;
 }
 
 // Sets `is_fetching` while an exception would be the worker's failure.
-void export_part(RpcClient& client, const PartTask& task, const std::stop_token& stop_token, bool& is_fetching) {
+void export_part(RpcClient& client, const PartTask& task, PartStager& stager, const std::stop_token& stop_token,
+                 bool& is_fetching) {
   is_fetching = false;
-  const ExportDirectory directory(task.target);
+  const auto write_rows = [&]<class Writer>(Writer& writer) {
+    const PartConsumer consumer{std::bind_front(&Writer::append_block, &writer),
+                                std::bind_front(&Writer::get_page_consumer, &writer)};
+    read_part(client, task, stop_token, consumer, is_fetching);
+    evaluate_failpoint("export.before_part");
+  };
   RecordWriter& file_writer = get_thread_writer(task);
-  std::optional<PartitionWriter> partition_writer;
-  RecordWriter& writer = task.layout.partition_levels.empty()
-                             ? file_writer
-                             : partition_writer.emplace(task.layout, task.reuse, file_writer);
-  writer.open_file(directory.get_temporary_path(task.task_id));
-
-  const PartConsumer consumer{std::bind_front(&RecordWriter::append_block, &writer),
-                              std::bind_front(&RecordWriter::get_page_consumer, &writer)};
-  read_part(client, task, stop_token, consumer, is_fetching);
-
-  evaluate_failpoint("export.before_part");
-  writer.finish_file();
-  directory.stage_part(task.task_id, task.index, task.record_count, task.report_hash);
+  PartFiles files;
+  if (task.layout.partition_levels.empty()) {
+    file_writer.open_file(stager.add_part_file(files.emplace_back(PartFile{.record_count = task.record_count})));
+    write_rows(file_writer);
+    files[0].size = file_writer.finish_file();
+  } else {
+    PartitionWriter partition_writer(task.layout, task.reuse, file_writer, stager);
+    write_rows(partition_writer);
+    files = partition_writer.finish_files();
+  }
+  stager.stage_part(std::move(files), task.record_count, task.report_hash);
   evaluate_failpoint("export.after_part");
 }
 
@@ -61,10 +71,21 @@ size_t choose_thread_count(size_t cpu_count, size_t memory_bytes) {
   return std::min(2 * cpu_count, (memory_bytes - kProcessOverheadBytes) / kRecordWriterMemoryBytes);
 }
 
+// Each task buffers one upload part of its file, and one of its late rows.
+std::ptrdiff_t choose_upload_count(size_t memory_bytes) {
+  constexpr size_t kOverheadBytes = kProcessOverheadBytes + 32 * kMiB;  // With AWS's libraries.
+  constexpr size_t kTaskBytes = kRecordWriterMemoryBytes + 2 * kUploadPartBytes;
+  return static_cast<std::ptrdiff_t>((std::max(memory_bytes, kOverheadBytes + kTaskBytes) - kOverheadBytes) /
+                                     kTaskBytes);
+}
+
 }  // namespace
 
 PartPool::PartPool(RpcClient& rpc_client, size_t cpu_count, size_t memory_bytes)
-    : rpc_client_(rpc_client), thread_count_(choose_thread_count(cpu_count, memory_bytes)), threads_(0, thread_count_) {
+    : rpc_client_(rpc_client),
+      thread_count_(choose_thread_count(cpu_count, memory_bytes)),
+      upload_slots_(choose_upload_count(memory_bytes)),
+      threads_(0, thread_count_) {
   set_page_pool_limit(memory_bytes - kProcessOverheadBytes);
 }
 
@@ -74,21 +95,29 @@ void PartPool::submit_task(PartTask task, std::stop_token stop_token, OutcomeHan
         set_writer_priority();
         PartOutcome outcome{.task_id = task.task_id, .status = PartStatus::kStaged};
         bool is_fetching = true;
+        const bool is_upload = is_object_url(task.target.directory);
+        if (is_upload) upload_slots_.acquire();
+        std::unique_ptr<PartStager> stager;
         try {
           if (stop_token.stop_requested()) throw Error(ErrorCode::kCancelled, "the export was cancelled");
+          stager = open_export_store(task.target)
+                       ->create_stager(task.task_id, task.index, !task.layout.partition_levels.empty());
           if (task.merge) {
             get_cached_writer().reset();  // The merge takes its memory.
-            outcome.merge = run_merge_task(rpc_client_, task, stop_token);
+            outcome.merge = run_merge_task(rpc_client_, task, *stager, stop_token);
           } else {
-            export_part(rpc_client_, task, stop_token, is_fetching);
+            export_part(rpc_client_, task, *stager, stop_token, is_fetching);
           }
         } catch (const std::exception& exception) {
           outcome.error_code = convert_exception(exception).get_code();
           outcome.status = is_fetching || outcome.error_code == ErrorCode::kCorrupt ? PartStatus::kSourceFailed
                                                                                     : PartStatus::kOutputFailed;
           outcome.error_message = exception.what();
-          std::error_code ignored;
-          std::filesystem::remove_all(ExportDirectory(task.target).get_temporary_path(task.task_id), ignored);
+          if (stager) stager->discard_files();
+        }
+        if (is_upload) {
+          get_cached_writer().reset();  // Another thread may take the slot.
+          upload_slots_.release();
         }
         handle_outcome(std::move(outcome));
       });

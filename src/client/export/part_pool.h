@@ -1,6 +1,8 @@
 // Fetches parts from workers and encodes them into a staging directory.
 #pragma once
 
+#include <semaphore>
+
 #include "client/export/merge_task.h"
 #include "protocol/export_reuse.h"
 #include "protocol/part.h"
@@ -57,6 +59,7 @@ class PartPool {
  private:
   RpcClient& rpc_client_;
   size_t thread_count_;
+  std::counting_semaphore<> upload_slots_;  // A task that writes to a bucket needs more memory.
   ThreadPool threads_;
 };
 

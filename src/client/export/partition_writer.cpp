@@ -45,18 +45,13 @@ Schema get_file_schema(const PartLayout& layout) {
 }
 
 PartitionWriter::PartitionWriter(const PartLayout& layout, const std::optional<ReuseRules>& reuse,
-                                 RecordWriter& file_writer)
+                                 RecordWriter& file_writer, PartStager& stager)
     : layout_(layout),
       reuse_(reuse),
       file_writer_(file_writer),
+      stager_(stager),
       file_block_(get_unlimited_budget(), get_file_schema(layout).get_word_count()),
       partition_words_(layout.schema.get_first_word(layout.partition_levels.size())) {}
-
-void PartitionWriter::open_file(const Path& path) {
-  std::filesystem::create_directory(path);
-  directory_ = path;
-  files_.clear();
-}
 
 void PartitionWriter::start_partition() {
   finish_partition();
@@ -66,13 +61,12 @@ void PartitionWriter::start_partition() {
     file.partition_words = partition_words_;
     file.has_late_rows = reuse_->is_kept_day(file.get_day());
   }
-  get_writer().open_file(get_partition_file_path(directory_, files_.size() - 1));
+  get_writer().open_file(stager_.add_part_file(file));
 }
 
 void PartitionWriter::finish_partition() {
   if (files_.empty()) return;
   files_.back().size = get_writer().finish_file();
-  if (reuse_) files_.back().version = read_file_version(get_partition_file_path(directory_, files_.size() - 1));
 }
 
 BlockView& PartitionWriter::select_rows(BlockView& block, size_t begin, size_t end) {
@@ -141,10 +135,9 @@ PageConsumer& PartitionWriter::get_page_consumer() {
                                [this](BlockView& block) { append_block(block); });
 }
 
-uint64_t PartitionWriter::finish_file() {
+PartFiles PartitionWriter::finish_files() {
   finish_partition();
-  write_partition_list(directory_, files_);
-  return sum_part_files(files_, &PartFile::size);
+  return std::move(files_);
 }
 
 }  // namespace tercet

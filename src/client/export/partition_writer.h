@@ -10,16 +10,16 @@ namespace tercet {
 // Returns the columns of an export's files, which omit those of the partition levels.
 Schema get_file_schema(const PartLayout& layout);
 
-// Divides a part of a partitioned export into one file per partition. Its "file" is a directory for stage_part.
-class PartitionWriter final : public RecordWriter {
+// Divides a part of a partitioned export into one file per partition.
+class PartitionWriter {
  public:
   // `file_writer` has get_file_schema(layout).
-  PartitionWriter(const PartLayout& layout, const std::optional<ReuseRules>& reuse, RecordWriter& file_writer);
+  PartitionWriter(const PartLayout& layout, const std::optional<ReuseRules>& reuse, RecordWriter& file_writer,
+                  PartStager& stager);
 
-  void open_file(const Path& path) override;
-  void append_block(BlockView& block) override;
-  PageConsumer& get_page_consumer() override;
-  uint64_t finish_file() override;
+  void append_block(BlockView& block);
+  PageConsumer& get_page_consumer();
+  PartFiles finish_files();
 
  private:
   void start_partition();
@@ -33,12 +33,12 @@ class PartitionWriter final : public RecordWriter {
   const PartLayout& layout_;
   const std::optional<ReuseRules>& reuse_;
   RecordWriter& file_writer_;
+  PartStager& stager_;
   Block file_block_;
   BlockProjection projection_{file_block_.get_word_count()};
   LateRowWriter late_row_writer_{file_block_.get_word_count()};
   std::vector<Word> partition_words_;  // Of the last of `files_`.
   std::optional<PageDecoder> page_decoder_;
-  Path directory_;
   PartFiles files_;
 };
 

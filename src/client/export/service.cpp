@@ -8,7 +8,9 @@
 #include "base/directory.h"
 #include "base/file_system_id.h"
 #include "base/hash.h"
+#include "base/object_url.h"
 #include "base/parallel.h"
+#include "client/export/bucket_lock.h"
 #include "client/export/lock.h"
 #include "rpc/socket.h"
 
@@ -24,10 +26,17 @@ size_t get_memory_bytes(const ProcessConfig& config) {
   return config.memory_bytes > 0 ? config.memory_bytes : kDefaultMemoryBytes;
 }
 
+// The client performs each step on a bucket, and its lock replaces the exporters' leases.
+DirectoryInventory check_bucket_access(const ExportDirectoryRequest& request) {
+  if (request.action == DirectoryAction::kLock) verify_bucket_lock(request.target.directory, request.target.owner_id);
+  return {.directory_id = request.target.directory};
+}
+
 class ExportService {
  public:
   explicit ExportService(const ProcessConfig& config)
-      : root_(std::filesystem::canonical(config.data_directory)),
+      : root_(is_object_url(config.data_directory) ? config.data_directory
+                                                   : std::filesystem::canonical(config.data_directory)),
         rpc_client_(config.credentials, kMiB),
         pool_(rpc_client_, config.thread_count, get_memory_bytes(config)),
         server_(config.address, config.credentials,
@@ -56,6 +65,7 @@ class ExportService {
         HandlerKind::kBlocking, [this](auto request, ByteSpan, Responder responder) {
           confine_target(request.target);
           const auto mutex = get_directory_mutex(request.target.directory);
+          if (is_object_url(root_)) return responder.send_response(check_bucket_access(request));
           const auto directory_lock = update_lease(request.target, request.action);
           const std::lock_guard lock(*mutex);
           responder.send_response(apply_directory_action(request));
@@ -72,6 +82,11 @@ class ExportService {
 
   // Resolves symbolic links in the target's directory, and throws kInvalidInput if it leaves the export root.
   void confine_target(ExportTarget& target) const {
+    if (is_object_url(root_)) {
+      const Path url = Path(target.directory) / "";
+      return check_input(url.native().starts_with((root_ / "").native()) && !std::ranges::contains(url, Path("..")),
+                         "output directory {} is outside the export root {}", target.directory, root_.string());
+    }
     // The first call resolves no link after a missing component, but removes "missing/..".
     Path directory = std::filesystem::weakly_canonical(std::filesystem::weakly_canonical(target.directory));
     if (!directory.has_filename()) directory = directory.parent_path();
@@ -106,8 +121,11 @@ class ExportService {
     if (const std::lock_guard lock(mutex_); !tasks_.try_emplace(task_id).second) return;
     try {
       confine_target(task.target);
-      leases_.verify_lease(task.target.directory, task.target.owner_id);
-      const std::string directory_id = ExportDirectory(task.target).prepare_staging();
+      std::string directory_id = task.target.directory;
+      if (!is_object_url(root_)) {
+        leases_.verify_lease(task.target.directory, task.target.owner_id);
+        directory_id = open_export_store(task.target)->prepare_staging();
+      }
       pool_.submit_task(std::move(task), stop_source_.get_token(), [this, directory_id](PartOutcome outcome) {
         outcome.directory_id = directory_id;
         record_outcome(std::move(outcome));
@@ -143,7 +161,7 @@ class ExportService {
   }
 
   Path root_;
-  uint64_t file_system_id_ = read_file_system_id(root_);
+  uint64_t file_system_id_ = is_object_url(root_) ? 0 : read_file_system_id(root_);
   ExportLeaseTable leases_;
   std::jthread expiry_thread_{[this](const std::stop_token& token) {
     while (sleep_unless_stopped(kLeaseRetryInterval, token)) leases_.release_expired_locks();
@@ -161,30 +179,30 @@ class ExportService {
 }  // namespace
 
 DirectoryInventory apply_directory_action(const ExportDirectoryRequest& request) {
-  const ExportDirectory directory(request.target);
+  const std::unique_ptr<ExportStore> store = open_export_store(request.target);
   switch (request.action) {
     case DirectoryAction::kReadUserId:
       return {.user_id = geteuid()};
     case DirectoryAction::kReadInventory:
     case DirectoryAction::kLock:
-      return directory.read_inventory();
+      return store->read_inventory();
     case DirectoryAction::kUnlock:
       break;
     case DirectoryAction::kPrepareStaging: {
-      std::string directory_id = directory.prepare_staging();
-      DirectoryInventory inventory = directory.read_inventory();
+      std::string directory_id = store->prepare_staging();
+      DirectoryInventory inventory = store->read_inventory();
       inventory.directory_id = std::move(directory_id);
       return inventory;
     }
     case DirectoryAction::kAssemble:
-      directory.assemble_export(parse_json(request.manifest, "the manifest"), {std::from_range, request.indexes},
-                                request.links);
+      store->assemble_export(parse_json(request.manifest, "the manifest"), {std::from_range, request.indexes},
+                             request.links);
       break;
     case DirectoryAction::kPublish:
-      directory.publish_export({std::from_range, request.indexes});
+      store->publish_export({std::from_range, request.indexes});
       break;
     case DirectoryAction::kRemoveStaging:
-      directory.remove_staging();
+      store->remove_staging();
       break;
   }
   return {};
@@ -199,7 +217,7 @@ void run_exporter(const ProcessConfig& config) {
   sigaddset(&signals, SIGTERM);
   sigaddset(&signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  create_directories_durably(config.data_directory);
+  if (!is_object_url(config.data_directory)) create_directories_durably(config.data_directory);
   const ExportService service(config);
   spdlog::info("started address={} export_root={:?}", config.address, config.data_directory.string());
   int signal_number = 0;

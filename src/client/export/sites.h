@@ -1,7 +1,7 @@
 // What the directories of one export hold, taken together. These functions perform no I/O.
 #pragma once
 
-#include "client/export/directory.h"
+#include "client/export/store.h"
 #include "protocol/export_protocol.h"
 
 namespace tercet {

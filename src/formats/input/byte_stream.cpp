@@ -13,10 +13,14 @@
 #include <boost/locale/encoding_utf.hpp>
 #include <cstring>
 
+#include "base/object_url.h"
+#include "formats/input/object_file.h"
+
 namespace tercet {
 
 void check_read_status(const arrow::Status& status) {
   if (status.ok()) return;
+  if (status.code() == kObjectErrorCode) throw Error(ErrorCode::kIo, status.message());
   if (status.IsOutOfMemory()) throw_error(ErrorCode::kResourceExhausted, "{}", status.message());
   throw_error(ErrorCode::kInvalidInput, "the input is truncated, corrupt or unsupported: {}", status.message());
 }
@@ -39,7 +43,10 @@ std::shared_ptr<ByteStream> ByteStream::open_path(const std::string& path, std::
                                                   bool may_be_compressed) {
   auto source = std::make_shared<ByteStream>();
   source->progress_bytes_ = &progress_bytes;
-  if (path != "-") {
+  if (is_object_url(path)) {
+    source->object_ = open_object_file(path);
+    source->is_regular_file_ = true;
+  } else if (path != "-") {
     source->file_ = File::open_for_reading(path);
     source->descriptor_ = source->file_.get_descriptor();
     source->is_regular_file_ = std::filesystem::is_regular_file(path);
@@ -72,8 +79,8 @@ std::shared_ptr<ByteStream> ByteStream::open_temporary(File file) {
 
 size_t ByteStream::read_source(char* output, size_t size) {
   if (decompressor_) return take_read_result(decompressor_->Read(size, output));
-  size_t total_size = 0;
-  while (total_size < size) {
+  size_t total_size = object_ ? take_read_result(object_->Read(size, output)) : 0;
+  while (!object_ && total_size < size) {
     const ssize_t read_size = ::read(descriptor_, output + total_size, size - total_size);
     if (read_size == 0) break;
     if (read_size < 0 && errno != EINTR) throw_error(ErrorCode::kIo, "read failed: {}", std::strerror(errno));
@@ -142,6 +149,7 @@ size_t ByteStream::read_bytes(char* output, size_t size) {
 }
 
 std::shared_ptr<arrow::io::RandomAccessFile> ByteStream::open_random_access() {
+  if (object_) return object_;
   if (is_regular_file_ && !decompressor_) return take_read_result(arrow::io::ReadableFile::Open(::dup(descriptor_)));
   File copy = File::create_temporary(std::filesystem::temp_directory_path());
   std::string buffer(kMiB, '\0');

@@ -28,7 +28,7 @@ Value take_read_result(arrow::Result<Value> result) {
 void check_single_file(arrow::io::RandomAccessFile& file, int64_t begin, int64_t end, std::string_view boundary,
                        const std::function<bool(int64_t)>& is_boundary = nullptr);
 
-// Sequential, decompressed bytes of a file or pipe, with lookahead.
+// Sequential, decompressed bytes of a file, object or pipe, with lookahead.
 class ByteStream final : public arrow::io::InputStream {
  public:
   // Opens `path`, or stdin for "-". Adds the number of bytes read from it to `progress_bytes`.
@@ -69,6 +69,7 @@ class ByteStream final : public arrow::io::InputStream {
 
   File file_;
   int descriptor_ = 0;
+  std::shared_ptr<arrow::io::RandomAccessFile> object_;  // If set, it replaces the descriptor.
   std::shared_ptr<arrow::util::Codec> codec_;
   std::shared_ptr<arrow::io::InputStream> decompressor_;
   std::atomic<uint64_t>* progress_bytes_ = nullptr;

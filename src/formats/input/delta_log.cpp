@@ -5,13 +5,15 @@
 #include <arrow/util/uri.h>
 #include <parquet/arrow/reader.h>
 
-#include <fstream>
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <set>
+#include <sstream>
 
 #include "base/number.h"
 #include "formats/input/byte_stream.h"
+#include "formats/input/input_paths.h"
+#include "formats/input/object_file.h"
 #include "formats/input/table.h"
 
 namespace tercet {
@@ -49,13 +51,14 @@ json convert_to_json(const arrow::Array& array, int64_t row) {
 
 void read_actions(const Path& path, const std::function<void(const json&)>& consume_action) {
   if (path.extension() == ".json") {
-    check_input(!std::filesystem::is_empty(path), "the file is empty");
-    std::ifstream stream(path);
+    std::istringstream stream(read_input(path));
+    check_input(!stream.view().empty(), "the file is empty");
     for (std::string line; std::getline(stream >> std::ws, line);) consume_action(json::parse(line));
     return check_input(stream.eof(), "the file cannot be read");
   }
-  const auto reader = take_read_result(
-      parquet::arrow::OpenFile(take_read_result(arrow::io::ReadableFile::Open(path)), arrow::system_memory_pool()));
+  const auto file =
+      is_object_url(path) ? open_object_file(path) : take_read_result(arrow::io::ReadableFile::Open(path));
+  const auto reader = take_read_result(parquet::arrow::OpenFile(file, arrow::system_memory_pool()));
   const auto batches = take_read_result(reader->GetRecordBatchReader());
   while (const auto batch = take_read_result(batches->Next())) {
     const auto actions = take_read_result(batch->ToStructArray());
@@ -122,10 +125,10 @@ struct LogFiles {
 LogFiles list_log_files(const Path& directory) {
   LogFiles log;
   std::map<std::pair<uint64_t, uint64_t>, std::vector<Path>> parts;  // By version and part count.
-  for (const Path& path : std::filesystem::directory_iterator(directory)) {
+  for (const Path& path : list_input_directory(directory)) {
     const std::string name = path.filename();
     if (name == "_last_checkpoint") {
-      const json version = get_member(json::parse(read_file(path), nullptr, /*allow_exceptions=*/false), "version");
+      const json version = get_member(json::parse(read_input(path), nullptr, /*allow_exceptions=*/false), "version");
       if (version.is_number_unsigned()) log.last_version = std::max(log.last_version, version.get<uint64_t>());
     }
     const auto words = name | std::views::split('.') | std::ranges::to<std::vector<std::string>>();
@@ -192,8 +195,10 @@ class LogReplay {
   static Path resolve_path(const Path& directory, const json& file) {
     const auto& uri = file.at("path").get_ref<const std::string&>();
     const bool is_local_url = uri.starts_with("file:/");
+    if (is_object_url(uri)) return arrow::util::UriUnescape(uri);
     if (!is_local_url && uri.contains("://")) return uri;
     const Path path = arrow::util::UriUnescape(is_local_url ? uri.substr(uri.find('/')) : uri);
+    if (is_object_url(directory)) return directory / path.lexically_normal();
     return path.is_absolute() ? std::filesystem::weakly_canonical(path) : (directory / path).lexically_normal();
   }
 

@@ -7,19 +7,18 @@
 #include "base/json.h"
 #include "formats/export_layout.h"
 #include "formats/input/byte_stream.h"
+#include "formats/input/input_paths.h"
 
 namespace tercet {
 namespace {
-
-namespace filesystem = std::filesystem;
 
 // The user may have compressed a part.
 constexpr std::array kPartExtensions = {"", ".gz", ".zst"};
 
 // Returns the manifest of the parts in `directory`, or an empty path. It is above the NAME=VALUE directories.
 Path find_manifest(const Path& directory) {
-  if (filesystem::exists(directory / kIncompleteMarkerName)) throw_incomplete_export(directory);
-  if (filesystem::exists(directory / kExportManifestName)) return directory / kExportManifestName;
+  if (is_input_present(directory / kIncompleteMarkerName)) throw_incomplete_export(directory);
+  if (is_input_present(directory / kExportManifestName)) return directory / kExportManifestName;
   return directory.filename().native().contains('=') ? find_manifest(directory.parent_path()) : Path();
 }
 
@@ -67,7 +66,7 @@ class ExportCheck {
       const std::string name = part.at("file");
       const Path path = manifest_path.parent_path() / name;
       if (is_within(path, directories)) required_parts_.try_emplace(name, manifest_path);
-      if (paths.contains(path) && part.at("size_bytes") != filesystem::file_size(path))
+      if (paths.contains(path) && part.at("size_bytes") != open_input(path).get_size())
         throw_part_error(path, "the size differs from size_bytes in", manifest_path);
       if (part.contains("machine")) machines_[name] = part["machine"];
       size_t file_count = 0;
@@ -119,7 +118,7 @@ class ExportCheck {
 }  // namespace
 
 bool is_export_manifest_file(const Path& path) {
-  return is_export_manifest(Json::parse(read_file(path), nullptr, false));
+  return is_export_manifest(Json::parse(read_input(path), nullptr, false));
 }
 
 std::map<Path, ExportedPart> read_exported_parts(const std::set<Path>& files, const std::set<Path>& directories) {
@@ -138,7 +137,7 @@ std::map<Path, ExportedPart> read_exported_parts(const std::set<Path>& files, co
     // Only beside a part is an unrecognized manifest a damaged one, and not that of another tool.
     if (std::ranges::none_of(paths, has_part_prefix, &Path::filename) && !is_export_manifest_file(manifest_path))
       continue;
-    const Json manifest = parse_json(read_file(manifest_path), manifest_path.string());
+    const Json manifest = parse_json(read_input(manifest_path), manifest_path.string());
     std::shared_ptr<const Schema> schema = parse_export_schema(manifest);
     if (is_export_manifest(manifest)) {
       const std::string key = format_json(manifest["export_id"]) + format_json(manifest.value("format", Json()));

@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "formats/export_layout.h"
 #include "formats/input/export_check.h"
+#include "formats/input/input_paths.h"
 #include "formats/input/table.h"
 #include "formats/input/table_formats.h"
 
@@ -27,6 +28,7 @@ bool is_temporary_file(const Path& path) {
 }
 
 Path get_absolute_path(const std::string& path) {
+  if (is_object_url(path)) return path;
   return path == "-" ? Path("stdin") : filesystem::absolute(path).lexically_normal();
 }
 
@@ -44,6 +46,24 @@ void add_partition_fields(const Path& directory, std::vector<PartitionField>& fi
   }
 }
 
+// Enters a subdirectory if `visit(path, is_directory)` returns true.
+void visit_tree(const Path& directory, const std::function<bool(const Path&, bool)>& visit) {
+  if (is_object_url(directory)) {
+    // One name can be both an object and a directory.
+    for (const Path& path : list_input_directory(directory)) {
+      if (is_input_present(path)) visit(path, false);
+      if (is_input_directory(path) && visit(path, true)) visit_tree(path, visit);
+    }
+    return;
+  }
+  for (filesystem::recursive_directory_iterator
+           entry(directory, filesystem::directory_options::follow_directory_symlink),
+       end;
+       entry != end; ++entry) {
+    if (std::error_code error; !visit(entry->path(), entry->is_directory(error))) entry.disable_recursion_pending();
+  }
+}
+
 class InputLister {
  public:
   InputLister(bool allows_empty_input, std::set<std::string>* entry_errors)
@@ -52,10 +72,11 @@ class InputLister {
   InputFiles list_files(const std::vector<std::string>& arguments) {
     for (const std::string& argument : arguments) {
       const size_t scheme_size = argument.find("://");
-      check_input(scheme_size == argument.npos || scheme_size > argument.find('/'),
+      if (is_object_url(argument)) load_input_objects(argument);
+      check_input(is_object_url(argument) || scheme_size == argument.npos || scheme_size > argument.find('/'),
                   "{}:// URLs cannot be ingested; download the files, and name their local paths",
                   argument.substr(0, scheme_size));
-      if (std::error_code error; argument != "-" && filesystem::is_directory(argument, error)) {
+      if (argument != "-" && is_input_directory(argument)) {
         add_directory(argument);
       } else {
         // A sole input without any byte is more likely the output of a failed command than an empty interval.
@@ -84,20 +105,19 @@ class InputLister {
     tables_.add_directory(directory);
     std::vector<std::string> paths;
     std::set<Path> manifest_paths;
-    for (filesystem::recursive_directory_iterator
-             entry(directory, filesystem::directory_options::follow_directory_symlink),
-         end;
-         entry != end; ++entry) {
-      const std::string name = entry->path().filename();
+    visit_tree(directory, [&](const Path& path, bool is_directory) {
+      const std::string name = path.filename();
       if (name.starts_with('.') || name.starts_with('_')) {
-        entry.disable_recursion_pending();
-        if (name == kExportManifestName) manifest_paths.insert(get_absolute_path(entry->path()));
-      } else if (entry->is_directory()) {
-        tables_.add_directory(entry->path());
-      } else {
-        (is_temporary_file(entry->path()) ? input_.temporary_paths : paths).push_back(entry->path());
+        if (name == kExportManifestName) manifest_paths.insert(get_absolute_path(path));
+        return false;
       }
-    }
+      if (is_directory) {
+        tables_.add_directory(path);
+      } else {
+        (is_temporary_file(path) ? input_.temporary_paths : paths).push_back(path);
+      }
+      return true;
+    });
     // A machine that has encoded no part of an export has only the manifest.
     check_input(allows_empty_input_ || !paths.empty() || std::ranges::any_of(manifest_paths, is_export_manifest_file),
                 "{}: the directory has no files, other than hidden and temporary ones", directory);
@@ -116,10 +136,15 @@ class InputLister {
   void add_file(InputFile file, bool is_directory_entry) {
     const std::string& path = file.path;
     if (is_marker_name(Path(path).filename())) throw_incomplete_export(get_absolute_path(path).parent_path());
-    struct stat status{};
-    if (path != "-" && ::stat(path.c_str(), &status) != 0)
+    if (is_object_url(path)) {
+      file.canonical_path = path;
+      file.size = open_input(path).get_size();
+    } else if (struct stat status{}; path != "-" && ::stat(path.c_str(), &status) != 0) {
       throw_error(ErrorCode::kInvalidInput, "{}: {}", path, std::strerror(errno));
-    if (std::error_code error; S_ISREG(status.st_mode)) file.canonical_path = filesystem::canonical(path, error);
+    } else if (std::error_code error; S_ISREG(status.st_mode)) {
+      file.canonical_path = filesystem::canonical(path, error);
+      file.size = status.st_size;
+    }
     if (!file.canonical_path.empty() && !tables_.resolve_file(file, is_directory_entry))
       return input_.obsolete_paths.push_back(path);
     check_input(absolute_paths_.insert(get_absolute_path(path)).second, "{} is named twice",
@@ -129,7 +154,6 @@ class InputLister {
       throw_error(ErrorCode::kInvalidInput, "{} is named twice, since {} is the same file through a symbolic link",
                   input_.files[entry->second].path, path);
     }
-    if (S_ISREG(status.st_mode)) file.size = status.st_size;
     input_.files.push_back(std::move(file));
   }
 

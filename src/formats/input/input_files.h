@@ -34,8 +34,8 @@ struct InputFiles {
 };
 
 // Replaces each directory by the files beneath it, in name order and without those that start with '.' or '_'. Throws
-// kInvalidInput for a URL, a missing path, a file that is listed twice, and unless allowed an empty directory.
-// With `entry_errors`, a directory's entry that cannot be listed adds its error there instead.
+// kInvalidInput for a URL other than s3://, a missing path, a file that is listed twice, and unless allowed an empty
+// directory. With `entry_errors`, a directory's entry that cannot be listed adds its error there instead.
 InputFiles list_input_files(const std::vector<std::string>& arguments, bool allows_empty_input = false,
                             std::set<std::string>* entry_errors = nullptr);
 

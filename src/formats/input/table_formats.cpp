@@ -3,22 +3,20 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "formats/input/input_paths.h"
 
 namespace tercet {
 namespace {
-
-namespace filesystem = std::filesystem;
 
 constexpr std::string_view kDeltaFormatName = "Delta Lake";
 
 // Returns the format of the table whose root is `directory`, or an empty name.
 std::string_view detect_table_format(const Path& directory) {
-  std::error_code error;
-  if (filesystem::is_directory(directory / kDeltaLogName, error)) return kDeltaFormatName;
-  if (filesystem::is_directory(directory / ".hoodie", error)) return "Hudi";
-  if (filesystem::is_directory(directory / "_spark_metadata", error)) return "Spark streaming";
-  if (filesystem::exists(directory / "schema/schema-0", error)) return "Paimon";
-  for (const Path& path : filesystem::directory_iterator(directory / "metadata", error)) {
+  if (is_input_directory(directory / kDeltaLogName)) return kDeltaFormatName;
+  if (is_input_directory(directory / ".hoodie")) return "Hudi";
+  if (is_input_directory(directory / "_spark_metadata")) return "Spark streaming";
+  if (is_input_present(directory / "schema/schema-0")) return "Paimon";
+  for (const Path& path : list_input_directory(directory / "metadata")) {
     // v1.metadata.json or 00001-UUID.metadata.json, either with an optional .gz.
     const std::string name = path.filename();
     if (name.contains(".metadata.json") && name.find_first_of("0123456789") == (name.starts_with('v') ? 1 : 0))
@@ -29,8 +27,7 @@ std::string_view detect_table_format(const Path& directory) {
 
 // Databricks writes _started_ID and _committed_ID beside the files of each transaction.
 bool has_commit_markers(const Path& directory) {
-  std::error_code error;
-  return std::ranges::any_of(filesystem::directory_iterator(directory, error), [](const Path& path) {
+  return std::ranges::any_of(list_input_directory(directory, "_"), [](const Path& path) {
     const std::string name = path.filename();
     const std::string prefix = name.substr(0, name.find_last_not_of("0123456789") + 1);
     return prefix != name && (prefix == "_started_" || prefix == "_committed_");
@@ -44,7 +41,7 @@ TableResolver::LoggedTable* TableResolver::find_table(const Path& directory) {
   if (!is_new) return entry->second.get();
   if (const std::string_view format_name = detect_table_format(directory); !format_name.empty()) {
     entry->second = std::make_shared<LoggedTable>(directory, format_name);
-  } else if (directory.has_relative_path() && find_table(directory.parent_path()) != nullptr) {
+  } else if (has_input_parent(directory) && find_table(directory.parent_path()) != nullptr) {
     entry->second = tables_.at(directory.parent_path());
   }
   return entry->second.get();
@@ -69,7 +66,7 @@ const DeltaSnapshot& TableResolver::load_snapshot(LoggedTable& table) {
 }
 
 void TableResolver::add_directory(const Path& directory) {
-  const Path path = filesystem::canonical(directory);
+  const Path path = get_canonical_input(directory);
   if (LoggedTable* table = find_table(path)) {
     load_snapshot(*table);
     added_directories_[table->directory].insert(path);
@@ -78,8 +75,8 @@ void TableResolver::add_directory(const Path& directory) {
 
 bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
   // A table's file can be a link to elsewhere, and a link elsewhere can lead to a table's file.
-  const Path named_path = filesystem::absolute(file.path);
-  const Path entry_path = filesystem::canonical(named_path.parent_path()) / named_path.filename();
+  const Path named_path = get_absolute_location(file.path);
+  const Path entry_path = get_canonical_input(named_path.parent_path()) / named_path.filename();
   for (const Path& path : {entry_path, Path(file.canonical_path)}) {
     LoggedTable* table = find_table(path.parent_path());
     if (table == nullptr) {
@@ -99,7 +96,7 @@ bool TableResolver::resolve_file(InputFile& file, bool is_directory_entry) {
     const DeltaFile& logged_file = entry->second;
     if (logged_file.has_deletion_vector)
       refuse_table(*table, format_text("{} has a deletion vector in {}", file.path, kDeltaLogName));
-    if (const uint64_t size = filesystem::file_size(path); logged_file.size && *logged_file.size != size)
+    if (const uint64_t size = file.size.value(); logged_file.size && *logged_file.size != size)
       refuse_table(*table, format_text("{} has {} bytes, but size={} in the log", file.path, size, *logged_file.size));
     file.partition_fields = logged_file.partition_fields;
     file.table_directory = table->directory;

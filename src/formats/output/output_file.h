@@ -1,7 +1,9 @@
 #pragma once
 
-#include "base/file.h"
+#include <optional>
+
 #include "base/page_pool.h"
+#include "formats/output/output_destination.h"
 
 namespace tercet {
 
@@ -14,8 +16,9 @@ bool try_set_direct_io(const File& file, bool is_direct);
 // Writes files front to back, one after another, bypassing the page cache where the file system allows it.
 class OutputFile {
  public:
-  OutputFile();
-  void open_file(const Path& path);
+  // Set `is_cached` for files that are about to be read.
+  explicit OutputFile(bool is_cached = false) : is_cached_(is_cached) {}
+  void open_file(const OutputDestination& destination);
   void append_bytes(ByteSpan bytes);
   uint64_t get_size() const { return written_size_ + buffered_size_; }
   // Fsyncs and closes the file. Returns its size.
@@ -24,8 +27,10 @@ class OutputFile {
  private:
   void write_bytes(ByteSpan bytes);
 
+  bool is_cached_;
   File file_;
-  ScratchArray<uint8_t> buffer_;
+  ObjectUpload* upload_ = nullptr;  // If set, it replaces `file_`.
+  std::optional<ScratchArray<uint8_t>> buffer_;
   size_t buffered_size_ = 0;
   uint64_t written_size_ = 0;
   bool is_direct_ = false;

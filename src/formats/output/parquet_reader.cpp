@@ -67,8 +67,7 @@ PageCodec get_codec(parquet::Compression::type compression) {
 
 }  // namespace
 
-RowGroupReader::RowGroupReader(const Path& path, std::span<const OutputColumn> columns)
-    : file_(File::open_for_reading(path)) {
+RowGroupReader::RowGroupReader(const Path& path, std::span<const OutputColumn> columns) : file_(path) {
   try {
     read_footer(columns);
   } catch (const parquet::ParquetException& exception) {
@@ -128,9 +127,9 @@ std::vector<ColumnChunk> RowGroupReader::read_row_group(size_t index) {
     buffer_.emplace(get_unlimited_budget(), std::max(size, 3 * kRowGroupBytes / 2));
   // The page cache would add an allocation and a copy to each byte of a file that is about to be deleted.
   const size_t direct_size = size / kDirectIoAlignment * kDirectIoAlignment;
-  try_set_direct_io(file_, true);
+  try_set_direct_io(file_.get_file(), true);
   file_.read_at(offset, buffer_->first(direct_size));
-  try_set_direct_io(file_, false);
+  try_set_direct_io(file_.get_file(), false);
   file_.read_at(offset + direct_size, buffer_->subspan(direct_size, size - direct_size));
   std::vector<ColumnChunk> chunks;
   for (const ChunkLocation& location : locations) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/page_pool.h"
+#include "formats/objects/random_access_input.h"
 #include "formats/output/parquet_writer.h"
 
 namespace tercet {
@@ -26,7 +27,7 @@ class RowGroupReader {
   void read_footer(std::span<const OutputColumn> columns);
   static ColumnChunk parse_chunk(ByteSpan bytes, uint16_t column, const ChunkLocation& location);
 
-  File file_;
+  RandomAccessInput file_;
   std::vector<std::vector<ChunkLocation>> row_groups_;
   std::optional<ScratchArray<uint8_t>> buffer_;
   std::vector<Bytes> first_pages_;  // By column.

@@ -132,9 +132,9 @@ class ParquetFile final : public RowGroupWriter {
     descriptor_.Init(parquet::schema::GroupNode::Make("schema", parquet::Repetition::REQUIRED, nodes));
   }
 
-  void open_file(const Path& path) override {
+  void open_file(const OutputDestination& destination) override {
     chunks_.clear();
-    file_.open_file(path);
+    file_.open_file(destination);
     file_.append_bytes(view_bytes(std::string_view("PAR1")));
   }
 
@@ -217,10 +217,10 @@ class ParquetWriter final : public RecordWriter, PageConsumer {
         encoder_(get_unlimited_budget(), word_count, columns),
         lists_(get_unlimited_budget(), kRowGroupBytes + BlockEncoder::get_max_list_size(word_count)) {}
 
-  void open_file(const Path& path) override {
+  void open_file(const OutputDestination& destination) override {
     encoder_.start_file();
     reset_row_group();
-    file_.open_file(path);
+    file_.open_file(destination);
   }
 
   void append_block(BlockView& block) override {

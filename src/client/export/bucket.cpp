@@ -1,0 +1,276 @@
+#include "client/export/bucket.h"
+
+#include <mutex>
+#include <ranges>
+
+#include "base/error.h"
+#include "base/failpoint.h"
+#include "client/export/bucket_lock.h"
+#include "client/export/bucket_staging.h"
+#include "client/export/entries.h"
+#include "client/export/manifest.h"
+#include "client/export/markers.h"
+#include "formats/export_layout.h"
+
+namespace tercet {
+namespace {
+
+// By the path relative to the export's directory.
+using ObjectListing = std::map<std::string, ObjectInfo>;
+
+Json parse_manifest_text(const std::string& text) {
+  const Json manifest = Json::parse(text, nullptr, false);
+  return manifest.is_object() ? manifest : Json();
+}
+
+std::optional<uint64_t> find_object_size(const ObjectListing& objects, const std::string& name) {
+  const auto entry = objects.find(name);
+  return entry == objects.end() ? std::nullopt : std::optional(entry->second.size);
+}
+
+// Returns whether `name` is in the top directory, or in a partition with one of `level_names`. A directory with a
+// manifest is another export.
+bool is_export_entry(const Path& name, const std::set<std::string>& level_names, const ObjectListing& objects) {
+  for (Path partition = name.parent_path(); !partition.empty(); partition = partition.parent_path()) {
+    if (!partition.filename().native().contains('=') || objects.contains(partition / kExportManifestName)) return false;
+  }
+  return !name.has_parent_path() || level_names.contains(get_level_name(name));
+}
+
+class ExportBucket final : public ExportStore {
+ public:
+  explicit ExportBucket(ExportTarget target) : ExportStore(std::move(target)), area_(staging_) {}
+
+  std::unique_ptr<StoreLock> acquire_lock() const override { return std::make_unique<BucketLock>(directory_); }
+
+  std::string prepare_staging() const override {
+    verify_lock();
+    area_.create_area();
+    return directory_;
+  }
+
+  DirectoryInventory read_inventory() const override {
+    const ObjectListing objects = list_objects();
+    DirectoryInventory inventory;
+    for (const BucketStaging& area : list_areas(objects)) {
+      const std::optional<BucketAssembly> assembly = area.read_assembly();
+      if (assembly) record_generation(parse_manifest_text(assembly->manifest), inventory);
+      if (area.get_url() == staging_) add_staged_parts(objects, assembly.value_or(BucketAssembly()), inventory);
+    }
+    add_published_export(
+        read_manifest(), std::bind_front(find_object_size, std::cref(objects)),
+        [&](const std::string& name) { return objects.at(name).etag; }, inventory);
+    return inventory;
+  }
+
+  Json read_manifest() const override { return parse_manifest_text(read_text(kExportManifestName)); }
+
+  Json read_own_manifest() const override {
+    const std::optional<BucketAssembly> assembly = area_.read_assembly();
+    const Json manifest = assembly ? parse_manifest_text(assembly->manifest) : read_manifest();
+    return is_own_manifest(manifest) ? manifest : Json();
+  }
+
+  void verify_source(const PartFile& file) const override {
+    const std::string url = resolve_source(file.source);
+    if (const std::optional<ObjectInfo> object = client_.find_object(url); !object || object->etag != file.version)
+      throw_error(ErrorCode::kUnavailable, "{} has changed or is missing", url);
+  }
+
+  std::unique_ptr<PartStager> create_stager(uint64_t task_id, uint32_t index, bool) const override {
+    return area_.create_stager(target_, task_id, index);
+  }
+
+  // Every process sees the same bucket, so the indexes are those of all parts.
+  void assemble_export(const Json& manifest, const std::set<uint32_t>&,
+                       std::span<const FileLink> links) const override {
+    verify_lock();
+    BucketAssembly assembly = area_.read_assembly().value_or(BucketAssembly());
+    assembly.manifest = format_json(manifest);
+    for (const StagedUploads& part : area_.read_parts()) {
+      for (const ObjectUpload& upload : part.uploads) assembly.uploads[upload.url] = upload;
+    }
+    std::mutex mutex;
+    run_object_requests(links.size(), [&](size_t index) {
+      if (links[index].file.source == links[index].name) return;
+      const ObjectUpload upload = copy_object(links[index]);
+      const std::lock_guard lock(mutex);
+      assembly.uploads[upload.url] = upload;
+    });
+    area_.write_assembly(assembly);
+  }
+
+  void publish_export(const std::set<uint32_t>&) const override {
+    evaluate_failpoint("export.before_manifest");
+    if (const std::optional<BucketAssembly> assembly = area_.read_assembly()) {
+      // The listing precedes the check, so a client that loses the lock later deletes nothing of its successor's.
+      const ObjectListing objects = list_objects();
+      verify_lock();
+      remove_other_areas(objects, /*removes_assemblies=*/true);
+      replace_objects(*assembly, objects);
+    } else if (!is_own_manifest(read_manifest())) {
+      throw_error(ErrorCode::kIo, "{} is missing", (staging_ / kAssemblyName).native());
+    }
+    evaluate_failpoint("export.after_manifest");
+    remove_staging();
+  }
+
+  void remove_staging() const override {
+    verify_lock();
+    area_.remove_area();
+  }
+
+  void remove_abandoned_files() const override { remove_other_areas(list_objects(), /*removes_assemblies=*/false); }
+
+ private:
+  void verify_lock() const { verify_bucket_lock(directory_, target_.owner_id); }
+
+  // Returns an empty string if the object is absent.
+  std::string read_text(std::string_view name) const {
+    return client_.read_object(directory_ / name).value_or(ObjectContent()).bytes;
+  }
+
+  ObjectListing list_objects() const {
+    const std::string prefix = directory_ / "";
+    ObjectListing objects;
+    for (const ObjectInfo& object : client_.list_objects(prefix, SIZE_MAX))
+      objects[object.url.substr(prefix.size())] = object;
+    return objects;
+  }
+
+  std::vector<BucketStaging> list_areas(const ObjectListing& objects) const {
+    std::set<std::string> top_names;
+    for (const std::string& name : std::views::keys(objects)) top_names.insert(name.substr(0, name.find('/')));
+    std::vector<BucketStaging> areas;
+    for (const std::string& name : top_names | std::views::filter(is_staging_name))
+      areas.emplace_back(directory_ / name);
+    return areas;
+  }
+
+  void remove_other_areas(const ObjectListing& objects, bool removes_assemblies) const {
+    for (const BucketStaging& area : list_areas(objects)) {
+      if (area.get_url() == staging_) continue;
+      if (!removes_assemblies && objects.contains(area.get_url().filename() / kAssemblyName)) continue;
+      verify_lock();
+      area.remove_area();
+    }
+  }
+
+  // An upload may have been completed by an interrupted publication, or aborted by the bucket's lifecycle rule.
+  void add_staged_parts(const ObjectListing& objects, const BucketAssembly& assembly,
+                        DirectoryInventory& inventory) const {
+    const std::vector<StagedUploads> parts = area_.read_parts();
+    std::vector uploads(std::from_range, std::views::values(assembly.uploads));
+    for (const StagedUploads& part : parts) uploads.append_range(part.uploads);
+    std::set<std::string> open_ids;
+    std::mutex mutex;
+    run_object_requests(uploads.size(), [&](size_t index) {
+      if (!client_.is_upload_open(uploads[index])) return;
+      const std::lock_guard lock(mutex);
+      open_ids.insert(uploads[index].upload_id);
+    });
+
+    inventory.has_temporary_files = true;
+    const auto is_complete = [&](const PartFile& file, const ObjectUpload& upload) {
+      return open_ids.contains(upload.upload_id) || find_object_size(objects, file.source) == file.size;
+    };
+    for (const StagedUploads& part : parts) {
+      if (!std::equal(part.files.begin(), part.files.end(), part.uploads.begin(), part.uploads.end(), is_complete))
+        continue;
+      inventory.parts[part.index] = part.files;
+      if (part.report_hash != 0) inventory.report_hashes[part.index] = part.report_hash;
+    }
+    const auto find_size = [&](const Json& part) -> std::optional<uint64_t> {
+      const std::string name = part.at("file");
+      const auto entry = assembly.uploads.find(directory_ / name);
+      if (entry != assembly.uploads.end() && open_ids.contains(entry->second.upload_id))
+        return part.at("size_bytes").get<uint64_t>();
+      return find_object_size(objects, name);
+    };
+    add_assembly(parse_manifest_text(assembly.manifest), find_size, inventory);
+  }
+
+  // The server copies the bytes. Equal part sizes keep the ETag, unless the bucket encrypts with its own keys.
+  ObjectUpload copy_object(const FileLink& link) const {
+    const ObjectInfo source{resolve_source(link.file.source), link.file.size, link.file.version};
+    ObjectUpload upload = area_.create_upload(directory_ / link.name);
+    for (uint64_t offset = 0; offset < source.size; offset += kUploadPartBytes)
+      client_.copy_part(upload, source, offset, std::min(kUploadPartBytes, source.size - offset));
+    return upload;
+  }
+
+  // The old parts outlast the old manifest, so `_manifest.json` always lists one whole export.
+  void replace_objects(const BucketAssembly& assembly, const ObjectListing& objects) const {
+    Json manifest = parse_manifest_text(assembly.manifest);
+    std::set<std::string> level_names = parse_level_names(read_text(kIncompleteMarkerName));
+    level_names.insert({get_level_name(get_first_file(manifest)), get_level_name(get_first_file(read_manifest()))});
+    std::set<std::string> new_urls;
+    bool has_missing_part = false;
+    for (const Json& part : manifest.at("parts")) {
+      const std::string name = part.at("file");
+      new_urls.insert(directory_ / name);
+      has_missing_part |= !objects.contains(name);
+    }
+    std::vector<std::string> obsolete_urls;
+    std::set<std::string> marker_urls;
+    for (const auto& [name, object] : objects) {
+      if (new_urls.contains(object.url) || !is_export_entry(name, level_names, objects)) continue;
+      if (is_part_name(Path(name).filename())) obsolete_urls.push_back(object.url);
+      if (is_marker_name(Path(name).filename())) marker_urls.insert(object.url);
+    }
+    const bool needs_markers = has_missing_part || !obsolete_urls.empty() || !marker_urls.empty();
+    marker_urls.insert_range(std::views::transform(new_urls, get_marker_name));
+    marker_urls.insert_range(std::views::transform(obsolete_urls, get_marker_name));
+    const std::string first_marker_url = directory_ / kIncompleteMarkerName;
+    marker_urls.erase(first_marker_url);
+    const std::vector other_marker_urls(std::from_range, marker_urls);
+
+    if (needs_markers) {
+      const std::string content = format_marker_content(level_names);
+      client_.write_object(first_marker_url, content);
+      run_object_requests(other_marker_urls.size(),
+                          [&](size_t index) { client_.write_object(other_marker_urls[index], content); });
+    }
+    complete_uploads(assembly, manifest);
+    const auto old_manifest = objects.find(std::string(kExportManifestName));
+    if (!client_.try_replace_object(directory_ / kExportManifestName, format_json(manifest, 1) + '\n',
+                                    old_manifest == objects.end() ? "" : old_manifest->second.etag))
+      throw_export_conflict(directory_);
+    evaluate_failpoint("export.before_object_deletion");
+    verify_lock();
+    client_.delete_objects(obsolete_urls);
+    if (!needs_markers) return;
+    std::this_thread::sleep_for(kListingGracePeriod);  // MinIO's listing of even one page is no snapshot.
+    verify_lock();
+    client_.delete_objects(other_marker_urls);
+    client_.delete_objects({first_marker_url});
+  }
+
+  // Also gives the files of an incremental export their ETags, which an open upload does not have.
+  void complete_uploads(const BucketAssembly& assembly, Json& manifest) const {
+    const Json& parts = manifest["parts"];
+    run_object_requests(parts.size(), [&](size_t index) {
+      const auto entry = assembly.uploads.find(directory_ / parts[index]["file"].get<std::string>());
+      if (entry != assembly.uploads.end()) client_.complete_upload(entry->second);
+      evaluate_failpoint("export.after_install");
+    });
+    const ObjectListing objects = list_objects();
+    for (const Json& part : parts) {
+      const std::string name = part["file"];
+      if (find_object_size(objects, name) != part.at("size_bytes").get<uint64_t>())
+        throw_error(ErrorCode::kIo, "{} is missing, or differs from size_bytes", (directory_ / name).native());
+    }
+    set_file_versions(manifest, [&](const std::string& name) { return objects.at(name).etag; });
+  }
+
+  ObjectClient& client_ = get_object_client();
+  BucketStaging area_;
+};
+
+}  // namespace
+
+std::unique_ptr<ExportStore> open_bucket_store(ExportTarget target) {
+  return std::make_unique<ExportBucket>(std::move(target));
+}
+
+}  // namespace tercet

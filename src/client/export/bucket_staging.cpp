@@ -1,0 +1,134 @@
+#include "client/export/bucket_staging.h"
+
+#include <deque>
+#include <ranges>
+
+#include "base/stored_record.h"
+#include "client/export/entries.h"
+
+namespace tercet {
+namespace {
+
+constexpr std::string_view kIdName = "id";
+constexpr std::string_view kUploadsPrefix = "uploads/";
+constexpr std::string_view kPartsPrefix = "parts/";
+
+class BucketStager final : public PartStager {
+ public:
+  BucketStager(BucketStaging staging, const ExportTarget& target, uint64_t task_id, uint32_t index)
+      : staging_(std::move(staging)), part_name_(format_part_name(index, target)), task_id_(task_id), index_(index) {}
+
+  OutputDestination add_part_file(const PartFile& file) override {
+    return file.has_late_rows ? add_temporary_file() : add_file(shorten_partition(file.partition) + part_name_);
+  }
+
+  void stage_part(PartFiles files, uint64_t, uint32_t report_hash) override {
+    for (const auto& [file, name, upload] : std::views::zip(files, names_, uploads_)) {
+      if (file.has_late_rows) get_object_client().complete_upload(upload);
+      file.source = name;
+    }
+    const Bytes record = encode_stored_record(
+        StagedUploads{index_, report_hash, std::move(files), {std::from_range, uploads_}}, kNewestFeatureVersion);
+    get_object_client().write_object(staging_.get_url() / kPartsPrefix / std::to_string(index_), view_text(record));
+    remove_late_writes();
+  }
+
+  OutputDestination add_temporary_file() override {
+    return add_file(staging_.get_url().filename() / format_text("files/{:016x}-{}", task_id_, names_.size()));
+  }
+
+  void stage_merged_file(const PartFile&, PartFile& merged_file) override {
+    get_object_client().complete_upload(uploads_.back());
+    merged_file.source = names_.back();
+    merged_file.version = get_object_client().find_object(uploads_.back().url).value_or(ObjectInfo()).etag;
+    remove_late_writes();
+  }
+
+  // The removal of the area aborts the uploads.
+  void discard_files() noexcept override {
+    try {
+      remove_late_writes();
+    } catch (const std::exception&) {
+      return;  // The next export removes them.
+    }
+  }
+
+ private:
+  OutputDestination add_file(const std::string& name) {
+    names_.push_back(name);
+    return uploads_.emplace_back(staging_.create_upload(staging_.get_url().parent_path() / name));
+  }
+
+  // A task can outlast its export, whose removal of the area then misses the task's writes.
+  void remove_late_writes() const {
+    if (staging_.has_area()) return;
+    for (const ObjectUpload& upload : uploads_) get_object_client().abort_uploads(upload.url);
+    staging_.remove_area();
+  }
+
+  BucketStaging staging_;
+  std::string part_name_;
+  uint64_t task_id_;
+  uint32_t index_;
+  std::vector<std::string> names_;  // Relative to the export's directory.
+  std::deque<ObjectUpload> uploads_;
+};
+
+}  // namespace
+
+void BucketStaging::create_area() const {
+  if (!has_area()) get_object_client().write_object(url_ / kIdName, "");
+}
+
+bool BucketStaging::has_area() const { return get_object_client().find_object(url_ / kIdName).has_value(); }
+
+void BucketStaging::remove_area() const {
+  ObjectClient& client = get_object_client();
+  client.delete_objects({url_ / kIdName, url_ / kAssemblyName});
+  const std::vector urls(std::from_range,
+                         client.list_objects(url_ / "", SIZE_MAX) | std::views::transform(&ObjectInfo::url));
+  const std::string prefix = url_ / kUploadsPrefix;
+  run_object_requests(urls.size(), [&](size_t index) {
+    if (!urls[index].starts_with(prefix)) return;
+    const Path record = urls[index].substr(prefix.size());
+    if (record.has_filename())
+      client.abort_uploads(url_.parent_path() / record.parent_path() / record.stem().native().substr(1));
+  });
+  client.delete_objects(urls);
+}
+
+ObjectUpload BucketStaging::create_upload(const std::string& url) const {
+  const Path name = url.substr(url_.parent_path().native().size() + 1);
+  get_object_client().write_object(url_ / kUploadsPrefix / get_hidden_path(name), "");
+  return get_object_client().create_upload(url);
+}
+
+std::unique_ptr<PartStager> BucketStaging::create_stager(const ExportTarget& target, uint64_t task_id,
+                                                         uint32_t index) const {
+  return std::make_unique<BucketStager>(*this, target, task_id, index);
+}
+
+std::vector<StagedUploads> BucketStaging::read_parts() const {
+  const std::vector<ObjectInfo> objects = get_object_client().list_objects(url_ / kPartsPrefix, SIZE_MAX);
+  std::vector<std::optional<ObjectContent>> records(objects.size());
+  run_object_requests(objects.size(),
+                      [&](size_t index) { records[index] = get_object_client().read_object(objects[index].url); });
+  std::vector<StagedUploads> parts;
+  for (const std::optional<ObjectContent>& record : records) {
+    if (record) parts.push_back(decode_stored_record<StagedUploads>(view_bytes(record->bytes)));
+  }
+  return parts;
+}
+
+void BucketStaging::write_assembly(const BucketAssembly& assembly) const {
+  get_object_client().write_object(url_ / kAssemblyName,
+                                   view_text(encode_stored_record(assembly, kNewestFeatureVersion)));
+}
+
+std::optional<BucketAssembly> BucketStaging::read_assembly() const {
+  return get_object_client().read_object(url_ / kAssemblyName).transform([](const ObjectContent& record) {
+    return decode_stored_record<BucketAssembly>(view_bytes(record.bytes));
+  });
+}
+
+}  // namespace tercet
