@@ -226,6 +226,6 @@ def test_concatenated_parquet_files_are_refused(cluster, row_counts):
     assert "concatenated" in read_error(cluster, paths[0])
 
 
-@pytest.mark.parametrize("scheme", ["s3", "file", "abfss"])
+@pytest.mark.parametrize("scheme", ["gs", "file", "abfss"])
 def test_a_url_is_refused(cluster, scheme):
     assert f"{scheme}:// URLs cannot be ingested" in read_error(cluster, f"{scheme}://bucket/flows")

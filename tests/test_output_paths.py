@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from support.cluster import TERCET_PROGRAM
+from support.minio import set_aws_environment
 from tercet import Client, TercetError
 
 # Each ends with an option that names a path to write.
@@ -25,7 +26,7 @@ STDOUT_COMMANDS = [
     "export night.0 --output",
     "batch results night --output",
 ]
-URLS = ["s3://lake/night", "S3A://lake", "file:///night", "web+hdfs://lake/night", "gs:/lake"]
+URLS = ["s3:/lake/night", "S3A://lake", "file:///night", "web+hdfs://lake/night", "gs:/lake"]
 URLS += ["simplecache::s3://lake", "arrow_hdfs://lake", " s3://lake"]
 
 
@@ -46,6 +47,16 @@ def test_a_url_is_refused(tmp_path, command):
         check_refusal(tmp_path, command, url)
 
 
+def test_an_s3_url_is_refused_if_it_is_malformed_or_unsupported(tmp_path, monkeypatch):
+    set_aws_environment(monkeypatch, "127.0.0.1:0")
+    for command in ["generate --records 1 --links 0 --output", "batch results night --output"]:
+        check_refusal(tmp_path, command, "s3://lake/night")
+    for url in ["s3://", "s3:///night", "s3://lake//night", "s3://lake/../night", "s3://lake/."]:
+        result = run_in(tmp_path, "export", "night.0", "--output", url)
+        assert result.returncode == 2
+        assert "expected s3://BUCKET/PREFIX" in result.stderr
+
+
 @pytest.mark.parametrize("command", [*DIRECTORY_COMMANDS, "cluster up --cluster"])
 def test_stdout_is_refused_as_a_directory(tmp_path, command):
     check_refusal(tmp_path, command, "-")
@@ -57,7 +68,7 @@ def test_a_local_path_may_resemble_a_url(tmp_path, path):
     assert len((tmp_path / path / "flows/part-000000.csv").read_text().splitlines()) == 1 + 3
 
 
-@pytest.mark.parametrize("path", ["s3://lake/night", Path("s3://lake/night"), "-"])
+@pytest.mark.parametrize("path", ["gs://lake/night", Path("s3://lake/night"), "-"])
 def test_python_refuses_the_same_paths(tmp_path, monkeypatch, path):
     monkeypatch.chdir(tmp_path)
     client = Client("cluster", TERCET_PROGRAM)
