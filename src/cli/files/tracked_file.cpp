@@ -197,11 +197,15 @@ bool TrackedFile::has_changed() const {
 }
 
 void sample_files(std::span<TrackedFile> files) {
-  for (TrackedFile& file : files) {
-    if (!file.status) continue;
+  const auto sample_file = [&](size_t index) {
+    TrackedFile& file = files[index];
+    if (!file.status) return;
     file.sample_hash = hash_file_sample(file.input.path, file.status->size);
     file.has_terminator = has_terminator_before(file.input.path, file.status->size);
-  }
+  };
+  if (std::ranges::any_of(files, [](const TrackedFile& file) { return is_object_url(file.input.path); }))
+    return run_object_requests(files.size(), sample_file);
+  for (size_t index = 0; index < files.size(); ++index) sample_file(index);
 }
 
 std::vector<TrackedFile*> sort_by_record_count(std::span<TrackedFile> files) {

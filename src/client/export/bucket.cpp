@@ -227,6 +227,7 @@ class ExportBucket final : public ExportStore {
 
     if (needs_markers) {
       const std::string content = format_marker_content(level_names);
+      verify_lock();
       client_.write_object(first_marker_url, content);
       run_object_requests(other_marker_urls.size(),
                           [&](size_t index) { client_.write_object(other_marker_urls[index], content); });

@@ -18,7 +18,7 @@ class BucketStager final : public PartStager {
   BucketStager(BucketStaging staging, const ExportTarget& target, uint64_t task_id, uint32_t index)
       : staging_(std::move(staging)), part_name_(format_part_name(index, target)), task_id_(task_id), index_(index) {}
 
-  OutputDestination add_part_file(const PartFile& file) override {
+  FileDestination add_part_file(const PartFile& file) override {
     return file.has_late_rows ? add_temporary_file() : add_file(shorten_partition(file.partition) + part_name_);
   }
 
@@ -33,7 +33,7 @@ class BucketStager final : public PartStager {
     remove_late_writes();
   }
 
-  OutputDestination add_temporary_file() override {
+  FileDestination add_temporary_file() override {
     return add_file(staging_.get_url().filename() / format_text("files/{:016x}-{}", task_id_, names_.size()));
   }
 
@@ -54,7 +54,7 @@ class BucketStager final : public PartStager {
   }
 
  private:
-  OutputDestination add_file(const std::string& name) {
+  FileDestination add_file(const std::string& name) {
     names_.push_back(name);
     return uploads_.emplace_back(staging_.create_upload(staging_.get_url().parent_path() / name));
   }

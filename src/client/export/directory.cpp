@@ -64,7 +64,7 @@ class DirectoryStager final : public PartStager {
   DirectoryStager(Path temporary_path, uint32_t index, bool is_partitioned)
       : path_(std::move(temporary_path)), index_(index), is_partitioned_(is_partitioned) {}
 
-  OutputDestination add_part_file(const PartFile&) override {
+  FileDestination add_part_file(const PartFile&) override {
     if (!is_partitioned_) return path_;
     if (file_count_ == 0) fs::create_directory(path_);
     return get_partition_file_path(path_, file_count_++);
@@ -87,7 +87,7 @@ class DirectoryStager final : public PartStager {
     }
   }
 
-  OutputDestination add_temporary_file() override { return path_; }
+  FileDestination add_temporary_file() override { return path_; }
 
   void stage_merged_file(const PartFile& kept_file, PartFile& merged_file) override {
     const std::string name =

@@ -11,7 +11,7 @@ constexpr size_t kLateRowChunkBytes = 256 * kKiB;
 
 }  // namespace
 
-void LateRowWriter::open_file(const OutputDestination& destination) { file_.open_file(destination); }
+void LateRowWriter::open_file(const FileDestination& destination) { file_.open_file(destination); }
 
 void LateRowWriter::append_block(BlockView& block) {
   const size_t row_count = block.get_row_count();

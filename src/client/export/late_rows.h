@@ -11,7 +11,7 @@ class LateRowWriter final : public RecordWriter {
  public:
   explicit LateRowWriter(size_t word_count) : word_count_(word_count) {}
 
-  void open_file(const OutputDestination& destination) override;
+  void open_file(const FileDestination& destination) override;
   void append_block(BlockView& block) override;
   PageConsumer& get_page_consumer() override;
   uint64_t finish_file() override;

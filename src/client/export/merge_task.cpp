@@ -86,7 +86,7 @@ class LateRowCursor final : public AddedRows {
   Block row_block_;
 };
 
-uint64_t write_new_partition(const OutputDestination& destination, const Schema& schema, AddedRows& rows) {
+uint64_t write_new_partition(const FileDestination& destination, const Schema& schema, AddedRows& rows) {
   const std::unique_ptr<RecordWriter> writer = create_record_writer(OutputFormat::kParquet, schema, /*has_sign=*/true);
   writer->open_file(destination);
   BlockBuilder builder(get_unlimited_budget(), schema.get_word_count(), get_block_capacity(schema.get_word_count()),
@@ -111,7 +111,7 @@ MergeResult run_merge_task(RpcClient& client, const PartTask& task, PartStager& 
   LateRowCursor rows(client, task, stop_token, result);
   if (rows.get_row().empty()) return result;
   evaluate_failpoint("export.before_merge");
-  const OutputDestination destination = stager.add_temporary_file();
+  const FileDestination destination = stager.add_temporary_file();
   if (merge.file.source.empty()) {
     result.file.size = write_new_partition(destination, schema, rows);
   } else {

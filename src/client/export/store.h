@@ -81,10 +81,10 @@ class StoreLock {
 class PartStager {
  public:
   virtual ~PartStager() = default;
-  virtual OutputDestination add_part_file(const PartFile& file) = 0;
+  virtual FileDestination add_part_file(const PartFile& file) = 0;
   // `files` has an element for each call of add_part_file.
   virtual void stage_part(PartFiles files, uint64_t record_count, uint32_t report_hash) = 0;
-  virtual OutputDestination add_temporary_file() = 0;
+  virtual FileDestination add_temporary_file() = 0;
   // Stages the temporary file as the result of a merge into `kept_file`, and sets its `source` and `version`.
   virtual void stage_merged_file(const PartFile& kept_file, PartFile& merged_file) = 0;
   virtual void discard_files() noexcept = 0;

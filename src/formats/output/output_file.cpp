@@ -23,7 +23,7 @@ bool try_set_direct_io(const File& file, bool is_direct) {
          is_direct;
 }
 
-void OutputFile::open_file(const OutputDestination& destination) {
+void OutputFile::open_file(const FileDestination& destination) {
   upload_ = destination.upload;
   const size_t buffer_size = upload_ != nullptr ? kUploadPartBytes : is_cached_ ? kCachedBufferBytes : kBufferBytes;
   if (!buffer_ || buffer_->size() != buffer_size) buffer_.emplace(get_unlimited_budget(), buffer_size);

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "base/page_pool.h"
-#include "formats/output/output_destination.h"
+#include "formats/output/file_destination.h"
 
 namespace tercet {
 
@@ -18,7 +18,7 @@ class OutputFile {
  public:
   // Set `is_cached` for files that are about to be read.
   explicit OutputFile(bool is_cached = false) : is_cached_(is_cached) {}
-  void open_file(const OutputDestination& destination);
+  void open_file(const FileDestination& destination);
   void append_bytes(ByteSpan bytes);
   uint64_t get_size() const { return written_size_ + buffered_size_; }
   // Fsyncs and closes the file. Returns its size.

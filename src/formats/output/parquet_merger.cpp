@@ -293,7 +293,7 @@ class FileMerger {
 
 }  // namespace
 
-uint64_t merge_parquet_file(const Path& source, const OutputDestination& destination, const Schema& schema,
+uint64_t merge_parquet_file(const Path& source, const FileDestination& destination, const Schema& schema,
                             std::span<const uint32_t> order_words, AddedRows& rows) {
   const std::vector<OutputColumn> columns = list_output_columns(schema, /*has_sign=*/true);
   RowGroupReader reader(source, columns);

@@ -2,7 +2,7 @@
 // again; the other pages are copied. See journal/incremental-sort.md.
 #pragma once
 
-#include "formats/output/output_destination.h"
+#include "formats/output/file_destination.h"
 #include "record/schema.h"
 
 namespace tercet {
@@ -22,7 +22,7 @@ class AddedRows {
 
 // Both files have the columns of `schema` and the sign, and ascend by the words `order_words`, which end with the sign.
 // Returns the size of the new file.
-uint64_t merge_parquet_file(const Path& source, const OutputDestination& destination, const Schema& schema,
+uint64_t merge_parquet_file(const Path& source, const FileDestination& destination, const Schema& schema,
                             std::span<const uint32_t> order_words, AddedRows& rows);
 
 std::vector<Word> read_first_parquet_row(const Path& path, const Schema& schema);

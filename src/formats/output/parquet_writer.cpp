@@ -132,7 +132,7 @@ class ParquetFile final : public RowGroupWriter {
     descriptor_.Init(parquet::schema::GroupNode::Make("schema", parquet::Repetition::REQUIRED, nodes));
   }
 
-  void open_file(const OutputDestination& destination) override {
+  void open_file(const FileDestination& destination) override {
     chunks_.clear();
     file_.open_file(destination);
     file_.append_bytes(view_bytes(std::string_view("PAR1")));
@@ -217,7 +217,7 @@ class ParquetWriter final : public RecordWriter, PageConsumer {
         encoder_(get_unlimited_budget(), word_count, columns),
         lists_(get_unlimited_budget(), kRowGroupBytes + BlockEncoder::get_max_list_size(word_count)) {}
 
-  void open_file(const OutputDestination& destination) override {
+  void open_file(const FileDestination& destination) override {
     encoder_.start_file();
     reset_row_group();
     file_.open_file(destination);

@@ -16,7 +16,7 @@ struct ColumnChunk {
 class RowGroupWriter {
  public:
   virtual ~RowGroupWriter() = default;
-  virtual void open_file(const OutputDestination& destination) = 0;
+  virtual void open_file(const FileDestination& destination) = 0;
   // `chunks` has one element for each column, with at least one row.
   virtual void append_row_group(std::span<const ColumnChunk> chunks) = 0;
   virtual uint64_t finish_file() = 0;

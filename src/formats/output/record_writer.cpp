@@ -24,7 +24,7 @@ class CsvWriter final : public RecordWriter {
         record_(word_count),
         decoder_(columns, word_count, [this](BlockView& block) { append_block(block); }) {}
 
-  void open_file(const OutputDestination& destination) override {
+  void open_file(const FileDestination& destination) override {
     encoder_.take_lines();  // An exception may have left some.
     file_.open_file(destination);
     file_.append_bytes(view_bytes(encoder_.format_header()));
@@ -61,7 +61,7 @@ class RawWriter final : public RecordWriter {
     }
   }
 
-  void open_file(const OutputDestination& destination) override { file_.open_file(destination); }
+  void open_file(const FileDestination& destination) override { file_.open_file(destination); }
 
   void append_block(BlockView& block) override {
     const std::vector<const Word*> words = list_word_arrays(block, word_count_);

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "formats/output/output_destination.h"
+#include "formats/output/file_destination.h"
 #include "pages/page.h"
 #include "record/block.h"
 
@@ -24,7 +24,7 @@ std::string_view get_format_name(OutputFormat format);
 class RecordWriter {
  public:
   virtual ~RecordWriter() = default;
-  virtual void open_file(const OutputDestination& destination) = 0;
+  virtual void open_file(const FileDestination& destination) = 0;
   // `block` has the schema's words and the sign word.
   virtual void append_block(BlockView& block) = 0;
   // Returns the receiver of blocks that are already encoded as Parquet pages. A file has those or append_block's.

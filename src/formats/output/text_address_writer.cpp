@@ -27,7 +27,7 @@ class TextAddressWriter final : public RecordWriter {
         decoder_(list_output_columns(schema, has_sign, trailing_column_count), schema.get_word_count(),
                  [this](BlockView& block) { append_block(block); }) {}
 
-  void open_file(const OutputDestination& destination) override { writer_->open_file(destination); }
+  void open_file(const FileDestination& destination) override { writer_->open_file(destination); }
 
   void append_block(BlockView& block) override {
     // Wider records have smaller blocks.
