@@ -117,15 +117,18 @@ def test_an_export_keeps_other_objects(cluster, minio, url):
     assert minio.list_names(url) == sorted([*names, f"sorted/{MANIFEST_NAME}"])
 
 
-def test_a_file_of_several_upload_parts_is_ingested_again(cluster, minio, url):
-    cluster.ingest_table("large", generate_rows(800_000), SCHEMA)
-    job = JOB | {"dataset": "large", "rounds": 2}
-    cluster.run_command(*make_command(cluster, job, url, "--format", "csv", "--distributed"))
-    manifest = read_manifest(minio, f"{url}/sorted")
-    assert max(part["size_bytes"] for part in manifest["parts"]) > 5 << 20
-    cluster.run_command("ingest", "large_copy", f"{url}/sorted")
-    cluster.oracle.set_dataset("large_copy", SCHEMA, cluster.tables["large"])
-    cluster.run_checked_batch([job | {"dataset": "large_copy"}])
+def test_a_file_of_several_upload_parts_is_kept_and_ingested(start_cluster, minio, url, tmp_path):
+    cluster = start_cluster(memory="512MiB")
+    nights = Nights(cluster, tmp_path, "client", {"large": JOBS["plain"]}, "csv")
+    nights.options[1] = url
+    rows = nights.ingest_days([0], 1_300_000)
+    for expected_count in [0, len(rows)]:
+        report = cluster.run_json(*nights.make_command())["jobs"][0]
+        assert report["reuse"]["reused_record_count"] == expected_count
+    assert max(part["size_bytes"] for part in read_manifest(minio, f"{url}/large")["parts"]) > 5 << 20
+    cluster.run_command("ingest", "copy", url)
+    copy_report = store_sort(cluster, {"name": "copy", "kind": "sort", "dataset": "copy", "key": ["address"]})
+    assert copy_report["result"]["checksum"] == report["result"]["checksum"]
 
 
 def test_repair_restores_a_deleted_object(cluster, minio, url):
