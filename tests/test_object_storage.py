@@ -159,6 +159,16 @@ def test_a_killed_client_leaves_no_partial_export(private_cluster, minio, url):
         run_checked_command(cluster, minio, JOB, url, command)
 
 
+def test_a_repeat_computes_a_committed_part_whose_upload_is_damaged(private_cluster, minio, url):
+    cluster = private_cluster
+    cluster.set_failpoint("export.expire_bucket_lock", "enable")
+    cluster.set_failpoint("export.after_commit", "once crash")
+    command = make_command(cluster, JOB, url)
+    cluster.run_command(*command, expected_status=-signal.SIGKILL)
+    next(minio.list_open_uploads()[0].glob("*/part.1.meta")).unlink()  # As after an interrupted completion.
+    run_checked_command(cluster, minio, JOB, url, command)
+
+
 def test_a_lock_excludes_other_exports_until_it_expires(private_cluster, minio, url):
     cluster = private_cluster
     reports = [store_sort(cluster, job) for job in (JOB, SMALL_JOB)]

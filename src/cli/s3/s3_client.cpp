@@ -131,6 +131,10 @@ bool is_absent(const auto& outcome) {
          outcome.GetError().GetErrorType() != Aws::S3::S3Errors::NO_SUCH_BUCKET;
 }
 
+bool is_upload_lost(const auto& outcome) {
+  return is_absent(outcome) || (!outcome.IsSuccess() && outcome.GetError().GetExceptionName() == "InvalidPart");
+}
+
 auto take_result(auto outcome, const std::string& action, const std::string& url) {
   if (outcome.IsSuccess()) return outcome.GetResultWithOwnership();
   const Aws::S3::S3Error& error = outcome.GetError();
@@ -260,10 +264,11 @@ class S3Client final : public ObjectClient {
 
   bool is_upload_open(const ObjectUpload& upload) override {
     auto outcome = client_.ListParts(
-        make_request<model::ListPartsRequest>(upload.url).WithUploadId(upload.upload_id).WithMaxParts(1));
-    if (is_absent(outcome)) return false;
-    take_result(std::move(outcome), "list the upload of", upload.url);
-    return true;
+        make_request<model::ListPartsRequest>(upload.url).WithUploadId(upload.upload_id).WithMaxParts(kMaxKeyCount));
+    if (is_upload_lost(outcome)) return false;
+    // If a client disconnects during a completion, MinIO can drop the parts and keep the upload.
+    const auto page = take_result(std::move(outcome), "list the upload of", upload.url);
+    return page.GetParts().size() >= std::min(upload.part_etags.size(), kMaxKeyCount);
   }
 
   void complete_upload(const ObjectUpload& upload) override {
@@ -273,7 +278,7 @@ class S3Client final : public ObjectClient {
     auto outcome = client_.CompleteMultipartUpload(make_request<model::CompleteMultipartUploadRequest>(upload.url)
                                                        .WithUploadId(upload.upload_id)
                                                        .WithMultipartUpload(parts));
-    if (!is_absent(outcome)) take_result(std::move(outcome), "complete the upload of", upload.url);
+    if (!is_upload_lost(outcome)) take_result(std::move(outcome), "complete the upload of", upload.url);
   }
 
   void abort_uploads(const std::string& url) override {
