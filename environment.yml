@@ -14,6 +14,7 @@ dependencies:
   - clang-22=22.1.0
   - libarrow=25
   - libparquet=25
+  - aws-sdk-cpp=1.11
   - libhwy=1.4
   - libboost-headers=1.91
   - openssl=3.6
@@ -31,6 +32,7 @@ dependencies:
   - gtest=1.17
   - gmock=1.17
   - etcd=3.4.16
+  - minio-server=2025.01.20.14.49.07
   - python=3.13
   - pip=26
   - setuptools=80
