@@ -183,6 +183,7 @@ class Client:
         manifest: Document,
         *,
         output_directory: PathLike | None = None,
+        addresses: str | None = None,
         run_id: str | None = None,
         params: Document | None = None,
     ) -> BatchReport:
@@ -190,8 +191,9 @@ class Client:
 
         A successful job whose export or stored output is missing raises TercetError.
         `params` has the value of each ${NAME} in the manifest. Without it, ${NAME} is plain text.
+        `output_directory` may be the string "s3://BUCKET/PREFIX". `addresses` is "binary" or "text".
         """
-        options = {"output": output_directory, "run-id": run_id}
+        options = {"output": output_directory, "addresses": addresses, "run-id": run_id}
         return cast(BatchReport, self._send_manifest("run", manifest, params, options))
 
     def submit_batch(self, manifest: Document, *, run_id: str | None = None, params: Document | None = None) -> str:
@@ -207,9 +209,14 @@ class Client:
         """Return the batch with the results so far."""
         return cast(BatchReport, self._run_command(["batch", "show"], [batch_id]))
 
-    def wait_for_batch(self, batch_id: str, *, output_directory: PathLike | None = None) -> BatchReport:
+    def wait_for_batch(
+        self, batch_id: str, *, output_directory: PathLike | None = None, addresses: str | None = None
+    ) -> BatchReport:
         """Wait for a batch. Pass `output_directory` to reattach to one that was run with it."""
-        return cast(BatchReport, self._run_command(["batch", "wait"], [batch_id], {"output": output_directory}))
+        return cast(
+            BatchReport,
+            self._run_command(["batch", "wait"], [batch_id], {"output": output_directory, "addresses": addresses}),
+        )
 
     def cancel_batch(self, batch_id: str) -> BatchReport:
         return cast(BatchReport, self._run_command(["batch", "cancel"], [batch_id]))
