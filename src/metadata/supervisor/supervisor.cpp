@@ -182,8 +182,15 @@ class Supervisor {
 
   void retry_hidden_log() {
     const bool is_due = is_retry_requested_.exchange(false) || Clock::now() - exit_time_ >= kDamageRetryDelay;
-    if (!is_log_hidden_ || !damage_.empty()) return;
-    if (is_due || (!host_problem_.empty() && describe_host_problem(config_).empty())) clear_failures();
+    if (is_due && is_log_hidden_ && damage_.empty()) clear_failures();
+  }
+
+  // Returns true if a host problem has ended. The exits during it then no longer count against the log.
+  bool update_host_problem() {
+    const bool had_problem = !std::exchange(host_problem_, describe_host_problem(config_)).empty();
+    const bool has_ended = had_problem && host_problem_.empty();
+    if (has_ended && damage_.empty()) clear_failures();
+    return has_ended;
   }
 
   std::string describe_wait(const StartDecision& decision) const {
@@ -225,7 +232,7 @@ class Supervisor {
       throw_error(ErrorCode::kConflict, "{} was moved", config_.id);
     }
     if (is_log_discarded) directory_.remove_preallocated_logs();
-    if (is_log_discarded || !host_problem_.empty()) host_problem_ = describe_host_problem(config_);
+    if ((is_log_discarded || !host_problem_.empty()) && update_host_problem()) return;  // `decision` is outdated.
     if (is_log_discarded && !host_problem_.empty()) {
       decision = {.action = StartAction::kBlock, .block_cause = BlockCause::kMissingProcess};
     }
@@ -322,7 +329,7 @@ class Supervisor {
 
   void handle_exit() {
     stop_etcd();
-    host_problem_ = describe_host_problem(config_);
+    update_host_problem();
     // The others would take a hidden log without a host problem for a damaged one, and start without it.
     if (!host_problem_.empty()) set_state({.has_host_problem = true, .detail = host_problem_});
     if (!has_served_) is_log_hidden_ = ++failure_count_ >= kMaxFailureCount;
