@@ -8,8 +8,9 @@
 namespace tercet {
 namespace {
 
-// In heartbeat timeouts: the wait for a survey's results, and the age up to which a survey is recent.
-constexpr int kSurveyTimeoutFactor = 4;
+// In heartbeat timeouts: the wait for a survey's results, and the age up to which a survey is recent. On a congested
+// link, a probe's connection, request and response each take up to two of them, and only its result shows the cause.
+constexpr int kSurveyTimeoutFactor = 8;
 constexpr int kRecentSurveyFactor = 5;
 constexpr Duration kSurveyInterval = 5s;
 constexpr Duration kFetchFailureLifetime = 20s;
