@@ -84,7 +84,7 @@ bool ModelPlan::check_rounds(const TaskGraph& graph, size_t step_index, bool (St
 bool ModelPlan::can_start_next_step() const {
   if (scan_ids_.size() == model_.steps.size()) return false;
   const StepModel& step = model_.steps[scan_ids_.size()];
-  return scan_ids_.size() <= closed_step_count_ + (step.overlaps_previous_step ? 1 : 0) &&
+  return scan_ids_.size() <= closed_step_count_ + step.overlapped_step_count &&
          delivered_step_count_ >= step.required_delivered_step_count;
 }
 

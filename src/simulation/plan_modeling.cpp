@@ -55,6 +55,7 @@ class PlanRecorder final : public PlanContext {
   struct Step {
     StageSpec scan;
     std::vector<RoundSpec> rounds;
+    size_t overlapped_step_count = 0;
     size_t required_delivered_step_count = 0;
   };
 
@@ -63,8 +64,10 @@ class PlanRecorder final : public PlanContext {
   const std::vector<Step>& get_steps() const { return steps_; }
 
   StageId define_scan(StageSpec stage) override {
-    steps_.push_back({.scan = std::move(stage), .required_delivered_step_count = released_step_count_});
-    step_counts_by_scan_[stage_count_] = steps_.size();
+    steps_.push_back({.scan = std::move(stage),
+                      .overlapped_step_count = steps_.size() - closed_step_count_,
+                      .required_delivered_step_count = released_step_count_});
+    step_counts_[stage_count_] = steps_.size();
     return stage_count_++;
   }
   StageId start_round(RoundSpec round) override {
@@ -73,13 +76,15 @@ class PlanRecorder final : public PlanContext {
     for (Step& step : steps_) {
       if (step.rounds.empty() || &step == &steps_.back()) step.rounds.push_back(round);
     }
+    step_counts_[stage_count_] = steps_.size();
     return stage_count_++;
   }
   std::optional<std::vector<Bytes>> wait_for_round(StageId round) override {
+    closed_step_count_ = std::max(closed_step_count_, step_counts_.at(round));
     return reports_.contains(round) ? std::optional(reports_.at(round)) : std::nullopt;
   }
   void release_stage(StageId) override {}
-  void wait_for_release(StageId scan) override { released_step_count_ = step_counts_by_scan_.at(scan); }
+  void wait_for_release(StageId scan) override { released_step_count_ = step_counts_.at(scan); }
   void record_selected_count(JobIndex, int64_t) override {}
   void add_report_field(JobIndex, const std::string&, const Json&) override {}
   void finish_job(JobIndex, Json) override {}
@@ -108,7 +113,8 @@ class PlanRecorder final : public PlanContext {
   const DatasetProfile& dataset_;
   const SortSamples& samples_;
   std::vector<Step> steps_;
-  std::map<StageId, size_t> step_counts_by_scan_;  // Up to and including that scan's step.
+  std::map<StageId, size_t> step_counts_;  // Up to and including that stage's step.
+  size_t closed_step_count_ = 0;
   size_t released_step_count_ = 0;
   std::map<StageId, std::vector<Bytes>> reports_;
   StageId stage_count_ = 0;
@@ -123,6 +129,7 @@ class PlanModeler {
   // Models a sample, or a group of sorts.
   StepModel model_recorded_step(const PlanRecorder::Step& recorded) const {
     StepModel step{.scan = model_scan(recorded.scan, 1),
+                   .overlapped_step_count = recorded.overlapped_step_count,
                    .required_delivered_step_count = recorded.required_delivered_step_count};
     for (const RoundSpec& round : recorded.rounds) {
       round.part_outputs.empty() ? add_sample_round(step, round) : add_part_round(step, round);
@@ -278,10 +285,7 @@ std::vector<PlanModel> model_plans(const Manifest& manifest, const DatasetProfil
         repeated_steps.push_back(&step);
         continue;
       }
-      // A sort's scan starts after the sample, and while the previous group is still sorted.
-      const bool follows_sample = model.steps.empty() || model.steps.back().rounds[0].output_bytes == 0;
       model.steps.push_back(modeler.model_recorded_step(step));
-      model.steps.back().overlaps_previous_step = !follows_sample;
     }
     for (size_t index = 0; !repeated_steps.empty(); ++index) {
       const auto step = modeler.model_repeated_step(*repeated_steps[index % repeated_steps.size()], plan.jobs,

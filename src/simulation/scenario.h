@@ -40,7 +40,7 @@ struct StageModel {
 struct StepModel {
   StageModel scan;
   std::vector<StageModel> rounds;
-  bool overlaps_previous_step = false;       // Otherwise it starts when all earlier steps have their reports.
+  size_t overlapped_step_count = 0;          // It starts when all but this many earlier steps have their reports.
   size_t required_delivered_step_count = 0;  // It needs the scratch space of that many of the first steps.
 };
 

@@ -28,7 +28,7 @@ StepModel build_sort_step() {
                       .cpu_seconds = 250e-9 * kRecordCount,
                       .input_bytes = kDatasetBytes,
                       .output_bytes = kDatasetBytes}},
-          .overlaps_previous_step = true};
+          .overlapped_step_count = 1};
 }
 
 StepModel build_statistics_step() {
@@ -105,7 +105,7 @@ TEST(SimulationTest, ScansThatCannotShareDoNotWaitForEachOther) {
   StepModel large_step = build_statistics_step();
   large_step.scan.memory_bytes = 300 * kMiB;
   StepModel small_step = build_statistics_step();
-  small_step.overlaps_previous_step = true;
+  small_step.overlapped_step_count = 1;
   Scenario scenario = build_scenario();
   scenario.machine.disk_bytes_per_second = scenario.machine.link_bytes_per_second = 2e9;
   scenario.plans[1].steps = {large_step, small_step};
