@@ -7,9 +7,9 @@
 namespace tercet {
 namespace {
 
-constexpr auto kCodeNames =
-    std::to_array<std::string_view>({"internal", "invalid_input", "not_found", "conflict", "unavailable", "not_leader",
-                                     "unauthenticated", "corrupt", "io", "resource_exhausted", "cancelled"});
+constexpr auto kCodeNames = std::to_array<std::string_view>(
+    {"internal", "invalid_input", "not_found", "conflict", "unavailable", "not_leader", "unauthenticated", "corrupt",
+     "io", "resource_exhausted", "cancelled", "permission_denied", "token_unconfirmed"});
 
 }  // namespace
 

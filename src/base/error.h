@@ -21,6 +21,8 @@ enum class ErrorCode : uint8_t {
   kIo,                 // A local file operation failed.
   kResourceExhausted,  // A memory budget, disk or size limit was reached.
   kCancelled,          //
+  kPermissionDenied,   // The caller's token is valid, but does not permit the request.
+  kTokenUnconfirmed,   // The server is asking the leader about the caller's token. RpcClient repeats the request.
 };
 
 std::string_view get_error_code_name(ErrorCode code);

@@ -66,6 +66,7 @@ struct BatchSubmission {
   std::optional<int64_t> repaired_submit_unix_ms;
   SinceVersion<6> since_version_6;
   std::optional<int64_t> original_now_unix_ms;  // Set for a rerun or a repair.
+  std::string owner;  // The name of the token that submitted it. Empty for the leader's own batches.
 
   // Returns the time that the literal 'now' denotes.
   int64_t get_now_unix_ms() const { return original_now_unix_ms.value_or(submit_unix_ms); }

@@ -66,7 +66,7 @@ struct ClusterClient::State {
       : layout(is_url(location) ? parse_urls(location) : ClusterLayout::read_layout(location)),
         credentials(load_credentials(layout)),
         http_client(credentials),
-        rpc_client(credentials, kIdleConnectionBytes) {
+        rpc_client(credentials, kIdleConnectionBytes, kLeaderTimeout) {
     for (const ProcessEntry& process : layout.list_role(kCoordinatorRole)) addresses.push_back(process.http_address);
     retry_times.resize(addresses.size());
     if (has_leader_hint()) std::ifstream(get_hint_path()) >> leader_index;

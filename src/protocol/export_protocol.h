@@ -12,6 +12,8 @@ namespace tercet {
 
 // In a job's report from the commit of its export until a client reports that it is published.
 inline constexpr const char* kUnconfirmedPublicationField = "is_publication_unconfirmed";
+// In the manifest of an export that a role token wrote: that token's name.
+inline constexpr const char* kExportOwnerMember = "owner";
 
 enum class ExportState : uint8_t {
   kRunning,
@@ -40,6 +42,7 @@ struct ReadyPart {
   uint64_t attempt_id = 0;    // Of a streamed part.
   uint32_t output_index = 0;  // Among the parts of that attempt.
   uint32_t report_hash = 0;   // Of a streamed part whose report has a checksum of its rows; otherwise 0.
+  std::string capability;     // Lets a client with a role token read the part.
 };
 
 struct PartListing {

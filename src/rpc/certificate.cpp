@@ -93,6 +93,18 @@ CertifiedKey create_certificate(const std::string& name, const Extensions& exten
           })};
 }
 
+CertifiedKey issue_leaf_certificate(const CertifiedKey& authority, const std::string& name, Extensions extensions) {
+  extensions.insert(extensions.begin(), {{NID_basic_constraints, "critical,CA:FALSE"},
+                                         {NID_key_usage, "critical,digitalSignature"},
+                                         {NID_subject_key_identifier, "hash"},
+                                         {NID_authority_key_identifier, "keyid"}});
+  const auto issuer =
+      adopt_object(PEM_read_bio_X509(open_text(authority.certificate_pem).get(), nullptr, nullptr, nullptr), X509_free);
+  const auto issuer_key = adopt_object(
+      PEM_read_bio_PrivateKey(open_text(authority.key_pem).get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
+  return create_certificate(name, extensions, issuer.get(), issuer_key.get());
+}
+
 }  // namespace
 
 CertifiedKey generate_authority(const std::string& name) {
@@ -104,19 +116,18 @@ CertifiedKey generate_authority(const std::string& name) {
 
 CertifiedKey issue_certificate(const CertifiedKey& authority, const std::string& name,
                                const std::vector<std::string>& hosts) {
-  Extensions extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
-                           {NID_key_usage, "critical,digitalSignature"},
-                           {NID_ext_key_usage, "serverAuth,clientAuth"},
-                           {NID_subject_key_identifier, "hash"},
-                           {NID_authority_key_identifier, "keyid"}};
+  Extensions extensions = {{NID_ext_key_usage, "serverAuth,clientAuth"}};
   std::string alternative_names;
   for (const std::string& host : hosts) alternative_names += "," + format_alternative_name(host);
   if (!hosts.empty()) extensions.emplace_back(NID_subject_alt_name, alternative_names.substr(1));
-  const auto issuer =
-      adopt_object(PEM_read_bio_X509(open_text(authority.certificate_pem).get(), nullptr, nullptr, nullptr), X509_free);
-  const auto issuer_key = adopt_object(
-      PEM_read_bio_PrivateKey(open_text(authority.key_pem).get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
-  return create_certificate(name, extensions, issuer.get(), issuer_key.get());
+  return issue_leaf_certificate(authority, name, std::move(extensions));
+}
+
+// A verifier must refuse a critical extension that it does not implement (RFC 5280, section 4.2). OpenSSL implements
+// this one, and Go, in which etcd is written, does not.
+CertifiedKey issue_client_certificate(const CertifiedKey& authority, const std::string& name) {
+  return issue_leaf_certificate(authority, name,
+                                {{NID_ext_key_usage, "clientAuth"}, {NID_netscape_cert_type, "critical,client"}});
 }
 
 }  // namespace tercet

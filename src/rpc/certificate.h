@@ -17,5 +17,7 @@ CertifiedKey generate_authority(const std::string& name);
 // `name` becomes the organizational unit: etcd's gateway refuses a client certificate with a common name.
 CertifiedKey issue_certificate(const CertifiedKey& authority, const std::string& name,
                                const std::vector<std::string>& hosts);
+// Issues a certificate that Tercet's listeners accept from a client. etcd refuses it, and so does every client.
+CertifiedKey issue_client_certificate(const CertifiedKey& authority, const std::string& name);
 
 }  // namespace tercet

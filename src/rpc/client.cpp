@@ -3,6 +3,8 @@
 #include <map>
 
 #include "base/hash.h"
+#include "base/parallel.h"
+#include "rpc/caller.h"
 #include "rpc/client_connection.h"
 #include "rpc/tcp_status.h"
 #include "rpc/wire.h"
@@ -15,6 +17,7 @@ constexpr size_t kIdleConnectionBytes = 4 * kKiB;
 constexpr size_t kReadBufferBytes = 2 * kKiB;
 // The number of new connections in a row that may be closed before they deliver anything.
 constexpr int kMaxConnectionAttempts = 3;
+constexpr Duration kMaxConfirmationPollInterval = 200ms;
 
 constexpr uint64_t kJumboFrameBytes = 9 * kKiB;
 
@@ -42,11 +45,19 @@ struct RpcConnection : ClientConnection {
 };
 
 struct ClientContext {
-  ClientContext(const Credentials& credentials, size_t idle_memory_bytes)
-      : authenticator(credentials.token),
+  ClientContext(const Credentials& credentials, size_t idle_memory_bytes, Duration leader_timeout)
+      : caller(parse_token(credentials.token)),
+        leader_timeout(leader_timeout),
+        authenticator(credentials.token),
         tls(TlsContext::create_context(credentials, TlsRole::kClient)),
         pool(idle_memory_bytes / (tls ? kTlsSessionBytes / 2 : kIdleConnectionBytes)) {}
 
+  size_t get_greeting_size() const {
+    return sizeof(ClientGreeting) + (caller.has_role_token() ? sizeof(GreetingClaims) : 0);
+  }
+
+  Caller caller;
+  Duration leader_timeout;
   Authenticator authenticator;
   std::unique_ptr<TlsContext> tls;
   OpenSockets sockets;
@@ -65,7 +76,8 @@ struct PendingCall::State {
   std::shared_ptr<ClientContext> context;
   std::string address;
   std::string_view method;
-  Bytes request_frame;  // Space for the greeting and the header, then the method and the message.
+  size_t method_field_size = 0;  // With the capability.
+  Bytes request_frame;           // Space for the greeting and the header, then the method and the message.
   ByteSpan request_payload;
   WaitLimits limits;
 
@@ -106,17 +118,17 @@ struct PendingCall::State {
     unread_bytes = {};
     MutableByteSpan frame = request_frame;
     if (connection) {
-      frame = frame.subspan(sizeof(ClientGreeting));
+      frame = frame.subspan(context->get_greeting_size());
     } else {
       open_connection();
     }
-    const ByteSpan body = ByteSpan(request_frame).subspan(sizeof(ClientGreeting) + sizeof(RequestHeader));
-    RequestHeader header{.method_size = static_cast<uint32_t>(method.size()),
-                         .message_size = static_cast<uint32_t>(body.size() - method.size()),
+    const ByteSpan body = ByteSpan(request_frame).subspan(context->get_greeting_size() + sizeof(RequestHeader));
+    RequestHeader header{.method_size = static_cast<uint32_t>(method_field_size),
+                         .message_size = static_cast<uint32_t>(body.size() - method_field_size),
                          .payload_size = request_payload.size(),
                          .resume_offset = payload_offset};
     header.signature = connection->secrets.sign_request(connection->request_count++, header, body);
-    std::ranges::copy(view_frame(header), request_frame.begin() + sizeof(ClientGreeting));
+    std::ranges::copy(view_frame(header), &request_frame[context->get_greeting_size()]);
     unsent_frame = frame;
   }
 
@@ -137,6 +149,10 @@ struct PendingCall::State {
     ClientGreeting greeting{.nonce = {generate_random_bits(), generate_random_bits()}};
     connection->secrets = context->authenticator.derive_secrets(greeting.nonce);
     greeting.proof = connection->secrets.client_proof;
+    if (context->caller.has_role_token()) {
+      greeting.magic = kRoleClientMagic;
+      std::ranges::copy(format_claims(context->caller), request_frame.begin() + sizeof(greeting));
+    }
     std::ranges::copy(view_frame(greeting), request_frame.begin());
   }
 
@@ -189,12 +205,27 @@ struct PendingCall::State {
     }
   }
 
+  // Also repeats the request while the server asks the leader about this client's token.
+  ResponseHeader read_confirmed_response(Bytes& message) {
+    const Clock::time_point start_time = Clock::now();
+    for (Duration delay = 1ms;; delay = std::min(2 * delay, kMaxConfirmationPollInterval)) {
+      const ResponseHeader header = read_response(message);
+      if (header.status != 1 + static_cast<uint32_t>(ErrorCode::kTokenUnconfirmed)) return header;
+      if (Clock::now() - start_time >= std::max(context->leader_timeout, limits.timeout))
+        throw Error(ErrorCode::kUnavailable, std::string(view_text(message)));
+      context->pool.return_connection(std::move(connection));
+      connection_attempt_count = 0;
+      sleep_unless_stopped(delay, limits.stop_token);
+      send_request();
+    }
+  }
+
   void resume_response() {
     // The request's payload may have been freed.
     if (!request_payload.empty()) throw_error(ErrorCode::kUnavailable, "the connection was closed in the response");
     send_request();
     Bytes message;
-    const ResponseHeader header = read_response(message);
+    const ResponseHeader header = read_confirmed_response(message);
     if (header.status != 0 || header.payload_size != response_header->payload_size ||
         hash_bytes(message) != response_hash) {
       throw_error(ErrorCode::kUnavailable, "the response cannot be resumed at offset={}", payload_offset);
@@ -259,7 +290,7 @@ Bytes PendingCall::read_encoded_response() {
   check_invariant(state_->connection && !state_->response_header, "read_response is called twice");
   finish_request();
   Bytes message;
-  const ResponseHeader header = state_->run_network_step([&] { return state_->read_response(message); });
+  const ResponseHeader header = state_->run_network_step([&] { return state_->read_confirmed_response(message); });
   state_->response_header = header;
   if (header.status != 0) throw Error(static_cast<ErrorCode>(header.status - 1), std::string(view_text(message)));
   if (header.payload_size > 0) state_->response_hash = hash_bytes(message);
@@ -278,8 +309,9 @@ void PendingCall::read_payload(MutableByteSpan output) {
   state_->run_network_step([&] { state_->read_payload(output); });
 }
 
-RpcClient::RpcClient(const Credentials& credentials, size_t idle_memory_bytes)
-    : state_(std::make_unique<State>(std::make_shared<ClientContext>(credentials, idle_memory_bytes))) {}
+RpcClient::RpcClient(const Credentials& credentials, size_t idle_memory_bytes, Duration leader_timeout)
+    : state_(std::make_unique<State>(std::make_shared<ClientContext>(credentials, idle_memory_bytes, leader_timeout))) {
+}
 
 RpcClient::~RpcClient() = default;
 
@@ -302,9 +334,12 @@ PendingCall RpcClient::begin_encoded_call(const std::string& address, std::strin
   call->address = address;
   call->method = method;
   call->request_frame = std::move(message);
-  constexpr size_t kMethodOffset = sizeof(ClientGreeting) + sizeof(RequestHeader);
-  call->request_frame.insert(call->request_frame.begin(), kMethodOffset + method.size(), 0);
-  std::ranges::copy(method, call->request_frame.begin() + kMethodOffset);
+  std::string method_field(method);
+  if (call->context->caller.has_role_token()) method_field += ' ' + options.capability;
+  call->method_field_size = method_field.size();
+  const size_t method_offset = call->context->get_greeting_size() + sizeof(RequestHeader);
+  call->request_frame.insert(call->request_frame.begin(), method_offset + method_field.size(), 0);
+  std::ranges::copy(method_field, &call->request_frame[method_offset]);
   call->request_payload = payload;
   call->limits = {.timeout = options.timeout, .stop_token = options.stop_token};
   call->run_network_step([&] { call->prepare_request(); });

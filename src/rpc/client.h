@@ -19,6 +19,7 @@ struct CallOptions {
   // If set, a wait continues after `timeout` while this returns true. If the wait then fails within a payload, the
   // payload resumes on another connection, and the call fails only if that delivers nothing either.
   std::function<bool()> should_keep_waiting;
+  std::string capability;  // From the leader. Only a client with a role token sends it.
 };
 
 // One request in flight, which owns a connection. Destroying it returns the connection to the pool if the whole
@@ -56,8 +57,9 @@ class PendingCall {
 // A pool of authenticated connections. Thread-safe. Network failures throw kUnavailable, naming the address.
 class RpcClient {
  public:
-  // Keeps idle connections within `idle_memory_bytes`, closing the least recently used.
-  RpcClient(const Credentials& credentials, size_t idle_memory_bytes);
+  // Keeps idle connections within `idle_memory_bytes`, closing the least recently used. A call with a role token is
+  // repeated while the server reaches no leader to confirm it, for `leader_timeout` or the call's own timeout.
+  RpcClient(const Credentials& credentials, size_t idle_memory_bytes, Duration leader_timeout = 0s);
   ~RpcClient();
 
   // Sends the request and returns without waiting for the response. `payload` must outlive read_response.

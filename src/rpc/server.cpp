@@ -3,7 +3,9 @@
 #include <map>
 #include <shared_mutex>
 
+#include "rpc/access_control.h"
 #include "rpc/listener.h"
+#include "rpc/permissions.h"
 #include "rpc/request_budget.h"
 #include "rpc/response_writer.h"
 #include "rpc/thread_pool.h"
@@ -50,7 +52,11 @@ struct BufferedRequest {
   std::shared_ptr<uint8_t[]> body;
 
   size_t get_payload_offset() const { return size_t{header.method_size} + header.message_size; }
-  std::string_view get_method() const { return view_text({body.get(), header.method_size}); }
+  std::string_view get_method_field() const { return view_text({body.get(), header.method_size}); }
+  std::string_view get_method() const { return get_method_field().substr(0, get_method_field().find(' ')); }
+  std::string_view get_capability() const {
+    return get_method_field().substr(std::min<size_t>(get_method().size() + 1, header.method_size));
+  }
 };
 
 void run_handler(const Handler& handler, const BufferedRequest& request, const Responder& responder) {
@@ -103,7 +109,17 @@ struct Responder::State {
   std::shared_ptr<LoopHandle> loop;
   std::shared_ptr<Call> call;
   std::atomic<bool> is_answered = false;
+  Caller caller;
+  std::optional<Capability> capability;
+  AccessControl* access = nullptr;  // Set for a role token.
 };
+
+const Caller& Responder::get_caller() const { return state_->caller; }
+
+void Responder::check_capability(CapabilityKind kind, uint64_t resource_id) const {
+  if (state_->caller.has_role_token())
+    state_->access->check_capability(state_->caller, state_->capability, kind, resource_id);
+}
 
 void Responder::send_encoded(Bytes message, ResponsePayload payload) const {
   if (message.size() > kMaxResponseMessageBytes) {
@@ -184,8 +200,18 @@ class RpcSession {
 
   Awaitable<bool> authenticate_client() {
     ClientGreeting greeting;
-    if (!co_await read_bytes(view_mutable_frame(greeting)) || greeting.magic != kClientMagic) co_return false;
-    secrets_ = server_.authenticator.derive_secrets(greeting.nonce);
+    if (!co_await read_bytes(view_mutable_frame(greeting))) co_return false;
+    if (greeting.magic == kClientMagic) {
+      secrets_ = server_.authenticator.derive_secrets(greeting.nonce);
+    } else {
+      if (greeting.magic != kRoleClientMagic || !server_.options.access) co_return false;
+      GreetingClaims claims{};
+      if (!co_await read_bytes(view_mutable_frame(claims))) co_return false;
+      std::optional<Caller> caller = try_parse_claims({claims.begin(), std::ranges::find(claims, '\0')});
+      if (!caller) co_return false;
+      caller_ = std::move(*caller);
+      secrets_ = Authenticator(server_.options.access->get_key().sign_token(caller_)).derive_secrets(greeting.nonce);
+    }
     if (greeting.version == kProtocolVersion && greeting.proof == secrets_.client_proof) co_return true;
     const ServerGreeting refusal;
     co_await connection_.send_refusal(view_frame(refusal));
@@ -195,7 +221,7 @@ class RpcSession {
   Awaitable<bool> read_request(uint64_t request_index, BufferedRequest& request) {
     const RequestHeader& header = request.header;
     if (!co_await read_bytes(view_mutable_frame(request.header))) co_return false;
-    if (header.method_size > kMaxMethodBytes) co_return false;
+    if (header.method_size > kMaxMethodBytes + (caller_.has_role_token() ? kMaxCapabilityBytes : 0)) co_return false;
     const size_t limit_bytes = server_.options.max_request_bytes;
     if (header.payload_size > limit_bytes || header.message_size > limit_bytes - header.payload_size) {
       const Error error(ErrorCode::kResourceExhausted,
@@ -214,10 +240,24 @@ class RpcSession {
     co_return unread_bytes_.empty() && header.signature == secrets_.sign_request(request_index, header, signed_bytes);
   }
 
+  void authorize_request(const BufferedRequest& request, Responder::State& state) const {
+    state.caller = caller_;
+    state.access = server_.options.access.get();
+    state.capability = state.access->get_key().verify_capability(caller_, request.get_capability());
+    state.access->check_token(caller_, request.get_method(), state.capability);
+    state.access->check_permission(caller_, request.get_method(), state.access->get_process_id());
+  }
+
   void start_call(BufferedRequest request) {
     connection_.set_phase(ConnectionPhase::kHandling);
     call_ = std::make_shared<Call>(&connection_, watch_);
-    Responder responder(std::make_shared<Responder::State>(connection_.get_loop().get_handle(), call_));
+    const auto state = std::make_shared<Responder::State>(connection_.get_loop().get_handle(), call_);
+    Responder responder(state);
+    try {
+      if (caller_.has_role_token()) authorize_request(request, *state);
+    } catch (const std::exception& exception) {
+      return responder.send_error(convert_exception(exception));
+    }
     auto handler = server_.find_handler(request.get_method());
     if (!handler) {
       responder.send_error({server_.options.unknown_method_code,
@@ -269,6 +309,7 @@ class RpcSession {
   ServerContext& server_;
   ServerConnection& connection_;
   SessionSecrets secrets_;
+  Caller caller_;
   std::shared_ptr<Call> call_;
   std::shared_ptr<DisconnectWatch> watch_ = std::make_shared<DisconnectWatch>();
   std::array<uint8_t, kReadBufferBytes> read_buffer_;
@@ -301,6 +342,7 @@ std::string RpcServer::get_address() const { return state_->listener.get_address
 
 void RpcServer::add_encoded_handler(std::string_view method, HandlerKind kind,
                                     std::function<void(ByteSpan, ByteSpan, Responder)> handler) {
+  if (state_->context.options.access) report_missing_permission(method);
   const std::scoped_lock lock(state_->context.mutex);
   state_->context.handlers.insert_or_assign(std::string(method), std::make_shared<Handler>(kind, std::move(handler)));
 }

@@ -9,8 +9,11 @@
 
 #include "base/config.h"
 #include "base/message.h"
+#include "rpc/caller.h"
 
 namespace tercet {
+
+class AccessControl;
 
 struct EmptyMessage {};
 
@@ -50,6 +53,9 @@ class Responder {
     send_encoded(encode_rpc_message(response), std::move(payload));
   }
   void send_error(const Error& error) const;
+  const Caller& get_caller() const;
+  // Throws unless the caller has the cluster's token, or the request has an unexpired capability for this resource.
+  void check_capability(CapabilityKind kind, uint64_t resource_id) const;
   // Calls `callback` on an I/O thread when this request's connection closes, also after the response. It replaces the
   // callback of an earlier request on that connection.
   void watch_disconnect(std::function<void()> callback) const;
@@ -71,6 +77,7 @@ struct RpcServerOptions {
   size_t memory_bytes = 2 * kMiB;
   size_t max_request_bytes = 512 * kKiB;  // Message plus payload.
   ErrorCode unknown_method_code = ErrorCode::kUnavailable;
+  std::shared_ptr<AccessControl> access;  // Without it, only the cluster's token is accepted.
 };
 
 class RpcServer {

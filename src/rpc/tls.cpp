@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/failpoint.h"
 #include "base/hash.h"
+#include "rpc/openssl_library.h"
 #include "rpc/socket.h"
 
 namespace tercet {
@@ -49,21 +50,6 @@ void* load_library() {
   }
   return library;
 }
-
-void* load_symbol(const char* name) {
-  static void* const library = load_library();
-  check_invariant(library != nullptr, "TLS needs libssl.so.3, which cannot be loaded");
-  void* symbol = dlsym(library, name);
-  check_invariant(symbol != nullptr, "libssl.so.3 has no symbol {}", name);
-  return symbol;
-}
-
-// Evaluates to the OpenSSL function `name`, which is resolved once per call site.
-#define OPENSSL_FUNCTION(name)                                                          \
-  ([] {                                                                                 \
-    static const auto function = reinterpret_cast<decltype(&name)>(load_symbol(#name)); \
-    return function;                                                                    \
-  }())
 
 std::string_view get_error_reason(unsigned long error) {
   if (ERR_SYSTEM_ERROR(error)) return strerrordesc_np(ERR_GET_REASON(error));
@@ -103,6 +89,14 @@ SSL_SESSION* create_key_session(SSL* session, const PreSharedKey& key) {
 }
 
 }  // namespace
+
+void* load_openssl_symbol(const char* name) {
+  static void* const library = load_library();
+  check_invariant(library != nullptr, "TLS and role tokens need libssl.so.3, which cannot be loaded");
+  void* symbol = dlsym(library, name);
+  check_invariant(symbol != nullptr, "libssl.so.3 has no symbol {}", name);
+  return symbol;
+}
 
 // A server finds a key by its identity, and a client by the hash of the server's address. A server that lacks the key,
 // such as after a restart, answers with a full handshake. Thread-safe.

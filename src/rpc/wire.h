@@ -12,9 +12,11 @@ namespace tercet {
 
 // Increment on any incompatible change to a frame. Messages change through base/feature_version.h.
 inline constexpr uint32_t kProtocolVersion = 7;
-inline constexpr uint32_t kClientMagic = 0x43435254;  // "TRCC"
-inline constexpr uint32_t kServerMagic = 0x53435254;  // "TRCS"
+inline constexpr uint32_t kClientMagic = 0x43435254;      // "TRCC"
+inline constexpr uint32_t kRoleClientMagic = 0x52435254;  // "TRCR"
+inline constexpr uint32_t kServerMagic = 0x53435254;      // "TRCS"
 inline constexpr size_t kMaxMethodBytes = 64;
+inline constexpr size_t kMaxCapabilityBytes = 96;  // With the space that separates it from the method.
 inline constexpr size_t kMaxResponseMessageBytes = kGiB;
 
 using Nonce = std::array<uint64_t, 2>;
@@ -27,13 +29,16 @@ struct ClientGreeting {
   uint64_t proof = 0;
 };
 
+// Follows a greeting with kRoleClientMagic: the claims of the client's role token, padded with zeros.
+using GreetingClaims = std::array<char, 96>;
+
 struct ServerGreeting {
   uint32_t magic = kServerMagic;
   uint32_t version = kProtocolVersion;
   uint64_t proof = 0;  // 0 if the client is refused.
 };
 
-// Followed by the method, the message and the payload.
+// Followed by the method, the message and the payload. A role token's client may append a capability to the method.
 struct RequestHeader {
   uint64_t signature = 0;
   uint32_t method_size = 0;

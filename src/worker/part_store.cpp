@@ -122,6 +122,7 @@ PartStore::PartStore(RpcServer& server, std::function<Path()> choose_directory, 
     : choose_directory_(std::move(choose_directory)), memory_(std::move(memory)), get_missing_code_(get_missing_code) {
   server.add_handler<ReadPartRequest>(
       HandlerKind::kInline, [this](const ReadPartRequest& request, ByteSpan, const Responder& responder) {
+        responder.check_capability(CapabilityKind::kReadStreamedPart, request.attempt_id);
         const std::shared_ptr<File> file = open_part(request);
         responder.send_response(locate_part_file(*file),
                                 {.extents = {{file, 0, request.has_payload ? file->get_size() : 0}}});

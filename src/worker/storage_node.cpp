@@ -157,12 +157,15 @@ ReplicaReceipt StorageNode::State::write_chunk(const WriteSegmentRequest& reques
 }
 
 void StorageNode::State::add_handlers(RpcServer& server) {
-  server.add_handler<WriteSegmentRequest>(HandlerKind::kBlocking,
-                                          [this](WriteSegmentRequest request, ByteSpan payload, Responder responder) {
-                                            responder.send_response(write_chunk(request, payload));
-                                          });
+  server.add_handler<WriteSegmentRequest>(
+      HandlerKind::kBlocking, [this](WriteSegmentRequest request, ByteSpan payload, Responder responder) {
+        responder.check_capability(CapabilityKind::kWriteUpload, get_upload_id(request.id));
+        request.may_use_reserve &= !responder.get_caller().has_role_token();
+        responder.send_response(write_chunk(request, payload));
+      });
   server.add_handler<ReadSegmentRequest>(HandlerKind::kInline, [this](ReadSegmentRequest request, ByteSpan,
                                                                       Responder responder) {
+    responder.check_capability(CapabilityKind::kReadStoredPart, request.id);
     const auto file = std::make_shared<File>(File::open_for_reading(replicas.get_member_path(request.id, request.id)));
     responder.send_response(get_file_location(*file),
                             {.extents = {{file, 0, request.has_payload ? file->get_size() : 0}}});

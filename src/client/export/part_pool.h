@@ -26,6 +26,7 @@ struct PartTask {
   std::string relay_address;        // May be empty. See PartListing.
   std::optional<ReuseRules> reuse;  // Of an incremental export.
   std::optional<MergeSpec> merge;   // If set, the task fetches no part.
+  std::string capability;           // See ReadyPart.
 };
 
 enum class PartStatus : uint8_t {

@@ -38,7 +38,9 @@ class RankedBlock final : public BlockView {
 class PartSource {
  public:
   PartSource(RpcClient& client, const PartTask& task, const std::stop_token& stop_token)
-      : client_(client), task_(task), options_{kFetchTimeout, stop_token} {
+      : client_(client),
+        task_(task),
+        options_{.timeout = kFetchTimeout, .stop_token = stop_token, .capability = task.capability} {
     const auto request_part = [&](bool has_payload) {
       call_ = task.is_stored
                   ? client.start_call(task.worker_address, ReadSegmentRequest{task.source_id, has_payload}, options_)
@@ -126,7 +128,8 @@ PartTask make_part_task(const PartLayout& layout, const ReadyPart& part, bool is
           .is_stored = is_stored,
           .source_id = is_stored ? part.segment_id : part.attempt_id,
           .output_index = part.output_index,
-          .report_hash = part.report_hash};
+          .report_hash = part.report_hash,
+          .capability = part.capability};
 }
 
 void read_part(RpcClient& client, const PartTask& task, const std::stop_token& stop_token, const PartConsumer& consumer,
