@@ -46,17 +46,18 @@ std::string describe_missing_quorum(const ClusterStatus& status) {
 ClusterStatus wait_until_serving_or_blocked(ClusterClient& cluster, bool is_forced,
                                             const ProgressCallback& show_progress) {
   const ClusterLayout& layout = cluster.get_layout();
-  const auto start_time = Clock::now();
-  auto unblocked_time = start_time;
+  auto majority_time = Clock::now();  // When a majority last answered. A single probe can time out.
+  auto unblocked_time = majority_time;
   return wait_for_status(layout, kStepTimeout, show_progress, [&](const ClusterStatus& status) -> std::string {
     if (has_quorum(status)) return "";
     const size_t answer_count = std::ranges::count_if(list_members(status), &ProcessStatus::is_answering);
     if (answer_count <= layout.count_role(kMetadataRole) / 2) {
       unblocked_time = Clock::now();
-      if (Clock::now() - start_time < kBlockedDuration) return "too few metadata processes answer";
+      if (Clock::now() - majority_time < kBlockedDuration) return "too few metadata processes answer";
       throw_error(ErrorCode::kUnavailable, "only {} of {} metadata processes answer: start the others first",
                   answer_count, layout.count_role(kMetadataRole));
     }
+    majority_time = Clock::now();
     // One member can be blocked while the others are starting.
     const size_t active_count = answer_count - std::ranges::count_if(list_members(status), &ProcessStatus::is_waiting);
     if (active_count > layout.count_role(kMetadataRole) / 2 ||
