@@ -60,8 +60,8 @@ def test_a_scan_that_waits_for_shared_cpus_is_not_slow(start_cluster):
     pid = cluster.get_pid("worker-0")
     earlier_thread_ids = list_thread_ids(pid)
     gate = FailpointGate(cluster, f"task.scan.after_claim@{pid}")
-    process = cluster.start_batch([job])
-    with overload_cpu() as cpus:
+    with overload_cpu() as cpus:  # First, because the time at the gate is no wait for a CPU.
+        process = cluster.start_batch([job])
         gate.wait_for_thread()
         # The kernel could place the task's threads likewise. The process keeps its affinity mask.
         for thread_id in list_thread_ids(pid) - earlier_thread_ids:

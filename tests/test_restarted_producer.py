@@ -10,6 +10,7 @@ from test_retry_charges import SORT, run_until_round, start_loaded_cluster
 def test_a_fetch_before_the_first_session_of_a_restarted_worker_reports_no_damage(start_cluster):
     cluster = start_loaded_cluster(start_cluster, "flows", worker_count=4)
     job = SORT | {"rounds": 5}
+    cluster.set_failpoint("scan.skip_rebalancing", "enable")  # worker-1 must keep a unit, and so have an output.
 
     def read_log(process_id):
         return (cluster.cluster_directory / f"logs/{process_id}.log").read_text()
