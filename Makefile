@@ -16,7 +16,7 @@ ENV_STAMP := $(ENV_DIRECTORY)/.installed-$(firstword $(shell cksum environment.y
 export PATH := $(ENV_DIRECTORY)/bin:$(PATH)
 
 .PHONY: build environment configure test build-tests build-all run-tests soak demo package lint lint-layers lint-quick \
-  run-unit-tests run-cluster-tests run-clang-tidy sanitize format clean
+  run-unit-tests run-cluster-tests run-clang-tidy build-sanitized sanitize format clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target programs
@@ -95,7 +95,11 @@ SANITIZER ?= address,undefined
 SANITIZED_TESTS ?= $(patsubst %,tests/test_%.py,batches task_faults sort order statistics components export export_faults \
   catalog_recovery storage_ingest storage_replication storage_retention security http_api shuffle storage_groups grouped_partitions)
 comma := ,
-sanitize: SANITIZED_DIRECTORY := build-$(subst $(comma),-,$(SANITIZER))
+SANITIZED_DIRECTORY := build-$(subst $(comma),-,$(SANITIZER))
+SANITIZED_BUILD := FAILPOINTS=ON BUILD_DIRECTORY=$(SANITIZED_DIRECTORY) CMAKE_OPTIONS=-DTERCET_SANITIZER=$(SANITIZER)
+build-sanitized:
+	$(MAKE) build-all $(SANITIZED_BUILD)
+
 sanitize: REPORT_DIRECTORY := $(CURDIR)/$(SANITIZED_DIRECTORY)/sanitizer-reports
 sanitize: export ASAN_OPTIONS := log_path=$(REPORT_DIRECTORY)/report:log_exe_name=1:handle_abort=1
 sanitize: export UBSAN_OPTIONS := $(ASAN_OPTIONS):print_stacktrace=1
@@ -104,8 +108,8 @@ sanitize: export TSAN_OPTIONS := $(ASAN_OPTIONS):suppressions=$(CURDIR)/tests/th
 sanitize: export TERCET_SEED_COUNT := 100
 sanitize:
 	rm -rf $(REPORT_DIRECTORY) && mkdir -p $(REPORT_DIRECTORY)
-	$(MAKE) run-tests FAILPOINTS=ON BUILD_DIRECTORY=$(SANITIZED_DIRECTORY) CMAKE_OPTIONS=-DTERCET_SANITIZER=$(SANITIZER) \
-	  TESTS="$(SANITIZED_TESTS)"; status=$$?; ! grep -r -m 200 '' $(REPORT_DIRECTORY) && exit $$status
+	$(MAKE) run-tests $(SANITIZED_BUILD) TESTS="$(SANITIZED_TESTS)"; \
+	  status=$$?; ! grep -r -m 200 '' $(REPORT_DIRECTORY) && exit $$status
 
 format: environment
 	git ls-files '*.cpp' '*.h' | xargs clang-format -i
