@@ -260,6 +260,8 @@ def test_an_unconfirmed_publication_is_shown_until_its_repair(start_cluster, sta
     browser = start_browser(cluster)
     browser.wait_for_text("#batch-title", "Batch night")
     assert browser.list_texts("#jobs td:nth-child(3)") == ["unconfirmed"]
+    browser.wait_for_text("#batches", "1 with an unconfirmed export")
+    assert "1 with an unconfirmed export" in cluster.run_command("batch", "list").stdout
     cluster.run_command("batch", "repair", "night", "--output", tmp_path / "output")
     browser.wait_for_text("#jobs td:nth-child(3)", "succeeded")
 
@@ -277,6 +279,30 @@ def test_parts_that_are_lost_after_a_batch_has_finished(start_cluster, start_bro
     machine = read_manifest(client_directory / "output/all")["parts"][0]["machine"]
     cluster.kill_process(machine)
     browser.wait_for_text("#jobs", f"only on the lost machine {machine}")
+    browser.wait_for_text("#batches", "1 with an incomplete export")
+
+
+def test_a_stopped_exporter_is_shown_as_down(start_cluster, start_browser, tmp_path):
+    (export_root := tmp_path / "exports").mkdir()
+    cluster = start_cluster(2, options=["--export-root", export_root])
+    browser = start_browser(cluster)
+    wait_until(lambda: browser.list_texts("#exporters td:nth-child(2)") == ["up", "up"], "both exporters are up")
+    cluster.kill_process(cluster.list_process_ids("exporter")[1])
+    browser.wait_for_text("#error", "Exporters down: 1 of 2.")
+    wait_until(lambda: browser.list_texts("#exporters td")[:2] == ["worker-1", "down"], "that exporter is first")
+
+
+def test_the_details_of_a_job_have_its_filter(start_cluster, start_browser):
+    cluster = start_cluster(2)
+    ingest_rows(cluster, "events", generate_rows(10, seed=1))
+    short_filter = f"{MAXIMUM_JOB['column']} >= 0"
+    long_filter = " or ".join([short_filter] * 100)
+    jobs = [MAXIMUM_JOB | {"where": short_filter}, MAXIMUM_JOB | {"name": "long", "where": long_filter}]
+    assert run_jobs(cluster, jobs)["jobs"][1]["filter"] == long_filter[:200] + "..."
+    browser = start_browser(cluster)
+    browser.wait_for_text("#batch-title", ": 2 jobs")
+    browser.click_element(JOB_LINKS)
+    browser.wait_for_text("#job-details", f"dataset events · where {short_filter}Job")
 
 
 def test_a_new_leader_raises_no_alarm_before_the_workers_report(start_cluster, start_browser):

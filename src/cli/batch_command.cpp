@@ -32,12 +32,12 @@ std::string get_instance_query(CommandContext& context, const std::string& batch
 // A leader with a memory cap divides a long listing into pages.
 Json fetch_batches(CommandContext& context, size_t limit) {
   Json batches = Json::array();
-  for (std::string cursor_query; batches.size() < limit;) {
+  for (std::string page_query = "&check_exports=1"; batches.size() < limit;) {
     Json page = context.get_cluster().call_api(
-        "GET", format_text("/v1/batches?limit={}{}", limit - batches.size(), cursor_query));
+        "GET", format_text("/v1/batches?limit={}{}", limit - batches.size(), page_query));
     for (Json& batch : page.at("batches")) batches.push_back(std::move(batch));
     if (!page.contains("next_cursor")) break;
-    cursor_query = "&cursor=" + encode_url_component(page["next_cursor"].get<std::string>());
+    page_query = "&cursor=" + encode_url_component(page["next_cursor"].get<std::string>());
   }
   return batches;
 }
@@ -53,6 +53,10 @@ void list_batches(CommandContext& context, size_t limit) {
       if (count > 0) counts.push_back(format_text("{} {}", count, state));
     }
     if (stalled_count > 0) counts.push_back(format_text("{} stalled", stalled_count));
+    for (const std::string problem : {"unconfirmed", "incomplete"}) {
+      if (const int count = batch.value(problem + "_job_count", 0))
+        counts.push_back(format_text("{} with an {} export", count, problem));
+    }
     rows.push_back({batch["batch_id"], format_unix_time(batch["submit_unix_ms"]),
                     format_text("{:.1f}", batch["elapsed_seconds"].get<double>()), boost::join(counts, ", ")});
   }

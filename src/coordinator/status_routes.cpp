@@ -1,8 +1,11 @@
 #include "coordinator/status_routes.h"
 
+#include "base/parallel.h"
 #include "coordinator/api/batch_metrics.h"
 #include "coordinator/scheduling/scheduler.h"
 #include "coordinator/storage_service.h"
+#include "metadata/process_probe.h"
+#include "rpc/client.h"
 #include "rpc/monitoring.h"
 
 namespace tercet {
@@ -16,6 +19,8 @@ constexpr unsigned char kOpenApiDocument[] = {
 };
 
 constexpr Duration kConfirmationTimeout = 500ms;  // Below the timeout of `cluster status`.
+constexpr Duration kExporterProbeTimeout = 1500ms;
+constexpr size_t kMaxExporterProbeThreadCount = 16;
 
 // `config` is from the process's start. An exporter is removed with its machine's last worker.
 Json describe_exporters(const ProcessConfig& config, const Membership& membership) {
@@ -32,6 +37,26 @@ Json describe_exporters(const ProcessConfig& config, const Membership& membershi
       exporters.push_back({{"machine", exporter.machine}, {"address", exporter.address}});
   }
   return exporters;
+}
+
+// Adds each exporter's state. No probe starts after one timeout, so that the status page gets its answer in time.
+void probe_exporters(const ProcessConfig& config, Json& exporters) {
+  RpcClient client(config.credentials, 0);
+  const auto deadline = Clock::now() + kExporterProbeTimeout;
+  std::atomic<size_t> next_index = 0;
+  run_in_parallel(std::clamp<size_t>(exporters.size(), 1, kMaxExporterProbeThreadCount), [&](size_t) {
+    for (size_t index = next_index++; index < exporters.size(); index = next_index++) {
+      Json& exporter = exporters[index];
+      exporter["state"] = "unknown";
+      if (Clock::now() > deadline) continue;
+      try {
+        client.call_method(exporter["address"], PingExporterRequest{}, {.timeout = kExporterProbeTimeout});
+        exporter["state"] = "up";
+      } catch (const Error&) {
+        exporter["state"] = "down";
+      }
+    }
+  });
 }
 
 Json describe_disk_problems(std::span<const DiskStatus> disks) {
@@ -120,8 +145,10 @@ void add_standby_routes(HttpServer& server, const std::atomic<BatchService*>& ba
 }
 
 void add_cluster_route(HttpServer& server, const ProcessConfig& config, const LeaderServices& services) {
-  server.add_json_route("GET", "/v1/cluster", [&config, services](const HttpRequest&, const Json&) {
-    return describe_cluster(config, services);
+  server.add_json_route("GET", "/v1/cluster", [&config, services](const HttpRequest& request, const Json&) {
+    Json cluster = describe_cluster(config, services);
+    if (request.parameters.contains("probe_exporters")) probe_exporters(config, cluster["exporters"]);
+    return cluster;
   });
 }
 

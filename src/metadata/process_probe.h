@@ -1,4 +1,4 @@
-// Requests that ask a worker, coordinator or metadata process about itself.
+// Requests that ask a process about itself.
 #pragma once
 
 #include "rpc/server.h"
@@ -28,6 +28,14 @@ struct ProbeAddressRequest {
   };
   std::string address;
   std::string process_id;
+};
+
+struct PingExporterRequest {
+  static constexpr std::string_view kMethod = "export.ping";
+  struct Response {
+    bool has_directory_request = false;  // An ExportDirectoryRequest is in progress.
+    uint64_t file_system_id = 0;         // Of the export root.
+  };
 };
 
 struct FindForeignDirectoryRequest {

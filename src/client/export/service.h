@@ -2,17 +2,10 @@
 #pragma once
 
 #include "client/export/part_pool.h"
+#include "metadata/process_probe.h"
 #include "rpc/server.h"
 
 namespace tercet {
-
-struct PingExporterRequest {
-  static constexpr std::string_view kMethod = "export.ping";
-  struct Response {
-    bool has_directory_request = false;  // An ExportDirectoryRequest is in progress.
-    uint64_t file_system_id = 0;         // Of the export root.
-  };
-};
 
 // Starts the tasks that are not yet running, and waits briefly for any of `tasks` to end. An outcome is delivered
 // once; if that response is lost, the repeated request runs the task again.

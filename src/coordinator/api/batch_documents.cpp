@@ -146,6 +146,12 @@ Json describe_batch_summary(const BatchSummary& summary, int64_t retention_time)
           {"state_counts", summary.state_counts}};
 }
 
+Json count_export_problems(BatchService& batches, PublicationCache& publications, const BatchSummary& summary) {
+  const size_t unconfirmed_count = publications.count_unconfirmed_jobs(batches, summary, Clock::now() + 1s);
+  const size_t incomplete_count = read_lost_parts(batches.get_services(), summary.id).size();
+  return {{"unconfirmed_job_count", unconfirmed_count}, {"incomplete_job_count", incomplete_count}};
+}
+
 std::string describe_batch(BatchRun& batch, bool has_details, bool is_replayed) {
   // The summary is read first, so a finished batch lists no running job.
   const BatchSummary summary = batch.get_summary();

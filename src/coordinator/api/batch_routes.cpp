@@ -22,6 +22,8 @@ namespace {
 constexpr uint64_t kMaxWaitMilliseconds = 30'000;
 // A listed batch takes about 2 KiB as a JSON tree and as text, so a page takes a tenth of the usable memory.
 constexpr uint64_t kUsableBytesPerListedBatch = 22 * kKiB;
+// Each check reads the batch's part placements from etcd.
+constexpr int kMaxCheckedExportCount = 4;
 
 // A request that waits for a change. It occupies a handler thread, so a quarter of those serve only short waits.
 class LongPoll {
@@ -93,7 +95,7 @@ std::string format_cursor(const BatchSummary& summary) {
   return format_text("{:020}.{}", summary.submit_unix_ms, summary.id);
 }
 
-Json list_batches(BatchService& batches, const HttpRequest& request) {
+Json list_batches(BatchService& batches, PublicationCache& publications, const HttpRequest& request) {
   const bool is_named_only = get_number_parameter(request, "named_only", 0) != 0;
   const uint64_t limit = std::min(get_number_parameter(request, "limit", 100),
                                   get_usable_memory_bytes().value_or(UINT64_MAX) / kUsableBytesPerListedBatch);
@@ -103,6 +105,7 @@ Json list_batches(BatchService& batches, const HttpRequest& request) {
   Json page = Json::object();
   std::string last_cursor = cursor;
   Json documents = Json::array();
+  int remaining_check_count = get_number_parameter(request, "check_exports", 0) != 0 ? kMaxCheckedExportCount : 0;
   for (const BatchSummary& summary : batches.list_batches()) {
     if (!cursor.empty() && format_cursor(summary) >= cursor) continue;
     if (request.parameters.contains("batch_id") && request.parameters.at("batch_id") != summary.id) continue;
@@ -113,6 +116,9 @@ Json list_batches(BatchService& batches, const HttpRequest& request) {
     }
     last_cursor = format_cursor(summary);
     documents.push_back(describe_batch_summary(summary, batches.get_services().storage.get_retention_time()));
+    // A batch that may need a repair holds its snapshot.
+    if (summary.end_unix_ms != 0 && documents.back()["holds_snapshot"] == true && remaining_check_count-- > 0)
+      documents.back().update(count_export_problems(batches, publications, summary));
   }
   for (Json& document : documents) {
     if (document["is_finished"] == true) continue;
@@ -197,7 +203,9 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
     return run_query(batches, body);
   });
   server.add_json_route("GET", "/v1/batches",
-                        [&](Request request, const Json&) { return list_batches(batches, request); });
+                        [&, publications = std::make_shared<PublicationCache>()](Request request, const Json&) {
+                          return list_batches(batches, *publications, request);
+                        });
   server.add_json_text_route("PUT", "/v1/batches/{batch_id}",
                              [&](Request request, const Json& body) { return submit_batch(batches, request, body); });
   server.add_json_route("DELETE", "/v1/batches/{batch_id}", [&](Request request, const Json&) {

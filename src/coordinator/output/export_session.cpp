@@ -45,6 +45,17 @@ void check_export_id(const std::string& export_id, const PublishRequest& request
               request.export_id);
 }
 
+// Returns for how long all workers of each machine have been down, or 0.
+std::map<std::string, double> measure_down_seconds(const Membership& membership) {
+  std::map<std::string, double> machines;
+  for (const WorkerInfo& worker : membership.list_workers()) {
+    const double seconds = worker.state == WorkerState::kDown ? get_seconds_since(worker.state_time) : 0;
+    double& min_seconds = machines.try_emplace(worker.description.machine, seconds).first->second;
+    min_seconds = std::min(min_seconds, seconds);
+  }
+  return machines;
+}
+
 }  // namespace
 
 const std::string& ExportSession::get_exported_batch_id() const {
@@ -97,16 +108,6 @@ void ExportSession::record_lost_days(const LostDays& lost) {
   job.needs_revision = true;
 }
 
-std::map<std::string, double> ExportSession::measure_down_seconds() const {
-  std::map<std::string, double> machines;
-  for (const WorkerInfo& worker : services_.membership.list_workers()) {
-    const double seconds = worker.state == WorkerState::kDown ? get_seconds_since(worker.state_time) : 0;
-    double& min_seconds = machines.try_emplace(worker.description.machine, seconds).first->second;
-    min_seconds = std::min(min_seconds, seconds);
-  }
-  return machines;
-}
-
 PartExchangeResponse ExportSession::exchange_parts(const PartExchangeRequest& request) {
   const BatchSubmission& submission = table_.get_submission();
   check_input(submission.is_streaming, "batch \"{}\" stores its output; use `tercet export`", submission.id);
@@ -142,7 +143,7 @@ PartExchangeResponse ExportSession::exchange_parts(const PartExchangeRequest& re
       listing.parts = job.parts->list_ready_parts(services_.scheduler, services_.membership);
   }
   if (std::ranges::all_of(response.jobs, [](const PartListing& job) { return job.state > ExportState::kPublishing; }))
-    response.down_seconds = measure_down_seconds();
+    response.down_seconds = measure_down_seconds(services_.membership);
   return response;
 }
 
@@ -251,9 +252,13 @@ PartListing ExportSession::list_stored_parts(JobIndex index) const {
 std::map<JobIndex, PartPlacement> ExportSession::list_lost_parts() const {
   const auto has_remote_parts = [](const JobEntry& job) { return job.report.contains(kExportMachineCountField); };
   if (const auto lock = table_.lock_jobs(); std::ranges::none_of(table_.list_jobs(), has_remote_parts)) return {};
-  std::map<std::string, double> live_machines = measure_down_seconds();
+  return read_lost_parts(services_, get_exported_batch_id());
+}
+
+std::map<JobIndex, PartPlacement> read_lost_parts(const LeaderServices& services, const std::string& batch_id) {
+  std::map<std::string, double> live_machines = measure_down_seconds(services.membership);
   std::erase_if(live_machines, [](const auto& entry) { return entry.second >= kMinLostSeconds; });
-  std::map<JobIndex, PartPlacement> placements = BatchStore(services_.store).read_placements(get_exported_batch_id());
+  std::map<JobIndex, PartPlacement> placements = BatchStore(services.store).read_placements(batch_id);
   for (auto& [job, placement] : placements)
     std::erase_if(placement, [&](const auto& entry) { return live_machines.contains(entry.first); });
   std::erase_if(placements, [](const auto& entry) { return entry.second.empty(); });

@@ -36,8 +36,6 @@ class ExportSession {
   void confirm_publication(JobEntry& job);
   // The caller holds the table's lock.
   void record_lost_days(const LostDays& lost);
-  // Returns for how long all workers of each machine have been down, or 0.
-  std::map<std::string, double> measure_down_seconds() const;
   // Returns the listing without its parts. The caller holds the table's lock.
   PartListing describe_job(const JobEntry& job, const std::set<std::string>& client_tags = {}) const;
   Json describe_provenance(const JobSpec& job) const;
@@ -48,5 +46,8 @@ class ExportSession {
   JobTable& table_;
   std::atomic<Clock::time_point> request_time_ = Clock::now();
 };
+
+// ExportSession::list_lost_parts for a batch that is not loaded.
+std::map<JobIndex, PartPlacement> read_lost_parts(const LeaderServices& services, const std::string& batch_id);
 
 }  // namespace tercet
