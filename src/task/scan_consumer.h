@@ -23,6 +23,7 @@ struct ScanDeclaration {
   SortKeyRange range;  // Needs kOrdered and BlockKind::kRecords. Only the blocks that may have rows in it are read.
   // For a BoundaryCache from each range to the next. The stage's memory includes it, but the task does not allocate it.
   uint64_t boundary_cache_bytes = 0;
+  bool needs_ingest_sequences = false;  // Only a scan with a slice has them.
 };
 
 struct ScannedBlock {
@@ -32,6 +33,7 @@ struct ScannedBlock {
   // The rows of `block` that are in the declared range; at least one. The filters also cover the other rows.
   size_t begin_row = 0;
   size_t end_row = 0;
+  const uint64_t* ingest_sequences = nullptr;  // By row of `block`, if they are declared.
 };
 
 // The results of one consumer's filters for the current block, by their index in its declaration. See FilterSet.

@@ -145,6 +145,7 @@ class SharedScan {
     uint64_t cache_bytes = 0;
     for (const Participant& participant : participants_) {
       participant.get_selector().add_range(plan_);
+      needs_ingest_sequences_ |= participant.get_declaration().needs_ingest_sequences && restriction_ != nullptr;
       cache_bytes = std::max(cache_bytes, participant.get_declaration().boundary_cache_bytes);
     }
     if (cache_bytes == 0 || !environment.get_boundary_cache) return;
@@ -215,6 +216,7 @@ class SharedScan {
     FilterSet filters(budget_, filters_);
     SegmentReader reader(budget_, word_count_, plan_);
     std::vector<uint16_t> restricted_rows;
+    std::vector<uint64_t> sequences;
     while (has_active_participant()) {
       BlockView* const block = reader.read_next_block();
       if (block == nullptr) return;
@@ -226,11 +228,15 @@ class SharedScan {
         std::span<const uint16_t> rows = batch_filter.select_rows(0);
         if (restriction_ != nullptr) rows = restriction_->restrict_rows(reader, *block, rows, restricted_rows);
         if (rows.empty()) continue;
+        if (const uint64_t* all_sequences = needs_ingest_sequences_ ? reader.get_ingest_sequences() : nullptr)
+          sequences.assign_range(std::views::transform(rows, [&](uint16_t row) { return all_sequences[row]; }));
         if (rows.size() < block->get_row_count()) reader.keep_rows(rows);
       }
 
-      const ScannedBlock scanned{
-          .block = block, .segment_id = reader.get_segment().id, .first_row = reader.get_first_row()};
+      const ScannedBlock scanned{.block = block,
+                                 .segment_id = reader.get_segment().id,
+                                 .first_row = reader.get_first_row(),
+                                 .ingest_sequences = sequences.data()};
       filters.start_block(*block);
       bool is_selected = false;
       for (Participant& participant : participants_) {
@@ -244,6 +250,7 @@ class SharedScan {
   size_t word_count_;
   std::deque<Participant>& participants_;
   const RowRestriction* restriction_;
+  bool needs_ingest_sequences_ = false;
 
   std::mutex segment_mutex_;  // Guards the next three members.
   SegmentSource& segments_;
