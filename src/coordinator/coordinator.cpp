@@ -65,10 +65,11 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   start_leader_watchdog(config, store, storage);
   Scheduler scheduler(sessions, membership, storage);
   SummaryIndex summaries(store, membership, storage);
+  QueryGate query_gate;
   PartRelay part_relay(sessions, membership, rpc_server);
   const bool has_tls = !config.credentials.certificate_path.empty();
-  const LeaderServices services{store,     membership, storage,      scheduler,
-                                summaries, has_tls,    config.rates, config.address};
+  const LeaderServices services{store,      membership, storage,      scheduler,     summaries,
+                                query_gate, has_tls,    config.rates, config.address};
   BatchService batches(services);
   record_leader_start();
   storage.start_collection();

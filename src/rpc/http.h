@@ -16,6 +16,7 @@ namespace tercet {
 struct HttpRequest {
   std::map<std::string, std::string> parameters;  // Decoded path placeholders and query parameters.
   std::string body;
+  std::stop_token stop_token;  // Stopped within a second after the client has closed the connection.
 };
 
 struct HttpResponse {

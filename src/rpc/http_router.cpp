@@ -106,9 +106,8 @@ std::shared_ptr<HttpRouter::Handler> HttpRouter::match_route(std::string_view me
   throw_error(code, "there is no route for {} {}", method, path);
 }
 
-HttpResponse HttpRouter::handle_request(std::string_view method, std::string_view target, std::string body) {
+HttpResponse HttpRouter::handle_request(std::string_view method, std::string_view target, HttpRequest request) {
   return convert_errors([&] {
-    HttpRequest request{.body = std::move(body)};
     const std::string_view path = target.substr(0, target.find('?'));
     for (std::string& field : split_text(target.substr(std::min(path.size() + 1, target.size())), '&')) {
       std::ranges::replace(field, '+', ' ');

@@ -18,8 +18,8 @@ class HttpRouter {
   void add_route(std::string_view method, std::string_view pattern, Handler handler);
   void set_unknown_route_code(ErrorCode code) { unknown_route_code_ = code; }
   void set_interceptor(HttpInterceptor interceptor);
-  // Runs the matching handler, and converts any exception to an error response.
-  HttpResponse handle_request(std::string_view method, std::string_view target, std::string body);
+  // Sets the parameters of `request`, runs the matching handler, and converts any exception to an error response.
+  HttpResponse handle_request(std::string_view method, std::string_view target, HttpRequest request);
 
  private:
   struct Route {

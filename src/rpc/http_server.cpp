@@ -1,3 +1,4 @@
+#include <poll.h>
 #include <pthread.h>
 
 #include <boost/asio/as_tuple.hpp>
@@ -52,6 +53,11 @@ std::string extract_token(std::string_view authorization) {
 bool is_cross_origin(const Message& message) {
   const std::string_view origin = message[http::field::origin];
   return !origin.empty() && !origin.ends_with("://" + std::string(message[http::field::host]));
+}
+
+bool has_peer_closed(const Socket& socket) {
+  pollfd entry{.fd = socket.get_descriptor(), .events = POLLRDHUP, .revents = 0};
+  return poll(&entry, 1, 0) > 0;
 }
 
 std::chrono::nanoseconds read_cpu_time(clockid_t clock) {
@@ -192,12 +198,13 @@ struct HttpServer::State {
     const auto cpu_clock = std::make_shared<std::atomic<clockid_t>>(CLOCK_REALTIME);  // Until the handler starts.
     const auto completion =
         std::make_shared<Completion>(asio::steady_timer(loop.get_context(), Clock::time_point::max()));
-    pool.submit_task([this, cpu_clock, handle = loop.get_handle(), weak_completion = std::weak_ptr(completion),
-                      message = std::move(message)]() mutable {
+    const std::stop_source stop_source;
+    pool.submit_task([this, cpu_clock, stop_token = stop_source.get_token(), handle = loop.get_handle(),
+                      weak_completion = std::weak_ptr(completion), message = std::move(message)]() mutable {
       const bool is_head = message.method() == http::verb::head;
       if (clockid_t clock{}; pthread_getcpuclockid(pthread_self(), &clock) == 0) *cpu_clock = clock;
-      HttpResponse response =
-          router.handle_request(is_head ? "GET" : message.method_string(), message.target(), std::move(message.body()));
+      HttpResponse response = router.handle_request(is_head ? "GET" : message.method_string(), message.target(),
+                                                    {.body = std::move(message.body()), .stop_token = stop_token});
       handle->post_function([weak_completion, response = std::move(response)]() mutable {
         if (const auto completion = weak_completion.lock()) {
           completion->response = std::move(response);
@@ -209,6 +216,7 @@ struct HttpServer::State {
     while (!completion->response) {
       completion->timer.expires_after(cpu_time ? kProgressInterval : kProgressInterval / 4);
       co_await completion->timer.async_wait(asio::as_tuple);
+      if (!completion->response && has_peer_closed(connection.get_socket())) stop_source.request_stop();
       if (completion->response || *cpu_clock == CLOCK_REALTIME) continue;
       const auto previous_time = std::exchange(cpu_time, read_cpu_time(*cpu_clock));
       if (!reports_progress || !previous_time || *cpu_time - *previous_time < kMinProgressCpuTime) continue;

@@ -41,6 +41,8 @@ void add_batch_metrics(MetricsPage& page, BatchService& batches, PublicationCach
     success_times[series] = std::max(success_times[series], unsuccessful_count == 0 ? summary.end_unix_ms / 1e3 : 0);
   }
   page.add_metric("jobs", "Jobs of the retained batches by state.", "state", job_counts);
+  page.add_metric("queued_queries", "Queries that wait for their share of the cluster.",
+                  batches.get_services().query_gate.count_waiting_queries());
   page.add_metric("batch_last_success_timestamp_seconds",
                   "When a retained batch of the series last ended with every job succeeded, or 0.", "batch",
                   success_times);

@@ -200,7 +200,7 @@ void add_batch_routes(HttpServer& server, BatchService& batches) {
     const LongPoll long_poll(request);
     if (!long_poll.has_permit())
       throw Error(ErrorCode::kUnavailable, "too many requests are waiting for jobs; repeat this query later");
-    return run_query(batches, body);
+    return run_query(batches, body, request.stop_token);
   });
   server.add_json_route("GET", "/v1/batches",
                         [&, publications = std::make_shared<PublicationCache>()](Request request, const Json&) {

@@ -5,6 +5,7 @@
 namespace tercet {
 
 // Runs `job` on a new snapshot, and returns its report with its first rows. Nothing of it is retained.
-std::string run_query(BatchService& batches, Json job);
+// `stop_token` cancels the job.
+std::string run_query(BatchService& batches, Json job, const std::stop_token& stop_token);
 
 }  // namespace tercet

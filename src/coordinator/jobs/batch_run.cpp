@@ -111,6 +111,7 @@ void BatchRun::add_plans(const DatasetSnapshots& snapshots, bool is_resumed) {
                                                            inputs->cluster.worker_count, inputs->datasets);
   memory_ = reserve_batch_memory(manifest_bytes);
   PlanningResult planning = plan_batch(manifest, inputs->datasets, inputs->cluster, inputs->sort_reuses);
+  admission_.emplace(services_.query_gate, *table_, planning);
   memory_ = {};
   const uint64_t batch_bytes = manifest_bytes + estimate_execution_memory(manifest, planning);
   memory_ = reserve_batch_memory(batch_bytes);
@@ -208,7 +209,7 @@ void BatchRun::supervise_jobs() {
   const ChangeSignal& signal = *table_->get_signal();
   for (Clock::time_point checkpoint_time = Clock::now();;) {
     const uint64_t version = signal.get_version();
-    plans_.start_plans();
+    start_plans();
     const auto start_time = Clock::now();
     plans_.visit_running_plans(&PlanRun::check_stages);
     revise_plans();
@@ -226,6 +227,9 @@ void BatchRun::supervise_jobs() {
     pause_after_check(check_duration, table_->get_manifest().jobs.size());
     signal.wait_for_change(version, kSupervisionInterval);
   }
+  if (admission_)
+    admission_->record_usage(services_.scheduler.get_batch_usage(get_instance_name(table_->get_submission())));
+  admission_.reset();
   plans_.join_plans();
   footprint_.reset();
   snapshots_.clear();
@@ -264,8 +268,10 @@ void BatchRun::store_resource_seconds() {
 
 void BatchRun::check_jobs() {
   constexpr double kMaxClientSilenceSeconds = 10;
-  plans_.set_scratch_suspended(table_->get_submission().is_streaming &&
-                               export_session_.get_silence_seconds() > kMaxClientSilenceSeconds);
+  const bool is_client_silent =
+      table_->get_submission().is_streaming && export_session_.get_silence_seconds() > kMaxClientSilenceSeconds;
+  plans_.set_scratch_suspended(is_client_silent);
+  if (admission_) admission_->update_activity(is_client_silent);
   const auto lock = table_->lock_jobs();
   if (Clock::now() - resource_meter_.get_sample_time() >= kResourceSampleInterval) sample_resources();
   for (JobEntry& job : table_->list_jobs()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/jobs/batch_admission.h"
 #include "coordinator/jobs/job_table.h"
 #include "coordinator/jobs/leader_services.h"
 #include "coordinator/jobs/limiting_resource.h"
@@ -22,7 +23,9 @@ class BatchRun {
   // stored, if the leader has no room for it.
   void add_plans(const DatasetSnapshots& snapshots, bool is_resumed);
   // Adds the first plans to the scheduler. The supervisor starts the others.
-  void start_plans() noexcept { plans_.start_plans(); }
+  void start_plans() noexcept {
+    if (admission_ && admission_->try_admit()) plans_.start_plans();
+  }
   // Follows start_plans, and returns when every job's outcome is durable.
   void supervise_jobs();
 
@@ -69,6 +72,7 @@ class BatchRun {
   BatchSummary inherited_summary_;  // As an earlier leader stored it.
   Reservation memory_;
   std::optional<BatchFootprint> footprint_;  // While the batch runs.
+  std::optional<BatchAdmission> admission_;  // While the batch runs.
   DatasetSnapshots snapshots_;               // While the batch runs.
   uint32_t plan_count_ = 0;                  // Of all revisions.
   PlanQueue plans_;

@@ -17,6 +17,7 @@ struct JobEntry {
   uint32_t revision = 0;          // Only a plan of this revision may change the entry.
   uint32_t durable_revision = 0;  // Below `revision` until that is stored.
   bool needs_revision = false;
+  bool is_interactive = false;      // Of a small query, which may use the memory that the workers reserve for those.
   std::optional<SortReuse> reuse;   // Of an incremental sort, as of `revision`.
   std::vector<DayIndex> lost_days;  // Kept days of `reuse` whose files are missing, so that it needs a revision.
   DiscardedWork discarded_work;

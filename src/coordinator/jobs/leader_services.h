@@ -6,6 +6,7 @@
 
 namespace tercet {
 
+class QueryGate;
 class StorageService;
 class SummaryIndex;
 
@@ -15,6 +16,7 @@ struct LeaderServices {
   StorageService& storage;
   Scheduler& scheduler;
   SummaryIndex& summaries;
+  QueryGate& query_gate;
   bool has_tls = false;
   DeclaredRates rates;
   std::string rpc_address;

@@ -14,7 +14,7 @@
 namespace tercet {
 namespace {
 
-// A plan that reads at most this much per worker may use the workers' interactive memory.
+// Any plan whose dataset has at most this much per worker may use the workers' interactive memory.
 constexpr uint64_t kMaxInteractiveBytesPerWorker = 8 * kMiB;
 // A checkpoint delays the next one by this time per attempt that it lists, which limits a plan to 400 KB/s in etcd.
 constexpr auto kCheckpointDelayPerAttempt = 50us;
@@ -66,11 +66,14 @@ PlanRun::PlanRun(const LeaderServices& services, std::shared_ptr<JobTable> table
                                                         submission_.instance_id + id_, manifest, first_job.dataset,
                                                         snapshot, std::bind_front(&PlanRun::record_decision, this));
   }
+  bool is_interactive = dataset_.stored_bytes <= kMaxInteractiveBytesPerWorker * cluster_.worker_count;
+  if (const auto lock = table_->lock_jobs(); const JobEntry* job = find_job(first_job.index))
+    is_interactive |= job->is_interactive;
   scheduler_.add_plan({.id = id_,
                        .batch_id = get_instance_name(submission_),
                        .priority = first_job.priority,
                        .order = plan_index,
-                       .is_interactive = dataset_.stored_bytes <= kMaxInteractiveBytesPerWorker * cluster_.worker_count,
+                       .is_interactive = is_interactive,
                        .stall_timeout_seconds = manifest.stall_timeout_seconds,
                        .snapshot = std::move(snapshot),
                        .signal = table_->get_signal(),

@@ -153,6 +153,7 @@ struct BatchUsage {
   IoCounters io;
   uint64_t network_bytes = 0;  // Exchange bytes that left their worker.
   std::vector<SlowWorker> slow_workers;
+  double thread_seconds = 0;  // The service time of its ended attempts, times their thread counts.
 };
 
 }  // namespace tercet

@@ -274,6 +274,7 @@ void TaskGraph::record_io(const Stage& stage, const AttemptStatus& status) {
   const auto usage = batch_usages_.find(stage.get_plan().batch_id);
   if (usage == batch_usages_.end()) return;
   usage->second.io.add_counters(status.io);
+  usage->second.thread_seconds += status.get_service_seconds() * stage.get_definition().thread_count;
   for (const auto& [job, traffic] : status.traffic) usage->second.network_bytes += traffic.network_bytes;
 }
 
