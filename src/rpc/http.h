@@ -10,13 +10,18 @@
 #include "base/config.h"
 #include "base/error.h"
 #include "base/json.h"
+#include "rpc/caller.h"
 
 namespace tercet {
+
+class AccessControl;
 
 struct HttpRequest {
   std::map<std::string, std::string> parameters;  // Decoded path placeholders and query parameters.
   std::string body;
   std::stop_token stop_token;  // Stopped within a second after the client has closed the connection.
+  Caller caller;
+  std::string action;  // The route's name in the audit log.
 };
 
 struct HttpResponse {
@@ -35,6 +40,7 @@ struct HttpServerOptions {
   size_t connection_memory_bytes = 128 * kMiB;  // Limits the connections. Only the open ones use memory.
   size_t max_body_bytes = 64 * kMiB;
   ErrorCode unknown_route_code = ErrorCode::kNotFound;
+  std::shared_ptr<AccessControl> access;  // Without it, only the cluster's token is accepted.
 };
 
 // Every route requires the token, as a bearer token or as the password of basic authentication. A request with
@@ -44,6 +50,7 @@ class HttpServer {
   HttpServer(const std::string& address, const Credentials& credentials, const HttpServerOptions& options);
   ~HttpServer();
   std::string get_address() const;
+  AccessControl& get_access() const;
 
   // Thread-safe. `pattern` is a path with placeholders, such as "/v1/jobs/{job_id}".
   void add_route(std::string_view method, std::string_view pattern,
