@@ -311,6 +311,9 @@ std::map<WorkerId, std::vector<DiskStatus>> StorageService::list_disk_problems()
   const Lock lock = state_->catalog.acquire_lock();
   std::map<WorkerId, std::vector<DiskStatus>> problems;
   for (const auto& [id, worker] : state_->replicas.get_workers()) {
+    // A worker without a disk sends no heartbeats, so such a report of one that is up is outdated.
+    const auto failed_count = std::ranges::count(worker.disks, DiskState::kFailed, &DiskStatus::state);
+    if (worker.is_up && failed_count == std::ssize(worker.disks)) continue;
     for (const DiskStatus& disk : worker.disks) {
       if (worker.is_member && (disk.state != DiskState::kUp || disk.was_emptied)) problems[id].push_back(disk);
     }
