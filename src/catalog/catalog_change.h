@@ -4,6 +4,7 @@
 #include "catalog/dataset_group.h"
 #include "catalog/dataset_upload.h"
 #include "catalog/ingest_index_file.h"
+#include "record/checksum.h"
 #include "record/prefix_table.h"
 #include "storage/sort_key.h"
 
@@ -201,12 +202,23 @@ struct SetTable {
   std::optional<TableVersion> version;
   int64_t time = 0;  // On the retention clock.
 };
+// Draws the secret key of compute_keyed_checksum, which never changes.
+struct SetChecksumKey {
+  static constexpr FeatureVersion kSinceVersion = 6;
+  ChecksumKey key{};
+};
+// The value of 'now' in a dataset operation, for a client that repeats the request.
+struct SetRequestTime {
+  static constexpr FeatureVersion kSinceVersion = 6;
+  uint64_t request_hash = 0;
+  int64_t unix_ms = 0;
+};
 
 // The order of the alternatives is part of the stored format.
-using CatalogChange =
-    std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups, DropDataset,
-                 PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput, StorageSettings, SetRecorders,
-                 CopysetTable, RenameOutput, OperationReceipt, RegisterWorker, RemoveWorker, SetRetentionTime,
-                 StartSequence, RaiseFeatureVersion, WriteRegistry, SetSortKey, AddColumn, SetTable>;
+using CatalogChange = std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups,
+                                   DropDataset, PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput,
+                                   StorageSettings, SetRecorders, CopysetTable, RenameOutput, OperationReceipt,
+                                   RegisterWorker, RemoveWorker, SetRetentionTime, StartSequence, RaiseFeatureVersion,
+                                   WriteRegistry, SetSortKey, AddColumn, SetTable, SetChecksumKey, SetRequestTime>;
 
 }  // namespace tercet

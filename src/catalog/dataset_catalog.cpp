@@ -141,6 +141,13 @@ struct ChangeApplier {
     catalog.receipts.push_back(receipt);
   }
 
+  void operator()(const SetChecksumKey& change) const { catalog.checksum_key = change.key; }
+
+  void operator()(const SetRequestTime& change) const {
+    if (catalog.request_times.size() == kMaxReceiptCount) catalog.request_times.erase(catalog.request_times.begin());
+    catalog.request_times.push_back(change);
+  }
+
   void operator()(const RegisterWorker& change) const { catalog.members[change.id] = change; }
 
   void operator()(const RemoveWorker& change) const {

@@ -37,6 +37,8 @@ struct DatasetCatalog {
   SinceVersion<6> since_version_6;
   FeatureVersion feature_version = 5;               // Of the commit records that are written now.
   std::multimap<std::string, TableVersion> tables;  // A removed version stays until it is purged.
+  std::optional<ChecksumKey> checksum_key;
+  std::vector<SetRequestTime> request_times;  // The latest ones, oldest first.
 
   // Returns the body of the commit record of `change`. Throws kConflict if it needs a higher `feature_version`.
   Bytes encode_change(const CatalogChange& change) const;

@@ -1,8 +1,12 @@
 #pragma once
 
+#include <array>
+
 #include "record/block.h"
 
 namespace tercet {
+
+using ChecksumKey = std::array<uint64_t, 2>;
 
 // Returns the sum modulo 2^64 of a hash of each row's first `word_count` words. The sum over blocks depends only
 // on the multiset of records.
