@@ -1,5 +1,8 @@
 """`dataset delete` and `ingest --replace`."""
 
+import signal
+import time
+
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
@@ -168,3 +171,29 @@ def test_only_one_of_two_replacements_commits(start_cluster):
     gate.release_thread()
     finish_ingest(cluster, process, expected_status=2)
     assert_dataset_equals(cluster, "t", tables[2:])
+
+
+def test_now_is_resolved_once_across_a_failover(start_cluster):
+    cluster = start_cluster(2)
+
+    def ingest_current_row(dataset):
+        path = cluster.create_path().with_suffix(".csv")
+        path.write_text(f"time,value\n{time.time_ns() // 10**6},1\n")
+        cluster.run_command("ingest", dataset, path, "--time-unit", "ms")
+
+    for verb, options in {
+        "delete": ["--where", "time < 'now'"],
+        "expire": ["--before", "now", "--allow-empty"],
+    }.items():
+        ingest_rows(cluster, verb, generate_rows(10, seed=1))
+        gate = FailpointGate(cluster, "operation.before_start")
+        process = cluster.start_command("dataset", verb, verb, *options)
+        gate.wait_for_thread()
+        process.send_signal(signal.SIGSTOP)
+        cluster.kill_process("coordinator-0")
+        gate.release_thread()
+        cluster.start_process("coordinator-0")
+        ingest_current_row(verb)
+        process.send_signal(signal.SIGCONT)
+        assert "Removed 10 records" in cluster.finish_command(process).stdout
+        assert cluster.run_json("dataset", "describe", verb)["record_count"] == 1

@@ -9,7 +9,6 @@
 #include "cli/sort_key_option.h"
 #include "cli/terminal.h"
 #include "cli/utf8_check.h"
-#include "record/timestamp.h"
 #include "record/value.h"
 #include "rpc/http.h"
 
@@ -129,11 +128,8 @@ void undo_batch(CommandContext& context, const DatasetArguments& arguments) {
 }
 
 void expire_records(CommandContext& context, const DatasetArguments& arguments) {
-  // The request is repeated through a failover, so it must name one fixed time.
-  const std::optional<int64_t> unix_ms = parse_relative_time(arguments.time, get_unix_milliseconds());
   run_operation(context, arguments.name, "expire",
-                {{"before", unix_ms ? format_json_value({TypeKind::kTimestamp}, std::array{encode_i64(*unix_ms)})
-                                    : Json(arguments.time)},
+                {{"before", arguments.time},
                  {"allow_future", arguments.is_future_allowed},
                  {"allow_empty", arguments.is_emptying_allowed}});
 }

@@ -179,7 +179,7 @@ Json DatasetOperations::delete_records(const OperationScope& scope, const std::s
   check_input(std::ranges::any_of(where, [](unsigned char character) { return character > ' '; }),
               "field \"where\" is empty; to delete every record, drop the dataset");
   RecordFilter filter{.schema = get_dataset(scope).schema};
-  filter.where = resolve_time_literals(filter.schema, where, get_unix_milliseconds());
+  filter.where = resolve_time_literals(filter.schema, where, scope.now_unix_ms);
   validate_filter(filter.schema, filter.where);
   if (const std::optional<uint32_t> time_word = find_time_word(filter.schema))
     filter.time_bounds = compute_selected_ranges(filter.schema, filter.where, *time_word).get_bounds();

@@ -14,6 +14,7 @@ struct OperationScope {
   std::stop_token stop_token;
   std::string dataset;
   std::optional<uint64_t> request_hash;  // If set, the catalog keeps a receipt of the change under it.
+  int64_t now_unix_ms = 0;               // The value of 'now' in the request.
 };
 
 struct ExpiryRequest {

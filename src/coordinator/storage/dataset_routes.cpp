@@ -1,4 +1,5 @@
 #include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <ranges>
 
 #include "base/hash.h"
@@ -45,8 +46,8 @@ std::string parse_batch_id(const Json& body) {
   }
 }
 
-Word parse_watermark(const Json& text) {
-  if (const auto time = parse_relative_time(text.get<std::string>(), get_unix_milliseconds())) return encode_i64(*time);
+Word parse_watermark(const Json& text, int64_t now_unix_ms) {
+  if (const auto time = parse_relative_time(text.get<std::string>(), now_unix_ms)) return encode_i64(*time);
   Word watermark = 0;
   const bool is_number = try_parse_value({TypeKind::kI64}, text.get<std::string>(), &watermark);
   const auto notation = is_number ? find_other_time_bound_notation(decode_i64(watermark)) : std::nullopt;
@@ -111,6 +112,23 @@ Json list_groups(const Dataset& dataset, ReplicaMap& replicas) {
 
 using Action = std::function<Json(const OperationScope& scope, const Json& body)>;
 
+bool may_have_relative_time(const Json& body) {
+  return std::ranges::any_of(std::array{"before", "where"}, [&](const char* name) {
+    const std::string text = body.contains(name) ? format_json(body.at(name)) : "";
+    return boost::icontains(text, "now") || boost::icontains(text, "today");
+  });
+}
+
+// Returns the time at which any leader first received the request.
+int64_t record_request_time(CatalogService& catalog, Lock& lock, uint64_t request_hash) {
+  const std::vector<SetRequestTime>& times = catalog.get_catalog().request_times;
+  const auto entry = std::ranges::find(times, request_hash, &SetRequestTime::request_hash);
+  const int64_t unix_ms = entry == times.end() ? get_unix_milliseconds() : entry->unix_ms;
+  if (entry == times.end()) catalog.append_change(SetRequestTime{request_hash, unix_ms});
+  catalog.wait_until_durable(lock);
+  return unix_ms;
+}
+
 // The optional fields `request_id` and `created_sequence` identify the request and its dataset.
 Json poll_request(CatalogService& catalog, OperationRunner& runner, const std::string& name, std::string_view verb,
                   const Json& body, const Action& action) {
@@ -122,7 +140,11 @@ Json poll_request(CatalogService& catalog, OperationRunner& runner, const std::s
                 "field \"request_id\" is empty");
     request_hash = hash_bytes(view_bytes(key), hash_bytes(view_bytes(name)));
   }
-  const auto run_once = [=, &catalog](Lock& lock, const std::stop_token& stop_token) {
+  Lock lock = catalog.lock_for_serving();
+  const int64_t now_unix_ms = request_hash && may_have_relative_time(body)
+                                  ? record_request_time(catalog, lock, *request_hash)
+                                  : get_unix_milliseconds();
+  const auto run_once = [=, &catalog](Lock& operation_lock, const std::stop_token& stop_token) {
     const DatasetCatalog& state = catalog.get_catalog();
     for (const OperationReceipt& receipt : state.receipts) {
       if (receipt.request_hash == request_hash) return describe_receipt(receipt);
@@ -132,14 +154,13 @@ Json poll_request(CatalogService& catalog, OperationRunner& runner, const std::s
                   "dataset \"{}\" with created_sequence={} was dropped; the new dataset of that name is unchanged",
                   name, *created_sequence);
     }
-    return action({lock, stop_token, name, request_hash}, body);
+    return action({operation_lock, stop_token, name, request_hash, now_unix_ms}, body);
   };
   ResultDependencies dependencies{
       .has_dataset_instance = !request_hash && !created_sequence,
       .has_ingests = !request_hash && (verb == "compact" || verb == "replace" || verb == "delete")};
   // Only its uncollected result shows that a repeated removal may be meant for a dropped dataset.
   if (dependencies.has_dataset_instance && !dependencies.has_ingests) dependencies.lifetime = 24h;
-  Lock lock = catalog.lock_for_serving();
   const std::optional<Json> result = runner.poll_operation(lock, name, key, run_once, dependencies);
   Json response = {{"is_finished", result.has_value()}};
   if (result) response.update(*result);
@@ -192,9 +213,10 @@ void add_dataset_operations(HttpServer& server, CatalogService& catalog, Operati
   });
   add_operation("expire", {"before", "allow_future", "allow_empty"},
                 [&](const OperationScope& scope, const Json& body) {
-                  ExpiryRequest request{.watermark = parse_watermark(get_field(body, "before", Json::value_t::string)),
-                                        .is_future_allowed = get_flag(body, "allow_future"),
-                                        .is_emptying_allowed = get_flag(body, "allow_empty")};
+                  ExpiryRequest request{
+                      .watermark = parse_watermark(get_field(body, "before", Json::value_t::string), scope.now_unix_ms),
+                      .is_future_allowed = get_flag(body, "allow_future"),
+                      .is_emptying_allowed = get_flag(body, "allow_empty")};
                   return operations.expire_records(scope, request);
                 });
   add_operation("set-sort-key", {"sort_key"}, [&](const OperationScope& scope, const Json& body) {
