@@ -24,3 +24,18 @@ forgotten after 35 days. The index holds the same count and checksum for both fi
 repeat and reject the other. A scan of the stored records could tell some batches apart, and was not tried. It cannot tell all:
 segments do not record a row's file, and rows that expired, were below the watermark or were netted are gone while the ID remains.
 Since 0.4, such a match is [refused as unverifiable](file-registry.md#ingests-of-earlier-releases).
+
+## Constructed files
+
+Both checksums are invertible, so one chosen word gave a file the count and checksum of a stored one. A used batch ID confirmed it, and
+`--skip-stored` skipped it, or its first rows.
+
+| Option | Outcome |
+| --- | --- |
+| SHA-256 of the bytes | Not built. A repeat may have another format or order. |
+| A sum of unkeyed cryptographic hashes | Not built. A generalized birthday search breaks a short sum, and a safe one takes about 2 KiB per file. |
+| A key per dataset | Not built. Concurrent first ingests would draw different keys, and a pipe cannot be read again. |
+| A sum of SipHash-2-4 with one secret key per cluster | Chosen. It stays additive, so prefixes and threads work as before. |
+
+No report shows a keyed checksum. The two older checksums are still sent, and decide alone for an ingest of 0.3.1. So a constructed file can
+match such an ingest until it is forgotten. Refusing these matches would have refused every true repeat from a pipe too.

@@ -58,3 +58,11 @@ These are the contract in `docs/ingest.md`.
 - *A digest of 0.3.1* is a count and a sum, so an edited file and a rotated log leave the same state. A forgotten ingest leaves none.
 
 **Tests.** `tests/test_ingest_spool_changes.py`.
+
+## Two refusals that were wrong
+
+- A retraction was matched to its file by size and bytes, so one in another format, or of a file of 0.3.1, was missed. The next version was
+  refused as grown, and `--skip-stored`, which the error named, stored only its new rows. A retraction now records the checksum of its
+  negated records. One that is split over files still matches nothing, so the error names both remedies.
+- A rotated log with a constant row looked like an edited file every day, and `--batch-id` does not go with a directory or a follower.
+  The two readings have the same evidence, so `--store-rewritten` selects the second. A threshold was rejected above.

@@ -21,7 +21,10 @@ into an existing dataset runs a `totals` job over the device columns (`stored_de
 | Keep the names in the catalog | Not built. It needs a bound, and lacks the names of 0.3.1's ingests and of CSV files. |
 | Read the names from the records | Chosen. It follows undo and retractions, and costs one job for each LLDP ingest. |
 
-**Not covered.** Two concurrent ingests read the dataset before either commits.
+**Concurrent ingests.** Two ingests read the dataset before either committed. Each now writes one fixed key of the file registry, and
+commits only if that key is unchanged since it listed the names. Otherwise it compares its names again, without reading its input twice.
+A condition on the dataset's sequence was not built: a steady stream of CSV ingests would starve it, and those compare no names, so they
+can count as later. The leader runs the listing (`device_name_routes.cpp`), so that an ingest needs no right to run jobs.
 
 **Test.** `tests/test_ingest_lldp.py` and `tests/test_ingest_lldp_datasets.py`.
 

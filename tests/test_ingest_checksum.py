@@ -1,4 +1,4 @@
-"""Ingests tell records apart even if their multiset checksums collide."""
+"""Ingests tell records apart even if their unkeyed checksums collide."""
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -8,11 +8,28 @@ from test_ingest_skip_stored import forget_ingests
 from upgrade.archives import extract_archive
 from upgrade.create_fixture import get_archive_path
 
+MASK = 2**64 - 1
+SEED, MULTIPLIER = 0x9E3779B97F4A7C15, 0xBF58476D1CE4E5B9  # See docs/formats.md.
+
+
+def absorb_words(*words):
+    state = SEED
+    for word in words:
+        state = (state ^ word) * MULTIPLIER & MASK
+        state ^= state >> 29
+    return state
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster()
+
 
 @pytest.fixture
-def ingest_file(start_cluster, tmp_path):
-    """A function that ingests "first" or "second", whose records have the same multiset checksum."""
-    cluster = start_cluster(2)
+def ingest_file(cluster, tmp_path):
+    """Ingests a file. "second" has the multiset checksum of "first", and "forged" its ingest checksum."""
+    forged_row = f"6,{7 ^ absorb_words(5, SEED, SEED) ^ absorb_words(6, SEED, SEED)}"
+    (tmp_path / "forged.csv").write_text(f"a,b\n{forged_row}\n")
     (tmp_path / "first.csv").write_text("a,b\n5,7\n")
     (tmp_path / "second.csv").write_text(f"a,b\n{5 ^ 1 << 63},{7 ^ 1 << 63 ^ 1 << 34}\n")
     schema_path = cluster.write_schema({"a": "u64", "b": "u64"})
@@ -26,6 +43,21 @@ def test_a_used_batch_id_confirms_only_its_own_records(ingest_file):
     refusal = ingest_file("named", "second", "--batch-id", "monday", expected_status=2)
     assert "other records" in refusal["error"]["message"]
     assert ingest_file("named", "first", "--batch-id", "monday")["duplicate"]
+
+
+def test_a_constructed_file_is_no_repeat(cluster, ingest_file):
+    ingest_file("forged", "first", "--batch-id", "monday")
+    refusal = ingest_file("forged", "forged", "--batch-id", "monday", expected_status=2)
+    assert "other records" in refusal["error"]["message"]
+    assert [ingest_file("forged", "forged", "--skip-stored")["record_count"] for _ in range(2)] == [1, 0]
+    first, second = cluster.run_json("dataset", "describe", "forged")["batches"]
+    assert first["checksum"] == second["checksum"]
+
+
+def test_a_constructed_start_of_a_file_is_stored(ingest_file, tmp_path):
+    ingest_file("grown", "first")
+    (tmp_path / "first.csv").write_text((tmp_path / "forged.csv").read_text() + "8,9\n")
+    assert ingest_file("grown", "first", "--skip-stored")["record_count"] == 2
 
 
 def test_another_file_is_not_refused_as_a_repeat(ingest_file):
@@ -97,3 +129,13 @@ def test_a_file_of_an_earlier_release_is_not_stored_again_after_it_grows(upgrade
         pq.write_table(table.slice(3, 2), path)
     assert [cluster.run_json("ingest", "links", path, "--skip-stored")["record_count"] for _ in range(2)] == [2, 0]
     assert cluster.run_json("dataset", "describe", "links")["record_count"] == stored_count + 2
+
+
+@pytest.mark.parametrize("upgraded_cluster", ["0.3.1"], indirect=True)
+def test_the_next_version_of_a_retracted_file_of_an_earlier_release_is_stored_in_full(upgraded_cluster):
+    cluster, path = upgraded_cluster, upgraded_cluster.directory / "links-0.parquet"
+    table = pq.read_table(path)
+    assert cluster.run_json("ingest", "links", cluster.write_table(table), "--batch-id", "links-0")["duplicate"]
+    cluster.run_command("ingest", "links", path, "--retract")
+    pq.write_table(pa.concat_tables([table, table.slice(3, 2)]), path)
+    assert cluster.run_json("ingest", "links", path)["record_count"] == len(table) + 2

@@ -1,6 +1,9 @@
 """The names of an LLDP table are compared with those that its dataset has."""
 
+import itertools
+
 import pytest
+from support.failpoint_gate import FailpointGate
 from test_ingest_lldp import format_table
 from test_ingest_misreads import ingest_contents, read_records, write_files
 
@@ -58,3 +61,33 @@ def test_consistent_names_need_no_option(cluster):
     ingest_log(cluster, dataset, format_table("sw2# ", ["sw10", "fw.lyon"]), "--skip-stored")
     ingest_log(cluster, dataset, format_table("sw1# ", ["sw2", "fw.paris"]), "--retract")
     assert len(read_records(cluster, dataset, COLUMNS)) == 6
+
+
+def test_all_names_of_a_large_dataset_are_compared(cluster):
+    dataset, _ = ingest_contents(cluster, format_table("sw1# ", [f"it's-{index}" for index in range(20_001)]), [])
+    for name in ("it's-0", "it's-2", "it's-9999"):
+        assert "--device-names short" in read_refusal(cluster, dataset, format_table("sw2# ", [f"{name}.org"]))
+
+
+def test_concurrent_ingests_see_each_others_names(start_cluster):
+    cluster = start_cluster(2)
+    for index, (options, is_new, name) in enumerate(
+        itertools.product([[], ["--batch-id=a"], ["--skip-stored"]], [True, False], ["sw2", "sw2.example.org"])
+    ):
+        dataset, expected_links = f"links{index}", ["sw2|ap"]
+        if not is_new:
+            ingest_log(cluster, dataset, format_table("sw3# ", ["fw"]))
+            expected_links.append("sw3|fw")
+        gate = FailpointGate(cluster, "ingest.before_commit")
+        process = cluster.start_command(
+            "ingest", dataset, write_files(cluster, format_table("sw1# ", [name])), *options
+        )
+        gate.wait_for_thread()
+        ingest_log(cluster, dataset, format_table("sw2# ", ["ap"]))
+        gate.release_thread()
+        if name == "sw2":
+            cluster.finish_command(process)
+            expected_links.append("sw1|sw2")
+        else:
+            assert "pass --device-names short" in cluster.finish_command(process, 2).stderr
+        assert read_records(cluster, dataset, COLUMNS) == sorted(expected_links)

@@ -154,6 +154,43 @@ def test_the_next_version_of_a_retracted_file_is_stored_in_full(spool, values, r
     assert spool.read_values() == ([1, 2, 3] if reversal else sorted(values))
 
 
+@pytest.mark.parametrize("has_sign_column", [False, True])
+def test_a_retraction_in_another_format_and_order_cancels_a_file(spool, has_sign_column):
+    spool.write_file("a.parquet", [1, 2, 3])
+    spool.run_ingest()
+    path = spool.cluster.create_path().with_suffix(".csv")
+    path.write_text("n,sign\n3,-1\n1,-1\n2,-1\n" if has_sign_column else "n\n3\n1\n2\n")
+    spool.cluster.run_command("ingest", spool.dataset, path, *["--retract"] * (not has_sign_column))
+    spool.write_file("a.parquet", [1, 2, 3, 4])
+    spool.run_ingest()
+    spool.cluster.run_command("dataset", "compact", spool.dataset, "--net")
+    assert spool.read_values() == [1, 2, 3, 4]
+
+
+def test_a_file_that_was_retracted_in_parts_needs_a_batch_id(spool):
+    spool.write_file("a.csv", [1, 2])
+    spool.run_ingest()
+    paths = [Spool(spool.cluster).write_file("old.csv", [value]) for value in (1, 2)]
+    spool.cluster.run_command("ingest", spool.dataset, *paths, "--retract")
+    spool.write_file("a.csv", [1, 2, 3])
+    assert "undone or retracted, ingest it alone with a new --batch-id" in spool.get_error()
+    store_whole_file(spool, "a.csv")
+    spool.cluster.run_command("dataset", "compact", spool.dataset, "--net")
+    assert spool.read_values() == [1, 2, 3]
+
+
+def test_new_files_at_one_path_that_share_a_row_are_stored_on_request(spool):
+    spool.write_file("log.csv", [0, 1])
+    spool.write_file("other.csv", [7])
+    spool.store_new()
+    spool.write_file("log.csv", [0, 2])
+    assert "if it is a new file, pass --store-rewritten" in spool.get_error("--skip-stored")
+    for values in ([0, 2], [0, 2], [0, 2, 3], [4, 0]):
+        spool.write_file("log.csv", values)
+        spool.store_new("--store-rewritten")
+    assert spool.read_values() == [0, 0, 0, 1, 2, 3, 4, 7]
+
+
 @pytest.mark.parametrize("is_later_version", [False, True])
 def test_a_longer_file_beside_an_unchanged_one_is_refused(spool, is_later_version):
     spool.write_file("monday.csv", [1, 2])

@@ -4,6 +4,7 @@
 #include "catalog/dataset_group.h"
 #include "catalog/dataset_upload.h"
 #include "catalog/ingest_index_file.h"
+#include "catalog/stored_token.h"
 #include "record/checksum.h"
 #include "record/prefix_table.h"
 #include "storage/sort_key.h"
@@ -215,10 +216,11 @@ struct SetRequestTime {
 };
 
 // The order of the alternatives is part of the stored format.
-using CatalogChange = std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups,
-                                   DropDataset, PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput,
-                                   StorageSettings, SetRecorders, CopysetTable, RenameOutput, OperationReceipt,
-                                   RegisterWorker, RemoveWorker, SetRetentionTime, StartSequence, RaiseFeatureVersion,
-                                   WriteRegistry, SetSortKey, AddColumn, SetTable, SetChecksumKey, SetRequestTime>;
+using CatalogChange =
+    std::variant<StartTerm, SetClusterSeed, OpenUpload, CloseUpload, CommitIngest, ReplaceGroups, DropDataset,
+                 PurgeHistory, FlushIngestIndex, CommitOutput, DeleteOutput, StorageSettings, SetRecorders,
+                 CopysetTable, RenameOutput, OperationReceipt, RegisterWorker, RemoveWorker, SetRetentionTime,
+                 StartSequence, RaiseFeatureVersion, WriteRegistry, SetSortKey, AddColumn, SetTable, SetChecksumKey,
+                 SetRequestTime, SetToken>;
 
 }  // namespace tercet

@@ -148,6 +148,11 @@ struct ChangeApplier {
     catalog.request_times.push_back(change);
   }
 
+  void operator()(const SetToken& change) const {
+    ++catalog.position.sequence;
+    catalog.tokens[change.name] = change.token;
+  }
+
   void operator()(const RegisterWorker& change) const { catalog.members[change.id] = change; }
 
   void operator()(const RemoveWorker& change) const {

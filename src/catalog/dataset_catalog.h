@@ -39,6 +39,7 @@ struct DatasetCatalog {
   std::multimap<std::string, TableVersion> tables;  // A removed version stays until it is purged.
   std::optional<ChecksumKey> checksum_key;
   std::vector<SetRequestTime> request_times;  // The latest ones, oldest first.
+  std::map<std::string, StoredToken> tokens;  // By name.
 
   // Returns the body of the commit record of `change`. Throws kConflict if it needs a higher `feature_version`.
   Bytes encode_change(const CatalogChange& change) const;
@@ -61,7 +62,7 @@ struct DatasetCatalog {
   // The same, but also true if `other` precedes every dataset or the last recovery.
   bool includes_position(const HistoryPosition& other) const;
   bool has_only_settings() const {
-    return position.sequence == StartSequence{}.sequence && datasets.empty() && tables.empty();
+    return position.sequence == StartSequence{}.sequence && datasets.empty() && tables.empty() && tokens.empty();
   }
   // Counts the changes to datasets that this catalog's leaders made after its history left that of `other`.
   uint64_t count_forked_changes(const DatasetCatalog& other) const;

@@ -65,7 +65,7 @@ struct PlacementOffer {
 
 struct DescribeDatasetRequest {
   static constexpr std::string_view kRoute = "/v1/uploads/describe";
-  using Response = std::optional<DatasetDefaults>;
+  using Response = IngestTarget;
   std::string dataset;
 };
 
@@ -80,6 +80,7 @@ struct OpenUploadRequest {
     uint64_t other_record_count = 0;  // Of the dataset and of its other open uploads.
     std::vector<PlacementOffer> offers;
     std::vector<uint32_t> sort_key_words;
+    std::string capability;
   };
   std::string dataset;
   std::string ingest_id;
@@ -98,9 +99,11 @@ struct ExtendUploadRequest {
     uint32_t worker_count = 0;        // Without the draining workers.
     std::vector<PlacementOffer> offers;
     std::vector<std::string> slow_addresses;  // Of the workers behind slow links.
+    std::string capability;
   };
   UploadId upload = 0;
   uint32_t segment_count = 0;
+  std::string capability;
 };
 
 // Repeated until `is_finished`.
@@ -126,6 +129,10 @@ struct CommitUploadRequest {
   IngestProvenance provenance;
   std::vector<UploadedGroup> groups;
   CommitConditions conditions;
+  ChecksumKey checksum_key{};  // Of every keyed checksum in this request.
+  uint64_t keyed_checksum = 0;
+  std::string capability;
+  std::string token_name;  // Set by the leader.
 };
 
 // Returns the memory that a change with `entries` takes in the catalog, the log, a checkpoint and the requests to etcd.
@@ -147,6 +154,7 @@ struct AbortUploadRequest {
   static constexpr std::string_view kRoute = "/v1/uploads/abort";
   using Response = EmptyMessage;
   UploadId upload = 0;
+  std::string capability;
 };
 
 // The state of an `ingest --follow`, for the leader's metrics.

@@ -16,10 +16,6 @@ inline constexpr size_t kDigestNameSuffixBytes = 17;  // A null byte and 16 hexa
 struct DigestName {
   std::string path;
   std::optional<uint64_t> ingest_checksum;  // Releases up to 0.3.0 stored none.
-
-  bool may_equal_content(const DigestName& other) const {
-    return !ingest_checksum || !other.ingest_checksum || ingest_checksum == other.ingest_checksum;
-  }
 };
 
 inline std::string format_digest_name(const DigestName& name) {
@@ -30,6 +26,16 @@ inline DigestName parse_digest_name(std::string_view text) {
   const size_t offset = text.find('\0');
   if (offset == text.npos) return {.path = std::string(text)};
   return {std::string(text.substr(0, offset)), try_parse_number<uint64_t>(text.substr(offset + 1), 16)};
+}
+
+// Compares the record counts, and each checksum that both digests have.
+inline bool may_have_equal_records(const InputFileDigest& left, const InputFileDigest& right) {
+  const auto may_be_equal = [](std::optional<uint64_t> first, std::optional<uint64_t> second) {
+    return !first || !second || first == second;
+  };
+  return left.record_count == right.record_count && left.checksum == right.checksum &&
+         may_be_equal(left.keyed_checksum, right.keyed_checksum) &&
+         may_be_equal(parse_digest_name(left.name).ingest_checksum, parse_digest_name(right.name).ingest_checksum);
 }
 
 // For a file that matches a digest without an ingest checksum.

@@ -15,7 +15,7 @@ inline constexpr size_t kMaxRegistryPathBytes = 512;
 
 using RegistryKey = std::array<uint64_t, 2>;  // A hash.
 
-// A file as it was when its records were stored. The checksums are those of compute_ingest_checksum.
+// A file as it was when its records were stored. The checksums are those of compute_keyed_checksum.
 struct FileVersion {
   uint32_t added_column_count = 0;  // Of the schema that the checksums cover.
   uint64_t record_count = 0;

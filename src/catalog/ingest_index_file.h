@@ -23,6 +23,8 @@ struct IngestRecord {
   uint64_t input_checksum = 0;
   uint64_t record_count = 0;
   bool is_undone = false;
+  SinceVersion<6> since_version_6;
+  std::optional<uint64_t> keyed_checksum;  // Of the input. No report has it, since known sums can be combined.
 };
 
 struct IngestedFile {

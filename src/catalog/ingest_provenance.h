@@ -4,6 +4,7 @@
 
 #include "base/feature_version.h"
 #include "catalog/file_registry.h"
+#include "record/checksum.h"
 #include "record/schema.h"
 
 namespace tercet {
@@ -16,6 +17,8 @@ struct InputFileDigest {
   std::string name;  // See digest_name.h.
   uint64_t record_count = 0;
   uint64_t checksum = 0;  // Of compute_multiset_checksum, signs included.
+  SinceVersion<6> since_version_6;
+  std::optional<uint64_t> keyed_checksum;
 };
 
 // Where an ingest's records came from.
@@ -43,6 +46,7 @@ struct RegistryGuard {
 struct EarlierChecksums {
   uint64_t input_checksum = 0;
   uint64_t legacy_input_checksum = 0;
+  uint64_t keyed_checksum = 0;
   std::vector<InputFileDigest> files;
 };
 
@@ -59,6 +63,12 @@ struct CommitConditions {
 struct DatasetDefaults {
   Schema schema;
   std::string timezone;  // Empty if no ingest has given one.
+};
+
+// What a client needs before it reads the input of an ingest.
+struct IngestTarget {
+  std::optional<DatasetDefaults> defaults;  // Absent if the dataset does not exist.
+  ChecksumKey checksum_key{};
 };
 
 }  // namespace tercet

@@ -78,6 +78,7 @@ struct IngestSession::State {
     uint64_t input_record_count = 0;
     uint64_t input_checksum = 0;
     uint64_t legacy_input_checksum = 0;
+    uint64_t keyed_checksum = 0;
   };
 
   State(ClusterClient& cluster_client, const IngestOptions& options)
@@ -91,6 +92,7 @@ struct IngestSession::State {
                options.sort_key},
         word_count(options.schema.get_word_count()),
         open_segment_bytes(options.open_segment_bytes),
+        checksum_key(options.checksum_key),
         upload(call_upload_route(cluster, ingest)),
         filter{find_time_word(options.schema).value_or(0), upload.watermark} {
     if (upload.upload != 0) uploader.emplace(cluster, upload, ingest.replica_count);
@@ -213,7 +215,8 @@ struct IngestSession::State {
   }
 
   CommitUploadRequest finish_upload() {
-    CommitUploadRequest request{.upload = upload.upload, .ingest = ingest, .watermark = upload.watermark};
+    CommitUploadRequest request{
+        .upload = upload.upload, .ingest = ingest, .watermark = upload.watermark, .checksum_key = checksum_key};
     for (Encoder& encoder : encoders | std::views::values) encoder.packer.flush_rows();
     write_pooled_rows();
     std::vector<Encoder*> sorted_encoders;
@@ -227,6 +230,7 @@ struct IngestSession::State {
       request.input_record_count += encoder->input_record_count;
       request.input_checksum += encoder->input_checksum;
       request.legacy_input_checksum += encoder->legacy_input_checksum;
+      request.keyed_checksum += encoder->keyed_checksum;
       request.summary.merge_summary(encoder->summary);
     }
     if (uploader) request.groups = uploader->finish_uploads();
@@ -237,6 +241,7 @@ struct IngestSession::State {
   const OpenUploadRequest ingest;
   const size_t word_count;
   const size_t open_segment_bytes;
+  const ChecksumKey checksum_key;
   const OpenUploadRequest::Response upload;
   const TimeFilter filter;
   const SegmentLayout layout = choose_segment_layout(ingest.schema, upload.sort_key_words);
@@ -253,11 +258,12 @@ struct IngestSession::State {
   bool is_commit_sent = false;
 };
 
-BlockChecksums compute_block_checksums(BlockView& block, size_t word_count) {
-  return {compute_multiset_checksum(block, word_count), compute_ingest_checksum(block, word_count)};
+BlockChecksums compute_block_checksums(BlockView& block, size_t word_count, const ChecksumKey& key) {
+  return {compute_multiset_checksum(block, word_count), compute_ingest_checksum(block, word_count),
+          compute_keyed_checksum(block, word_count, key)};
 }
 
-std::optional<DatasetDefaults> find_dataset_defaults(ClusterClient& cluster, const std::string& dataset) {
+IngestTarget describe_ingest_target(ClusterClient& cluster, const std::string& dataset) {
   return call_upload_route(cluster, DescribeDatasetRequest{dataset});
 }
 
@@ -281,7 +287,8 @@ BlockChecksums IngestSession::append_block(BlockView& block) {
   if (block.get_row_count() == 0) return {};
   State::Encoder& encoder = state_->get_encoder();
   encoder.input_record_count += block.get_row_count();
-  const BlockChecksums checksums = compute_block_checksums(block, state_->word_count);
+  const BlockChecksums checksums = compute_block_checksums(block, state_->word_count, state_->checksum_key);
+  encoder.keyed_checksum += checksums.keyed_checksum;
   encoder.legacy_input_checksum += checksums.multiset_checksum;
   encoder.input_checksum += checksums.ingest_checksum;
   if (state_->uploader) state_->pack_block(encoder, block);

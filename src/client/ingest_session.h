@@ -17,6 +17,7 @@ struct IngestOptions {
   // With a sort key, half of it limits the rows that wait for their sort.
   size_t open_segment_bytes = 128 * kMiB;
   std::optional<std::vector<std::string>> sort_key;  // Absent for the dataset's, or else the schema's default.
+  ChecksumKey checksum_key{};
 };
 
 struct IngestReceipt {
@@ -30,12 +31,12 @@ struct IngestReceipt {
 struct BlockChecksums {
   uint64_t multiset_checksum = 0;
   uint64_t ingest_checksum = 0;
+  uint64_t keyed_checksum = 0;
 };
 
-BlockChecksums compute_block_checksums(BlockView& block, size_t word_count);
+BlockChecksums compute_block_checksums(BlockView& block, size_t word_count, const ChecksumKey& key);
 
-// Returns nullopt if `dataset` does not exist.
-std::optional<DatasetDefaults> find_dataset_defaults(ClusterClient& cluster, const std::string& dataset);
+IngestTarget describe_ingest_target(ClusterClient& cluster, const std::string& dataset);
 
 // One atomic ingest. It rides through worker and leader failures, and stores nothing unless commit_batch is called.
 class IngestSession {

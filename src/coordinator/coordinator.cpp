@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "coordinator/api/batch_routes.h"
+#include "coordinator/api/device_name_routes.h"
 #include "coordinator/api_fence.h"
 #include "coordinator/control_view.h"
 #include "coordinator/isolation_detector.h"
@@ -78,6 +79,7 @@ void run_coordinator(const ProcessConfig& config, const std::function<void()>& r
   start_summary_audits(batches);
   add_summary_routes(http_server, services);
   add_batch_routes(http_server, batches);
+  add_device_name_routes(http_server, batches);
   add_cluster_route(http_server, config, services);
   leader_batches = &batches;
   http_server.set_unknown_route_code(ErrorCode::kNotFound);

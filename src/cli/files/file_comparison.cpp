@@ -7,6 +7,7 @@
 #include "formats/input/input_paths.h"
 #include "record/checksum.h"
 #include "record/earlier_schema_view.h"
+#include "record/negated_view.h"
 
 namespace tercet {
 namespace {
@@ -56,6 +57,39 @@ void read_blocks_in_order(const TrackedFile& file, const InputOptions& options,
                 file.input.path);
 }
 
+struct UntrackedPrefix {
+  const UntrackedFile* file = nullptr;
+  uint64_t keyed_checksum = 0;
+};
+
+// Returns the files whose records are the first, but not all, of `file`, or with `is_negated` cancel them. The shortest
+// is first.
+std::vector<UntrackedPrefix> list_untracked_prefixes(const TrackedFile& file, const UntrackedFiles& untracked_files,
+                                                     const InputOptions& options, bool is_negated) {
+  std::vector<UntrackedPrefix> prefixes;
+  FileRecords prefix;
+  const size_t word_count = file.records.word_count;
+  read_blocks_in_order(file, options, [&](BlockView& block) {
+    NegatedView negated_block(block, word_count);
+    BlockView& view = is_negated ? negated_block : block;
+    for (const auto [multiset_checksum, ingest_checksum, keyed_checksum] :
+         std::views::zip(list_multiset_checksums(view, word_count), list_ingest_checksums(view, word_count),
+                         list_keyed_checksums(view, word_count, options.checksum_key))) {
+      if (++prefix.count >= file.records.count) return;
+      prefix.multiset_checksum += multiset_checksum;
+      prefix.ingest_checksum += ingest_checksum;
+      prefix.checksum += keyed_checksum;
+      for (auto [entry, end] = untracked_files.equal_range({prefix.count, prefix.multiset_checksum}); entry != end;
+           ++entry) {
+        const std::optional<uint64_t> stored_checksum = parse_digest_name(entry->second.digest.name).ingest_checksum;
+        if (!stored_checksum || stored_checksum == prefix.ingest_checksum)
+          prefixes.push_back({&entry->second, prefix.checksum});
+      }
+    }
+  });
+  return prefixes;
+}
+
 }  // namespace
 
 void compute_prefix_checksums(const TrackedFile& file, const InputOptions& options, PrefixChecksums& checksums) {
@@ -64,7 +98,7 @@ void compute_prefix_checksums(const TrackedFile& file, const InputOptions& optio
   uint64_t checksum = 0;
   auto next_prefix = checksums.upper_bound(0);
   read_blocks_in_order(file, options, [&](BlockView& block) {
-    for (const uint64_t record_checksum : list_ingest_checksums(block, file.records.word_count)) {
+    for (const uint64_t record_checksum : list_keyed_checksums(block, file.records.word_count, options.checksum_key)) {
       checksum += record_checksum;
       ++record_count;
       if (next_prefix != checksums.end() && next_prefix->first == record_count) (next_prefix++)->second = checksum;
@@ -128,40 +162,45 @@ std::optional<RegistryMatch> find_stored_prefix(const TrackedFile& file, std::ve
                             options);
 }
 
-std::optional<RegistryMatch> find_untracked_prefix(const TrackedFile& file, const UntrackedFiles& untracked_files,
+std::optional<RegistryMatch> find_untracked_prefix(const TrackedFile& file, RegistryView& registry,
                                                    bool includes_undone, const InputOptions& options) {
+  const UntrackedFiles& untracked_files = registry.fetch_untracked_files();
   if (untracked_files.empty() || untracked_files.begin()->first.first >= file.records.count ||
       !file.input.table_directory.empty())
     return std::nullopt;
-  FileRecords prefix;
-  const UntrackedFile* longest_file = nullptr;
-  uint64_t stored_checksum = 0;
-  read_blocks_in_order(file, options, [&](BlockView& block) {
-    const size_t word_count = file.records.word_count;
-    for (const auto [multiset_checksum, checksum] :
-         std::views::zip(list_multiset_checksums(block, word_count), list_ingest_checksums(block, word_count))) {
-      if (++prefix.count >= file.records.count) return;
-      prefix.multiset_checksum += multiset_checksum;
-      prefix.checksum += checksum;
-      for (auto [entry, end] = untracked_files.equal_range({prefix.count, prefix.multiset_checksum}); entry != end;
-           ++entry) {
-        const UntrackedFile& stored_file = entry->second;
-        if ((stored_file.is_undone && !includes_undone) ||
-            !parse_digest_name(stored_file.digest.name).may_equal_content({.ingest_checksum = prefix.checksum}))
-          continue;
-        longest_file = &stored_file;
-        stored_checksum = prefix.checksum;
-      }
+  const std::vector<UntrackedPrefix> prefixes =
+      list_untracked_prefixes(file, untracked_files, options, /*is_negated=*/false);
+  const auto count_live_files = [](std::span<const UntrackedPrefix> files, uint64_t record_count) {
+    return std::ranges::count_if(files, [&](const UntrackedPrefix& prefix) {
+      return !prefix.file->is_undone && prefix.file->digest.record_count == record_count;
+    });
+  };
+  std::vector<UntrackedPrefix> retractions;
+  if (!includes_undone && !prefixes.empty())
+    retractions = list_untracked_prefixes(file, untracked_files, options, /*is_negated=*/true);
+  for (const auto& [stored_file, checksum] : prefixes | std::views::reverse) {
+    const FileVersion version{.added_column_count = file.records.added_column_count,
+                              .record_count = stored_file->digest.record_count,
+                              .checksum = checksum,
+                              .ingest_id = stored_file->ingest_id};
+    if (!includes_undone) {
+      const RegistryKey key = make_retraction_key(version.record_count, checksum);
+      registry.fetch_entries({&key, 1});
+      const auto retraction_count =
+          count_live_files(retractions, version.record_count) + (has_live_retraction(key, registry) ? 1 : 0);
+      if (stored_file->is_undone || count_live_files(prefixes, version.record_count) <= retraction_count) continue;
     }
-  });
-  if (longest_file == nullptr) return std::nullopt;
-  const FileVersion version{.added_column_count = file.records.added_column_count,
-                            .record_count = longest_file->digest.record_count,
-                            .checksum = stored_checksum,
-                            .ingest_id = longest_file->ingest_id};
-  const DigestName name = parse_digest_name(longest_file->digest.name);
-  if (!name.ingest_checksum || !is_same_or_renamed_file(file, name.path)) refuse_longer_file(file, version, name.path);
-  return RegistryMatch{.version = version, .is_undone = longest_file->is_undone};
+    const DigestName name = parse_digest_name(stored_file->digest.name);
+    if (!name.ingest_checksum || !is_same_or_renamed_file(file, name.path))
+      refuse_longer_file(file, version, name.path);
+    return RegistryMatch{.version = version, .is_undone = stored_file->is_undone};
+  }
+  return std::nullopt;
+}
+
+bool has_live_retraction(const RegistryKey& key, const RegistryView& registry) {
+  const RegistryMatch* match = registry.find_entry(key);
+  return match != nullptr && match->version && !match->is_undone;
 }
 
 void refuse_longer_file(const TrackedFile& file, const FileVersion& version, const std::string& stored_path) {
@@ -173,21 +212,23 @@ void refuse_longer_file(const TrackedFile& file, const FileVersion& version, con
 
 void check_file_not_edited(TrackedFile file, const FileVersion& version, const InputOptions& options,
                            size_t thread_count) {
+  if (options.stores_rewritten_files) return;
   std::vector<uint64_t> stored_checksums = version.scattered_checksums;
   stored_checksums.append_range(std::array{version.first_record_checksum, version.last_record_checksum});
   const size_t word_count = file.get_records(version.added_column_count).word_count;
   std::atomic<bool> has_stored_record = false;
   DigestingReader(options, {&file, 1}).read_new_records(thread_count, [&](Block& block) {
     EarlierSchemaView view(block, word_count);
-    const std::vector<uint64_t> checksums = list_ingest_checksums(view, word_count);
+    const std::vector<uint64_t> checksums = list_keyed_checksums(view, word_count, options.checksum_key);
     if (std::ranges::find_first_of(checksums, stored_checksums) != checksums.end()) has_stored_record = true;
     return BlockChecksums();
   });
   check_input(!has_stored_record,
               "{} has {} and still has records that {} stored from it, but does not start with all of them, so "
-              "nothing is stored; delete the stored rows from the file, or to store all its rows, {}",
+              "nothing is stored; if it was edited, delete the stored rows from it, and if it is a new file, pass "
+              "--store-rewritten",
               file.input.path, file.records.count > version.record_count ? "grown" : "changed",
-              describe_ingests(version), kWholeFileRemedy);
+              describe_ingests(version));
 }
 
 }  // namespace tercet

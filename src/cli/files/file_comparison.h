@@ -24,9 +24,13 @@ bool may_be_start_of(const TrackedFile& file, const FileVersion& longer_version)
 std::optional<RegistryMatch> find_stored_prefix(const TrackedFile& file, std::vector<RegistryMatch> predecessors,
                                                 const InputOptions& options);
 
-// Returns the longest of `untracked_files` whose records are the first, but not all, of `file`.
-std::optional<RegistryMatch> find_untracked_prefix(const TrackedFile& file, const UntrackedFiles& untracked_files,
+// Returns the longest untracked file whose records are the first, but not all, of `file`. Without
+// `includes_undone`, it also ignores the files that were retracted.
+std::optional<RegistryMatch> find_untracked_prefix(const TrackedFile& file, RegistryView& registry,
                                                    bool includes_undone, const InputOptions& options);
+
+// `key` is of make_retraction_key. Returns false unless it was fetched.
+bool has_live_retraction(const RegistryKey& key, const RegistryView& registry);
 
 // `file` does not start with the records of `version`, which was at its path. Requires that it has no sampled one.
 void check_file_not_edited(TrackedFile file, const FileVersion& version, const InputOptions& options,

@@ -69,7 +69,8 @@ InputOptions resolve_input_options(const IngestArguments& arguments, CommandCont
   options.constants = parse_assignments("--set", arguments.constants);
   if (!arguments.schema_name.empty()) options.schema = load_schema(arguments.schema_name);
   if (arguments.is_dry_run && context.cluster_location.empty()) return options;
-  const auto defaults = find_dataset_defaults(context.get_cluster(), arguments.dataset);
+  const auto [defaults, checksum_key] = describe_ingest_target(context.get_cluster(), arguments.dataset);
+  options.checksum_key = checksum_key;
   if (!defaults) {
     check_input(!options.is_retraction || options.schema,
                 "--retract: dataset \"{}\" does not exist; to create it with retractions, pass --schema",
@@ -212,6 +213,8 @@ void add_ingest_command(CLI::App& app, CommandContext& context) {
                      "Makes a repeat of this batch store nothing; by default, generated");
   command.add_flag("--skip-stored", arguments->skips_stored_files,
                    "Store only the files that are not stored yet, and the new rows of those that have grown");
+  command.add_flag("--store-rewritten", arguments->input.stores_rewritten_files,
+                   "Store a file in full if it has replaced a stored one at its path, even if they share rows");
   command.add_option("--replace", arguments->replaced_id, "Remove the records of this batch in the same commit")
       ->type_name("BATCH_ID")
       ->excludes("--skip-stored");

@@ -11,6 +11,7 @@
 #include "cli/terminal.h"
 #include "record/checksum.h"
 #include "record/earlier_schema_view.h"
+#include "record/negated_view.h"
 
 namespace tercet {
 namespace {
@@ -28,15 +29,22 @@ InputFiles add_files(InputFiles listing, std::span<const TrackedFile> files) {
 void add_records(FileRecords& records, size_t count, BlockChecksums checksums) {
   std::atomic_ref(records.count) += count;
   std::atomic_ref(records.multiset_checksum) += checksums.multiset_checksum;
-  std::atomic_ref(records.checksum) += checksums.ingest_checksum;
+  std::atomic_ref(records.ingest_checksum) += checksums.ingest_checksum;
+  std::atomic_ref(records.checksum) += checksums.keyed_checksum;
 }
 
 // `checksums` are those of all columns.
-void add_block(TrackedFile& file, Block& block, BlockChecksums checksums) {
+void add_block(TrackedFile& file, Block& block, BlockChecksums checksums, const ChecksumKey& key) {
   add_records(file.records, block.get_row_count(), checksums);
+  const size_t word_count = file.records.word_count;
+  if (file.is_retraction() || (block.get_row_count() > 0 && *block.get_words(word_count - 1) == 0)) {
+    NegatedView view(block, word_count);
+    std::atomic_ref(file.records.negated_count) += block.get_row_count();
+    std::atomic_ref(file.records.negated_checksum) += compute_keyed_checksum(view, word_count, key);
+  }
   for (FileRecords& records : file.earlier_records) {
     EarlierSchemaView view(block, records.word_count);
-    add_records(records, block.get_row_count(), compute_block_checksums(view, records.word_count));
+    add_records(records, block.get_row_count(), compute_block_checksums(view, records.word_count, key));
   }
 }
 
@@ -65,7 +73,7 @@ std::string read_unterminated_text(const TrackedFile& file) {
 constexpr size_t kScatteredRecordCount = 12;
 
 // Returns the checksums of evenly spaced rows, which then replace the rows of `block`.
-std::vector<uint64_t> sample_checksums(Block& block) {
+std::vector<uint64_t> sample_checksums(Block& block, const ChecksumKey& key) {
   const size_t row_count = block.get_row_count();
   block.set_row_count(std::min(row_count, kScatteredRecordCount));
   for (size_t word = 0; word < block.get_word_count(); ++word) {
@@ -73,7 +81,7 @@ std::vector<uint64_t> sample_checksums(Block& block) {
     for (size_t row = 0; row < block.get_row_count(); ++row)
       words[row] = words[row * row_count / block.get_row_count()];
   }
-  return list_ingest_checksums(block, block.get_word_count());
+  return list_keyed_checksums(block, block.get_word_count(), key);
 }
 
 // The lowest checksums of all blocks are a uniform sample.
@@ -85,8 +93,8 @@ void merge_lowest_checksums(std::vector<uint64_t>& lowest, std::span<const uint6
 
 }  // namespace
 
-DigestingReader::DigestingReader(InputOptions options, std::span<TrackedFile> files, InputFiles listing)
-    : InputReader(std::move(options), add_files(std::move(listing), files)), files_(files) {
+DigestingReader::DigestingReader(const InputOptions& options, std::span<TrackedFile> files, InputFiles listing)
+    : InputReader(options, add_files(std::move(listing), files)), files_(files), key_(options.checksum_key) {
   // Otherwise glibc raises its mmap threshold, and each thread's heap keeps the Parquet pages that it has freed.
   // Segment chunks of 256 KiB and text chunks of 512 KiB stay in the heap.
   const bool is_parquet = get_mapping().format_name.contains("Parquet");
@@ -96,7 +104,7 @@ DigestingReader::DigestingReader(InputOptions options, std::span<TrackedFile> fi
 }
 
 BlockChecksums DigestingReader::compute_checksums(Block& block) const {
-  return compute_block_checksums(block, get_schema().get_word_count());
+  return compute_block_checksums(block, get_schema().get_word_count(), key_);
 }
 
 size_t DigestingReader::choose_open_segment_bytes() const {
@@ -120,7 +128,7 @@ std::optional<InputReport> DigestingReader::read_new_records(
     const size_t row_count = block.get_row_count();
     const size_t stored_count = std::min<uint64_t>(row_count, file.stored_record_count - file.records.count);
     block.set_row_count(stored_count);
-    add_block(file, block, compute_checksums(block));
+    add_block(file, block, compute_checksums(block), key_);
     has_changed_prefix |= file.records.count == file.stored_record_count &&
                           file.get_records(file.stored_added_column_count).checksum != file.stored_checksum;
     for (size_t word = 0; word < block.get_word_count(); ++word) {
@@ -136,13 +144,13 @@ std::optional<InputReport> DigestingReader::read_new_records(
   InputReport report = read_blocks(thread_count, [&](Block& block, size_t file_index) {
     TrackedFile& file = files_[file_index];
     if (std::atomic_ref(file.records.count) < file.stored_record_count) remove_stored_rows(file, block);
-    add_block(file, block, consume_block(block));
+    add_block(file, block, consume_block(block), key_);
     const uint64_t total_count = record_count += block.get_row_count();
     const auto fraction = get_progress();
     progress_line.show_text(format_text("ingest: {}{} records, {:.1f}M/s",
                                         fraction ? format_text("{:.0f}%, ", 100 * *fraction) : "", total_count,
                                         total_count / 1e6 / get_seconds_since(start_time)));
-    const std::vector<uint64_t> checksums = sample_checksums(block);
+    const std::vector<uint64_t> checksums = sample_checksums(block, key_);
     const std::scoped_lock lock(mutex);
     merge_lowest_checksums(file.scattered_checksums, checksums);
   });
@@ -181,7 +189,9 @@ std::vector<InputFileDigest> list_digests(std::span<const TrackedFile> files) {
   for (const TrackedFile& file : files) {
     if (file.records.count == 0) continue;
     InputFileDigest& digest = digests.emplace_back(file.make_digest());
-    if (checksums.at(digest.checksum).size() > 1) digest.name = parse_digest_name(digest.name).path;
+    if (checksums.at(digest.checksum).size() == 1) continue;
+    digest.name = parse_digest_name(digest.name).path;
+    digest.keyed_checksum.reset();
   }
   return digests;
 }

@@ -13,18 +13,20 @@ inline constexpr size_t kMaxIngestThreadCount = 16;  // Bounds the client's memo
 class DigestingReader : public InputReader {
  public:
   // `listing` has the paths that are not read. `files` must not be empty, and must outlive the reader.
-  DigestingReader(InputOptions options, std::span<TrackedFile> files, InputFiles listing = {});
+  DigestingReader(const InputOptions& options, std::span<TrackedFile> files, InputFiles listing = {});
 
   // Passes each file's records after its `stored_record_count` to `consume_block`, which returns their checksums, and
   // sets its `records`. Shows the progress. Returns nullopt if the omitted records do not have `stored_checksum`.
   std::optional<InputReport> read_new_records(size_t thread_count,
                                               const std::function<BlockChecksums(Block&)>& consume_block);
+  const ChecksumKey& get_checksum_key() const { return key_; }
   BlockChecksums compute_checksums(Block& block) const;
   // With the limit on threads, this keeps the client under 512 MiB.
   size_t choose_open_segment_bytes() const;
 
  private:
   std::span<TrackedFile> files_;
+  ChecksumKey key_;
 };
 
 // Throws kInvalidInput if two files have the same records, unless they are parts of one export or table.

@@ -5,6 +5,7 @@
 
 #include "base/failpoint.h"
 #include "base/hash.h"
+#include "cli/files/stored_devices.h"
 #include "cli/terminal.h"
 
 namespace tercet {
@@ -21,7 +22,8 @@ std::vector<EarlierChecksums> list_earlier_checksums(std::span<const TrackedFile
     std::vector<TrackedFile> views;
     for (const TrackedFile& file : files) {
       const FileRecords& records = views.emplace_back(file.make_view(added_column_count)).records;
-      checksums.input_checksum += records.checksum;
+      checksums.keyed_checksum += records.checksum;
+      checksums.input_checksum += records.ingest_checksum;
       checksums.legacy_input_checksum += records.multiset_checksum;
     }
     checksums.files = list_digests(views);
@@ -64,6 +66,7 @@ class IngestAttempt {
 
  private:
   bool has_batch_id() const { return !request_.batch_id.empty(); }
+  bool has_device_names() const { return !outcome_.report.device_names.empty(); }
   bool stores_whole_files() const { return has_batch_id() && !request_.skips_stored_files; }
 
   // Discards any earlier upload. Returns false if the stored records of a file have changed.
@@ -80,7 +83,9 @@ class IngestAttempt {
                                                              .estimated_record_count = reader.estimate_record_count(),
                                                              .has_explicit_batch_id = has_batch_id(),
                                                              .open_segment_bytes = reader.choose_open_segment_bytes(),
-                                                             .sort_key = request_.sort_key});
+                                                             .sort_key = request_.sort_key,
+                                                             .checksum_key = reader.get_checksum_key()});
+    schema_ = reader.get_schema();
     auto report =
         reader.read_new_records(request_.thread_count, [&](Block& block) { return session_->append_block(block); });
     if (report) outcome_.report = std::move(*report);
@@ -105,18 +110,28 @@ class IngestAttempt {
     for (const auto& [id, name] : outcome_.report.exporter_names | std::views::take(kMaxReportedExporterCount))
       provenance.exporter_names.emplace(id, name.substr(0, kMaxReportedExporterSize));
     provenance.registry_entries = list_new_entries(selection_.files, registry, outcome_.batch_id);
+    if (has_device_names()) provenance.registry_entries->push_back({.key = make_device_names_key()});
     return provenance;
   }
 
   // Any ingest that stores records of the files changes one of the guard's keys.
   RegistryGuard make_guard(const RegistryView& registry) const {
     RegistryGuard guard{.position = registry.get_position()};
+    if (has_device_names()) guard.keys.push_back(make_device_names_key());
     for (const TrackedFile& file : selection_.files) {
       if (file.status && file.records.count > 0 && !stores_whole_files())
         guard.keys.append_range(std::array{file.make_content_key(), file.make_first_record_key()});
       if (!file.unterminated_text.empty()) guard.keys.push_back(make_text_sizes_key());
     }
     return guard;
+  }
+
+  // The reader's comparison preceded the position of `registry`, so the guard does not cover it.
+  void check_device_names(const RegistryView& registry) {
+    if (!has_device_names() || registry.get_position().created_sequence == 0) return;
+    InputOptions options = selection_.options;
+    options.list_stored_devices = [&] { return list_stored_devices(cluster_, request_.dataset, schema_); };
+    DeviceNameRegistry::check_names(outcome_.report.device_names, options);
   }
 
   std::optional<IngestReceipt> commit_files(IngestSession& session) {
@@ -141,8 +156,9 @@ class IngestAttempt {
       } else {
         check_files_not_grown(selection_.files, registry, selection_.options, request_.thread_count);
       }
+      check_device_names(registry);
       if (const auto receipt = commit_batch(registry)) return receipt;
-      const std::optional<DatasetDefaults> defaults = find_dataset_defaults(cluster_, request_.dataset);
+      const std::optional<DatasetDefaults> defaults = describe_ingest_target(cluster_, request_.dataset).defaults;
       if (!defaults || defaults->schema.default_values.size() == conditions.earlier_checksums.size()) continue;
       if (std::ranges::all_of(selection_.files, [](const TrackedFile& file) { return file.status.has_value(); }))
         return std::nullopt;
@@ -157,6 +173,7 @@ class IngestAttempt {
   RegistryView registry_;
   FileSelection selection_;
   IngestOutcome outcome_;
+  Schema schema_;
   std::unique_ptr<IngestSession> session_;
 };
 

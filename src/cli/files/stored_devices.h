@@ -7,7 +7,7 @@
 
 namespace tercet {
 
-// Runs a job that returns the device names in the links of `dataset`, net of retractions. Throws if the job fails.
+// Returns the device names in the links of `dataset`, net of retractions. Throws if the leader's job fails.
 std::set<std::string> list_stored_devices(ClusterClient& cluster, const std::string& dataset, const Schema& schema);
 
 }  // namespace tercet

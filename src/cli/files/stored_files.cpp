@@ -66,17 +66,16 @@ std::vector<RegistryMatch> list_predecessors(const TrackedFile& file, const Regi
 void fetch_retractions(std::span<const TrackedFile> files, RegistryView& registry) {
   std::vector<RegistryKey> keys;
   for (const TrackedFile& file : files) {
-    if (file.is_retraction()) continue;
-    for (const RegistryMatch& match : list_predecessors(file, registry))
-      keys.push_back(make_retraction_key(match.version.value()));
+    keys.push_back(make_retraction_key(file.records.count, file.records.checksum));
+    for (const auto& [version, is_undone] : list_predecessors(file, registry))
+      keys.push_back(make_retraction_key(version.value().record_count, version.value().checksum));
   }
   registry.fetch_entries(keys);
 }
 
-// Returns whether `--retract` has cancelled all records of `version`. It is false without fetch_retractions.
+// Returns whether one file has cancelled all records of `version`. It is false without fetch_retractions.
 bool is_retracted(const FileVersion& version, const RegistryView& registry) {
-  const RegistryMatch* match = registry.find_entry(make_retraction_key(version));
-  return match != nullptr && match->version && !match->is_undone;
+  return has_live_retraction(make_retraction_key(version.record_count, version.checksum), registry);
 }
 
 bool has_same_records(const TrackedFile& file, const FileVersion& version) {
@@ -118,8 +117,7 @@ std::optional<RegistryMatch> check_unmatched_file(const TrackedFile& file, Regis
     check_file_not_edited(file, *match->version, options, thread_count);
   const UntrackedFiles& untracked_files = registry.fetch_untracked_files();
   for (size_t count = 0; !untracked_files.empty() && count <= file.records.added_column_count; ++count) {
-    if (auto prefix = find_untracked_prefix(file.make_view(count), untracked_files, includes_undone, options))
-      return prefix;
+    if (auto prefix = find_untracked_prefix(file.make_view(count), registry, includes_undone, options)) return prefix;
   }
   return std::nullopt;
 }
@@ -381,12 +379,11 @@ void check_files_not_grown(std::span<const TrackedFile> files, RegistryView& reg
     if (prefix) {
       if (is_unchanged_at_own_path(prefix->version.value()))
         refuse_longer_file(file, *prefix->version, prefix->version->path);
-      throw_error(
-          ErrorCode::kInvalidInput,
-          "{} has grown: its first {} records were stored by {}, so nothing is stored; pass --skip-stored to "
-          "store only the new records{}",
-          file.input.path, prefix->version->record_count, describe_ingests(*prefix->version),
-          prefix->is_undone ? ", or if all those batches were undone, ingest it alone with a new --batch-id" : "");
+      throw_error(ErrorCode::kInvalidInput,
+                  "{} has grown: its first {} records were stored by {}, so nothing is stored; pass --skip-stored to "
+                  "store only the new records, or if all those batches were undone or retracted, ingest it alone with "
+                  "a new --batch-id",
+                  file.input.path, prefix->version->record_count, describe_ingests(*prefix->version));
     }
     new_files.push_back(&file);
   }
@@ -412,14 +409,16 @@ std::vector<RegistryEntry> list_new_entries(std::span<TrackedFile> files, const 
   std::map<RegistryKey, FileVersion> latest_versions;  // By first record.
   std::set<uint32_t> text_sizes;
   for (const TrackedFile* file : sort_by_record_count(files)) {
+    const FileRecords& records = file->records;
+    if (records.count > 0 && records.negated_count == records.count)
+      entries.push_back(
+          {make_retraction_key(records.count, records.negated_checksum), FileVersion{.ingest_id = ingest_id}});
+    if (const RegistryKey key = make_retraction_key(records.count, records.checksum);
+        has_live_retraction(key, registry))
+      entries.push_back({.key = key});
     entries.append_range(file->make_entries(ingest_id));
-    if (!file->status || file->records.count == 0) continue;
+    if (!file->status || records.count == 0) continue;
     const auto [key, version] = entries.back();
-    if (file->is_retraction()) {
-      entries.push_back({make_retraction_key(version.value()), version});
-    } else if (is_retracted(version.value(), registry)) {
-      entries.push_back({.key = make_retraction_key(*version)});
-    }
     if (const RegistryMatch* match = registry.find_stored_entry(key))
       latest_versions.try_emplace(key, match->version.value());
     FileVersion replaced = std::exchange(latest_versions[key], version.value());

@@ -98,9 +98,11 @@ RegistryKey make_sample_key(const FileVersion& version) {
                       samples.first(std::min({sample_count, samples.size(), kMaxKeySampleCount})));
 }
 
-RegistryKey make_retraction_key(const FileVersion& version) {
-  return hash_key_text(format_text("retraction {} {} {}", version.record_count, version.size, version.sample_hash));
+RegistryKey make_retraction_key(uint64_t record_count, uint64_t checksum) {
+  return hash_key_text(format_text("retraction {} {}", record_count, checksum));
 }
+
+RegistryKey make_device_names_key() { return hash_key_text("device names"); }
 
 TrackedFile::TrackedFile(InputFile file, bool is_retraction)
     : input(std::move(file)),
@@ -187,9 +189,10 @@ std::vector<RegistryEntry> TrackedFile::make_entries(const std::string& ingest_i
 }
 
 InputFileDigest TrackedFile::make_digest() const {
-  return {.name = format_digest_name({shorten_path(input.path), records.checksum}),
+  return {.name = format_digest_name({shorten_path(input.path), records.ingest_checksum}),
           .record_count = records.count,
-          .checksum = records.multiset_checksum};
+          .checksum = records.multiset_checksum,
+          .keyed_checksum = records.checksum};
 }
 
 bool TrackedFile::has_changed() const {

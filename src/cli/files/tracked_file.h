@@ -15,10 +15,14 @@ struct FileRecords {
   size_t word_count = 0;
   uint64_t count = 0;
   uint64_t multiset_checksum = 0;
-  uint64_t checksum = 0;  // This one and the next two are of compute_ingest_checksum.
+  uint64_t ingest_checksum = 0;
+  uint64_t checksum = 0;  // This one and the later ones are of compute_keyed_checksum.
   uint64_t first_checksum = 0;
   uint64_t last_checksum = 0;
   std::vector<uint32_t> samples;  // See EndRecords::samples.
+  // Of the records with the opposite signs. Only a file that may cancel another has them for all its records.
+  uint64_t negated_count = 0;
+  uint64_t negated_checksum = 0;
   bool operator==(const FileRecords&) const = default;
 };
 
@@ -38,8 +42,10 @@ uint64_t hash_file_sample(const std::string& path, uint64_t size);
 RegistryKey make_text_sizes_key();
 // Has `version` once another file with the same first record is stored.
 RegistryKey make_sample_key(const FileVersion& version);
-// Has the version of the retraction of a file with the bytes of `version`, unless that file was stored again since.
-RegistryKey make_retraction_key(const FileVersion& version);
+// Has a version with the ID of the ingest that cancelled these records, unless they were stored again since.
+RegistryKey make_retraction_key(uint64_t record_count, uint64_t checksum);
+// Each ingest that compares device names with its dataset's writes this key, and has it in its guard.
+RegistryKey make_device_names_key();
 
 struct TrackedFile {
   // Reads the status, which must precede any reading of the content.

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/failpoint.h"
+#include "base/memory_cap.h"
 #include "base/parallel.h"
 #include "catalog/digest_name.h"
 #include "coordinator/storage/file_replication.h"
@@ -23,6 +24,7 @@ constexpr Duration kMaxSourceDuration = 250ms;
 // A flush then still moves about 64 entries.
 constexpr uint64_t kBuffersPerShard = 6;
 constexpr uint64_t kShardsPerBuffer = 128;
+constexpr uint64_t kFlushBytesPerEntry = kKiB;  // Of one shard, decoded, merged and encoded.
 // The file registry adds shards for ever, so the buffer stops growing at this many.
 constexpr size_t kMaxBufferedShardCount = 2048;
 // Of the ingests that stored one file again and again, a shard keeps the latest. A hash with this many entries
@@ -82,9 +84,7 @@ std::vector<IndexEntry> limit_entries(std::vector<IndexEntry> entries, const std
 
 bool has_digest(const IndexEntry& entry, const InputFileDigest& digest) {
   const auto* file = std::get_if<IngestedFile>(&entry.second.content);
-  return file != nullptr && file->digest.record_count == digest.record_count &&
-         file->digest.checksum == digest.checksum &&
-         parse_digest_name(file->digest.name).may_equal_content(parse_digest_name(digest.name));
+  return file != nullptr && may_have_equal_records(file->digest, digest);
 }
 
 std::vector<IndexEntry> list_buffered_entries(const IngestHistory& ingests, uint64_t first_hash, uint64_t last_hash) {
@@ -92,6 +92,10 @@ std::vector<IndexEntry> list_buffered_entries(const IngestHistory& ingests, uint
 }
 
 }  // namespace
+
+std::optional<uint64_t> get_flush_memory_bytes() {
+  return get_usable_memory_bytes().transform([](uint64_t size) { return std::clamp(size / 6, kMiB, 24 * kMiB); });
+}
 
 IngestIndex::IngestIndex(CatalogService& catalog, ReplicaMap& replicas, PlacementService& placement,
                          UploadTable& uploads, const Credentials& credentials)
@@ -195,32 +199,47 @@ void IngestIndex::flush_shard(Lock& lock, const std::string& name) {
   next_hashes_[name] = last_hash + 1;
   FlushIngestIndex change{.dataset = name, .change_index = catalog.position.index};
   const uint64_t forgotten_count = ingests.forgotten_count;
-  const uint64_t max_entry_count = kBuffersPerShard * catalog.settings.index_buffer_entry_count;
-  std::vector<IndexEntry> entries = list_buffered_entries(ingests, first_hash, last_hash);
-  std::set<uint64_t> saturated_hashes;
-  {
-    std::vector<IndexEntry> stored = read_pages(lock, name, old_shard.file.info.id, 0, page_count, 0);
-    const ScopedUnlock unlock(lock);
-    saturated_hashes = list_saturated_hashes(stored, forgotten_count);
-    entries = merge_entries(std::move(entries), std::move(stored), forgotten_count);
-  }
+  const uint64_t max_entry_count = std::min(kBuffersPerShard * catalog.settings.index_buffer_entry_count,
+                                            get_flush_memory_bytes().value_or(UINT64_MAX) / kFlushBytesPerEntry);
+  const auto find_ingests = [&] {
+    const Dataset& dataset = catalog.get_dataset(name);
+    return dataset.created_sequence == created_sequence ? &dataset.ingests : nullptr;
+  };
+  uint64_t entry_count = std::distance(ingests.buffer.lower_bound({.hash = first_hash}),
+                                       ingests.buffer.upper_bound({last_hash, UINT64_MAX}));
+  std::vector<IndexEntry> stored = read_pages(lock, name, old_shard.file.info.id, 0, page_count, 0);
+  if (find_ingests() == nullptr) return;
+  entry_count +=
+      std::ranges::count_if(stored | std::views::keys, [&, &buffer = find_ingests()->buffer](const IndexKey& key) {
+        return key.ordinal >= forgotten_count && !buffer.contains(key);
+      });
+  const std::set<uint64_t> saturated_hashes = list_saturated_hashes(stored, forgotten_count);
   IngestLookup lookup(*this, lock, name);
-  entries = limit_entries(std::move(entries), saturated_hashes, lookup);
   const Uint128 hash_count = Uint128{last_hash - first_hash} + 1;
-  const Uint128 shard_count = std::clamp<Uint128>(divide_rounding_up(entries.size(), max_entry_count), 1, hash_count);
-  std::span remaining(entries);
+  const Uint128 shard_count = std::clamp<Uint128>(divide_rounding_up(entry_count, max_entry_count), 1, hash_count);
+  // A large commit can buffer the entries of many shards, so only those of one are copied at a time.
+  auto begin = stored.begin();
   for (uint64_t index = 0; index < shard_count; ++index) {
+    if (find_ingests() == nullptr) return;
     const ShardLayout layout{
         .first_hash = first_hash + static_cast<uint64_t>(hash_count * index / shard_count),
         .last_hash = first_hash + static_cast<uint64_t>(hash_count * (index + 1) / shard_count - 1)};
-    const auto end =
-        std::ranges::upper_bound(remaining, IndexKey{layout.last_hash, UINT64_MAX}, {}, &IndexEntry::first);
-    change.shards.push_back(write_shard(lock, upload.allocate_id(), layout, std::span(remaining.begin(), end)));
-    remaining = {end, remaining.end()};
+    std::vector<IndexEntry> entries = list_buffered_entries(*find_ingests(), layout.first_hash, layout.last_hash);
+    {
+      const ScopedUnlock unlock(lock);
+      std::erase_if(entries, [&](const IndexEntry& entry) { return entry.second.change_index > change.change_index; });
+      const auto end =
+          std::ranges::upper_bound(begin, stored.end(), IndexKey{layout.last_hash, UINT64_MAX}, {}, &IndexEntry::first);
+      entries =
+          merge_entries(std::move(entries), {std::move_iterator(begin), std::move_iterator(end)}, forgotten_count);
+      begin = end;
+    }
+    entries = limit_entries(std::move(entries), saturated_hashes, lookup);
+    change.shards.push_back(write_shard(lock, upload.allocate_id(), layout, entries));
   }
   wait_for_copies(lock, change.shards);
   upload.check_open();
-  if (catalog.get_dataset(name).created_sequence != created_sequence) return;
+  if (find_ingests() == nullptr) return;
   evaluate_failpoint("index.before_commit");
   catalog_.append_change(change);
 }
@@ -259,7 +278,7 @@ void IngestIndex::run_flush_loop(const std::stop_token& stop_token) {
       try {
         flush_shard(lock, name);
         has_flushed = true;
-      } catch (const Error& error) {
+      } catch (const std::exception& error) {
         spdlog::warn("index_flush_failed dataset={} error={}", name, error.what());
         const ScopedUnlock unlock(lock);
         sleep_unless_stopped(kPeerTimeout, stop_token);

@@ -40,6 +40,9 @@ class IngestIndex {
   std::jthread flush_thread_;
 };
 
+// Returns the memory that a flush may take, and that commits leave free. Returns nullopt without a memory cap.
+std::optional<uint64_t> get_flush_memory_bytes();
+
 struct RepeatedFile {
   InputFileDigest file;
   // Absent if the index has dropped entries of the file, so that one of their ingests may still have its records.

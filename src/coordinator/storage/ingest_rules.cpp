@@ -98,7 +98,9 @@ void check_exporter_names(const Dataset& dataset, const IngestProvenance& proven
 void check_repeat(const CommitUploadRequest& request, const IngestRecord& ingest) {
   bool has_same_checksum = ingest.input_checksum == request.input_checksum;
   bool has_same_legacy_checksum = ingest.input_checksum == request.legacy_input_checksum;
+  bool has_same_keyed_checksum = !ingest.keyed_checksum || ingest.keyed_checksum == request.keyed_checksum;
   for (const EarlierChecksums& earlier : request.conditions.earlier_checksums) {
+    has_same_keyed_checksum |= ingest.keyed_checksum == earlier.keyed_checksum;
     has_same_checksum |= ingest.input_checksum == earlier.input_checksum;
     has_same_legacy_checksum |= ingest.input_checksum == earlier.legacy_input_checksum;
   }
@@ -107,6 +109,9 @@ void check_repeat(const CommitUploadRequest& request, const IngestRecord& ingest
       "batch ID \"{}\" was already used for other records: {} with checksum {:016x}, not {} with {:016x}{}", ingest.id,
       ingest.input_record_count, ingest.input_checksum, request.input_record_count, request.input_checksum,
       ingest.is_undone ? "; that batch was undone, but its ID stays reserved, so use another" : "");
+  check_input(has_same_keyed_checksum,
+              "batch ID \"{}\" was already used for other records with the same count and checksum; use another",
+              ingest.id);
   // The older checksum can collide, so it confirms only files that have not been modified since the ingest.
   check_input(has_same_checksum || request.conditions.modification_time <= ingest.commit_time,
               "cannot verify that the input repeats batch \"{}\", which is older than the input and kept only a weaker "

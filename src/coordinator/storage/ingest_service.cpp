@@ -39,7 +39,9 @@ bool may_miss_repeat(const Dataset& dataset, const CommitUploadRequest& request)
 }
 
 void check_commit_memory(uint64_t memory_bytes, uint64_t file_count) {
-  check_free_memory(memory_bytes, format_text("an ingest of {} files", file_count));
+  // A flush and a checkpoint follow a large commit at once.
+  check_free_memory(memory_bytes + std::min(memory_bytes, get_flush_memory_bytes().value_or(0)),
+                    format_text("an ingest of {} files", file_count));
 }
 
 template <class Service, class Parameter, class Response>
@@ -74,14 +76,22 @@ IngestService::IngestService(const RewriteServices& services, IngestIndex& index
   add_upload_route(server, &registry_, &RegistryService::write_entries);
 }
 
-// Every ingest starts with this request, so it waits only for the change that created the dataset.
+// Every ingest starts with this request, so it waits only for the changes that created the dataset and the key.
 DescribeDatasetRequest::Response IngestService::describe_dataset(const DescribeDatasetRequest& request) {
   Lock lock = catalog_.lock_for_serving();
-  const Dataset* dataset = catalog_.get_catalog().find_dataset(request.dataset);
-  if (dataset == nullptr) return std::nullopt;
-  DatasetDefaults defaults{.schema = dataset->schema, .timezone = dataset->timezone};
-  if (dataset->created_sequence > catalog_.get_log().get_durable_position().sequence) catalog_.wait_until_durable(lock);
-  return defaults;
+  if (!catalog_.get_catalog().checksum_key) {
+    catalog_.append_change(SetChecksumKey{{generate_random_bits(), generate_random_bits()}});
+    key_change_index_ = catalog_.get_catalog().position.index;
+  }
+  IngestTarget target{.checksum_key = catalog_.get_catalog().checksum_key.value()};
+  const HistoryPosition durable_position = catalog_.get_log().get_durable_position();
+  bool is_durable = key_change_index_ <= durable_position.index;
+  if (const Dataset* dataset = catalog_.get_catalog().find_dataset(request.dataset)) {
+    target.defaults = {.schema = dataset->schema, .timezone = dataset->timezone};
+    is_durable &= dataset->created_sequence <= durable_position.sequence;
+  }
+  if (!is_durable) catalog_.wait_until_durable(lock);
+  return target;
 }
 
 const Dataset* IngestService::find_dataset(const OpenUploadRequest& ingest) const {
@@ -226,6 +236,11 @@ void IngestService::check_upload_open(const CommitUploadRequest& request) const 
 IngestService::CommitState IngestService::check_commit(IngestLookup& lookup, const CommitUploadRequest& request) {
   const bool refuses_duplicates = !request.ingest.has_explicit_id && !request.conditions.skips_stored_files;
   const std::string& replaced_id = request.conditions.replaced_ingest_id;
+  if (request.checksum_key != catalog_.get_catalog().checksum_key) {
+    throw_error(ErrorCode::kConflict,
+                "batch \"{}\" is not stored, because the cluster was recovered meanwhile; repeat the ingest",
+                request.ingest.ingest_id);
+  }
   CommitState state;
   std::optional<RepeatedFile> duplicate;
   lookup.run_atomically([&] {
@@ -290,7 +305,8 @@ CommitIngest IngestService::describe_ingest(const CommitUploadRequest& request, 
                       .ingest = {.id = ingest.ingest_id,
                                  .upload = request.upload,
                                  .input_record_count = request.input_record_count,
-                                 .input_checksum = request.input_checksum},
+                                 .input_checksum = request.input_checksum,
+                                 .keyed_checksum = request.keyed_checksum},
                       .provenance = std::move(provenance),
                       .summary = request.summary};
   if (ingest.sort_key) change.sort_key = parse_sort_key(ingest.schema, *ingest.sort_key);

@@ -84,6 +84,7 @@ class IngestService {
   // The value is the index of that change. An unused upload ends with its lease.
   std::map<UploadId, uint64_t> spare_uploads_;
   std::map<UploadId, OpenIngest> open_ingests_;
+  uint64_t key_change_index_ = 0;  // Of the SetChecksumKey that this leader has appended, if any.
 };
 
 }  // namespace tercet

@@ -99,7 +99,13 @@ std::string_view DeviceNameRegistry::resolve_name(std::string_view name, bool ma
   spellings.emplace(name);
   if (is_shortened) name = host;
   if (options.list_stored_devices) check_stored_names(name, is_truncated, options);
+  names_.emplace(name, is_truncated);
   return name;
+}
+
+void DeviceNameRegistry::check_names(const LldpNames& names, const InputOptions& options) {
+  DeviceNameRegistry registry;
+  for (const auto& [name, is_truncated] : names) registry.check_stored_names(name, is_truncated, options);
 }
 
 }  // namespace tercet

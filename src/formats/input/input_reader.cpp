@@ -57,8 +57,8 @@ struct ConsumerFailure {
 // Finds the first, sampled and last records of a chunk, whose rows can span several blocks.
 class ChunkEnds {
  public:
-  ChunkEnds(size_t word_count, size_t hashed_word_count)
-      : row_(get_unlimited_budget(), word_count), hashed_word_count_(hashed_word_count) {
+  ChunkEnds(size_t word_count, size_t hashed_word_count, const ChecksumKey& key)
+      : row_(get_unlimited_budget(), word_count), hashed_word_count_(hashed_word_count), key_(key) {
     row_.set_row_count(1);
   }
 
@@ -92,11 +92,12 @@ class ChunkEnds {
   }
   uint64_t compute_checksum() {
     EarlierSchemaView view(row_, hashed_word_count_);
-    return compute_ingest_checksum(view, hashed_word_count_);
+    return compute_keyed_checksum(view, hashed_word_count_, key_);
   }
 
   Block row_;
   size_t hashed_word_count_;
+  ChecksumKey key_;
   size_t record_count_ = 0;
   EndRecords ends_;
 };
@@ -341,7 +342,7 @@ struct InputReader::State {
     ChunkContext context;
     std::vector<ChunkEnds> chunk_ends;
     for (const size_t word_count : list_schema_word_counts(*options.schema))
-      chunk_ends.emplace_back(block.get_word_count(), word_count);
+      chunk_ends.emplace_back(block.get_word_count(), word_count, options.checksum_key);
     while (const std::shared_ptr<Stream> stream = acquire_stream()) {
       const OpenFile& file = *stream->file;
       if (file.index != file_index) run_at_position({}, flush_block);
@@ -442,6 +443,7 @@ InputReport InputReader::read_blocks(size_t thread_count, const BlockConsumer& c
   if (const auto& paths = state_->input.obsolete_paths; !paths.empty())
     report.notes.insert(format_text("files not read, since _delta_log does not list them as current: {:.1000}",
                                     boost::join(paths, ", ")));
+  report.device_names = state_->device_names.take_names();
   report.exporter_names = state_->exporters.take_names();
   return std::move(report);
 }

@@ -2,12 +2,13 @@
 
 #include <functional>
 
+#include "formats/input/device_name_registry.h"
 #include "formats/input/input_files.h"
 #include "formats/input/mapper.h"
 
 namespace tercet {
 
-// The values of compute_ingest_checksum for a file's first and last record.
+// The values of compute_keyed_checksum for a file's first and last record.
 struct EndRecords {
   uint64_t first_checksum = 0;
   uint64_t last_checksum = 0;
@@ -19,6 +20,7 @@ struct InputReport {
   SkippedRowCounts skipped_row_counts;
   std::set<std::string> notes;
   ExporterNames exporter_names;
+  LldpNames device_names;
   std::vector<std::vector<EndRecords>>
       end_records;  // By the number of added columns that they cover, then by file index.
 };

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "record/checksum.h"
 #include "record/schema.h"
 
 namespace tercet {
@@ -50,6 +51,8 @@ struct InputOptions {
   std::function<std::set<std::string>()> list_stored_devices;  // Null for a new dataset.
   // Whether to remove the apostrophe that a CSV export writes before =, +, - or @. By default, only in an export.
   std::optional<bool> removes_formula_guards;
+  bool stores_rewritten_files = false;  // Even if they share records with the last stored file at their path.
+  ChecksumKey checksum_key{};
 };
 
 // Only these columns decide how a file is read, so that `dataset add-column` changes no other value.
