@@ -15,6 +15,7 @@ from pathlib import Path
 
 from bench.compare import parse_options, start_builds
 from bench.fault_schedule import FaultModel, ScheduledFault
+from bench.repeat import sample_reuse
 from bench.simulation import Site, WorkloadProfile, find_simulator, read_workload_profile, run_simulation
 from bench.values import Document
 from bench.worker_faults import run_checked_batch
@@ -32,6 +33,7 @@ class Variant:
     site: Site
     flows_per_worker: int = 3 * 10**10
     link_events_per_worker: int = 10**8
+    is_repeat: bool = False  # If so, `flows_per_worker` counts only the new day.
 
 
 SITE = Site(
@@ -61,8 +63,7 @@ COLD_SITE = Site(
 )
 VARIANTS = {
     "night": Variant(SITE),
-    # Only the new day's flows. It omits the reading of summaries, and the jobs that scan old days for a new heavy key.
-    "repeat": Variant(replace(SITE, step_seconds=1), flows_per_worker=10**9),
+    "repeat": Variant(replace(SITE, step_seconds=1), flows_per_worker=10**9, is_repeat=True),
     "memory-32gb": Variant(replace(SITE, memory_bytes=32 * 10**9)),
     "free-4tb": Variant(replace(SITE, free_disk_bytes=4 * 10**12)),
     "uplinks-2:1": Variant(replace(SITE, uplink_bytes_per_second=RACK_BYTES_PER_SECOND / 2)),
@@ -78,6 +79,8 @@ def simulate_variant(program: Path, variant: Variant, profile: WorkloadProfile, 
     site = variant.site
     record_counts = {"flows": variant.flows_per_worker, "links": variant.link_events_per_worker}
     profile = profile.scale_datasets({name: count * site.worker_count for name, count in record_counts.items()})
+    if not variant.is_repeat:
+        profile = replace(profile, reuse=None)
     faults: list[ScheduledFault] = []
     if seed is not None:
         interval_seconds = MEAN_SECONDS_BETWEEN_MACHINE_FAULTS / site.worker_count
@@ -140,6 +143,8 @@ def main() -> None:
     options = parse_options(parser, records=4_000_000, seed=1, workers=4, worker_memory_mib=128)
     program = find_simulator(options.tercet[0])
     profile = load_profile(options)
+    if "repeat" in options.variants and not profile.reuse:
+        profile = replace(profile, reuse=sample_reuse(options))
     results: dict[str, list[Document]] = {name: [] for name in options.variants}
     with ThreadPoolExecutor(options.cores) as executor:
         futures: list[tuple[str, Future[Document]]] = [

@@ -6,6 +6,7 @@ import json
 import re
 import shutil
 import statistics
+import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import asdict
 from datetime import UTC, datetime, timedelta
@@ -120,6 +121,27 @@ def generate_days(options: argparse.Namespace, correction_days: range) -> DayGen
             list(executor.map(days.write_day, range(correction_days.stop)))
         (directory / "complete").touch()
     return days
+
+
+def sample_reuse(options: argparse.Namespace) -> Document:
+    """Run a first and a clean night without the sorts, and return the `reuse` of a WorkloadProfile."""
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.work_directory)))
+        options = argparse.Namespace(**vars(options) | {"data": directory / "data", "tercet": options.tercet[:1]})
+        days = generate_days(options, range(WINDOW_DAY_COUNT + 1, WINDOW_DAY_COUNT + 1))
+        (runner,) = start_clusters(options, directory, stack)
+        for last_day in (WINDOW_DAY_COUNT - 1, WINDOW_DAY_COUNT):
+            advance_window(runner, days, last_day)
+            all_jobs = build_jobs(runner.workload.jobs, last_day, is_edited=False, are_filters_stretched=False)
+            jobs = {index: job for index, job in enumerate(all_jobs) if job["kind"] not in ("sort", "components")}
+            report = runner.cluster.run_batch([job | {"incremental": True} for job in jobs.values()])
+        kept_bytes = runner.cluster.run_json("summary", "list")["size_bytes"]
+    day_counts = [round(job["reuse"]["scanned_record_count"] / days.day_record_count) - 1 for job in report["jobs"]]
+    return {
+        "kept_day_count": WINDOW_DAY_COUNT - 1,
+        "day_summary_bytes": kept_bytes / WINDOW_DAY_COUNT,
+        "rescanned_day_counts": [[index, count] for index, count in zip(jobs, day_counts, strict=True) if count > 0],
+    }
 
 
 def main() -> None:

@@ -45,6 +45,7 @@ class WorkloadProfile:
     jobs: list[Document]
     datasets: dict[str, Document]
     sort_samples: list[Document]
+    reuse: Document | None = None  # Makes the night a repeat night. See ReuseSample in src/simulation.
 
     def scale_datasets(self, record_counts: dict[str, int]) -> "WorkloadProfile":
         datasets = {

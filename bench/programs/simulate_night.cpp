@@ -6,7 +6,7 @@
 #include <print>
 
 #include "planning/hardware_cost.h"
-#include "simulation/plan_modeling.h"
+#include "simulation/reuse_modeling.h"
 #include "task/worker_memory.h"
 
 namespace tercet::simulation {
@@ -99,8 +99,13 @@ Scenario parse_scenario(const Json& request) {
     for (const Json& region : sample.value("regions", Json::array()))
       samples[sample.at("job_index")].regions.push_back({region.at(0), region.at(1)});
   }
-  scenario.plans = model_plans(parse_manifest({{"jobs", request.at("jobs")}}), datasets,
-                               build_profile(scenario, site.at("free_disk_bytes")), samples);
+  const Manifest manifest = parse_manifest({{"jobs", request.at("jobs")}});
+  const ClusterProfile cluster = build_profile(scenario, site.at("free_disk_bytes"));
+  scenario.plans = model_plans(manifest, datasets, cluster, samples);
+  if (const Json reuse = request.value("reuse", Json()); !reuse.is_null()) {
+    add_reuse_work(scenario.plans, manifest, datasets, cluster, scenario.machine,
+                   {reuse.at("kept_day_count"), reuse.at("day_summary_bytes"), reuse.at("rescanned_day_counts")});
+  }
   return scenario;
 }
 
