@@ -5,7 +5,7 @@ import pyarrow as pa
 from support.daily_log import DAY_MS, damage_file, get_reuse_counts, list_summary_files
 from support.data import generate_flows
 from support.failpoint_gate import FailpointGate
-from test_grouped import BILLED_BINS, CUSTOMER, JOBS, get_flows, make_job, run_checked_jobs, write_manifest
+from test_grouped import BILLED_BINS, CUSTOMER, JOBS, check_job, get_flows, make_job, run_checked_jobs, write_manifest
 
 from bench.oracle import FLOW_SCHEMA
 
@@ -52,17 +52,30 @@ def test_sums_per_bin_are_kept_and_one_round_keeps_only_inline_results(start_clu
     assert counts["billing"][1] == 0 and (counts["inline"], counts["exported"]) == ((6000, 0), (0, 6000))
 
 
-def test_a_recomputed_task_without_its_summaries_gives_no_wrong_rows(start_cluster):
+def test_a_recomputed_task_without_its_summaries_costs_a_scan(start_cluster):
     cluster = start_cluster()
     cluster.ingest_table("flows", generate_flows(2000), FLOW_SCHEMA)
-    jobs = [make_job("protocols", group_by=["protocol"], incremental=True)]
-    run_checked_jobs(cluster, jobs)
-    gate = FailpointGate(cluster, "round.after_barrier")
-    process = cluster.start_command("run", write_manifest(cluster, jobs), "--output", cluster.create_path(), "--json")
+    job = make_job("protocols", group_by=["protocol"], incremental=True)
+    job["rounds"] = len(run_checked_jobs(cluster, [job])["protocols"]["rounds"])
+    gate, output_directory = FailpointGate(cluster, "round.after_barrier"), cluster.create_path()
+    process = cluster.start_command("run", write_manifest(cluster, [job]), "--output", output_directory, "--json")
     gate.wait_for_thread()
     cluster.set_failpoint("summary.before_open", "error")
     for path in cluster.cluster_directory.rglob("*.chunks"):
         path.write_bytes(bytes(path.stat().st_size))
     gate.release_thread()
-    assert "every copy of a summary" in cluster.finish_command(process, expected_status=1).stdout
-    assert run_incremental_jobs(cluster, jobs) == {(0, 2000)}
+    report = cluster.finish_batch(process)
+    check_job(cluster, job, report["jobs"][0], output_directory / "protocols")
+    assert get_reuse_counts(report) == {"protocols": (0, 2000)}
+
+
+def test_a_repair_needs_no_summaries(start_cluster):
+    cluster = start_cluster()
+    cluster.ingest_table("flows", generate_flows(2000), FLOW_SCHEMA)
+    job, output_directory = make_job("protocols", group_by=["protocol"], incremental=True), cluster.create_path()
+    run_checked_jobs(cluster, [job])
+    report = cluster.run_json("run", write_manifest(cluster, [job]), "--output", output_directory)
+    cluster.run_command("summary", "clear")
+    next(output_directory.rglob("part-*")).unlink()
+    cluster.run_command("batch", "repair", report["batch_id"], "--output", output_directory)
+    check_job(cluster, job, report["jobs"][0], output_directory / "protocols")

@@ -96,6 +96,10 @@ class Nights:
         parts = read_manifest(self.get_directory(name))["parts"]
         return [self.get_directory(name, part.get("machine", "client")) / part["file"] for part in parts]
 
+    def list_file_ids(self, name):
+        """Identify the existing files. A hard link keeps a file's ID."""
+        return {(path.stat().st_ino, path.stat().st_mtime_ns) for path in self.list_paths(name) if path.exists()}
+
     def read_rows(self, manifest, paths):
         """Return all rows in the manifest's order, each with its partition."""
         read_table = pq.ParquetFile if self.format_name == "parquet" else pyarrow.csv.read_csv
@@ -192,6 +196,53 @@ def test_a_moving_window_with_corrections_sorts_only_new_records(create_nights, 
         nights.ingest_days([7, 8], 20)
         nights.ingest_rows(rows[2 * DAY_ROW_COUNT + night :: 500], -1)
         assert count_reused_days(nights.run_night()) == {name: 2 if "hidden" in name else 4 for name in JOBS}
+
+
+@pytest.mark.parametrize("format_name", ["parquet", "csv"])
+def test_only_the_rows_of_missing_files_are_sorted_again(create_nights, format_name):
+    nights = create_nights(JOBS if format_name == "parquet" else {"net": NET_JOB}, format_name=format_name)
+    nights.ingests_days_separately = False
+    rows = nights.ingest_days([0, 1])
+    nights.cluster.run_command(*nights.make_command())
+    for night in range(3):
+        if night > 0:
+            nights.ingest_days([0, 1, 2], 50)
+            nights.ingest_rows(rows[night::100], -1)
+        if night == 2:
+            nights.cluster.run_command("dataset", "compact", nights.dataset)
+        kept_files = {}
+        for job in nights.jobs:
+            for path in nights.list_paths(job["name"]):
+                if nights.random.random() < 0.3:
+                    path.unlink()
+            kept_files[job["name"]] = nights.list_file_ids(job["name"])
+        nights.run_night()
+        if night == 0:
+            assert kept_files["net"] <= nights.list_file_ids("net")
+
+
+@pytest.mark.parametrize("is_lost_during_batch", [False, True])
+def test_an_absent_machine_costs_only_its_files(create_nights, is_lost_during_batch):
+    nights = create_nights({"plain": PLAIN_JOB, "net": NET_JOB}, "local")
+    cluster = nights.cluster
+    nights.ingest_days([0], 10 * DAY_ROW_COUNT)
+    cluster.run_command(*nights.make_command())
+    nights.ingest_days([1])
+    machine = read_manifest(nights.get_directory("plain"))["parts"][0]["machine"]
+    if is_lost_during_batch:
+        gate = FailpointGate(cluster, "export.before_lease")
+        process = cluster.start_command(*nights.make_command())
+        gate.wait_for_thread()
+    cluster.kill_process(machine.replace("worker", "exporter"))
+    shutil.rmtree(nights.root / machine / "output")
+    cluster.set_failpoint("export.expire_absence", "enable")
+    kept_files = {name: nights.list_file_ids(name) for name in ("plain", "net")}
+    if is_lost_during_batch:
+        gate.release_thread()
+    else:
+        process = cluster.start_command(*nights.make_command())
+    nights.check_exports(cluster.finish_batch(process))
+    assert all(files < nights.list_file_ids(name) for name, files in kept_files.items())
 
 
 def test_a_csv_export_sorts_the_days_with_late_records_again(create_nights):

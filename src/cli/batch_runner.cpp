@@ -191,9 +191,9 @@ void add_run_options(CLI::App& command, RunOptions& options) {
 std::string get_batch_target(const std::string& batch_id) { return "/v1/batches/" + encode_url_component(batch_id); }
 
 std::vector<Json> list_repair_requests(const ExportProblems& problems, std::span<const std::string> job_names) {
-  std::map<bool, Json> requests;
+  std::map<std::string, Json> requests;
   for (const std::string& name : job_names) {
-    Json& request = requests[problems.incremental_job_names.contains(name)];
+    Json& request = requests[problems.repair_groups.contains(name) ? problems.repair_groups.at(name) : ""];
     request["repair_of"] = problems.batch_id;
     request["only"].push_back(name);
   }

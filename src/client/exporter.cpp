@@ -68,7 +68,9 @@ class BatchExport {
       is_repair_ = response.is_repair;
       for (const PartListing& job : response.jobs) {
         update_export_id(job);
-        if (job.reuse) problems_.incremental_job_names.insert(job.name);
+        if (job.provenance.is_object())
+          problems_.repair_groups[job.name] =
+              job.reuse ? "sort/incremental" : job.provenance["parameters"].value("kind", "");
         if (job.state <= ExportState::kPublishing) {
           has_seen_running_job_ = true;
           advance_job(job);

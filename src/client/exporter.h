@@ -29,8 +29,8 @@ struct ExportProblems {
   std::vector<std::string> incomplete_job_names;
   // Those of them whose parts a machine has lost during their publication, or before the batch's last export ended.
   std::set<std::string> repairable_job_names;
-  // All jobs with an incremental export. They need a repair of their own.
-  std::set<std::string> incremental_job_names;
+  // By job name. A repair that includes an incremental job plans all its jobs again, so only equal groups share one.
+  std::map<std::string, std::string> repair_groups;
   // One for each job that had succeeded before, and whose export another has replaced.
   std::vector<std::string> replacement_messages;
   // The batches that replaced such an export by repairing it after an upgrade.

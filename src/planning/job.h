@@ -8,6 +8,8 @@
 
 namespace tercet {
 
+struct KeptRows;
+
 // One job of a batch, with the common fields validated.
 struct JobSpec {
   JobIndex index = 0;
@@ -29,6 +31,7 @@ struct JobSpec {
   double scanned_share = 1;
   PrefixTables tables;          // The batch's.
   bool is_incremental = false;  // Whether it may keep work for later batches, and use that of earlier ones.
+  std::shared_ptr<const KeptRows> kept_rows;  // Set if an incremental sort keeps files.
 
   bool has_filter() const { return !where.empty() || !batch_where.empty(); }
 };

@@ -9,6 +9,10 @@
 
 namespace tercet {
 
+// A task that fails with exactly this message makes the leader plan its job again.
+inline constexpr std::string_view kLostSummaryMessage =
+    "a task's output and every copy of a summary that it had read were lost";
+
 // A worker that is not known to be down.
 struct SummaryHost {
   std::string address;

@@ -30,10 +30,11 @@ NLOHMANN_JSON_SERIALIZE_ENUM(UnmatchedAction, {{UnmatchedAction::kNone, "none"},
                                                {UnmatchedAction::kDrop, "drop"},
                                                {UnmatchedAction::kKeep, "keep"}})
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ExportedDay, day, selected_count, is_intact, accepts_late_rows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ExportedDay, day, selected_count, is_intact, accepts_late_rows,
+                                                gap_bounds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PreviousExport, export_id, origin, days)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReuseRules, origin, previous_export_id, kept_days, order_words,
-                                                unmatched_action)
+                                                unmatched_action, gap_bounds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LostDays, job_id, export_id, days)
 
 static void to_json(Json& document, const std::optional<ReuseRules>& rules) {

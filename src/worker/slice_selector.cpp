@@ -60,7 +60,7 @@ std::optional<ScanSegment> SliceSelector::add_segment(const LocalSegment& segmen
   check_invariant(row_count == segment.info.record_count, "the runs of segment {:016x} have {} rows, expected {}",
                   segment.info.id, row_count, segment.info.record_count);
   if (selected.max_row_count == 0) return std::nullopt;
-  if (selected.intervals.size() > 1) selected.file.runs = segment.runs;
+  selected.file.runs = segment.runs;
   const std::scoped_lock lock(mutex_);
   return segments_.emplace(segment.info.id, std::move(selected)).first->second.file;
 }

@@ -13,18 +13,23 @@ constexpr std::string_view kIdName = "id";
 constexpr std::string_view kUploadsPrefix = "uploads/";
 constexpr std::string_view kPartsPrefix = "parts/";
 
+std::string read_etag(const ObjectUpload& upload) {
+  return get_object_client().find_object(upload.url).value_or(ObjectInfo()).etag;
+}
+
 class BucketStager final : public PartStager {
  public:
   BucketStager(BucketStaging staging, const ExportTarget& target, uint64_t task_id, uint32_t index)
       : staging_(std::move(staging)), part_name_(format_part_name(index, target)), task_id_(task_id), index_(index) {}
 
   FileDestination add_part_file(const PartFile& file) override {
-    return file.has_late_rows ? add_temporary_file() : add_file(shorten_partition(file.partition) + part_name_);
+    return file.is_of_kept_day() ? add_temporary_file() : add_file(shorten_partition(file.partition) + part_name_);
   }
 
   void stage_part(PartFiles files, uint64_t, uint32_t report_hash) override {
     for (const auto& [file, name, upload] : std::views::zip(files, names_, uploads_)) {
-      if (file.has_late_rows) get_object_client().complete_upload(upload);
+      if (file.is_of_kept_day()) get_object_client().complete_upload(upload);
+      if (file.is_in_gap) file.version = read_etag(upload);
       file.source = name;
     }
     const Bytes record = encode_stored_record(
@@ -40,7 +45,7 @@ class BucketStager final : public PartStager {
   void stage_merged_file(const PartFile&, PartFile& merged_file) override {
     get_object_client().complete_upload(uploads_.back());
     merged_file.source = names_.back();
-    merged_file.version = get_object_client().find_object(uploads_.back().url).value_or(ObjectInfo()).etag;
+    merged_file.version = read_etag(uploads_.back());
     remove_late_writes();
   }
 

@@ -8,7 +8,7 @@
 namespace tercet {
 namespace {
 
-// A partition has either new files, or kept and late ones.
+// A partition has either new files, or kept and late ones. The files that fill a gap count as kept.
 struct PartitionFiles {
   std::vector<ExportFile> new_files;
   std::vector<ExportFile> kept_files;
@@ -57,6 +57,12 @@ class ExportComposer {
       (part.file.has_late_rows ? partition.late_files : partition.new_files).push_back(std::move(part));
     }
     for (auto& [words, partition] : partitions_) {
+      shorten_lower_bounds(partition.new_files);
+      if (rules_.is_kept_day(get_day_index(words.at(0)))) {
+        partition.kept_files.append_range(std::exchange(partition.new_files, {}));
+        std::ranges::stable_sort(partition.kept_files, {},
+                                 [](const ExportFile& part) -> const auto& { return part.file.lower_bound; });
+      }
       if (!partition.late_files.empty()) merge_late_rows(partition);
     }
     if (composition_.pending_merges.empty() && composition_.lost_days.empty()) composition_.content = build_content();
@@ -67,11 +73,25 @@ class ExportComposer {
   void add_kept_files(const Json& manifest) {
     if (rules_.kept_days.empty()) return;
     std::optional<ExportContent> previous = find_reusable_content(manifest, sites_);
-    if (!previous || manifest.at("export_id") != rules_.previous_export_id)
-      return composition_.lost_days.insert_range(rules_.kept_days);
+    if (!previous || manifest.at("export_id") != rules_.previous_export_id) {
+      for (const DayIndex day : rules_.kept_days) add_lost_day(day);
+      return;
+    }
+    // A file in a gap is replaced even if its machine has returned.
+    bool has_lost_file = false;
     for (ExportFile& part : previous->files) {
-      if (!rules_.is_kept_day(part.file.get_day())) continue;
-      if (part.site_index == sites_.size()) composition_.lost_days.insert(part.file.get_day());
+      if (find_gap(part.file) != nullptr) {
+        part.site_index = sites_.size();
+      } else if (part.site_index == sites_.size() && rules_.is_kept_day(part.file.get_day())) {
+        has_lost_file = true;
+      }
+    }
+    if (has_lost_file) {
+      composition_.lost_days = describe_previous_export(manifest, *previous, sites_.size()).days;
+      return;
+    }
+    for (ExportFile& part : previous->files) {
+      if (!rules_.is_kept_day(part.file.get_day()) || part.site_index == sites_.size()) continue;
       PartitionFiles& partition = partitions_[part.file.partition_words];
       partition.kept_files.push_back(std::move(part));
     }
@@ -79,9 +99,33 @@ class ExportComposer {
     std::erase_if(unmatched_, [&](const auto& entry) { return !rules_.is_kept_day(entry.first); });
   }
 
+  void add_lost_day(DayIndex day) { composition_.lost_days.push_back({.day = day, .is_intact = false}); }
+
+  // Returns the start of the gap that `file` is in, or nullptr.
+  const std::vector<Word>* find_gap(const PartFile& file) const {
+    const size_t count = std::ranges::upper_bound(rules_.gap_bounds, file.get_position()) - rules_.gap_bounds.begin();
+    return count % 2 == 1 ? &rules_.gap_bounds[count - 1] : nullptr;
+  }
+
+  // `files` are the staged ones of one partition.
+  void shorten_lower_bounds(std::span<ExportFile> files) const {
+    for (size_t index = files.size(); index-- > 0;) {
+      PartFile& file = files[index].file;
+      std::vector<Word>& bound = file.lower_bound;
+      const std::vector<Word>* gap = find_gap(file);
+      if (index > 0 && find_gap(files[index - 1].file) == gap) {
+        const size_t equal_count = std::ranges::mismatch(bound, files[index - 1].file.last_row).in1 - bound.begin();
+        bound.resize(std::min(equal_count + 1, bound.size()));
+      } else if (gap != nullptr && *gap > file.partition_words) {
+        bound.assign_range(*gap | std::views::drop(file.partition_words.size()));
+      } else {
+        bound.clear();
+      }
+    }
+  }
+
   // Returns nullptr after adding the task to the pending ones.
-  const MergeResult* find_result(const ExportFile& kept, std::vector<LateRowFile> late_files = {},
-                                 RowInterval interval = {}) {
+  const MergeResult* find_result(const ExportFile& kept, std::vector<LateRowFile> late_files, RowInterval interval) {
     MergeSpec merge{sites_[kept.site_index].inventory.directory_id, kept.file, std::move(late_files),
                     std::move(interval)};
     if (const auto entry = results_.find(get_merge_key(merge)); entry != results_.end()) return &entry->second;
@@ -103,13 +147,12 @@ class ExportComposer {
     const size_t pending_count = composition_.pending_merges.size();
     std::vector<RowInterval> intervals(files.size());
     for (size_t index = 1; index < files.size(); ++index) {
-      const MergeResult* result = find_result(files[index]);
-      if (result == nullptr) continue;
-      std::vector<Word> bound = result->first_row;
+      std::vector<Word> bound(rules_.order_words.size());
+      for (const auto [word, value] : std::views::zip(rules_.order_words, files[index].file.lower_bound))
+        bound.at(word) = value;
       if (rules_.unmatched_action != UnmatchedAction::kNone) bound.back() = 0;  // A retraction must meet its record.
       intervals[index - 1].end_row = intervals[index].begin_row = bound;
     }
-    if (composition_.pending_merges.size() > pending_count) return;
 
     std::vector<LateRowFile> late_files;
     uint64_t remaining_count = 0;
@@ -124,8 +167,7 @@ class ExportComposer {
       if (result == nullptr) continue;
       kept.file = result->file;
       // The previous file can end with further copies of this record.
-      if (std::ranges::contains(kept.file.unmatched.examples, interval.begin_row))
-        composition_.lost_days.insert(kept.file.get_day());
+      if (std::ranges::contains(kept.file.unmatched.examples, interval.begin_row)) add_lost_day(kept.file.get_day());
       remaining_count -= result->late_row_count;
       remaining_checksum -= result->late_checksum;
     }
@@ -146,7 +188,10 @@ class ExportComposer {
       total.record_count += part.file.record_count;
       total.retraction_count += part.file.retraction_count;
       total.checksum += part.file.checksum;
-      if (part.file.record_count > 0) content.files.push_back(std::move(part));
+      if (part.file.record_count == 0) return;
+      if (content.files.empty() || content.files.back().file.partition_words != part.file.partition_words)
+        part.file.lower_bound.clear();
+      content.files.push_back(std::move(part));
     };
     for (auto& [words, partition] : partitions_) {
       std::ranges::for_each(partition.new_files, add_file);
@@ -193,8 +238,7 @@ class ExportComposer {
 }  // namespace
 
 std::string get_merge_key(const MergeSpec& merge) {
-  return format_text("{} {} {}{}", merge.directory_id, merge.late_files.empty(), merge.file.partition,
-                     merge.file.source);
+  return format_text("{} {}{}", merge.directory_id, merge.file.partition, merge.file.source);
 }
 
 Composition compose_export(const PartListing& job, const std::vector<DirectorySite>& sites,

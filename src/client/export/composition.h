@@ -11,9 +11,9 @@ std::string get_merge_key(const MergeSpec& merge);
 using MergeResults = std::map<std::string, MergeResult>;  // By key.
 
 struct Composition {
-  std::set<DayIndex> lost_days;           // Kept days that must be sorted again.
-  std::vector<MergeSpec> pending_merges;  // Once their results exist, a further call can ask for others.
-  std::optional<ExportContent> content;   // Present if both are empty.
+  std::vector<ExportedDay> lost_days;  // Kept days that must be sorted again, in part or in full.
+  std::vector<MergeSpec> pending_merges;
+  std::optional<ExportContent> content;  // Present if both are empty.
 };
 
 // `job` is in kPublishing, and `sites` have all its parts. Throws if the job must fail.

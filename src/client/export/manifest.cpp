@@ -17,8 +17,9 @@ std::string format_checksum(uint64_t checksum) { return format_text("{:016x}", c
 // Covers all that a later export relies on.
 std::string compute_manifest_checksum(const Json& manifest) {
   const Json& state = manifest.at(kIncrementalMember);
-  uint64_t hash = hash_bytes(view_bytes(format_json(
-      Json::array({manifest.at("export_id"), manifest.at("format"), state.at("origin"), state.at("unmatched")}))));
+  uint64_t hash = hash_bytes(
+      view_bytes(format_json(Json::array({manifest.at("export_id"), manifest.at("format"), state.at("origin"),
+                                          state.at("unmatched"), state.at("order_word_count")}))));
   for (Json part : manifest.at("parts")) {
     part.erase("machine");
     hash = hash_bytes(view_bytes(format_json(part)), hash);
@@ -35,7 +36,26 @@ PartFile parse_part_file(const Json& part) {
           .retraction_count = part.at("retraction_count"),
           .checksum = std::stoull(part.at("checksum").get<std::string>(), nullptr, 16),
           .version = part.at(kFileVersionMember),
-          .source = source};
+          .source = source,
+          .lower_bound = part.at("lower_bound")};
+}
+
+// Returns the least prefix of a position that exceeds all positions of a partition. A time bin is below UINT64_MAX.
+std::vector<Word> get_partition_end(std::vector<Word> words) {
+  while (words.size() > 1 && words.back() == UINT64_MAX) words.pop_back();
+  ++words.back();
+  return words;
+}
+
+// Adds the gap from `first` up to `next`, which is null after the export's last file.
+void add_gap(GapBounds& bounds, const PartFile& first, const PartFile* next) {
+  if (!bounds.empty() && bounds.back() == first.get_position()) {
+    bounds.pop_back();
+  } else {
+    bounds.push_back(first.get_position());
+  }
+  const bool ends_partition = next == nullptr || next->partition_words != first.partition_words;
+  bounds.push_back(ends_partition ? get_partition_end(first.partition_words) : next->get_position());
 }
 
 }  // namespace
@@ -69,7 +89,8 @@ Json build_manifest(const PartListing& job, const ExportTarget& target, const st
       part.update({{"retraction_count", file.retraction_count},
                    {"checksum", format_checksum(file.checksum)},
                    {kFileVersionMember, file.version},
-                   {"partition_key", file.partition_words}});
+                   {"partition_key", file.partition_words},
+                   {"lower_bound", file.lower_bound}});
     }
     record_count += file.record_count;
     partitions.insert(file.partition);
@@ -95,7 +116,10 @@ Json build_manifest(const PartListing& job, const ExportTarget& target, const st
   if (target.has_text_addresses) manifest["addresses"] = "text";
   manifest["parts"] = std::move(parts);
   if (!content.origin) return manifest;
-  manifest[kIncrementalMember] = {{"result", result}, {"origin", *content.origin}, {"unmatched", content.unmatched}};
+  manifest[kIncrementalMember] = {{"result", result},
+                                  {"origin", *content.origin},
+                                  {"unmatched", content.unmatched},
+                                  {"order_word_count", job.reuse.value().order_words.size()}};
   manifest[kIncrementalMember]["checksum"] = compute_manifest_checksum(manifest);
   return manifest;
 }
@@ -156,16 +180,33 @@ PreviousExport describe_previous_export(const Json& manifest, const ExportConten
   std::map<DayIndex, ExportedDay> days;
   for (const auto& [day, unmatched] : content.unmatched)
     days[day] = {.selected_count = -static_cast<int64_t>(unmatched.count), .accepts_late_rows = false};
-  for (const auto& [index, site_index, file] : content.files) {
-    ExportedDay& day = days[file.get_day()];
-    // A day's unmatched retractions, if it has any, include those in its files.
-    day.selected_count +=
-        file.record_count - file.retraction_count * (content.unmatched.contains(file.get_day()) ? 1 : 2);
-    day.is_intact &= site_index < site_count;
+  // Two files can hold copies of one record unless a bound without the sign separates them.
+  const size_t order_word_count = manifest[kIncrementalMember]["order_word_count"];
+  const auto may_share_record = [&](const ExportFile& left, const ExportFile& right) {
+    return left.file.partition_words == right.file.partition_words && right.file.lower_bound.size() == order_word_count;
+  };
+  for (const auto parts : std::views::chunk_by(content.files, may_share_record)) {
+    const PartFile& first = parts.front().file;
+    ExportedDay& day = days[first.get_day()];
     day.accepts_late_rows &= manifest["format"] == "parquet" && !manifest.contains("addresses");
+    // A day's unmatched retractions, if it has any, include those in its files. Their positions are unknown.
+    const bool has_unmatched = content.unmatched.contains(first.get_day());
+    if (std::ranges::contains(parts, site_count, &ExportFile::site_index)) {
+      add_gap(day.gap_bounds, first, parts.end() == content.files.end() ? nullptr : &parts.end()->file);
+      day.is_intact = !has_unmatched;
+      continue;
+    }
+    for (const auto& [index, site_index, file] : parts)
+      day.selected_count += file.record_count - file.retraction_count * (has_unmatched ? 1 : 2);
   }
   PreviousExport previous{.export_id = manifest["export_id"], .origin = content.origin.value()};
-  for (const auto& [index, day] : days) previous.days.emplace_back(day).day = index;
+  size_t gap_word_count = 0;
+  for (auto& [index, day] : days) {
+    day.is_intact &= gap_word_count + count_gap_words(day.gap_bounds) <= kMaxGapWordCount;
+    if (!day.is_intact) day.gap_bounds.clear();
+    gap_word_count += count_gap_words(day.gap_bounds);
+    previous.days.emplace_back(std::move(day)).day = index;
+  }
   return previous;
 }
 

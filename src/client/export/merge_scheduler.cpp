@@ -73,8 +73,12 @@ bool MergeScheduler::try_take_outcome(const PartOutcome& outcome) {
   // The next composition asks for them again, unless their site has disappeared.
   if (outcome.status == PartStatus::kExporterFailed) pending_merges_.clear();
   retry_time_ = Clock::now() + kMergeRetryDelay;
-  if (++failure_counts_[key] >= kMaxMergeFailureCount && lost_days_.insert(entry.mapped().file.get_day()).second)
-    spdlog::warn("partition {:?} is sorted again: {:?}", entry.mapped().file.partition, outcome.error_message);
+  const PartFile& file = entry.mapped().file;
+  if (++failure_counts_[key] >= kMaxMergeFailureCount &&
+      !std::ranges::contains(lost_days_, file.get_day(), &ExportedDay::day)) {
+    lost_days_.push_back({.day = file.get_day(), .is_intact = false});
+    spdlog::warn("partition {:?} is sorted again: {:?}", file.partition, outcome.error_message);
+  }
   return true;
 }
 

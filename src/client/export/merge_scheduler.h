@@ -8,7 +8,7 @@ namespace tercet {
 
 class MergeScheduler {
  public:
-  // A kept file that no site has may be on a machine that restarts. After `absence_timeout`, its day is lost.
+  // A kept file that no site has may be on a machine that restarts. After `absence_timeout`, it is lost.
   explicit MergeScheduler(Duration absence_timeout) : absence_timeout_(absence_timeout) {}
 
   // Returns whether to call try_compose_export now.
@@ -23,7 +23,7 @@ class MergeScheduler {
   // For when the merged files may no longer exist.
   void discard_results() { results_.clear(); }
   // Once there are any, only a new plan can complete the job.
-  const std::set<DayIndex>& get_lost_days() const { return lost_days_; }
+  const std::vector<ExportedDay>& get_lost_days() const { return lost_days_; }
 
  private:
   Duration absence_timeout_;
@@ -33,7 +33,7 @@ class MergeScheduler {
   std::map<uint64_t, MergeSpec> running_merges_;  // By task ID.
   MergeResults results_;
   std::map<std::string, size_t> failure_counts_;  // By key.
-  std::set<DayIndex> lost_days_;
+  std::vector<ExportedDay> lost_days_;
 };
 
 }  // namespace tercet

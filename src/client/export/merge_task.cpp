@@ -105,8 +105,6 @@ MergeResult run_merge_task(RpcClient& client, const PartTask& task, PartStager& 
   const std::unique_ptr<ExportStore> store = open_export_store(task.target);
   const Schema schema = get_file_schema(task.layout);
   const Path source = store->resolve_source(merge.file.source);
-  if (merge.late_files.empty()) return {.first_row = read_first_parquet_row(source, schema)};
-
   MergeResult result{.file = merge.file};
   LateRowCursor rows(client, task, stop_token, result);
   if (rows.get_row().empty()) return result;

@@ -19,14 +19,12 @@ struct LateRowFile {
 struct MergeSpec {
   std::string directory_id;
   PartFile file;  // Has no `source` in a new partition.
-  // If there are none, the task only reads the file's first row, which bounds its own and its predecessor's interval.
   std::vector<LateRowFile> late_files;
   RowInterval interval;
   std::string directory;  // As the client names it. Each exporter resolves it for itself.
 };
 
 struct MergeResult {
-  std::vector<Word> first_row;
   PartFile file;  // That of the MergeSpec if no late row is in its interval.
   // Of the late rows in its interval.
   uint64_t late_row_count = 0;

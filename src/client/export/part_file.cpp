@@ -2,6 +2,12 @@
 
 namespace tercet {
 
+std::vector<Word> PartFile::get_position() const {
+  std::vector<Word> position = partition_words;
+  position.append_range(lower_bound);
+  return position;
+}
+
 uint64_t sum_part_files(const PartFiles& files, uint64_t PartFile::* member) {
   uint64_t sum = 0;
   for (const PartFile& file : files) sum += file.*member;

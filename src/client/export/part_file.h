@@ -20,8 +20,17 @@ struct PartFile {
   std::string source;              // Its current path, relative to the export's directory.
   bool has_late_rows = false;      // If so, it is only an input of merges; see late_rows.h.
   UnmatchedRetractions unmatched;  // Found while it was written.
+  bool is_in_gap = false;          // If so, it replaces missing files of a kept day.
+  // Both are in the order of ReuseRules::order_words. In a manifest, the first is cut to the shortest prefix that
+  // exceeds the rows of the partition's previous file, and the second is omitted.
+  std::vector<Word> lower_bound;
+  std::vector<Word> last_row;
 
   DayIndex get_day() const { return get_day_index(partition_words.at(0)); }
+  // Returns the prefix of a position (see GapBounds) from which the file holds rows.
+  std::vector<Word> get_position() const;
+  // Such a file is not published under the index of its part.
+  bool is_of_kept_day() const { return has_late_rows || is_in_gap; }
 };
 
 // A part is one file, or in a partitioned export one file for each partition that it has rows of.

@@ -53,20 +53,34 @@ PartitionWriter::PartitionWriter(const PartLayout& layout, const std::optional<R
       file_block_(get_unlimited_budget(), get_file_schema(layout).get_word_count()),
       partition_words_(layout.schema.get_first_word(layout.partition_levels.size())) {}
 
-void PartitionWriter::start_partition() {
-  finish_partition();
+void PartitionWriter::start_file() {
+  close_file();
   check_input(files_.size() < kMaxPartitionCount, "partition_by needs more than {} directories", kMaxPartitionCount);
   PartFile& file = files_.emplace_back(PartFile{.partition = format_partition(layout_, partition_words_)});
   if (reuse_) {
     file.partition_words = partition_words_;
-    file.has_late_rows = reuse_->is_kept_day(file.get_day());
+    file.is_in_gap = gap_bound_count_ % 2 == 1;
+    file.has_late_rows = !file.is_in_gap && reuse_->is_kept_day(file.get_day());
   }
   get_writer().open_file(stager_.add_part_file(file));
 }
 
-void PartitionWriter::finish_partition() {
+void PartitionWriter::close_file() {
   if (files_.empty()) return;
   files_.back().size = get_writer().finish_file();
+}
+
+std::vector<Word> PartitionWriter::get_ordered_row(BlockView& block, size_t row) const {
+  return {std::from_range, reuse_.value().order_words | std::views::transform([&](uint32_t word) {
+                             return block.get_words(partition_words_.size() + word)[row];
+                           })};
+}
+
+size_t PartitionWriter::count_gap_bounds(BlockView& block, size_t row) const {
+  std::vector<Word> position = partition_words_;
+  position.append_range(get_ordered_row(block, row));
+  const GapBounds& bounds = reuse_.value().gap_bounds;
+  return std::ranges::upper_bound(bounds, position) - bounds.begin();
 }
 
 BlockView& PartitionWriter::select_rows(BlockView& block, size_t begin, size_t end) {
@@ -116,13 +130,23 @@ BlockView& PartitionWriter::summarize_rows(BlockView& rows, UnmatchedAction acti
 void PartitionWriter::append_block(BlockView& block) {
   for (size_t begin = 0, end = 0; begin < block.get_row_count(); begin = end) {
     end = block.get_row_count();
-    bool is_new_partition = files_.empty();
+    bool is_new_file = files_.empty();
     for (size_t word = 0; word < partition_words_.size(); ++word) {
       const Word* words = block.get_words(word);
-      is_new_partition |= std::exchange(partition_words_[word], words[begin]) != words[begin];
+      is_new_file |= std::exchange(partition_words_[word], words[begin]) != words[begin];
       end = std::upper_bound(words + begin + 1, words + end, words[begin]) - words;
     }
-    if (is_new_partition) start_partition();
+    if (reuse_ && !reuse_->gap_bounds.empty()) {
+      const size_t bound_count = count_gap_bounds(block, begin);
+      is_new_file |= std::exchange(gap_bound_count_, bound_count) != bound_count;
+      end = *std::ranges::partition_point(std::views::iota(begin + 1, end),
+                                          [&](size_t row) { return count_gap_bounds(block, row) == bound_count; });
+    }
+    if (is_new_file) start_file();
+    if (reuse_) {
+      if (is_new_file) files_.back().lower_bound = get_ordered_row(block, begin);
+      files_.back().last_row = get_ordered_row(block, end - 1);
+    }
     BlockView& selected = select_rows(block, begin, end);
     BlockView& rows = reuse_ ? summarize_rows(selected, reuse_->unmatched_action) : selected;
     get_writer().append_block(rows);
@@ -136,7 +160,7 @@ PageConsumer& PartitionWriter::get_page_consumer() {
 }
 
 PartFiles PartitionWriter::finish_files() {
-  finish_partition();
+  close_file();
   return std::move(files_);
 }
 

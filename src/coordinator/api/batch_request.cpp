@@ -64,7 +64,8 @@ void read_repair(BatchRun& original, MetadataStore& store, FieldReader& reader, 
   request.default_seed = submission.default_seed;
   request.now_unix_ms = submission.get_now_unix_ms();
   const auto is_incremental = [&](JobIndex index) {
-    return table.get_planning_inputs().value().sort_reuses.contains(index);
+    const JobSpec& job = table.get_manifest().jobs[index];
+    return job.kind == "sort" ? table.get_planning_inputs().value().sort_reuses.contains(index) : job.is_incremental;
   };
   if (table.get_planning_inputs() && std::ranges::none_of(std::views::keys(submission.repair->jobs), is_incremental)) {
     request.manifest = table.get_manifest_document();
@@ -72,7 +73,7 @@ void read_repair(BatchRun& original, MetadataStore& store, FieldReader& reader, 
   } else {
     request.repaired_submit_unix_ms = submission.get_export_submit_unix_ms();
     // Only the version that planned the jobs can derive their part boundaries, so all their parts are computed.
-    // An incremental sort then keeps its intact days.
+    // The same holds for a plan that depended on kept work. An incremental sort then keeps its intact files.
     request.manifest = select_manifest_jobs(table.get_manifest_document(), table.get_manifest(),
                                             std::ranges::to<std::vector>(std::views::keys(submission.repair->jobs)));
   }

@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "planning/manifest_resolution.h"
+#include "planning/reuse_context.h"
 
 namespace tercet {
 namespace {
@@ -40,11 +41,19 @@ void JobEntry::charge_retries() {
   lifecycle.charge_retries(repeated_shuffle_count, last_failure);
 }
 
+bool JobEntry::try_replace_lost_summary(std::string_view failure_message) {
+  if (failure_message != kLostSummaryMessage || !can_be_revised()) return false;
+  has_lost_summary = needs_revision = true;
+  return true;
+}
+
 DiscardedWork JobEntry::measure_discarded_work(Scheduler& scheduler) {
   poll_shuffles(scheduler);
   DiscardedWork work = discarded_work;
   for (const auto& round : rounds) work.retry_bytes += round->measure_job(spec.index).transferred_bytes;
-  work.shuffle_count += count_repeated_shuffles(rounds, spec.index, &JobMeasurement::transferred_bytes);
+  // The loss of kept work takes no round of the budget.
+  if (!has_lost_summary)
+    work.shuffle_count += count_repeated_shuffles(rounds, spec.index, &JobMeasurement::transferred_bytes);
   return work;
 }
 
@@ -82,7 +91,7 @@ void JobTable::apply_revision(uint32_t revision) {
     if (job == nullptr) continue;
     job->lifecycle = JobLifecycle(job->spec);
     job->revision = revision;
-    job->needs_revision = false;
+    job->needs_revision = job->has_lost_summary = false;
     if (reuses.contains(index)) job->reuse = reuses.at(index);
     job->lost_days.clear();
     if (!submission_.repair) job->discarded_work = discarded_work;

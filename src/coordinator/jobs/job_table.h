@@ -17,9 +17,10 @@ struct JobEntry {
   uint32_t revision = 0;          // Only a plan of this revision may change the entry.
   uint32_t durable_revision = 0;  // Below `revision` until that is stored.
   bool needs_revision = false;
-  bool is_interactive = false;      // Of a small query, which may use the memory that the workers reserve for those.
-  std::optional<SortReuse> reuse;   // Of an incremental sort, as of `revision`.
-  std::vector<DayIndex> lost_days;  // Kept days of `reuse` whose files are missing, so that it needs a revision.
+  bool is_interactive = false;         // Of a small query, which may use the memory that the workers reserve for those.
+  std::optional<SortReuse> reuse;      // Of an incremental sort, as of `revision`.
+  std::vector<ExportedDay> lost_days;  // Kept days of `reuse` that lack files, so that it needs a revision.
+  bool has_lost_summary = false;       // Another cause of a revision.
   DiscardedWork discarded_work;
   JobEstimate estimate;
   std::vector<std::shared_ptr<BudgetRound>> rounds;
@@ -41,6 +42,8 @@ struct JobEntry {
   bool can_be_revised() const {
     return lifecycle.get_state() < (lost_days.empty() ? JobState::kPublishing : JobState::kEnding) && !committed_output;
   }
+  // Returns whether `failure_message` is kLostSummaryMessage, and a revision will replace the failed plan.
+  bool try_replace_lost_summary(std::string_view failure_message);
   // Returns what `discarded_work` becomes if the job's plan is replaced now.
   DiscardedWork measure_discarded_work(Scheduler& scheduler);
 };

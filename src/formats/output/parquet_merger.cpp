@@ -305,17 +305,4 @@ uint64_t merge_parquet_file(const Path& source, const FileDestination& destinati
   return writer->finish_file();
 }
 
-std::vector<Word> read_first_parquet_row(const Path& path, const Schema& schema) {
-  const std::vector<OutputColumn> columns = list_output_columns(schema, /*has_sign=*/true);
-  RowGroupReader reader(path, columns);
-  const std::vector<ColumnChunk> chunks = reader.read_first_pages();
-  Block block(get_unlimited_budget(), schema.get_word_count());
-  ColumnDecoder decoder;
-  for (const auto& [column, chunk] : std::views::zip(columns, chunks))
-    decoder.decode_page(column, chunk.data_pages.front(), chunk.dictionary.bytes, block, 0);
-  std::vector<Word> row(schema.get_word_count());
-  copy_record(block, 0, row);
-  return row;
-}
-
 }  // namespace tercet

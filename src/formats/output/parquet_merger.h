@@ -25,6 +25,4 @@ class AddedRows {
 uint64_t merge_parquet_file(const Path& source, const FileDestination& destination, const Schema& schema,
                             std::span<const uint32_t> order_words, AddedRows& rows);
 
-std::vector<Word> read_first_parquet_row(const Path& path, const Schema& schema);
-
 }  // namespace tercet

@@ -13,7 +13,6 @@ namespace tercet {
 namespace {
 
 constexpr size_t kTrailerBytes = 8;  // The footer's size, and "PAR1".
-constexpr size_t kMaxPageHeaderBytes = 64;
 
 void check_format(bool is_valid, std::string_view structure) {
   if (!is_valid) throw_error(ErrorCode::kCorrupt, "an exported Parquet file has an invalid {}", structure);
@@ -99,8 +98,7 @@ void RowGroupReader::read_footer(std::span<const OutputColumn> columns) {
       check_format(offset >= end_offset, "column chunk");
       end_offset = offset + chunk->total_compressed_size();
       check_format(offset <= data_offset && data_offset < end_offset && end_offset < file_size, "column chunk");
-      locations.push_back(
-          {offset, data_offset, end_offset, get_codec(chunk->compression()), decode_bounds(column, *chunk)});
+      locations.push_back({offset, end_offset, get_codec(chunk->compression()), decode_bounds(column, *chunk)});
     }
   }
 }
@@ -134,21 +132,6 @@ std::vector<ColumnChunk> RowGroupReader::read_row_group(size_t index) {
   std::vector<ColumnChunk> chunks;
   for (const ChunkLocation& location : locations) {
     const ByteSpan bytes = buffer_->subspan(location.offset - offset, location.end_offset - location.offset);
-    chunks.push_back(parse_chunk(bytes, chunks.size(), location));
-  }
-  return chunks;
-}
-
-std::vector<ColumnChunk> RowGroupReader::read_first_pages() {
-  std::vector<ColumnChunk> chunks;
-  for (const ChunkLocation& location : row_groups_.front()) {
-    std::array<uint8_t, kMaxPageHeaderBytes> header;  // The footer that follows is longer.
-    file_.read_at(location.data_offset, header);
-    ByteSpan unread_bytes = header;
-    const size_t page_size = take_page_header(unread_bytes).size;
-    Bytes& bytes = first_pages_.emplace_back(location.data_offset - location.offset + header.size() -
-                                             unread_bytes.size() + page_size);
-    file_.read_at(location.offset, bytes);
     chunks.push_back(parse_chunk(bytes, chunks.size(), location));
   }
   return chunks;

@@ -12,14 +12,12 @@ class RowGroupReader {
   RowGroupReader(const Path& path, std::span<const OutputColumn> columns);
 
   size_t get_row_group_count() const { return row_groups_.size(); }
-  // Both results are valid until the next call. The second has only the first data page of each column.
+  // The result is valid until the next call.
   std::vector<ColumnChunk> read_row_group(size_t index);
-  std::vector<ColumnChunk> read_first_pages();
 
  private:
   struct ChunkLocation {
     uint64_t offset = 0;
-    uint64_t data_offset = 0;  // After the dictionary page, if any.
     uint64_t end_offset = 0;
     PageCodec codec = PageCodec::kNone;
     std::vector<Word> bounds;
@@ -30,7 +28,6 @@ class RowGroupReader {
   RandomAccessInput file_;
   std::vector<std::vector<ChunkLocation>> row_groups_;
   std::optional<ScratchArray<uint8_t>> buffer_;
-  std::vector<Bytes> first_pages_;  // By column.
 };
 
 }  // namespace tercet

@@ -7,6 +7,7 @@
 #include "jobs/grouping/top_rows.h"
 #include "jobs/quantiles/order_job.h"
 #include "jobs/task_sorter.h"
+#include "planning/reuse_context.h"
 #include "sort/row_layout.h"
 #include "sort/slice.h"
 
@@ -20,8 +21,7 @@ std::unique_ptr<ExternalSorter> sort_partitions(TaskContext& context, StageId in
   Block block(context.get_memory(), bounds.size());
   while (const Chunk* chunk = reader->read_next_chunk()) {
     // The plan repeats a round that reports a loss, but does not see the report of a task that is recomputed later.
-    check_input(chunk->bytes.size() != kLostSummaryChunk.size(),
-                "a task's output and every copy of a summary that it had read were lost; run the job again");
+    check_input(chunk->bytes.size() != kLostSummaryChunk.size(), "{}", kLostSummaryMessage);
     decode_slice(chunk->bytes, block);
     sorter->add_block(block);
   }

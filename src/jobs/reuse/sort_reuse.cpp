@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/message.h"
-#include "jobs/sort/sort_spec.h"
 #include "planning/job_fingerprint.h"
 #include "planning/snapshot_cells.h"
 #include "storage/block_packer.h"
@@ -89,7 +88,7 @@ UnmatchedAction get_unmatched_action(UnmatchedPolicy policy) {
 
 // The records that a job selects by their time, divided in two.
 struct RecordDivision {
-  RecordExtent kept;
+  RecordExtent kept;  // What its scans must not read. Empty if it has KeptRows, which exclude those records.
   RecordExtent scanned;
 };
 
@@ -111,6 +110,9 @@ class ReusePlanner {
         origin_.record_counts[{cell.days.first, cell.days.last}] += group.record_count;
     }
     rules_ = {.order_words = list_order_words(sort.spec)};
+    for (const uint32_t word : sort.spec.partition_words) position_words_.push_back(sort.spec.source_words[word]);
+    for (const uint32_t word : rules_.order_words)
+      position_words_.push_back(sort.spec.source_words[sort.spec.output_words[word]]);
     if (sort.spec.is_net && !rules_.order_words.empty())
       rules_.unmatched_action = get_unmatched_action(sort.spec.outputs.front().unmatched_policy);
   }
@@ -134,7 +136,10 @@ class ReusePlanner {
         continue;
       reuse.rules.kept_days.push_back(day.day);
       reuse.kept_selected_count += day.selected_count;
+      reuse.rules.gap_bounds.append_range(day.gap_bounds);
+      if (!day.gap_bounds.empty()) division.scanned.append_range(extend_to_periods({{.days = {day.day, day.day}}}));
     }
+    std::ranges::sort(reuse.rules.gap_bounds);
     std::ranges::sort(reuse.rules.kept_days);
     ExportOrigin next_origin = origin_;
     for (const auto& [day, count] : (origin ? *origin : origin_).day_counts) {
@@ -143,10 +148,16 @@ class ReusePlanner {
       reuse.reused_record_count += count;
     }
     reuse.rules.origin = format_json(next_origin);
+    division.scanned = intersect_extents(selected, normalize_extent(division.scanned));
+    division.kept = subtract_extent(division.kept, division.scanned);
     const double kept_count = origin ? origin->count_records(division.kept) : 0;
     reuse.scanned_record_count = std::llround(std::max(origin_.count_records(selected) - kept_count, 0.0));
     if (reuse.reason.empty() && reuse.reused_record_count == 0)
       reuse.reason = "no day of the previous export has both its input and its files unchanged";
+    if (origin && !reuse.rules.gap_bounds.empty()) {
+      reuse.kept_rows = {origin->sequence, reuse.rules.kept_days, position_words_, reuse.rules.gap_bounds};
+      division.kept.clear();
+    }
     return division;
   }
 
@@ -191,7 +202,14 @@ class ReusePlanner {
   ExportOrigin origin_;
   int64_t period_day_count_;
   ReuseRules rules_;
+  std::vector<uint32_t> position_words_;
 };
+
+bool is_within_limits(const PreviousExport& previous) {
+  size_t gap_word_count = 0;
+  for (const ExportedDay& day : previous.days) gap_word_count += count_gap_words(day.gap_bounds);
+  return previous.days.size() <= kMaxExportedDayCount && gap_word_count <= kMaxGapWordCount;
+}
 
 std::optional<SortJob> try_parse_incremental_sort(const JobSpec& job, const Schema& schema) {
   if (!job.is_incremental || job.kind != "sort" || !job.has_parts) return std::nullopt;
@@ -224,8 +242,7 @@ SortReuses plan_sort_reuse(std::span<const JobSpec> jobs, const std::string& dat
         job.dataset == dataset ? try_parse_incremental_sort(job, snapshot.schema) : std::nullopt;
     if (!sort) continue;
     SortReuse& reuse = reuses[job.index];
-    if (const auto entry = exports.find(job.name);
-        entry != exports.end() && entry->second.days.size() <= kMaxExportedDayCount)
+    if (const auto entry = exports.find(job.name); entry != exports.end() && is_within_limits(entry->second))
       reuse.previous = entry->second;
     const RecordDivision division = ReusePlanner(job, *sort, snapshot, cells).divide_records(reuse);
     // A job's filter rejects whatever else its group scans.
@@ -241,7 +258,9 @@ SortReuses plan_sort_reuse(std::span<const JobSpec> jobs, const std::string& dat
   }
   const double record_count = cells.estimate_record_count(RecordExtent{{.days = get_day_range({})}});
   for (const JobGroup& group : groups) {
-    const bool is_restricted = !cells.list_occupied_cells(group.kept).empty();
+    const auto has_gaps = [&](JobIndex index) { return reuses.at(index).kept_rows.has_value(); };
+    const bool is_restricted =
+        !cells.list_occupied_cells(group.kept).empty() || std::ranges::any_of(group.jobs, has_gaps);
     const auto counts = group.jobs | std::views::transform([&](JobIndex index) {
                           return static_cast<double>(reuses.at(index).scanned_record_count);
                         });
@@ -260,10 +279,13 @@ SortReuses plan_sort_reuse(std::span<const JobSpec> jobs, const std::string& dat
 }
 
 SortReuse revise_sort_reuse(const JobSpec& job, const DatasetSnapshot& snapshot, const SortReuse& reuse,
-                            std::span<const DayIndex> lost_days) {
+                            std::span<const ExportedDay> lost_days) {
   PreviousExport previous = reuse.previous;
-  for (ExportedDay& day : previous.days)
-    day.is_intact &= !reuse.has_lost_days && !std::ranges::contains(lost_days, day.day);
+  for (ExportedDay& day : previous.days) {
+    if (const auto lost = std::ranges::find(lost_days, day.day, &ExportedDay::day); lost != lost_days.end())
+      day = *lost;
+    day.is_intact &= !reuse.has_lost_days;
+  }
   SortReuse revised = plan_sort_reuse({&job, 1}, job.dataset, snapshot, {{job.name, previous}}).at(job.index);
   revised.has_lost_days = true;
   return revised;
@@ -274,15 +296,21 @@ void set_scanned_counts(SortReuse& reuse, const std::map<DayIndex, uint64_t>& da
   reuse.scanned_record_count = 0;
   for (const auto& [day, count] : day_counts) {
     if (origin.find_filter_hash(day) == 0) continue;
+    if (reuse.kept_rows && do_extents_overlap(reuse.extent, RecordExtent{{{day, day}, {0, 0}}}))
+      reuse.reused_record_count -= std::exchange(origin.day_counts[day], 0);
     origin.day_counts[day] += count;
     reuse.scanned_record_count += count;
   }
+  if (reuse.kept_rows && reuse.reused_record_count == 0)
+    reuse.reason = "all days were scanned for the rows of missing files; the other files were kept";
   reuse.rules.origin = format_json(origin);
 }
 
 void restrict_sort_job(JobSpec& job, const SortReuse& reuse) {
   if (reuse.rules.unmatched_action != UnmatchedAction::kNone) job.fields["on_unmatched"] = "keep";
-  if (reuse.is_restricted) job.scanned_share = reuse.scanned_share;
+  if (!reuse.is_restricted) return;
+  job.scanned_share = reuse.scanned_share;
+  job.kept_rows = std::make_shared<KeptRows>(reuse.kept_rows.value_or(KeptRows()));
 }
 
 void restrict_dataset_profile(DatasetProfile& dataset, const SortReuse& reuse) {

@@ -2,8 +2,7 @@
 // records only, and the exporting client combines its parts with the kept files. See journal/incremental-sort.md.
 #pragma once
 
-#include "planning/plan.h"
-#include "protocol/export_reuse.h"
+#include "jobs/sort/sort_spec.h"
 #include "storage/stored_segment.h"
 
 namespace tercet {
@@ -21,7 +20,8 @@ struct SortReuse {
   uint64_t reused_record_count = 0;
   uint64_t scanned_record_count = 0;
   std::string reason;
-  bool has_lost_days = false;  // Whether the job was planned again for that reason.
+  bool has_lost_days = false;         // Whether the job was planned again for that reason.
+  std::optional<KeptRows> kept_rows;  // Set if a kept day has a gap.
 };
 
 using SortReuses = std::map<JobIndex, SortReuse>;
@@ -29,9 +29,9 @@ using SortReuses = std::map<JobIndex, SortReuse>;
 // Returns an entry for each of `jobs` that is an incremental sort of `dataset`, by bins of its time column.
 SortReuses plan_sort_reuse(std::span<const JobSpec> jobs, const std::string& dataset, const DatasetSnapshot& snapshot,
                            const PreviousExports& exports);
-// Returns the job's reuse without `lost_days`, or after a second loss without any day.
+// Returns the job's reuse with the new description of `lost_days`, or after a second loss without any day.
 SortReuse revise_sort_reuse(const JobSpec& job, const DatasetSnapshot& snapshot, const SortReuse& reuse,
-                            std::span<const DayIndex> lost_days);
+                            std::span<const ExportedDay> lost_days);
 
 // Replaces the estimates for the report, given the counts of decode_day_counts.
 void set_scanned_counts(SortReuse& reuse, const std::map<DayIndex, uint64_t>& day_counts);

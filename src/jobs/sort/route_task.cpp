@@ -193,11 +193,11 @@ class RouteThread final : public ScanThread {
     size_t first_filter = 0;
     for (size_t index = 0; index < sorts_.size(); first_filter += sorts_[index++].spec.outputs.size()) {
       const SortSpec& spec = sorts_[index].spec;
-      const std::span<const uint16_t> rows =
-          trim_rows(selector_.select_rows(spec, filters, first_filter), scanned.begin_row, scanned.end_row);
-      if (rows.empty()) continue;
       TermBlock& block = term_blocks_[index];
       block.start_block(*scanned.block);
+      const std::span<const uint16_t> rows = trim_rows(
+          selector_.select_rows(spec, scanned, block, filters, first_filter), scanned.begin_row, scanned.end_row);
+      if (rows.empty()) continue;
       load_records(spec, block, rows);
       if (!spec.is_net) records_.set_words(spec.get_word_count(), compute_positions(scanned, rows));
       routers_[index].route_block(records_);
@@ -246,6 +246,7 @@ class RouteThread final : public ScanThread {
   void add_totals(size_t sort_index, const ScannedBlock& scanned, ScanFilters& filters, size_t first_filter) {
     const RoutedSort& sort = sorts_[sort_index];
     const std::span<RecordTotals> totals = totals_[sort_index];
+    if (sort.spec.kept_rows && !totals.empty()) return totals.front().add_block(sort.spec, records_);
     const size_t begin_row = find_key_row(sort.spec, scanned, sort.first_counted_key);
     const size_t end_row =
         sort.end_counted_key.empty() ? scanned.end_row : find_key_row(sort.spec, scanned, sort.end_counted_key);

@@ -63,10 +63,11 @@ class Sampler final : public ScanThread {
     auto next_block = term_blocks_.begin();
     size_t first_filter = 0;
     for (const SampledSort& sort : parameters_.sorts) {
-      const std::span<const uint16_t> selected_rows = selector_.select_rows(sort.spec, filters, first_filter);
-      first_filter += sort.spec.outputs.size();
       TermBlock& block = *next_block++;
       block.start_block(*scanned.block);
+      const std::span<const uint16_t> selected_rows =
+          selector_.select_rows(sort.spec, scanned, block, filters, first_filter);
+      first_filter += sort.spec.outputs.size();
       uint64_t begin_hash = 0;
       for (const double rate : sort.tier_rates) {
         const auto end_hash = static_cast<uint64_t>(rate * 0x1p63);

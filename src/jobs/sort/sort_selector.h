@@ -14,10 +14,15 @@ class SortSelector {
   static constexpr size_t kMemoryBytes = kMaxBlockRowCount * sizeof(uint16_t);
   explicit SortSelector(MemoryBudget& budget) : rows_(budget, kMaxBlockRowCount) {}
 
-  // The sort's filters begin at `first_filter`. The result is valid until the next selection, also by `filters`.
-  std::span<const uint16_t> select_rows(const SortSpec& spec, ScanFilters& filters, size_t first_filter);
+  // `block` has the terms of `spec` for `scanned`. The sort's filters begin at `first_filter`. The result is valid
+  // until the next selection, also by `filters`.
+  std::span<const uint16_t> select_rows(const SortSpec& spec, const ScannedBlock& scanned, BlockView& block,
+                                        ScanFilters& filters, size_t first_filter);
 
  private:
+  std::span<const uint16_t> remove_kept_rows(const KeptRows& kept, const uint64_t* sequences, BlockView& block,
+                                             std::span<const uint16_t> rows);
+
   Array<uint16_t> rows_;
 };
 

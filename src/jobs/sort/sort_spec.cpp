@@ -186,9 +186,13 @@ SortJob parse_sort_job(const JobSpec& job, const DatasetProfile& dataset) {
   }
   spec.output_words.push_back(spec.get_word_count() - 1);
   if (output.has_rank) append_output_column(layout, {std::string(kRankColumnName), {TypeKind::kU64}}, "rank_column");
+  spec.extends_export = job.kept_rows != nullptr;
+  // Without gaps, the scan's slice excludes the kept rows.
+  const bool has_gaps = job.kept_rows && !job.kept_rows->gap_bounds.empty();
+  if (has_gaps) spec.kept_rows = *job.kept_rows;
   return {.spec = std::move(spec),
           .layout = std::move(layout),
-          .has_filter = job.has_filter(),
+          .has_filter = job.has_filter() || has_gaps,
           .has_spare_round = job.round_budget > kSortRoundCount,
           .scanned_share = job.scanned_share};
 }
@@ -204,6 +208,7 @@ JobInput describe_sort_input(const JobSpec& job, const DatasetProfile& dataset) 
 std::optional<SortSpec> merge_sort_jobs(std::span<const SortJob> jobs, const SortJob& added_job,
                                         const DatasetProfile& dataset) {
   SortSpec spec = jobs.front().spec;
+  if (spec.kept_rows || added_job.spec.kept_rows) return std::nullopt;
   for (const SortJob& job : jobs.subspan(1)) spec.outputs.append_range(job.spec.outputs);
   spec.outputs.append_range(added_job.spec.outputs);
   if (!spec.has_different_filters()) return spec;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "planning/plan.h"
+#include "protocol/export_reuse.h"
 #include "record/term.h"
 
 namespace tercet {
@@ -13,6 +14,15 @@ struct SortOutput {
   std::string where;
   UnmatchedPolicy unmatched_policy = UnmatchedPolicy::kFail;
   bool has_rank = false;
+};
+
+// The rows that an incremental sort skips, since its previous export has them: those of the ingests up to `sequence`
+// whose time bin starts on one of `days`, outside the gaps.
+struct KeptRows {
+  uint64_t sequence = 0;
+  std::vector<DayIndex> days;            // Ascending.
+  std::vector<uint32_t> position_words;  // For each word of a position, its index in a TermBlock.
+  GapBounds gap_bounds;
 };
 
 // One shuffle and one local sort, in terms of words. It takes the records that any of its outputs selects.
@@ -29,6 +39,8 @@ struct SortSpec {
   bool is_net = false;
   TermSet terms;                          // Only the scans need it.
   std::vector<uint32_t> partition_words;  // Like output_words. They precede the output record in a part's row.
+  std::optional<KeptRows> kept_rows;      // Set if there are gaps. Needs a single output.
+  bool extends_export = false;            // Whether its parts are added to kept files.
 
   // Returns the job that names the sort's partitions.
   JobIndex get_first_job() const { return outputs.front().job; }

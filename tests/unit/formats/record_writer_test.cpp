@@ -239,7 +239,6 @@ TEST_F(RecordWriterTest, MergedParquetFileHasExactRowsAndStatistics) {
     const std::vector<uint32_t> order_words(std::from_range,
                                             std::views::iota(0U, static_cast<uint32_t>(schema.get_word_count())));
     for (const size_t count : {1, 30, 5000}) {
-      ASSERT_EQ(read_first_parquet_row(path, schema), rows.front());
       Values added = generate_insertions(schema, count, random);
       const auto removed =
           rows | std::views::drop(random() % 2 * (random() % rows.size())) | std::views::take(random() % (count + 1));
