@@ -167,7 +167,7 @@ void PlanRun::check_stages() {
       if (job == nullptr) continue;
       if (is_outdated && job->can_be_revised()) {
         job->needs_revision = true;
-      } else if (failure) {
+      } else if (failure && (submission_.repair || !job->try_replace_lost_summary(failure->message))) {
         job->lifecycle.end_with_error(failure->is_abort ? OutcomeKind::kAborted : OutcomeKind::kFailed,
                                       failure->message);
       }
