@@ -11,6 +11,8 @@ namespace {
 constexpr uint64_t kMinPartsPerWorker = 2;
 constexpr uint64_t kMinPipelinedPartRowCount = 65536;
 constexpr uint64_t kPipelinedPartsPerSlot = 4;
+// Every later night checks and links the files that an incremental sort adds, so they have this many rows if possible.
+constexpr uint64_t kMinAddedPartRowCount = uint64_t{1} << 18;
 // A smaller sort makes as many requests as one of this size, since their cost is then negligible.
 constexpr uint64_t kMinChargedRowCount = uint64_t{1} << 24;
 // Requests grow with the square of the cluster, so parts beyond one per slot must have this many times the rows.
@@ -33,6 +35,7 @@ RangeCounts RangePolicy::choose_range_counts(uint64_t row_count) const {
                std::min<uint64_t>(row_count / kMinPartRowCount, kMinPartsPerWorker * worker_count));
   uint64_t part_count =
       std::min(balanced_count, std::max<uint64_t>(max_requested_count / kOptionalRequestDivisor, slot_count));
+  if (extends_export) part_count = std::min(part_count, row_count / kMinAddedPartRowCount);
   part_count = std::min(std::max(part_count, divide_rounding_up(row_count, rows_per_part)), max_requested_count);
   // The load bound, with a margin for sampling error.
   part_count = std::max(

@@ -28,6 +28,7 @@ struct RangePolicy {
   uint64_t max_sample_count = 0;
   // Each part costs a request to every worker, which its rows must outweigh.
   uint64_t min_rows_per_request = 1024;
+  bool extends_export = false;  // See SortSpec.
 
   RangeCounts choose_range_counts(uint64_t row_count) const;
   uint64_t count_required_samples(uint64_t row_count) const;

@@ -125,6 +125,7 @@ SortSizing::SortSizing(SortSpec spec, bool has_filter, double scanned_share, con
   const uint64_t max_report_bytes =
       std::max(cluster.max_parameter_bytes, cluster.memory_cap_bytes / kReportMemoryDivisor);
   policy_.worker_count = cluster.worker_count;
+  policy_.extends_export = spec_.extends_export;
   policy_.max_range_count =
       std::clamp<size_t>(std::min(cluster.task_memory_bytes / kSplitterMemoryDivisor / packed_row_bytes_,
                                   cluster.task_memory_bytes / kTreeMemoryDivisor / tree_range_bytes),
