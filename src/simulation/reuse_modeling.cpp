@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "planning/hardware_cost.h"
+
 namespace tercet::simulation {
 namespace {
 
@@ -32,13 +34,20 @@ void add_rescan(PlanModel& model, const Plan& plan, Manifest manifest, const Dat
       manifest.invalid_reasons.try_emplace(job.index);  // The planner skips it.
     }
   }
-  StepModel& last_step = model.steps.back();
-  for (const PlanModel& rescan : model_plans(manifest, datasets, cluster, {})) {
-    const StepModel& step = *std::ranges::find_if(rescan.steps, scans_records);
-    last_step.scan.cpu_seconds += day_count * step.scan.cpu_seconds;
-    last_step.scan.input_bytes += day_count * step.scan.input_bytes;
-    last_step.scan.output_bytes += day_count * step.rounds.front().input_bytes;
-    last_step.rounds.front().input_bytes += day_count * step.rounds.front().input_bytes;
+  if (day_count == 0) return;
+  StepModel& step = model.steps.back();
+  check_invariant(scans_records(step), "the last step of a plan with rescanned jobs scans only samples");
+  for (const auto& [index, estimate] : plan_batch(manifest, datasets, cluster).estimates) {
+    const double factor = day_count / std::max(std::round(estimate.scan_count), 1.0);
+    const double input_bytes = factor * estimate.scanned_bytes;
+    const double output_bytes =
+        factor * get_job_kind(manifest.jobs[index].kind).family->expected_byte_share * estimate.network_bytes;
+    step.scan.cpu_seconds +=
+        factor * estimate.cpu_seconds +
+        estimate_io_cpu_seconds({.network_bytes = output_bytes, .disk_bytes = input_bytes + output_bytes}, cluster);
+    step.scan.input_bytes += input_bytes;
+    step.scan.output_bytes += output_bytes;
+    step.rounds.front().input_bytes += output_bytes;
   }
 }
 
