@@ -14,8 +14,10 @@ from pathlib import Path
 
 from bench.cluster import LocalCluster
 from bench.compare import MIB, load_workload, open_work_directory, parse_options, print_measurement
+from bench.disk import read_io_counters
 from bench.generate import generate_missing_data
 from bench.oracle import Oracle
+from bench.oracle.mismatch import check_condition, check_equal
 from bench.processes import AVAILABLE_CORES, use_cores
 from bench.runners import TercetRunner
 from bench.values import FLOW_SCHEMA, Document
@@ -79,27 +81,47 @@ def create_window_oracle(runner: TercetRunner, days: DayGenerator, last_day: int
     return oracle
 
 
+def compare_results(results: dict[str, Document], full_results: dict[str, Document]) -> None:
+    """Exact results must be equal, apart from a sort's division into parts. The bounds of estimates must overlap."""
+    for name, result in results.items():
+        pair = [result | {"part_count": 0}, full_results[name] | {"part_count": 0}]
+        if "lower_bound" in result:
+            lower_bound = max(int(entry["lower_bound"]) for entry in pair)
+            check_condition(all(lower_bound <= int(entry["upper_bound"]) for entry in pair), f"{name} has {pair}")
+        else:
+            check_equal(f"the incremental result of {name}", pair[0], pair[1])
+
+
+def count_read_bytes(cluster: LocalCluster) -> int:
+    """Return what the workers have read from files so far, also from the page cache."""
+    return read_io_counters([worker["pid"] for worker in cluster.list_processes("worker")])["rchar"]
+
+
 def measure_night(
     title: str, runner: TercetRunner, jobs: list[Document], is_incremental: bool, oracle: Oracle | None
-) -> Document:
+) -> tuple[Document, dict[str, Document]]:
+    """Return the measurement, and the results by job name."""
     output_directory = runner.cluster.directory / ("incremental" if is_incremental else "full")
     manifest = {"seed": runner.workload.seed, "jobs": jobs} | ({"incremental": True} if is_incremental else {})
     output_options = ["--output", output_directory] if any(job["kind"] == "sort" for job in jobs) else []
+    start_bytes = count_read_bytes(runner.cluster)
     report, measurement = runner.time_command("run", runner.cluster.write_json(manifest), *output_options)
+    measurement.details["read_mb"] = (count_read_bytes(runner.cluster) - start_bytes) // 10**6
     if oracle:
         with use_cores(AVAILABLE_CORES):
             oracle.check_batch(jobs, report, output_directory)
-    measurement.details["read_mb"] = report["io"]["storage_read_bytes"] // 10**6
     reuse = {job["name"]: job.get("reuse") or {} for job in report["jobs"]}
     if is_incremental:
         measurement.details["kept_mb"] = runner.cluster.run_json("summary", "list")["size_bytes"] // 10**6
-        measurement.details["jobs_without_reuse"] = sum(
-            not entry.get("reused_record_count") for entry in reuse.values()
+        # A job whose time filter selects only the new day has nothing to reuse.
+        measurement.details["full_jobs"] = sum(
+            2 * job["reuse"]["scanned_record_count"] > job["snapshot"]["record_count"] for job in report["jobs"]
         )
     else:
         shutil.rmtree(output_directory, ignore_errors=True)
     print_measurement(title, measurement)
-    return asdict(measurement) | ({"reuse": reuse} if is_incremental else {})
+    results = {job["name"]: job["result"] for job in report["jobs"]}
+    return asdict(measurement) | ({"reuse": reuse} if is_incremental else {}), results
 
 
 def print_ratios(runs: dict[str, list[Document]]) -> None:
@@ -147,6 +169,7 @@ def sample_reuse(options: argparse.Namespace) -> Document:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m bench.repeat", description=__doc__)
     parser.add_argument("--stretch-filters", action="store_true", help="spread the time filters over all 30 days")
+    parser.add_argument("--check-last", action="store_true", help="run the oracle only for the last night")
     options = parse_options(parser, records=150_000_000, worker_memory_mib=512)
     kinds = ["first", *["clean"] * options.repeat, *["corrected"] * options.repeat]
     runs: dict[str, list[Document]] = {}
@@ -159,12 +182,17 @@ def main() -> None:
             jobs = build_jobs(runners[0].workload.jobs, last_day, kind == "corrected", options.stretch_filters)
             for runner in runners:
                 advance_window(runner, days, last_day)
-            oracle = None if options.no_check else create_window_oracle(runners[0], days, last_day, jobs)
+            is_checked = not options.no_check and (not options.check_last or last_day == days.correction_days[-1])
+            oracle = create_window_oracle(runners[0], days, last_day, jobs) if is_checked else None
             full_nights = {f"{kind} full-{index + 1}": runner for index, runner in enumerate(runners)}
+            results = {}
             for title, runner in (full_nights | {kind: runners[0]}).items():
-                runs.setdefault(title, []).append(measure_night(title, runner, jobs, title == kind, oracle))
+                run, results[title] = measure_night(title, runner, jobs, title == kind, oracle)
+                runs.setdefault(title, []).append(run)
+            compare_results(results[kind], results[f"{kind} full-1"])
     print_ratios(runs)
-    print("The answers were NOT checked." if options.no_check else "Every answer matches the oracle.")
+    checked_nights = "NO night" if options.no_check else "the last night" if options.check_last else "every night"
+    print(f"Every incremental result agrees with the full night's. The oracle has checked {checked_nights}.")
     if options.report:
         options.report.write_text(json.dumps(runs, indent=1))
 
