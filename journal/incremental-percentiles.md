@@ -34,7 +34,9 @@ on each side of the median. With `rounds: 2` the pass after the sample would hav
 A summary holds the rows that the first round's tasks add up, partitioned by the key's hash, so a later night may have another task count.
 A task that writes a part cannot read summaries: its part may be exported before the plan learns that a summary was lost, and a range
 partition would need every hashed one. Such a job has a round `summaries` first. A task that is computed again after its round has closed
-can also find a summary lost, and the plan never sees that report. It then marks its output, and the reader fails the job.
+can also find a summary lost, and the plan never sees that report. It then marks its output, and the reader's failure makes the leader plan the job again, at no cost to its
+budget. Repeating the rounds within the plan would not withdraw the parts that are already exported. A repair plans such a job again too: it
+always aborted, since the choice of summaries is among the parameters that it must reproduce.
 
 A sum's limbs followed the dataset's record count, so every doubling would have been a miss. Incremental jobs have limbs of 32, 24 or 16 bits.
 

@@ -22,7 +22,7 @@ Only the last was built. The others are estimates, from a full sort's 200-330 ns
 The leader decides at submission, from the client's description of the previous export, and stores the decision with the planning
 inputs. The ordinary sort then runs on a slice: the changed days, and the later ingests of the kept days. Its code knows nothing of this.
 
-The exporter stages the rows of kept days as plain words. Each kept file's first row bounds its share of them, and a task on that file's
+The exporter stages the rows of kept days as plain words. Each kept file's lower bound, from the manifest, limits its share of them, and a task on that file's
 machine fetches the share. A binary search that decodes only the leading key columns finds each affected block of 4,096 rows.
 A row group's dictionary only grows, so the copied pages stay valid. Its statistics must stay exact, since readers answer `MIN` and
 `MAX` from them. So if a retraction removes an extreme, that column is decoded until a page reaches the old bound.
@@ -69,9 +69,26 @@ allocation happened to take 1 s longer in the second.
 - An undo would invalidate only its ingest's days. It invalidated those of the rewritten segments, and a compaction merges small ones
   across days. The removal log now has the days of the latest 1,024 ingests.
 
-## Limits
+## Missing files
 
-A day is kept whole or not at all. With local directories, every machine has a file of most days, so one absent machine costs nearly a
-full sort. Sorting only the key range between a lost file's neighbours would reduce that to a scan. It is not built.
+At first a day was kept whole or not at all. With local directories every machine has a file of most days, so one absent machine cost nearly
+a full sort. Now the manifest has each file's *lower bound*: the shortest prefix of its first row that exceeds the previous file's rows. A
+missing file is a *gap* between two such bounds. Files that may hold copies of one record are lost together.
+
+| Where the scan drops the kept rows | Assessment |
+| --- | --- |
+| In the job's filter | It cannot tell a late row from a kept one. Not built. |
+| In the scan's slice | Each job has other gaps, so 12 sorts would read all days 12 times. Not built. |
+| **In the sort's consumer, which gets each row's ingest** | Chosen. The sorts still share scans, but no shuffle. |
+
+The exporter writes a gap's rows as ordinary files, so this works for CSV too. The scan of all days remains, since a key range is in every segment.
+
+## The number of files
+
+The new day was divided like any sort, with two to four parts per worker. That made 576 files per night on 16 workers, each with its requests, permits and
+`fsync`, and each to be linked on 29 later nights. Such a sort's parts now have 262,144 rows, unless memory or the load bound needs more parts.
+The 12 sorts of a new day of 3.5M flows took 10.9 and 13.2 CPU s before, and 8.4 and 9.2 after, in alternating unchecked runs on a loaded host.
+
+## Limits
 
 CSV has no block structure to copy, so its days with late rows are sorted again.
